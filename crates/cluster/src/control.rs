@@ -1,0 +1,68 @@
+//! What nodes and controllers say to each other. A node talks to every controller alike.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Instant, LaneId, Map, NodeId, Profile, Update, Version, Vitals};
+
+/// From a node to a controller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromNode {
+    /// The first message of every connection. It also asks to join.
+    Hello {
+        /// The node.
+        node: NodeId,
+        /// What it says of itself.
+        profile: Profile,
+    },
+    /// Sent every [`BEAT`](crate::BEAT), and at once when there is news.
+    Beat(Beat),
+    /// Sent about once a second.
+    Vitals(Box<Vitals>),
+    /// The answer to [`ToNode::ShowMap`].
+    Map(Arc<Map>),
+}
+
+/// A node's standing report. Each one replaces the last, and asks for a lease.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    /// When it was sent, on the node's clock.
+    pub asked: Instant,
+    /// The node's map, if it has one.
+    pub map: Option<(ClusterId, Version)>,
+    /// Its lanes, with their incarnations, that are whole although its map does not say so yet.
+    pub whole: Vec<(LaneId, Version)>,
+    /// The peers that it cannot reach.
+    pub suspects: Vec<(NodeId, Sign)>,
+}
+
+/// What is wrong with a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sign {
+    /// It has left something unacknowledged for this long, which is at least 250 ms.
+    Stalled(Duration),
+    /// Its port is closed, or another node answers there.
+    Gone,
+}
+
+/// From a controller to a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToNode {
+    /// A newer map.
+    Update(Update),
+    /// The store held `version` at some moment after the beat that was sent at `asked` arrived.
+    Lease {
+        /// From the beat.
+        asked: Instant,
+        /// The lease counts only if the node's map includes this.
+        version: Version,
+    },
+    /// Send this peer something, so that it becomes a suspect if it does not answer.
+    Probe(NodeId),
+    /// The store lacks the node's version of the map: send it.
+    ShowMap,
+    /// The node cannot join, for this reason.
+    Rejected(String),
+}

@@ -1,0 +1,174 @@
+//! The map: slots to lanes, and lanes to nodes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Code, History, LaneId, NodeId, PodId, Slot, StripeId, Version};
+
+/// All that a cluster agrees on. It changes only by compare-and-swap in the store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Map {
+    /// The cluster that it describes.
+    pub cluster: ClusterId,
+    /// Its version, and all those that led to it.
+    pub history: History,
+    /// The shape of the stripes.
+    pub code: Code,
+    /// Keys the hash of every index.
+    pub seed: u64,
+    /// What operators may change while the cluster runs.
+    pub settings: Settings,
+    /// The nodes. One that holds a lane is never dropped.
+    pub members: BTreeMap<NodeId, Member>,
+    /// The stripes, by [`StripeId`].
+    pub stripes: Vec<Stripe>,
+    /// Every slot's data lane, in order of slot. This never changes.
+    pub slots: Vec<SlotRange>,
+}
+
+/// What operators may change while the cluster runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The most that one node sends for rebuilds, moves and scrubs.
+    pub repair_bytes_per_s: u64,
+    /// Raising this makes every parity lane check itself afresh, at once.
+    pub scrub_round: u64,
+}
+
+/// Neighbouring slots of one data lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotRange {
+    /// The first slot.
+    pub first: Slot,
+    /// The last slot.
+    pub last: Slot,
+    /// Their lane.
+    pub lane: LaneId,
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Where clients reach it, as `host:port`.
+    pub client_address: String,
+    /// Where other nodes reach it, as `host:port`.
+    pub peer_address: String,
+    /// Nodes with the same host fail together.
+    pub host: String,
+    /// So may hosts with the same rack.
+    pub rack: Option<String>,
+    /// The bound on its resident memory.
+    pub memory_bytes: Option<u64>,
+}
+
+/// A node in the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// What it says of itself.
+    pub profile: Profile,
+    /// Its pod.
+    pub pod: PodId,
+    /// Whether the controllers can reach it.
+    pub presence: Presence,
+    /// Whether an operator has asked for it to be emptied.
+    pub draining: bool,
+}
+
+/// Whether a node is there. Only advice: no answer depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    /// It reports, and its peers reach it.
+    Up,
+    /// It may come back with its data.
+    Silent,
+    /// Its port is closed, or another process has its address.
+    Dead,
+}
+
+/// Who holds the lanes of one stripe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    /// The version at which anything here last changed.
+    pub epoch: Version,
+    /// The k data places, never vacant, then the m parity places.
+    pub places: Vec<Option<Holder>>,
+    /// The planned move, if one is under way.
+    pub incoming: Option<Incoming>,
+    /// Too many lanes are away to replace any. Owners refuse writes and retract those that are
+    /// unsaved, so that all their keys stay readable.
+    pub halted: bool,
+}
+
+/// One node's tenure of one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The node.
+    pub node: NodeId,
+    /// The version at which the tenure began.
+    pub incarnation: Version,
+    /// Whether it has all the lane's bytes. A tenure that is whole from its start begins empty.
+    pub whole: bool,
+    /// It shares a failure domain with another lane of the stripe, and so only serves reads.
+    pub stand_in: bool,
+}
+
+/// A copy that is being filled, to take a place over once it is whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    /// The place.
+    pub place: u8,
+    /// The next holder. It keeps its incarnation at the switch.
+    pub holder: Holder,
+}
+
+/// Where a data lane's clients belong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// With its owner.
+    Owner(NodeId),
+    /// Its owner is away and cannot be replaced. Any node refuses its keys.
+    Lost,
+}
+
+impl Stripe {
+    /// Every holder with its place, the incoming one last.
+    pub fn holders(&self) -> impl Iterator<Item = (u8, Holder)> + '_ {
+        let placed =
+            (0..).zip(&self.places).filter_map(|(place, holder)| Some((place, (*holder)?)));
+        placed.chain(self.incoming.map(|incoming| (incoming.place, incoming.holder)))
+    }
+}
+
+impl Map {
+    /// Its version.
+    pub fn version(&self) -> Version {
+        self.history.latest()
+    }
+
+    /// One stripe.
+    pub fn stripe(&self, id: StripeId) -> &Stripe {
+        &self.stripes[usize::from(id.0)]
+    }
+
+    /// The data lane that holds `slot`.
+    pub fn lane_of(&self, slot: Slot) -> LaneId {
+        self.slots[self.slots.partition_point(|range| range.last < slot)].lane
+    }
+
+    /// The owner of a data lane.
+    pub fn owner(&self, lane: LaneId) -> Holder {
+        self.stripe(lane.stripe).places[usize::from(lane.place)]
+            .expect("data places are never vacant")
+    }
+
+    /// Where the clients of a data lane belong.
+    pub fn route(&self, lane: LaneId) -> Route {
+        let owner = self.owner(lane).node;
+        if self.stripe(lane.stripe).halted && self.members[&owner].presence != Presence::Up {
+            Route::Lost
+        } else {
+            Route::Owner(owner)
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What commands need of the node that runs them.
+
+use cluster::{LaneId, Map, NodeId, Vitals};
+use keyspace::{Halt, Keyspace};
+
+/// Why a transaction did not happen. Nothing has changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Not yet. The node will offer the same request again.
+    Wait,
+    /// Another node serves the lane: the client goes to this address.
+    Moved(String),
+    /// The whole error for the client, such as `OOM ...`, without the leading `-`.
+    Refused(&'static str),
+}
+
+/// The body of a transaction. It may run and then be rolled back, whatever it returns.
+pub type Work<'a> = &'a mut dyn FnMut(&mut Keyspace<'_>) -> Result<(), Halt>;
+
+/// The node, as one request sees it.
+pub trait Host {
+    /// Runs `work` on a data lane's keys, all or nothing.
+    ///
+    /// The node keeps the reply back until all that `work` saw and did is saved, and puts an error
+    /// in its place if that fails.
+    fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop>;
+
+    /// A number that stays the same for as long as only this node's transactions alter the lane's
+    /// keys, or `None` if the lane is not here.
+    fn tenure(&self, lane: LaneId) -> Option<u64>;
+
+    /// The map, once the cluster has formed.
+    fn map(&self) -> Option<&Map>;
+
+    /// This node.
+    fn id(&self) -> NodeId;
+
+    /// The node's figures, for `INFO`.
+    fn vitals(&mut self) -> Vitals;
+
+    /// The controllers' addresses.
+    fn controllers(&self) -> &[String];
+
+    /// The Unix time in microseconds. It stands still during a request.
+    fn unix_us(&self) -> u64;
+}

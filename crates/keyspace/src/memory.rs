@@ -1,0 +1,46 @@
+//! What the keyspace needs of the bytes that it lives in.
+
+/// Why a transaction cannot go on. Whoever owns the memory rolls it back, so pass this up with `?`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Halt {
+    /// The bytes are not here yet. The transaction will run again when they are.
+    Absent,
+    /// There is no room to grow, or the transaction has changed too much.
+    Full,
+}
+
+/// What a transaction's answer depends on, or what it altered. Keys go by their hashes.
+///
+/// Moving a record alters no key. Reclaiming an expired one does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Touch {
+    /// The answer depends on this key, or on its absence.
+    Read(u64),
+    /// This key was written or removed.
+    Changed(u64),
+    /// The answer depends on every key.
+    ReadAll,
+    /// Every key was removed.
+    ChangedAll,
+}
+
+/// One transaction on a flat range of bytes, which starts out empty.
+///
+/// Every byte that changes is sent over the network, and every page that is touched may have to
+/// be decoded first: touch few places.
+pub trait Memory {
+    /// How many bytes there are.
+    fn length(&self) -> u32;
+
+    /// The bytes at `offset`, which must lie within the length.
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt>;
+
+    /// Replaces bytes within the length. Long runs of bytes that stay the same cost nothing.
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt>;
+
+    /// Grows by zeros, or shrinks. Shrinking costs as much as writing the bytes that go.
+    fn resize(&mut self, length: u32) -> Result<(), Halt>;
+
+    /// Notes what the transaction meant by its reads and writes.
+    fn touch(&mut self, touch: Touch);
+}

@@ -1,0 +1,36 @@
+//! How a node is set up.
+
+use cluster::Profile;
+
+/// How a node is set up.
+#[derive(Clone)]
+pub struct Settings {
+    /// Its addresses, failure domains and bound on memory.
+    pub profile: Profile,
+    /// The address of every controller.
+    pub controllers: Vec<String>,
+    /// Must be random: the node's name comes from it.
+    pub seed: u64,
+    /// Confirms every read with the parities, and so trusts no clock.
+    pub confirm_reads: bool,
+    /// Checks the pages of reads against their checksums, as is always done for writes.
+    pub verify_reads: bool,
+    /// The most client connections.
+    pub max_clients: usize,
+    /// What the commands need to know.
+    pub commands: commands::Settings,
+    /// The process's resident memory in bytes, for reports alone.
+    pub resident_bytes: fn() -> u64,
+    /// The sizes of things.
+    pub scale: Scale,
+}
+
+/// The sizes of things. Every node of a cluster must use the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scale {
+    /// For real machines.
+    Real,
+    /// Pages, windows and bounds so small that a few keys reach every limit. Lanes live on the
+    /// heap and hold 1 MiB at most.
+    Miniature,
+}

@@ -1,0 +1,68 @@
+//! Planted bugs, and counts of the rare paths that a run reached.
+//!
+//! Both exist only in builds with debug assertions. In a release build [`keeps`] is the constant
+//! `true` and [`reach`] is nothing, so no setting can switch a bug on in production.
+
+use std::cell::{Cell, RefCell};
+
+/// Declares an enum whose variants can be listed, and have names for people.
+macro_rules! named {
+    ($(#[$about:meta])* $kind:ident { $($(#[$doc:meta])* $variant:ident = $name:literal,)* }) => {
+        $(#[$about])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum $kind { $($(#[$doc])* #[doc = concat!("\n\nNamed `", $name, "`.")] $variant,)* }
+
+        impl $kind {
+            /// Every one, in order.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Its name in the documents and on the command line.
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            /// The one with this name.
+            pub fn named(name: &str) -> Option<Self> {
+                Self::ALL.iter().copied().find(|one| one.name() == name)
+            }
+        }
+    };
+}
+
+mod rare;
+mod rule;
+
+pub use rare::Rare;
+pub use rule::Rule;
+
+/// Whether this build has the probes.
+pub const ENABLED: bool = cfg!(debug_assertions);
+
+thread_local! {
+    static DROPPED: Cell<Option<Rule>> = const { Cell::new(None) };
+    static REACHED: RefCell<[u64; Rare::ALL.len()]> = const { RefCell::new([0; Rare::ALL.len()]) };
+}
+
+/// Whether the code on this thread follows `rule`. It does, unless a test has planted a bug.
+#[inline]
+pub fn keeps(rule: Rule) -> bool {
+    !ENABLED || DROPPED.get() != Some(rule)
+}
+
+/// Makes the code on this thread break one rule, or none.
+pub fn plant(bug: Option<Rule>) {
+    DROPPED.set(bug);
+}
+
+/// Counts a visit to a rare path.
+#[inline]
+pub fn reach(path: Rare) {
+    if ENABLED {
+        REACHED.with_borrow_mut(|counts| counts[path as usize] += 1);
+    }
+}
+
+/// This thread's visits to each of [`Rare::ALL`] since the last call.
+pub fn take_reached() -> [u64; Rare::ALL.len()] {
+    REACHED.replace([0; Rare::ALL.len()])
+}

@@ -1,0 +1,1 @@
+//! The Redis wire format, RESP2 and RESP3.
