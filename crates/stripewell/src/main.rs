@@ -1,3 +1,47 @@
-//! The command line.
+//! The command line. Here the passive crates meet clocks, sockets and threads.
+#![allow(dead_code, unused_imports)]
 
-fn main() {}
+mod clock;
+mod door;
+mod logging;
+mod process;
+mod settings;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// An in-memory key-value store that survives crashes with parity instead of copies.
+#[derive(Parser)]
+#[command(name = "stripewell", version, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, in the foreground
+    Up(door::Args),
+
+    /// Run one node, which holds data and serves Redis clients
+    Node(door::Args),
+}
+
+fn main() -> ExitCode {
+    run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run() -> anyhow::Result<ExitCode> {
+    let Cli { command } = settings::parse()?;
+    logging::start()?;
+    process::prepare()?;
+    match command {
+        Command::Up(_) => anyhow::bail!("not built yet"),
+
+        Command::Node(_) => anyhow::bail!("not built yet"),
+    }
+}

@@ -1,0 +1,20 @@
+//! The real clocks. Both are read without entering the kernel.
+
+use cluster::{Instant, Now};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Both clocks.
+pub fn now() -> Now {
+    Now { instant: instant(), unix_us: micros(ClockId::Realtime) }
+}
+
+/// The clock of leases. `CLOCK_MONOTONIC` would not do: it stands still while the machine is
+/// suspended, and a lease would outlive the sleep.
+pub fn instant() -> Instant {
+    Instant(micros(ClockId::Boottime))
+}
+
+fn micros(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec.max(0) as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+}

@@ -1,0 +1,260 @@
+//! How two processes agree on a protocol version, and show each other the cluster secret without
+//! sending it. It touches no socket.
+//!
+//! ```text
+//! dialer                                  listener        hello:  8 B  "STRIPEWL"
+//!    | ------------- hello -----------------> |                   2 B  oldest version
+//!    | <------------ hello ------------------ |                   2 B  newest version
+//!    | ------------- proof -----------------> |                   1 B  role
+//!    | <--- ADMITTED, proof   or   DENIED --- |                  32 B  nonce
+//! ```
+//!
+//! A proof is an HMAC of the prover's side, both hellos and the TLS session. The side defeats
+//! reflection and the nonces replay. The dialer goes first, so a stranger is given nothing to
+//! try guesses against. The layout of a hello never changes: any two releases can read each other's.
+
+use std::fmt;
+
+use ring::hmac;
+
+use super::Keys;
+use crate::process;
+
+const MAGIC: &[u8; 8] = b"STRIPEWL";
+const HELLO_BYTES: usize = MAGIC.len() + 2 + 2 + 1 + 32;
+const PROOF_BYTES: usize = 32;
+const ADMITTED: u8 = 1;
+const DENIED: u8 = 0;
+
+/// The versions that this release speaks, of peer, control and operator messages alike. A release
+/// that changes any of them raises `newest` and keeps the version before, so that it can be rolled out.
+const SPOKEN: Versions = Versions { oldest: 1, newest: 1 };
+
+/// A range of protocol versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    oldest: u16,
+    newest: u16,
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} to {}", self.oldest, self.newest)
+    }
+}
+
+/// What a process is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It holds lanes.
+    Node = 1,
+    /// It keeps the map. It never dials.
+    Controller = 2,
+    /// A command such as `status`. It dials only controllers.
+    Operator = 3,
+}
+
+/// Why the other end was turned away, or turned us away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// It sent something else.
+    #[error("it does not speak Stripewell's cluster protocol: check the port")]
+    Garbage,
+    /// It sent a TLS record.
+    #[error("it speaks TLS and this end does not: give both the same --tls-ca")]
+    Tls,
+    /// No version is common to both.
+    #[error(
+        "it speaks protocol versions {theirs} and this end {ours}: upgrade the older of the two, \
+         one release at a time"
+    )]
+    Incompatible {
+        /// This end's.
+        ours: Versions,
+        /// The other's.
+        theirs: Versions,
+    },
+    /// It has no business at this door, or is not what was dialled.
+    #[error("it is in the wrong role ({0:?}) for this connection: check the port")]
+    WrongRole(Role),
+    /// One end lacks the other's secret.
+    #[error("its cluster secret differs: give both the same --secret-file or STRIPEWELL_SECRET")]
+    WrongSecret,
+}
+
+/// Who got through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pass {
+    /// What the other end is.
+    pub role: Role,
+    /// The highest version that both speak.
+    pub version: u16,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Dialer = 1,
+    Listener = 2,
+}
+
+#[derive(Clone, Copy)]
+enum Awaiting {
+    Hello,
+    Verdict(Pass),
+    Proof(Pass),
+}
+
+/// One end of a handshake.
+pub struct Handshake {
+    side: Side,
+    role: Role,
+    welcome: &'static [Role],
+    versions: Versions,
+    secret: hmac::Key,
+    /// The TLS session's binding, then each hello in the order sent.
+    transcript: Vec<u8>,
+    awaiting: Awaiting,
+    partial: Vec<u8>,
+}
+
+impl Handshake {
+    /// Starts as the `role` that dialled a `target`, by appending to `output`.
+    pub fn dial(
+        role: Role,
+        target: Role,
+        keys: &Keys,
+        binding: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Self {
+        let welcome = if target == Role::Node { &[Role::Node] } else { &[Role::Controller] };
+        let mut dialer = Self::new(Side::Dialer, role, welcome, keys.secret(), binding);
+        dialer.say_hello(output);
+        dialer
+    }
+
+    /// Starts as the `role` that accepted.
+    pub fn accept(role: Role, keys: &Keys, binding: &[u8]) -> Self {
+        let welcome: &[Role] =
+            if role == Role::Node { &[Role::Node] } else { &[Role::Node, Role::Operator] };
+        Self::new(Side::Listener, role, welcome, keys.secret(), binding)
+    }
+
+    fn new(
+        side: Side,
+        role: Role,
+        welcome: &'static [Role],
+        secret: hmac::Key,
+        tls: &[u8],
+    ) -> Self {
+        let (transcript, partial) = (tls.to_vec(), Vec::new());
+        let (versions, awaiting) = (SPOKEN, Awaiting::Hello);
+        Self { side, role, welcome, versions, secret, transcript, awaiting, partial }
+    }
+
+    /// How many more bytes complete the message that is awaited.
+    pub fn wanted(&self) -> usize {
+        let length = match self.awaiting {
+            Awaiting::Hello => HELLO_BYTES,
+            Awaiting::Verdict(_) => 1,
+            Awaiting::Proof(_) => PROOF_BYTES,
+        };
+        length - self.partial.len()
+    }
+
+    /// Takes from `input` what belongs to the handshake, and appends any answer to `output`. Send
+    /// that even after a refusal: it tells the other end why.
+    pub fn handle_bytes(
+        &mut self,
+        input: &mut &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<Pass>, Refusal> {
+        loop {
+            let (taken, rest) = input.split_at(self.wanted().min(input.len()));
+            self.partial.extend(taken);
+            *input = rest;
+            if let Awaiting::Hello = self.awaiting {
+                check_magic(&self.partial)?;
+            }
+            if self.wanted() > 0 {
+                return Ok(None);
+            }
+            let message = std::mem::take(&mut self.partial);
+            self.awaiting = match self.awaiting {
+                Awaiting::Hello => self.handle_hello(&message, output)?,
+                Awaiting::Verdict(pass) if message == [ADMITTED] => Awaiting::Proof(pass),
+                Awaiting::Verdict(_) => return Err(Refusal::WrongSecret),
+                Awaiting::Proof(pass) => {
+                    return self.handle_proof(&message, output).map(|()| Some(pass));
+                }
+            };
+        }
+    }
+
+    fn say_hello(&mut self, output: &mut Vec<u8>) {
+        let Versions { oldest, newest } = self.versions;
+        let (oldest, newest) = (oldest.to_le_bytes(), newest.to_le_bytes());
+        let nonce = process::random::<32>();
+        let hello = [&MAGIC[..], &oldest, &newest, &[self.role as u8], &nonce].concat();
+        self.transcript.extend(&hello);
+        output.extend(hello);
+    }
+
+    fn handle_hello(&mut self, hello: &[u8], output: &mut Vec<u8>) -> Result<Awaiting, Refusal> {
+        self.transcript.extend(hello);
+        if self.side == Side::Listener {
+            self.say_hello(output);
+        }
+        let pass = self.agree(&hello[MAGIC.len()..])?;
+        if self.side == Side::Listener {
+            return Ok(Awaiting::Proof(pass));
+        }
+        self.prove(output);
+        Ok(Awaiting::Verdict(pass))
+    }
+
+    fn agree(&self, fields: &[u8]) -> Result<Pass, Refusal> {
+        let number = |at: usize| u16::from_le_bytes([fields[at], fields[at + 1]]);
+        let (ours, theirs) = (self.versions, Versions { oldest: number(0), newest: number(2) });
+        let version = ours.newest.min(theirs.newest);
+        if version < ours.oldest.max(theirs.oldest) {
+            return Err(Refusal::Incompatible { ours, theirs });
+        }
+        let roles = [Role::Node, Role::Controller, Role::Operator];
+        match roles.into_iter().find(|&role| role as u8 == fields[4]) {
+            Some(role) if self.welcome.contains(&role) => Ok(Pass { role, version }),
+            Some(role) => Err(Refusal::WrongRole(role)),
+            None => Err(Refusal::Garbage),
+        }
+    }
+
+    fn handle_proof(&self, proof: &[u8], output: &mut Vec<u8>) -> Result<(), Refusal> {
+        let prover = if self.side == Side::Dialer { Side::Listener } else { Side::Dialer };
+        let checked = hmac::verify(&self.secret, &self.claim(prover), proof);
+        match (self.side, checked) {
+            (Side::Dialer, _) => {}
+            (Side::Listener, Err(_)) => output.push(DENIED),
+            (Side::Listener, Ok(())) => {
+                output.push(ADMITTED);
+                self.prove(output);
+            }
+        }
+        checked.map_err(|_| Refusal::WrongSecret)
+    }
+
+    fn prove(&self, output: &mut Vec<u8>) {
+        output.extend(hmac::sign(&self.secret, &self.claim(self.side)).as_ref());
+    }
+
+    fn claim(&self, prover: Side) -> Vec<u8> {
+        [&[prover as u8], &self.transcript[..]].concat()
+    }
+}
+
+/// Judges a hello by as much as has come, so that a stranger is not waited for.
+fn check_magic(start: &[u8]) -> Result<(), Refusal> {
+    match start {
+        [0x15 | 0x16, 0x03, ..] => Err(Refusal::Tls),
+        _ if start.iter().zip(MAGIC).all(|(got, due)| got == due) => Ok(()),
+        _ => Err(Refusal::Garbage),
+    }
+}

@@ -1,0 +1,72 @@
+//! Settings come from a flag, else the environment, else a TOML file, else the default.
+//!
+//! Each is declared once, as a flag: `--peer-listen` is also `STRIPEWELL_PEER_LISTEN`, and
+//! `peer-listen` in the file. All three pass the same checks.
+
+mod file;
+pub mod values;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use clap::builder::BoolishValueParser;
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command, Parser, value_parser};
+
+/// These take flags alone. They start clusters of their own, which a stray variable must not alter.
+const TOOLS: [&str; 2] = ["bench", "torture"];
+/// So do these: consent is given each time.
+const FLAGS_ONLY: [&str; 2] = ["yes", "json"];
+/// What the name of every environment variable starts with.
+pub const PREFIX: &str = "STRIPEWELL_";
+
+/// The command to run. A bad flag, or a call for help, ends the process.
+pub fn parse<Cli: Parser>() -> anyhow::Result<Cli> {
+    let command = Cli::command().mut_subcommands(with_other_sources);
+    let mut words: Vec<OsString> = std::env::args_os().collect();
+    if let Ok(given) = command.clone().ignore_errors(true).try_get_matches_from(&words)
+        && let Some((name, given)) = given.subcommand()
+        && let Ok(Some(path)) = given.try_get_one::<PathBuf>("config")
+    {
+        let unset = file::read(path, &command, name)?.into_iter();
+        let unset = unset.filter(|setting| !is_given(given, &setting.id));
+        // They go straight after the command's name, ahead of any `--` or inner command.
+        words.splice(2..2, unset.flat_map(|setting| setting.words));
+    }
+    Ok(Cli::from_arg_matches(&command.get_matches_from(words))?)
+}
+
+fn is_given(given: &ArgMatches, id: &clap::Id) -> bool {
+    given.value_source(id.as_str()).is_some_and(|source| source != ValueSource::DefaultValue)
+}
+
+fn with_other_sources(command: Command) -> Command {
+    if TOOLS.contains(&command.get_name()) {
+        return command;
+    }
+    let config = Arg::new("config")
+        .long("config")
+        .value_name("FILE")
+        .value_parser(value_parser!(PathBuf))
+        .help_heading(None::<&str>)
+        .help("A TOML file of settings, named as the flags are");
+    command.arg(config).mut_args(with_variable).after_help(
+        "Each option can also be set in the environment: --tls-key is STRIPEWELL_TLS_KEY.\n\
+         Flags override the environment, which overrides --config.",
+    )
+}
+
+fn with_variable(arg: Arg) -> Arg {
+    let Some(name) = setting_name(&arg) else { return arg };
+    let variable = format!("{PREFIX}{}", name.to_uppercase().replace('-', "_"));
+    let arg = arg.env(variable).hide_env(true);
+    if is_switch(&arg) { arg.value_parser(BoolishValueParser::new()) } else { arg }
+}
+
+fn setting_name(arg: &Arg) -> Option<&str> {
+    arg.get_long().filter(|name| !FLAGS_ONLY.contains(name))
+}
+
+fn is_switch(arg: &Arg) -> bool {
+    matches!(arg.get_action(), ArgAction::SetTrue)
+}
