@@ -1,0 +1,107 @@
+//! The words of a request, left where they arrived.
+
+use std::ops::Index;
+
+/// Where one word lies.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Span {
+    start: u32,
+    end: u32,
+}
+
+impl Span {
+    /// Requests are bounded far below 4 GiB.
+    pub(crate) fn new(start: usize, end: usize) -> Self {
+        Self { start: start as u32, end: end as u32 }
+    }
+
+    fn of(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.start as usize..self.end as usize]
+    }
+}
+
+/// The words of a request, the command's name first.
+#[derive(Clone, Copy, Debug)]
+pub struct Args<'a> {
+    pub(crate) bytes: &'a [u8],
+    pub(crate) spans: &'a [Span],
+}
+
+impl<'a> Args<'a> {
+    /// How many words there are.
+    #[inline]
+    pub fn len(self) -> usize {
+        self.spans.len()
+    }
+
+    /// Whether there are none.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.spans.is_empty()
+    }
+
+    /// One word, if there are that many.
+    #[inline]
+    pub fn get(self, index: usize) -> Option<&'a [u8]> {
+        self.spans.get(index).map(|span| span.of(self.bytes))
+    }
+
+    /// All but the first `count` words.
+    #[inline]
+    pub fn skip(self, count: usize) -> Self {
+        Self { spans: self.spans.get(count..).unwrap_or_default(), ..self }
+    }
+
+    /// Each word.
+    #[inline]
+    pub fn iter(self) -> impl ExactSizeIterator<Item = &'a [u8]> + Clone {
+        self.spans.iter().map(move |span| span.of(self.bytes))
+    }
+
+    /// The words two by two. An odd one at the end is left out.
+    pub fn pairs(self) -> impl ExactSizeIterator<Item = (&'a [u8], &'a [u8])> + Clone {
+        self.spans.chunks_exact(2).map(move |pair| (pair[0].of(self.bytes), pair[1].of(self.bytes)))
+    }
+}
+
+impl Index<usize> for Args<'_> {
+    type Output = [u8];
+
+    #[inline]
+    fn index(&self, index: usize) -> &[u8] {
+        self.spans[index].of(self.bytes)
+    }
+}
+
+/// Words that outlive the input that they came in.
+#[derive(Clone, Debug, Default)]
+pub struct OwnedArgs {
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) spans: Vec<Span>,
+}
+
+impl OwnedArgs {
+    /// Adds a word.
+    pub fn push(&mut self, word: &[u8]) {
+        self.spans.push(Span::new(self.bytes.len(), self.bytes.len() + word.len()));
+        self.bytes.extend_from_slice(word);
+    }
+
+    /// The words.
+    pub fn as_args(&self) -> Args<'_> {
+        Args { bytes: &self.bytes, spans: &self.spans }
+    }
+
+    /// The memory that they take.
+    pub fn held_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.capacity() + self.spans.capacity() * size_of::<Span>()
+    }
+}
+
+impl<'a> FromIterator<&'a [u8]> for OwnedArgs {
+    fn from_iter<I: IntoIterator<Item = &'a [u8]>>(words: I) -> Self {
+        let mut args = Self::default();
+        words.into_iter().for_each(|word| args.push(word));
+        args
+    }
+}

@@ -1,0 +1,184 @@
+//! Finding requests in a client's bytes.
+//!
+//! Nothing is copied, and nothing is sized by what the client claims. A request that trickles in
+//! is skimmed once as it comes, by [`Progress`], and read a second time when it is whole.
+
+use crate::args::{Args, OwnedArgs, Span};
+use crate::{inline, parse_integer};
+
+/// The longest inline request.
+const MAX_INLINE_BYTES: usize = 64 * 1024;
+/// A header is a marker, a sign, nineteen digits and a line end.
+const MAX_HEADER_BYTES: usize = 23;
+/// Room for this many words is kept between requests.
+const KEPT_SPANS: usize = 1024;
+
+/// How large a request may be.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Its length on the wire.
+    pub bytes: u32,
+    /// Its words.
+    pub words: u32,
+}
+
+/// Input after which the next request cannot be found. The connection must close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadRequest {
+    /// The count of words is not a number.
+    #[error("invalid multibulk length")]
+    Count,
+    /// A word's length is not a number, or is not its length.
+    #[error("invalid bulk length")]
+    Length,
+    /// Something else stands where a word should.
+    #[error("expected '$', got '{}'", .0.escape_ascii())]
+    Marker(u8),
+    /// A quote is left open.
+    #[error("unbalanced quotes in request")]
+    Quotes,
+    /// It is longer than this.
+    #[error("a request may take at most {0} bytes")]
+    TooLong(usize),
+    /// It has more words than this.
+    #[error("a request may have at most {0} arguments")]
+    TooManyWords(u32),
+}
+
+/// A whole request. It has no words if it was a blank line.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    /// Its words.
+    pub args: Args<'a>,
+    /// Its length on the wire.
+    pub length: usize,
+}
+
+/// How much of one connection's unfinished request has been skimmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    offset: usize,
+    words_left: usize,
+}
+
+/// Room for the words of one request at a time. Many connections can share it.
+#[derive(Debug, Default)]
+pub struct Parser {
+    words: OwnedArgs,
+}
+
+impl Parser {
+    /// The first request in `input`, once it is whole.
+    ///
+    /// After `Ok(None)`, the next `input` with this `progress` must start with the same bytes.
+    #[inline]
+    pub fn parse<'a>(
+        &'a mut self,
+        input: &'a [u8],
+        progress: &mut Progress,
+        limits: Limits,
+    ) -> Result<Option<Request<'a>>, BadRequest> {
+        self.words.spans.clear();
+        self.words.spans.shrink_to(KEPT_SPANS);
+        match input.first() {
+            None => Ok(None),
+            Some(b'*') => self.multibulk(input, progress, limits),
+            Some(_) => self.inline(input, progress, limits),
+        }
+    }
+
+    #[inline]
+    fn multibulk<'a>(
+        &'a mut self,
+        input: &'a [u8],
+        progress: &mut Progress,
+        limits: Limits,
+    ) -> Result<Option<Request<'a>>, BadRequest> {
+        if progress.words_left > 0 && !progress.advance(input, limits, |_| ())? {
+            return Ok(None);
+        }
+        let Some((count, offset)) = header(input, BadRequest::Count)? else { return Ok(None) };
+        if count > i64::from(limits.words) {
+            return Err(BadRequest::TooManyWords(limits.words));
+        }
+        *progress = Progress { offset, words_left: count.max(0) as usize };
+        if !progress.advance(input, limits, |span| self.words.spans.push(span))? {
+            return Ok(None);
+        }
+        let args = Args { bytes: input, spans: &self.words.spans };
+        Ok(Some(Request { args, length: std::mem::take(progress).offset }))
+    }
+
+    #[cold]
+    fn inline(
+        &mut self,
+        input: &[u8],
+        progress: &mut Progress,
+        limits: Limits,
+    ) -> Result<Option<Request<'_>>, BadRequest> {
+        let limit = MAX_INLINE_BYTES.min(limits.bytes as usize);
+        let window = &input[..input.len().min(limit)];
+        let Some(found) = memchr::memchr(b'\n', &window[progress.offset..]) else {
+            progress.offset = window.len();
+            return if window.len() < limit { Ok(None) } else { Err(BadRequest::TooLong(limit)) };
+        };
+        let end = std::mem::take(progress).offset + found;
+        self.words.bytes.clear();
+        inline::split(&input[..end], &mut self.words).ok_or(BadRequest::Quotes)?;
+        Ok(Some(Request { args: self.words.as_args(), length: end + 1 }))
+    }
+}
+
+impl Progress {
+    /// Passes over the words that are whole, and tells whether that was all of them.
+    #[inline]
+    fn advance(
+        &mut self,
+        input: &[u8],
+        limits: Limits,
+        mut found: impl FnMut(Span),
+    ) -> Result<bool, BadRequest> {
+        while self.words_left > 0 {
+            let rest = &input[self.offset..];
+            match rest.first() {
+                None => return Ok(false),
+                Some(b'$') => {}
+                Some(&other) => return Err(BadRequest::Marker(other)),
+            }
+            let Some((length, skip)) = header(rest, BadRequest::Length)? else { return Ok(false) };
+            let start = self.offset + skip;
+            let end = start + usize::try_from(length).map_err(|_| BadRequest::Length)?;
+            if end + 2 > limits.bytes as usize {
+                return Err(BadRequest::TooLong(limits.bytes as usize));
+            }
+            match input.get(end..end + 2) {
+                None => return Ok(false),
+                Some(b"\r\n") => found(Span::new(start, end)),
+                Some(_) => return Err(BadRequest::Length),
+            }
+            *self = Self { offset: end + 2, words_left: self.words_left - 1 };
+        }
+        Ok(true)
+    }
+}
+
+/// The number in a line such as `$5`, and the length of the line.
+#[inline]
+fn header(input: &[u8], bad: BadRequest) -> Result<Option<(i64, usize)>, BadRequest> {
+    let digit = |byte: u8| i64::from(byte - b'0');
+    match *input {
+        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((digit(ones), 4))),
+        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((digit(tens) * 10 + digit(ones), 5)))
+        }
+        _ => long_header(input, bad),
+    }
+}
+
+fn long_header(input: &[u8], bad: BadRequest) -> Result<Option<(i64, usize)>, BadRequest> {
+    let Some(end) = input.iter().take(MAX_HEADER_BYTES).position(|&byte| byte == b'\n') else {
+        return if input.len() < MAX_HEADER_BYTES { Ok(None) } else { Err(bad) };
+    };
+    let number = input[1..end].strip_suffix(b"\r").and_then(parse_integer).ok_or(bad)?;
+    Ok(Some((number, end + 1)))
+}

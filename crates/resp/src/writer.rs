@@ -1,0 +1,195 @@
+//! Writing replies, in whichever protocol the client chose.
+
+/// The versions of the protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    /// What a connection starts with.
+    #[default]
+    Resp2 = 2,
+    /// Adds maps, sets, a single null and more kinds of number.
+    Resp3 = 3,
+}
+
+/// Appends replies to a buffer. What RESP2 lacks is written as Redis writes it there.
+#[derive(Debug)]
+pub struct Writer<'a> {
+    out: &'a mut Vec<u8>,
+    /// The protocol of what is written next.
+    pub protocol: Protocol,
+}
+
+/// Appends a request with these words.
+pub fn encode_request<W: AsRef<[u8]>>(out: &mut Vec<u8>, words: &[W]) {
+    Writer::new(out, Protocol::Resp2).bulks(words);
+}
+
+impl<'a> Writer<'a> {
+    /// Writes after what `out` already holds.
+    #[inline]
+    pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
+        Self { out, protocol }
+    }
+
+    /// The same writer, for a shorter while.
+    #[inline]
+    pub fn reborrow(&mut self) -> Writer<'_> {
+        Writer { out: self.out, protocol: self.protocol }
+    }
+
+    /// Where the next reply will start.
+    #[inline]
+    pub fn mark(&self) -> usize {
+        self.out.len()
+    }
+
+    /// What was written after `mark`.
+    #[inline]
+    pub fn since(&self, mark: usize) -> &[u8] {
+        &self.out[mark..]
+    }
+
+    /// Takes back what was written after `mark`.
+    #[inline]
+    pub fn rewind(&mut self, mark: usize) {
+        self.out.truncate(mark);
+    }
+
+    /// Bytes that are already encoded.
+    #[inline]
+    pub fn raw(&mut self, bytes: &[u8]) {
+        self.out.extend_from_slice(bytes);
+    }
+
+    /// `OK`.
+    #[inline]
+    pub fn ok(&mut self) {
+        self.raw(b"+OK\r\n");
+    }
+
+    /// A one-line status.
+    pub fn simple(&mut self, text: impl AsRef<[u8]>) {
+        self.line(b'+', text.as_ref());
+    }
+
+    /// An error, which starts with its code, such as `ERR`.
+    pub fn error(&mut self, text: impl AsRef<[u8]>) {
+        self.line(b'-', text.as_ref());
+    }
+
+    /// An integer.
+    #[inline]
+    pub fn integer(&mut self, value: i64) {
+        self.number(b':', value);
+    }
+
+    /// An integer that counts something.
+    #[inline]
+    pub fn count(&mut self, value: usize) {
+        self.number(b':', value);
+    }
+
+    /// Any bytes.
+    #[inline]
+    pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
+        let bytes = bytes.as_ref();
+        self.out.reserve(bytes.len() + 16);
+        self.number(b'$', bytes.len());
+        self.raw(bytes);
+        self.raw(b"\r\n");
+    }
+
+    /// Any bytes, or null.
+    #[inline]
+    pub fn optional_bulk(&mut self, bytes: Option<impl AsRef<[u8]>>) {
+        match bytes {
+            Some(bytes) => self.bulk(bytes),
+            None => self.null(),
+        }
+    }
+
+    /// An array of bulks.
+    pub fn bulks<W: AsRef<[u8]>>(&mut self, words: &[W]) {
+        self.array(words.len());
+        words.iter().for_each(|word| self.bulk(word));
+    }
+
+    /// Null, where a bulk was expected.
+    #[inline]
+    pub fn null(&mut self) {
+        self.raw(self.either(b"$-1\r\n", b"_\r\n"));
+    }
+
+    /// Null, where an array was expected.
+    pub fn null_array(&mut self) {
+        self.raw(self.either(b"*-1\r\n", b"_\r\n"));
+    }
+
+    /// The start of an array of `length` replies.
+    pub fn array(&mut self, length: usize) {
+        self.number(b'*', length);
+    }
+
+    /// The start of a set of `length` replies.
+    pub fn set(&mut self, length: usize) {
+        self.number(self.either(b'*', b'~'), length);
+    }
+
+    /// The start of a map of `pairs` keys, each followed by its value.
+    pub fn map(&mut self, pairs: usize) {
+        self.number(self.either(b'*', b'%'), self.either(pairs * 2, pairs));
+    }
+
+    /// A key of a map. Its value comes next.
+    pub fn key(&mut self, name: &str) -> &mut Self {
+        self.bulk(name);
+        self
+    }
+
+    /// True or false.
+    pub fn boolean(&mut self, value: bool) {
+        match self.protocol {
+            Protocol::Resp2 => self.integer(value.into()),
+            Protocol::Resp3 => self.raw(if value { b"#t\r\n" } else { b"#f\r\n" }),
+        }
+    }
+
+    /// A floating-point number, already spelled.
+    pub fn double(&mut self, text: &str) {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => self.line(b',', text.as_bytes()),
+        }
+    }
+
+    /// Text for people to read as it is.
+    pub fn verbatim(&mut self, text: &str) {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => {
+                self.number(b'=', "txt:".len() + text.len());
+                self.raw(b"txt:");
+                self.raw(text.as_bytes());
+                self.raw(b"\r\n");
+            }
+        }
+    }
+
+    #[inline]
+    fn either<T>(&self, resp2: T, resp3: T) -> T {
+        if self.protocol == Protocol::Resp2 { resp2 } else { resp3 }
+    }
+
+    #[inline]
+    fn number(&mut self, marker: u8, value: impl itoa::Integer) {
+        self.out.push(marker);
+        self.raw(itoa::Buffer::new().format(value).as_bytes());
+        self.raw(b"\r\n");
+    }
+
+    /// Line ends become spaces, so that quoted input cannot forge a reply.
+    fn line(&mut self, marker: u8, text: &[u8]) {
+        self.out.push(marker);
+        self.out.extend(text.iter().map(|&b| if matches!(b, b'\r' | b'\n') { b' ' } else { b }));
+        self.raw(b"\r\n");
+    }
+}

@@ -1,0 +1,100 @@
+//! What one side writes, the other reads, however it is cut up.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use stripewell_resp::{
+    BadRequest, Limits, Parser, Progress, Protocol, Reply, Writer, encode_request, parse_integer,
+};
+
+const LIMITS: Limits = Limits { bytes: 4096, words: 64 };
+
+type Parsed = Result<Option<(Vec<Vec<u8>>, usize)>, BadRequest>;
+
+/// Offers `input` in ever longer prefixes, `stride` bytes more each time.
+fn trickle(input: &[u8], stride: usize) -> Parsed {
+    let (mut parser, mut progress) = (Parser::default(), Progress::default());
+    for end in (0..input.len()).step_by(stride).chain([input.len()]) {
+        if let Some(request) = parser.parse(&input[..end], &mut progress, LIMITS)? {
+            return Ok(Some((request.args.iter().map(Vec::from).collect(), request.length)));
+        }
+    }
+    Ok(None)
+}
+
+fn parse(input: &[u8]) -> Parsed {
+    trickle(input, usize::MAX)
+}
+
+#[test]
+fn inline_requests_have_quotes_and_escapes() {
+    let (words, _) = parse(b"set  \"a b\\x41\\n\" 'it\\'s\\n' \"\"\r\n").unwrap().unwrap();
+    assert_eq!(words, [&b"set"[..], b"a bA\n", b"it's\\n", b""]);
+    assert_eq!(parse(b"get \"a\n"), Err(BadRequest::Quotes));
+    assert_eq!(parse(b"get \"a\"b\n"), Err(BadRequest::Quotes));
+}
+
+#[test]
+fn claims_beyond_the_limits_are_refused_before_the_bytes_come() {
+    assert_eq!(parse(b"*65\r\n"), Err(BadRequest::TooManyWords(64)));
+    assert_eq!(parse(b"*1\r\n$9223372036854775807\r\n"), Err(BadRequest::TooLong(4096)));
+    assert_eq!(parse(&[b'a'; 4096]), Err(BadRequest::TooLong(4096)));
+    assert_eq!(parse(b"*1\r\n$-1\r\n"), Err(BadRequest::Length));
+    assert_eq!(parse(b"*1\r\n$1\r\nab\r\n"), Err(BadRequest::Length));
+    assert_eq!(parse(b"*1\r\n:1\r\n"), Err(BadRequest::Marker(b':')));
+}
+
+#[test]
+fn words_that_were_skimmed_are_not_read_again_until_the_request_is_whole() {
+    let (mut parser, mut progress) = (Parser::default(), Progress::default());
+    assert!(parser.parse(b"*3\r\n$1\r\na\r\n", &mut progress, LIMITS).unwrap().is_none());
+    let first_word_spoiled = b"*3\r\n???????$1\r\nb\r\n";
+    assert!(parser.parse(first_word_spoiled, &mut progress, LIMITS).unwrap().is_none());
+}
+
+#[test]
+fn every_kind_of_reply_reads_back() {
+    let mut bytes = Vec::new();
+    let mut writer = Writer::new(&mut bytes, Protocol::Resp3);
+    writer.array(6);
+    writer.map(1);
+    writer.key("k").integer(-7);
+    writer.error("ERR two\r\nlines");
+    writer.null();
+    writer.boolean(true);
+    writer.double("1.5");
+    writer.verbatim("text");
+
+    let expected = Reply::Array(vec![
+        Reply::Map(vec![(Reply::Bulk(b"k"), Reply::Integer(-7))]),
+        Reply::Error(b"ERR two  lines"),
+        Reply::Null,
+        Reply::Boolean(true),
+        Reply::Double(b"1.5"),
+        Reply::Bulk(b"text"),
+    ]);
+    assert_eq!(Reply::parse(&bytes), Ok(Some((expected, bytes.len()))));
+    assert!((0..bytes.len()).all(|end| Reply::parse(&bytes[..end]) == Ok(None)));
+}
+
+proptest! {
+    #[test]
+    fn requests_read_back(words in vec(vec(any::<u8>(), 0..200), 0..8), stride in 1..50usize) {
+        let mut bytes = Vec::new();
+        encode_request(&mut bytes, &words);
+        let length = bytes.len();
+        bytes.extend(b"*1\r\n");
+        prop_assert_eq!(trickle(&bytes, stride), Ok(Some((words, length))));
+    }
+
+    #[test]
+    fn garbage_means_the_same_however_it_is_cut(text in "([*$%][-0-3]{0,2}\r\n|[a\"' \\\\]|\r\n){0,12}") {
+        prop_assert_eq!(trickle(text.as_bytes(), 1), parse(text.as_bytes()));
+        let _ = Reply::parse(text.as_bytes());
+    }
+
+    #[test]
+    fn an_integer_has_one_spelling(text in "[-+ ]?[0-9]{0,3}|-?922337203685477580[0-9]{1,2}") {
+        let expected = text.parse::<i64>().ok().filter(|number| number.to_string() == text);
+        prop_assert_eq!(parse_integer(text.as_bytes()), expected);
+    }
+}
