@@ -1,0 +1,64 @@
+//! Finds which process is at the other end of a loopback connection.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
+
+// The names are those of sock_diag(7).
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const NLM_F_REQUEST: u16 = 1;
+const AF_INET: u8 = 2;
+const IPPROTO_TCP: u8 = 6;
+const REQUEST_BYTES: u32 = 72;
+const INODE_OFFSET: usize = 84;
+
+/// A socket, by the name that `/proc/PID/fd` gives it.
+pub struct Socket(PathBuf);
+
+impl Socket {
+    /// The socket that dialled port `to` from port `from`.
+    ///
+    /// This asks the kernel for that one socket: reading `/proc/net/tcp` takes 16 ms.
+    pub fn that_dialled(from: u16, to: u16) -> Option<Self> {
+        let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
+        let kernel =
+            net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol).ok()?;
+        net::send(&kernel, &request(from, to), SendFlags::empty()).ok()?;
+        let mut reply = [0; 512];
+        net::recv(&kernel, &mut reply, RecvFlags::empty()).ok()?;
+
+        let found = reply[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
+        let inode = u32::from_ne_bytes(*reply[INODE_OFFSET..].first_chunk()?);
+        found.then(|| Self(format!("socket:[{inode}]").into()))
+    }
+
+    /// Whether process `pid` holds it.
+    pub fn is_held_by(&self, pid: u32) -> bool {
+        let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target == self.0))
+    }
+}
+
+/// An `nlmsghdr`, then an `inet_diag_req_v2`.
+fn request(from: u16, to: u16) -> Vec<u8> {
+    let loopback = [&Ipv4Addr::LOCALHOST.octets()[..], &[0; 12]].concat();
+    let (sequence_and_sender, any_state, any_interface, no_cookie) =
+        ([0; 8], [!0; 4], [0; 4], [!0; 8]);
+    let fields: [&[u8]; _] = [
+        &REQUEST_BYTES.to_ne_bytes(),
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &NLM_F_REQUEST.to_ne_bytes(),
+        &sequence_and_sender,
+        &[AF_INET, IPPROTO_TCP, 0, 0],
+        &any_state,
+        &from.to_be_bytes(),
+        &to.to_be_bytes(),
+        &loopback,
+        &loopback,
+        &any_interface,
+        &no_cookie,
+    ];
+    fields.concat()
+}

@@ -1,0 +1,62 @@
+//! Ports that no other rig on this machine will take.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
+
+use anyhow::{Context, Result};
+
+/// Below the ports that the kernel gives to outgoing connections.
+const RANGE: Range<u16> = 26_000..32_700;
+
+/// A loopback port, reserved for as long as this lives. It prints as `host:port`.
+///
+/// The reservation is a name in the abstract socket namespace, so it holds while nothing listens
+/// on the port, as after a kill, and ends with this process.
+#[derive(Debug)]
+pub struct Port {
+    number: u16,
+    _claim: UnixDatagram,
+}
+
+impl Port {
+    /// Reserves any free port.
+    pub fn reserve() -> Result<Self> {
+        Ok(Self::reserve_run(1)?.remove(0))
+    }
+
+    /// Reserves `count` free ports in a row.
+    pub fn reserve_run(count: u16) -> Result<Vec<Self>> {
+        let firsts = std::iter::repeat_with(|| fastrand::u16(RANGE.start..RANGE.end - count));
+        firsts
+            .take(RANGE.len())
+            .find_map(|first| (first..first + count).map(Self::claim).collect())
+            .with_context(|| format!("no {count} free ports in a row within {RANGE:?}"))
+    }
+
+    fn claim(number: u16) -> Option<Self> {
+        let name = net::SocketAddr::from_abstract_name(format!("stripewell-port-{number}")).ok()?;
+        let port = Self { number, _claim: UnixDatagram::bind_addr(&name).ok()? };
+        // A listener would answer a dial; binding to find out could leak into a forked child.
+        let taken = TcpStream::connect(port.address()).is_ok();
+        (!taken).then_some(port)
+    }
+
+    /// Its number.
+    pub fn number(&self) -> u16 {
+        self.number
+    }
+
+    /// Its address.
+    pub fn address(&self) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.number).into()
+    }
+}
+
+impl fmt::Display for Port {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.address().fmt(out)
+    }
+}
