@@ -1,7 +1,9 @@
 //! The controller, as a state machine.
 #![allow(unused_variables, dead_code)]
 
-use crate::{Code, FromNode, Instant, Now, StoreReply, StoreRequest, ToNode};
+use crate::{
+    Code, FromNode, Instant, Now, Order, Reply, Status, StoreReply, StoreRequest, Ticket, ToNode,
+};
 
 /// How to form the cluster, if there is none yet.
 #[derive(Clone, Debug)]
@@ -29,6 +31,8 @@ pub enum Output {
     Close(Session),
     /// Ask the store, and always come back with a reply.
     Store(StoreRequest),
+    /// Answer an operator.
+    Reply(Ticket, Reply),
 }
 
 /// One controller. All that it must not lose is in the store.
@@ -52,6 +56,21 @@ impl Controller {
 
     /// The store has replied.
     pub fn handle_store(&mut self, reply: StoreReply, now: Now) {
+        todo!()
+    }
+
+    /// An operator has asked for something. One [`Output::Reply`] will bear the ticket.
+    pub fn handle_order(&mut self, ticket: Ticket, order: Order, now: Now) {
+        todo!()
+    }
+
+    /// How the cluster is, as of the latest event.
+    pub fn status(&self) -> Status {
+        todo!()
+    }
+
+    /// Its map, once it has one.
+    pub fn map(&self) -> Option<&std::sync::Arc<crate::Map>> {
         todo!()
     }
 

@@ -1,20 +1,27 @@
-//! How the map changes, and how a holder of it knows that a change is its own map's future.
+//! The versions that led to a map, by which its holder tells its own past from another timeline.
 //!
 //! A store that is restored from an old copy could give one version number two meanings. So a
-//! controller that did not write the previous version starts a new run of numbers, from its Unix
+//! controller that did not write the previous version starts a new run of numbers, beyond its Unix
 //! time in microseconds, and the map lists the runs that led to it.
-#![allow(unused_variables, dead_code)]
-
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Map, Member, NodeId, Settings, Stripe, StripeId, Version};
+use crate::{Rejection, Version};
+
+/// Beyond this many runs the oldest two are merged, gap and all. A fork that old has long since
+/// been evicted, while a node that merely slept that long must still be able to catch up.
+const MAX_RUNS: usize = 256;
+/// Leaves room to count on from any version.
+const LAST_VERSION: Version = Version(u64::MAX / 2);
+
+/// The first and the last of some consecutive versions.
+pub type Run = (Version, Version);
 
 /// The versions that led to a map, as runs of consecutive numbers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Run>", into = "Vec<Run>")]
 pub struct History {
-    runs: Vec<(Version, Version)>,
+    runs: Vec<Run>,
 }
 
 impl History {
@@ -33,65 +40,79 @@ impl History {
         let run = self.runs.partition_point(|&(_, last)| last < version);
         self.runs.get(run).is_some_and(|&(first, _)| first <= version)
     }
-}
 
-/// One step from a version of the map to the next.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Change {
-    /// The cluster.
-    pub cluster: ClusterId,
-    /// The version that it applies to.
-    pub from: Version,
-    /// The version that it makes.
-    pub to: Version,
-    /// New settings.
-    pub settings: Option<Settings>,
-    /// Members that are added, altered or dropped.
-    pub members: Vec<(NodeId, Option<Member>)>,
-    /// Stripes that are altered.
-    pub stripes: Vec<(StripeId, Stripe)>,
-}
-
-/// What brings a map up to date.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Update {
-    /// The steps, in order. Those already taken are passed over.
-    Changes(Vec<Change>),
-    /// The whole map, for one who is too far behind.
-    Whole(Arc<Map>),
-}
-
-/// Why an update was not taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Rejection {
-    /// It is of another cluster.
-    #[error("the map is of another cluster")]
-    OtherCluster,
-    /// It does not follow from the map at hand.
-    #[error("the map does not follow from this one")]
-    Unrelated,
-    /// It breaks the map's own rules.
-    #[error("the map is malformed")]
-    Malformed,
-}
-
-/// A map that only ever moves forward, with its latest changes for those who are behind.
-#[derive(Debug, Default)]
-pub struct MapLog {}
-
-impl MapLog {
-    /// The map, once there is one.
-    pub fn map(&self) -> Option<&Arc<Map>> {
-        todo!()
+    /// The versions after `version` and before the latest.
+    pub(crate) fn between(&self, version: Version) -> Vec<Run> {
+        let (low, high) = (Version(version.0 + 1), Version(self.latest().0.saturating_sub(1)));
+        let clipped = self.runs.iter().map(|&(first, last)| (first.max(low), last.min(high)));
+        clipped.filter(|(first, last)| first <= last).collect()
     }
 
-    /// Takes an update, and tells whether the map moved. Old news is not an error.
-    pub fn apply(&mut self, update: Update) -> Result<bool, Rejection> {
-        todo!()
+    /// This history, continued by way of `between` to `latest`.
+    pub(crate) fn continued(&self, between: &[Run], latest: Version) -> Result<Self, Rejection> {
+        Self::try_from([&self.runs, between, &[(latest, latest)]].concat())
+    }
+}
+
+impl TryFrom<Vec<Run>> for History {
+    type Error = Rejection;
+
+    fn try_from(given: Vec<Run>) -> Result<Self, Rejection> {
+        let mut runs: Vec<Run> = Vec::with_capacity(given.len());
+        for (first, last) in given {
+            match runs.last_mut() {
+                _ if first > last || last > LAST_VERSION => return Err(Rejection::Malformed),
+                Some((_, end)) if first <= *end => return Err(Rejection::Malformed),
+                Some((_, end)) if first.0 == end.0 + 1 => *end = last,
+                _ => runs.push((first, last)),
+            }
+        }
+        let (origin, _) = *runs.first().ok_or(Rejection::Malformed)?;
+        runs.drain(..runs.len().saturating_sub(MAX_RUNS));
+        runs[0].0 = origin;
+        Ok(Self { runs })
+    }
+}
+
+impl From<History> for Vec<Run> {
+    fn from(history: History) -> Self {
+        history.runs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn through(versions: impl IntoIterator<Item = u64>) -> History {
+        let step = |history: History, version| history.continued(&[], Version(version)).unwrap();
+        versions.into_iter().fold(History::starting_at(Version(1)), step)
     }
 
-    /// What a holder of `version` lacks, if this map is its future.
-    pub fn update_from(&self, version: Option<Version>) -> Option<Update> {
-        todo!()
+    #[test]
+    fn the_numbers_that_a_jump_passed_over_are_not_included() {
+        let history = through([2, 3, 10, 11]);
+        let included: Vec<_> = (0..13).filter(|&n| history.includes(Version(n))).collect();
+        assert_eq!(included, [1, 2, 3, 10, 11]);
+    }
+
+    #[test]
+    fn several_steps_can_be_taken_as_one() {
+        let (early, late) = (through([2]), through([2, 3, 10, 11, 20]));
+        assert_eq!(early.continued(&late.between(early.latest()), late.latest()), Ok(late));
+    }
+
+    #[test]
+    fn a_long_history_stays_small_and_disowns_none_of_its_past() {
+        let history = through((1..1000).map(|n| n * 10));
+        assert_eq!(history.runs.len(), MAX_RUNS);
+        assert!((1..1000).all(|n| history.includes(Version(n * 10))));
+        assert!(!history.includes(Version(9985)));
+    }
+
+    #[test]
+    fn a_history_never_goes_back() {
+        assert!(through([5]).continued(&[], Version(5)).is_err());
+        assert!(History::try_from(vec![]).is_err());
     }
 }

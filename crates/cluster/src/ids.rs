@@ -1,6 +1,7 @@
 //! The names of things.
 
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -71,4 +72,43 @@ pub struct Code {
     pub k: u8,
     /// Parity lanes, from 1 to 3.
     pub m: u8,
+}
+
+impl Code {
+    /// The most data lanes.
+    pub const MAX_K: u8 = 10;
+    /// The most parity lanes.
+    pub const MAX_M: u8 = 3;
+
+    /// How many lanes a stripe has.
+    pub fn width(self) -> usize {
+        usize::from(self.k) + usize::from(self.m)
+    }
+
+    /// Whether k and m are within their bounds.
+    pub fn is_supported(self) -> bool {
+        (2..=Self::MAX_K).contains(&self.k) && (1..=Self::MAX_M).contains(&self.m)
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}+{}", self.k, self.m)
+    }
+}
+
+/// The text names no code that is supported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("write the code as K+M, such as 4+2, with K from 2 to 10 and M from 1 to 3")]
+pub struct BadCode;
+
+impl FromStr for Code {
+    type Err = BadCode;
+
+    fn from_str(text: &str) -> Result<Self, BadCode> {
+        let (k, m) = text.split_once('+').ok_or(BadCode)?;
+        let number = |text: &str| text.parse().map_err(|_| BadCode);
+        let code = Self { k: number(k)?, m: number(m)? };
+        code.is_supported().then_some(code).ok_or(BadCode)
+    }
 }

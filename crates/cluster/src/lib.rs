@@ -1,21 +1,32 @@
 //! The map, placement, leases and the controller's decisions. Knows nothing of keys or pages.
 
+mod change;
 mod control;
 mod controller;
 mod history;
 mod ids;
+mod log;
 mod map;
+mod order;
+mod status;
 mod store;
 mod time;
 mod vitals;
 pub mod wire;
 
+pub use change::{Change, Rejection};
 pub use control::{Beat, FromNode, Sign, ToNode};
 pub use controller::{Controller, Founding, Output, Session};
-pub use history::{Change, History, MapLog, Rejection, Update};
-pub use ids::{ClusterId, Code, LaneId, NodeId, PodId, Slot, StripeId, Version};
+pub use history::History;
+pub use ids::{BadCode, ClusterId, Code, LaneId, NodeId, PodId, Slot, StripeId, Version};
+pub use log::{MapLog, Update};
 pub use map::{
     Holder, Incoming, Map, Member, Presence, Profile, Route, Settings, SlotRange, Stripe,
+};
+pub use order::{Order, Reply, Ticket};
+pub use status::{
+    Health, Memory, NodeStatus, Percentiles, Repair, Scrub, Status, StripeCounts, StripeStatus,
+    Traffic,
 };
 pub use store::{StoreReply, StoreRequest};
 pub use time::{BEAT, Instant, LEASE, LEASE_MARGIN, Now};

@@ -77,6 +77,7 @@ pub struct Member {
 
 /// Whether a node is there. Only advice: no answer depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Presence {
     /// It reports, and its peers reach it.
     Up,
@@ -131,12 +132,39 @@ pub enum Route {
     Lost,
 }
 
+impl SlotRange {
+    /// How many slots it has.
+    pub fn count(&self) -> usize {
+        usize::from(self.last.0 - self.first.0) + 1
+    }
+}
+
+impl Profile {
+    /// Checks that its names are fit for the map, for logs and for replies to clients.
+    pub fn validate(&self) -> Result<(), String> {
+        let names = [&self.client_address, &self.peer_address, &self.host];
+        let is_unfit = |name: &&String| {
+            !(1..=300).contains(&name.len())
+                || name.contains(|letter: char| letter.is_control() || letter.is_whitespace())
+        };
+        match names.into_iter().chain(&self.rack).find(is_unfit) {
+            Some(name) => Err(format!(
+                "{name:.40?} cannot be an address, host or rack: use 1 to 300 bytes and no spaces"
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
 impl Stripe {
+    /// The holder of every place that is not vacant.
+    pub fn placed(&self) -> impl Iterator<Item = (u8, Holder)> + '_ {
+        (0..).zip(&self.places).filter_map(|(place, holder)| Some((place, (*holder)?)))
+    }
+
     /// Every holder with its place, the incoming one last.
     pub fn holders(&self) -> impl Iterator<Item = (u8, Holder)> + '_ {
-        let placed =
-            (0..).zip(&self.places).filter_map(|(place, holder)| Some((place, (*holder)?)));
-        placed.chain(self.incoming.map(|incoming| (incoming.place, incoming.holder)))
+        self.placed().chain(self.incoming.map(|incoming| (incoming.place, incoming.holder)))
     }
 }
 
@@ -144,6 +172,16 @@ impl Map {
     /// Its version.
     pub fn version(&self) -> Version {
         self.history.latest()
+    }
+
+    /// Whether it is `other`, or a later version on the same timeline.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self.cluster == other.cluster && self.history.includes(other.version())
+    }
+
+    /// Every stripe, in order.
+    pub fn each_stripe(&self) -> impl Iterator<Item = (StripeId, &Stripe)> {
+        (0..).map(StripeId).zip(&self.stripes)
     }
 
     /// One stripe.

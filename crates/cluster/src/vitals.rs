@@ -1,5 +1,8 @@
 //! A node's figures, for people. No answer to a client depends on them.
 
+use std::array;
+use std::iter::Sum;
+
 use serde::{Deserialize, Serialize};
 
 use crate::LaneId;
@@ -78,6 +81,30 @@ impl Latencies {
 
     /// How many requests there were.
     pub fn count(&self) -> u64 {
-        self.0.iter().sum()
+        self.0.iter().copied().fold(0, u64::saturating_add)
+    }
+
+    /// Those that were counted after `earlier`.
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self(array::from_fn(|bucket| self.0[bucket].saturating_sub(earlier.0[bucket])))
+    }
+
+    /// A time that at least this `share` of the requests took less than, if there were any.
+    pub fn bound_us(&self, share: f64) -> Option<u64> {
+        let wanted = (self.count() as f64 * share).max(1.0);
+        let mut so_far = 0.0;
+        let bucket = self.0.iter().position(|&requests| {
+            so_far += requests as f64;
+            so_far >= wanted
+        })?;
+        Some(1 << bucket)
+    }
+}
+
+impl<'a> Sum<&'a Latencies> for Latencies {
+    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| {
+            Self(array::from_fn(|bucket| sum.0[bucket].saturating_add(part.0[bucket])))
+        })
     }
 }

@@ -1,0 +1,156 @@
+//! How the map changes, and the rules that every version of it obeys.
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::Run;
+use crate::{ClusterId, Map, Member, NodeId, Settings, Slot, Stripe, StripeId, Version};
+
+/// One step from a version of the map to a later one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The version that it applies to.
+    pub from: Version,
+    /// The versions that it passes over, if it stands for several steps.
+    pub between: Vec<Run>,
+    /// The version that it makes.
+    pub to: Version,
+    /// New settings.
+    pub settings: Option<Settings>,
+    /// Members that are added, altered or dropped, in order.
+    pub members: Vec<(NodeId, Option<Member>)>,
+    /// Stripes that are altered, in order.
+    pub stripes: Vec<(StripeId, Stripe)>,
+}
+
+/// Why an update was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// It is of another cluster.
+    #[error("the map is of another cluster")]
+    OtherCluster,
+    /// It does not follow from the map at hand.
+    #[error("the map does not follow from this one")]
+    Unrelated,
+    /// It breaks the map's own rules.
+    #[error("the map is malformed")]
+    Malformed,
+}
+
+fn require(rule: bool) -> Result<(), Rejection> {
+    if rule { Ok(()) } else { Err(Rejection::Malformed) }
+}
+
+impl Change {
+    /// The step from `old` to `new`, which descends from it.
+    pub fn leading(old: &Map, new: &Map) -> Self {
+        let dropped = old.members.keys().filter(|id| !new.members.contains_key(id));
+        let altered = new.members.iter().filter(|&(id, now)| old.members.get(id) != Some(now));
+        let mut members: Vec<_> = altered.map(|(&id, now)| (id, Some(now.clone()))).collect();
+        members.extend(dropped.map(|&id| (id, None)));
+        members.sort_by_key(|&(id, _)| id);
+
+        let stripes = new.each_stripe().filter(|&(id, stripe)| old.stripe(id) != stripe);
+        Self {
+            cluster: new.cluster,
+            from: old.version(),
+            between: new.history.between(old.version()),
+            to: new.version(),
+            settings: (old.settings != new.settings).then_some(new.settings),
+            members,
+            stripes: stripes.map(|(id, stripe)| (id, stripe.clone())).collect(),
+        }
+    }
+}
+
+impl Map {
+    /// Takes one step. A change that is rejected leaves the map as it was.
+    pub fn apply(&mut self, change: &Change) -> Result<(), Rejection> {
+        if change.cluster != self.cluster {
+            return Err(Rejection::OtherCluster);
+        }
+        if change.from != self.version() {
+            return Err(Rejection::Unrelated);
+        }
+        let history = self.history.continued(&change.between, change.to)?;
+        self.validate_change(change)?;
+
+        self.history = history;
+        self.settings = change.settings.unwrap_or(self.settings);
+        for (id, member) in &change.members {
+            match member {
+                Some(member) => self.members.insert(*id, member.clone()),
+                None => self.members.remove(id),
+            };
+        }
+        for (id, stripe) in &change.stripes {
+            self.stripes[usize::from(id.0)].clone_from(stripe);
+        }
+        Ok(())
+    }
+
+    /// Checks all that the map's users take for granted.
+    pub fn validate(&self) -> Result<(), Rejection> {
+        require(self.code.is_supported())?;
+        require(self.stripes.len() <= usize::from(Slot::COUNT))?;
+        require(self.members.values().all(|member| member.profile.validate().is_ok()))?;
+        self.validate_slots()?;
+        let is_member = |node| self.members.contains_key(&node);
+        self.stripes.iter().try_for_each(|it| self.validate_stripe(it, self.version(), is_member))
+    }
+
+    fn validate_slots(&self) -> Result<(), Rejection> {
+        let mut next = 0;
+        for range in &self.slots {
+            require(range.first.0 == next && range.first <= range.last)?;
+            require(range.last.0 < Slot::COUNT)?;
+            require(usize::from(range.lane.stripe.0) < self.stripes.len())?;
+            require(range.lane.place < self.code.k)?;
+            next = range.last.0 + 1;
+        }
+        require(next == Slot::COUNT)
+    }
+
+    fn validate_change(&self, change: &Change) -> Result<(), Rejection> {
+        require(change.members.is_sorted_by(|a, b| a.0 < b.0))?;
+        require(change.stripes.is_sorted_by(|a, b| a.0 < b.0))?;
+        let mut listed = change.members.iter().filter_map(|(_, member)| member.as_ref());
+        require(listed.all(|member| member.profile.validate().is_ok()))?;
+
+        let is_member = |node| match change.members.binary_search_by_key(&node, |&(id, _)| id) {
+            Ok(at) => change.members[at].1.is_some(),
+            Err(_) => self.members.contains_key(&node),
+        };
+        for (id, stripe) in &change.stripes {
+            require(usize::from(id.0) < self.stripes.len() && stripe.epoch > change.from)?;
+            self.validate_stripe(stripe, change.to, is_member)?;
+        }
+        if change.members.iter().all(|(_, member)| member.is_some()) {
+            return Ok(());
+        }
+        let is_altered = |id| change.stripes.binary_search_by_key(&id, |&(id, _)| id).is_ok();
+        let unaltered = self.each_stripe().filter(|&(id, _)| !is_altered(id));
+        require(unaltered.flat_map(|(_, it)| it.holders()).all(|(_, it)| is_member(it.node)))
+    }
+
+    fn validate_stripe(
+        &self,
+        stripe: &Stripe,
+        version: Version,
+        is_member: impl Fn(NodeId) -> bool,
+    ) -> Result<(), Rejection> {
+        require(stripe.places.len() == self.code.width() && stripe.epoch <= version)?;
+        require(stripe.places[..usize::from(self.code.k)].iter().all(Option::is_some))?;
+        for (index, (place, holder)) in stripe.holders().enumerate() {
+            require(is_member(holder.node) && holder.incarnation <= stripe.epoch)?;
+            require(place < self.code.k || !holder.stand_in)?;
+            let mut mates = stripe.holders().take(index).filter(|(_, it)| it.node == holder.node);
+            require(holder.stand_in || mates.all(|(_, mate)| mate.stand_in))?;
+        }
+        let Some(incoming) = stripe.incoming else { return Ok(()) };
+        require(matches!(stripe.places.get(usize::from(incoming.place)), Some(Some(_))))?;
+        require(!incoming.holder.stand_in)?;
+        require(stripe.places.iter().flatten().all(|holder| holder.node != incoming.holder.node))
+    }
+}

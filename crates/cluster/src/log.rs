@@ -1,0 +1,116 @@
+//! A map that only ever moves forward.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Map, Rejection, Version};
+
+/// The log keeps no more changes than this.
+const MAX_CHANGES: usize = 128;
+/// Nor do its changes, bar the latest, list more stripes and members than this.
+const MAX_ENTRIES: usize = 1024;
+
+/// What brings a map up to date.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Update {
+    /// The steps, in order. Those already taken are passed over.
+    Changes(Vec<Change>),
+    /// The whole map, for one who is too far behind.
+    Whole(Arc<Map>),
+}
+
+/// A map that only ever moves forward, with its latest changes for those who are behind.
+#[derive(Debug, Default)]
+pub struct MapLog {
+    map: Option<Arc<Map>>,
+    /// Each leads to the next, and the last to `map`.
+    changes: VecDeque<Change>,
+}
+
+impl MapLog {
+    /// The map, once there is one.
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.map.as_ref()
+    }
+
+    /// Takes an update, and tells whether the map moved. Old news is not an error, and an error
+    /// means that the map did not move.
+    pub fn apply(&mut self, update: Update) -> Result<bool, Rejection> {
+        let changes = match update {
+            Update::Whole(map) => return self.replace(map),
+            Update::Changes(changes) => changes,
+        };
+        let mut moved = false;
+        for change in changes {
+            match self.step(change) {
+                Ok(stepped) => moved |= stepped,
+                Err(_) if moved => break,
+                Err(rejection) => return Err(rejection),
+            }
+        }
+        Ok(moved)
+    }
+
+    /// What a holder of `version` lacks, if this map is its future.
+    pub fn update_from(&self, version: Option<Version>) -> Option<Update> {
+        let map = self.map.as_ref()?;
+        if version.is_some_and(|it| it == map.version() || !map.history.includes(it)) {
+            return None;
+        }
+        Some(match self.changes.iter().rposition(|change| Some(change.from) == version) {
+            Some(first) => Update::Changes(self.changes.range(first..).cloned().collect()),
+            None => Update::Whole(map.clone()),
+        })
+    }
+
+    fn step(&mut self, change: Change) -> Result<bool, Rejection> {
+        let map = self.map.as_mut().ok_or(Rejection::Unrelated)?;
+        if change.cluster == map.cluster && map.history.includes(change.to) {
+            return Ok(false);
+        }
+        Arc::make_mut(map).apply(&change)?;
+        self.record(change);
+        Ok(true)
+    }
+
+    fn replace(&mut self, new: Arc<Map>) -> Result<bool, Rejection> {
+        if let Some(old) = &self.map {
+            if new.cluster != old.cluster {
+                return Err(Rejection::OtherCluster);
+            }
+            if old.history.includes(new.version()) {
+                return Ok(false);
+            }
+            if !new.descends_from(old) {
+                return Err(Rejection::Unrelated);
+            }
+            if !keeps_shape(old, &new) {
+                return Err(Rejection::Malformed);
+            }
+        }
+        new.validate()?;
+        if let Some(old) = self.map.replace(new.clone()) {
+            self.record(Change::leading(&old, &new));
+        }
+        Ok(true)
+    }
+
+    fn record(&mut self, change: Change) {
+        let size = |change: &Change| change.stripes.len() + change.members.len();
+        let mut entries: usize = self.changes.iter().map(size).sum();
+        while entries > MAX_ENTRIES || self.changes.len() >= MAX_CHANGES {
+            entries -= self.changes.pop_front().as_ref().map_or(0, size);
+        }
+        self.changes.push_back(change);
+    }
+}
+
+/// Whether `new` has left alone what never changes, and gave each altered stripe a new epoch.
+fn keeps_shape(old: &Map, new: &Map) -> bool {
+    let mut stripes = old.stripes.iter().zip(&new.stripes);
+    (old.code, old.seed, old.stripes.len()) == (new.code, new.seed, new.stripes.len())
+        && old.slots == new.slots
+        && stripes.all(|(was, now)| was == now || now.epoch > old.version())
+}
