@@ -25,8 +25,8 @@ pub use map::{
 };
 pub use order::{Order, Reply, Ticket};
 pub use status::{
-    Health, Memory, NodeStatus, Percentiles, Repair, Scrub, Status, StripeCounts, StripeStatus,
-    Traffic,
+    Health, LaneStatus, Memory, NodeStatus, Percentiles, Repair, Scrub, Status, StripeCounts,
+    StripeStatus, Traffic,
 };
 pub use store::{StoreReply, StoreRequest};
 pub use time::{BEAT, Instant, LEASE, LEASE_MARGIN, Now};

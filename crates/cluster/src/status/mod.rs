@@ -9,7 +9,7 @@ use std::fmt;
 pub(crate) use figures::Pulse;
 pub use figures::{Memory, Percentiles, Repair, Scrub, Traffic};
 use serde::{Deserialize, Serialize};
-pub use stripes::{StripeCounts, StripeStatus};
+pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
 
 use crate::{Code, Map, NodeId, PodId, Presence, SlotRange, Version, Vitals};
 

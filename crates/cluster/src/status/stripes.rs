@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Health, Holder, LaneId, Map, NodeId, SlotRange, Stripe};
+use crate::{Code, Health, Holder, LaneId, Map, NodeId, Slot, SlotRange, Stripe};
 
 /// How one stripe is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeStatus {
     /// Never [`Health::Forming`].
     pub health: Health,
@@ -15,6 +15,21 @@ pub struct StripeStatus {
     pub slack: i8,
     /// Whether one of its lanes is being moved.
     pub moving: bool,
+    /// The k data places, then the m parity places, which may be vacant.
+    pub places: Vec<Option<LaneStatus>>,
+}
+
+/// How one lane is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneStatus {
+    /// Its holder's client address.
+    pub address: String,
+    /// Whether the holder has all its bytes.
+    pub whole: bool,
+    /// Whether the holder is a stand-in.
+    pub stand_in: bool,
+    /// Its slots, as first and last, if it is a data lane.
+    pub slots: Vec<(Slot, Slot)>,
 }
 
 /// How many stripes are in each state.
@@ -52,7 +67,12 @@ pub(super) struct Survey {
 }
 
 pub(super) fn survey(map: &Map, living: impl Fn(NodeId) -> bool, undecodable: &[LaneId]) -> Survey {
-    let mut stripes: Vec<_> = map.stripes.iter().map(|it| judge(it, map.code, &living)).collect();
+    let mut stripes: Vec<_> = map.stripes.iter().map(|it| judge(it, map, &living)).collect();
+    for &SlotRange { first, last, lane } in &map.slots {
+        if let Some(it) = &mut stripes[usize::from(lane.stripe.0)].places[usize::from(lane.place)] {
+            it.slots.push((first, last));
+        }
+    }
     let undecodable: BTreeSet<_> = undecodable.iter().collect();
     let is_lost = |range: &&SlotRange| {
         let owner = map.owner(range.lane);
@@ -66,10 +86,10 @@ pub(super) fn survey(map: &Map, living: impl Fn(NodeId) -> bool, undecodable: &[
     Survey { stripes, lost_slots }
 }
 
-fn judge(stripe: &Stripe, code: Code, living: impl Fn(NodeId) -> bool) -> StripeStatus {
+fn judge(stripe: &Stripe, map: &Map, living: impl Fn(NodeId) -> bool) -> StripeStatus {
     let placed = || stripe.places.iter().flatten();
     let sound = || placed().filter(|holder| holder.whole && living(holder.node));
-    let spare = sound().count() as i8 - code.k as i8;
+    let spare = sound().count() as i8 - map.code.k as i8;
     // A stand-in falls together with another lane, so it adds no slack.
     let slack = (spare - sound().filter(|holder| holder.stand_in).count() as i8).max(spare.min(0));
 
@@ -84,5 +104,12 @@ fn judge(stripe: &Stripe, code: Code, living: impl Fn(NodeId) -> bool) -> Stripe
     } else {
         Health::Protected
     };
-    StripeStatus { health, slack, moving: stripe.incoming.is_some() }
+    let describe = |holder: Holder| LaneStatus {
+        address: map.members[&holder.node].profile.client_address.clone(),
+        whole: holder.whole,
+        stand_in: holder.stand_in,
+        slots: Vec::new(),
+    };
+    let places = stripe.places.iter().map(|place| place.map(describe)).collect();
+    StripeStatus { health, slack, moving: stripe.incoming.is_some(), places }
 }
