@@ -26,6 +26,9 @@ enum Command {
 
     /// Run one node, which holds data and serves Redis clients
     Node(door::Args),
+
+    /// Load any Redis Cluster, check every answer, and report throughput and latency
+    Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
@@ -40,6 +43,7 @@ fn run() -> anyhow::Result<ExitCode> {
     logging::start()?;
     process::prepare()?;
     match command {
+        Command::Bench(args) => bench::run(args),
         Command::Up(_) => anyhow::bail!("not built yet"),
 
         Command::Node(_) => anyhow::bail!("not built yet"),

@@ -1,0 +1,168 @@
+//! The command line of `stripewell bench`.
+
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use humantime::parse_duration;
+use serde::{Deserialize, Serialize};
+
+/// Loads any Redis Cluster, checks every answer, and reports throughput and latency.
+///
+/// Ends with 1 if an answer was wrong, and with 2 if a request was never answered.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Any node's client address, or several
+    #[arg(long, default_value = "127.0.0.1:7000", value_delimiter = ',', value_name = "HOST:PORT")]
+    pub(crate) at: Vec<String>,
+    /// What to do, in order
+    #[arg(long, default_value = "load,run", value_delimiter = ',')]
+    pub(crate) phases: Vec<Phase>,
+    #[command(flatten)]
+    pub(crate) data: DataArgs,
+    #[command(flatten)]
+    pub(crate) traffic: TrafficArgs,
+    #[command(flatten)]
+    pub(crate) client: ClientArgs,
+    #[command(flatten)]
+    pub(crate) output: OutputArgs,
+}
+
+/// One step of a benchmark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// Write every key once
+    Load,
+    /// Read and write for --duration
+    Run,
+    /// Delete --delete-share of the keys
+    Delete,
+    /// Read every key once, and add up what is there
+    Verify,
+}
+
+impl Phase {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Load => "load",
+            Self::Run => "run",
+            Self::Delete => "delete",
+            Self::Verify => "verify",
+        }
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Data")]
+pub(crate) struct DataArgs {
+    /// How many keys there are
+    #[arg(long, default_value = "200000")]
+    pub keys: NonZeroU32,
+    /// The start of every key; instances that share a cluster each need their own
+    #[arg(long, default_value = "bench:")]
+    pub prefix: String,
+    /// The length of every key
+    #[arg(long, default_value_t = 24)]
+    pub key_bytes: usize,
+    /// The shortest value; lengths are log-uniform
+    #[arg(long, default_value_t = 100)]
+    pub min_bytes: usize,
+    /// The longest value
+    #[arg(long, default_value_t = 4096)]
+    pub max_bytes: usize,
+    /// Rewrite a key at its old length instead of a new one
+    #[arg(long)]
+    pub keep_size: bool,
+    /// Every write expires this long after it is made
+    #[arg(long, value_parser = parse_duration)]
+    pub expiry: Option<Duration>,
+    /// Every write expires at this moment
+    #[arg(long, value_name = "UNIX_MS", conflicts_with = "expiry")]
+    pub expire_at: Option<u64>,
+    /// An earlier benchmark loaded every key, so that a missing one is a wrong answer
+    #[arg(long, conflicts_with_all = ["expiry", "expire_at"])]
+    pub loaded: bool,
+    /// The share of the keys that the delete phase removes
+    #[arg(long, default_value_t = 0.5, value_parser = parse_share)]
+    pub delete_share: f64,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Traffic of the run phase")]
+pub(crate) struct TrafficArgs {
+    /// How long it lasts
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    pub duration: Duration,
+    /// Requests a second, in open loop [default: closed loop, as fast as answers come]
+    #[arg(long)]
+    pub rate: Option<NonZeroU32>,
+    /// The most requests in flight on one connection [default: 1; 128 in open loop]
+    #[arg(long)]
+    pub pipeline: Option<NonZeroUsize>,
+    /// The share of requests that are reads
+    #[arg(long, default_value_t = 0.77, value_parser = parse_share)]
+    pub read_share: f64,
+    /// The exponent of the keys' Zipf popularity; 0 is uniform
+    #[arg(long, default_value_t = 0.99)]
+    pub zipf: f64,
+    /// The share of requests that go to one hot key, which is reported apart
+    #[arg(long, default_value_t = 0.0, value_parser = parse_share)]
+    pub hot_share: f64,
+    /// Start at this moment, so that instances on several machines run together
+    #[arg(long, value_name = "UNIX_MS")]
+    pub start_at: Option<u64>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Client")]
+pub(crate) struct ClientArgs {
+    /// Threads; in open loop each keeps a core busy [default: a quarter of the cores]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+    /// Connections to each node, shared out among the threads [default: 64, fewer above 32 nodes]
+    #[arg(long)]
+    pub connections: Option<NonZeroUsize>,
+    /// A write counts only once WAIT says that this many replicas hold it
+    #[arg(long, value_name = "REPLICAS")]
+    pub wait: Option<u32>,
+    /// Reconnect and resend when a connection is silent for this long
+    #[arg(long, default_value = "2s", value_parser = parse_duration)]
+    pub timeout: Duration,
+    /// Give up on a request after this long
+    #[arg(long, default_value = "15s", value_parser = parse_duration)]
+    pub patience: Duration,
+    /// A file that holds the clients' password [default: $STRIPEWELL_PASSWORD]
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
+    /// Use TLS, and trust the certificates in this PEM file
+    #[arg(long, value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Output")]
+pub(crate) struct OutputArgs {
+    /// Print JSON, timeline and histograms included, instead of a table
+    #[arg(long)]
+    pub json: bool,
+    /// Print the timeline below the table
+    #[arg(long)]
+    pub timeline: bool,
+    /// The length of each step of the timeline
+    #[arg(long, default_value = "1s", value_parser = parse_interval)]
+    pub interval: Duration,
+    /// Send nothing, and add up the JSON reports of instances that ran together
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    pub merge: Vec<PathBuf>,
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("give a number from 0 to 1")
+}
+
+fn parse_interval(text: &str) -> Result<Duration, &'static str> {
+    let interval = parse_duration(text).ok().filter(|it| *it >= Duration::from_millis(10));
+    interval.ok_or("give a duration of 10ms or more")
+}

@@ -1,0 +1,197 @@
+//! Keys and values. A value proves itself, so checking one takes no memory of what was written:
+//!
+//! ```text
+//! | writer: 4 B | version: 4 B | noise drawn from the key, the writer, the version and the length |
+//! ```
+
+use std::hash::BuildHasher;
+
+use anyhow::ensure;
+use rand::Rng;
+use rustc_hash::FxBuildHasher;
+
+use crate::args::DataArgs;
+
+const STAMP_BYTES: usize = 8;
+/// Enough noise behind the stamp that damage cannot pass by luck.
+const MIN_VALUE_BYTES: usize = 2 * STAMP_BYTES;
+
+/// A key, by its rank in popularity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Key(pub u32);
+
+/// Counts the writes to one key, in the order in which they were sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Version(pub u32);
+
+impl Version {
+    /// Whatever an earlier benchmark left.
+    pub const EARLIER: Self = Self(0);
+}
+
+pub(crate) struct Dataset {
+    /// A name whose digits are all zero.
+    blank_name: Vec<u8>,
+    salt: u64,
+    /// Tells this process's values from those of an earlier one.
+    writer: u32,
+    min_bytes: usize,
+    log_length_span: f64,
+    keep_size: bool,
+}
+
+impl Dataset {
+    pub fn new(args: &DataArgs) -> anyhow::Result<Self> {
+        let needed = args.prefix.len() + args.keys.to_string().len();
+        ensure!(needed <= args.key_bytes, "--key-bytes must be {needed} or more for this --prefix");
+        ensure!(args.min_bytes >= MIN_VALUE_BYTES, "--min-bytes must be {MIN_VALUE_BYTES} or more");
+        ensure!(args.min_bytes <= args.max_bytes, "--min-bytes must not exceed --max-bytes");
+
+        let mut blank_name = args.prefix.clone().into_bytes();
+        blank_name.resize(args.key_bytes, b'0');
+        Ok(Self {
+            blank_name,
+            salt: FxBuildHasher.hash_one(&args.prefix),
+            writer: rand::random(),
+            min_bytes: args.min_bytes,
+            log_length_span: (args.max_bytes as f64 / args.min_bytes as f64).ln(),
+            keep_size: args.keep_size,
+        })
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.blank_name.len()
+    }
+
+    pub fn name<'a>(&self, key: Key, name: &'a mut Vec<u8>) -> &'a [u8] {
+        name.clone_from(&self.blank_name);
+        let mut rest = key.0;
+        for digit in name.iter_mut().rev() {
+            if rest == 0 {
+                break;
+            }
+            *digit += (rest % 10) as u8;
+            rest /= 10;
+        }
+        name
+    }
+
+    /// A number from 0 to 1 that is fixed for the key and unrelated to its length.
+    pub fn lot(&self, key: Key) -> f64 {
+        fraction(mix(!self.identity(key)))
+    }
+
+    pub fn value<'a>(
+        &self,
+        key: Key,
+        version: Version,
+        rng: &mut impl Rng,
+        value: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
+        let draw = if self.keep_size { fraction(self.identity(key)) } else { rng.random() };
+        let length = (self.min_bytes as f64 * (draw * self.log_length_span).exp()).round() as usize;
+        let stamp = u64::from(self.writer) | u64::from(version.0) << 32;
+
+        value.resize(length.next_multiple_of(8), 0);
+        let (words, _) = value.as_chunks_mut();
+        words[0] = stamp.to_le_bytes();
+        for (word, noise) in words[1..].iter_mut().zip(self.noise(key, stamp, length)) {
+            *word = noise.to_le_bytes();
+        }
+        &value[..length]
+    }
+
+    /// Which write made `value`, or `None` if no write to `key` could have.
+    pub fn version_of(&self, key: Key, value: &[u8]) -> Option<Version> {
+        let (stamp, body) = value.split_first_chunk().filter(|_| value.len() >= MIN_VALUE_BYTES)?;
+        let stamp = u64::from_le_bytes(*stamp);
+        let (words, tail) = body.as_chunks();
+
+        let mut noise = self.noise(key, stamp, value.len());
+        let damage =
+            words.iter().zip(&mut noise).map(|(word, due)| u64::from_le_bytes(*word) ^ due);
+        let intact = damage.fold(0, |all, bits| all | bits) == 0
+            && noise.next()?.to_le_bytes().starts_with(tail);
+        let ours = stamp as u32 == self.writer;
+        intact.then_some(if ours { Version((stamp >> 32) as u32) } else { Version::EARLIER })
+    }
+
+    fn identity(&self, key: Key) -> u64 {
+        mix(self.salt ^ u64::from(key.0))
+    }
+
+    fn noise(&self, key: Key, stamp: u64, length: usize) -> impl Iterator<Item = u64> {
+        let mut state = mix(mix(self.identity(key) ^ stamp) ^ length as u64);
+        std::iter::repeat_with(move || {
+            state = state.wrapping_add(0x9E37_79B9_7F4A_7C15);
+            mix(state)
+        })
+    }
+}
+
+/// The finaliser of SplitMix64.
+fn mix(word: u64) -> u64 {
+    let word = (word ^ word >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let word = (word ^ word >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+    word ^ word >> 31
+}
+
+fn fraction(word: u64) -> f64 {
+    word as f64 / u64::MAX as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        data: DataArgs,
+    }
+
+    fn dataset() -> Dataset {
+        Dataset::new(&Line::parse_from(["bench"]).data).unwrap()
+    }
+
+    fn value(dataset: &Dataset, key: Key) -> Vec<u8> {
+        dataset.value(key, Version(5), &mut rand::rng(), &mut Vec::new()).to_vec()
+    }
+
+    #[test]
+    fn names_are_padded_to_length() {
+        assert_eq!(dataset().name(Key(1070), &mut Vec::new()), b"bench:000000000000001070");
+    }
+
+    #[test]
+    fn a_value_tells_its_version_and_is_earlier_to_another_process() {
+        let (ours, theirs) = (dataset(), dataset());
+        let value = value(&ours, Key(1));
+        assert_eq!(ours.version_of(Key(1), &value), Some(Version(5)));
+        assert_eq!(theirs.version_of(Key(1), &value), Some(Version::EARLIER));
+    }
+
+    #[test]
+    fn any_flipped_byte_any_cut_and_any_other_key_is_noticed() {
+        let dataset = dataset();
+        let value = value(&dataset, Key(1));
+        assert_eq!(dataset.version_of(Key(2), &value), None);
+        for at in 0..value.len() {
+            let mut flipped = value.clone();
+            flipped[at] ^= 1;
+            assert_eq!(dataset.version_of(Key(1), &flipped), None);
+            assert_eq!(dataset.version_of(Key(1), &value[..at]), None);
+        }
+    }
+
+    #[test]
+    fn lengths_are_log_uniform() {
+        let dataset = dataset();
+        let mut lengths: Vec<_> = (0..20_000).map(|key| value(&dataset, Key(key)).len()).collect();
+        lengths.sort_unstable();
+        assert!(lengths[0] >= 100 && lengths[19_999] <= 4096);
+        assert!((580..710).contains(&lengths[10_000]), "the median is the geometric mean, 640");
+    }
+}

@@ -1,0 +1,99 @@
+//! Runs the phases: starts each one's threads together, and gathers what they saw.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+
+use crate::args::{Args, Phase};
+use crate::dial::Dialer;
+use crate::map::MapWatch;
+use crate::plan::Plan;
+use crate::report::{PhaseReport, Report, Tally, add_at};
+use crate::source::Source;
+use crate::worker::{Interval, Worker};
+use crate::workload::{Workload, unix_ms, until};
+
+pub(crate) fn drive(args: &Args) -> anyhow::Result<Report> {
+    let workload = Workload::new(args)?;
+    let dialer = Arc::new(Dialer::new(&args.client)?);
+    let watch = MapWatch::start(&args.at, dialer.clone())?;
+    let phases = args.phases.iter().map(|&phase| {
+        let plan = Plan::new(phase, args, watch.latest().len(), dialer.clone());
+        Driver { phase, args, workload: &workload, watch: &watch, plan: &plan }.run()
+    });
+    Ok(Report { phases: phases.collect::<anyhow::Result<_>>()? })
+}
+
+struct Driver<'a> {
+    phase: Phase,
+    args: &'a Args,
+    workload: &'a Workload,
+    watch: &'a MapWatch,
+    plan: &'a Plan,
+}
+
+impl Driver<'_> {
+    fn run(&self) -> anyhow::Result<PhaseReport> {
+        let Self { phase, args, workload, watch, plan } = *self;
+        let workers = thread::scope(|scope| {
+            let connect = |_| scope.spawn(|| Worker::connect(plan, workload, watch));
+            join((0..plan.threads).map(connect).collect())
+        })?;
+        if let (Phase::Run, Some(moment)) = (phase, args.traffic.start_at) {
+            thread::sleep(until(moment));
+        }
+
+        let (start, started_unix_ms) = (Instant::now(), unix_ms());
+        let timeline = thread::scope(|scope| {
+            let (out, intervals) = channel();
+            let mut threads = Vec::new();
+            for (index, worker) in workers.into_iter().enumerate() {
+                let source = Source::new(phase, args, workload, plan, index, start)?;
+                let out = out.clone();
+                threads.push(scope.spawn(move || worker.run(source, start, &out)));
+            }
+            drop(out);
+            let timeline = self.gather(intervals, start);
+            join(threads)?;
+            anyhow::Ok(timeline)
+        })?;
+        let length = if phase == Phase::Run { args.traffic.duration } else { start.elapsed() };
+        Ok(PhaseReport::new(phase, started_unix_ms, length, plan.interval, timeline))
+    }
+
+    fn gather(&self, intervals: Receiver<Interval>, start: Instant) -> Vec<Tally> {
+        let bar = self.progress_bar();
+        let (mut timeline, mut answered) = (Vec::new(), 0);
+        for Interval { index, tally } in intervals {
+            add_at(&mut timeline, index, &tally);
+            answered += tally.answered();
+            let elapsed_ms = start.elapsed().as_millis() as u64;
+            bar.set_position(if self.phase == Phase::Run { elapsed_ms } else { answered });
+            bar.set_message(format!("{}/s", HumanCount(answered * 1000 / elapsed_ms.max(1))));
+        }
+        bar.finish_and_clear();
+        timeline
+    }
+
+    /// It shows only on a terminal.
+    fn progress_bar(&self) -> ProgressBar {
+        let keys = f64::from(self.args.data.keys.get());
+        let length = match self.phase {
+            Phase::Load | Phase::Verify => keys as u64,
+            Phase::Delete => (keys * self.args.data.delete_share) as u64,
+            Phase::Run => self.args.traffic.duration.as_millis() as u64,
+        };
+        let style = ProgressStyle::with_template("{prefix:6} {bar:40} {percent:>3}%  {msg}");
+        let bar = ProgressBar::new(length).with_style(style.expect("the template is valid"));
+        bar.set_prefix(self.phase.name());
+        bar.enable_steady_tick(Duration::from_millis(200));
+        bar
+    }
+}
+
+fn join<T, E>(threads: Vec<ScopedJoinHandle<Result<T, E>>>) -> Result<Vec<T>, E> {
+    threads.into_iter().map(|thread| thread.join().expect("a worker panicked")).collect()
+}

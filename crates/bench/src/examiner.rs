@@ -1,0 +1,195 @@
+//! Words each request, judges its answer, and keeps the tally. Knows nothing of sockets.
+
+use std::time::{Duration, Instant};
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use resp::{Reply, encode_request};
+
+use crate::dataset::Key;
+use crate::dial::Address;
+use crate::ledger::{Fate, Floor, Millis, Write, Wrong};
+use crate::map::Slot;
+use crate::report::Tally;
+use crate::workload::Workload;
+
+/// The errors that mean *not applied*. After any other, a write may yet land.
+const REFUSALS: [&str; 6] = ["MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Get,
+    Set,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Request {
+    pub operation: Operation,
+    pub key: Key,
+    pub slot: Slot,
+    /// When it should have been sent. Its latency runs from here.
+    pub due: Instant,
+    pub failures: u32,
+}
+
+/// A request on the wire.
+pub(crate) enum Attempt {
+    Read(Request, Floor),
+    Write(Request, Write),
+}
+
+/// A request that needs another attempt.
+pub(crate) struct Retry {
+    pub request: Request,
+    pub moved_to: Option<Address>,
+}
+
+pub(crate) struct Examiner<'a> {
+    pub workload: &'a Workload,
+    pub tally: Tally,
+    pub retries: Vec<Retry>,
+    /// Requests that are neither answered nor given up.
+    pub open: usize,
+    rng: SmallRng,
+    name: Vec<u8>,
+    value: Vec<u8>,
+}
+
+impl<'a> Examiner<'a> {
+    pub fn new(workload: &'a Workload) -> Self {
+        Self {
+            workload,
+            tally: Tally::default(),
+            retries: Vec::new(),
+            open: 0,
+            rng: SmallRng::from_os_rng(),
+            name: Vec::new(),
+            value: Vec::new(),
+        }
+    }
+
+    pub fn open(&mut self, operation: Operation, key: Key, due: Instant) -> Request {
+        self.open += 1;
+        let slot = Slot::of(self.workload.dataset.name(key, &mut self.name));
+        Request { operation, key, slot, due, failures: 0 }
+    }
+
+    pub fn encode(&mut self, request: Request, now: Instant, out: &mut Vec<u8>) -> Attempt {
+        let Workload { dataset, ledger, expiry, .. } = self.workload;
+        let key = request.key;
+        let name = dataset.name(key, &mut self.name);
+        match request.operation {
+            Operation::Get => {
+                encode_request(out, &[b"GET", name]);
+                Attempt::Read(request, ledger.floor(key))
+            }
+            Operation::Set => {
+                let write = ledger.begin(key, self.workload.present_until(now));
+                let value = dataset.value(key, write.version, &mut self.rng, &mut self.value);
+                match expiry.words() {
+                    None => encode_request(out, &[b"SET", name, value]),
+                    Some([unit, time]) => encode_request(out, &[b"SET", name, value, unit, time]),
+                }
+                Attempt::Write(request, write)
+            }
+            Operation::Delete => {
+                encode_request(out, &[b"DEL", name]);
+                Attempt::Write(request, ledger.begin(key, Millis::START))
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, attempt: Attempt, reply: &Reply, now: Instant) {
+        if let Reply::Error(error) = reply {
+            return self.handle_error(attempt, &String::from_utf8_lossy(error));
+        }
+        let (request, verdict) = match attempt {
+            Attempt::Read(request, floor) => (request, self.judge(request.key, floor, reply, now)),
+            Attempt::Write(request, write) => {
+                self.workload.ledger.settle(request.key, write, Fate::Saved);
+                let sound = matches!(
+                    (request.operation, reply),
+                    (Operation::Set, Reply::Simple(b"OK"))
+                        | (Operation::Delete, Reply::Integer(0 | 1))
+                );
+                (request, if sound { Ok(()) } else { Err(Wrong::Corrupt) })
+            }
+        };
+        if let Err(wrong) = verdict {
+            let name = self.workload.dataset.name(request.key, &mut self.name);
+            self.tally.count_wrong(format!("{}: {wrong}", String::from_utf8_lossy(name)));
+        }
+        let waited = self.close(request, now);
+        self.record(request, waited);
+    }
+
+    /// No answer will come, so a write may or may not have been applied.
+    pub fn handle_silence(&mut self, attempt: Attempt, cause: &str) {
+        self.retry(attempt, Fate::Unknown, cause, None);
+    }
+
+    pub fn give_up(&mut self, request: Request, now: Instant) {
+        self.tally.unanswered += 1;
+        self.close(request, now);
+    }
+
+    /// Drops a request that was never sent.
+    pub fn skip(&mut self) {
+        self.tally.count_errors("skipped", 1);
+        self.open -= 1;
+    }
+
+    fn handle_error(&mut self, attempt: Attempt, error: &str) {
+        let mut words = error.split(' ');
+        let kind = words.next().unwrap_or_default();
+        let fate = if REFUSALS.contains(&kind) { Fate::Refused } else { Fate::Unknown };
+        let moved_to = words.nth(1).filter(|_| kind == "MOVED").map(|to| Address(to.to_owned()));
+        self.retry(attempt, fate, kind, moved_to.filter(|to| !to.host().is_empty()));
+    }
+
+    fn retry(&mut self, attempt: Attempt, fate: Fate, kind: &str, moved_to: Option<Address>) {
+        let (Attempt::Read(mut request, _) | Attempt::Write(mut request, _)) = attempt;
+        if let Attempt::Write(_, write) = attempt {
+            self.workload.ledger.settle(request.key, write, fate);
+        }
+        self.tally.count_errors(kind, 1);
+        request.failures += 1;
+        self.retries.push(Retry { request, moved_to });
+    }
+
+    fn judge(&mut self, key: Key, floor: Floor, reply: &Reply, now: Instant) -> Result<(), Wrong> {
+        let Workload { dataset, ledger, .. } = self.workload;
+        let found = match reply {
+            Reply::Null => None,
+            Reply::Bulk(value) => {
+                self.tally.found += 1;
+                self.tally.found_bytes += (dataset.key_bytes() + value.len()) as u64;
+                Some(dataset.version_of(key, value).ok_or(Wrong::Corrupt)?)
+            }
+            _ => return Err(Wrong::Corrupt),
+        };
+        ledger.judge(key, floor, found, self.workload.millis(now))
+    }
+
+    fn close(&mut self, request: Request, now: Instant) -> Duration {
+        self.open -= 1;
+        let waited = now - request.due;
+        let outage_ms = match request.operation {
+            Operation::Get => &mut self.tally.read_outage_ms,
+            Operation::Set | Operation::Delete => &mut self.tally.write_outage_ms,
+        };
+        *outage_ms = outage_ms.max(waited.as_micros() as f64 / 1e3);
+        waited
+    }
+
+    fn record(&mut self, request: Request, waited: Duration) {
+        let hot = self.workload.hot_key == Some(request.key);
+        match (request.operation, hot) {
+            (Operation::Get, false) => self.tally.reads.record(waited),
+            (Operation::Get, true) => self.tally.hot_reads.record(waited),
+            (_, false) => self.tally.writes.record(waited),
+            (_, true) => self.tally.hot_writes.record(waited),
+        }
+    }
+}

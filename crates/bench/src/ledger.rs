@@ -1,0 +1,225 @@
+//! What each key may be found to hold, shared by all threads.
+//!
+//! Writes to a key are numbered as they are sent. Once one is acknowledged, every write that had
+//! ended before it was sent is overwritten for good, and the key's *floor* rises above them. A read
+//! notes the floor as it is sent, and must find that version or a later one. A write whose outcome
+//! is unknown may land at any time, so it is excused for ever.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Mutex, MutexGuard};
+
+use rustc_hash::FxHashSet;
+
+use crate::dataset::{Key, Version};
+
+const SHARDS: usize = 1024;
+
+/// Milliseconds since the benchmark began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Millis(pub u32);
+
+impl Millis {
+    pub const START: Self = Self(0);
+    pub const FOREVER: Self = Self(u32::MAX);
+}
+
+/// The least that a read must find.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Floor {
+    version: Version,
+    /// Before this the key cannot have expired, or been deleted.
+    present_until: Millis,
+}
+
+impl Floor {
+    fn pack(self) -> u64 {
+        u64::from(self.version.0) << 32 | u64::from(self.present_until.0)
+    }
+
+    fn unpack(word: u64) -> Self {
+        Self { version: Version((word >> 32) as u32), present_until: Millis(word as u32) }
+    }
+}
+
+/// A write in flight.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Write {
+    pub version: Version,
+    /// The key's floor once it is acknowledged: the oldest write that it overlaps, or itself.
+    floor: Floor,
+}
+
+/// How a write ended.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fate {
+    Saved,
+    Refused,
+    Unknown,
+}
+
+/// Why an answer is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Wrong {
+    #[error("corrupt: nobody wrote that to this key")]
+    Corrupt,
+    #[error("stale: found write {}, which write {} had replaced", found.0, floor.0)]
+    Stale { found: Version, floor: Version },
+    #[error("missing, though it was saved and cannot have expired")]
+    Missing,
+}
+
+pub(crate) struct Ledger {
+    /// Packed, so that a read takes no lock.
+    floors: Vec<AtomicU64>,
+    last_sent: Vec<AtomicU32>,
+    shards: Vec<Mutex<Unsettled>>,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Unsettled {
+    /// Oldest first, each with the floor that it would set alone.
+    in_flight: VecDeque<(Key, Floor)>,
+    /// What writes of unknown outcome may leave behind; `None` is absence.
+    excused: FxHashSet<(Key, Option<Version>)>,
+}
+
+impl Ledger {
+    pub fn new(keys: u32, present_until: Millis) -> Self {
+        let floor = Floor { version: Version::EARLIER, present_until }.pack();
+        Self {
+            floors: (0..keys).map(|_| AtomicU64::new(floor)).collect(),
+            last_sent: (0..keys).map(|_| AtomicU32::new(0)).collect(),
+            shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
+        }
+    }
+
+    /// Call before sending a write. A deletion is a write that is present until [`Millis::START`].
+    pub fn begin(&self, key: Key, present_until: Millis) -> Write {
+        let mut shard = self.shard(key);
+        let version = Version(self.last_sent[key.0 as usize].fetch_add(1, SeqCst) + 1);
+        let own = Floor { version, present_until };
+        let oldest = shard.in_flight.iter().find(|(other, _)| *other == key);
+        let floor = oldest.map_or(own, |(_, floor)| *floor);
+        shard.in_flight.push_back((key, own));
+        Write { version, floor }
+    }
+
+    pub fn settle(&self, key: Key, write: Write, fate: Fate) {
+        let mut shard = self.shard(key);
+        let is_it = |(other, own): &(Key, Floor)| (*other, own.version) == (key, write.version);
+        let place = shard.in_flight.iter().position(is_it);
+        let (_, own) = place.and_then(|at| shard.in_flight.remove(at)).expect("settled only once");
+        match fate {
+            Fate::Saved => _ = self.floors[key.0 as usize].fetch_max(write.floor.pack(), SeqCst),
+            Fate::Refused => {}
+            Fate::Unknown => {
+                let leaves = (own.present_until != Millis::START).then_some(write.version);
+                shard.excused.insert((key, leaves));
+            }
+        }
+    }
+
+    /// Call before sending a read.
+    pub fn floor(&self, key: Key) -> Floor {
+        Floor::unpack(self.floors[key.0 as usize].load(SeqCst))
+    }
+
+    /// Judges a read that was sent at `floor`, and answered by `now`.
+    pub fn judge(
+        &self,
+        key: Key,
+        floor: Floor,
+        found: Option<Version>,
+        now: Millis,
+    ) -> Result<(), Wrong> {
+        let wrong = match found {
+            None if now < floor.present_until => Wrong::Missing,
+            Some(found) if found < floor.version => Wrong::Stale { found, floor: floor.version },
+            Some(found) if found > floor.version && found > self.last_sent(key) => Wrong::Corrupt,
+            _ => return Ok(()),
+        };
+        if self.shard(key).excused.contains(&(key, found)) { Ok(()) } else { Err(wrong) }
+    }
+
+    fn last_sent(&self, key: Key) -> Version {
+        Version(self.last_sent[key.0 as usize].load(SeqCst))
+    }
+
+    fn shard(&self, key: Key) -> MutexGuard<'_, Unsettled> {
+        self.shards[key.0 as usize % SHARDS].lock().expect("no thread panics with the lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: Key = Key(0);
+
+    fn write(ledger: &Ledger, present_until: Millis, fate: Fate) -> Option<Version> {
+        let write = ledger.begin(KEY, present_until);
+        ledger.settle(KEY, write, fate);
+        Some(write.version)
+    }
+
+    fn may_find(ledger: &Ledger, found: Option<Version>) -> bool {
+        ledger.judge(KEY, ledger.floor(KEY), found, Millis(100)).is_ok()
+    }
+
+    #[test]
+    fn a_saved_write_hides_all_before_it() {
+        let ledger = Ledger::new(1, Millis::START);
+        assert!(may_find(&ledger, None) && may_find(&ledger, Some(Version::EARLIER)));
+
+        let first = write(&ledger, Millis::FOREVER, Fate::Saved);
+        let second = write(&ledger, Millis::FOREVER, Fate::Saved);
+        assert!(may_find(&ledger, second));
+        for wrong in [None, Some(Version::EARLIER), first, Some(Version(3))] {
+            assert!(!may_find(&ledger, wrong));
+        }
+    }
+
+    #[test]
+    fn a_read_may_miss_a_write_saved_after_it_was_sent() {
+        let ledger = Ledger::new(1, Millis::START);
+        let first = write(&ledger, Millis::FOREVER, Fate::Saved);
+        let floor = ledger.floor(KEY);
+        write(&ledger, Millis::FOREVER, Fate::Saved);
+        assert_eq!(ledger.judge(KEY, floor, first, Millis(100)), Ok(()));
+    }
+
+    #[test]
+    fn the_floor_rises_under_writes_that_always_overlap() {
+        let ledger = Ledger::new(1, Millis::START);
+        let mut older = ledger.begin(KEY, Millis::FOREVER);
+        for _ in 0..10 {
+            let newer = ledger.begin(KEY, Millis::FOREVER);
+            ledger.settle(KEY, std::mem::replace(&mut older, newer), Fate::Saved);
+        }
+        let findable: Vec<_> = (0..20).filter(|&n| may_find(&ledger, Some(Version(n)))).collect();
+        assert_eq!(findable, [9, 10, 11]);
+    }
+
+    #[test]
+    fn a_write_of_unknown_outcome_may_land_late_but_a_refused_one_may_not() {
+        let ledger = Ledger::new(1, Millis::START);
+        let unknown = write(&ledger, Millis::FOREVER, Fate::Unknown);
+        let refused = write(&ledger, Millis::FOREVER, Fate::Refused);
+        write(&ledger, Millis::FOREVER, Fate::Saved);
+        assert!(may_find(&ledger, unknown) && !may_find(&ledger, refused));
+    }
+
+    #[test]
+    fn a_key_may_be_missing_only_once_expired_or_deleted() {
+        let ledger = Ledger::new(1, Millis::START);
+        write(&ledger, Millis(100), Fate::Saved);
+        assert!(may_find(&ledger, None));
+        let last = write(&ledger, Millis(101), Fate::Saved);
+        assert!(!may_find(&ledger, None));
+        write(&ledger, Millis::START, Fate::Saved);
+        assert!(may_find(&ledger, None) && !may_find(&ledger, last));
+    }
+}

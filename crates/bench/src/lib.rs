@@ -1,0 +1,66 @@
+//! A load generator for any Redis Cluster. It knows a cluster only from outside, and checks every
+//! answer.
+//!
+//! Each thread is a `worker`: it draws requests from a `source`, has its `examiner` word them and
+//! judge the replies against the shared `ledger`, and reaches each node through a `pool` that its
+//! `router` picks. A request that fails is sent again until it is answered, and is timed throughout,
+//! so the longest wait is the outage that a patient client would see.
+
+mod args;
+mod connection;
+mod dataset;
+mod dial;
+mod driver;
+mod examiner;
+mod latencies;
+mod ledger;
+mod map;
+mod plan;
+mod pool;
+mod report;
+mod router;
+mod source;
+mod table;
+mod worker;
+mod workload;
+
+use std::io::Write;
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::Context;
+
+pub use crate::args::{Args, Phase};
+pub use crate::latencies::{Latencies, Percentiles};
+pub use crate::report::{PhaseReport, Report, Tally};
+use crate::table::Table;
+pub use crate::workload::{unix_ms, until};
+
+/// Does what `args` say, and prints the report.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let report = report(&args)?;
+    let mut out = std::io::stdout().lock();
+    if args.output.json {
+        writeln!(out, "{}", serde_json::to_string(&report)?)?;
+    } else {
+        write!(out, "{}", Table { report: &report, with_timeline: args.output.timeline })?;
+    }
+    Ok(match report.total() {
+        Tally { wrong: 1.., .. } => ExitCode::from(1),
+        Tally { unanswered: 1.., .. } => ExitCode::from(2),
+        _ => ExitCode::SUCCESS,
+    })
+}
+
+/// Does what `args` say, and returns the report.
+pub fn report(args: &Args) -> anyhow::Result<Report> {
+    let Some((first, others)) = args.output.merge.split_first() else { return driver::drive(args) };
+    let mut report = read_report(first)?;
+    others.iter().try_for_each(|path| report.merge(read_report(path)?))?;
+    Ok(report)
+}
+
+fn read_report(path: &Path) -> anyhow::Result<Report> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read().with_context(|| format!("cannot read a report from {}", path.display()))
+}

@@ -1,0 +1,82 @@
+//! How one phase is driven, with every default settled.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::args::{Args, Phase};
+use crate::connection::Wait;
+use crate::dial::Dialer;
+
+const SWEEP_WINDOW: usize = 2048;
+/// Bounds a thread's memory when the cluster falls behind an open loop.
+const OPEN_WINDOW: usize = 1 << 20;
+
+/// When requests are made.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Pace {
+    /// Each key once, as fast as may be.
+    Sweep,
+    /// A new request for each answer, in whole batches.
+    Closed,
+    /// On a schedule, whatever the answers do.
+    Open { thread_rate: f64 },
+}
+
+pub(crate) struct Plan {
+    pub pace: Pace,
+    pub threads: usize,
+    /// In each pool of each thread.
+    pub connections: usize,
+    pub pipeline: usize,
+    pub timeout: Duration,
+    pub patience: Duration,
+    pub interval: Duration,
+    pub wait: Option<Wait>,
+    pub dialer: Arc<Dialer>,
+}
+
+impl Plan {
+    pub fn new(phase: Phase, args: &Args, nodes: usize, dialer: Arc<Dialer>) -> Self {
+        let Args { client, traffic, output, .. } = args;
+        let given = |number: Option<NonZeroUsize>, default| number.map_or(default, usize::from);
+        let cores = given(std::thread::available_parallelism().ok(), 1);
+        let threads = given(client.threads, cores.div_ceil(4));
+        let connections = given(client.connections, (2048 / nodes).clamp(1, 64)).div_ceil(threads);
+
+        let (pace, connections, pipeline) = match (phase, traffic.rate) {
+            (Phase::Run, None) => (Pace::Closed, connections, given(traffic.pipeline, 1)),
+            (Phase::Run, Some(rate)) => {
+                let thread_rate = f64::from(rate.get()) / threads as f64;
+                (Pace::Open { thread_rate }, connections.div_ceil(2), given(traffic.pipeline, 128))
+            }
+            _ => (Pace::Sweep, connections.min(2), 64),
+        };
+        Self {
+            pace,
+            threads,
+            connections,
+            pipeline,
+            timeout: client.timeout,
+            patience: client.patience,
+            interval: output.interval,
+            wait: client.wait.map(|replicas| Wait::new(replicas, client.timeout / 2)),
+            dialer,
+        }
+    }
+
+    /// An open loop measures latency, so there a read must never queue behind a write that is held.
+    pub fn pools_per_node(&self) -> usize {
+        if matches!(self.pace, Pace::Open { .. }) { 2 } else { 1 }
+    }
+
+    /// How many requests a thread may have open on this many pools.
+    pub fn window(&self, pools: usize) -> usize {
+        let full = pools * self.connections * self.pipeline;
+        match self.pace {
+            Pace::Sweep => full.min(SWEEP_WINDOW),
+            Pace::Closed => full,
+            Pace::Open { .. } => OPEN_WINDOW,
+        }
+    }
+}

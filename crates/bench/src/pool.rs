@@ -1,0 +1,135 @@
+//! One thread's connections to one node, and the requests that wait for them.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use mio::{Registry, Token};
+
+use crate::connection::Connection;
+use crate::dial::Address;
+use crate::examiner::{Examiner, Request};
+use crate::plan::Plan;
+
+/// A node that owes answers and gives none for this long may be dead or frozen.
+const STALL: Duration = Duration::from_millis(100);
+const REDIAL_GAP: Duration = Duration::from_millis(50);
+/// A batch that has not filled in this time goes as it is.
+const LINGER: Duration = Duration::from_millis(10);
+
+pub(crate) struct Pool<'a> {
+    plan: &'a Plan,
+    address: Address,
+    /// That of its first connection; the others' follow.
+    first_token: usize,
+    connections: Vec<Option<Connection>>,
+    idle: Vec<usize>,
+    pub queue: VecDeque<Request>,
+    /// Whether the map gives its node any slot.
+    pub in_map: bool,
+    /// As of the latest [`Pool::tend`].
+    pub stalled: bool,
+    heard: Instant,
+    next_dial: Instant,
+}
+
+impl<'a> Pool<'a> {
+    pub fn new(plan: &'a Plan, address: Address, first_token: usize) -> Self {
+        let now = Instant::now();
+        Self {
+            plan,
+            address,
+            first_token,
+            connections: (0..plan.connections).map(|_| None).collect(),
+            idle: Vec::new(),
+            queue: VecDeque::new(),
+            in_map: true,
+            stalled: false,
+            heard: now,
+            next_dial: now,
+        }
+    }
+
+    pub fn is_greeting(&self) -> bool {
+        self.connections.iter().flatten().any(|connection| !connection.is_greeted())
+    }
+
+    /// Its requests, queued and in flight.
+    pub fn load(&self) -> usize {
+        let greeted = self.connections.iter().flatten().filter(|it| it.is_greeted());
+        self.queue.len() + greeted.map(Connection::load).sum::<usize>()
+    }
+
+    /// Gives a batch to each idle connection, while there are batches of `least` requests.
+    pub fn send(&mut self, least: usize, examiner: &mut Examiner, now: Instant) {
+        while self.queue.len() >= least
+            && let Some(index) = self.idle.pop()
+        {
+            let connection = self.connections[index].as_mut().expect("an idle connection is open");
+            let batch = self.queue.drain(..self.queue.len().min(self.plan.pipeline));
+            if connection.send(batch, self.plan.wait.as_ref(), examiner, now).is_err() {
+                self.close(index, "connection lost", examiner);
+            }
+        }
+    }
+
+    pub fn handle_ready(&mut self, index: usize, examiner: &mut Examiner) {
+        let Some(connection) = &mut self.connections[index] else { return };
+        let was_idle = connection.is_idle();
+        if connection.handle_ready(examiner).is_err() {
+            return self.close(index, "connection lost", examiner);
+        }
+        if !was_idle && connection.is_idle() {
+            self.heard = connection.silent_since;
+            self.idle.push(index);
+        }
+    }
+
+    /// Does all that depends on time passing.
+    pub fn tend(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
+        self.stalled = self.is_stalled(now);
+        for index in 0..self.connections.len() {
+            let Some(connection) = &self.connections[index] else { continue };
+            if self.stalled && !self.in_map {
+                self.close(index, "node replaced", examiner);
+            } else if !connection.is_idle() && now - connection.silent_since > self.plan.timeout {
+                self.close(index, "timeout", examiner);
+            }
+        }
+        if self.in_map && now >= self.next_dial {
+            self.dial(registry, examiner, now);
+        }
+        let patience = self.plan.patience;
+        while let Some(request) = self.queue.pop_front_if(|it| now - it.due > patience) {
+            examiner.give_up(request, now);
+        }
+        if self.queue.front().is_some_and(|request| now - request.due > LINGER) {
+            self.send(1, examiner, now);
+        }
+    }
+
+    fn is_stalled(&self, now: Instant) -> bool {
+        let mut greeted = self.connections.iter().flatten().filter(|it| it.is_greeted()).peekable();
+        let overdue = |it: &Connection| !it.is_idle() && now - it.silent_since > STALL;
+        greeted.peek().is_none() || (now - self.heard > STALL && greeted.any(overdue))
+    }
+
+    fn dial(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
+        self.next_dial = now + REDIAL_GAP;
+        for (index, place) in self.connections.iter_mut().enumerate().filter(|it| it.1.is_none()) {
+            let token = Token(self.first_token + index);
+            match Connection::open(&self.address, &self.plan.dialer, registry, token) {
+                Ok(connection) => *place = Some(connection),
+                Err(_) => return examiner.tally.count_errors("cannot connect", 1),
+            }
+        }
+    }
+
+    fn close(&mut self, index: usize, cause: &str, examiner: &mut Examiner) {
+        let connection = self.connections[index].take().expect("only an open connection closes");
+        self.idle.retain(|&idle| idle != index);
+        if !connection.is_greeted() {
+            examiner.tally.count_errors("cannot connect", 1);
+        }
+        connection.abandon(cause, examiner);
+    }
+}

@@ -1,0 +1,218 @@
+//! What a benchmark saw. Threads, intervals and whole instances all add up the same way.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+use crate::args::Phase;
+use crate::latencies::Latencies;
+
+const MAX_EXAMPLES: usize = 10;
+
+/// The result of a benchmark.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Its phases, in order.
+    pub phases: Vec<PhaseReport>,
+}
+
+/// The result of one phase.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PhaseReport {
+    /// Which it was.
+    pub phase: Phase,
+    /// When it began.
+    pub started_unix_ms: u64,
+    /// For how long it made requests.
+    pub seconds: f64,
+    /// Answered requests a second.
+    pub throughput: f64,
+    /// All its requests.
+    pub total: Tally,
+    /// The length of each step of the timeline.
+    pub interval_ms: u64,
+    /// The requests that ended in each interval.
+    pub timeline: Vec<Tally>,
+}
+
+/// Some requests. Each is timed from when it was due until its answer, through every retry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Tally {
+    /// Answered reads, but for those of the hot key.
+    pub reads: Latencies,
+    /// Answered writes and deletions, likewise.
+    pub writes: Latencies,
+    /// Answered reads of the hot key.
+    #[serde(skip_serializing_if = "is_empty")]
+    pub hot_reads: Latencies,
+    /// Answered writes to the hot key.
+    #[serde(skip_serializing_if = "is_empty")]
+    pub hot_writes: Latencies,
+    /// The longest that any key kept a read waiting, whether or not it was answered in the end.
+    pub read_outage_ms: f64,
+    /// The same for writes.
+    pub write_outage_ms: f64,
+    /// Reads that found a value.
+    pub found: u64,
+    /// The bytes of those keys and values. In the verify phase, this is the raw data.
+    pub found_bytes: u64,
+    /// Failed attempts by kind: the server's in capitals, and the client's own in lower case.
+    pub errors: BTreeMap<String, u64>,
+    /// Requests that were given up.
+    pub unanswered: u64,
+    /// Answers that were corrupt, stale or missing.
+    pub wrong: u64,
+    /// The first few of those.
+    pub wrong_examples: Vec<String>,
+}
+
+fn is_empty(latencies: &Latencies) -> bool {
+    latencies.count() == 0
+}
+
+impl Report {
+    /// All the phases together.
+    pub fn total(&self) -> Tally {
+        self.phases.iter().map(|phase| &phase.total).collect()
+    }
+
+    /// Adds the report of an instance that ran beside this one.
+    pub(crate) fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        let shape = |report: &Self| -> Vec<_> {
+            report.phases.iter().map(|phase| (phase.phase, phase.interval_ms)).collect()
+        };
+        ensure!(shape(self) == shape(&other), "merge reports of the same --phases and --interval");
+        self.phases.iter_mut().zip(other.phases).for_each(|(ours, theirs)| ours.merge(theirs));
+        Ok(())
+    }
+}
+
+impl PhaseReport {
+    pub(crate) fn new(
+        phase: Phase,
+        started_unix_ms: u64,
+        length: Duration,
+        interval: Duration,
+        timeline: Vec<Tally>,
+    ) -> Self {
+        let total: Tally = timeline.iter().collect();
+        let seconds = length.as_secs_f64();
+        let throughput = total.answered() as f64 / seconds;
+        let interval_ms = interval.as_millis() as u64;
+        Self { phase, started_unix_ms, seconds, throughput, total, interval_ms, timeline }
+    }
+
+    /// The requests of the intervals that lie wholly between two moments.
+    pub fn between(&self, from_unix_ms: u64, to_unix_ms: u64) -> Tally {
+        let first = from_unix_ms.saturating_sub(self.started_unix_ms).div_ceil(self.interval_ms);
+        let end = to_unix_ms.saturating_sub(self.started_unix_ms) / self.interval_ms;
+        self.timeline.iter().take(end as usize).skip(first as usize).collect()
+    }
+
+    /// An instance that started late lengthens the phase, so throughput is never overstated.
+    fn merge(&mut self, mut later: Self) {
+        if later.started_unix_ms < self.started_unix_ms {
+            std::mem::swap(self, &mut later);
+        }
+        let lag_ms = later.started_unix_ms - self.started_unix_ms;
+        let lag_intervals = ((lag_ms + self.interval_ms / 2) / self.interval_ms) as usize;
+        for (index, tally) in later.timeline.iter().enumerate() {
+            add_at(&mut self.timeline, lag_intervals + index, tally);
+        }
+        self.total.add(&later.total);
+        self.seconds = self.seconds.max(lag_ms as f64 / 1e3 + later.seconds);
+        self.throughput = self.total.answered() as f64 / self.seconds;
+    }
+}
+
+pub(crate) fn add_at(timeline: &mut Vec<Tally>, index: usize, tally: &Tally) {
+    if timeline.len() <= index {
+        timeline.resize_with(index + 1, Tally::default);
+    }
+    timeline[index].add(tally);
+}
+
+impl Tally {
+    /// How many requests were answered.
+    pub fn answered(&self) -> u64 {
+        self.classes().iter().map(|(_, latencies)| latencies.count()).sum()
+    }
+
+    pub(crate) fn classes(&self) -> [(&'static str, &Latencies); 4] {
+        [
+            ("reads", &self.reads),
+            ("writes", &self.writes),
+            ("hot reads", &self.hot_reads),
+            ("hot writes", &self.hot_writes),
+        ]
+    }
+
+    pub(crate) fn count_errors(&mut self, kind: &str, errors: u64) {
+        match self.errors.get_mut(kind) {
+            Some(count) => *count += errors,
+            None => _ = self.errors.insert(kind.to_owned(), errors),
+        }
+    }
+
+    pub(crate) fn count_wrong(&mut self, example: String) {
+        self.wrong += 1;
+        self.wrong_examples.push(example);
+        self.wrong_examples.truncate(MAX_EXAMPLES);
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.reads.add(&other.reads);
+        self.writes.add(&other.writes);
+        self.hot_reads.add(&other.hot_reads);
+        self.hot_writes.add(&other.hot_writes);
+        self.read_outage_ms = self.read_outage_ms.max(other.read_outage_ms);
+        self.write_outage_ms = self.write_outage_ms.max(other.write_outage_ms);
+        self.found += other.found;
+        self.found_bytes += other.found_bytes;
+        other.errors.iter().for_each(|(kind, &errors)| self.count_errors(kind, errors));
+        self.unanswered += other.unanswered;
+        self.wrong += other.wrong;
+        self.wrong_examples.extend_from_slice(&other.wrong_examples);
+        self.wrong_examples.truncate(MAX_EXAMPLES);
+    }
+}
+
+impl<'a> FromIterator<&'a Tally> for Tally {
+    fn from_iter<I: IntoIterator<Item = &'a Tally>>(tallies: I) -> Self {
+        let mut sum = Self::default();
+        tallies.into_iter().for_each(|tally| sum.add(tally));
+        sum
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two seconds of 100 reads a second, by way of JSON.
+    fn saved_report(started_unix_ms: u64, latency: Duration) -> Report {
+        let mut tally = Tally::default();
+        (0..100).for_each(|_| tally.reads.record(latency));
+        let second = Duration::from_secs(1);
+        let phase =
+            PhaseReport::new(Phase::Run, started_unix_ms, 2 * second, second, vec![tally; 2]);
+        let json = serde_json::to_string(&Report { phases: vec![phase] }).unwrap();
+        serde_json::from_str(&json).unwrap()
+    }
+
+    #[test]
+    fn saved_reports_merge_by_the_clock() {
+        let mut report = saved_report(6000, Duration::from_secs(1));
+        report.merge(saved_report(5000, Duration::from_micros(50))).unwrap();
+
+        let run = &report.phases[0];
+        assert_eq!(run.timeline.iter().map(Tally::answered).collect::<Vec<_>>(), [100, 200, 100]);
+        assert_eq!(run.seconds, 3.0);
+        assert_eq!(run.between(5500, 7900).answered(), 200);
+        let reads = run.total.reads.percentiles();
+        assert!((50.0..51.0).contains(&reads.p50_us) && (1e6..1.01e6).contains(&reads.p99_us));
+    }
+}

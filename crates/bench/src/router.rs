@@ -1,0 +1,128 @@
+//! One thread's view of the cluster: which pool takes each request.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use mio::{Registry, Token};
+use rustc_hash::FxHashMap;
+
+use crate::dial::Address;
+use crate::examiner::{Examiner, Operation, Request};
+use crate::map::{Map, Slot};
+use crate::plan::Plan;
+use crate::pool::Pool;
+
+/// The place of a node's first pool. If writes go apart from reads, theirs is the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Node(u32);
+
+pub(crate) struct Router<'a> {
+    plan: &'a Plan,
+    map: Arc<Map>,
+    nodes: FxHashMap<Address, Node>,
+    owners: Vec<Node>,
+    pub pools: Vec<Pool<'a>>,
+    /// The pools that may have something to send.
+    stirred: Vec<usize>,
+}
+
+impl<'a> Router<'a> {
+    pub fn new(plan: &'a Plan, map: Arc<Map>) -> Self {
+        let mut router = Self {
+            plan,
+            map: Arc::default(),
+            nodes: FxHashMap::default(),
+            owners: vec![Node(0); Slot::COUNT.into()],
+            pools: Vec::new(),
+            stirred: Vec::new(),
+        };
+        router.adopt(map);
+        router
+    }
+
+    pub fn is_stalled(&self, request: &Request) -> bool {
+        self.pools[self.place(request)].stalled
+    }
+
+    pub fn enqueue(&mut self, request: Request) {
+        let place = self.place(&request);
+        let queue = &mut self.pools[place].queue;
+        queue.push_back(request);
+        if queue.len() == 1 || queue.len() == self.plan.pipeline {
+            self.stirred.push(place);
+        }
+    }
+
+    /// Sends every batch of `least` requests that has a connection to go on.
+    pub fn send(&mut self, least: usize, examiner: &mut Examiner, now: Instant) {
+        for place in self.stirred.drain(..) {
+            self.pools[place].send(least, examiner, now);
+        }
+    }
+
+    pub fn handle_ready(&mut self, Token(token): Token, examiner: &mut Examiner) {
+        let place = token / self.plan.connections;
+        self.pools[place].handle_ready(token % self.plan.connections, examiner);
+        self.stirred.push(place);
+    }
+
+    pub fn tend(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
+        self.pools.iter_mut().for_each(|pool| pool.tend(registry, examiner, now));
+    }
+
+    pub fn redirect(&mut self, slot: Slot, owner: &Address) {
+        self.owners[usize::from(slot.0)] = self.enlist(owner);
+    }
+
+    /// A slot that the map gives to nobody stays where it was, and is refused there.
+    pub fn adopt(&mut self, map: Arc<Map>) {
+        if Arc::ptr_eq(&map, &self.map) {
+            return;
+        }
+        let before = self.owners.clone();
+        for (address, ranges) in map.iter() {
+            let node = self.enlist(address);
+            ranges.iter().cloned().flatten().for_each(|slot| self.owners[usize::from(slot)] = node);
+        }
+        self.map = map;
+
+        self.pools.iter_mut().for_each(|pool| pool.in_map = false);
+        for slot in 0..self.owners.len() {
+            self.mark_in_map(self.owners[slot]);
+        }
+        if self.owners != before {
+            self.requeue();
+        }
+    }
+
+    fn requeue(&mut self) {
+        let queued = self.pools.iter_mut().flat_map(|pool| pool.queue.drain(..));
+        let mut queued: Vec<_> = queued.collect();
+        queued.sort_by_key(|request| request.due);
+        queued.into_iter().for_each(|request| self.enqueue(request));
+    }
+
+    fn enlist(&mut self, address: &Address) -> Node {
+        let node = self.nodes.get(address).copied().unwrap_or_else(|| {
+            let node = Node(self.pools.len() as u32);
+            for _ in 0..self.plan.pools_per_node() {
+                let first_token = self.pools.len() * self.plan.connections;
+                self.pools.push(Pool::new(self.plan, address.clone(), first_token));
+            }
+            self.nodes.insert(address.clone(), node);
+            node
+        });
+        self.mark_in_map(node);
+        node
+    }
+
+    fn mark_in_map(&mut self, Node(first): Node) {
+        let pools = &mut self.pools[first as usize..][..self.plan.pools_per_node()];
+        pools.iter_mut().for_each(|pool| pool.in_map = true);
+    }
+
+    fn place(&self, request: &Request) -> usize {
+        let apart = self.plan.pools_per_node() > 1 && request.operation != Operation::Get;
+        self.owners[usize::from(request.slot.0)].0 as usize + usize::from(apart)
+    }
+}

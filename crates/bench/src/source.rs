@@ -1,0 +1,99 @@
+//! Which request comes next, and when.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Exp1, Zipf};
+
+use crate::args::{Args, Phase};
+use crate::dataset::Key;
+use crate::examiner::Operation;
+use crate::plan::{Pace, Plan};
+use crate::workload::Workload;
+
+/// One thread's share of a phase.
+pub(crate) enum Source<'a> {
+    Sweep(Operation, Box<dyn Iterator<Item = Key> + Send + 'a>),
+    Mix(Mix),
+}
+
+pub(crate) enum Next {
+    Due(Operation, Key, Instant),
+    NotBefore(Instant),
+    Done,
+}
+
+pub(crate) struct Mix {
+    pace: Pace,
+    popularity: Zipf<f64>,
+    read_share: f64,
+    hot: Option<(Key, f64)>,
+    next_due: Instant,
+    end: Instant,
+    rng: SmallRng,
+}
+
+impl<'a> Source<'a> {
+    pub fn new(
+        phase: Phase,
+        args: &Args,
+        workload: &'a Workload,
+        plan: &Plan,
+        thread: usize,
+        start: Instant,
+    ) -> anyhow::Result<Self> {
+        let keys = (thread as u32..args.data.keys.get()).step_by(plan.threads).map(Key);
+        let delete_share = args.data.delete_share;
+        Ok(match phase {
+            Phase::Load => Self::Sweep(Operation::Set, Box::new(keys)),
+            Phase::Verify => Self::Sweep(Operation::Get, Box::new(keys)),
+            Phase::Delete => {
+                let doomed = keys.filter(move |&key| workload.dataset.lot(key) < delete_share);
+                Self::Sweep(Operation::Delete, Box::new(doomed))
+            }
+            Phase::Run => Self::Mix(Mix {
+                pace: plan.pace,
+                popularity: Zipf::new(args.data.keys.get().into(), args.traffic.zipf)
+                    .context("--zipf must be 0 or more")?,
+                read_share: args.traffic.read_share,
+                hot: workload.hot_key.map(|key| (key, args.traffic.hot_share)),
+                next_due: start,
+                end: start + args.traffic.duration,
+                rng: SmallRng::from_os_rng(),
+            }),
+        })
+    }
+
+    pub fn next(&mut self, now: Instant) -> Next {
+        match self {
+            Self::Sweep(operation, keys) => {
+                keys.next().map_or(Next::Done, |key| Next::Due(*operation, key, now))
+            }
+            Self::Mix(mix) => mix.next(now),
+        }
+    }
+}
+
+impl Mix {
+    fn next(&mut self, now: Instant) -> Next {
+        let due = if self.pace == Pace::Closed { now } else { self.next_due };
+        if due >= self.end {
+            return Next::Done;
+        }
+        if due > now {
+            return Next::NotBefore(due);
+        }
+        if let Pace::Open { thread_rate } = self.pace {
+            // Independent players arrive as a Poisson process.
+            self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / thread_rate);
+        }
+        let key = match self.hot {
+            Some((key, share)) if self.rng.random_bool(share) => key,
+            _ => Key(self.rng.sample(self.popularity) as u32 - 1),
+        };
+        let is_read = self.rng.random_bool(self.read_share);
+        Next::Due(if is_read { Operation::Get } else { Operation::Set }, key, due)
+    }
+}

@@ -1,0 +1,187 @@
+//! One thread's event loop.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+
+use crate::examiner::{Examiner, Request, Retry};
+use crate::map::MapWatch;
+use crate::plan::{Pace, Plan};
+use crate::report::Tally;
+use crate::router::Router;
+use crate::source::{Next, Source};
+use crate::workload::Workload;
+
+const TICK: Duration = Duration::from_millis(5);
+/// A request's first retry goes at once, and each later one after this pause.
+const RETRY_GAP: Duration = Duration::from_millis(10);
+/// The poll's timer has a grain of a millisecond, so shorter waits than this are spun out.
+const SPIN_BELOW: Duration = Duration::from_millis(2);
+
+/// One thread's requests that ended in one interval of the timeline.
+pub(crate) struct Interval {
+    pub index: usize,
+    pub tally: Tally,
+}
+
+/// Why no more requests were made in this turn.
+#[derive(Clone, Copy, PartialEq)]
+enum Pause {
+    WindowFull,
+    Until(Instant),
+    Done,
+}
+
+pub(crate) struct Worker<'a> {
+    plan: &'a Plan,
+    watch: &'a MapWatch,
+    router: Router<'a>,
+    examiner: Examiner<'a>,
+    poll: Poll,
+    events: Events,
+    /// Retries, each with its time, earliest first.
+    resting: VecDeque<(Instant, Request)>,
+    /// How many requests may be open.
+    window: usize,
+    next_tick: Instant,
+}
+
+impl<'a> Worker<'a> {
+    /// Returns once every node has answered a greeting or failed to, so that no request is charged
+    /// for a handshake.
+    pub fn connect(
+        plan: &'a Plan,
+        workload: &'a Workload,
+        watch: &'a MapWatch,
+    ) -> io::Result<Self> {
+        let mut worker = Self {
+            plan,
+            watch,
+            router: Router::new(plan, watch.latest()),
+            examiner: Examiner::new(workload),
+            poll: Poll::new()?,
+            events: Events::with_capacity(1024),
+            resting: VecDeque::new(),
+            window: 0,
+            next_tick: Instant::now(),
+        };
+        worker.tick(Instant::now());
+        let deadline = Instant::now() + plan.timeout;
+        while worker.router.pools.iter().any(|it| it.is_greeting()) && Instant::now() < deadline {
+            worker.receive(TICK)?;
+        }
+        Ok(worker)
+    }
+
+    /// Returns when every request of `source` is answered or given up.
+    pub fn run(
+        mut self,
+        mut source: Source,
+        start: Instant,
+        out: &Sender<Interval>,
+    ) -> io::Result<()> {
+        let mut index = 0;
+        loop {
+            let now = Instant::now();
+            if now >= self.next_tick {
+                self.tick(now);
+            }
+            self.retry(now);
+            let pause = self.make_requests(&mut source, now);
+            let whole_batches = self.plan.pace == Pace::Closed && pause != Pause::Done;
+            let least = if whole_batches { self.plan.pipeline } else { 1 };
+            self.router.send(least, &mut self.examiner, now);
+
+            let finished = pause == Pause::Done && self.examiner.open == 0;
+            let current = (now - start).div_duration_f64(self.plan.interval) as usize;
+            if finished || current != index {
+                _ = out.send(Interval { index, tally: std::mem::take(&mut self.examiner.tally) });
+                index = current;
+            }
+            match pause {
+                _ if finished => return Ok(()),
+                Pause::Until(due) if due - now < SPIN_BELOW => self.spin()?,
+                Pause::Until(_) => self.receive(SPIN_BELOW / 2)?,
+                Pause::WindowFull | Pause::Done => self.receive(TICK)?,
+            }
+        }
+    }
+
+    fn make_requests(&mut self, source: &mut Source, now: Instant) -> Pause {
+        for _ in self.examiner.open..self.window {
+            let request = match source.next(now) {
+                Next::Due(operation, key, due) => self.examiner.open(operation, key, due),
+                Next::NotBefore(due) => return Pause::Until(due),
+                Next::Done => return Pause::Done,
+            };
+            // Else a closed loop's whole window would soon be waiting on the one dead node.
+            if self.plan.pace == Pace::Closed && self.router.is_stalled(&request) {
+                self.examiner.skip();
+            } else {
+                self.router.enqueue(request);
+            }
+        }
+        Pause::WindowFull
+    }
+
+    fn retry(&mut self, now: Instant) {
+        for Retry { request, moved_to } in std::mem::take(&mut self.examiner.retries) {
+            self.watch.doubt();
+            if let Some(owner) = moved_to {
+                self.router.redirect(request.slot, &owner);
+            }
+            if now - request.due > self.plan.patience {
+                self.examiner.give_up(request, now);
+            } else if request.failures == 1 {
+                self.router.enqueue(request);
+            } else {
+                self.resting.push_back((now + RETRY_GAP, request));
+            }
+        }
+        while let Some((_, request)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
+            self.router.enqueue(request);
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.next_tick = now + TICK;
+        self.router.adopt(self.watch.latest());
+        self.router.tend(self.poll.registry(), &mut self.examiner, now);
+
+        let pools = || self.router.pools.iter().filter(|pool| pool.in_map);
+        let stalled = || pools().filter(|pool| pool.stalled);
+        if stalled().next().is_some() {
+            self.watch.doubt();
+        }
+        self.window = match self.plan.pace {
+            // What is stuck on a stalled node is left out of the count.
+            Pace::Closed => {
+                let flowing = (pools().count() - stalled().count()).max(1);
+                self.plan.window(flowing) + stalled().map(|pool| pool.load()).sum::<usize>()
+            }
+            Pace::Sweep | Pace::Open { .. } => self.plan.window(pools().count()),
+        };
+    }
+
+    fn spin(&mut self) -> io::Result<()> {
+        self.receive(Duration::ZERO)?;
+        if self.events.is_empty() {
+            std::thread::yield_now();
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, timeout: Duration) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+            result => result?,
+        }
+        for event in &self.events {
+            self.router.handle_ready(event.token(), &mut self.examiner);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! The benchmark against a one-node cluster that misbehaves in a chosen way.
+
+use std::collections::HashMap;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use clap::Parser;
+use resp::{Protocol, Reply, Writer};
+use stripewell_bench::{Args, Tally};
+
+/// What the server does to every tenth `SET`.
+#[derive(Clone, Copy)]
+enum Vice {
+    None,
+    AcknowledgesAndDrops,
+    FlipsABit,
+    Refuses,
+    AppliesAndHangsUp,
+}
+
+struct Server {
+    vice: Vice,
+    port: u16,
+    sets: u64,
+    values: HashMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Server {
+    /// `None` closes the connection.
+    fn answer(&mut self, words: &[&[u8]], mut out: Writer) -> Option<()> {
+        match *words {
+            [b"CLUSTER", b"SLOTS"] => {
+                let slots = format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+\r\n:{}\r\n", self.port);
+                out.raw(slots.as_bytes());
+            }
+            [b"GET", key] => out.optional_bulk(self.values.get(key)),
+            [b"DEL", key] => out.count(self.values.remove(key).iter().len()),
+            [b"SET", key, value] => self.set(key.to_vec(), value.to_vec(), out)?,
+            _ => out.ok(),
+        }
+        Some(())
+    }
+
+    fn set(&mut self, key: Vec<u8>, mut value: Vec<u8>, mut out: Writer) -> Option<()> {
+        self.sets += 1;
+        match if self.sets.is_multiple_of(10) { self.vice } else { Vice::None } {
+            Vice::None => _ = self.values.insert(key, value),
+            Vice::AcknowledgesAndDrops => {}
+            Vice::FlipsABit => {
+                value[50] ^= 1;
+                self.values.insert(key, value);
+            }
+            Vice::Refuses => {
+                out.error("TRYAGAIN later");
+                return Some(());
+            }
+            Vice::AppliesAndHangsUp => {
+                self.values.insert(key, value);
+                return None;
+            }
+        }
+        out.ok();
+        Some(())
+    }
+}
+
+fn serve(mut socket: TcpStream, server: &Mutex<Server>) -> Option<()> {
+    socket.set_nodelay(true).ok()?;
+    let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
+    loop {
+        let length = socket.read(&mut chunk).ok().filter(|&length| length > 0)?;
+        input.extend_from_slice(&chunk[..length]);
+        while let Some((request, length)) = Reply::parse(&input).ok()? {
+            let words: Vec<_> = request.as_array()?.iter().filter_map(Reply::as_bytes).collect();
+            let mut output = Vec::new();
+            server.lock().ok()?.answer(&words, Writer::new(&mut output, Protocol::default()))?;
+            socket.write_all(&output).ok()?;
+            input.drain(..length);
+        }
+    }
+}
+
+#[derive(Parser)]
+struct Line {
+    #[command(flatten)]
+    args: Args,
+}
+
+/// The tally of the last phase.
+fn bench(vice: Vice, flags: &str) -> Tally {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let at = listener.local_addr().unwrap();
+    let server = Server { vice, port: at.port(), sets: 0, values: HashMap::new() };
+    let server = Arc::new(Mutex::new(server));
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let server = server.clone();
+            thread::spawn(move || serve(socket, &server));
+        }
+    });
+    let line = format!("bench --at {at} --keys 100 --threads 2 --connections 4 {flags}");
+    let report = stripewell_bench::report(&Line::parse_from(line.split(' ')).args).unwrap();
+    report.phases.last().unwrap().total.clone()
+}
+
+#[test]
+fn an_honest_server_passes_however_writes_overlap() {
+    for pace in ["--pipeline 1", "--pipeline 16", "--rate 5000"] {
+        let run = bench(Vice::None, &format!("--duration 300ms --hot-share 0.5 {pace}"));
+        assert!(run.hot_writes.count() > 0 && run.reads.count() > 0);
+        assert_eq!((run.wrong, run.unanswered), (0, 0), "{:?}", run.wrong_examples);
+    }
+}
+
+#[test]
+fn deleted_keys_are_not_missed() {
+    let verify = bench(Vice::None, "--phases load,delete,verify");
+    assert!((30..70).contains(&verify.found) && verify.wrong == 0);
+}
+
+#[test]
+fn a_dropped_write_is_caught() {
+    let verify = bench(Vice::AcknowledgesAndDrops, "--phases load,verify");
+    assert!(verify.wrong == 10 && verify.wrong_examples[0].contains("missing"));
+
+    let verify = bench(Vice::AcknowledgesAndDrops, "--phases load,load,verify");
+    assert_eq!(verify.wrong, 10, "a key that missed the second load is stale");
+}
+
+#[test]
+fn a_flipped_bit_is_caught() {
+    let verify = bench(Vice::FlipsABit, "--phases load,verify");
+    assert!(verify.wrong == 10 && verify.wrong_examples[0].contains("corrupt"));
+}
+
+#[test]
+fn a_key_that_an_earlier_benchmark_loaded_must_be_there() {
+    assert_eq!(bench(Vice::None, "--phases verify --loaded").wrong, 100);
+}
+
+#[test]
+fn failed_writes_are_sent_again() {
+    for vice in [Vice::Refuses, Vice::AppliesAndHangsUp] {
+        let verify = bench(vice, "--phases load,load,verify");
+        assert_eq!((verify.found, verify.wrong), (100, 0));
+    }
+}
