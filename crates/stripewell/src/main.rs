@@ -2,10 +2,16 @@
 #![allow(dead_code, unused_imports)]
 
 mod clock;
+mod controller;
 mod door;
+mod frames;
+mod http;
 mod logging;
+mod metrics;
+mod operator;
 mod process;
 mod settings;
+mod words;
 
 use std::process::ExitCode;
 
@@ -27,6 +33,12 @@ enum Command {
     /// Run one node, which holds data and serves Redis clients
     Node(door::Args),
 
+    /// Run a controller, which keeps the map and replaces the lanes of failed nodes
+    Controller(Box<controller::Args>),
+
+    #[command(flatten)]
+    Operator(operator::Command),
+
     /// Load any Redis Cluster, check every answer, and report throughput and latency
     Bench(bench::Args),
 }
@@ -47,5 +59,8 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Up(_) => anyhow::bail!("not built yet"),
 
         Command::Node(_) => anyhow::bail!("not built yet"),
+
+        Command::Controller(args) => controller::run(*args).map(|()| ExitCode::SUCCESS),
+        Command::Operator(command) => operator::run(command),
     }
 }

@@ -1,0 +1,136 @@
+//! Asking whichever member of etcd answers.
+//!
+//! A paused member neither answers nor refuses, so a client that balances over all of them would
+//! lose a third of its reads to timeouts, and nodes their leases. Instead one member is asked until
+//! it is slow, and then the first of the others to answer takes its place.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use etcd_client::{Client, ConnectOptions, Error, GetResponse, KvClient, Txn, TxnResponse};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+/// How long a read waits for the favourite before the others are asked too.
+const HEDGE: Duration = Duration::from_millis(40);
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// Logging in takes a password hash, which is slow by design.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_RESPONSE_BYTES: usize = 16 << 20;
+
+pub struct Members {
+    members: Vec<Arc<Member>>,
+    favourite: usize,
+}
+
+struct Member {
+    url: String,
+    options: ConnectOptions,
+    link: Mutex<Option<KvClient>>,
+    /// Held while connecting.
+    dialling: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Members {
+    pub fn new(urls: &[String], options: ConnectOptions) -> Self {
+        let member = |url: &String| Member {
+            url: url.clone(),
+            options: options.clone(),
+            link: Mutex::default(),
+            dialling: Arc::default(),
+        };
+        Self { members: urls.iter().map(member).map(Arc::new).collect(), favourite: 0 }
+    }
+
+    /// A linearizable read of one small key.
+    pub async fn get(&mut self, key: String) -> anyhow::Result<GetResponse> {
+        let mut attempts = JoinSet::new();
+        for (index, member) in self.members.iter().enumerate() {
+            let (member, key, waits) = (member.clone(), key.clone(), index != self.favourite);
+            attempts.spawn(async move {
+                if waits {
+                    sleep(HEDGE).await;
+                }
+                let get = |mut kv: KvClient| async move { kv.get(key, None).await };
+                member.call(READ_TIMEOUT, get).await.map(|found| (index, found))
+            });
+        }
+        let mut failures = Vec::new();
+        while let Some(attempt) = attempts.join_next().await {
+            match attempt? {
+                Ok((index, found)) => {
+                    self.favourite = index;
+                    return Ok(found);
+                }
+                Err(error) => failures.push(format!("{error:#}")),
+            }
+        }
+        Err(anyhow!(failures.join("; ")))
+    }
+
+    /// Sends a transaction once, to the member that last answered.
+    pub async fn txn(&self, txn: Txn, limit: Duration) -> anyhow::Result<TxnResponse> {
+        self.members[self.favourite].call(limit, |mut kv| async move { kv.txn(txn).await }).await
+    }
+
+    /// Has etcd forget its history before `revision`. A failure is made good by the next call.
+    pub fn compact(&self, revision: i64) {
+        let Some(mut kv) = self.members[self.favourite].link().clone() else { return };
+        tokio::spawn(timeout(CONNECT_TIMEOUT, async move {
+            if let Err(error) = kv.compact(revision, None).await {
+                tracing::debug!("etcd did not compact its history: {error}");
+            }
+        }));
+    }
+}
+
+impl Member {
+    fn link(&self) -> MutexGuard<'_, Option<KvClient>> {
+        self.link.lock().expect("nothing panics under this lock")
+    }
+
+    async fn call<T, F: Future<Output = Result<T, Error>>>(
+        self: &Arc<Self>,
+        limit: Duration,
+        request: impl FnOnce(KvClient) -> F,
+    ) -> anyhow::Result<T> {
+        let attempt = async {
+            let outcome = request(self.connection().await?).await;
+            if outcome.is_err() {
+                // The login may have lapsed, or etcd been restored without it.
+                *self.link() = None;
+            }
+            outcome.map_err(brief)
+        };
+        let outcome = timeout(limit, attempt).await;
+        (outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {limit:?}"))))
+            .with_context(|| self.url.clone())
+    }
+
+    /// Connecting is a task of its own, which goes on when the request that began it is dropped.
+    async fn connection(self: &Arc<Self>) -> anyhow::Result<KvClient> {
+        let dialling = self.dialling.clone().lock_owned().await;
+        if let Some(kv) = self.link().clone() {
+            return Ok(kv);
+        }
+        let member = self.clone();
+        let dial = tokio::spawn(async move {
+            let _dialling = dialling;
+            let connect = Client::connect([&member.url], Some(member.options.clone()));
+            let client = timeout(CONNECT_TIMEOUT, connect).await?.map_err(brief)?;
+            let kv = client.kv_client().max_decoding_message_size(MAX_RESPONSE_BYTES);
+            *member.link() = Some(kv.clone());
+            Ok(kv)
+        });
+        dial.await?
+    }
+}
+
+/// The error without the dump of its headers.
+fn brief(error: Error) -> anyhow::Error {
+    match error {
+        Error::GRpcStatus(status) => anyhow!("{}", status.message()),
+        other => other.into(),
+    }
+}

@@ -1,0 +1,209 @@
+//! The map in etcd, shared by any number of controllers.
+//!
+//! ```text
+//! PREFIX/version        the map's version, in decimal: all that a lease needs to read
+//! PREFIX/snapshot       a whole map
+//! PREFIX/changes/FROM   the steps from the snapshot to the present
+//! ```
+//!
+//! A swap compares the map's own version, never one of etcd's revisions: those start over when
+//! etcd is restored or emptied.
+
+mod args;
+mod members;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+pub use args::EtcdArgs;
+use cluster::{Change, Map, MapLog, Update, Version};
+use etcd_client::{
+    Compare, CompareOp, DeleteOptions, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnOpResponse,
+};
+use members::Members;
+
+use super::{Store, record};
+
+/// Leases wait behind a swap, so one that takes longer is left to finish unobserved.
+const SWAP_TIMEOUT: Duration = Duration::from_millis(500);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A snapshot replaces the changes once they are this many, or this large.
+const MAX_BACKLOG: Backlog = Backlog { changes: 256, bytes: 512 << 10 };
+
+pub struct EtcdStore {
+    members: Members,
+    prefix: String,
+    compacts: bool,
+    /// The map that etcd held when last seen.
+    seen: Option<Arc<Map>>,
+    backlog: Backlog,
+}
+
+/// The changes that lie on top of the snapshot, or more if another controller has replaced it.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    changes: usize,
+    bytes: usize,
+}
+
+impl Backlog {
+    fn with(self, record: &[u8]) -> Self {
+        Self { changes: self.changes + 1, bytes: self.bytes + record.len() }
+    }
+
+    fn is_short(self) -> bool {
+        self.changes <= MAX_BACKLOG.changes && self.bytes <= MAX_BACKLOG.bytes
+    }
+}
+
+impl EtcdStore {
+    /// Checks the settings. etcd need not be up yet.
+    pub fn open(args: &EtcdArgs) -> anyhow::Result<Self> {
+        Ok(Self {
+            members: Members::new(&args.etcd, args.connect_options()?),
+            prefix: args.etcd_prefix.trim_end_matches('/').to_owned(),
+            compacts: !args.etcd_keep_history,
+            seen: None,
+            backlog: Backlog::default(),
+        })
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}/{name}", self.prefix)
+    }
+
+    /// Padded, so that the keys sort as the versions do.
+    fn change_key(&self, from: Version) -> String {
+        self.key(&format!("changes/{:020}", from.0))
+    }
+
+    fn get_changes(&self, from: Version) -> TxnOp {
+        let range = GetOptions::new().with_range(self.change_key(Version(u64::MAX)));
+        TxnOp::get(self.change_key(from), Some(range))
+    }
+
+    /// Several reads, all of one moment.
+    async fn get<const N: usize>(&mut self, gets: [TxnOp; N]) -> anyhow::Result<[GetResponse; N]> {
+        let response = self.members.txn(Txn::new().and_then(gets), LOAD_TIMEOUT).await?;
+        let found = response.op_responses().into_iter().filter_map(|answer| match answer {
+            TxnOpResponse::Get(found) => Some(found),
+            _ => None,
+        });
+        found.collect::<Vec<_>>().try_into().map_err(|_| anyhow!("etcd left a read unanswered"))
+    }
+
+    /// Follows the changes since the map last seen, and tells whether they reach the present.
+    async fn follow(&mut self) -> anyhow::Result<bool> {
+        let Some(seen) = self.seen.clone() else { return Ok(false) };
+        let gets = [TxnOp::get(self.key("version"), None), self.get_changes(seen.version())];
+        let [version, changes] = self.get(gets).await?;
+        let Some(version) = version_in(&version)? else { return Ok(false) };
+        Ok(self.replay(seen, self.backlog, changes.kvs(), version).is_ok())
+    }
+
+    async fn load(&mut self) -> anyhow::Result<()> {
+        let [version, snapshot] = ["version", "snapshot"].map(|at| TxnOp::get(self.key(at), None));
+        let [version, snapshot, changes] =
+            self.get([version, snapshot, self.get_changes(Version(0))]).await?;
+        let Some(version) = version_in(&version)? else {
+            self.seen = None;
+            return Ok(());
+        };
+        (snapshot.kvs().first().context("its snapshot is missing"))
+            .and_then(|snapshot| record::unpack(snapshot.value()))
+            .and_then(|map| self.replay(map, Backlog::default(), changes.kvs(), version))
+            .with_context(|| {
+                let key = self.key("version");
+                format!("cannot read the map (delete {key}, and running nodes will supply theirs)")
+            })
+    }
+
+    fn replay(
+        &mut self,
+        base: Arc<Map>,
+        backlog: Backlog,
+        records: &[KeyValue],
+        goal: Version,
+    ) -> anyhow::Result<()> {
+        let records = records.iter().map(KeyValue::value);
+        let changes = records.clone().map(record::unpack).collect::<Result<_, _>>()?;
+        let mut log = MapLog::default();
+        log.apply(Update::Whole(base))?;
+        log.apply(Update::Changes(changes))?;
+        let map = log.map().expect("the log was given a map");
+        ensure!(map.version() == goal, "its changes end at {}, not at {goal}", map.version());
+        self.backlog = records.fold(backlog, Backlog::with);
+        self.seen = Some(map.clone());
+        Ok(())
+    }
+
+    /// The write of one step, unless a snapshot is due.
+    fn put_change(&self, change: &Change) -> Option<(Vec<TxnOp>, Backlog)> {
+        self.seen.as_ref().filter(|seen| seen.version() == change.from)?;
+        let record = record::pack(change);
+        let backlog = Some(self.backlog.with(&record)).filter(|backlog| backlog.is_short())?;
+        Some((vec![TxnOp::put(self.change_key(change.from), record, None)], backlog))
+    }
+
+    /// The writes of a whole map, after a look at the age of the snapshot that it replaces.
+    async fn put_snapshot(&self, map: Arc<Map>) -> anyhow::Result<(Vec<TxnOp>, Backlog)> {
+        let record = tokio::task::spawn_blocking(move || record::pack(&map)).await?;
+        let operations = vec![
+            TxnOp::get(self.key("snapshot"), Some(GetOptions::new().with_keys_only())),
+            TxnOp::put(self.key("snapshot"), record, None),
+            TxnOp::delete(self.key("changes/"), Some(DeleteOptions::new().with_prefix())),
+        ];
+        Ok((operations, Backlog::default()))
+    }
+
+    fn holds(&self, version: Option<Version>) -> Compare {
+        let key = self.key("version");
+        match version {
+            Some(version) => Compare::value(key, CompareOp::Equal, version.to_string()),
+            None => Compare::create_revision(key, CompareOp::Equal, 0),
+        }
+    }
+}
+
+impl Store for EtcdStore {
+    async fn read(&mut self) -> anyhow::Result<Option<Arc<Map>>> {
+        let version = version_in(&self.members.get(self.key("version")).await?)?;
+        if version != self.seen.as_deref().map(Map::version) && !self.follow().await? {
+            self.load().await?;
+        }
+        Ok(self.seen.clone())
+    }
+
+    async fn swap(
+        &mut self,
+        expected: Option<Version>,
+        map: Arc<Map>,
+        change: Option<Change>,
+    ) -> anyhow::Result<bool> {
+        let (mut operations, backlog) = match change.and_then(|change| self.put_change(&change)) {
+            Some(step) => step,
+            None => self.put_snapshot(map.clone()).await?,
+        };
+        operations.push(TxnOp::put(self.key("version"), map.version().to_string(), None));
+        let txn = Txn::new().when([self.holds(expected)]).and_then(operations);
+        let response = self.members.txn(txn, SWAP_TIMEOUT).await?;
+        if !response.succeeded() {
+            return Ok(false);
+        }
+        if self.compacts
+            && let Some(TxnOpResponse::Get(replaced)) = response.op_responses().first()
+            && let Some(replaced) = replaced.kvs().first()
+        {
+            self.members.compact(replaced.mod_revision());
+        }
+        (self.seen, self.backlog) = (Some(map), backlog);
+        Ok(true)
+    }
+}
+
+fn version_in(found: &GetResponse) -> anyhow::Result<Option<Version>> {
+    let Some(entry) = found.kvs().first() else { return Ok(None) };
+    let version = entry.value_str()?.parse().context("something else uses this --etcd-prefix")?;
+    Ok(Some(Version(version)))
+}

@@ -1,0 +1,121 @@
+//! The map in a directory, for a single controller.
+//!
+//! A swap takes effect once it is on the disk, and reads give the old map until then. So a slow
+//! disk delays changes, but not leases.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use cluster::{Change, Map, Version};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Store, record};
+
+/// How long a swap may keep the controller from its next read, on which leases ride.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// Puts a map on the disk for good, however long that takes.
+type Save = Arc<dyn Fn(&Map) -> io::Result<()> + Send + Sync>;
+
+pub struct FileStore {
+    saved: Option<Arc<Map>>,
+    saving: Option<JoinHandle<io::Result<Arc<Map>>>>,
+    save: Save,
+}
+
+impl FileStore {
+    /// Locks `dir`, which is made if need be, and loads its map.
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let lock = lock(dir).with_context(|| format!("cannot use {}", dir.display()))?;
+        let saved = load(dir).with_context(|| {
+            format!(
+                "cannot read {} (remove it, and any nodes that still run will supply theirs)",
+                dir.join("map").display()
+            )
+        })?;
+        let dir = dir.to_owned();
+        let save = move |map: &Map| {
+            // The lock outlives the last write, even one that was given up on.
+            let _held = &lock;
+            save(&dir, map)
+        };
+        Ok(Self { saved, saving: None, save: Arc::new(save) })
+    }
+
+    /// An empty store on a disk of the test's making.
+    #[cfg(test)]
+    pub fn on(disk: impl Fn(&Map) -> io::Result<()> + Send + Sync + 'static) -> Self {
+        Self { saved: None, saving: None, save: Arc::new(disk) }
+    }
+
+    async fn finish_saving(&mut self, deadline: Instant) -> anyhow::Result<()> {
+        let Some(saving) = &mut self.saving else { return Ok(()) };
+        let outcome = timeout_at(deadline, saving).await.ok().context("the disk is slow")?;
+        self.saving = None;
+        self.saved = Some(outcome?.context("cannot write the map")?);
+        Ok(())
+    }
+}
+
+impl Store for FileStore {
+    async fn read(&mut self) -> anyhow::Result<Option<Arc<Map>>> {
+        if self.saving.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.finish_saving(Instant::now() + PATIENCE).await?;
+        }
+        Ok(self.saved.clone())
+    }
+
+    async fn swap(
+        &mut self,
+        expected: Option<Version>,
+        map: Arc<Map>,
+        _: Option<Change>,
+    ) -> anyhow::Result<bool> {
+        let deadline = Instant::now() + PATIENCE;
+        self.finish_saving(deadline).await?;
+        if self.saved.as_deref().map(Map::version) != expected {
+            return Ok(false);
+        }
+        let save = self.save.clone();
+        self.saving = Some(tokio::task::spawn_blocking(move || save(&map).map(|()| map)));
+        self.finish_saving(deadline).await?;
+        Ok(true)
+    }
+}
+
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    fs::create_dir_all(dir)?;
+    let lock = File::create(dir.join("lock"))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => {
+            bail!("another controller has it; to run several, keep the map in etcd with --etcd")
+        }
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+fn load(dir: &Path) -> anyhow::Result<Option<Arc<Map>>> {
+    // The last controller may have died between its rename and its sync.
+    File::open(dir)?.sync_all()?;
+    match fs::read(dir.join("map")) {
+        Ok(bytes) => record::unpack(&bytes).map(Some),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// A crash at any point leaves the old map or the new.
+fn save(dir: &Path, map: &Map) -> io::Result<()> {
+    let draft = dir.join("map.draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(&record::pack(map))?;
+    file.sync_all()?;
+    fs::rename(draft, dir.join("map"))?;
+    File::open(dir)?.sync_all()
+}

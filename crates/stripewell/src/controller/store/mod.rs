@@ -1,0 +1,102 @@
+//! Where the map is kept: a directory for one controller, or etcd for several.
+
+mod etcd;
+mod file;
+mod record;
+#[cfg(test)]
+mod tests;
+
+use std::mem;
+use std::sync::Arc;
+
+use cluster::{Change, Instant, Map, StoreReply, StoreRequest, Version};
+pub use etcd::{EtcdArgs, EtcdStore};
+pub use file::FileStore;
+use tokio::sync::mpsc;
+use tracing::{info, warn};
+
+use crate::clock;
+use crate::logging::Throttle;
+use crate::metrics::StoreVitals;
+
+/// A linearizable register that holds the map. Every call returns within a few seconds.
+pub trait Store: Send + 'static {
+    /// The map as it is now.
+    fn read(&mut self) -> impl Future<Output = anyhow::Result<Option<Arc<Map>>>> + Send;
+
+    /// Writes `map` if the store is at `expected`, and tells whether it was. After an error the
+    /// swap may have taken place, or may yet.
+    fn swap(
+        &mut self,
+        expected: Option<Version>,
+        map: Arc<Map>,
+        change: Option<Change>,
+    ) -> impl Future<Output = anyhow::Result<bool>> + Send;
+}
+
+/// Where the controller hands in its requests, one at a time, to a store that runs beside it.
+pub struct Desk {
+    requests: mpsc::Sender<StoreRequest>,
+    outcomes: mpsc::Receiver<anyhow::Result<StoreReply>>,
+    asked_at: Instant,
+    vitals: StoreVitals,
+    complaints: Throttle,
+    complained: bool,
+}
+
+impl Desk {
+    pub fn open(mut store: impl Store) -> Self {
+        let (requests, mut inbox) = mpsc::channel(1);
+        let (outbox, outcomes) = mpsc::channel(1);
+        tokio::spawn(async move {
+            while let Some(request) = inbox.recv().await
+                && outbox.send(answer(&mut store, request).await).await.is_ok()
+            {}
+        });
+        let (asked_at, vitals, complaints) = Default::default();
+        Self { requests, outcomes, asked_at, vitals, complaints, complained: false }
+    }
+
+    pub fn ask(&mut self, request: StoreRequest) {
+        self.asked_at = clock::instant();
+        self.requests.try_send(request).expect("a controller has one request under way at a time");
+    }
+
+    /// The next reply. Cancelling this loses nothing.
+    pub async fn reply(&mut self) -> StoreReply {
+        let outcome = self.outcomes.recv().await.expect("the store outlives its desk");
+        let now = clock::instant();
+        match &outcome {
+            Err(error) if !self.complained && self.complaints.allows(now) => {
+                self.complained = true;
+                warn!("the map's store is failing: {error:#}");
+            }
+            Ok(_) if mem::take(&mut self.complained) => info!("the map's store answers again"),
+            _ => {}
+        }
+        let reply = outcome.unwrap_or(StoreReply::Failed);
+        self.vitals.record(&reply, now - self.asked_at, now);
+        reply
+    }
+
+    pub fn vitals(&self) -> StoreVitals {
+        self.vitals
+    }
+}
+
+async fn answer(store: &mut impl Store, request: StoreRequest) -> anyhow::Result<StoreReply> {
+    Ok(match request {
+        StoreRequest::Read { known } => match store.read().await? {
+            Some(map) if Some(map.version()) == known => StoreReply::Unchanged,
+            Some(map) => StoreReply::Found(map),
+            None => StoreReply::Empty,
+        },
+        StoreRequest::Swap { expected, map, change } => {
+            if store.swap(expected, map, change).await? {
+                StoreReply::Swapped
+            } else {
+                StoreReply::Conflict
+            }
+        }
+    })
+}
