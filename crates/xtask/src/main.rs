@@ -1,0 +1,52 @@
+//! The project's chores.
+
+mod install;
+mod shell;
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::shell::cargo;
+
+/// The project's chores.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Chore {
+    /// Install what is missing, then run every check and every test
+    Test,
+    /// Check the formatting, and run clippy
+    Lint,
+    /// Install the programs that the tests need
+    Install,
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run(Chore::parse()) else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn run(chore: Chore) -> anyhow::Result<()> {
+    std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))?;
+    match chore {
+        Chore::Test => test(),
+        Chore::Lint => lint(),
+        Chore::Install => install::programs(),
+    }
+}
+
+fn test() -> anyhow::Result<()> {
+    install::programs()?;
+    lint()?;
+    cargo("test --workspace --locked --no-fail-fast")?;
+    eprintln!("\nEvery check passed.");
+    Ok(())
+}
+
+fn lint() -> anyhow::Result<()> {
+    install::components()?;
+    cargo("fmt --all --check")?;
+    cargo("clippy --workspace --all-targets --locked -- --deny warnings")
+}

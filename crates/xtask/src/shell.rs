@@ -1,0 +1,29 @@
+//! Running other programs, in view.
+
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+
+/// Runs cargo with these words, which are split at spaces.
+pub fn cargo(words: &str) -> anyhow::Result<()> {
+    run(Command::new("cargo").args(words.split(' ')))
+}
+
+/// Shows a command and runs it. It must succeed.
+pub fn run(command: &mut Command) -> anyhow::Result<()> {
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    eprintln!("\n$ {line}");
+    let start = Instant::now();
+    let status = command.status().with_context(|| format!("cannot run `{line}`"))?;
+    ensure!(status.success(), "`{line}` failed ({status})");
+    eprintln!("done in {:.0} s", start.elapsed().as_secs_f64());
+    Ok(())
+}
+
+/// What a command prints, if it can be run and succeeds.
+pub fn output(program: &str, words: &[&str]) -> Option<String> {
+    let output = Command::new(program).args(words).stderr(Stdio::null()).output().ok()?;
+    output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
