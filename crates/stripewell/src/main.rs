@@ -1,5 +1,4 @@
 //! The command line. Here the passive crates meet clocks, sockets and threads.
-#![allow(dead_code, unused_imports)]
 
 mod clock;
 mod controller;
@@ -10,7 +9,9 @@ mod logging;
 mod metrics;
 mod operator;
 mod process;
+mod serve;
 mod settings;
+mod up;
 mod words;
 
 use std::process::ExitCode;
@@ -28,10 +29,10 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run a whole cluster on this machine, in the foreground
-    Up(door::Args),
+    Up(up::Args),
 
     /// Run one node, which holds data and serves Redis clients
-    Node(door::Args),
+    Node(serve::Args),
 
     /// Run a controller, which keeps the map and replaces the lanes of failed nodes
     Controller(Box<controller::Args>),
@@ -55,12 +56,10 @@ fn run() -> anyhow::Result<ExitCode> {
     logging::start()?;
     process::prepare()?;
     match command {
-        Command::Bench(args) => bench::run(args),
-        Command::Up(_) => anyhow::bail!("not built yet"),
-
-        Command::Node(_) => anyhow::bail!("not built yet"),
-
+        Command::Up(args) => up::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Node(args) => serve::run(args).map(|()| ExitCode::SUCCESS),
         Command::Controller(args) => controller::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Operator(command) => operator::run(command),
+        Command::Bench(args) => bench::run(args),
     }
 }

@@ -41,7 +41,7 @@ pub struct Args {
 #[command(next_help_heading = "Forming a new cluster (ignored once there is one)")]
 struct FoundingArgs {
     /// Data and parity lanes in a stripe. 6+2 stays under 1.7x for values from 100 B up
-    #[arg(long, value_name = "K+M", default_value = "6+2", value_parser = values::code)]
+    #[arg(long, value_name = "K+M", default_value = "6+2")]
     code: Code,
     /// How many nodes to wait for [default: K+M]
     #[arg(long, value_name = "N")]

@@ -173,7 +173,7 @@ impl Handshake {
             self.partial.extend(taken);
             *input = rest;
             if let Awaiting::Hello = self.awaiting {
-                check_magic(&self.partial)?;
+                self.check_magic(output)?;
             }
             if self.wanted() > 0 {
                 return Ok(None);
@@ -187,6 +187,19 @@ impl Handshake {
                     return self.handle_proof(&message, output).map(|()| Some(pass));
                 }
             };
+        }
+    }
+
+    /// Judges a hello by as much as has come, so that a stranger is not waited for.
+    fn check_magic(&self, output: &mut Vec<u8>) -> Result<(), Refusal> {
+        match &self.partial[..] {
+            [0x15 | 0x16, ..] => {
+                // Any answer that is not TLS shows the other end what is wrong.
+                output.extend(MAGIC);
+                Err(Refusal::Tls)
+            }
+            start if start.iter().zip(MAGIC).all(|(got, due)| got == due) => Ok(()),
+            _ => Err(Refusal::Garbage),
         }
     }
 
@@ -250,11 +263,5 @@ impl Handshake {
     }
 }
 
-/// Judges a hello by as much as has come, so that a stranger is not waited for.
-fn check_magic(start: &[u8]) -> Result<(), Refusal> {
-    match start {
-        [0x15 | 0x16, 0x03, ..] => Err(Refusal::Tls),
-        _ if start.iter().zip(MAGIC).all(|(got, due)| got == due) => Ok(()),
-        _ => Err(Refusal::Garbage),
-    }
-}
+#[cfg(test)]
+mod tests;

@@ -23,7 +23,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 pub use handshake::{Handshake, Pass, Refusal, Role};
 pub use keys::{Args, Keys, PASSWORD, SECRET};
 pub use stream::{Admitted, Listener, Stream, connect, connect_as_client};
-pub use tls::binding;
+pub use tls::{binding, explain};
 
 /// How long the other end has to finish TLS and the handshake.
 pub const PATIENCE: Duration = Duration::from_secs(5);

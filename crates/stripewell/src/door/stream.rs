@@ -12,7 +12,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{Handshake, Keys, MAX_UNFINISHED, PATIENCE, Pass, Role, binding};
+use super::{Handshake, Keys, MAX_UNFINISHED, PATIENCE, Pass, Role, binding, explain};
 use crate::clock;
 use crate::logging::Throttle;
 
@@ -118,7 +118,7 @@ impl Listener {
 async fn admit(socket: TcpStream, address: SocketAddr, keys: &Keys) -> anyhow::Result<Admitted> {
     let (binding, mut stream): (Vec<u8>, Stream) = match keys.tls() {
         Some(tls) => {
-            let stream = TlsAcceptor::from(tls.server()).accept(socket).await.context("TLS")?;
+            let stream = TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explained)?;
             (binding(stream.get_ref().1)?.into(), Box::new(stream))
         }
         None => (Vec::new(), Box::new(socket)),
@@ -152,8 +152,15 @@ async fn dial(address: &str, keys: &Keys) -> anyhow::Result<(Vec<u8>, Stream)> {
     socket.set_nodelay(true)?;
     let Some(tls) = keys.tls() else { return Ok((Vec::new(), Box::new(socket))) };
     let (config, name) = tls.client(address)?;
-    let stream = TlsConnector::from(config).connect(name, socket).await.context("TLS")?;
+    let stream = TlsConnector::from(config).connect(name, socket).await.map_err(explained)?;
     Ok((binding(stream.get_ref().1)?.into(), Box::new(stream)))
+}
+
+fn explained(error: io::Error) -> anyhow::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(cause) => anyhow::Error::msg(explain(cause)),
+        None => error.into(),
+    }
 }
 
 /// Reads no further than the handshake goes, so that nothing need be handed on.

@@ -21,6 +21,7 @@ pub struct Tls {
 impl Tls {
     /// Reads the authorities, and a certificate with its key.
     pub(super) fn load(ca: &Path, identity: Option<(&Path, &Path)>) -> anyhow::Result<Self> {
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let mut roots = RootCertStore::empty();
         for authority in certificates(ca, "--tls-ca")? {
@@ -79,4 +80,14 @@ fn certificates(file: &Path, flag: &str) -> anyhow::Result<Vec<CertificateDer<'s
 pub fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
     let exported = session.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
     exported.map_err(io::Error::other)
+}
+
+/// What a failure of TLS most likely means.
+pub fn explain(error: &rustls::Error) -> String {
+    let advice = match error {
+        rustls::Error::InvalidMessage(_) => "both ends must speak TLS, or neither",
+        rustls::Error::InvalidCertificate(_) => "check --tls-ca here, and --tls-cert there",
+        _ => "check --tls-cert here, and --tls-ca there",
+    };
+    format!("TLS failed ({error}): {advice}")
 }

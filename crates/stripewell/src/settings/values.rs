@@ -1,8 +1,7 @@
 //! The kinds of value that settings take. Each error says what to write instead.
 
+use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-
-use cluster::Code;
 
 /// A size such as `2GiB`, `1.5GB` or `4096`.
 pub fn bytes(text: &str) -> Result<u64, String> {
@@ -24,12 +23,21 @@ pub fn bytes(text: &str) -> Result<u64, String> {
     if (0.0..u64::MAX as f64).contains(&bytes) { Ok(bytes as u64) } else { Err(advice()) }
 }
 
-/// A code such as `4+2`.
-pub fn code(text: &str) -> Result<Code, String> {
-    match text.split_once('+').map(|(k, m)| (k.parse(), m.parse())) {
-        Some((Ok(k @ 2..=10), Ok(m @ 1..=3))) => Ok(Code { k, m }),
-        _ => Err("write K+M, such as 4+2: 2 to 10 data lanes, and 1 to 3 parity lanes".into()),
-    }
+/// A bound on a node's memory.
+pub fn memory(text: &str) -> Result<u64, String> {
+    let enough = Some(bytes(text)?).filter(|&bytes| bytes >= 16 << 20);
+    enough.ok_or_else(|| "a node needs at least 16MiB: write a size such as 2GiB".into())
+}
+
+/// A number of things, of which there must be one.
+pub fn count(text: &str) -> Result<usize, String> {
+    text.parse().ok().filter(|&count| count > 0).ok_or_else(|| "write a number from 1 up".into())
+}
+
+/// The name of a host or a rack.
+pub fn label(text: &str) -> Result<String, String> {
+    let plain = (1..=255).contains(&text.len()) && text.chars().all(|c| c.is_ascii_graphic());
+    if plain { Ok(text.to_owned()) } else { Err("write a name with no spaces, such as r12".into()) }
 }
 
 /// Where to listen: `host:port`, or a port alone for loopback.
@@ -37,8 +45,14 @@ pub fn listen(text: &str) -> Result<SocketAddr, String> {
     if let Ok(port) = text.parse() {
         return Ok(SocketAddr::from(([127, 0, 0, 1], port)));
     }
-    let found = text.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
-    found.ok_or_else(|| "write an address of this machine, such as 10.0.0.5:7000".into())
+    resolve(text).map_err(|_| "write an address of this machine, such as 10.0.0.5:7000".into())
+}
+
+/// The one address that `host:port` stands for. Listeners and dialers must choose alike, since a
+/// refused dial counts as proof of death.
+pub fn resolve(address: &str) -> io::Result<SocketAddr> {
+    let first = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    first.ok_or_else(|| io::Error::other("the name has no address"))
 }
 
 /// Where another process is, as `host:port`. The name is looked up at each dial.
@@ -65,14 +79,6 @@ mod tests {
         assert_eq!(bytes("1.5 gb"), Ok(1_500_000_000));
         for bad in ["", "GiB", "-1", "2 parsecs", "1e30", "NaN"] {
             assert!(bytes(bad).is_err(), "{bad}");
-        }
-    }
-
-    #[test]
-    fn codes_stay_within_their_limits() {
-        assert_eq!(code("10+3"), Ok(Code { k: 10, m: 3 }));
-        for bad in ["4", "1+1", "11+2", "4+0", "4+4", "4+2+1"] {
-            assert!(code(bad).is_err(), "{bad}");
         }
     }
 

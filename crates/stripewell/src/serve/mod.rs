@@ -1,0 +1,139 @@
+//! `stripewell node`: one [`Node`] on real sockets, in one thread.
+
+mod channel;
+mod complaints;
+mod connection;
+mod entrance;
+mod event_loop;
+mod lobby;
+mod resolver;
+mod sockets;
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+use cluster::Profile;
+use node::{Node, Scale};
+
+use self::event_loop::EventLoop;
+use crate::metrics::NodeBoard;
+use crate::settings::values;
+use crate::{clock, door, process};
+
+/// How to run a node.
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// Every controller's address
+    #[arg(long, value_name = "HOST:PORT,...", required = true)]
+    #[arg(value_delimiter = ',', value_parser = values::address)]
+    controller: Vec<String>,
+    /// Where to take clients
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7000")]
+    #[arg(value_parser = values::listen)]
+    listen: SocketAddr,
+    /// Where to take other nodes [default: a free port beside --listen]
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    peer_listen: Option<SocketAddr>,
+    /// Where clients reach this node [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    advertise: Option<String>,
+    /// Where other nodes reach this node [default: --peer-listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    peer_advertise: Option<String>,
+    /// Nodes with the same host fail together [default: the machine's name]
+    #[arg(long, value_name = "NAME", value_parser = values::label)]
+    host: Option<String>,
+    /// Hosts with the same rack may fail together
+    #[arg(long, value_name = "NAME", value_parser = values::label)]
+    rack: Option<String>,
+    /// The bound on the process's memory, such as 2GiB [default: none]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
+    memory: Option<u64>,
+    /// The most client connections
+    #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = values::count)]
+    max_clients: usize,
+    /// Where to serve /metrics, /healthz and /readyz
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    http: Option<SocketAddr>,
+    /// Confirm every read with the parities, and so trust no clock
+    #[arg(long)]
+    confirm_reads: bool,
+    /// Check the pages of every read against their checksums
+    #[arg(long)]
+    verify_reads: bool,
+    #[command(flatten)]
+    door: door::Args,
+}
+
+/// Runs a node until it is told to stop.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let keys = args.door.load()?;
+    let peer_listen = args.peer_listen.unwrap_or(SocketAddr::new(args.listen.ip(), 0));
+    keys.guard_with_password(args.listen)?;
+    keys.guard_with_secret(peer_listen)?;
+    ensure!(
+        peer_listen != args.listen || peer_listen.port() == 0,
+        "clients and peers cannot share {peer_listen}: change --peer-listen"
+    );
+    let clients = door::listen(args.listen, "--listen")?;
+    let peers = door::listen(peer_listen, "--peer-listen")?;
+    let board = args.http.map(NodeBoard::serve).transpose()?;
+    let profile = args.profile(clients.local_addr()?, peers.local_addr()?)?;
+    tracing::info!(
+        clients = %profile.client_address,
+        peers = %profile.peer_address,
+        host = %profile.host,
+        "node started"
+    );
+    let node = Node::new(args.settings(profile, &keys), clock::now());
+    EventLoop::new(node, clients, peers, keys, &args.controller, board)?.run()
+}
+
+impl Args {
+    fn profile(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<Profile> {
+        let reachable = |bound: SocketAddr| Some(bound).filter(|at| !at.ip().is_unspecified());
+        let client_address = (self.advertise.clone())
+            .or_else(|| Some(reachable(clients)?.to_string()))
+            .with_context(|| format!("clients cannot be sent to {clients}: give --advertise"))?;
+        let (host, _) = client_address.rsplit_once(':').expect("an address has a port");
+        let peer_address = (self.peer_advertise.clone())
+            .or_else(|| Some(reachable(peers)?.to_string()))
+            .unwrap_or_else(|| format!("{host}:{}", peers.port()));
+        Ok(Profile {
+            client_address,
+            peer_address,
+            host: self.host.clone().unwrap_or_else(process::host_name),
+            rack: self.rack.clone(),
+            memory_bytes: self.memory,
+        })
+    }
+
+    fn settings(&self, profile: Profile, keys: &door::Keys) -> node::Settings {
+        node::Settings {
+            profile,
+            controllers: self.controller.clone(),
+            seed: process::seed(),
+            confirm_reads: self.confirm_reads,
+            verify_reads: self.verify_reads,
+            max_clients: self.clients_that_fit(),
+            commands: commands::Settings {
+                password: keys.password().map(str::to_owned),
+                process_id: std::process::id(),
+                seed: process::seed(),
+                stopwatch_us: || clock::instant().0,
+            },
+            resident_bytes: process::resident_bytes,
+            scale: Scale::Real,
+        }
+    }
+
+    /// Clients get half the files at most. A node that they could leave unable to dial would be
+    /// evicted.
+    fn clients_that_fit(&self) -> usize {
+        let fit = process::file_limit() / 2;
+        if fit < self.max_clients {
+            tracing::warn!("taking only {fit} clients: for more, raise the limit on open files");
+        }
+        fit.min(self.max_clients)
+    }
+}

@@ -1,0 +1,110 @@
+//! The processes of a cluster. They end with `up`: killed here if it has the chance, and by the
+//! kernel if it has not.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::Context;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use super::home::Home;
+use crate::{door, logging, process, settings};
+
+/// The variables that children inherit. Any other of ours was meant for `up` itself.
+const PASSED_ON: [&str; 4] = [door::SECRET, door::PASSWORD, logging::FILTER, process::PLANT];
+const LAST_WORDS_LINES: usize = 4;
+
+/// The living children, by name.
+pub struct Children<'a> {
+    home: &'a Home,
+    program: PathBuf,
+    living: Vec<(String, Child)>,
+    endings: Signal,
+}
+
+/// How a child ended.
+pub struct Death {
+    name: String,
+    pid: u32,
+    status: ExitStatus,
+    log: PathBuf,
+}
+
+impl<'a> Children<'a> {
+    /// None yet.
+    pub fn new(home: &'a Home) -> anyhow::Result<Self> {
+        let (program, endings) = (std::env::current_exe()?, signal(SignalKind::child())?);
+        Ok(Self { home, program, living: Vec::new(), endings })
+    }
+
+    /// Runs this program with `words`, and returns its process id. Call it on the main thread: the
+    /// kernel ties a child to the thread that made it.
+    pub fn start(&mut self, name: &str, words: &[OsString]) -> anyhow::Result<u32> {
+        let log = File::create(self.home.log(name))?;
+        let mut command = Command::new(&self.program);
+        command.args(words).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        for variable in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
+            if variable.starts_with(settings::PREFIX) && !PASSED_ON.contains(&variable.as_str()) {
+                command.env_remove(variable);
+            }
+        }
+        command.env(process::PARENT, std::process::id().to_string());
+        let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
+        let pid = child.id();
+        self.living.push((name.to_owned(), child));
+        Ok(pid)
+    }
+
+    /// Whether all have ended.
+    pub fn is_empty(&self) -> bool {
+        self.living.is_empty()
+    }
+
+    /// Waits until one ends.
+    pub async fn next_death(&mut self) -> Death {
+        loop {
+            let mut living = self.living.iter_mut().enumerate();
+            let ended = living.find_map(|(at, (_, child))| Some((at, child.try_wait().ok()??)));
+            if let Some((at, status)) = ended {
+                let (name, child) = self.living.remove(at);
+                return Death { log: self.home.log(&name), name, pid: child.id(), status };
+            }
+            self.endings.recv().await;
+        }
+    }
+}
+
+impl Drop for Children<'_> {
+    fn drop(&mut self) {
+        // Either call fails only if the child has gone already.
+        self.living.iter_mut().for_each(|(_, child)| drop(child.kill()));
+        self.living.iter_mut().for_each(|(_, child)| drop(child.wait()));
+    }
+}
+
+impl Death {
+    /// Whether it ended by itself, rather than on a signal to end.
+    pub fn is_failure(&self) -> bool {
+        let killed = matches!(self.status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
+        !killed && !self.status.success()
+    }
+}
+
+impl fmt::Display for Death {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, pid, status, log } = self;
+        write!(out, "{name} (pid {pid}) ")?;
+        if !self.is_failure() {
+            return write!(out, "was killed. It will not be restarted.");
+        }
+        write!(out, "has failed ({status}). {} ends:", log.display())?;
+        let text = fs::read_to_string(log).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        let last = &lines[lines.len().saturating_sub(LAST_WORDS_LINES)..];
+        last.iter().try_for_each(|line| write!(out, "\n    {line}"))
+    }
+}

@@ -1,0 +1,133 @@
+//! Which process listens where, and the words that start it.
+
+use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, ensure};
+use cluster::Code;
+use socket2::Socket;
+
+use super::home::Home;
+use super::{Args, DEFAULT_PORT};
+use crate::door;
+
+/// The controller's port and the page's, for the cluster at the default port. Any other cluster's
+/// are left to the system, as every peer port is: no rule could keep clear of all its neighbours.
+const FRIENDLY_PORTS: [u16; 2] = [6999, 6998];
+
+/// The addresses of a cluster.
+pub struct Layout<'a> {
+    /// What was asked for.
+    pub args: &'a Args,
+    /// Where the controller takes nodes and operators.
+    pub controller: SocketAddr,
+    /// Where it serves the page.
+    pub page: SocketAddr,
+    /// These keep the system from giving the ports away before the children have them.
+    _controller_ports: [Socket; 2],
+    client_ports: Vec<Socket>,
+}
+
+impl<'a> Layout<'a> {
+    /// Checks that the cluster can be formed, and reserves its ports.
+    pub fn reserve(args: &'a Args) -> anyhow::Result<Self> {
+        check_domains(args)?;
+        let last = u16::try_from(usize::from(args.port).saturating_add(args.nodes - 1)).ok();
+        let last = last.context("the last node's port would be above 65535: lower --port")?;
+        let client_ports = (args.port..=last).map(|port| door::reserve(loopback(port), "--port"));
+        let client_ports = client_ports.collect::<anyhow::Result<_>>()?;
+
+        let [controller, page] = FRIENDLY_PORTS.map(|friendly| {
+            let reserve = |port| door::reserve(loopback(port), "--port");
+            reserve(if args.port == DEFAULT_PORT { friendly } else { 0 }).or_else(|_| reserve(0))
+        });
+        let (controller, page) = (controller?, page?);
+        Ok(Self {
+            args,
+            controller: address_of(&controller)?,
+            page: address_of(&page)?,
+            _controller_ports: [controller, page],
+            client_ports,
+        })
+    }
+
+    /// Lets the nodes alone have their ports, so that a killed node's is free for any other use.
+    pub fn release_client_ports(&mut self) {
+        self.client_ports.clear();
+    }
+
+    /// Where a node takes clients.
+    pub fn client(&self, node: usize) -> SocketAddr {
+        loopback(self.args.port.saturating_add(node as u16))
+    }
+
+    /// The words that start the controller.
+    pub fn controller_words(&self, home: &Home) -> Vec<OsString> {
+        let Args { code, nodes, stripes, pod_hosts, .. } = self.args;
+        let flags = [
+            ("--listen", Some(self.controller.to_string())),
+            ("--http", Some(self.page.to_string())),
+            ("--code", Some(code.to_string())),
+            ("--nodes", Some(nodes.to_string())),
+            ("--stripes", stripes.map(|stripes| stripes.to_string())),
+            ("--pod-hosts", pod_hosts.map(|hosts| hosts.to_string())),
+        ];
+        let mut words = self.words("controller", flags);
+        words.extend(["--dir".into(), home.map().into()]);
+        words
+    }
+
+    /// The words that start a node.
+    pub fn node_words(&self, node: usize) -> Vec<OsString> {
+        let Args { nodes_per_host, racks, memory, confirm_reads, verify_reads, .. } = *self.args;
+        let host = node / nodes_per_host;
+        let flags = [
+            ("--controller", Some(self.controller.to_string())),
+            ("--listen", Some(self.client(node).to_string())),
+            ("--host", Some(format!("host{host}"))),
+            ("--rack", racks.map(|racks| format!("rack{}", host % racks))),
+            ("--memory", memory.map(|bytes| bytes.to_string())),
+        ];
+        let mut words = self.words("node", flags);
+        words.extend(confirm_reads.then(|| "--confirm-reads".into()));
+        words.extend(verify_reads.then(|| "--verify-reads".into()));
+        words
+    }
+
+    fn words<const N: usize>(
+        &self,
+        verb: &str,
+        flags: [(&str, Option<String>); N],
+    ) -> Vec<OsString> {
+        let given =
+            flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?.into()]));
+        let files = self.args.door.flags().map(|(flag, file)| [flag.into(), file.into()]);
+        std::iter::once(verb.into()).chain(given.chain(files).flatten()).collect()
+    }
+}
+
+/// A controller would wait for more hosts or racks, but here no more are coming.
+fn check_domains(args: &Args) -> anyhow::Result<()> {
+    let (code @ Code { k, m }, hosts) = (args.code, args.nodes.div_ceil(args.nodes_per_host));
+    let width = usize::from(k + m);
+    ensure!(
+        hosts >= width,
+        "a {code} stripe needs {width} hosts, and there would be {hosts}: \
+         raise --nodes to {}, or choose a narrower --code",
+        width.saturating_mul(args.nodes_per_host)
+    );
+    let fewest = width.div_ceil(usize::from(m));
+    ensure!(
+        args.racks.is_none_or(|racks| racks >= fewest),
+        "a {code} stripe survives the loss of a rack only if it spans {fewest}: raise --racks"
+    );
+    Ok(())
+}
+
+fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+fn address_of(socket: &Socket) -> anyhow::Result<SocketAddr> {
+    socket.local_addr()?.as_socket().context("a TCP socket has an IP address")
+}

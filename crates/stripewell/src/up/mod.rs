@@ -1,0 +1,149 @@
+//! `stripewell up`: a whole cluster on loopback, as the children of one foreground process.
+
+mod children;
+mod home;
+mod layout;
+mod summary;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use cluster::Code;
+use tokio::net::TcpStream;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+
+use self::children::Children;
+use self::home::Home;
+use self::layout::Layout;
+use self::summary::say;
+use crate::door::{self, Keys};
+use crate::operator;
+use crate::settings::values;
+
+const DEFAULT_PORT: u16 = 7000;
+const POLL: Duration = Duration::from_millis(25);
+/// How often to say that the cluster is slow to start.
+const NOTICE: Duration = Duration::from_secs(20);
+
+/// What cluster to run.
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// How many nodes to start
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = values::count)]
+    nodes: usize,
+    /// Data lanes and parity lanes in each stripe
+    #[arg(long, value_name = "K+M", default_value = "4+2")]
+    code: Code,
+    /// The first node's client port; the others follow
+    #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    /// Where to keep the logs and the map [default: a new temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The bound on each node's memory, such as 512MiB [default: none]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
+    memory: Option<u64>,
+    /// How many nodes in a row share a host label, and so count as failing together
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = values::count)]
+    nodes_per_host: usize,
+    /// How many racks the hosts are dealt to, in turn
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    racks: Option<usize>,
+    /// How many stripes to make [default: to suit the nodes]
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    stripes: Option<usize>,
+    /// About how many hosts make a pod [default: as for `controller`]
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    pod_hosts: Option<usize>,
+    /// Confirm every read with the parities, and so trust no clock
+    #[arg(long)]
+    confirm_reads: bool,
+    /// Check the pages of every read against their checksums
+    #[arg(long)]
+    verify_reads: bool,
+    #[command(flatten)]
+    door: door::Args,
+}
+
+/// Runs a cluster until it is told to stop.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            ended = supervise(&args) => return ended,
+        }
+        say("\nThe cluster has stopped, and its data is gone.");
+        Ok(())
+    })
+}
+
+async fn supervise(args: &Args) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let keys = args.door.load()?;
+    let mut layout = Layout::reserve(args)?;
+    keys.guard_with_secret(layout.controller)?;
+    let home = Home::claim(args.dir.as_deref())?;
+    let mut children = Children::new(&home)?;
+
+    children.start("controller", &layout.controller_words(&home))?;
+    let controller = layout.controller.to_string();
+    unless_one_fails(&mut children, wait_for_controller(&controller, &keys)).await?;
+    let mut pids = Vec::new();
+    for node in 0..args.nodes {
+        pids.push(children.start(&format!("node{node}"), &layout.node_words(node))?);
+        // Starting a thousand takes seconds, and Ctrl-C should not wait for that.
+        tokio::task::yield_now().await;
+    }
+    unless_one_fails(&mut children, wait_for_protection(&controller, &keys, &home)).await?;
+    layout.release_client_ports();
+    say(&summary::render(&layout, &pids, &home, &keys, start.elapsed()));
+
+    while !children.is_empty() {
+        say(&children.next_death().await.to_string());
+    }
+    bail!("every process of the cluster has ended")
+}
+
+async fn unless_one_fails(
+    children: &mut Children<'_>,
+    progress: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let mut progress = std::pin::pin!(progress);
+    loop {
+        tokio::select! {
+            progress = &mut progress => return progress,
+            death = children.next_death() => {
+                // A script may see that the cluster is ready, and kill a node, before this does.
+                ensure!(!death.is_failure(), "the cluster did not start: {death}");
+                say(&death.to_string());
+            }
+        }
+    }
+}
+
+/// Tries the credentials too, so that a mistake in them is reported once, and not by every node.
+async fn wait_for_controller(address: &str, keys: &Keys) -> anyhow::Result<()> {
+    while TcpStream::connect(address).await.is_err() {
+        sleep(POLL).await;
+    }
+    door::connect(address, keys).await.map(drop)
+}
+
+async fn wait_for_protection(controller: &str, keys: &Keys, home: &Home) -> anyhow::Result<()> {
+    let mut next_notice = Instant::now() + NOTICE;
+    while !operator::is_protected(controller, keys).await.unwrap_or(false) {
+        if Instant::now() >= next_notice {
+            say(&format!("Not protected yet: see {}", home.log("controller").display()));
+            next_notice += NOTICE;
+        }
+        sleep(POLL).await;
+    }
+    Ok(())
+}

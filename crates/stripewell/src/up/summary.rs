@@ -1,0 +1,88 @@
+//! What `up` prints.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anstyle::{AnsiColor, Style};
+
+use super::DEFAULT_PORT;
+use super::home::Home;
+use super::layout::Layout;
+use crate::door::Keys;
+
+const GOOD: Style = AnsiColor::Green.on_default().bold();
+const HEADING: Style = Style::new().bold();
+const ASIDE: Style = Style::new().dimmed();
+/// With more nodes than this, only the first few and the last are listed.
+const NODES_LISTED: usize = 12;
+
+/// Prints a line. If nobody reads it, the cluster should run all the same.
+pub fn say(text: &str) {
+    let _ = writeln!(anstream::stdout(), "{text}");
+}
+
+/// The cluster that has come up, and what to try with it.
+pub fn render(layout: &Layout, pids: &[u32], home: &Home, keys: &Keys, took: Duration) -> String {
+    let (nodes, code, seconds) = (pids.len(), layout.args.code, took.as_secs_f64());
+    let mut lines = vec![
+        format!(
+            "{GOOD}Stripewell is up and protected:{GOOD:#} {nodes} nodes, code {code} \
+             {ASIDE}(ready in {seconds:.1} s){ASIDE:#}\n"
+        ),
+        format!("  page    http://{}", layout.page),
+        format!("  logs    {}\n", home.path().display()),
+    ];
+    lines.extend(node_list(layout, pids));
+    lines.extend(suggestions(layout, pids, keys));
+    lines.push("\nCtrl-C stops the cluster.".into());
+    lines.join("\n")
+}
+
+fn node_list(layout: &Layout, pids: &[u32]) -> Vec<String> {
+    let row = |node: usize| {
+        format!(
+            "  {:<8}{}  {ASIDE}pid{ASIDE:#} {}",
+            format!("node{node}"),
+            layout.client(node),
+            pids[node]
+        )
+    };
+    if pids.len() <= NODES_LISTED {
+        return (0..pids.len()).map(row).collect();
+    }
+    vec![row(0), row(1), row(2), "  ...".into(), row(pids.len() - 1)]
+}
+
+fn suggestions(layout: &Layout, pids: &[u32], keys: &Keys) -> Vec<String> {
+    let args = layout.args;
+    let program = program();
+    let at = match args.port {
+        DEFAULT_PORT => String::new(),
+        _ => format!(" --at {}", layout.client(0)),
+    };
+    let files = args.door.flags().map(|(flag, file)| format!(" {flag} {}", file.display()));
+    let files: String = files.collect();
+    let tls = args.door.tls_ca.as_ref().map(|ca| format!(" --tls --cacert {}", ca.display()));
+    let auth = keys.password().map(|_| " --askpass");
+    let client = format!("{}{}", tls.unwrap_or_default(), auth.unwrap_or_default());
+    let victims: Vec<_> = pids.iter().rev().take(args.code.m.into()).map(u32::to_string).collect();
+    let newcomer = layout.node_words(pids.len());
+    let newcomer: Vec<_> = newcomer.iter().map(|word| word.to_string_lossy()).collect();
+    vec![
+        format!("\n{HEADING}Try it{HEADING:#}"),
+        format!("  redis-cli -c -p {}{client} set greeting hello", args.port),
+        format!("  kill -9 {}", victims.join(" ")),
+        format!("  redis-cli -c -p {}{client} get greeting", args.port),
+        format!("  {program} status{at}{files}"),
+        format!("\n{HEADING}Add a node{HEADING:#}"),
+        format!("  {program} {}", newcomer.join(" ")),
+    ]
+}
+
+/// This program, as the user would type it here.
+fn program() -> String {
+    let called = std::env::args_os().next().map(std::path::PathBuf::from).unwrap_or_default();
+    let here = std::env::current_dir().unwrap_or_default();
+    let below = called.strip_prefix(here).ok().filter(|path| path.components().count() > 1);
+    below.unwrap_or(&called).display().to_string()
+}
