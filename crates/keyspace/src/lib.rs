@@ -1,9 +1,28 @@
 //! A hash table that lives in a flat range of bytes: records, keys, index and free space.
-#![allow(unused_variables, dead_code)]
+//!
+//! Nothing that is needed to serve is kept anywhere else, so whoever has the bytes has the table.
+//! From the bottom up: `header` and `block` are the layout, `heap` divides the bytes, `index` finds
+//! keys, `table` keeps the two in step, and `tend` wins back what is no longer used.
 
+mod block;
+mod check;
+mod header;
+mod heap;
+mod index;
 mod memory;
+mod plain;
+mod scan;
+mod table;
+mod tend;
 
 pub use memory::{Halt, Memory, Touch};
+pub use plain::{Cost, PlainMemory};
+pub use tend::{Backlog, Chores};
+
+use crate::block::Shape;
+use crate::header::{FLOOR, Header};
+use crate::index::Found;
+use crate::table::Table;
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -39,7 +58,7 @@ pub struct Usage {
     pub expiring_keys: u64,
     /// The bytes of their keys and values.
     pub raw_bytes: u64,
-    /// The bytes of their records, with headers and padding.
+    /// The bytes of their records, with lengths and expiries.
     pub record_bytes: u64,
     /// The bytes of the index and other bookkeeping.
     pub index_bytes: u64,
@@ -47,57 +66,78 @@ pub struct Usage {
     pub hole_bytes: u64,
 }
 
-/// Where background work had got to. Losing it costs only time.
-#[derive(Clone, Debug, Default)]
-pub struct Chores {}
-
-/// How soon [`Keyspace::tend`] should be called again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Backlog {
-    /// In a tenth of a second or so.
-    Clear,
-    /// As soon as other work allows.
-    Pressing,
-}
-
-/// A memory that is an ordinary vector, for tests.
-#[derive(Clone, Debug, Default)]
-pub struct PlainMemory {}
-
 /// The keys of one lane, for the span of one transaction.
+///
+/// After a [`Halt`] the bytes are in no state to be used until the transaction is rolled back.
 pub struct Keyspace<'m> {
     memory: &'m mut dyn Memory,
+    seed: u64,
+    now_ms: u64,
 }
 
 impl<'m> Keyspace<'m> {
     /// Opens the keyspace in `memory`. An empty memory is an empty keyspace.
     pub fn new(memory: &'m mut dyn Memory, seed: u64, now_ms: u64) -> Self {
-        Self { memory }
+        Self { memory, seed, now_ms }
     }
 
     /// What `key` holds. A key that has expired is removed on the way.
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Entry<'_>>, Halt> {
-        todo!()
+        let found = self.operate(|table| table.look_up_live(key))?;
+        let Some((_, Found { record, .. })) = found else { return Ok(None) };
+        let Shape { kind, expires_at_ms, value_bytes, .. } = record.shape;
+        let value = self.memory.read(record.value().start, value_bytes)?;
+        Ok(Some(Entry { kind, expires_at_ms, value }))
     }
 
-    /// Makes `key` hold `entry`.
+    /// Makes `key` hold `entry`. That needs no room if the record gets no larger.
+    ///
+    /// # Panics
+    /// If the key or the value is over its limit.
     pub fn put(&mut self, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
-        todo!()
+        assert!(key.len() <= MAX_KEY_BYTES && entry.value.len() <= MAX_VALUE_BYTES);
+        self.operate(|table| match table.look_up(key)? {
+            (hash, Some(found)) => table.replace(hash, found, key, entry),
+            (hash, None) => table.insert(hash, key, entry),
+        })
     }
 
-    /// Changes when `key` expires, and tells whether it exists.
+    /// Changes when `key` expires, and tells whether it exists. A first expiry needs room.
     pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Result<bool, Halt> {
-        todo!()
+        self.operate(|table| {
+            let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
+            let shape = Shape { expires_at_ms, ..found.record.shape };
+            if shape.size() == found.record.shape.size() {
+                table.reshape(hash, found.record, key, shape)?;
+            } else {
+                let value = &table.heap.bytes(found.record.value())?.to_vec();
+                table.replace(
+                    hash,
+                    found,
+                    key,
+                    Entry { kind: shape.kind, expires_at_ms, value },
+                )?;
+            }
+            Ok(true)
+        })
     }
 
     /// Removes `key`, and tells whether it existed. Never needs room.
     pub fn remove(&mut self, key: &[u8]) -> Result<bool, Halt> {
-        todo!()
+        self.operate(|table| {
+            let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
+            table.delete(hash, found).map(|()| true)
+        })
     }
 
     /// Removes every key by a small change. [`Self::tend`] gives the room back.
     pub fn clear(&mut self) -> Result<(), Halt> {
-        todo!()
+        self.memory.touch(Touch::ReadAll);
+        self.memory.touch(Touch::ChangedAll);
+        self.operate(|table| {
+            table.heap.header = Header::EMPTY;
+            Ok(())
+        })
     }
 
     /// Shows about `count` keys from `cursor`, which starts at 0, and returns the next cursor, or
@@ -108,26 +148,75 @@ impl<'m> Keyspace<'m> {
         count: usize,
         visit: &mut dyn FnMut(&[u8], Kind),
     ) -> Result<u32, Halt> {
-        todo!()
+        self.survey()?.scan(cursor, count, visit)
     }
 
-    /// Some key, chosen by `random`.
+    /// Some key, chosen by `random`. The search is bounded, so it may miss the last few keys of a
+    /// large lane until [`Self::tend`] has cleared up after the rest.
     pub fn random_key(&mut self, random: u64) -> Result<Option<Vec<u8>>, Halt> {
-        todo!()
+        self.survey()?.random_key(random)
     }
 
     /// The bytes that `key` takes, with its share of the index.
     pub fn footprint(&mut self, key: &[u8]) -> Result<Option<u64>, Halt> {
-        todo!()
+        self.operate(|table| {
+            let Some((_, found)) = table.look_up_live(key)? else { return Ok(None) };
+            let header = table.heap.header;
+            let share =
+                (header.top - FLOOR - header.record_bytes - header.hole_bytes) / header.keys;
+            Ok(Some((found.record.shape.size() + share).into()))
+        })
     }
 
     /// Where the bytes go. Reads only the header.
     pub fn usage(&mut self) -> Result<Usage, Halt> {
-        todo!()
+        let (header, length) = (self.survey()?.heap.header, self.memory.length());
+        let hole_bytes = header.hole_bytes + length.saturating_sub(header.top);
+        Ok(Usage {
+            keys: header.keys.into(),
+            expiring_keys: header.expiring_keys.into(),
+            raw_bytes: header.raw_bytes.into(),
+            record_bytes: header.record_bytes.into(),
+            index_bytes: (length - header.record_bytes - hole_bytes).into(),
+            hole_bytes: hole_bytes.into(),
+        })
     }
 
     /// Does one short step of expiry, compaction and shrinking. With nothing to do, it is nearly free.
     pub fn tend(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
-        todo!()
+        // A step that halts will run again, so it must not have moved the chores on.
+        let mut advanced = chores.clone();
+        let backlog = self.open()?.tend(&mut advanced)?;
+        *chores = advanced;
+        Ok(backlog)
+    }
+
+    /// Reads the whole lane to see that its structure is sound.
+    ///
+    /// # Panics
+    /// If it is not, saying what is wrong.
+    pub fn check(&mut self) -> Result<(), Halt> {
+        self.open()?.check()
+    }
+
+    fn open(&mut self) -> Result<Table<'_>, Halt> {
+        Table::open(self.memory, self.seed, self.now_ms)
+    }
+
+    /// Opens the table for an answer that depends on every key.
+    fn survey(&mut self) -> Result<Table<'_>, Halt> {
+        self.memory.touch(Touch::ReadAll);
+        self.open()
+    }
+
+    /// Runs `operation`, and stores the header if it changed.
+    fn operate<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Table<'_>) -> Result<T, Halt>,
+    ) -> Result<T, Halt> {
+        let mut table = self.open()?;
+        let outcome = operation(&mut table)?;
+        table.heap.close()?;
+        Ok(outcome)
     }
 }

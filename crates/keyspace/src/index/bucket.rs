@@ -1,0 +1,206 @@
+//! A bucket is a chain of links: its home in a segment, then overflow pieces if it needs them.
+//!
+//! ```text
+//! link   | start of the next link, or 0: 4 | slot | slot | ... |
+//! slot   | tag: 1 | end of the record, or 0: 4 |
+//! ```
+//!
+//! The slots in use come first, and no overflow piece is empty.
+
+use super::pieces::{BUCKETS_PER_SEGMENT, Level, Piece};
+use crate::Halt;
+use crate::heap::Heap;
+
+pub const HOME_SLOTS: u32 = 16;
+pub const OVERFLOW_SLOTS: u32 = 8;
+const SLOT_BYTES: usize = 5;
+
+pub const fn link_bytes(slots: u32) -> u32 {
+    4 + slots * SLOT_BYTES as u32
+}
+
+/// How many overflow pieces a bucket of so many keys has.
+pub fn overflows_for(keys: usize) -> usize {
+    keys.saturating_sub(HOME_SLOTS as usize).div_ceil(OVERFLOW_SLOTS as usize)
+}
+
+/// One key in the index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slot {
+    /// A byte of the key's hash, which spares most reads of other keys' records.
+    pub tag: u8,
+    pub record_end: u32,
+}
+
+impl Slot {
+    fn decode(&[tag, ref end @ ..]: &[u8; SLOT_BYTES]) -> Self {
+        Self { tag, record_end: u32::from_le_bytes(*end) }
+    }
+
+    fn encode(self) -> [u8; SLOT_BYTES] {
+        let [a, b, c, d] = self.record_end.to_le_bytes();
+        [self.tag, a, b, c, d]
+    }
+}
+
+/// Where a slot is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat(u32);
+
+#[derive(Clone, Copy)]
+struct Link<'h> {
+    start: u32,
+    next: u32,
+    slots: &'h [[u8; SLOT_BYTES]],
+}
+
+impl Link<'_> {
+    fn seat(self, rank: usize) -> Seat {
+        Seat(self.start + link_bytes(rank as u32))
+    }
+
+    fn taken(self) -> usize {
+        self.slots.partition_point(|slot| Slot::decode(slot).record_end != 0)
+    }
+}
+
+/// All that a bucket holds, and the starts of its overflow pieces.
+#[derive(Default)]
+pub struct Contents {
+    pub slots: Vec<Slot>,
+    pub overflows: Vec<u32>,
+}
+
+impl Heap<'_> {
+    /// The first slot of `bucket` with `tag` for which `accept` finds something.
+    pub fn search<T>(
+        &self,
+        bucket: u32,
+        tag: u8,
+        mut accept: impl FnMut(u32) -> Result<Option<T>, Halt>,
+    ) -> Result<Option<(Seat, T)>, Halt> {
+        let mut link = self.home(bucket)?;
+        loop {
+            for (rank, slot) in link.slots.iter().map(Slot::decode).enumerate() {
+                if slot.tag == tag
+                    && slot.record_end != 0
+                    && let Some(found) = accept(slot.record_end)?
+                {
+                    return Ok(Some((link.seat(rank), found)));
+                }
+            }
+            let Some(next) = self.follow(link)? else { return Ok(None) };
+            link = next;
+        }
+    }
+
+    pub fn contents(&self, bucket: u32) -> Result<Contents, Halt> {
+        let mut slots = Vec::with_capacity(2 * HOME_SLOTS as usize);
+        let mut overflows = Vec::new();
+        let mut link = self.home(bucket)?;
+        loop {
+            slots.extend(link.slots[..link.taken()].iter().map(Slot::decode));
+            let Some(next) = self.follow(link)? else { return Ok(Contents { slots, overflows }) };
+            overflows.push(next.start);
+            link = next;
+        }
+    }
+
+    /// Notes that the record of a slot has moved.
+    pub fn repoint(&mut self, seat: Seat, record_end: u32) -> Result<(), Halt> {
+        self.set_word(seat.0 + 1, record_end)
+    }
+
+    /// Where `bucket` keeps the pointer to its overflow piece at `start`.
+    pub fn pointer_to_overflow(&self, bucket: u32, start: u32) -> Result<u32, Halt> {
+        let mut link = self.home(bucket)?;
+        while link.next != start {
+            link = self.follow(link)?.expect("an overflow piece is in its bucket's chain");
+        }
+        Ok(link.start)
+    }
+
+    pub(super) fn push_slot(&mut self, bucket: u32, slot: Slot) -> Result<(), Halt> {
+        let last = self.last_link(bucket)?;
+        if last.taken() < last.slots.len() {
+            return self.memory.write(last.seat(last.taken()).0, &slot.encode());
+        }
+        let pointer = last.start;
+        let piece = Piece { level: Level::Overflow, number: bucket };
+        let start = self.allocate_piece(piece)?.ok_or(Halt::Full)?;
+        self.write_link(start, OVERFLOW_SLOTS, &[slot], 0)?;
+        self.set_word(pointer, start)
+    }
+
+    /// Fills the seat with the bucket's last slot.
+    pub(super) fn remove_slot(&mut self, bucket: u32, seat: Seat) -> Result<(), Halt> {
+        let link = self.last_link(bucket)?;
+        let (start, rank) = (link.start, link.taken() - 1);
+        let (last_seat, last_slot) = (link.seat(rank), link.slots[rank]);
+        let empties_overflow = rank == 0 && link.slots.len() == OVERFLOW_SLOTS as usize;
+
+        if seat != last_seat {
+            self.memory.write(seat.0, &last_slot)?;
+        }
+        if !empties_overflow {
+            return self.memory.write(last_seat.0, &Slot::default().encode());
+        }
+        self.set_word(self.pointer_to_overflow(bucket, start)?, 0)?;
+        self.release_piece(Level::Overflow, start)
+    }
+
+    /// Makes `bucket` hold just `slots`, taking the overflow pieces that it needs from `spares`.
+    pub(super) fn fill_bucket(
+        &mut self,
+        bucket: u32,
+        slots: &[Slot],
+        spares: &mut Vec<u32>,
+    ) -> Result<(), Halt> {
+        let (at_home, rest) = slots.split_at(slots.len().min(HOME_SLOTS as usize));
+        let mut next = 0;
+        for slots in rest.chunks(OVERFLOW_SLOTS as usize).rev() {
+            let start = spares.pop().expect("the caller has enough spares");
+            self.write_link(start, OVERFLOW_SLOTS, slots, next)?;
+            let place = self.used(start + Level::Overflow.size())?.place;
+            self.label(Piece { level: Level::Overflow, number: bucket }, place)?;
+            next = start;
+        }
+        self.write_link(self.home_start(bucket)?, HOME_SLOTS, at_home, next)
+    }
+
+    fn write_link(&mut self, start: u32, room: u32, slots: &[Slot], next: u32) -> Result<(), Halt> {
+        let mut bytes = [0; link_bytes(HOME_SLOTS) as usize];
+        bytes[..4].copy_from_slice(&next.to_le_bytes());
+        for (seat, slot) in bytes[4..].as_chunks_mut().0.iter_mut().zip(slots) {
+            *seat = slot.encode();
+        }
+        self.memory.write(start, &bytes[..link_bytes(room) as usize])
+    }
+
+    fn home_start(&self, bucket: u32) -> Result<u32, Halt> {
+        let segment = self.start_of(Piece::segment_of(bucket))?;
+        Ok(segment + bucket % BUCKETS_PER_SEGMENT * link_bytes(HOME_SLOTS))
+    }
+
+    fn home(&self, bucket: u32) -> Result<Link<'_>, Halt> {
+        self.link(self.home_start(bucket)?, HOME_SLOTS)
+    }
+
+    fn follow(&self, link: Link<'_>) -> Result<Option<Link<'_>>, Halt> {
+        (link.next != 0).then(|| self.link(link.next, OVERFLOW_SLOTS)).transpose()
+    }
+
+    fn last_link(&self, bucket: u32) -> Result<Link<'_>, Halt> {
+        let mut link = self.home(bucket)?;
+        while let Some(next) = self.follow(link)? {
+            link = next;
+        }
+        Ok(link)
+    }
+
+    fn link(&self, start: u32, room: u32) -> Result<Link<'_>, Halt> {
+        let bytes = self.memory.read(start, link_bytes(room))?;
+        let (next, slots) = bytes.split_first_chunk().expect("a read is as long as was asked");
+        Ok(Link { start, next: u32::from_le_bytes(*next), slots: slots.as_chunks().0 })
+    }
+}

@@ -1,0 +1,161 @@
+//! From keys to records, by linear hashing: the index grows and shrinks one bucket at a time.
+
+mod bucket;
+mod pieces;
+
+pub use bucket::{Contents, Seat, Slot, overflows_for};
+pub use pieces::{BUCKETS_PER_SEGMENT, Level, Piece, ROOT_COUNT};
+use siphasher::sip::SipHasher13;
+
+use crate::Halt;
+use crate::block::Record;
+use crate::heap::Heap;
+
+/// A bucket is added when the mean bucket has more keys than this.
+const CROWDED: u32 = 14;
+/// A bucket is taken away when the mean bucket would still have no more keys than this.
+const SPARSE: u32 = 12;
+
+/// A key's hash. The low bits choose its bucket, and the highest are its tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hash(pub u64);
+
+impl Hash {
+    /// Clients choose the keys, so it must be hard to make them collide without the seed.
+    pub fn of(key: &[u8], seed: u64) -> Self {
+        Self(SipHasher13::new_with_keys(seed, !seed).hash(key))
+    }
+
+    pub fn tag(self) -> u8 {
+        (self.0 >> 56) as u8
+    }
+}
+
+/// Where a key is, in the index and in the heap.
+#[derive(Clone, Copy, Debug)]
+pub struct Found {
+    pub seat: Seat,
+    pub record: Record,
+}
+
+/// The bucket for `hash`, and how many of its low bits all the keys there share.
+fn address(hash: u32, buckets: u32) -> (u32, u32) {
+    let bits = buckets.ilog2();
+    let (unsplit, split) = (hash % (1 << bits), hash % (2 << bits));
+    if unsplit + (1 << bits) < buckets { (split, bits + 1) } else { (unsplit, bits) }
+}
+
+/// The bucket that `bucket` was split from.
+fn origin(bucket: u32) -> u32 {
+    bucket - (1 << bucket.ilog2())
+}
+
+impl Heap<'_> {
+    pub fn bucket_of(&self, hash: Hash) -> u32 {
+        address(hash.0 as u32, self.header.buckets).0
+    }
+
+    /// The bucket at `cursor`, and the cursor after it, which is 0 after the last.
+    ///
+    /// A cursor counts with its bits reversed. In that order a bucket's hashes are one run, which
+    /// splits and merges only divide and join, so no key is passed over whatever happens between.
+    pub fn bucket_at(&self, cursor: u32) -> (u32, u32) {
+        let (bucket, bits) = address(cursor, self.header.buckets);
+        let last_of_run = cursor.reverse_bits() | u32::MAX >> bits;
+        (bucket, last_of_run.wrapping_add(1).reverse_bits())
+    }
+
+    pub fn find(&self, key: &[u8], hash: Hash) -> Result<Option<Found>, Halt> {
+        if self.header.buckets == 0 {
+            return Ok(None);
+        }
+        let found = self.search(self.bucket_of(hash), hash.tag(), |end| {
+            let record = self.record(end)?;
+            Ok((self.bytes(record.key())? == key).then_some(record))
+        })?;
+        Ok(found.map(|(seat, record)| Found { seat, record }))
+    }
+
+    /// The seat of a record that is known to be there. It reads no record.
+    pub fn seat_of(&self, hash: Hash, record_end: u32) -> Result<Seat, Halt> {
+        let is_it = |end| Ok((end == record_end).then_some(()));
+        let found = self.search(self.bucket_of(hash), hash.tag(), is_it)?;
+        Ok(found.expect("every record is in the index").0)
+    }
+
+    /// Makes the first bucket, if there is none.
+    pub fn found_index(&mut self) -> Result<(), Halt> {
+        if self.header.buckets != 0 {
+            return Ok(());
+        }
+        if !self.add_piece(Piece::segment_of(0))? {
+            return Err(Halt::Full);
+        }
+        self.header.buckets = 1;
+        self.fill_bucket(0, &[], &mut Vec::new())
+    }
+
+    pub fn enter(&mut self, hash: Hash, record_end: u32, seed: u64) -> Result<(), Halt> {
+        self.push_slot(self.bucket_of(hash), Slot { tag: hash.tag(), record_end })?;
+        let buckets = self.header.buckets;
+        if self.header.keys > CROWDED * buckets && buckets < pieces::MAX_BUCKETS {
+            self.split(seed)?;
+        }
+        Ok(())
+    }
+
+    pub fn strike(&mut self, hash: Hash, seat: Seat) -> Result<(), Halt> {
+        self.remove_slot(self.bucket_of(hash), seat)
+    }
+
+    /// Adds a bucket, if there is room. Without it chains are longer, and that is all.
+    fn split(&mut self, seed: u64) -> Result<(), Halt> {
+        let new = self.header.buckets;
+        if new.is_multiple_of(BUCKETS_PER_SEGMENT) && !self.add_piece(Piece::segment_of(new))? {
+            return Ok(());
+        }
+        self.header.buckets += 1;
+
+        let Contents { slots, mut overflows } = self.contents(origin(new))?;
+        let (mut staying, mut leaving) = (Vec::new(), Vec::new());
+        for slot in slots {
+            let hash = Hash::of(self.bytes(self.record(slot.record_end)?.key())?, seed);
+            if self.bucket_of(hash) == new { &mut leaving } else { &mut staying }.push(slot);
+        }
+        self.fill_bucket(origin(new), &staying, &mut overflows)?;
+        self.fill_bucket(new, &leaving, &mut overflows)?;
+        self.release_overflows(&overflows)
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        self.header.buckets > 1 && self.header.keys <= SPARSE * (self.header.buckets - 1)
+    }
+
+    /// Takes the last bucket away, unless there is no room for the longer chain that this makes.
+    pub fn merge(&mut self) -> Result<bool, Halt> {
+        let last = self.header.buckets - 1;
+        let Contents { mut slots, mut overflows } = self.contents(origin(last))?;
+        let leaving = self.contents(last)?;
+        slots.extend(leaving.slots);
+        overflows.extend(leaving.overflows);
+
+        let inherited = overflows.len();
+        while overflows.len() < overflows_for(slots.len()) {
+            match self.allocate_piece(Piece { level: Level::Overflow, number: origin(last) })? {
+                Some(start) => overflows.push(start),
+                None => return self.release_overflows(&overflows[inherited..]).map(|()| false),
+            }
+        }
+        self.fill_bucket(origin(last), &slots, &mut overflows)?;
+        self.release_overflows(&overflows)?;
+        self.header.buckets = last;
+        if last.is_multiple_of(BUCKETS_PER_SEGMENT) {
+            self.remove_piece(Piece::segment_of(last))?;
+        }
+        Ok(true)
+    }
+
+    fn release_overflows(&mut self, starts: &[u32]) -> Result<(), Halt> {
+        starts.iter().try_for_each(|&start| self.release_piece(Level::Overflow, start))
+    }
+}

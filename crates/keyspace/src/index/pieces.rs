@@ -1,0 +1,123 @@
+//! The blocks that the index is made of, and the directory that finds them.
+//!
+//! Every piece is small and bears its own name, so compaction can move it and mend the one pointer
+//! that leads to it. The first pieces of each level are named in the header, and the rest in pieces
+//! of the level above: a small lane has no directory to read, and a growing one never copies it.
+
+use super::bucket::{HOME_SLOTS, OVERFLOW_SLOTS, link_bytes};
+use crate::Halt;
+use crate::block::{PIECE_TRAILER_BYTES, Place, piece_trailer};
+use crate::header::ROOTS;
+use crate::heap::Heap;
+
+pub const BUCKETS_PER_SEGMENT: u32 = 16;
+const ROOTS_PER_LEVEL: u32 = 32;
+const FAN_OUT: u32 = 256;
+
+/// How many pieces the header can name.
+pub const ROOT_COUNT: u32 = 3 * ROOTS_PER_LEVEL;
+/// The most buckets that the directory has room for. They suit 470 million keys.
+pub const MAX_BUCKETS: u32 = ROOTS_PER_LEVEL * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    /// The homes of some buckets.
+    Segment,
+    /// Pointers to segments.
+    Twig,
+    /// Pointers to twigs.
+    Branch,
+    /// More slots for the bucket whose number it bears, which alone points to it.
+    Overflow,
+}
+
+impl Level {
+    pub const ALL: [Self; 4] = [Self::Segment, Self::Twig, Self::Branch, Self::Overflow];
+
+    /// The size of a block of this level.
+    pub fn size(self) -> u32 {
+        PIECE_TRAILER_BYTES
+            + match self {
+                Self::Segment => BUCKETS_PER_SEGMENT * link_bytes(HOME_SLOTS),
+                Self::Twig | Self::Branch => 4 * FAN_OUT,
+                Self::Overflow => link_bytes(OVERFLOW_SLOTS),
+            }
+    }
+}
+
+/// The name of a block of the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub level: Level,
+    pub number: u32,
+}
+
+impl Piece {
+    pub fn segment_of(bucket: u32) -> Self {
+        Self { level: Level::Segment, number: bucket / BUCKETS_PER_SEGMENT }
+    }
+
+    /// The piece that points to this one, and with which of its pointers. A root has none.
+    fn parent(self) -> Option<(Self, u32)> {
+        let rank = self.number.checked_sub(ROOTS_PER_LEVEL)?;
+        let level = match self.level {
+            Level::Segment => Level::Twig,
+            Level::Twig => Level::Branch,
+            Level::Branch | Level::Overflow => panic!("{self:?} is not in the directory"),
+        };
+        Some((Self { level, number: rank / FAN_OUT }, rank % FAN_OUT))
+    }
+
+    /// The parent, if it comes and goes with this piece.
+    pub fn parent_if_eldest(self) -> Option<Self> {
+        self.parent().and_then(|(parent, pointer)| (pointer == 0).then_some(parent))
+    }
+}
+
+impl Heap<'_> {
+    /// Where the directory keeps the start of `piece`.
+    pub fn pointer_to(&self, piece: Piece) -> Result<u32, Halt> {
+        match piece.parent() {
+            None => Ok(ROOTS + 4 * (piece.level as u32 * ROOTS_PER_LEVEL + piece.number)),
+            Some((parent, pointer)) => Ok(self.start_of(parent)? + 4 * pointer),
+        }
+    }
+
+    pub fn start_of(&self, piece: Piece) -> Result<u32, Halt> {
+        self.word(self.pointer_to(piece)?)
+    }
+
+    /// Adds the next piece of a level to the directory, if there is room. It holds whatever bytes
+    /// were there before.
+    pub(super) fn add_piece(&mut self, piece: Piece) -> Result<bool, Halt> {
+        let Some(start) = self.allocate_piece(piece)? else { return Ok(false) };
+        if let Some(parent) = piece.parent_if_eldest()
+            && !self.add_piece(parent)?
+        {
+            self.release_piece(piece.level, start)?;
+            return Ok(false);
+        }
+        self.set_word(self.pointer_to(piece)?, start)?;
+        Ok(true)
+    }
+
+    /// Removes the last piece of a level from the directory.
+    pub(super) fn remove_piece(&mut self, piece: Piece) -> Result<(), Halt> {
+        self.release_piece(piece.level, self.start_of(piece)?)?;
+        piece.parent_if_eldest().map_or(Ok(()), |parent| self.remove_piece(parent))
+    }
+
+    pub(super) fn allocate_piece(&mut self, piece: Piece) -> Result<Option<u32>, Halt> {
+        let Some(place) = self.allocate(piece.level.size())? else { return Ok(None) };
+        self.label(piece, place)?;
+        Ok(Some(place.span.start))
+    }
+
+    pub(super) fn release_piece(&mut self, level: Level, start: u32) -> Result<(), Halt> {
+        self.release(self.used(start + level.size())?.place)
+    }
+
+    pub(super) fn label(&mut self, piece: Piece, place: Place) -> Result<(), Halt> {
+        self.memory.write(place.span.end - PIECE_TRAILER_BYTES, &piece_trailer(piece, place))
+    }
+}

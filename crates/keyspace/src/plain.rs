@@ -1,0 +1,141 @@
+//! A memory with no stripe behind it.
+
+use crate::{Halt, Memory, Touch};
+
+const PAGE_BYTES: u32 = 1024;
+
+/// A memory that is an ordinary vector, for tests.
+///
+/// Everything since the last [`commit`](Self::commit) or [`roll_back`](Self::roll_back) is one
+/// transaction.
+#[derive(Clone, Debug, Default)]
+pub struct PlainMemory {
+    /// The length beyond which it refuses to grow.
+    pub limit: Option<u32>,
+    bytes: Vec<u8>,
+    undo: Vec<Undo>,
+    /// The bytes that `undo` restores, in its order.
+    former_bytes: Vec<u8>,
+    touches: Vec<Touch>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Undo {
+    Write { offset: u32, length: u32 },
+    Resize { length: u32 },
+}
+
+/// What a transaction would have cost a stripe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// The bytes of each write from the first that changed to the last, and those shrunk away.
+    pub changed_bytes: u64,
+    /// The separate runs that those bytes make.
+    pub extents: u64,
+    /// The 1 KiB pages that they lie in.
+    pub touched_pages: u64,
+}
+
+impl PlainMemory {
+    /// A memory that refuses to grow beyond `limit` bytes.
+    pub fn with_limit(limit: u32) -> Self {
+        Self { limit: Some(limit), ..Self::default() }
+    }
+
+    /// All its bytes.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// What the transaction has noted so far.
+    pub fn touches(&self) -> &[Touch] {
+        &self.touches
+    }
+
+    /// What the transaction has cost so far.
+    pub fn cost(&self) -> Cost {
+        let written = |undo: &Undo| match *undo {
+            Undo::Write { offset, length } => Some((offset, offset + length)),
+            Undo::Resize { .. } => None,
+        };
+        let mut writes: Vec<_> = self.undo.iter().filter_map(written).collect();
+        writes.sort_unstable();
+
+        let (mut cost, mut reached) = (Cost::default(), 0);
+        for (start, end) in writes {
+            if end > reached {
+                let first_page = (start / PAGE_BYTES).max(reached.div_ceil(PAGE_BYTES));
+                cost.extents += u64::from(start > reached || cost.extents == 0);
+                cost.changed_bytes += u64::from(end - start.max(reached));
+                cost.touched_pages += u64::from(end.div_ceil(PAGE_BYTES) - first_page);
+                reached = end;
+            }
+        }
+        cost
+    }
+
+    /// Keeps the transaction's changes.
+    pub fn commit(&mut self) {
+        self.undo.clear();
+        self.former_bytes.clear();
+        self.touches.clear();
+    }
+
+    /// Undoes the transaction's changes.
+    pub fn roll_back(&mut self) {
+        while let Some(undo) = self.undo.pop() {
+            match undo {
+                Undo::Resize { length } => self.bytes.resize(length as usize, 0),
+                Undo::Write { offset, length } => {
+                    let from = self.former_bytes.len() - length as usize;
+                    self.bytes[offset as usize..][..length as usize]
+                        .copy_from_slice(&self.former_bytes[from..]);
+                    self.former_bytes.truncate(from);
+                }
+            }
+        }
+        self.touches.clear();
+    }
+
+    fn remember(&mut self, offset: u32, length: u32) {
+        self.undo.push(Undo::Write { offset, length });
+        self.former_bytes.extend_from_slice(&self.bytes[offset as usize..][..length as usize]);
+    }
+}
+
+impl Memory for PlainMemory {
+    fn length(&self) -> u32 {
+        self.bytes.len() as u32
+    }
+
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+        Ok(&self.bytes[offset as usize..][..length as usize])
+    }
+
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+        let old = self.read(offset, bytes.len() as u32)?;
+        let differs = |&at: &usize| old[at] != bytes[at];
+        let Some(first) = (0..bytes.len()).find(differs) else { return Ok(()) };
+        let last = (first..bytes.len()).rfind(differs).unwrap_or(first);
+        self.remember(offset + first as u32, (last + 1 - first) as u32);
+        self.bytes[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+        let former = self.length();
+        if length > former && self.limit.is_some_and(|limit| length > limit) {
+            return Err(Halt::Full);
+        }
+        if length < former {
+            self.remember(length, former - length);
+        }
+        self.undo.push(Undo::Resize { length: former });
+        self.bytes.resize(length as usize, 0);
+        Ok(())
+    }
+
+    fn touch(&mut self, touch: Touch) {
+        self.touches.push(touch);
+    }
+}

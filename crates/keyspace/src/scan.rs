@@ -1,0 +1,52 @@
+//! Looking at keys without knowing their names.
+
+use crate::block::Record;
+use crate::table::Table;
+use crate::{Halt, Kind};
+
+/// How many buckets a search for any key reads before it concludes that all have expired.
+const RANDOM_KEY_BUCKETS: u32 = 4096;
+
+impl Table<'_> {
+    /// Expired keys and empty buckets count towards `count`, or a call could take the whole lane.
+    pub fn scan(
+        &self,
+        mut cursor: u32,
+        count: usize,
+        visit: &mut dyn FnMut(&[u8], Kind),
+    ) -> Result<u32, Halt> {
+        if self.heap.header.keys == 0 {
+            return Ok(0);
+        }
+        let mut looked_at = 0;
+        loop {
+            let bucket;
+            (bucket, cursor) = self.heap.bucket_at(cursor);
+            let records = self.records_in(bucket)?;
+            looked_at += records.len().max(1);
+            for record in records.iter().filter(|record| !record.shape.has_expired(self.now_ms)) {
+                visit(self.heap.bytes(record.key())?, record.shape.kind);
+            }
+            if cursor == 0 || looked_at >= count {
+                return Ok(cursor);
+            }
+        }
+    }
+
+    pub fn random_key(&self, random: u64) -> Result<Option<Vec<u8>>, Halt> {
+        let buckets = u64::from(self.heap.header.buckets);
+        for step in 0..buckets.min(RANDOM_KEY_BUCKETS.into()) {
+            let mut records = self.records_in(((random % buckets + step) % buckets) as u32)?;
+            records.retain(|record| !record.shape.has_expired(self.now_ms));
+            if let Some(rank) = (random / buckets).checked_rem(records.len() as u64) {
+                return Ok(Some(self.heap.bytes(records[rank as usize].key())?.to_vec()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn records_in(&self, bucket: u32) -> Result<Vec<Record>, Halt> {
+        let slots = self.heap.contents(bucket)?.slots;
+        slots.iter().map(|slot| self.heap.record(slot.record_end)).collect()
+    }
+}

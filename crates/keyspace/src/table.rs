@@ -1,0 +1,114 @@
+//! Adding, replacing and deleting records, with the index and the counts kept in step.
+
+use crate::block::{Record, Shape};
+use crate::header::Header;
+use crate::heap::Heap;
+use crate::index::{Found, Hash};
+use crate::{Entry, Halt, Memory, Touch};
+
+/// The heap and its index, for the span of one operation.
+pub struct Table<'t> {
+    pub heap: Heap<'t>,
+    pub seed: u64,
+    pub now_ms: u64,
+}
+
+impl<'t> Table<'t> {
+    pub fn open(memory: &'t mut dyn Memory, seed: u64, now_ms: u64) -> Result<Self, Halt> {
+        Ok(Self { heap: Heap::open(memory)?, seed, now_ms })
+    }
+
+    pub fn hash_of(&self, record: Record) -> Result<Hash, Halt> {
+        Ok(Hash::of(self.heap.bytes(record.key())?, self.seed))
+    }
+
+    /// Finds `key`, whether or not it has expired.
+    pub fn look_up(&mut self, key: &[u8]) -> Result<(Hash, Option<Found>), Halt> {
+        let hash = Hash::of(key, self.seed);
+        self.heap.memory.touch(Touch::Read(hash.0));
+        Ok((hash, self.heap.find(key, hash)?))
+    }
+
+    /// Finds `key`, or deletes it if it has expired.
+    pub fn look_up_live(&mut self, key: &[u8]) -> Result<Option<(Hash, Found)>, Halt> {
+        let (hash, Some(found)) = self.look_up(key)? else { return Ok(None) };
+        if !found.record.shape.has_expired(self.now_ms) {
+            return Ok(Some((hash, found)));
+        }
+        self.delete(hash, found)?;
+        Ok(None)
+    }
+
+    pub fn insert(&mut self, hash: Hash, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
+        self.heap.found_index()?;
+        let shape = Shape::of(key, entry);
+        let place = self.heap.allocate(shape.size())?.ok_or(Halt::Full)?;
+        self.write_record(Record { place, shape }, key, entry.value)?;
+        self.count_change(hash, None, Some(shape));
+        self.heap.enter(hash, place.span.end, self.seed)
+    }
+
+    pub fn replace(
+        &mut self,
+        hash: Hash,
+        Found { seat, record: old }: Found,
+        key: &[u8],
+        entry: Entry<'_>,
+    ) -> Result<(), Halt> {
+        let shape = Shape::of(key, entry);
+        if shape.size() == old.shape.size() && shape.value_bytes == old.shape.value_bytes {
+            self.heap.memory.write(old.value().start, entry.value)?;
+            return self.reshape(hash, old, key, shape);
+        }
+        let place = self.heap.reallocate(old.place, shape.size())?;
+        self.write_record(Record { place, shape }, key, entry.value)?;
+        if place.span.end != old.place.span.end {
+            self.heap.repoint(seat, place.span.end)?;
+        }
+        self.count_change(hash, Some(old.shape), Some(shape));
+        Ok(())
+    }
+
+    /// Gives a record another shape of the same lengths. Only its last bytes change.
+    pub fn reshape(&mut self, hash: Hash, old: Record, key: &[u8], new: Shape) -> Result<(), Halt> {
+        if new != old.shape {
+            self.heap.memory.write(old.key().end, &new.encode(key, old.place)[key.len()..])?;
+        }
+        self.count_change(hash, Some(old.shape), Some(new));
+        Ok(())
+    }
+
+    pub fn delete(&mut self, hash: Hash, Found { seat, record }: Found) -> Result<(), Halt> {
+        self.count_change(hash, Some(record.shape), None);
+        if self.heap.header.keys == 0 {
+            self.heap.header = Header::EMPTY;
+            return Ok(());
+        }
+        self.heap.release(record.place)?;
+        self.heap.strike(hash, seat)
+    }
+
+    fn write_record(&mut self, record: Record, key: &[u8], value: &[u8]) -> Result<(), Halt> {
+        self.heap.memory.write(record.value().start, value)?;
+        self.heap.memory.write(record.key().start, &record.shape.encode(key, record.place))
+    }
+
+    fn count_change(&mut self, hash: Hash, old: Option<Shape>, new: Option<Shape>) {
+        self.heap.memory.touch(Touch::Changed(hash.0));
+        let header = &mut self.heap.header;
+        let recount = |count: &mut u32, measure: fn(Shape) -> u32| {
+            *count = *count - old.map_or(0, measure) + new.map_or(0, measure);
+        };
+        recount(&mut header.keys, |_| 1);
+        recount(&mut header.expiring_keys, |shape| shape.expires_at_ms.is_some().into());
+        recount(&mut header.raw_bytes, Shape::raw_bytes);
+        recount(&mut header.record_bytes, Shape::size);
+
+        let expiry = |shape: Option<Shape>| shape?.expires_at_ms;
+        if let Some(at_ms) = expiry(new)
+            && expiry(old).is_none_or(|was_ms| at_ms < was_ms)
+        {
+            header.soonest_expiry_ms = header.soonest_expiry_ms.min(at_ms);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Reclaiming keys that have expired and that nobody asks for.
+//!
+//! A sweep goes round the index in laps, and rests while no key can have expired: a lap notes the
+//! soonest expiry that it sees, and the header the soonest that is set meanwhile. Its pace follows
+//! its luck. A few keys are looked at on every call, and each expired one pays for looking at more.
+
+use super::Budget;
+use crate::Halt;
+use crate::index::Found;
+use crate::table::Table;
+
+/// The looks that an expired key pays for: above one such key in this many, the sweep hurries.
+const REWARD_LOOKS: u32 = 64;
+/// The most looks that luck can save up.
+const MAX_REWARD_LOOKS: u32 = 64 * REWARD_LOOKS;
+/// The looks of an unhurried call, in a small lane.
+const STROLL_LOOKS: u32 = 64;
+/// The most unhurried calls that a lap takes, in a large lane.
+const STROLLS_PER_LAP: u32 = 1024;
+/// A deletion that is rolled back may return a key that the lap did not see, so every rest ends.
+const LONGEST_REST_MS: u64 = 3_600_000;
+
+#[derive(Clone, Debug, Default)]
+pub struct Sweep {
+    lap: Option<Lap>,
+    /// No key that the last lap saw expires before this.
+    rest_until_ms: u64,
+    /// How many more keys to look at before waiting for the next call.
+    looks: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Lap {
+    cursor: u32,
+    /// Reclaimed keys count too: the step may yet be rolled back, so another lap must follow.
+    soonest_ms: u64,
+}
+
+impl Table<'_> {
+    pub(super) fn expire(&mut self, sweep: &mut Sweep, budget: &mut Budget) -> Result<(), Halt> {
+        let Some(mut lap) = sweep.lap.take().or_else(|| self.begin_lap(sweep)) else {
+            return Ok(());
+        };
+        if sweep.looks == 0 {
+            sweep.looks = STROLL_LOOKS.max(self.heap.header.keys / STROLLS_PER_LAP);
+        }
+        while sweep.looks > 0 && !budget.is_spent() {
+            if self.heap.header.expiring_keys > 0 {
+                self.sweep_bucket(&mut lap, &mut sweep.looks, budget)?;
+            }
+            if lap.cursor == 0 || self.heap.header.expiring_keys == 0 {
+                let latest_ms = self.now_ms.saturating_add(LONGEST_REST_MS);
+                sweep.rest_until_ms = lap.soonest_ms.min(latest_ms);
+                if self.now_ms > sweep.rest_until_ms {
+                    // The next lap is due at once, but in a transaction of its own.
+                    budget.spend(u32::MAX);
+                }
+                return Ok(());
+            }
+        }
+        sweep.lap = Some(lap);
+        Ok(())
+    }
+
+    fn begin_lap(&mut self, sweep: &Sweep) -> Option<Lap> {
+        let header = &mut self.heap.header;
+        if header.expiring_keys == 0 {
+            return None;
+        }
+        if self.now_ms > header.soonest_expiry_ms {
+            header.soonest_expiry_ms = u64::MAX;
+        } else if self.now_ms <= sweep.rest_until_ms {
+            return None;
+        }
+        Some(Lap { cursor: 0, soonest_ms: u64::MAX })
+    }
+
+    fn sweep_bucket(
+        &mut self,
+        lap: &mut Lap,
+        looks: &mut u32,
+        budget: &mut Budget,
+    ) -> Result<(), Halt> {
+        let bucket;
+        (bucket, lap.cursor) = self.heap.bucket_at(lap.cursor);
+        let slots = self.heap.contents(bucket)?.slots;
+        *looks = looks.saturating_sub(slots.len().max(1) as u32);
+        budget.spend((1 + slots.len() as u32) * Budget::LOOK);
+
+        for slot in slots.iter().rev() {
+            let record = self.heap.record(slot.record_end)?;
+            lap.soonest_ms = lap.soonest_ms.min(record.shape.expires_at_ms.unwrap_or(u64::MAX));
+            if record.shape.has_expired(self.now_ms) {
+                let hash = self.hash_of(record)?;
+                let seat = self.heap.seat_of(hash, slot.record_end)?;
+                self.delete(hash, Found { seat, record })?;
+                budget.spend(Budget::CHANGE);
+                *looks += REWARD_LOOKS.min(MAX_REWARD_LOOKS.saturating_sub(*looks));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,79 @@
+//! Background work, in steps short enough to go between two requests.
+
+mod compact;
+mod expire;
+
+use crate::Halt;
+use crate::header::Header;
+use crate::table::Table;
+
+/// The most that one step takes off the length.
+const SHRINK_BYTES: u32 = 32 * 1024;
+
+/// Where background work had got to. Losing it costs only time.
+#[derive(Clone, Debug, Default)]
+pub struct Chores {
+    sweep: expire::Sweep,
+    /// The lane as it was when nothing more could be merged or moved.
+    settled: Option<Header>,
+}
+
+/// How soon [`Keyspace::tend`](crate::Keyspace::tend) should be called again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backlog {
+    /// In a tenth of a second or so.
+    Clear,
+    /// As soon as other work allows.
+    Pressing,
+}
+
+/// What is left of a step, in bytes written or their equal in time.
+struct Budget(u32);
+
+impl Budget {
+    const STEP: Self = Self(32 * 1024);
+    /// Reading a block that is not in the cache.
+    const LOOK: u32 = 48;
+    /// The handful of small writes that free a block or find it a place.
+    const CHANGE: u32 = 320;
+
+    fn spend(&mut self, cost: u32) {
+        self.0 = self.0.saturating_sub(cost);
+    }
+
+    fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl Table<'_> {
+    /// Expiry goes first and the index next, so that nothing is moved that is about to go.
+    pub fn tend(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
+        let mut budget = Budget::STEP;
+        self.expire(&mut chores.sweep, &mut budget)?;
+        if chores.settled != Some(self.heap.header) {
+            while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge()? {
+                budget.spend(2 * Budget::CHANGE);
+            }
+            while !budget.is_spent() && self.compact(&mut budget)? {}
+            chores.settled = (!budget.is_spent()).then_some(self.heap.header);
+        }
+        self.heap.close()?;
+
+        let has_slack = self.shrink()?;
+        Ok(if budget.is_spent() || has_slack { Backlog::Pressing } else { Backlog::Clear })
+    }
+
+    /// Gives back some of the bytes above the top, and tells whether more remain.
+    fn shrink(&mut self) -> Result<bool, Halt> {
+        let (header, length) = (self.heap.header, self.heap.memory.length());
+        let mut shorter = length.saturating_sub(SHRINK_BYTES).max(header.top);
+        if header.keys == 0 && shorter == header.top {
+            shorter = 0;
+        }
+        if shorter < length {
+            self.heap.memory.resize(shorter)?;
+        }
+        Ok(shorter > header.top)
+    }
+}

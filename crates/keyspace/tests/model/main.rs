@@ -1,0 +1,65 @@
+//! Random scripts, with halts and rollbacks, against a plain map.
+
+mod twin;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use twin::{Expiry, Keys, Mishap, Operation, Size, Transaction};
+
+fn keys() -> impl Strategy<Value = Keys> {
+    (prop_oneof![0..8u16, 0..2048u16], prop_oneof![0..4u8, any::<u8>()], 0..4u8)
+        .prop_map(|(first, count, stride)| Keys { first, count, stride })
+}
+
+fn size() -> impl Strategy<Value = Size> {
+    prop_oneof![
+        any::<u8>().prop_map(Size::Exactly),
+        any::<u8>().prop_map(Size::UpTo),
+        prop_oneof![8185..8200u16, any::<u16>()].prop_map(Size::Large),
+    ]
+}
+
+fn expiry() -> impl Strategy<Value = Expiry> {
+    let edges = prop::sample::select(vec![0, (1 << 48) - 1, 1 << 48, i64::MAX as u64]);
+    prop_oneof![
+        3 => Just(Expiry::Never),
+        3 => any::<u8>().prop_map(|ms| Expiry::In { ms }),
+        1 => edges.prop_map(|ms| Expiry::At { ms }),
+    ]
+}
+
+fn operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        20 => keys().prop_map(Operation::Get),
+        60 => (keys(), size(), expiry()).prop_map(|(k, size, expiry)| Operation::Put(k, size, expiry)),
+        20 => (keys(), expiry()).prop_map(|(keys, expiry)| Operation::SetExpiry(keys, expiry)),
+        40 => keys().prop_map(Operation::Remove),
+        1 => Just(Operation::Clear),
+        30 => any::<u8>().prop_map(|count| Operation::Scan { count }),
+        5 => any::<u64>().prop_map(Operation::RandomKey),
+        70 => Just(Operation::Tend),
+        10 => any::<u8>().prop_map(|ms| Operation::Wait { ms }),
+    ]
+}
+
+fn mishap() -> impl Strategy<Value = Mishap> {
+    prop_oneof![
+        6 => Just(Mishap::None),
+        3 => prop_oneof![0..30u16, 0..3000u16].prop_map(|after| Mishap::Absent { after }),
+        3 => prop_oneof![Just(0), any::<u8>()].prop_map(|room| Mishap::Full { room }),
+        1 => Just(Mishap::Retracted),
+        1 => Just(Mishap::ChoresLost),
+    ]
+}
+
+fn transaction() -> impl Strategy<Value = Transaction> {
+    (vec(operation(), 1..4), mishap())
+        .prop_map(|(operations, mishap)| Transaction { operations, mishap })
+}
+
+proptest! {
+    #[test]
+    fn a_keyspace_behaves_as_a_plain_map(seed: u64, script in vec(transaction(), 1..120)) {
+        twin::run(seed, &script);
+    }
+}

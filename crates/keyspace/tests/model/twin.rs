@@ -1,0 +1,319 @@
+//! A keyspace and a plain map, put through the same transactions. The fuzzer uses this too.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use arbitrary::Arbitrary;
+use stripewell_keyspace::{
+    Backlog, Chores, Entry, Halt, Keyspace, Kind, MAX_KEY_BYTES, Memory, PlainMemory, Touch,
+};
+
+#[derive(Arbitrary, Clone, Debug)]
+pub struct Transaction {
+    pub operations: Vec<Operation>,
+    pub mishap: Mishap,
+}
+
+/// Keys go by number, and operations take runs of them, so that short scripts make large tables.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Operation {
+    Get(Keys),
+    Put(Keys, Size, Expiry),
+    SetExpiry(Keys, Expiry),
+    Remove(Keys),
+    Clear,
+    Scan { count: u8 },
+    RandomKey(u64),
+    Tend,
+    Wait { ms: u8 },
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Keys {
+    pub first: u16,
+    pub count: u8,
+    pub stride: u8,
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Size {
+    Exactly(u8),
+    UpTo(u8),
+    /// Only the first key of the run gets so much.
+    Large(u16),
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Expiry {
+    Never,
+    In { ms: u8 },
+    At { ms: u64 },
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Mishap {
+    None,
+    /// One read or write fails. The transaction is rolled back and runs again.
+    Absent {
+        after: u16,
+    },
+    /// The memory can grow only so much.
+    Full {
+        room: u8,
+    },
+    /// The transaction ends well, but is rolled back all the same.
+    Retracted,
+    ChoresLost,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Held {
+    kind: Kind,
+    expires_at_ms: Option<u64>,
+    value: Vec<u8>,
+}
+
+impl Held {
+    fn entry(&self) -> Entry<'_> {
+        Entry { kind: self.kind, expires_at_ms: self.expires_at_ms, value: &self.value }
+    }
+}
+
+/// What the keyspace should hold.
+#[derive(Clone, Default)]
+struct Model {
+    live: BTreeMap<Vec<u8>, Held>,
+    now_ms: u64,
+    writes: u32,
+    scan_cursor: u32,
+    /// The keys that the scan under way must still show.
+    unscanned: BTreeSet<Vec<u8>>,
+}
+
+#[derive(Default)]
+pub struct Twins {
+    seed: u64,
+    memory: Faulty,
+    chores: Chores,
+    model: Model,
+}
+
+/// Panics unless the keyspace behaves as the map does, and is sound after every transaction.
+pub fn run(seed: u64, script: &[Transaction]) {
+    let mut twins = Twins { seed, ..Twins::default() };
+    for transaction in script {
+        twins.transact(&transaction.operations, transaction.mishap);
+        twins.keyspace().check().unwrap();
+    }
+    twins.wind_down();
+}
+
+impl Twins {
+    fn keyspace(&mut self) -> Keyspace<'_> {
+        Keyspace::new(&mut self.memory, self.seed, self.model.now_ms)
+    }
+
+    fn transact(&mut self, operations: &[Operation], mishap: Mishap) {
+        let before = self.model.clone();
+        match mishap {
+            Mishap::Absent { after } => self.memory.accesses_left.set(Some(after)),
+            Mishap::Full { room } => {
+                self.memory.plain.limit = Some(self.memory.length() + u32::from(room));
+            }
+            Mishap::ChoresLost => self.chores = Chores::default(),
+            Mishap::None | Mishap::Retracted => {}
+        }
+        let outcome = operations.iter().try_for_each(|&operation| {
+            let outcome = self.operate(operation);
+            let may_need_room = matches!(operation, Operation::Put(..) | Operation::SetExpiry(..));
+            assert!(may_need_room || outcome != Err(Halt::Full), "{operation:?} wanted room");
+            outcome
+        });
+        self.memory.accesses_left.set(None);
+        self.memory.plain.limit = None;
+
+        if outcome.is_ok() && !matches!(mishap, Mishap::Retracted) {
+            return self.memory.plain.commit();
+        }
+        self.memory.plain.roll_back();
+        self.model = before;
+        if outcome == Err(Halt::Absent) {
+            self.transact(operations, Mishap::None);
+        }
+    }
+
+    fn operate(&mut self, operation: Operation) -> Result<(), Halt> {
+        match operation {
+            Operation::Get(keys) => keys.each().try_for_each(|key| self.get(&key))?,
+            Operation::Put(keys, size, expiry) => {
+                let mut ranked = keys.each().enumerate();
+                ranked.try_for_each(|(rank, key)| self.put(key, size.of(rank), expiry))?;
+            }
+            Operation::SetExpiry(keys, expiry) => {
+                keys.each().try_for_each(|key| self.set_expiry(&key, expiry))?;
+            }
+            Operation::Remove(keys) => keys.each().try_for_each(|key| self.remove(&key))?,
+            Operation::Clear => {
+                self.keyspace().clear()?;
+                self.model.live.clear();
+            }
+            Operation::Scan { count } => self.scan(count.into())?,
+            Operation::RandomKey(random) => match self.keyspace().random_key(random)? {
+                Some(key) => assert!(self.model.live.contains_key(&key)),
+                None => assert!(self.model.live.is_empty()),
+            },
+            Operation::Tend => self.tend().map(drop)?,
+            Operation::Wait { ms } => self.model.now_ms += u64::from(ms),
+        }
+        let Model { live, now_ms, unscanned, .. } = &mut self.model;
+        live.retain(|_, held| held.expires_at_ms.is_none_or(|at_ms| at_ms >= *now_ms));
+        unscanned.retain(|key| live.contains_key(key));
+        Ok(())
+    }
+
+    /// What `key` should hold, minding that this very operation may have made it expire.
+    fn expected(&self, key: &[u8]) -> Option<Held> {
+        let is_live = |held: &&Held| held.expires_at_ms.is_none_or(|at| at >= self.model.now_ms);
+        self.model.live.get(key).filter(is_live).cloned()
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<(), Halt> {
+        let expected = self.expected(key);
+        assert_eq!(self.keyspace().get(key)?, expected.as_ref().map(Held::entry));
+        Ok(())
+    }
+
+    fn put(&mut self, key: Vec<u8>, length: usize, expiry: Expiry) -> Result<(), Halt> {
+        self.model.writes += 1;
+        let salt = self.model.writes as usize;
+        let held = Held {
+            kind: if salt.is_multiple_of(3) { Kind::Hash } else { Kind::String },
+            expires_at_ms: expiry.at_ms(self.model.now_ms),
+            value: (0..length).map(|at| (at * 31 + salt * 7) as u8).collect(),
+        };
+        let needs_no_room = self
+            .expected(&key)
+            .is_some_and(|old| old.value.len() >= length && held.expires_at_ms.is_none());
+        let outcome = self.keyspace().put(&key, held.entry());
+        assert!(!(needs_no_room && outcome == Err(Halt::Full)), "a smaller value wanted room");
+        self.model.live.insert(key, held);
+        outcome
+    }
+
+    fn set_expiry(&mut self, key: &[u8], expiry: Expiry) -> Result<(), Halt> {
+        let (expires_at_ms, expected) = (expiry.at_ms(self.model.now_ms), self.expected(key));
+        assert_eq!(self.keyspace().set_expiry(key, expires_at_ms)?, expected.is_some());
+        self.model.live.extend(expected.map(|held| (key.to_vec(), Held { expires_at_ms, ..held })));
+        Ok(())
+    }
+
+    fn remove(&mut self, key: &[u8]) -> Result<(), Halt> {
+        assert_eq!(self.keyspace().remove(key)?, self.model.live.remove(key).is_some());
+        Ok(())
+    }
+
+    fn scan(&mut self, count: usize) -> Result<(), Halt> {
+        let model = &mut self.model;
+        if model.scan_cursor == 0 {
+            model.unscanned = model.live.keys().cloned().collect();
+        }
+        let mut keyspace = Keyspace::new(&mut self.memory, self.seed, model.now_ms);
+        model.scan_cursor = keyspace.scan(model.scan_cursor, count, &mut |key, kind| {
+            assert_eq!(model.live.get(key).map(|held| held.kind), Some(kind));
+            model.unscanned.remove(key);
+        })?;
+        assert!(model.scan_cursor != 0 || model.unscanned.is_empty(), "the scan missed keys");
+        Ok(())
+    }
+
+    fn tend(&mut self) -> Result<Backlog, Halt> {
+        Keyspace::new(&mut self.memory, self.seed, self.model.now_ms).tend(&mut self.chores)
+    }
+
+    /// With no room to grow, tending must come to an end, with every key kept and little wasted.
+    fn wind_down(&mut self) {
+        self.memory.plain.limit = Some(0);
+        assert!((0..10_000).any(|_| self.tend() == Ok(Backlog::Clear)), "tending never ends");
+        self.keyspace().check().unwrap();
+
+        let (usage, length) = (self.keyspace().usage().unwrap(), self.memory.length());
+        assert!(usage.hole_bytes <= 1024.max(length / 16).into(), "{usage:?}");
+        assert_eq!(usage.keys == 0, length == 0);
+        for key in self.model.live.keys().cloned().collect::<Vec<_>>() {
+            self.get(&key).unwrap();
+        }
+    }
+}
+
+impl Keys {
+    /// Mostly short keys, but also the empty one and some of every length.
+    fn each(self) -> impl Iterator<Item = Vec<u8>> {
+        (0..=usize::from(self.count)).map(move |rank| {
+            let number = (usize::from(self.first) + rank * usize::from(self.stride % 4)) % 2048;
+            let length = match number % 64 {
+                0 => (number / 2 + 32).min(MAX_KEY_BYTES) * usize::from(number != 0),
+                rest => 2 + rest,
+            };
+            (number as u16).to_le_bytes().into_iter().cycle().take(length).collect()
+        })
+    }
+}
+
+impl Size {
+    fn of(self, rank: usize) -> usize {
+        match self {
+            Self::Exactly(bytes) => bytes.into(),
+            Self::UpTo(words) => (rank + 1).pow(3) % (1 + 4 * usize::from(words)),
+            Self::Large(bytes) if rank == 0 => bytes.into(),
+            Self::Large(_) => rank,
+        }
+    }
+}
+
+impl Expiry {
+    fn at_ms(self, now_ms: u64) -> Option<u64> {
+        match self {
+            Self::Never => None,
+            Self::In { ms } => Some(now_ms + u64::from(ms)),
+            Self::At { ms } => Some(ms),
+        }
+    }
+}
+
+/// A memory whose pages go absent on cue.
+#[derive(Default)]
+struct Faulty {
+    plain: PlainMemory,
+    accesses_left: Cell<Option<u16>>,
+}
+
+impl Faulty {
+    fn access(&self) -> Result<(), Halt> {
+        if let Some(left) = self.accesses_left.get() {
+            self.accesses_left.set(Some(left.checked_sub(1).ok_or(Halt::Absent)?));
+        }
+        Ok(())
+    }
+}
+
+impl Memory for Faulty {
+    fn length(&self) -> u32 {
+        self.plain.length()
+    }
+
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+        self.access().and_then(|()| self.plain.read(offset, length))
+    }
+
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+        self.access().and_then(|()| self.plain.write(offset, bytes))
+    }
+
+    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+        self.access().and_then(|()| self.plain.resize(length))
+    }
+
+    fn touch(&mut self, touch: Touch) {
+        self.plain.touch(touch);
+    }
+}
