@@ -22,7 +22,8 @@ pub trait Host {
     /// Runs `work` on a data lane's keys, all or nothing.
     ///
     /// The node keeps the reply back until all that `work` saw and did is saved, and puts an error
-    /// in its place if that fails.
+    /// in its place if that fails. A request such as `FLUSHALL` makes many transactions, perhaps
+    /// over several offers, and its reply waits for them all.
     fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop>;
 
     /// A number that stays the same for as long as only this node's transactions alter the lane's
@@ -43,4 +44,9 @@ pub trait Host {
 
     /// The Unix time in microseconds. It stands still during a request.
     fn unix_us(&self) -> u64;
+
+    /// Damages a parity lane or a data lane, to test the scrub. Tells whether there was one.
+    fn flip_bit(&mut self, _parity: bool) -> bool {
+        false
+    }
 }

@@ -1,9 +1,34 @@
 //! The Redis commands that Stripewell speaks.
-#![allow(unused_variables, dead_code)]
+//!
+//! Each is declared once, beside its code in `family`. `table` gathers them, and `dispatch` runs
+//! them. A *data* command sees only a `Txn` on one slot's keys, so that it runs the same alone, in
+//! `EXEC` and in a script. A *node* command sees the `Context`: the session, the map, the host.
 
+mod context;
+mod dispatch;
+mod failure;
+mod family;
+mod fields;
+mod glob;
 mod host;
+mod long_double;
+mod random;
+mod session;
+mod slot;
+mod slowlog;
+mod table;
+mod topology;
+mod txn;
+mod watch;
+mod word;
 
+pub use dispatch::MAX_REQUEST_BYTES;
 pub use host::{Host, Stop, Work};
+pub use slot::slot_of;
+pub use table::manual;
+
+use context::Shared;
+use session::Session;
 
 /// What the commands need to know of their process.
 #[derive(Clone)]
@@ -14,7 +39,8 @@ pub struct Settings {
     pub process_id: u32,
     /// For `RANDOMKEY` and the like.
     pub seed: u64,
-    /// Microseconds from any start, for `SLOWLOG` alone: no answer may depend on it.
+    /// Microseconds from any start, for `SLOWLOG` and to stop a runaway script. No other answer
+    /// may depend on it.
     pub stopwatch_us: fn() -> u64,
 }
 
@@ -32,32 +58,44 @@ pub enum Step {
         /// The length of the request.
         consumed: usize,
     },
-    /// The first request met [`Stop::Wait`], and nothing is appended. Offer it again later.
+    /// The first request met [`Stop::Wait`], and nothing is appended. Offer it again later:
+    /// it may have noted its progress, so to give up on it, offer it once more and refuse it.
     Waiting,
     /// Send what is appended, then close the connection.
     Close,
 }
 
 /// Every client of one node, and what they share: scripts, watches and cached replies.
-pub struct Clients {}
+pub struct Clients {
+    parser: resp::Parser,
+    shared: Shared,
+}
 
 impl Clients {
     /// No clients yet.
     pub fn new(settings: Settings) -> Self {
-        Self {}
+        Self { parser: resp::Parser::default(), shared: Shared::new(settings) }
     }
 
     /// Admits a client that connected from `address`.
     pub fn open(&mut self, address: &str, unix_us: u64) -> ClientId {
-        todo!()
+        let shared = &mut self.shared;
+        shared.connections += 1;
+        let client = ClientId(shared.connections);
+        let authenticated = shared.settings.password.is_none();
+        shared.sessions.insert(client, Session::new(address, unix_us, authenticated));
+        client
     }
 
     /// Forgets a client.
     pub fn close(&mut self, client: ClientId) {
-        todo!()
+        self.shared.end_transaction(client);
+        self.shared.sessions.remove(&client);
     }
 
     /// Runs the first request in `input`, and appends its reply to `reply`.
+    ///
+    /// After [`Step::Incomplete`], the client's next `input` must start with the same bytes.
     pub fn step(
         &mut self,
         client: ClientId,
@@ -65,11 +103,11 @@ impl Clients {
         host: &mut dyn Host,
         reply: &mut Vec<u8>,
     ) -> Step {
-        todo!()
+        dispatch::step(self, client, input, host, reply)
     }
 
     /// The bytes held for clients between requests: queued transactions, watches and scripts.
     pub fn held_bytes(&self) -> usize {
-        todo!()
+        self.shared.queued_bytes + self.shared.watches.held_bytes()
     }
 }

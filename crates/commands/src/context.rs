@@ -1,0 +1,125 @@
+//! What a node command sees: its session, what sessions share, and the host.
+
+use cluster::{LaneId, Slot};
+use keyspace::{Halt, Keyspace, PlainMemory};
+use resp::Writer;
+use rustc_hash::FxHashMap;
+
+use crate::failure::{Failure, NOT_FORMED, Outcome};
+use crate::random::Random;
+use crate::session::Session;
+use crate::slowlog::Slowlog;
+use crate::topology::Topology;
+use crate::txn::{Keys, Txn};
+use crate::watch::Watches;
+use crate::{ClientId, Host, Settings};
+
+/// All that outlives a request.
+pub struct Shared {
+    pub settings: Settings,
+    pub sessions: FxHashMap<ClientId, Session>,
+    pub watches: Watches,
+    pub topology: Topology,
+    pub slowlog: Slowlog,
+    pub random: Random,
+    pub queued_bytes: usize,
+    pub connections: u64,
+    pub requests: u64,
+    pub errors: u64,
+}
+
+/// One request.
+pub struct Context<'c> {
+    pub shared: &'c mut Shared,
+    pub host: &'c mut dyn Host,
+    pub client: ClientId,
+    pub reply: Writer<'c>,
+    pub now_us: u64,
+    /// The connection ends after this reply.
+    pub closing: bool,
+}
+
+impl Shared {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            sessions: FxHashMap::default(),
+            watches: Watches::default(),
+            topology: Topology::default(),
+            slowlog: Slowlog::default(),
+            random: Random(settings.seed),
+            queued_bytes: 0,
+            connections: 0,
+            requests: 0,
+            errors: 0,
+            settings,
+        }
+    }
+
+    /// Drops a client's queue and its watches.
+    pub fn end_transaction(&mut self, client: ClientId) {
+        let Some(session) = self.sessions.get_mut(&client) else { return };
+        self.queued_bytes -= session.queue.take().map_or(0, |queue| queue.bytes);
+        std::mem::take(&mut session.watches)
+            .into_values()
+            .for_each(|watch| self.watches.end(watch));
+    }
+}
+
+impl Context<'_> {
+    pub fn session(&mut self) -> &mut Session {
+        self.shared.sessions.get_mut(&self.client).expect("requests come from open sessions")
+    }
+
+    #[inline]
+    pub fn lane_of(&self, slot: Slot) -> Outcome<LaneId> {
+        Ok(self.host.map().ok_or(NOT_FORMED)?.lane_of(slot))
+    }
+
+    /// Runs `body` as one transaction on the lane of `slot`. Without a slot, it sees no keys.
+    ///
+    /// `body` may run more than once. What it leaves in its captures counts only if this succeeds.
+    #[inline]
+    pub fn transact(
+        &mut self,
+        slot: Option<Slot>,
+        mut body: impl FnMut(&mut Txn<'_, '_>) -> Outcome,
+    ) -> Outcome {
+        let place = slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
+        let Self { shared, host, reply, now_us, .. } = self;
+        let start = reply.mark();
+        let mut outcome = Ok(());
+        let mut work = |space: &mut Keyspace<'_>| {
+            reply.rewind(start);
+            shared.watches.roll_back();
+            outcome = body(&mut Txn {
+                keys: Keys::new(space, &mut shared.watches),
+                reply: reply.reborrow(),
+                now_us: *now_us,
+                random: &mut shared.random,
+            });
+            match outcome {
+                Err(Failure::Halt(halt)) => Err(halt),
+                Err(Failure::Excess(_)) => Err(Halt::Full),
+                _ => Ok(()),
+            }
+        };
+        let ending = match place {
+            Some((slot, lane)) => {
+                host.transact(lane, &mut work).map_err(|stop| Failure::stopped(stop, slot))
+            }
+            None => {
+                work(&mut Keyspace::new(&mut PlainMemory::default(), 0, 0)).map_err(Failure::Halt)
+            }
+        };
+        match (ending, outcome) {
+            (Ok(()), outcome) => {
+                shared.watches.commit();
+                outcome
+            }
+            // If the host wants another try, the excess may have come of a stale view.
+            (Err(Failure::Wait), _) => Err(Failure::Wait),
+            (Err(_), Err(Failure::Excess(error))) => Err(error.into()),
+            (Err(failure), _) => Err(failure),
+        }
+    }
+}

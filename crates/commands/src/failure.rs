@@ -1,0 +1,72 @@
+//! The ways in which a command ends without its usual reply.
+
+use std::borrow::Cow;
+
+use keyspace::Halt;
+
+use crate::Stop;
+
+/// What a command returns. Whatever it wrote before failing is taken out of the reply.
+pub type Outcome<T = ()> = Result<T, Failure>;
+
+/// Why a command failed.
+#[derive(Debug)]
+pub enum Failure {
+    /// An error for the client, starting with its code. As in Redis, the transaction goes on, so a
+    /// command checks everything before it changes anything.
+    Error(Cow<'static, str>),
+    /// The transaction asked too much. All of it is rolled back, and this error is its reply.
+    Excess(&'static str),
+    /// The lane cannot go on. The host rolls the transaction back, and says what happens next.
+    Halt(Halt),
+    /// The request will be offered again.
+    Wait,
+}
+
+pub const SYNTAX: &str = "ERR syntax error";
+pub const NOT_INTEGER: &str = "ERR value is not an integer or out of range";
+pub const NOT_FLOAT: &str = "ERR value is not a valid float";
+pub const OVERFLOW: &str = "ERR increment or decrement would overflow";
+pub const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";
+pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot";
+pub const NOT_FORMED: &str = "CLUSTERDOWN The cluster has not formed yet";
+
+/// Fails with an error for the client.
+pub fn fail<T>(error: impl Into<Cow<'static, str>>) -> Outcome<T> {
+    Err(Failure::Error(error.into()))
+}
+
+/// Fails because `command` was given too few words, or too many.
+pub fn wrong_arity<T>(command: &str) -> Outcome<T> {
+    fail(format!("ERR wrong number of arguments for '{command}' command"))
+}
+
+impl Failure {
+    /// What a client hears when the host stops a transaction on `slot`.
+    pub fn stopped(stop: Stop, slot: cluster::Slot) -> Self {
+        match stop {
+            Stop::Wait => Self::Wait,
+            Stop::Refused(error) => error.into(),
+            // Redis writes IPv6 addresses without their brackets.
+            Stop::Moved(to) => format!("MOVED {slot} {}", to.replace(['[', ']'], "")).into(),
+        }
+    }
+}
+
+impl From<&'static str> for Failure {
+    fn from(error: &'static str) -> Self {
+        Self::Error(error.into())
+    }
+}
+
+impl From<String> for Failure {
+    fn from(error: String) -> Self {
+        Self::Error(error.into())
+    }
+}
+
+impl From<Halt> for Failure {
+    fn from(halt: Halt) -> Self {
+        Self::Halt(halt)
+    }
+}

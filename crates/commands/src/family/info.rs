@@ -1,0 +1,142 @@
+//! `INFO`.
+
+use std::fmt::{Display, Write};
+
+use cluster::Vitals;
+use resp::Args;
+
+use super::REDIS_VERSION;
+use super::server::max_memory;
+use crate::context::Context;
+use crate::failure::Outcome;
+use crate::table::{Command, node};
+use crate::topology::{node_name, split_address};
+use crate::word::Word;
+
+pub const COMMANDS: &[Command] = &[node("info", -1, &[], info, "Describes the node.")
+    .tips(&["request_policy:all_shards", "response_policy:special"])
+    .differs("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers.")];
+
+type Fill = fn(&mut Report, &Context, &Vitals);
+
+const SECTIONS: &[(&str, Fill)] = &[
+    ("Server", server),
+    ("Clients", clients),
+    ("Memory", memory),
+    ("Persistence", persistence),
+    ("Stats", stats),
+    ("Replication", replication),
+    ("Cluster", cluster),
+    ("Keyspace", keyspace),
+];
+
+#[derive(Default)]
+struct Report(String);
+
+impl Report {
+    fn heading(&mut self, title: &str) {
+        let gap = if self.0.is_empty() { "" } else { "\r\n" };
+        let _ = write!(self.0, "{gap}# {title}\r\n");
+    }
+
+    fn field(&mut self, name: &str, value: impl Display) {
+        let _ = write!(self.0, "{name}:{value}\r\n");
+    }
+}
+
+fn info(context: &mut Context, args: Args) -> Outcome {
+    let asked = |name: &str| args.skip(1).iter().any(|word| word.is(name));
+    let everything = args.len() == 1 || asked("all") || asked("default") || asked("everything");
+    let (vitals, mut report) = (context.host.vitals(), Report::default());
+    for (title, fill) in SECTIONS.iter().filter(|(title, _)| everything || asked(title)) {
+        report.heading(title);
+        fill(&mut report, context, &vitals);
+    }
+    context.reply.verbatim(&report.0);
+    Ok(())
+}
+
+fn server(report: &mut Report, context: &Context, vitals: &Vitals) {
+    report.field("redis_version", REDIS_VERSION);
+    report.field("stripewell_version", env!("CARGO_PKG_VERSION"));
+    report.field("redis_mode", "cluster");
+    report.field("arch_bits", usize::BITS);
+    report.field("process_id", context.shared.settings.process_id);
+    report.field("run_id", node_name(context.host.id()));
+    if let Some(member) = context.host.map().and_then(|map| map.members.get(&context.host.id())) {
+        report.field("tcp_port", split_address(&member.profile.client_address).1);
+    }
+    report.field("server_time_usec", context.now_us);
+    report.field("uptime_in_seconds", vitals.uptime_s);
+    report.field("uptime_in_days", vitals.uptime_s / 86_400);
+}
+
+fn clients(report: &mut Report, context: &Context, _: &Vitals) {
+    report.field("connected_clients", context.shared.sessions.len());
+    report.field("blocked_clients", 0);
+}
+
+fn memory(report: &mut Report, context: &Context, Vitals { memory, .. }: &Vitals) {
+    let used = memory.records + memory.index + memory.holes + memory.parity + memory.buffers;
+    report.field("used_memory", used);
+    report.field("used_memory_human", format_args!("{:.2}M", used as f64 / f64::from(1 << 20)));
+    report.field("used_memory_rss", memory.resident);
+    report.field("maxmemory", max_memory(context));
+    report.field("maxmemory_policy", "noeviction");
+    report.field("mem_raw", memory.raw);
+    report.field("mem_records", memory.records);
+    report.field("mem_index", memory.index);
+    report.field("mem_holes", memory.holes);
+    report.field("mem_parity", memory.parity);
+    report.field("mem_buffers", memory.buffers);
+    if let Some(room) = memory.room {
+        report.field("mem_room", room);
+    }
+    if memory.raw > 0 {
+        report.field(
+            "mem_rss_over_raw",
+            format_args!("{:.3}", memory.resident as f64 / memory.raw as f64),
+        );
+    }
+}
+
+fn persistence(report: &mut Report, _: &Context, _: &Vitals) {
+    report.field("loading", 0);
+    report.field("aof_enabled", 0);
+}
+
+fn stats(report: &mut Report, context: &Context, vitals: &Vitals) {
+    report.field("total_connections_received", context.shared.connections);
+    report.field("total_commands_processed", context.shared.requests);
+    report.field("total_error_replies", context.shared.errors);
+    report.field("evicted_keys", 0);
+    report.field("key_reads", vitals.reads.count());
+    report.field("key_writes", vitals.writes.count());
+    report.field("key_refusals", vitals.refusals);
+    report.field("repair_pending_bytes", vitals.repair_pending_bytes);
+    report.field("repair_done_bytes", vitals.repair_done_bytes);
+    report.field("damaged_data_pages", vitals.damaged_data_pages);
+    report.field("damaged_parity_pages", vitals.damaged_parity_pages);
+}
+
+fn replication(report: &mut Report, _: &Context, _: &Vitals) {
+    report.field("role", "master");
+    report.field("connected_slaves", 0);
+    report.field("master_repl_offset", 0);
+}
+
+fn cluster(report: &mut Report, context: &Context, vitals: &Vitals) {
+    report.field("cluster_enabled", 1);
+    if let Some(map) = context.host.map() {
+        report.field("code", format_args!("{}+{}", map.code.k, map.code.m));
+        report.field("map_version", map.version());
+    }
+    report.field("lanes", vitals.lane_bytes.len());
+    report.field("leased", u8::from(vitals.leased));
+}
+
+fn keyspace(report: &mut Report, _: &Context, Vitals { keys, expiring_keys, .. }: &Vitals) {
+    if *keys > 0 {
+        report.field("db0", format_args!("keys={keys},expires={expiring_keys},avg_ttl=0"));
+    }
+}

@@ -1,0 +1,70 @@
+//! Commands of our own.
+
+use cluster::Status;
+use resp::Args;
+
+use super::introspection::help;
+use crate::context::Context;
+use crate::failure::{NOT_FORMED, Outcome};
+use crate::table::Flag::NoAuth;
+use crate::table::{Command, container, node};
+
+pub const COMMANDS: &[Command] = &[
+    container("stripewell", SUBCOMMANDS, "Serves the `stripewell` tool."),
+    #[cfg(debug_assertions)]
+    container(
+        "debug",
+        &[node("debug|flip", 3, &[], flip, "Flips a bit of a data or parity lane.")],
+        "For tests.",
+    ),
+];
+
+const OURS: &str = "Stripewell's own.";
+
+// An operator need not have the clients' password, and a controller has a lock of its own.
+const SUBCOMMANDS: &[Command] = &[
+    node(
+        "stripewell|controllers",
+        2,
+        &[NoAuth],
+        controllers,
+        "Returns the controllers' addresses, even before `AUTH`.",
+    )
+    .differs(OURS),
+    node(
+        "stripewell|status",
+        2,
+        &[],
+        status,
+        "Returns what this node's map says of the cluster's health, as JSON.",
+    )
+    .differs(OURS),
+    node("stripewell|help", 2, &[], help, "Lists the subcommands.").differs(OURS),
+];
+
+fn controllers(context: &mut Context, _: Args) -> Outcome {
+    context.reply.bulks(context.host.controllers());
+    Ok(())
+}
+
+fn status(context: &mut Context, _: Args) -> Outcome {
+    let status = Status::of_map(context.host.map().ok_or(NOT_FORMED)?);
+    context.reply.bulk(serde_json::to_vec(&status).expect("a status is plain data"));
+    Ok(())
+}
+
+#[cfg(debug_assertions)]
+fn flip(context: &mut Context, args: Args) -> Outcome {
+    use crate::failure::{SYNTAX, fail};
+
+    let parity = match &args[2].to_ascii_lowercase()[..] {
+        b"data" => false,
+        b"parity" => true,
+        _ => return fail(SYNTAX),
+    };
+    if !context.host.flip_bit(parity) {
+        return fail("ERR this node has no such lane with bytes in it");
+    }
+    context.reply.ok();
+    Ok(())
+}

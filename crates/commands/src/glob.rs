@@ -1,0 +1,80 @@
+//! The patterns of `KEYS`, `SCAN` and `CONFIG GET`.
+
+use crate::failure::{Outcome, fail};
+
+/// Matching takes up to the pattern's length times the text's, so both are bounded.
+const MAX_PATTERN_BYTES: usize = 1024;
+
+/// A pattern of `*`, `?`, `[classes]` and `\` escapes.
+#[derive(Clone, Copy)]
+pub struct Glob<'a>(&'a [u8]);
+
+impl<'a> Glob<'a> {
+    pub const ALL: Self = Self(b"*");
+
+    pub fn new(pattern: &'a [u8]) -> Outcome<Self> {
+        if pattern.len() > MAX_PATTERN_BYTES {
+            return fail(format!("ERR a pattern may take at most {MAX_PATTERN_BYTES} bytes"));
+        }
+        Ok(Self(pattern))
+    }
+
+    pub fn matches(self, mut text: &[u8]) -> bool {
+        let mut pattern = self.0;
+        // Only the latest star ever needs to take more.
+        let mut star: Option<(&[u8], &[u8])> = None;
+        loop {
+            (pattern, text) = match (pattern, text) {
+                ([b'*'], _) | ([], []) => return true,
+                ([b'*', rest @ ..], _) => *star.insert((rest, text)),
+                (_, [byte, after @ ..]) if let Some(rest) = take_one(pattern, *byte) => {
+                    (rest, after)
+                }
+                _ => match star {
+                    Some((rest, [_, after @ ..])) => *star.insert((rest, after)),
+                    _ => return false,
+                },
+            };
+        }
+    }
+}
+
+/// The rest of the pattern, if its first item matches `byte`.
+fn take_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
+    let (matched, rest) = match pattern {
+        [] => return None,
+        [b'?', rest @ ..] => (true, rest),
+        [b'[', b'^', members @ ..] => {
+            let (found, rest) = class(members, byte);
+            (!found, rest)
+        }
+        [b'[', members @ ..] => class(members, byte),
+        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => (*literal == byte, rest),
+    };
+    matched.then_some(rest)
+}
+
+fn class(mut members: &[u8], byte: u8) -> (bool, &[u8]) {
+    let mut found = false;
+    loop {
+        let (from, to, rest) = match members {
+            [] => return (found, members),
+            [b']', rest @ ..] => return (found, rest),
+            [b'\\', one, rest @ ..] => (one, one, rest),
+            [from, b'-', to, rest @ ..] => (from, to, rest),
+            [one, rest @ ..] => (one, one, rest),
+        };
+        found |= (from.min(to)..=from.max(to)).contains(&&byte);
+        members = rest;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_stars_do_not_take_exponential_time() {
+        assert!(!Glob(&[b"a*".repeat(200), b"b".to_vec()].concat()).matches(&[b'a'; 1000]));
+    }
+}

@@ -1,0 +1,73 @@
+//! The latest commands that kept the node busy for long.
+
+use std::collections::VecDeque;
+
+use resp::{Args, Writer};
+
+use crate::session::Session;
+
+pub const THRESHOLD_US: u64 = 10_000;
+pub const MAX_ENTRIES: usize = 128;
+const MAX_WORDS: usize = 32;
+const MAX_WORD_BYTES: usize = 128;
+
+#[derive(Default)]
+pub struct Slowlog {
+    /// The newest first.
+    pub entries: VecDeque<SlowCommand>,
+    next_id: u64,
+}
+
+pub struct SlowCommand {
+    id: u64,
+    unix_s: u64,
+    took_us: u64,
+    words: Vec<Vec<u8>>,
+    address: String,
+    name: String,
+}
+
+impl Slowlog {
+    pub fn consider(&mut self, args: Args<'_>, took_us: u64, unix_us: u64, session: &Session) {
+        if took_us < THRESHOLD_US {
+            return;
+        }
+        self.entries.truncate(MAX_ENTRIES - 1);
+        self.entries.push_front(SlowCommand {
+            id: self.next_id,
+            unix_s: unix_us / 1_000_000,
+            took_us,
+            words: abridge(args),
+            address: session.address.clone(),
+            name: session.name.clone(),
+        });
+        self.next_id += 1;
+    }
+}
+
+impl SlowCommand {
+    pub fn write(&self, reply: &mut Writer<'_>) {
+        reply.array(6);
+        for number in [self.id, self.unix_s, self.took_us] {
+            reply.integer(number as i64);
+        }
+        reply.bulks(&self.words);
+        reply.bulk(&self.address);
+        reply.bulk(&self.name);
+    }
+}
+
+fn abridge(args: Args<'_>) -> Vec<Vec<u8>> {
+    let shorten = |word: &[u8]| match word.split_at_checked(MAX_WORD_BYTES) {
+        None | Some((_, [])) => word.to_vec(),
+        Some((kept, rest)) => {
+            [kept, format!("... ({} more bytes)", rest.len()).as_bytes()].concat()
+        }
+    };
+    let mut words: Vec<_> = args.iter().take(MAX_WORDS).map(shorten).collect();
+    if args.len() > MAX_WORDS {
+        words[MAX_WORDS - 1] =
+            format!("... ({} more arguments)", args.len() - MAX_WORDS + 1).into();
+    }
+    words
+}

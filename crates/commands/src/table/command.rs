@@ -1,0 +1,203 @@
+//! How a command is declared.
+
+use cluster::Slot;
+use keyspace::MAX_KEY_BYTES;
+use resp::{Args, parse_integer};
+
+use crate::context::Context;
+use crate::failure::{CROSS_SLOT, Outcome, fail};
+use crate::slot_of;
+use crate::txn::Txn;
+
+type DataFn = fn(&mut Txn<'_, '_>, Args<'_>) -> Outcome;
+pub type NodeFn = fn(&mut Context<'_>, Args<'_>) -> Outcome;
+
+/// All that is known of one command. Dispatch, `COMMAND` and the manual come from this.
+pub struct Command {
+    /// In lower case. A subcommand is `container|name`.
+    pub name: &'static str,
+    /// How many words it takes, with its name; if negative, the least.
+    pub arity: i8,
+    flags: u16,
+    pub keys: KeyWords,
+    pub run: Run,
+    /// If there are any, the second word picks one.
+    pub subcommands: &'static [Command],
+    pub summary: &'static str,
+    /// How it differs from Redis 7.0.
+    pub difference: Option<&'static str>,
+    /// How a cluster client should spread it over nodes, and gather the replies.
+    pub tips: &'static [&'static str],
+}
+
+#[derive(Clone, Copy)]
+pub enum Run {
+    Data(DataFn),
+    Node(NodeFn),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flag {
+    /// It may change keys.
+    Write,
+    /// It reads keys and changes none.
+    Read,
+    /// It may need room.
+    Grows,
+    /// Scripts may not call it.
+    NoScript,
+    /// Its time hardly depends on the data. It is never in the slow log.
+    Fast,
+    /// It works before `AUTH`.
+    NoAuth,
+    /// It may not be queued.
+    NoMulti,
+    /// It runs at once, even after `MULTI`.
+    Unqueued,
+}
+
+/// Which words are keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeyWords {
+    None,
+    /// The word at this index.
+    At(u8),
+    /// The first two after the name.
+    Two,
+    /// From the first after the name to the end, at this step.
+    Every(u8),
+    /// The second word after the name says how many follow it.
+    Counted,
+}
+
+/// A command on the key that follows its name, unless [`Command::keys`] says otherwise.
+pub const fn data(
+    name: &'static str,
+    arity: i8,
+    flags: &[Flag],
+    run: DataFn,
+    summary: &'static str,
+) -> Command {
+    declare(name, arity, flags, Run::Data(run), summary).keys(KeyWords::At(1))
+}
+
+/// A command on the connection, the node or the cluster.
+pub const fn node(
+    name: &'static str,
+    arity: i8,
+    flags: &[Flag],
+    run: NodeFn,
+    summary: &'static str,
+) -> Command {
+    declare(name, arity, flags, Run::Node(run), summary).with(Flag::NoScript)
+}
+
+/// A name that means nothing without a subcommand.
+pub const fn container(
+    name: &'static str,
+    subcommands: &'static [Command],
+    summary: &'static str,
+) -> Command {
+    let run = Run::Node(|_, _| unreachable!("its arity demands a subcommand"));
+    declare(name, -2, &[], run, summary).subcommands(subcommands)
+}
+
+const fn declare(
+    name: &'static str,
+    arity: i8,
+    flags: &[Flag],
+    run: Run,
+    summary: &'static str,
+) -> Command {
+    match flags {
+        [first, rest @ ..] => declare(name, arity, rest, run, summary).with(*first),
+        [] => Command {
+            name,
+            arity,
+            flags: 0,
+            keys: KeyWords::None,
+            run,
+            subcommands: &[],
+            summary,
+            difference: None,
+            tips: &[],
+        },
+    }
+}
+
+impl Command {
+    const fn with(self, flag: Flag) -> Self {
+        Self { flags: self.flags | 1 << flag as u16, ..self }
+    }
+
+    pub const fn keys(self, keys: KeyWords) -> Self {
+        Self { keys, ..self }
+    }
+
+    pub const fn keyless(self) -> Self {
+        self.keys(KeyWords::None)
+    }
+
+    pub const fn subcommands(self, subcommands: &'static [Self]) -> Self {
+        Self { subcommands, ..self }
+    }
+
+    pub const fn differs(self, difference: &'static str) -> Self {
+        Self { difference: Some(difference), ..self }
+    }
+
+    pub const fn tips(self, tips: &'static [&'static str]) -> Self {
+        Self { tips, ..self }
+    }
+
+    #[inline]
+    pub fn is(&self, flag: Flag) -> bool {
+        self.flags & 1 << flag as u16 != 0
+    }
+
+    #[inline]
+    pub fn accepts(&self, words: usize) -> bool {
+        let arity = usize::from(self.arity.unsigned_abs());
+        words == arity || (self.arity < 0 && words > arity)
+    }
+
+    /// The keys in a request that [`Self::accepts`] its length.
+    pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let (first, count, step) = match self.keys {
+            KeyWords::None => (0, 0, 1),
+            KeyWords::At(index) => (index, 1, 1),
+            KeyWords::Two => (1, 2, 1),
+            KeyWords::Every(step) => (1, usize::MAX, step),
+            KeyWords::Counted => {
+                let count = parse_integer(&args[2]).and_then(|count| usize::try_from(count).ok());
+                (3, count.filter(|count| *count <= args.len() - 3).unwrap_or(0), 1)
+            }
+        };
+        args.skip(first.into()).iter().step_by(step.into()).take(count)
+    }
+
+    /// The one slot of the request's keys, if it has any.
+    #[inline]
+    pub fn slot(&self, args: Args<'_>) -> Outcome<Option<Slot>> {
+        if let KeyWords::At(index) = self.keys {
+            return checked_slot(&args[index.into()]).map(Some);
+        }
+        self.keys_in(args).try_fold(None, |slot, key| same_slot(slot, Some(checked_slot(key)?)))
+    }
+}
+
+#[inline]
+fn checked_slot(key: &[u8]) -> Outcome<Slot> {
+    if key.len() > MAX_KEY_BYTES {
+        return fail(format!("ERR a key may take at most {MAX_KEY_BYTES} bytes"));
+    }
+    Ok(slot_of(key))
+}
+
+/// The slot that two parts of a request agree on.
+pub fn same_slot(one: Option<Slot>, other: Option<Slot>) -> Outcome<Option<Slot>> {
+    match (one, other) {
+        (Some(one), Some(other)) if one != other => fail(CROSS_SLOT),
+        _ => Ok(one.or(other)),
+    }
+}

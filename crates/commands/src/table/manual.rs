@@ -1,0 +1,45 @@
+//! `docs/commands.md`.
+
+use super::absent::ABSENT;
+use super::{Command, Flag, Run};
+use crate::family::FAMILIES;
+
+/// The manual of commands, in Markdown.
+pub fn manual() -> String {
+    let mut text = include_str!("preface.md").to_owned();
+    for family in FAMILIES {
+        text += &format!("\n## {}\n\n", family.title);
+        text += "| command | what it does | works in | how it differs from Redis |\n|---|---|---|---|\n";
+        // DEBUG is in no release build.
+        let released = family.commands().filter(|command| command.name != "debug");
+        let mut commands: Vec<_> = released.flat_map(callable).collect();
+        commands.sort_by_key(|command| command.name);
+        text.extend(commands.into_iter().map(row));
+    }
+    text += "\n## Absent\n\nEach gets an error that starts `ERR unknown command` and gives the reason. ";
+    text += "So does any subcommand\nthat is not listed above, with `ERR unknown subcommand`.\n\n";
+    text += "| Stripewell has no | commands |\n|---|---|\n";
+    text.extend(
+        ABSENT.iter().map(|(feature, names)| format!("| {feature} | {} |\n", names.to_uppercase())),
+    );
+    text
+}
+
+fn callable(command: &'static Command) -> impl Iterator<Item = &'static Command> {
+    let alone = command.subcommands.is_empty() || command.accepts(1);
+    command.subcommands.iter().chain(alone.then_some(command))
+}
+
+fn row(command: &Command) -> String {
+    let name = command.name.replace('|', " ").to_uppercase();
+    let works_in = match command.run {
+        _ if command.is(Flag::NoMulti) || command.is(Flag::Unqueued) => "",
+        Run::Data(_) if !command.is(Flag::NoScript) => "`MULTI`, scripts",
+        _ => "`MULTI`",
+    };
+    format!(
+        "| `{name}` | {} | {works_in} | {} |\n",
+        command.summary,
+        command.difference.unwrap_or("")
+    )
+}

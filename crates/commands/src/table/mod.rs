@@ -1,0 +1,85 @@
+//! Every command, and how a request finds its own.
+
+mod absent;
+mod command;
+mod manual;
+
+use std::sync::LazyLock;
+
+pub use command::{Command, Flag, KeyWords, NodeFn, Run, container, data, node, same_slot};
+pub use manual::manual;
+use resp::Args;
+use rustc_hash::FxHashMap;
+
+use crate::failure::{Outcome, fail, wrong_arity};
+use crate::family::FAMILIES;
+use crate::word::Word;
+
+/// Commands that belong together.
+pub struct Family {
+    /// Its heading in the manual.
+    pub title: &'static str,
+    /// Its group in `COMMAND DOCS`.
+    pub group: &'static str,
+    pub parts: &'static [&'static [Command]],
+}
+
+impl Family {
+    pub fn commands(&self) -> impl Iterator<Item = &'static Command> + use<> {
+        self.parts.iter().copied().flatten()
+    }
+}
+
+static BY_NAME: LazyLock<FxHashMap<u128, &'static Command>> = LazyLock::new(|| {
+    all()
+        .map(|command| (pack(command.name.as_bytes()).expect("names are short"), command))
+        .collect()
+});
+
+/// A name in lower case, as one number. The leading 1 keeps its length.
+#[inline]
+fn pack(name: &[u8]) -> Option<u128> {
+    let push = |packed, byte: &u8| packed << 8 | u128::from(byte.to_ascii_lowercase());
+    (name.len() < size_of::<u128>()).then(|| name.iter().fold(1, push))
+}
+
+/// Every command but the subcommands.
+pub fn all() -> impl Iterator<Item = &'static Command> {
+    FAMILIES.iter().flat_map(Family::commands)
+}
+
+#[inline]
+pub fn find(name: &[u8]) -> Option<&'static Command> {
+    BY_NAME.get(&pack(name)?).copied()
+}
+
+pub fn find_subcommand(container: &Command, name: &[u8]) -> Option<&'static Command> {
+    container.subcommands.iter().find(|command| name.is(&command.name[container.name.len() + 1..]))
+}
+
+/// The command or subcommand that a request names, if it has the right number of words.
+#[inline]
+pub fn resolve(args: Args<'_>) -> Outcome<&'static Command> {
+    let Some(mut command) = find(&args[0]) else { return unknown(args) };
+    if let ([_, ..], Some(name)) = (command.subcommands, args.get(1)) {
+        command = find_subcommand(command, name).ok_or_else(|| {
+            let container = command.name.to_uppercase();
+            format!("ERR unknown subcommand '{}'. Try {container} HELP.", name.excerpt())
+        })?;
+    }
+    if command.accepts(args.len()) { Ok(command) } else { wrong_arity(command.name) }
+}
+
+#[cold]
+fn unknown<T>(args: Args<'_>) -> Outcome<T> {
+    let name = args[0].excerpt();
+    if let Some(what) = absent::feature_of(&args[0]) {
+        return fail(format!("ERR unknown command '{name}': Stripewell has no {what}"));
+    }
+    let mut quoted = String::new();
+    for word in args.skip(1).iter() {
+        let Some(room @ 1..) = 128usize.checked_sub(quoted.len()) else { break };
+        quoted += &format!("'{}' ", word[..word.len().min(room)].excerpt());
+    }
+    fail(format!("ERR unknown command '{name}', with args beginning with: {quoted}"))
+}

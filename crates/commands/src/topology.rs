@@ -1,0 +1,150 @@
+//! The map as a Redis Cluster client understands it: masters, each with some slots.
+//!
+//! After a failover every client asks at once, so each reply is encoded once for each map.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use cluster::{ClusterId, Map, NodeId, Presence, Route, Slot, Version};
+use resp::{Protocol, Writer};
+
+/// The replies that are cached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum View {
+    Slots,
+    Shards,
+    Nodes,
+}
+
+#[derive(Default)]
+pub struct Topology {
+    basis: Option<(ClusterId, Version, NodeId)>,
+    replies: Vec<(View, Protocol, Vec<u8>)>,
+}
+
+/// A node that clients should know of.
+pub struct Master<'a> {
+    node: NodeId,
+    host: &'a str,
+    port: u16,
+    peer_port: u16,
+    pub ranges: Vec<(Slot, Slot)>,
+}
+
+impl Topology {
+    pub fn write(&mut self, view: View, map: Option<&Map>, myself: NodeId, reply: &mut Writer<'_>) {
+        let basis = map.map(|map| (map.cluster, map.version(), myself));
+        if basis.is_none() || basis != self.basis {
+            *self = Self { basis, replies: Vec::new() };
+        }
+        let protocol = reply.protocol;
+        if let Some((.., bytes)) =
+            self.replies.iter().find(|known| (known.0, known.1) == (view, protocol))
+        {
+            return reply.raw(bytes);
+        }
+        let (start, masters) = (reply.mark(), map.map(masters).unwrap_or_default());
+        match view {
+            View::Slots => write_slots(&masters, reply),
+            View::Shards => write_shards(&masters, reply),
+            View::Nodes => reply.verbatim(&nodes(&masters, myself)),
+        }
+        self.replies.push((view, protocol, reply.since(start).to_vec()));
+    }
+}
+
+/// A node's name, padded to the 40 digits that clients expect.
+pub fn node_name(node: NodeId) -> String {
+    format!("{node}{:024}", 0)
+}
+
+/// The nodes that are up or have slots, with their slots in as few ranges as possible.
+///
+/// Many clients refuse to start unless they can reach a master for every slot. So lost slots are
+/// shown at a living node, which refuses their keys and lets the client use the rest.
+pub fn masters(map: &Map) -> Vec<Master<'_>> {
+    let living = || map.members.iter().filter(|(_, member)| member.presence == Presence::Up);
+    let refuge = living().next().map(|(node, _)| *node);
+    let mut ranges: BTreeMap<_, Vec<(Slot, Slot)>> =
+        living().map(|(node, _)| (*node, vec![])).collect();
+    for range in &map.slots {
+        let node = match map.route(range.lane) {
+            Route::Owner(node) => node,
+            Route::Lost => refuge.unwrap_or(map.owner(range.lane).node),
+        };
+        let ranges = ranges.entry(node).or_default();
+        match ranges.last_mut() {
+            Some((_, last)) if last.0 + 1 == range.first.0 => *last = range.last,
+            _ => ranges.push((range.first, range.last)),
+        }
+    }
+    let master = |(node, ranges)| {
+        let profile = &map.members[&node].profile;
+        let (host, port) = split_address(&profile.client_address);
+        Master { node, host, port, peer_port: split_address(&profile.peer_address).1, ranges }
+    };
+    ranges.into_iter().map(master).collect()
+}
+
+pub fn split_address(address: &str) -> (&str, u16) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
+}
+
+fn write_slots(masters: &[Master<'_>], reply: &mut Writer<'_>) {
+    let mut ranges: Vec<_> = masters
+        .iter()
+        .flat_map(|master| master.ranges.iter().map(move |range| (*range, master)))
+        .collect();
+    ranges.sort_by_key(|(range, _)| *range);
+    reply.array(ranges.len());
+    for ((first, last), master) in ranges {
+        reply.array(3);
+        reply.integer(first.0.into());
+        reply.integer(last.0.into());
+        reply.array(4);
+        reply.bulk(master.host);
+        reply.integer(master.port.into());
+        reply.bulk(node_name(master.node));
+        reply.map(0);
+    }
+}
+
+fn write_shards(masters: &[Master<'_>], reply: &mut Writer<'_>) {
+    reply.array(masters.len());
+    for master in masters {
+        reply.map(2);
+        reply.key("slots").array(master.ranges.len() * 2);
+        for (first, last) in &master.ranges {
+            reply.integer(first.0.into());
+            reply.integer(last.0.into());
+        }
+        reply.key("nodes").array(1);
+        reply.map(7);
+        reply.key("id").bulk(node_name(master.node));
+        reply.key("port").integer(master.port.into());
+        reply.key("ip").bulk(master.host);
+        reply.key("endpoint").bulk(master.host);
+        reply.key("role").bulk("master");
+        reply.key("replication-offset").integer(0);
+        reply.key("health").bulk("online");
+    }
+}
+
+fn nodes(masters: &[Master<'_>], myself: NodeId) -> String {
+    let mut text = String::new();
+    for (Master { node, host, port, peer_port, ranges }, epoch) in masters.iter().zip(1..) {
+        let (name, flags) =
+            (node_name(*node), if *node == myself { "myself,master" } else { "master" });
+        let _ = write!(text, "{name} {host}:{port}@{peer_port} {flags} - 0 0 {epoch} connected");
+        for (first, last) in ranges {
+            let _ = if first == last {
+                write!(text, " {first}")
+            } else {
+                write!(text, " {first}-{last}")
+            };
+        }
+        text.push('\n');
+    }
+    text
+}

@@ -1,0 +1,132 @@
+//! What a data command sees: one transaction on the keys of one slot.
+
+use keyspace::{Entry, Keyspace, Kind, MAX_VALUE_BYTES};
+use resp::Writer;
+
+use crate::failure::{Failure, Outcome, WRONG_TYPE, fail};
+use crate::random::Random;
+use crate::watch::Watches;
+
+/// The most that one request may read and write of values, and the longest reply. Without it, a
+/// short `MGET` of one large key, many times over, would take all of a node's memory.
+const MAX_HANDLED_BYTES: usize = 64 << 20;
+pub const TOO_MUCH: &str =
+    "ERR a request may read, write or return at most 64 MiB; nothing was changed";
+
+/// One transaction. It may be rolled back at any point, so it must affect nothing outside this.
+pub struct Txn<'t, 'm> {
+    pub keys: Keys<'t, 'm>,
+    pub reply: Writer<'t>,
+    pub now_us: u64,
+    pub random: &'t mut Random,
+}
+
+impl Txn<'_, '_> {
+    #[inline]
+    pub fn now_ms(&self) -> i64 {
+        (self.now_us / 1000) as i64
+    }
+}
+
+/// The lane's keys, with Redis's rules on types and our limits on size.
+pub struct Keys<'t, 'm> {
+    space: &'t mut Keyspace<'m>,
+    watches: &'t mut Watches,
+    handled_bytes: usize,
+}
+
+/// Fails if a value of this length cannot be stored.
+#[inline]
+pub fn check_value_length(length: usize) -> Outcome {
+    if length > MAX_VALUE_BYTES {
+        return fail(format!(
+            "ERR a value or a whole hash may take at most {MAX_VALUE_BYTES} bytes"
+        ));
+    }
+    Ok(())
+}
+
+/// Fails if a request has come to handle this many bytes.
+#[inline]
+pub fn check_handled(bytes: usize) -> Outcome {
+    if bytes > MAX_HANDLED_BYTES { Err(Failure::Excess(TOO_MUCH)) } else { Ok(()) }
+}
+
+impl<'t, 'm> Keys<'t, 'm> {
+    pub fn new(space: &'t mut Keyspace<'m>, watches: &'t mut Watches) -> Self {
+        Self { space, watches, handled_bytes: 0 }
+    }
+
+    /// What `key` holds, of whatever kind.
+    #[inline]
+    pub fn get(&mut self, key: &[u8]) -> Outcome<Option<Entry<'_>>> {
+        let entry = self.space.get(key)?;
+        self.handled_bytes += entry.map_or(0, |entry| entry.value.len());
+        check_handled(self.handled_bytes)?;
+        Ok(entry)
+    }
+
+    /// What `key` holds, which must be of this kind.
+    #[inline]
+    pub fn get_as(&mut self, kind: Kind, key: &[u8]) -> Outcome<Option<Entry<'_>>> {
+        match self.get(key)? {
+            Some(entry) if entry.kind != kind => fail(WRONG_TYPE),
+            entry => Ok(entry),
+        }
+    }
+
+    /// The string in `key`.
+    #[inline]
+    pub fn string(&mut self, key: &[u8]) -> Outcome<Option<&[u8]>> {
+        Ok(self.get_as(Kind::String, key)?.map(|entry| entry.value))
+    }
+
+    pub fn exists(&mut self, key: &[u8]) -> Outcome<bool> {
+        Ok(self.space.get(key)?.is_some())
+    }
+
+    /// When `key` expires, if it exists.
+    pub fn expiry(&mut self, key: &[u8]) -> Outcome<Option<Option<u64>>> {
+        Ok(self.space.get(key)?.map(|entry| entry.expires_at_ms))
+    }
+
+    pub fn footprint(&mut self, key: &[u8]) -> Outcome<Option<u64>> {
+        Ok(self.space.footprint(key)?)
+    }
+
+    #[inline]
+    pub fn put(&mut self, key: &[u8], entry: Entry<'_>) -> Outcome {
+        check_value_length(entry.value.len())?;
+        self.charge(entry.value.len())?;
+        self.watches.note_write(key);
+        Ok(self.space.put(key, entry)?)
+    }
+
+    #[inline]
+    pub fn put_string(&mut self, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) -> Outcome {
+        self.put(key, Entry { kind: Kind::String, expires_at_ms, value })
+    }
+
+    pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Outcome {
+        if self.space.set_expiry(key, expires_at_ms)? {
+            self.watches.note_write(key);
+        }
+        Ok(())
+    }
+
+    /// Tells whether the key existed.
+    pub fn remove(&mut self, key: &[u8]) -> Outcome<bool> {
+        let existed = self.space.remove(key)?;
+        if existed {
+            self.watches.note_write(key);
+        }
+        Ok(existed)
+    }
+
+    /// Counts work that is like handling this many bytes, before it is done.
+    #[inline]
+    pub fn charge(&mut self, bytes: usize) -> Outcome {
+        self.handled_bytes = self.handled_bytes.saturating_add(bytes);
+        check_handled(self.handled_bytes)
+    }
+}

@@ -1,0 +1,33 @@
+//! Reading one word of a request.
+
+use std::borrow::Cow;
+
+use crate::failure::{NOT_INTEGER, Outcome};
+
+/// What commands ask of their words.
+pub trait Word {
+    /// Whether it is this keyword, in either case.
+    fn is(&self, keyword: &str) -> bool;
+
+    /// Its value, or Redis's usual error.
+    fn integer(&self) -> Outcome<i64>;
+
+    /// Its start, for quoting in an error.
+    fn excerpt(&self) -> Cow<'_, str>;
+}
+
+impl Word for [u8] {
+    #[inline]
+    fn is(&self, keyword: &str) -> bool {
+        self.eq_ignore_ascii_case(keyword.as_bytes())
+    }
+
+    #[inline]
+    fn integer(&self) -> Outcome<i64> {
+        Ok(resp::parse_integer(self).ok_or(NOT_INTEGER)?)
+    }
+
+    fn excerpt(&self) -> Cow<'_, str> {
+        String::from_utf8_lossy(&self[..self.len().min(128)])
+    }
+}
