@@ -9,6 +9,8 @@ mod logging;
 mod metrics;
 mod operator;
 mod process;
+#[cfg(test)]
+mod samples;
 mod serve;
 mod settings;
 mod up;

@@ -1,0 +1,232 @@
+// Draws view.json once a second. Labels come from the nodes, so text is only ever set as text.
+
+const MAX_CARDS = 24;
+const MAX_TROUBLED = 6;
+const PROMISED_RATIO = 1.7;
+const STRIPE_STATES = ["protected", "moving", "repairing", "degraded", "bare", "unavailable"];
+const NODE_STATES = ["up", "filling", "draining", "drained", "rebuilding", "silent", "dead"];
+const MEMORY_PARTS = ["records", "index", "holes", "parity", "buffers", "other"];
+
+// Elements
+
+const $ = (id) => document.getElementById(id);
+const say = (id, text) => { if ($(id).textContent !== text) $(id).textContent = text; };
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children);
+  return made;
+}
+
+function shape(tag, attributes, text = "") {
+  const made = document.createElementNS($("latency-chart").namespaceURI, tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.textContent = text;
+  return made;
+}
+
+/** Gives `parent` a square for each [class, title]. Squares are kept, so a tooltip stays open. */
+function squares(parent, cells) {
+  while (parent.children.length > cells.length) parent.lastChild.remove();
+  while (parent.children.length < cells.length) parent.append(element("i", ""));
+  [...parent.children].forEach((square, index) => {
+    const [className, title] = cells[index];
+    if (square.className !== className || square.title !== title) Object.assign(square, { className, title });
+  });
+  return parent;
+}
+
+const key = (tone, ...children) => element("span", `key ${tone}`, ...children);
+const named = (state) => (state === "bare" ? "with no slack" : state);
+
+function legend(id, order, states) {
+  const counts = order.map((state) => [state, states.filter((it) => it === state).length]);
+  const present = counts.filter(([, count]) => count > 0);
+  $(id).replaceChildren(...present.map(([state, count]) => key(state, `${count.toLocaleString("en")} ${named(state)}`)));
+}
+
+// Figures in words
+
+function scaled(value, step, units) {
+  let unit = 0;
+  for (; value >= 999.5 && unit + 1 < units.length; unit++) value /= step;
+  return Number(value.toPrecision(3)) + units[unit];
+}
+
+const amount = (value) => scaled(value, 1000, ["", "k", "M", "G"]);
+const bytes = (value) => scaled(value, 1024, [" B", " KiB", " MiB", " GiB", " TiB", " PiB"]);
+const micros = (value) => scaled(value, 1000, [" µs", " ms", " s"]);
+const span = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`);
+const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+
+// The parts of the page
+
+function drawAnswer({ health, verdict, summary, warnings, slack, code, cluster, traffic }) {
+  document.title = `${health} · Stripewell`;
+  $("main").className = health;
+  say("identity", code ? `cluster ${cluster} · coded ${code.k}+${code.m} · ${amount(traffic.keys)} keys` : "");
+  say("health", health);
+  say("verdict", verdict);
+  say("summary", summary);
+  say("slack", `${Math.max(slack, 0)}`);
+  say("slack-note", `more ${slack === 1 ? "failure" : "failures"} that every stripe survives`);
+  $("warnings").replaceChildren(...warnings.map((warning) => element("li", "", warning)));
+}
+
+function drawRepair({ lanes, moves, done_bytes, pending_bytes, bytes_per_s, seconds_left }) {
+  $("repair").hidden = lanes + moves === 0;
+  const percent = Math.floor((100 * done_bytes) / (done_bytes + pending_bytes || 1));
+  $("repair-done").style.width = `${percent}%`;
+  say("repair-share", `${lanes ? "Rebuild" : "Planned moves"} ${percent}%`);
+  say("repair-detail", `${bytes(pending_bytes)} to go in ${count(lanes || moves, "lane")}, at ${bytes(bytes_per_s)}/s`);
+  say("repair-left", seconds_left === null ? "" : `about ${span(seconds_left)} left`);
+}
+
+const place = (node) => (node.rack === null ? node.host : `${node.rack}/${node.host}`);
+const load = (node) => (node.resident === null ? "no figures" : `${bytes(node.resident)} · ${amount(node.requests_per_s)}/s`);
+const duty = (node) => (node.unfinished_lanes ? `${node.unfinished_lanes} of ${node.lanes}` : count(node.lanes, "lane"));
+
+function card(node) {
+  const state = element("span", "", element("em", "", node.condition), ` ${duty(node)}`);
+  const lines = [place(node), state, load(node)].map((line) => element("span", "", line));
+  return element("div", `card ${node.condition}`, element("b", "", node.address), ...lines);
+}
+
+const podBlocks = new Map();
+
+function pods(nodes) {
+  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition}, ${duty(node)}`];
+  const blocks = [...Map.groupBy(nodes, (node) => node.pod)].map(([pod, members]) => {
+    if (!podBlocks.has(pod)) podBlocks.set(pod, element("div", "pod"));
+    return squares(podBlocks.get(pod), members.map(cell));
+  });
+  const all = element("div", "pods", ...blocks);
+  all.style.setProperty("--cell", `${nodes.length > 500 ? 10 : nodes.length > 120 ? 19 : 26}px`);
+  return all;
+}
+
+function troubled(nodes) {
+  const urgency = (node) => NODE_STATES.indexOf(node.condition);
+  const worst = nodes.filter(urgency).sort((a, b) => urgency(b) - urgency(a)).slice(0, MAX_TROUBLED);
+  const line = (node) => element("div", "", key(node.condition, `${node.address} ${node.condition}, ${place(node)}`));
+  return element("div", "troubled", ...worst.map(line));
+}
+
+function drawNodes(nodes) {
+  legend("node-legend", NODE_STATES, nodes.map((node) => node.condition));
+  if (nodes.length <= MAX_CARDS) $("nodes").replaceChildren(element("div", "cards", ...nodes.map(card)));
+  else if (!$("nodes").matches(":hover:has(.pods)")) $("nodes").replaceChildren(pods(nodes), troubled(nodes));
+}
+
+function stripeState([health, slack, moving]) {
+  if (health === "protected") return moving ? "moving" : health;
+  return slack === 0 && health !== "unavailable" ? "bare" : health;
+}
+
+function drawStripes(stripes) {
+  const states = stripes.map(stripeState);
+  legend("stripe-legend", STRIPE_STATES, states);
+  const height = stripes.length > 1000 ? 330 : 170;
+  const pitch = Math.min(44, Math.max(4, Math.floor(Math.sqrt(($("stripes").clientWidth * height) / stripes.length))));
+  const gap = Math.ceil(pitch / 9);
+  $("stripes").style.setProperty("--cell", `${pitch - gap}px`);
+  $("stripes").style.setProperty("--gap", `${gap}px`);
+  squares($("stripes"), states.map((state, id) => [state, `stripe ${id}: ${stripes[id][0]}, slack ${stripes[id][1]}`]));
+}
+
+function drawMemory(memory) {
+  const telling = memory.telling && memory.ratio !== null;
+  say("ratio", telling ? `${memory.ratio.toFixed(2)}x` : bytes(memory.resident));
+  say("sizes", telling ? `${bytes(memory.resident)} for ${bytes(memory.raw)}` : "too little data for a ratio");
+
+  const full = Math.max(1, memory.resident, 2 * memory.raw);
+  const share = (part) => (telling ? (memory[part] / memory.raw).toFixed(2) : bytes(memory[part]));
+  squares($("memory-bar"), MEMORY_PARTS.map((part) => [part, part]));
+  MEMORY_PARTS.forEach((part, index) => ($("memory-bar").children[index].style.width = `${(100 * memory[part]) / full}%`));
+  $("promise").hidden = !telling;
+  $("promise").style.right = `${100 - (100 * PROMISED_RATIO * memory.raw) / full}%`;
+  $("memory-parts").replaceChildren(...MEMORY_PARTS.map((part) => key(part, part, element("b", "", share(part)))));
+}
+
+// Charts. A scale has the values of its three rules, and gives a value's height from 0 to 1.
+
+function linearScale(values) {
+  const most = Math.max(2, ...values);
+  const decade = 10 ** Math.floor(Math.log10(most));
+  const top = decade * [1, 2, 3, 4, 6, 8, 10].find((step) => step * decade >= most);
+  return { rules: [0, top / 2, top], height: (value) => value / top, spell: amount };
+}
+
+function logScale(values) {
+  const low = Math.floor(Math.log10(Math.min(100, ...values)));
+  const decades = 2 * Math.ceil((Math.log10(Math.max(1000, ...values)) - low) / 2);
+  const rules = [0, decades / 2, decades].map((decade) => 10 ** (low + decade));
+  return { rules, height: (value) => (Math.log10(value) - low) / decades, spell: micros };
+}
+
+function drawChart(name, trend, series, scaleFor) {
+  const svg = $(`${name}-chart`);
+  const scale = scaleFor(Object.values(series).flatMap((field) => trend.map((it) => it[field])).filter((it) => it !== null));
+  const [left, right, top, bottom] = [48, svg.clientWidth, 6, svg.clientHeight - 18];
+  const now = trend.at(-1).unix_s;
+  const window_s = [30, 60, 120].find((it) => now - trend[0].unix_s <= it) ?? 300;
+  const shown = trend.filter((it) => now - it.unix_s <= window_s);
+  const x = (sample) => right - ((right - left) * (now - sample.unix_s)) / window_s;
+  const y = (value) => bottom - (bottom - top) * scale.height(value);
+
+  const bands = shown.slice(1).flatMap((it, index) => {
+    const [from, to] = [Math.round(x(shown[index])), Math.round(x(it))];
+    const calm = it.health === "protected" || it.health === "forming" || to <= from;
+    return calm ? [] : shape("rect", { class: it.health, x: from, y: top, width: to - from, height: bottom - top });
+  });
+  const rules = scale.rules.flatMap((value) => [
+    shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
+    shape("text", { x: left - 7, y: y(value) + 4, "text-anchor": "end" }, scale.spell(value)),
+  ]);
+  const times = [
+    shape("text", { x: left, y: bottom + 16 }, `${span(window_s)} ago`),
+    shape("text", { x: right, y: bottom + 16, "text-anchor": "end" }, "now"),
+  ];
+  const lines = Object.entries(series).map(([tone, field]) => {
+    const pen = (index) => (shown[index - 1]?.[field] == null ? "M" : "L");
+    const strokes = shown.map((it, index) => (it[field] === null ? "" : `${pen(index)}${x(it)} ${y(it[field])}h0`));
+    return shape("path", { class: tone, d: strokes.join("") });
+  });
+  svg.replaceChildren(...bands, ...rules, ...times, ...lines);
+  $(`${name}-legend`).replaceChildren(...Object.keys(series).map((tone) => key(tone, tone)));
+}
+
+function drawTraffic({ traffic, trend }) {
+  const bound = (latency) => (latency ? `< ${micros(latency.p99_us)}` : "–");
+  say("throughput", amount(traffic.reads_per_s + traffic.writes_per_s));
+  say("clients", `from ${count(traffic.clients, "connection")}`);
+  say("latency", bound(traffic.read_latency));
+  say("write-latency", `for reads, ${bound(traffic.write_latency)} for writes`);
+  const refused = trend.some((it) => it.refusals_per_s) ? { refused: "refusals_per_s" } : {};
+  drawChart("throughput", trend, { reads: "reads_per_s", writes: "writes_per_s", ...refused }, linearScale);
+  drawChart("latency", trend, { reads: "read_p99_us", writes: "write_p99_us" }, logScale);
+}
+
+function draw(view) {
+  drawAnswer(view);
+  drawRepair(view.repair);
+  if (view.health === "forming") return;
+  drawNodes(view.nodes);
+  drawStripes(view.stripes);
+  drawMemory(view.memory);
+  drawTraffic(view);
+}
+
+async function ask() {
+  const response = await fetch("view.json", { signal: AbortSignal.timeout(4000) });
+  return response.ok ? response.json() : null;
+}
+
+async function refresh() {
+  const view = await ask().catch(() => null);
+  setTimeout(refresh, 1000);
+  $("stale").hidden = view !== null;
+  if (view) draw(view);
+}
+
+refresh();

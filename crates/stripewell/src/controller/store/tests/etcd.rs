@@ -1,0 +1,163 @@
+use std::fs;
+use std::process::Command;
+
+use clap::Parser;
+use etcd_client::{Client, DeleteOptions, GetOptions};
+use torture::rig::{self, Cluster, Part, Plan, Port, Process};
+
+use super::*;
+
+/// Three members, and nothing else.
+fn etcd() -> Cluster {
+    let store = rig::Store::Etcd { controllers: 0 };
+    Cluster::launch(Plan { nodes: 0, store, ..Plan::new("") }).unwrap()
+}
+
+fn open_with(flags: &str) -> EtcdStore {
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        etcd: EtcdArgs,
+    }
+    EtcdStore::open(&Line::parse_from(["controller"].into_iter().chain(flags.split(' '))).etcd)
+        .unwrap()
+}
+
+fn open(etcd: &Cluster) -> EtcdStore {
+    open_with(&format!("--etcd {}", etcd.etcd_urls()))
+}
+
+async fn raw(etcd: &Cluster) -> Client {
+    Client::connect([etcd.seat(Part::Etcd(0)).client.to_string()], None).await.unwrap()
+}
+
+#[tokio::test]
+async fn etcd_keeps_the_contract_under_each_prefix() {
+    let etcd = etcd();
+    for prefix in ["/a/b", "/a"] {
+        let flags = format!("--etcd {} --etcd-prefix {prefix}", etcd.etcd_urls());
+        keeps_the_contract(|| open_with(&flags)).await;
+    }
+}
+
+#[tokio::test]
+async fn racing_controllers_lose_no_change_while_each_member_is_frozen_in_turn() {
+    let mut etcd = etcd();
+    let mut stores = [open(&etcd), open(&etcd)];
+    found(&mut stores[0]).await;
+    let mut confirmed = Vec::new();
+    for member in (0..3).map(Part::Etcd) {
+        etcd.pause(member);
+        let goal = confirmed.len() + 30;
+        while confirmed.len() < goal {
+            let [one, other] = &mut stores;
+            let (one, other) = tokio::join!(try_step(one, 1), try_step(other, 1000));
+            confirmed.extend(one.into_iter().chain(other));
+        }
+        etcd.resume(member);
+    }
+    let last = read(&mut open(&etcd)).await.unwrap();
+    assert!(confirmed.iter().all(|&version| last.history.includes(version)));
+}
+
+async fn try_step(store: &mut EtcdStore, mark: u64) -> Option<Version> {
+    let map = read(store).await.unwrap();
+    let (next, change) = samples::step(&map, mark);
+    let swapped = store.swap(Some(map.version()), next.clone(), Some(change)).await;
+    swapped.ok()?.then(|| next.version())
+}
+
+#[tokio::test]
+async fn an_etcd_that_was_restored_or_emptied_is_seen_for_what_it_is() {
+    let etcd = etcd();
+    let mut store = open(&etcd);
+    let first = found(&mut store).await;
+    let old = advance(&mut store, first, 3).await;
+    let mut raw = raw(&etcd).await;
+    let copy = raw.get("", Some(GetOptions::new().with_all_keys())).await.unwrap();
+    let new = advance(&mut store, old.clone(), 3).await;
+    let (next, change) = samples::step(&new, 1);
+
+    raw.delete("", Some(DeleteOptions::new().with_all_keys())).await.unwrap();
+    assert!(!swap(&mut store, Some(&new), &next, Some(change.clone())).await);
+    for entry in copy.kvs() {
+        raw.put(entry.key(), entry.value(), None).await.unwrap();
+    }
+    assert!(!swap(&mut store, Some(&new), &next, Some(change)).await);
+    assert_eq!(read(&mut store).await, Some(old));
+
+    raw.delete("/stripewell/version", None).await.unwrap();
+    assert_eq!(read(&mut store).await, None);
+    assert!(swap(&mut store, None, &new, None).await);
+    assert_eq!(read(&mut open(&etcd)).await, Some(new));
+}
+
+#[tokio::test]
+async fn neither_the_changes_nor_the_history_pile_up() {
+    let etcd = etcd();
+    let mut stores = [open(&etcd), open(&etcd)];
+    let mut map = found(&mut stores[0]).await;
+    for turn in 0..6 {
+        assert_eq!(read(&mut stores[turn % 2]).await.as_ref(), Some(&map));
+        map = advance(&mut stores[turn % 2], map, 100).await;
+    }
+    let mut raw = raw(&etcd).await;
+    let keys = raw.get("", Some(GetOptions::new().with_all_keys())).await.unwrap().count();
+    assert!(keys <= 2 + 256, "{keys} keys");
+    let early = raw.get("/stripewell/version", Some(GetOptions::new().with_revision(2))).await;
+    assert!(early.unwrap_err().to_string().contains("compacted"));
+}
+
+#[tokio::test]
+async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name: &str| dir.path().join(name).display().to_string();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let stranger = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    for (name, text) in [
+        ("cert", identity.cert.pem()),
+        ("key", identity.signing_key.serialize_pem()),
+        ("stranger", stranger.cert.pem()),
+        ("right", "sesame\n".to_owned()),
+        ("wrong", "barley\n".to_owned()),
+    ] {
+        fs::write(path(name), text).unwrap();
+    }
+    let (cert, key) = (path("cert"), path("key"));
+    let (clients, peers) = (Port::reserve().unwrap(), Port::reserve().unwrap());
+    let url = format!("https://{clients}");
+    let mut etcd = Command::new("etcd");
+    etcd.args(["--data-dir", &path("data"), "--listen-peer-urls", &format!("http://{peers}")]);
+    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
+    etcd.args(["--cert-file", &cert, "--key-file", &key, "--trusted-ca-file", &cert]);
+    etcd.args(["--bcrypt-cost", "4"]);
+    let _etcd = Process::spawn(etcd, path("log").as_ref()).unwrap();
+
+    let tls = format!("--etcd {url} --etcd-cert {cert} --etcd-key {key} --etcd-ca");
+    read(&mut open_with(&format!("{tls} {cert}"))).await;
+    let control = ["--endpoints", &url, "--cacert", &cert, "--cert", &cert, "--key", &key];
+    for order in [
+        "user add root:root",
+        "user grant-role root root",
+        "role add stripewell",
+        "role grant-permission stripewell --prefix readwrite /stripewell/",
+        "user add stripewell:sesame",
+        "user grant-role stripewell stripewell",
+        "auth enable",
+    ] {
+        let output = Command::new("etcdctl").args(control).args(order.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    let login =
+        |password| format!("--etcd-user stripewell --etcd-password-file {}", path(password));
+    keeps_the_contract(|| open_with(&format!("{tls} {cert} {}", login("right")))).await;
+    for flags in [
+        format!("{tls} {cert}"),
+        format!("{tls} {cert} {}", login("wrong")),
+        format!("{tls} {} {}", path("stranger"), login("right")),
+        format!("--etcd {url} --etcd-ca {cert} {}", login("right")),
+    ] {
+        assert!(open_with(&flags).read().await.is_err(), "{flags}");
+    }
+}

@@ -1,0 +1,67 @@
+use std::sync::{Mutex, mpsc};
+use std::{fs, io};
+
+use super::*;
+
+#[tokio::test]
+async fn a_directory_keeps_the_contract() {
+    let dir = tempfile::tempdir().unwrap();
+    // A child that another test has forked holds the lock until it calls exec.
+    let open = || FileStore::open(dir.path());
+    keeps_the_contract(|| {
+        torture::rig::wait_for("the lock", Duration::from_secs(9), open).unwrap()
+    })
+    .await;
+}
+
+#[test]
+fn a_second_controller_is_turned_away() {
+    let dir = tempfile::tempdir().unwrap();
+    let _first = FileStore::open(dir.path()).unwrap();
+    let error = FileStore::open(dir.path()).err().unwrap();
+    assert!(format!("{error:#}").contains("another controller has it"));
+}
+
+#[tokio::test]
+async fn a_torn_draft_is_passed_over_and_a_damaged_map_is_refused() {
+    let map = samples::map(8, 16);
+    let record = record::pack(&map);
+    let open = |bytes: &[u8]| {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("map"), bytes).unwrap();
+        fs::write(dir.path().join("map.draft"), &record[..40]).unwrap();
+        FileStore::open(dir.path()).map_err(|error| format!("{error:#}"))
+    };
+    assert_eq!(read(&mut open(&record).unwrap()).await.as_deref(), Some(&map));
+
+    for (at, complaint) in [(0, "not written by"), (10, "has format"), (99, "damaged")] {
+        let mut damaged = record.clone();
+        damaged[at] ^= 4;
+        assert!(open(&damaged).err().unwrap().contains(complaint));
+    }
+    assert!(open(&record[..record.len() - 1]).is_err());
+}
+
+#[tokio::test]
+async fn reads_go_on_while_the_disk_is_stuck() {
+    let (release, stuck) = mpsc::channel();
+    let stuck = Mutex::new(stuck);
+    let mut store = FileStore::on(move |_| stuck.lock().unwrap().recv().map_err(io::Error::other));
+    let first = Arc::new(samples::map(8, 16));
+
+    assert!(store.swap(None, first.clone(), None).await.is_err());
+    assert_eq!(store.read().await.unwrap(), None, "it is not on the disk yet");
+    let (rival, _) = samples::step(&first, 1);
+    assert!(store.swap(None, rival.clone(), None).await.is_err());
+
+    release.send(()).unwrap();
+    assert!(!swap(&mut store, None, &rival, None).await);
+    assert_eq!(read(&mut store).await, Some(first));
+}
+
+#[tokio::test]
+async fn a_map_that_the_disk_refused_is_never_read() {
+    let mut store = FileStore::on(|_| Err(io::ErrorKind::StorageFull.into()));
+    assert!(store.swap(None, Arc::new(samples::map(8, 16)), None).await.is_err());
+    assert_eq!(read(&mut store).await, None);
+}

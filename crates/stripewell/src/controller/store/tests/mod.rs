@@ -1,0 +1,82 @@
+//! What every store must do. Each runs this contract, and has its own ways to fail.
+
+mod etcd;
+mod file;
+
+use std::time::Duration;
+
+use super::*;
+use crate::samples;
+
+/// Reads until the store answers, as a controller does.
+async fn read(store: &mut impl Store) -> Option<Arc<Map>> {
+    let start = std::time::Instant::now();
+    loop {
+        match store.read().await {
+            Ok(map) => return map,
+            Err(error) => assert!(start.elapsed() < torture::rig::PATIENCE, "{error:#}"),
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Swaps until the outcome is known, which holds only while nobody else writes.
+async fn swap(
+    store: &mut impl Store,
+    expected: Option<&Map>,
+    map: &Arc<Map>,
+    change: Option<Change>,
+) -> bool {
+    let (expected, mut failures) = (expected.map(Map::version), 0);
+    loop {
+        match store.swap(expected, map.clone(), change.clone()).await {
+            Ok(false) if failures > 0 => return read(store).await.as_ref() == Some(map),
+            Ok(swapped) => return swapped,
+            Err(error) => assert!(failures < 600, "{error:#}"),
+        }
+        failures += 1;
+        read(store).await;
+    }
+}
+
+async fn found(store: &mut impl Store) -> Arc<Map> {
+    let map = Arc::new(samples::map(8, 16));
+    assert_eq!(read(store).await, None);
+    assert!(swap(store, None, &map, None).await);
+    map
+}
+
+async fn advance(store: &mut impl Store, mut map: Arc<Map>, steps: u64) -> Arc<Map> {
+    for mark in 0..steps {
+        let (next, change) = samples::step(&map, mark);
+        assert!(swap(store, Some(&map), &next, Some(change)).await);
+        map = next;
+    }
+    map
+}
+
+/// `open` gives a new process's view of the same store, which starts empty.
+async fn keeps_the_contract<S: Store>(open: impl Fn() -> S) {
+    let mut store = open();
+    let stray = Arc::new(samples::map(8, 16));
+    assert!(!swap(&mut store, Some(&stray), &stray, None).await, "an empty store has no version");
+    let first = found(&mut store).await;
+    let (rival, change) = samples::step(&first, 100_000);
+    assert!(!swap(&mut store, None, &rival, None).await, "a cluster is founded once");
+
+    let latest = advance(&mut store, first.clone(), 20).await;
+    assert!(!swap(&mut store, Some(&first), &rival, Some(change)).await, "a stale swap fails");
+    let ask = |known: &Map| StoreRequest::Read { known: Some(known.version()) };
+    assert!(matches!(answer(&mut store, ask(&latest)).await, Ok(StoreReply::Unchanged)));
+    assert!(matches!(answer(&mut store, ask(&rival)).await, Ok(StoreReply::Found(_))));
+
+    drop(store);
+    let mut store = open();
+    assert_eq!(read(&mut store).await.as_ref(), Some(&latest), "the map outlives the process");
+
+    let largest = Arc::new(samples::map(1000, 4096));
+    assert!(swap(&mut store, Some(&latest), &largest, None).await, "any map replaces any other");
+    let largest = advance(&mut store, largest, 3).await;
+    drop(store);
+    assert!(read(&mut open()).await == Some(largest));
+}
