@@ -11,6 +11,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("redis-server", "redis-server"),
     ("redis-cli", "redis-tools"),
     ("etcd", "etcd-server"),
+    ("etcdctl", "etcd-client"),
     ("promtool", "prometheus"),
     ("chromium", "chromium"),
 ];

@@ -251,3 +251,33 @@ fn tint(condition: Condition) -> Style {
         Condition::Dead => Style::new().red(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples;
+
+    fn lines(status: &Status, all: bool) -> Vec<String> {
+        let report = Report { status, all }.to_string();
+        console::strip_ansi_codes(&report).lines().map(Into::into).collect()
+    }
+
+    #[test]
+    fn the_first_line_tells_whether_the_data_is_safe() {
+        let first = |map| lines(&Status::of_map(&map), false).remove(0);
+        assert_eq!(first(samples::map(8, 8)), " PROTECTED  Your data is safe.");
+        assert!(first(samples::troubled(samples::map(8, 8), 1)).contains("one more failure"));
+        assert!(first(samples::troubled(samples::map(8, 8), 3)).contains("cannot be reached"));
+    }
+
+    #[test]
+    fn a_thousand_nodes_in_trouble_fit_on_a_screen() {
+        let status = Status::of_map(&samples::troubled(samples::map(1000, 4096), 24));
+        let report = lines(&status, false);
+        assert!(report.len() <= 40, "{report:#?}");
+        assert!(report.iter().all(|line| line.chars().count() <= 80), "{report:#?}");
+        assert!(report.iter().any(|line| line.contains("slots refused: 0-")));
+        assert!(report.iter().any(|line| line.contains("975 up, 1 rebuilding, 24 dead")));
+        assert!(lines(&status, true).len() > 1000);
+    }
+}

@@ -25,17 +25,23 @@ function shape(tag, attributes, text = "") {
   return made;
 }
 
-/** Gives `parent` a square for each [class, title]. Squares are kept, so a tooltip stays open. */
+/** Gives `parent` this many children. It keeps those that it has, so that a tooltip stays open. */
+function fit(parent, count, tag) {
+  while (parent.children.length > count) parent.lastChild.remove();
+  while (parent.children.length < count) parent.append(element(tag, ""));
+  return [...parent.children];
+}
+
+/** Gives `parent` a square for each [class, title]. */
 function squares(parent, cells) {
-  while (parent.children.length > cells.length) parent.lastChild.remove();
-  while (parent.children.length < cells.length) parent.append(element("i", ""));
-  [...parent.children].forEach((square, index) => {
+  fit(parent, cells.length, "i").forEach((square, index) => {
     const [className, title] = cells[index];
     if (square.className !== className || square.title !== title) Object.assign(square, { className, title });
   });
-  return parent;
 }
 
+/** A sentence with its `commands` set as code. */
+const prose = (text) => text.split("`").map((part, index) => (index % 2 ? element("code", "", part) : part));
 const key = (tone, ...children) => element("span", `key ${tone}`, ...children);
 const named = (state) => (state === "bare" ? "with no slack" : state);
 
@@ -67,10 +73,10 @@ function drawAnswer({ health, verdict, summary, warnings, slack, code, cluster, 
   say("identity", code ? `cluster ${cluster} · coded ${code.k}+${code.m} · ${amount(traffic.keys)} keys` : "");
   say("health", health);
   say("verdict", verdict);
-  say("summary", summary);
+  $("summary").replaceChildren(...prose(summary));
   say("slack", `${Math.max(slack, 0)}`);
   say("slack-note", `more ${slack === 1 ? "failure" : "failures"} that every stripe survives`);
-  $("warnings").replaceChildren(...warnings.map((warning) => element("li", "", warning)));
+  $("warnings").replaceChildren(...warnings.map((warning) => element("li", "", ...prose(warning))));
 }
 
 function drawRepair({ lanes, moves, done_bytes, pending_bytes, bytes_per_s, seconds_left }) {
@@ -92,30 +98,22 @@ function card(node) {
   return element("div", `card ${node.condition}`, element("b", "", node.address), ...lines);
 }
 
-const podBlocks = new Map();
-
-function pods(nodes) {
+function drawPods(nodes) {
   const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition}, ${duty(node)}`];
-  const blocks = [...Map.groupBy(nodes, (node) => node.pod)].map(([pod, members]) => {
-    if (!podBlocks.has(pod)) podBlocks.set(pod, element("div", "pod"));
-    return squares(podBlocks.get(pod), members.map(cell));
-  });
-  const all = element("div", "pods", ...blocks);
-  all.style.setProperty("--cell", `${nodes.length > 500 ? 10 : nodes.length > 120 ? 19 : 26}px`);
-  return all;
-}
+  const pods = [...Map.groupBy(nodes, (node) => node.pod).values()];
+  fit($("pods"), pods.length, "div").forEach((block, index) => squares(block, pods[index].map(cell)));
+  $("pods").style.setProperty("--cell", `${nodes.length > 500 ? 10 : nodes.length > 120 ? 19 : 26}px`);
 
-function troubled(nodes) {
   const urgency = (node) => NODE_STATES.indexOf(node.condition);
   const worst = nodes.filter(urgency).sort((a, b) => urgency(b) - urgency(a)).slice(0, MAX_TROUBLED);
-  const line = (node) => element("div", "", key(node.condition, `${node.address} ${node.condition}, ${place(node)}`));
-  return element("div", "troubled", ...worst.map(line));
+  $("troubled").replaceChildren(...worst.map((node) => key(node.condition, `${node.address} ${node.condition}, ${place(node)}`)));
 }
 
 function drawNodes(nodes) {
   legend("node-legend", NODE_STATES, nodes.map((node) => node.condition));
-  if (nodes.length <= MAX_CARDS) $("nodes").replaceChildren(element("div", "cards", ...nodes.map(card)));
-  else if (!$("nodes").matches(":hover:has(.pods)")) $("nodes").replaceChildren(pods(nodes), troubled(nodes));
+  const few = nodes.length <= MAX_CARDS;
+  $("cards").replaceChildren(...(few ? nodes.map(card) : []));
+  drawPods(few ? [] : nodes);
 }
 
 function stripeState([health, slack, moving]) {

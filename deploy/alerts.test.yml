@@ -1,0 +1,153 @@
+# For `promtool test rules`. Each alert stays quiet through what is harmless, and then fires.
+rule_files: [alerts.yml]
+
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_lost_slots{instance="a"}', values: 0x4 96x5 }
+      - { series: 'stripewell_lost_slots{instance="cut-off"}', values: 16384x10 }
+    alert_rule_test:
+      - { alertname: StripewellKeysRefused, eval_time: 4m }
+      - alertname: StripewellKeysRefused
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "The keys of 96 slots are refused. `stripewell status` names the nodes to bring back."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_slack{instance="a"}', values: 2 0 1 1 0x5 }
+    alert_rule_test:
+      - { alertname: StripewellNoSlack, eval_time: 3m }
+      - alertname: StripewellNoSlack
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "One more failure could lose data. Restart nothing until this clears."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_health{health="degraded"}', values: 0 1 0 0 1x5 }
+    alert_rule_test:
+      - { alertname: StripewellDegraded, eval_time: 1m }
+      - alertname: StripewellDegraded
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "Some lanes cannot be repaired, and their stripes refuse writes. Add a node."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_health{health="repairing"}', values: 1x20 }
+    alert_rule_test:
+      - { alertname: StripewellRepairIsSlow, eval_time: 10m }
+      - alertname: StripewellRepairIsSlow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: "A rebuild has run for 15 minutes. Consider `stripewell set repair-rate`."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_node_damaged_data_pages_total{instance="n"}', values: 0x10 }
+      - { series: 'stripewell_node_damaged_parity_pages_total{instance="n"}', values: 0x4 1x5 }
+    alert_rule_test:
+      - { alertname: StripewellDamagedPages, eval_time: 4m }
+      - alertname: StripewellDamagedPages
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: "n held a damaged page. Suspect its memory, and drain it."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_memory_ratio', values: 1.6x40 1.8x40 }
+    alert_rule_test:
+      - { alertname: StripewellMemoryRatioHigh, eval_time: 40m }
+      - alertname: StripewellMemoryRatioHigh
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: "Memory is over 1.7x the raw data. `stripewell status` shows where it goes."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_node_room_bytes{instance="n"}', values: 30x20 10x20 }
+      - { series: 'stripewell_node_resident_bytes{instance="n"}', values: 70x20 90x20 }
+    alert_rule_test:
+      - { alertname: StripewellNodeNearlyFull, eval_time: 20m }
+      - alertname: StripewellNodeNearlyFull
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: "n has under 15% of its memory free. Add nodes before writes get OOM."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_node_refusals_total', values: 0 9000x10 9000+600x10 }
+    alert_rule_test:
+      - { alertname: StripewellRequestsRefused, eval_time: 10m }
+      - alertname: StripewellRequestsRefused
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "Clients' requests have been refused for 5 minutes."
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="stripewell-controller", instance="a"}', values: 0x10 }
+      - { series: 'up{job="stripewell-controller", instance="b"}', values: 1x10 }
+      - { series: 'stripewell_store_up{instance="b"}', values: 1x4 0x5 }
+    alert_rule_test:
+      - { alertname: StripewellNoController, eval_time: 4m }
+      - alertname: StripewellNoController
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "No controller can reach the map. Clients are served, but a failure would not be repaired."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_braking{instance="a"}', values: 0 1 0 0 1x5 }
+    alert_rule_test:
+      - { alertname: StripewellControllerCutOff, eval_time: 3m }
+      - alertname: StripewellControllerCutOff
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations:
+              summary: "a has its brake on, and evicts nobody. Check its network."
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="stripewell-node", instance="n"}', values: 1 0 1 0x10 }
+    alert_rule_test:
+      - { alertname: StripewellProcessDown, eval_time: 6m }
+      - alertname: StripewellProcessDown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: stripewell-node, instance: "n" }
+            exp_annotations:
+              summary: "n has been down for 5 minutes."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_node_leased{instance="n"}', values: 1 0 1x8 0x15 }
+      - { series: 'stripewell_node_ready{instance="n"}', values: 1x25 }
+    alert_rule_test:
+      - { alertname: StripewellNodeHasNoLease, eval_time: 10m }
+      - alertname: StripewellNodeHasNoLease
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: "n gets no leases, so each of its reads takes a round trip to the parities."

@@ -1,0 +1,98 @@
+# Alert rules for Prometheus. docs/operations.md says what to do about each.
+#
+# They expect controllers under the job `stripewell-controller` and nodes under `stripewell-node`.
+# With more than one cluster, give each target a `cluster` label. Every controller reports the whole
+# cluster, and one may be cut off, so a rule on the cluster fires only when all of them agree.
+groups:
+  - name: stripewell-data
+    rules:
+      - alert: StripewellKeysRefused
+        expr: min by (cluster) (stripewell_lost_slots) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The keys of {{ $value }} slots are refused. `stripewell status` names the nodes to bring back."
+
+      - alert: StripewellNoSlack
+        expr: max by (cluster) (stripewell_slack) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "One more failure could lose data. Restart nothing until this clears."
+
+      - alert: StripewellDegraded
+        expr: min by (cluster) (stripewell_health{health="degraded"}) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Some lanes cannot be repaired, and their stripes refuse writes. Add a node."
+
+      - alert: StripewellRepairIsSlow
+        expr: min by (cluster) (stripewell_health{health="repairing"}) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A rebuild has run for 15 minutes. Consider `stripewell set repair-rate`."
+
+      - alert: StripewellDamagedPages
+        expr: >
+          increase(stripewell_node_damaged_data_pages_total[1h]) > 0
+          or increase(stripewell_node_damaged_parity_pages_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} held a damaged page. Suspect its memory, and drain it."
+
+  - name: stripewell-capacity
+    rules:
+      - alert: StripewellMemoryRatioHigh
+        expr: min by (cluster) (stripewell_memory_ratio) > 1.7
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Memory is over 1.7x the raw data. `stripewell status` shows where it goes."
+
+      - alert: StripewellNodeNearlyFull
+        expr: stripewell_node_room_bytes / (stripewell_node_room_bytes + stripewell_node_resident_bytes) < 0.15
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its memory free. Add nodes before writes get OOM."
+
+      - alert: StripewellRequestsRefused
+        expr: sum by (cluster) (rate(stripewell_node_refusals_total[2m])) > 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Clients' requests have been refused for 5 minutes."
+
+  - name: stripewell-control
+    rules:
+      - alert: StripewellNoController
+        expr: >
+          max by (cluster) (up{job="stripewell-controller"}) == 0
+          or max by (cluster) (stripewell_store_up) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No controller can reach the map. Clients are served, but a failure would not be repaired."
+
+      - alert: StripewellControllerCutOff
+        expr: stripewell_braking == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has its brake on, and evicts nobody. Check its network."
+
+      - alert: StripewellProcessDown
+        expr: up{job=~"stripewell-(node|controller)"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has been down for 5 minutes."
+
+      - alert: StripewellNodeHasNoLease
+        expr: avg_over_time(stripewell_node_leased[5m]) < 0.5 and stripewell_node_ready == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} gets no leases, so each of its reads takes a round trip to the parities."
