@@ -75,7 +75,7 @@ impl EncodeMetric for Histogram {
         let bounds = (0..).map(|bucket| f64::from(1u32 << bucket) / 1e6);
         let mut buckets: Vec<_> = bounds.zip(self.0.0).collect();
         let sum = buckets.iter().map(|&(bound, count)| 0.75 * bound * count as f64).sum();
-        buckets.last_mut().expect("there are buckets").0 = f64::MAX;
+        buckets.last_mut().expect("there are buckets").0 = f64::INFINITY;
         encoder.encode_histogram::<NoLabelSet>(sum, self.0.count(), &buckets, None)
     }
 
