@@ -28,7 +28,7 @@ pub fn read(path: &Path, program: &Command, name: &str) -> anyhow::Result<Vec<Se
 fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<Setting>> {
     let command = program.find_subcommand(name).expect("the command was parsed");
     let (mut shared, mut own) = (Table::new(), Table::new());
-    for (key, value) in text.parse::<Table>()? {
+    for (key, value) in parse(text)? {
         match value {
             Value::Table(table) if key == name => own = table,
             Value::Table(_) if program.find_subcommand(&key).is_some() => {}
@@ -45,6 +45,14 @@ fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<Setti
         Ok(Setting { id: arg.get_id().clone(), words })
     });
     settings.collect()
+}
+
+/// An error gives the line's number but not the line, which may be a misplaced secret.
+fn parse(text: &str) -> anyhow::Result<Table> {
+    text.parse().map_err(|error: toml::de::Error| {
+        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+        anyhow!("line {}: {}", before.split(|&byte| byte == b'\n').count(), error.message())
+    })
 }
 
 fn find<'a>(command: &'a Command, key: &str) -> Option<&'a Arg> {

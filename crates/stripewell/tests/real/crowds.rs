@@ -1,0 +1,142 @@
+//! Clients that are slow, rude or many. None may harm another, or the node.
+
+use std::io::Write;
+use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use torture::rig::{Cluster, PATIENCE, Part, Plan, Process, wait_for};
+
+use crate::client::{Client, connect, read_until_closed};
+use crate::program::{small_plan, wait_to_print};
+
+const MIB: usize = 1 << 20;
+
+fn node(cluster: &Cluster) -> &Process {
+    cluster.seat(Part::Node(0)).process()
+}
+
+fn open_files(process: &Process) -> Result<usize> {
+    Ok(std::fs::read_dir(format!("/proc/{}/fd", process.id()))?.count())
+}
+
+fn wait_for_files(process: &Process, most: usize) -> Result<()> {
+    wait_for("connections to be closed", PATIENCE, || {
+        let open = open_files(process)?;
+        ensure!(open <= most, "{open} files are open, not {most}");
+        Ok(())
+    })
+}
+
+fn crowd(address: &str, size: usize) -> Result<Vec<TcpStream>> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    (0..size).map(|_| connect(address)).collect()
+}
+
+#[test]
+fn a_client_that_has_finished_sending_still_gets_every_reply() -> Result<()> {
+    let cluster = Cluster::start(small_plan())?;
+    for requests in [1, 2, 3000] {
+        let mut client = Client::connect(cluster.address(0))?;
+        let key = client.own_key()?;
+        client.send(&["INCR", &key], requests)?;
+        client.stream.shutdown(Shutdown::Write)?;
+        let replies: String = (1..=requests).map(|count| format!(":{count}\r\n")).collect();
+        assert!(read_until_closed(client.stream)? == replies.as_bytes());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_that_is_still_sending_learns_that_its_request_is_too_large() -> Result<()> {
+    let cluster = Cluster::start(small_plan())?;
+    let mut client = Client::connect(cluster.address(0))?;
+    client.stream.write_all(b"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$9999999999\r\n")?;
+    client.stream.write_all(&vec![b'x'; 16 * MIB])?;
+    assert!(client.reply()?.starts_with("-ERR"));
+    Ok(())
+}
+
+#[test]
+fn a_client_that_does_not_read_is_held_back_and_loses_nothing() -> Result<()> {
+    let cluster = Cluster::start(small_plan())?;
+    let [mut slow, mut brisk] = [(); 2].map(|()| Client::connect(cluster.address(0)).unwrap());
+    let (key, value) = (brisk.own_key()?, "x".repeat(MIB / 2));
+    assert_eq!(brisk.call(&["SET", &key, &value])?, "OK");
+    let before = node(&cluster).peak_resident_bytes()?;
+
+    slow.send(&["GET", &key], 600)?;
+    slow.stream.set_write_timeout(Some(Duration::from_millis(200)))?;
+    let pushed_back = slow.send(&["PING"], 20_000_000).is_err();
+    assert!(pushed_back, "the node took 280 MB of requests that it could not answer");
+    assert_eq!(brisk.call(&["STRLEN", &key])?, value.len().to_string());
+    let growth = node(&cluster).peak_resident_bytes()? - before;
+    assert!(growth < 32 * MIB as u64, "300 MiB of replies took {growth} bytes");
+
+    for _ in 0..600 {
+        assert!(slow.reply()? == value);
+    }
+    assert_eq!(slow.reply()?, "PONG");
+    Ok(())
+}
+
+#[test]
+fn clients_beyond_the_limit_are_told_so_and_all_are_forgotten() -> Result<()> {
+    let node_flags = vec!["--max-clients=200".into()];
+    let cluster = Cluster::start(Plan { node_flags, ..small_plan() })?;
+    let mut first = Client::connect(cluster.address(0))?;
+    let key = first.own_key()?;
+    assert_eq!(first.call(&["INCR", &key])?, "1");
+    let files = open_files(node(&cluster))?;
+
+    let mut flood = crowd(&cluster.address(0), 1500)?;
+    let last = read_until_closed(flood.pop().expect("there are many"))?;
+    assert!(last.starts_with(b"-ERR max number of clients"), "{last:?}");
+    assert_eq!(first.call(&["INCR", &key])?, "2");
+
+    drop(flood);
+    // It may have met its other peers meanwhile.
+    wait_for_files(node(&cluster), files + 6)?;
+    assert_eq!(Client::connect(cluster.address(0))?.call(&["INCR", &key])?, "3");
+    Ok(())
+}
+
+#[test]
+fn strangers_who_say_nothing_are_bounded_and_lock_nobody_out() -> Result<()> {
+    let mut cluster = Cluster::start(small_plan())?;
+    for part in [Part::Node(0), Part::Controller(0)] {
+        let (door, process) = (&cluster.seat(part).peer, cluster.seat(part).process());
+        let flood = crowd(&door.to_string(), 1500)?;
+        let mut caller = connect(door.address())?;
+        caller.write_all(b"not a hello")?;
+        read_until_closed(caller)?;
+        let open = open_files(process)?;
+        assert!(open < 1200, "{part} has {open} files open");
+
+        cluster.run(&["scrub"])?;
+        drop(flood);
+    }
+    cluster.wait_until("protected")
+}
+
+#[test]
+fn a_node_that_runs_out_of_files_serves_on_and_then_takes_those_who_waited() -> Result<()> {
+    let mut cluster = Cluster::start(small_plan())?;
+    let mut first = Client::connect(cluster.address(0))?;
+    let key = first.own_key()?;
+    assert_eq!(first.call(&["INCR", &key])?, "1");
+    let limit = Some(open_files(node(&cluster))? as u64 + 20);
+    let pid = Pid::from_raw(node(&cluster).id() as i32);
+    prlimit(pid, Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+
+    let flood = crowd(&cluster.address(0), 100)?;
+    let mut last = Client::connect(cluster.address(0))?;
+    wait_to_print(node(&cluster), "cannot accept")?;
+    assert_eq!(first.call(&["INCR", &key])?, "2");
+
+    drop(flood);
+    assert_eq!(last.call(&["INCR", &key])?, "3");
+    cluster.wait_until("protected")
+}

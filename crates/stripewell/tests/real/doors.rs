@@ -1,0 +1,198 @@
+//! Every door, tried without the key, with the wrong key, and with garbage.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::process::Command;
+
+use anyhow::Result;
+use ring::hmac;
+use torture::rig::{Cluster, Part, Plan, Port};
+
+use crate::client::{Client, connect, read_until_closed};
+use crate::program::{Run, expect_failure, small_plan, stripewell, wait_to_print};
+
+const SECRET: &str = "the secret of the cluster";
+const PASSWORD: &str = "the password of its clients";
+const WRONG_SECRETS: [Option<&str>; 3] = [None, Some("the secret of another"), Some(PASSWORD)];
+const HELLO_BYTES: usize = 45;
+
+fn locked_cluster() -> Result<Cluster> {
+    let env = [
+        ("STRIPEWELL_SECRET", SECRET),
+        ("STRIPEWELL_PASSWORD", PASSWORD),
+        ("STRIPEWELL_LOG", "trace"),
+    ];
+    let env = env.map(|(name, value)| (name.into(), value.into())).into();
+    Cluster::start(Plan { env, ..small_plan() })
+}
+
+/// The ports that the cluster secret opens.
+fn inner_doors(cluster: &Cluster) -> [(Part, SocketAddr); 2] {
+    [Part::Node(0), Part::Controller(0)].map(|part| (part, cluster.seat(part).peer.address()))
+}
+
+fn holding(secret: Option<&str>, words: &str) -> Command {
+    let mut command = stripewell(words);
+    command.envs(secret.map(|secret| ("STRIPEWELL_SECRET", secret)));
+    command
+}
+
+/// Spelled out here, since no release may change it.
+fn hello(version: u16, role: u8) -> Vec<u8> {
+    [&b"STRIPEWL"[..], &version.to_le_bytes(), &version.to_le_bytes(), &[role], &[7; 32]].concat()
+}
+
+/// Goes through the handshake as a node, and returns the verdict.
+fn knock(door: SocketAddr, secret: &str) -> Result<u8> {
+    let (mut socket, ours, mut theirs) = (connect(door)?, hello(1, 1), [0; HELLO_BYTES]);
+    socket.write_all(&ours)?;
+    socket.read_exact(&mut theirs)?;
+    let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
+    socket.write_all(hmac::sign(&key, &[&[1], &ours[..], &theirs].concat()).as_ref())?;
+    let mut verdict = [0];
+    socket.read_exact(&mut verdict)?;
+    if verdict == [0] {
+        assert_eq!(read_until_closed(socket)?, b"");
+    }
+    Ok(verdict[0])
+}
+
+#[test]
+fn clients_need_the_password() -> Result<()> {
+    let cluster = locked_cluster()?;
+    let mut client = Client::connect(cluster.address(0))?;
+    for wrong in ["", "guess", SECRET] {
+        assert!(client.call(&["AUTH", wrong])?.starts_with("-WRONGPASS"));
+        for words in [&["GET", "a"][..], &["CLUSTER", "SLOTS"], &["STRIPEWELL", "STATUS"]] {
+            assert!(client.call(words)?.starts_with("-NOAUTH"), "{words:?}");
+        }
+    }
+    assert_eq!(client.call(&["AUTH", PASSWORD])?, "OK");
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["SET", &key, "1"])?, "OK");
+    Ok(())
+}
+
+#[test]
+fn only_the_secret_opens_the_inner_doors_and_no_log_holds_it() -> Result<()> {
+    let cluster = locked_cluster()?;
+    for (part, door) in inner_doors(&cluster) {
+        for wrong in WRONG_SECRETS {
+            assert_eq!(knock(door, wrong.unwrap_or_default())?, 0, "{part} let in {wrong:?}");
+        }
+        assert_eq!(knock(door, SECRET)?, 1);
+        let log = wait_to_print(cluster.seat(part).process(), "cluster secret differs")?;
+        assert!(!log.contains(SECRET) && !log.contains(PASSWORD), "{log}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stranger_can_neither_join_nor_give_orders() -> Result<()> {
+    let cluster = locked_cluster()?;
+    let (controller, node) = (&cluster.seat(Part::Controller(0)).peer, cluster.address(0));
+    for secret in WRONG_SECRETS {
+        for words in [
+            format!("node --listen 0 --controller {controller}"),
+            format!("drain {node} --at {node}"),
+            format!("scrub --at {node}"),
+            format!("accept-loss --yes --at {node}"),
+            format!("set repair-rate 1MiB --at {node}"),
+            format!("status --controller {controller}"),
+        ] {
+            expect_failure(holding(secret, &words), "cluster secret differs")?;
+        }
+    }
+    assert_eq!(cluster.status()?["nodes"].as_array().map(Vec::len), Some(4));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_joined_outlives_a_controller_with_the_wrong_secret() -> Result<()> {
+    let mut cluster = locked_cluster()?;
+    cluster.kill(Part::Controller(0));
+    let (port, dir) = (&cluster.seat(Part::Controller(0)).peer, cluster.dir().join("other"));
+    let _impostor =
+        Run::start(stripewell(&format!("controller --listen {port} --dir {}", dir.display())))?;
+    wait_to_print(cluster.seat(Part::Node(0)).process(), "cluster secret differs")?;
+
+    let mut client = Client::connect(cluster.address(0))?;
+    assert_eq!(client.call(&["AUTH", PASSWORD])?, "OK");
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["SET", &key, "1"])?, "OK");
+    cluster.check_alive()
+}
+
+#[test]
+fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
+    let mut cluster = Cluster::start(small_plan())?;
+    let mut bystander = Client::connect(cluster.address(0))?;
+    let key = bystander.own_key()?;
+    let noise: Vec<u8> = (0..100_000_u32).map(|at| (at.wrapping_mul(at) >> 7) as u8).collect();
+    let after_hello = [&hello(1, 1), &noise[..]].concat();
+    for (_, door) in inner_doors(&cluster) {
+        for garbage in [&noise, &after_hello, &hello(1, 9), &b"GET / HTTP/1.1\r\n\r\n"[..]] {
+            let mut socket = connect(door)?;
+            // It may hang up before all is sent.
+            let _ = socket.write_all(garbage);
+            read_until_closed(socket)?;
+        }
+    }
+    let mut socket = connect(cluster.address(0))?;
+    socket.write_all(&[b"*1\r\n$", &noise[..]].concat())?;
+    assert!(read_until_closed(socket)?.starts_with(b"-ERR Protocol error"));
+
+    assert_eq!(bystander.call(&["SET", &key, "1"])?, "OK");
+    cluster.wait_until("protected")
+}
+
+#[test]
+fn a_silent_caller_is_shown_out() -> Result<()> {
+    let cluster = Cluster::start(small_plan())?;
+    for socket in inner_doors(&cluster).map(|(_, door)| connect(door)) {
+        assert_eq!(read_until_closed(socket?)?, b"");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_incompatible_caller_is_told_the_versions_and_logged() -> Result<()> {
+    let cluster = Cluster::start(small_plan())?;
+    for (part, door) in inner_doors(&cluster) {
+        let mut socket = connect(door)?;
+        socket.write_all(&hello(999, 1))?;
+        let answer = read_until_closed(socket)?;
+        assert!(answer.len() == HELLO_BYTES && answer.starts_with(b"STRIPEWL\x01\x00"));
+        wait_to_print(cluster.seat(part).process(), "protocol versions 999 to 999")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_too_old_for_its_controller_says_so_and_ends() -> Result<()> {
+    let port = Port::reserve()?;
+    let controller = TcpListener::bind(port.address())?;
+    let mut node = Run::start(stripewell(&format!("node --listen 0 --controller {port}")))?;
+    node.wait_for("node started")?;
+    let (mut socket, _) = controller.accept()?;
+    socket.write_all(&hello(999, 2))?;
+    assert_eq!(node.finish()?.code(), Some(1));
+    node.wait_for("upgrade the older").map(drop)
+}
+
+#[test]
+fn listening_beyond_loopback_needs_credentials_or_a_flag() -> Result<()> {
+    let node = "node --controller 127.0.0.1:1 --listen 0.0.0.0:0 --advertise 127.0.0.1:2";
+    let with_password = |secret| {
+        let mut command = holding(secret, node);
+        command.env("STRIPEWELL_PASSWORD", PASSWORD);
+        command
+    };
+    expect_failure(holding(Some(SECRET), node), "give a client password")?;
+    expect_failure(with_password(None), "give a cluster secret")?;
+    expect_failure(with_password(Some(PASSWORD)), "change one of them")?;
+    expect_failure(with_password(Some("short")), "at least 16 characters")?;
+    expect_failure(stripewell("controller --listen 0.0.0.0:0"), "give a cluster secret")?;
+    Run::start(with_password(Some(SECRET)))?.wait_for("node started")?;
+    Run::start(stripewell(&format!("{node} --insecure")))?.wait_for("node started").map(drop)
+}

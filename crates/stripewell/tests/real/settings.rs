@@ -1,0 +1,132 @@
+//! Settings by flag, environment and file.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use tempfile::{NamedTempFile, TempDir};
+use torture::rig::{PATIENCE, Port, wait_for};
+
+use crate::program::{Run, expect_failure, stripewell};
+
+const NODE: &str = "node --listen 0 --controller 127.0.0.1:1";
+
+fn file(text: &str) -> Result<NamedTempFile> {
+    let file = NamedTempFile::new()?;
+    std::fs::write(&file, text)?;
+    Ok(file)
+}
+
+fn configured(words: &str, file: &NamedTempFile) -> Command {
+    stripewell(&format!("{words} --config {}", file.path().display()))
+}
+
+#[test]
+fn a_flag_overrides_the_environment_which_overrides_the_file() -> Result<()> {
+    let shared = "host = 'shared'\ncontroller = ['127.0.0.1:1', '127.0.0.1:2']\ncode = '4+2'\n";
+    let own = file(&format!("{shared}[node]\nhost = 'table'\n[controller]\nlisten = 1"))?;
+    for (file, variable, flag, winner) in [
+        (&file(shared)?, None, "", "shared"),
+        (&own, None, "", "table"),
+        (&own, Some("variable"), "", "variable"),
+        (&own, Some("variable"), "--host flag", "flag"),
+    ] {
+        let mut command = configured(&format!("node --listen 0 {flag}"), file);
+        command.envs(variable.map(|host| ("STRIPEWELL_HOST", host)));
+        let log = Run::start(command)?.wait_for("controller at 127.0.0.1:2")?;
+        assert!(log.contains(&format!("host={winner}")), "{log}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_switch_can_be_set_anywhere() -> Result<()> {
+    let exposed = "node --controller 127.0.0.1:1 --listen 0.0.0.0:0 --advertise 127.0.0.1:2";
+    let (on, off) = (file("insecure = true")?, file("insecure = false")?);
+    let with_variable = |file, value| {
+        let mut command = configured(exposed, file);
+        command.env("STRIPEWELL_INSECURE", value);
+        command
+    };
+    Run::start(configured(exposed, &on))?.wait_for("node started")?;
+    Run::start(with_variable(&off, "1"))?.wait_for("node started")?;
+    expect_failure(configured(exposed, &off), "--insecure")?;
+    expect_failure(with_variable(&on, "0"), "--insecure").map(drop)
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named_with_its_remedy() -> Result<()> {
+    for (text, advice) in [
+        ("memroy = '2GiB'", "`memroy` is not a setting of `node`, which has: "),
+        ("[node]\ncode = '4+2'", "`code` is not a setting of `node`"),
+        ("[nodes]", "[nodes] names no command"),
+        ("memory = 'lots'", "memory = lots: write a size such as"),
+        ("memory = 2", "at least 16MiB"),
+        ("verify-reads = 'yes'", "write true or false"),
+        ("memory = 2GiB", "line 1"),
+        ("secret = 'hunter2'", "set `secret-file`"),
+        ("secret = hunter2", "line 1"),
+    ] {
+        let file = file(text)?;
+        let printed = expect_failure(configured(NODE, &file), advice)?;
+        assert!(printed.contains(&file.path().display().to_string()), "{printed}");
+        assert!(!printed.contains("hunter2"), "{printed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mistake_in_the_flags_is_named_with_its_remedy() -> Result<()> {
+    let port = Port::reserve()?;
+    let node = |flags: &str| stripewell(&format!("node --controller 127.0.0.1:1 {flags}"));
+    for (flags, advice) in [
+        ("--controller nowhere", "write HOST:PORT"),
+        ("--listen 0.0.0.0:0 --insecure", "give --advertise"),
+        ("--listen 192.0.2.1:7000 --insecure", "not an address of this machine: change --listen"),
+        (&format!("--listen {port} --peer-listen {port}"), "change --peer-listen"),
+        ("--secret-file /nowhere", "cannot read --secret-file /nowhere"),
+        ("--password-file /dev/null", "is empty"),
+        ("--tls-cert cert.pem", "--tls-key"),
+        ("--tls-ca /dev/null", "must be certificates in PEM"),
+        ("--config /nowhere", "cannot read the settings in /nowhere"),
+    ] {
+        expect_failure(node(flags), advice)?;
+    }
+    expect_failure(stripewell("up --code 12+2"), "from 2 to 10").map(drop)
+}
+
+#[test]
+fn the_example_file_suits_every_command() -> Result<()> {
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/stripewell.toml");
+    let dir = TempDir::new()?;
+    let missing = dir.path().join("secret").display().to_string();
+    for command in ["node", "controller", "status", "drain 127.0.0.1:1", "set repair-rate 1MiB"] {
+        // The secret is the first thing that is looked at once the settings have passed.
+        let words = format!("{command} --config {example} --secret-file {missing}");
+        expect_failure(stripewell(&words), &format!("cannot read --secret-file {missing}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_finds_its_controller_by_name_and_stops_on_a_signal() -> Result<()> {
+    let (port, dir) = (Port::reserve()?, TempDir::new()?);
+    let (address, dir) = (format!("localhost:{}", port.number()), dir.path().display());
+    let controller = format!("controller --listen {address} --dir {dir} --code 2+1 --nodes 3");
+    let _controller = Run::start(stripewell(&controller))?;
+    let controllers = format!("no-such-host.invalid:1,{address}");
+    let node = |host| format!("node --listen 0 --controller {controllers} --host {host}");
+    let nodes = ["a", "b", "c"].map(|host| Run::start(stripewell(&node(host))));
+    wait_for("the cluster to form", PATIENCE, || {
+        let status = stripewell(&format!("status --json --controller {address}")).output()?;
+        let status: serde_json::Value = serde_json::from_slice(&status.stdout)?;
+        ensure!(status["health"] == "protected");
+        Ok(())
+    })?;
+    for node in nodes {
+        let mut node = node?;
+        node.process.signal(Signal::TERM);
+        assert!(node.finish()?.success());
+    }
+    Ok(())
+}

@@ -1,0 +1,157 @@
+//! TLS on every connection.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tempfile::TempDir;
+use torture::rig::{Cluster, PATIENCE, Part, Plan, Port, wait_for};
+
+use crate::client::{Client, connect, read_until_closed};
+use crate::program::{Run, expect_failure, redis_cli, small_plan, stripewell};
+
+/// An authority, and a certificate that it has signed.
+struct Papers {
+    dir: TempDir,
+    authority: CertificateDer<'static>,
+}
+
+impl Papers {
+    fn naming(host: &str) -> Result<Self> {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.distinguished_name.push(DnType::CommonName, "A test's authority");
+        let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+        let key = KeyPair::generate()?;
+        let certificate = CertificateParams::new([host.into()])?.signed_by(&key, &authority)?;
+
+        let dir = TempDir::new()?;
+        std::fs::write(dir.path().join("ca"), authority.pem())?;
+        std::fs::write(dir.path().join("cert"), certificate.pem())?;
+        std::fs::write(dir.path().join("key"), key.serialize_pem())?;
+        Ok(Self { dir, authority: authority.der().clone() })
+    }
+
+    fn path(&self, file: &str) -> String {
+        self.dir.path().join(file).display().to_string()
+    }
+
+    fn flags(&self) -> String {
+        ["ca", "cert", "key"].map(|file| format!("--tls-{file} {}", self.path(file))).join(" ")
+    }
+
+    fn cluster(&self) -> Result<Cluster> {
+        let variable = |file: &str| format!("STRIPEWELL_TLS_{}", file.to_uppercase());
+        let mut env =
+            Vec::from(["ca", "cert", "key"].map(|file| (variable(file), self.path(file))));
+        env.push(("STRIPEWELL_SECRET".into(), "the secret of the cluster".into()));
+        Cluster::start(Plan { env, ..small_plan() })
+    }
+
+    fn client(&self, address: &str) -> Result<Client<StreamOwned<ClientConnection, TcpStream>>> {
+        let mut roots = RootCertStore::empty();
+        roots.add(self.authority.clone())?;
+        #[allow(deprecated, reason = "it finds the provider that the program is built with")]
+        let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let session = ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?;
+        Ok(Client::over(StreamOwned::new(session, connect(address)?)))
+    }
+}
+
+#[test]
+fn a_cluster_under_tls_serves_redis_cli_through_a_death() -> Result<()> {
+    let papers = Papers::naming("127.0.0.1")?;
+    let mut cluster = papers.cluster()?;
+    let (port, ca) = (cluster.seat(Part::Node(0)).client.number(), papers.path("ca"));
+    let flags = ["--tls", "--cacert", &ca];
+    let incrs: Vec<_> = (0..40).map(|key| format!("INCR key:{key}")).collect();
+    assert_eq!(redis_cli(port, &flags, &incrs)?, ["1"; 40]);
+
+    cluster.kill(Part::Node(1));
+    let gets: Vec<_> = (0..40).map(|key| format!("GET key:{key}")).collect();
+    wait_for("the dead node's keys", PATIENCE, || {
+        ensure!(redis_cli(port, &flags, &gets)? == ["1"; 40]);
+        Ok(())
+    })?;
+    cluster.wait_until("protected")?;
+    assert_eq!(redis_cli(port, &flags, &incrs)?, ["2"; 40]);
+    cluster.run(&["scrub"]).map(drop)
+}
+
+#[test]
+fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
+    let papers = Papers::naming("127.0.0.1")?;
+    let cluster = papers.cluster()?;
+    let mut client = papers.client(&cluster.address(0))?;
+    let value: String = (0..1 << 17).map(|number| format!("{number:08}")).collect();
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["SET", &key, &value])?, "OK");
+
+    client.send(&["GET", &key], 40)?;
+    client.send(&["QUIT"], 1)?;
+    for _ in 0..40 {
+        assert!(client.reply()? == value);
+    }
+    assert_eq!(client.reply()?, "OK");
+    // This fails unless TLS was closed in good order.
+    assert_eq!(read_until_closed(client.stream)?, b"");
+    Ok(())
+}
+
+#[test]
+fn no_door_answers_in_the_clear() -> Result<()> {
+    const ALERT: u8 = 0x15;
+    let papers = Papers::naming("127.0.0.1")?;
+    let cluster = papers.cluster()?;
+    let (node, controller) = (cluster.seat(Part::Node(0)), cluster.seat(Part::Controller(0)));
+    for (door, opening) in
+        [(&node.client, "PING\r\n"), (&node.peer, "STRIPEWL"), (&controller.peer, "STRIPEWL")]
+    {
+        let mut socket = connect(door.address())?;
+        socket.write_all(opening.as_bytes())?;
+        assert_eq!(read_until_closed(socket)?.first(), Some(&ALERT), "at {door}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mismatch_is_explained() -> Result<()> {
+    let (papers, others) = (Papers::naming("127.0.0.1")?, Papers::naming("127.0.0.1")?);
+    let (secured, plain) = (papers.cluster()?, Cluster::start(small_plan())?);
+    for (cluster, flags, advice) in [
+        (&secured, String::new(), "it speaks TLS and this end does not"),
+        (&secured, others.flags(), "check --tls-ca here"),
+        (&secured, papers.flags(), "cluster secret differs"),
+        (&plain, papers.flags(), "both ends must speak TLS"),
+    ] {
+        let controller = &cluster.seat(Part::Controller(0)).peer;
+        for command in ["node --listen 0", "status"] {
+            let words = format!("{command} --controller {controller} {flags}");
+            expect_failure(stripewell(&words), advice)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn up_passes_its_papers_on_and_checks_the_name() -> Result<()> {
+    let ports = Port::reserve_run(3)?;
+    let up = |papers: &Papers| {
+        let (port, dir, flags) = (ports[0].number(), papers.path("up"), papers.flags());
+        stripewell(&format!("up --nodes 3 --code 2+1 --port {port} --dir {dir} {flags}"))
+    };
+    let misnamed = Papers::naming("elsewhere.example")?;
+    expect_failure(up(&misnamed), "not valid for name")?;
+
+    let papers = Papers::naming("127.0.0.1")?;
+    let run = Run::start(up(&papers))?;
+    run.wait_for("Ctrl-C")?;
+    let mut client = papers.client(&ports[2].to_string())?;
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["SET", &key, "1"])?, "OK");
+    Ok(())
+}

@@ -1,0 +1,168 @@
+//! `up`, as a newcomer uses it.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use torture::rig::{Operator, PATIENCE, Port, wait_for};
+
+use crate::client::Client;
+use crate::program::{BINARY, Run, expect_failure, redis_cli, stripewell};
+
+const SMALL: &str = "--nodes 3 --code 2+1";
+
+struct Up {
+    run: Run,
+    summary: String,
+}
+
+impl Up {
+    fn start(ports: &[Port], dir: &Path, flags: &str) -> Result<Self> {
+        let run = Run::start(Self::command(ports, dir, flags))?;
+        Ok(Self { summary: run.wait_for("Ctrl-C")?, run })
+    }
+
+    fn command(ports: &[Port], dir: &Path, flags: &str) -> std::process::Command {
+        stripewell(&format!("up --port {} --dir {} {flags}", ports[0].number(), dir.display()))
+    }
+
+    fn children(&self) -> Result<Vec<i32>> {
+        let processes = std::fs::read_dir("/proc")?.flatten();
+        let pids = processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let up = self.run.process.id().to_string();
+        Ok(pids.filter(|&pid| state_and_parent(pid).is_some_and(|it| it.1 == up)).collect())
+    }
+}
+
+fn state_and_parent(pid: i32) -> Option<(String, String)> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ').map(str::to_owned);
+    fields.next().zip(fields.next())
+}
+
+fn pid_of(node: &Port) -> Result<Pid> {
+    let info = Client::connect(node.address())?.call(&["INFO", "server"])?;
+    let pid = info.lines().find_map(|line| line.strip_prefix("process_id:"));
+    Pid::from_raw(pid.context("INFO has no process_id")?.parse()?).context("a pid is above 0")
+}
+
+fn wait_for_status(at: &Port, holds: impl Fn(&serde_json::Value) -> bool) -> Result<()> {
+    let operator = Operator { binary: BINARY.into(), env: Vec::new() };
+    wait_for("the status to change", PATIENCE, || {
+        let status = operator.status(&at.to_string())?;
+        ensure!(holds(&status), "it is {}: {}", status["health"], status["summary"]);
+        Ok(())
+    })
+}
+
+#[test]
+fn keys_written_with_redis_cli_outlive_two_nodes() -> Result<()> {
+    let (ports, dir) = (Port::reserve_run(8)?, TempDir::new()?);
+    let up = Up::start(&ports, dir.path(), "")?;
+    let values: Vec<_> = (0..500).map(|number| format!("{number:x}").repeat(1 + number)).collect();
+    let sets = values.iter().enumerate().map(|(key, value)| format!("SET key:{key} {value}"));
+    assert_eq!(redis_cli(ports[0].number(), &[], &Vec::from_iter(sets))?, ["OK"; 500]);
+
+    for node in [2, 5] {
+        let pid = pid_of(&ports[node])?;
+        assert!(up.summary.contains(&format!("{}  pid {pid}", ports[node])), "{}", up.summary);
+        kill_process(pid, Signal::KILL)?;
+        up.run.wait_for(&format!("node{node} (pid {pid}) was killed"))?;
+    }
+
+    // redis-cli does not try again when it is sent to a dead node.
+    let mut survivors = [0, 1, 3, 4, 6, 7].iter().map(|&node| &ports[node]);
+    survivors.try_for_each(|survivor| wait_to_forget(survivor, [&ports[2], &ports[5]]))?;
+    let gets: Vec<_> = (0..500).map(|key| format!("GET key:{key}")).collect();
+    assert_eq!(redis_cli(ports[0].number(), &[], &gets)?, values);
+    wait_for_status(&ports[0], |status| status["health"] == "protected")?;
+    assert_eq!(redis_cli(ports[0].number(), &[], &gets)?, values);
+    Ok(())
+}
+
+fn wait_to_forget(survivor: &Port, dead: [&Port; 2]) -> Result<()> {
+    wait_for("the dead nodes' slots to move", PATIENCE, || {
+        let slots = Client::connect(survivor.address())?.call(&["CLUSTER", "SLOTS"])?;
+        ensure!(dead.iter().all(|port| !slots.contains(&format!("Integer({})", port.number()))));
+        Ok(())
+    })
+}
+
+#[test]
+fn children_end_with_up_however_it_ends() -> Result<()> {
+    for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {
+        let (ports, dir) = (Port::reserve_run(3)?, TempDir::new()?);
+        let mut up = Up::start(&ports, dir.path(), SMALL)?;
+        let children = up.children()?;
+        assert_eq!(children.len(), 4);
+        kill_process(pid_of(&ports[1])?, Signal::STOP)?;
+
+        up.run.process.signal(signal);
+        assert_eq!(up.run.finish()?.success(), [Signal::INT, Signal::TERM].contains(&signal));
+        wait_for("the children to end", PATIENCE, || {
+            let lives = |&pid: &i32| state_and_parent(pid).is_some_and(|it| it.0 != "Z");
+            ensure!(!children.iter().any(lives), "some outlived {signal:?}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_folder_serves_one_cluster_at_a_time_and_each_starts_empty() -> Result<()> {
+    let (ports, dir) = (Port::reserve_run(6)?, TempDir::new()?);
+    let mut first = Up::start(&ports, dir.path(), SMALL)?;
+    assert_eq!(redis_cli(ports[0].number(), &[], &["SET a 1".into()])?, ["OK"]);
+    expect_failure(Up::command(&ports[3..], dir.path(), SMALL), "another `up` is using it")?;
+    first.run.process.signal(Signal::TERM);
+    first.run.finish()?;
+
+    let _second = Up::start(&ports, dir.path(), SMALL)?;
+    assert_eq!(redis_cli(ports[0].number(), &[], &["INCR a".into()])?, ["1"]);
+    Ok(())
+}
+
+#[test]
+fn clusters_at_neighbouring_ports_keep_apart() -> Result<()> {
+    let (ports, dir) = (Port::reserve_run(6)?, TempDir::new()?);
+    let _low = Up::start(&ports, &dir.path().join("low"), SMALL)?;
+    let _high = Up::start(&ports[3..], &dir.path().join("high"), SMALL)?;
+    for first in [&ports[0], &ports[3]] {
+        assert_eq!(redis_cli(first.number(), &[], &["INCR a".into()])?, ["1"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_suggested_command_adds_a_node() -> Result<()> {
+    let (ports, dir) = (Port::reserve_run(4)?, TempDir::new()?);
+    let up = Up::start(&ports, dir.path(), SMALL)?;
+    let (_, suggestion) = up.summary.split_once("Add a node\n").context("none is suggested")?;
+    let (_program, words) = suggestion.trim().split_once(' ').context("it is a command")?;
+    let _node = Run::start(stripewell(words.lines().next().unwrap_or_default()))?;
+    wait_for_status(&ports[0], |status| status["nodes"].as_array().map(Vec::len) == Some(4))
+}
+
+#[test]
+fn what_cannot_work_is_refused_at_once() -> Result<()> {
+    let (ports, dir) = (Port::reserve_run(8)?, TempDir::new()?);
+    let up = |flags| Up::command(&ports, dir.path(), flags);
+    expect_failure(up("--nodes 5"), "raise --nodes to 6")?;
+    expect_failure(up("--nodes-per-host 2"), "raise --nodes to 12")?;
+    expect_failure(up("--racks 2"), "raise --racks")?;
+    expect_failure(up("--stripes 5000"), "--stripes must be")?;
+    expect_failure(stripewell("up --port 65530"), "lower --port")?;
+    let _squatter = TcpListener::bind(ports[5].address())?;
+    expect_failure(up(""), &format!("{} is in use", ports[5])).map(drop)
+}
+
+#[test]
+fn a_map_that_up_did_not_make_is_left_alone() -> Result<()> {
+    let (ports, dir) = (Port::reserve_run(3)?, TempDir::new()?);
+    std::fs::create_dir(dir.path().join("map"))?;
+    expect_failure(Up::command(&ports, dir.path(), SMALL), "choose another --dir")?;
+    assert!(dir.path().join("map").exists());
+    Ok(())
+}
