@@ -18,6 +18,8 @@ pub enum Touch {
     Read(u64),
     /// This key was written or removed.
     Changed(u64),
+    /// This key was removed because it had expired.
+    Expired(u64),
     /// The answer depends on every key.
     ReadAll,
     /// Every key was removed.

@@ -3,6 +3,25 @@ named! {
     Rare {
         // The stripe.
         CutUndidDeltas = "cut-undid-deltas",
+        FormerOwnerRefused = "former-owner-refused",
+        FormerParityIgnored = "former-parity-ignored",
+        TakeoverRestarted = "takeover-restarted",
+        AskedDuringTakeover = "asked-during-takeover",
+        AnswerOutlivedScratch = "answer-outlived-scratch",
+        RolledBack = "rolled-back",
+        DecodeRestarted = "decode-restarted",
+        DecodeRetried = "decode-retried",
+        SeveralLanesSolved = "several-lanes-solved",
+        DecodedPageUnsound = "decoded-page-unsound",
+        DataPageDamaged = "data-page-damaged",
+        ParityPageCorrected = "parity-page-corrected",
+        FoldedAhead = "folded-ahead",
+        JoinedWithUnsavedWrites = "joined-with-unsaved-writes",
+        HandedOver = "handed-over",
+        HandoverMissed = "handover-missed",
+        WritesRetracted = "writes-retracted",
+        RoomRefused = "room-refused",
+        RoomReleased = "room-released",
 
         // The node.
         FrameRepeated = "frame-repeated",

@@ -1,0 +1,102 @@
+//! The sizes of things, and runs of pages.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// The sizes of things. All holders of a stripe must agree on them.
+#[derive(Clone, Copy, Debug)]
+pub struct Geometry {
+    /// A page, the unit that is checksummed and that may be absent, has 2 to this power bytes.
+    pub page_shift: u32,
+    /// The most that a lane holds.
+    pub capacity_bytes: u32,
+    /// How many pages are decoded at once for a client that waits.
+    pub urgent_pages: u32,
+    /// How many pages are decoded, folded or scrubbed at once in the background: 64 at most.
+    pub bulk_pages: u32,
+    /// The least room that a lane claims ahead of its length.
+    pub claim_bytes: u32,
+    /// A lane with more unsaved than this takes no further write.
+    pub unsaved_bytes: usize,
+    /// The most that one transaction changes.
+    pub delta_bytes: usize,
+}
+
+impl Geometry {
+    /// For real machines.
+    pub const REAL: Self = Self {
+        page_shift: 10,
+        capacity_bytes: u32::MAX - (1 << 20) + 1,
+        urgent_pages: 4,
+        bulk_pages: 64,
+        claim_bytes: 64 << 10,
+        unsaved_bytes: 512 << 10,
+        delta_bytes: 32 << 20,
+    };
+
+    /// So small that a few keys reach every limit.
+    pub const MINIATURE: Self = Self {
+        page_shift: 6,
+        capacity_bytes: 1 << 20,
+        urgent_pages: 2,
+        bulk_pages: 4,
+        claim_bytes: 256,
+        unsaved_bytes: 2 << 10,
+        delta_bytes: 1 << 20,
+    };
+
+    pub(crate) fn page_bytes(&self) -> usize {
+        1 << self.page_shift
+    }
+
+    /// How many pages it takes to hold `length` bytes.
+    pub(crate) fn page_count(&self, length: u32) -> u32 {
+        length.div_ceil(1 << self.page_shift)
+    }
+
+    /// The pages that some bytes lie on.
+    pub(crate) fn pages_of(&self, offset: u32, length: u32) -> Range<u32> {
+        if length == 0 { 0..0 } else { offset >> self.page_shift..self.page_count(offset + length) }
+    }
+
+    pub(crate) fn bytes_of(&self, pages: u32) -> u64 {
+        u64::from(pages) << self.page_shift
+    }
+}
+
+/// A run of at most 64 pages, so that a `u64` can have a bit for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub(crate) first: u32,
+    pub(crate) count: u32,
+}
+
+impl Span {
+    /// The aligned span of `count` pages that has `page` in it.
+    pub(crate) fn around(page: u32, count: u32) -> Self {
+        Self { first: page - page % count, count }
+    }
+
+    pub(crate) fn page(page: u32) -> Self {
+        Self { first: page, count: 1 }
+    }
+
+    pub(crate) fn end(self) -> u32 {
+        self.first + self.count
+    }
+
+    pub(crate) fn pages(self) -> Range<u32> {
+        self.first..self.end()
+    }
+
+    /// The bit that stands for `page` in a mask of this span, or none if it lies outside.
+    pub(crate) fn bit(self, page: u32) -> u64 {
+        if self.pages().contains(&page) { 1 << (page - self.first) } else { 0 }
+    }
+
+    /// The pages whose bits are set.
+    pub(crate) fn pages_in(self, mask: u64) -> impl Iterator<Item = u32> {
+        self.pages().filter(move |&page| mask & self.bit(page) != 0)
+    }
+}

@@ -1,0 +1,86 @@
+//! What owners and parities say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Epoch;
+use crate::geometry::Span;
+use crate::pages::Image;
+
+/// How many deltas a data lane has had, under all its owners.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position(pub u64);
+
+/// A message between two holders of one stripe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message<'a> {
+    /// From an owner, to a parity or to the copy of its lane.
+    Down(#[serde(borrow)] Down<'a>),
+    /// The other way.
+    Up(#[serde(borrow)] Up<'a>),
+}
+
+/// The stream from an owner to one of its followers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Down<'a> {
+    /// The next change to the lane, which leaves it `length` bytes long.
+    Delta {
+        position: Position,
+        stable: Position,
+        length: u32,
+        #[serde(with = "serde_bytes")]
+        extents: &'a [u8],
+    },
+    /// Every follower holds all up to here.
+    Mark { stable: Position },
+    /// Refuse all earlier owners, and tell your position.
+    Fence { epoch: Epoch },
+    /// Undo all above `cut`.
+    Cut { epoch: Epoch, cut: Position },
+    /// To a new follower: deltas go on from here.
+    Join { position: Position, length: u32 },
+    /// To a new follower: pages that it lacks.
+    Fold(#[serde(borrow)] Image<'a>),
+    /// It has every page, and no cut can undo what they show.
+    Folded,
+    /// Say so, if I am still the owner.
+    Confirm { round: u64 },
+    /// Send me the residual of these pages.
+    Decode { request: u64, epoch: Epoch, span: Span, urgent: bool },
+    /// The pages that were asked for. Those that are absent show as zeros.
+    Answer {
+        scratch: u64,
+        absent: u64,
+        #[serde(borrow)]
+        image: Image<'a>,
+    },
+    /// Keep room for a lane this long, and no longer.
+    Claim { bytes: u32 },
+    /// To the heir of a planned move: all is saved, and no earlier owner still reads.
+    Handover,
+}
+
+/// From a follower to an owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Up<'a> {
+    /// I hold all up to here.
+    Held { position: Position },
+    /// The reply to [`Down::Fence`].
+    Fenced { epoch: Epoch, position: Position },
+    /// The reply to [`Down::Cut`], with the lane's length there.
+    CutDone { epoch: Epoch, length: u32 },
+    /// The reply to [`Down::Confirm`].
+    Confirmed { round: u64 },
+    /// Show me these pages, within your stream.
+    Ask { scratch: u64, span: Span, urgent: bool },
+    /// The reply to [`Down::Decode`]: the parity's pages less every lane that showed its own.
+    Residual {
+        request: u64,
+        epoch: Epoch,
+        /// For each data lane, the pages that it could not show.
+        absent: Vec<u64>,
+        #[serde(borrow)]
+        image: Image<'a>,
+    },
+    /// The reply to [`Down::Claim`], which may be less than was claimed.
+    Granted { bytes: u32 },
+}

@@ -1,0 +1,135 @@
+//! Filling a new follower, which starts from zeros.
+//!
+//! Each page is sent once, as a delta from zero: ahead of the first write that touches it, or else
+//! in the background. So a new follower holds every write that is saved after it joins.
+
+use probes::{Rare, Rule, keeps, reach};
+
+use super::{Credit, Follower, Owner};
+use crate::geometry::Span;
+use crate::message::Down;
+use crate::page_set::PageSet;
+use crate::{Member, Message, Port, Position};
+
+pub struct Folding {
+    unfolded: PageSet,
+    /// The background sweep goes on from this page.
+    cursor: u32,
+    /// The lane's position when a page was last folded.
+    last_fold: Position,
+}
+
+impl Folding {
+    pub fn pages_left(&self) -> u32 {
+        self.unfolded.count()
+    }
+}
+
+impl Owner {
+    /// Makes the followers those of the roster.
+    pub(super) fn open_streams(&mut self, port: &mut dyn Port) {
+        let members: Vec<Member> = self.roster.followers(self.place).collect();
+        self.followers.retain(|follower| members.iter().any(|m| m.seat == follower.seat));
+        for member in members {
+            if self.follower(member.seat).is_none() {
+                self.open_stream(member, port);
+            }
+        }
+        self.settle();
+    }
+
+    /// No parity becomes whole without this lane's folds. So one that is whole and new to this
+    /// owner has been there all along, and stands where the owner begins.
+    fn open_stream(&mut self, Member { seat, whole }: Member, port: &mut dyn Port) {
+        let (position, length) = (self.position(), self.length);
+        let folding = (!whole).then(|| Folding {
+            unfolded: PageSet::below(self.pages.geometry().page_count(length)),
+            cursor: 0,
+            last_fold: position,
+        });
+        self.followers.push(Follower {
+            seat,
+            held: self.stable(),
+            marked: self.stable(),
+            confirmed_round: self.round_sent,
+            credit: Credit::for_length(length),
+            folding,
+        });
+        if whole {
+            return;
+        }
+        let mut pages = Vec::new();
+        for unsaved in self.tail.above(self.stable()) {
+            reach(Rare::JoinedWithUnsavedWrites);
+            self.list_pages(&unsaved.extents, &mut pages);
+        }
+        pages.retain(|&page| self.verify(page, port));
+        self.fold_ahead(&pages, port);
+        port.send(seat, &Message::Down(Down::Join { position, length }));
+    }
+
+    pub(super) fn is_folding(&self) -> bool {
+        self.followers.iter().any(|follower| follower.folding.is_some())
+    }
+
+    /// Folds pages that have just been verified into every follower that lacks them.
+    pub(super) fn fold_ahead(&mut self, pages: &[u32], port: &mut dyn Port) {
+        let position = self.position();
+        for follower in &mut self.followers {
+            let Some(folding) = &mut follower.folding else { continue };
+            for &page in pages {
+                if folding.unfolded.contains(page) {
+                    reach(Rare::FoldedAhead);
+                    folding.unfolded.remove(page);
+                    folding.last_fold = position;
+                    self.repaired_pages += 1;
+                    let image = self.pages.image(Span::page(page));
+                    port.send(follower.seat, &Message::Down(Down::Fold(image)));
+                }
+            }
+        }
+    }
+
+    pub(super) fn fold_some(&mut self, port: &mut dyn Port) {
+        for follower in 0..self.followers.len() {
+            while port.has_bandwidth(self.followers[follower].seat) && self.fold_run(follower, port)
+            {
+            }
+        }
+        self.finish_folds(port);
+    }
+
+    /// Folds the next run of pages, unless it has yet to be decoded.
+    fn fold_run(&mut self, follower: usize, port: &mut dyn Port) -> bool {
+        let Some(mut folding) = self.followers[follower].folding.take() else { return false };
+        let first = folding.unfolded.next(folding.cursor).unwrap_or(folding.cursor);
+        let run = (first..first + self.pages.geometry().bulk_pages)
+            .take_while(|&page| folding.unfolded.contains(page) && self.verify(page, port));
+        let span = Span { first, count: run.count() as u32 };
+        if span.count > 0 {
+            span.pages().for_each(|page| folding.unfolded.remove(page));
+            folding.last_fold = self.position();
+            self.repaired_pages += span.count;
+            let fold = Message::Down(Down::Fold(self.pages.image(span)));
+            port.send_bulk(self.followers[follower].seat, &fold);
+        }
+        folding.cursor = span.end();
+        self.followers[follower].folding = Some(folding);
+        span.count > 0
+    }
+
+    /// A fold shows unsaved writes, which its receiver could not undo at a cut. So it is told that
+    /// it has the lane only once those are saved. [whole-when-stable]
+    pub(super) fn finish_folds(&mut self, port: &mut dyn Port) {
+        let stable = self.stable();
+        let finished = |folding: &mut Folding| {
+            let saved = folding.last_fold <= stable || !keeps(Rule::WholeWhenStable);
+            folding.unfolded.is_empty() && saved
+        };
+        for follower in &mut self.followers {
+            if follower.folding.take_if(finished).is_some() {
+                port.send(follower.seat, &Message::Down(Down::Folded));
+            }
+        }
+    }
+}

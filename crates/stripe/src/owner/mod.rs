@@ -1,0 +1,318 @@
+//! The holder of a data lane.
+
+mod credit;
+mod decode;
+mod fold;
+mod takeover;
+mod transaction;
+mod write;
+
+use std::collections::VecDeque;
+
+use probes::{Rare, Rule, keeps, reach};
+
+use self::credit::Credit;
+use self::decode::Decodes;
+use self::fold::Folding;
+use self::takeover::Takeover;
+pub use self::transaction::{Care, Draft, Obstacle, Transaction};
+pub use self::write::Ticket;
+use crate::delta::Tail;
+use crate::geometry::Span;
+use crate::message::{Down, Up};
+use crate::page_set::PageSet;
+use crate::pages::Pages;
+use crate::{Geometry, Message, Parity, Port, Position, Roster, Seat};
+
+/// A data lane: its bytes, and the streams that keep its followers up with them.
+pub struct Owner {
+    place: u8,
+    roster: Roster,
+    phase: Phase,
+    pages: Pages,
+    length: u32,
+    /// Pages that have yet to be decoded. They read as zeros here, and nothing may touch them.
+    absent: PageSet,
+    tail: Tail,
+    /// No delta up to here is to be retracted again.
+    retracted: Position,
+    followers: Vec<Follower>,
+    /// Rounds of confirmation: the latest that was sent, and the latest that a read waits for.
+    round_sent: u64,
+    round_wanted: u64,
+    /// The length that this node has set room aside for.
+    reserved_bytes: u32,
+    /// Whether the last attempt to get more room, here or at a follower, fell short.
+    room_refused: bool,
+    decodes: Decodes,
+    /// Questions that wait for the takeover to end, or for bandwidth.
+    asks: VecDeque<Ask>,
+    repaired_pages: u32,
+    damaged_pages: u64,
+}
+
+enum Phase {
+    TakingOver(Takeover),
+    Serving {
+        /// Whether the former owner has said that no earlier owner still reads.
+        handed_over: bool,
+    },
+    /// The map has given the lane to `heir`. What is unsaved may still be saved.
+    Retiring {
+        heir: Seat,
+    },
+    Retired,
+}
+
+/// One who gets every delta: a parity, or the copy for a planned move.
+struct Follower {
+    seat: Seat,
+    held: Position,
+    /// The stable mark that it was last told.
+    marked: Position,
+    confirmed_round: u64,
+    credit: Credit,
+    folding: Option<Folding>,
+}
+
+/// A parity's request to be shown some pages.
+struct Ask {
+    parity: Seat,
+    scratch: u64,
+    span: Span,
+    urgent: bool,
+}
+
+impl Owner {
+    /// An empty lane, at the start of its history.
+    pub fn empty(geometry: Geometry, place: u8, roster: Roster, port: &mut dyn Port) -> Self {
+        let mut owner = Self::new(geometry, place, roster, Phase::Serving { handed_over: false });
+        owner.open_streams(port);
+        owner
+    }
+
+    /// A lane whose former owner is gone, and all its pages with it.
+    pub fn take_over(geometry: Geometry, place: u8, roster: Roster, port: &mut dyn Port) -> Self {
+        let mut owner = Self::new(geometry, place, roster, Phase::TakingOver(Takeover::new(None)));
+        owner.fence(port);
+        owner
+    }
+
+    /// A lane that has moved here, into `copy`. It waits for the former owner to hand over, or
+    /// for [`Self::stop_waiting`].
+    pub fn inherit(geometry: Geometry, place: u8, roster: Roster, copy: Parity) -> Self {
+        Self::new(geometry, place, roster, Phase::TakingOver(Takeover::new(Some(copy))))
+    }
+
+    fn new(geometry: Geometry, place: u8, roster: Roster, phase: Phase) -> Self {
+        Self {
+            place,
+            roster,
+            phase,
+            pages: Pages::new(geometry),
+            length: 0,
+            absent: PageSet::default(),
+            tail: Tail::default(),
+            retracted: Position::default(),
+            followers: Vec::new(),
+            round_sent: 0,
+            round_wanted: 0,
+            reserved_bytes: 0,
+            room_refused: false,
+            decodes: Decodes::default(),
+            asks: VecDeque::new(),
+            repaired_pages: 0,
+            damaged_pages: 0,
+        }
+    }
+
+    /// The stripe has a new roster, in which this is still the lane's owner.
+    pub fn handle_roster(&mut self, roster: Roster, port: &mut dyn Port) {
+        self.roster = roster;
+        match self.phase {
+            Phase::TakingOver(_) => self.restart_takeover(port),
+            Phase::Serving { .. } => {
+                self.open_streams(port);
+                self.restart_decodes(port);
+            }
+            Phase::Retiring { .. } | Phase::Retired => {}
+        }
+    }
+
+    /// Takes the next message from another holder.
+    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
+        let message = match message {
+            Message::Up(message) => message,
+            Message::Down(message) => return self.handle_predecessor(from, message, port),
+        };
+        match message {
+            Up::Held { position } => self.handle_held(from, position),
+            Up::Confirmed { round } => self.handle_confirmed(from, round),
+            Up::Granted { bytes } => self.handle_granted(from, bytes),
+            Up::Fenced { epoch, position } => self.handle_fenced(from, epoch, position, port),
+            Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, port),
+            Up::Ask { scratch, span, urgent } => {
+                self.handle_ask(Ask { parity: from, scratch, span, urgent }, port);
+            }
+            Up::Residual { request, epoch, absent, image } => {
+                self.handle_residual(from, request, epoch, absent, image, port);
+            }
+        }
+    }
+
+    /// Sends what is best gathered over a turn of the loop.
+    pub fn flush(&mut self, port: &mut dyn Port) {
+        self.send_confirm(port);
+        self.finish_folds(port);
+    }
+
+    /// Passes the stable mark on, tries again what failed, and gives memory back. Call it now
+    /// and then.
+    pub fn tick(&mut self, port: &mut dyn Port) {
+        if self.is_serving() {
+            self.send_marks(port);
+            self.revive_decodes(port);
+            self.release_room(port);
+            self.pages.fit(self.length);
+            self.tail.tidy();
+        }
+    }
+
+    /// Sends background pages, for as long as the port has bandwidth.
+    pub fn send_bulk(&mut self, port: &mut dyn Port) {
+        if self.is_serving() {
+            self.answer_asks(port);
+            self.fold_some(port);
+        }
+    }
+
+    /// Whether there are pages to decode, fold or show.
+    pub fn has_background_work(&self) -> bool {
+        !self.asks.is_empty() || self.unrepaired_bytes() > 0
+    }
+
+    /// Whether it takes transactions.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.phase, Phase::Serving { .. })
+    }
+
+    /// Whether its former owner has said that no earlier owner still reads.
+    pub fn was_handed_over(&self) -> bool {
+        matches!(self.phase, Phase::Serving { handed_over: true })
+    }
+
+    /// Whether it serves, and has every page.
+    pub fn is_whole(&self) -> bool {
+        self.is_serving() && self.absent.is_empty()
+    }
+
+    /// Its length.
+    pub fn length(&self) -> u32 {
+        self.length
+    }
+
+    /// Its bytes. Absent pages show as zeros.
+    pub fn bytes(&self) -> &[u8] {
+        &self.pages.bytes()[..self.length as usize]
+    }
+
+    /// The memory that its pages take, once all are present.
+    pub fn page_bytes(&self) -> u64 {
+        self.pages.size_bytes()
+    }
+
+    /// The memory that its unsaved deltas and residuals take.
+    pub fn buffer_bytes(&self) -> usize {
+        self.tail.bytes() + self.decodes.size_bytes()
+    }
+
+    /// How much it has yet to decode and to fold.
+    pub fn unrepaired_bytes(&self) -> u64 {
+        let foldings = self.followers.iter().filter_map(|follower| follower.folding.as_ref());
+        let pages = self.absent.count() + foldings.map(Folding::pages_left).sum::<u32>();
+        self.pages.geometry().bytes_of(pages)
+    }
+
+    /// How much it has decoded and folded since the last call.
+    pub fn take_repaired_bytes(&mut self) -> u64 {
+        self.pages.geometry().bytes_of(std::mem::take(&mut self.repaired_pages))
+    }
+
+    /// How many pages have failed their checksums since the last call.
+    pub fn take_damaged_pages(&mut self) -> u64 {
+        std::mem::take(&mut self.damaged_pages)
+    }
+
+    /// Flips one bit, as failing memory would, if the lane is whole and has one.
+    pub fn flip_bit(&mut self, bit: u64) -> bool {
+        self.is_whole() && self.pages.flip_bit(self.length, bit).is_some()
+    }
+
+    fn follower(&mut self, seat: Seat) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.seat == seat)
+    }
+
+    /// Whether a page matches its checksum. [check-pages]
+    fn is_sound(&self, page: u32) -> bool {
+        self.pages.is_sound(self.place, self.pages.image(Span::page(page)))
+            || !keeps(Rule::CheckPages)
+    }
+
+    /// Whether a page is present and sound. One that is not sound is given up, and decoded again.
+    fn verify(&mut self, page: u32, port: &mut dyn Port) -> bool {
+        if self.absent.contains(page) {
+            return false;
+        }
+        if self.is_sound(page) {
+            return true;
+        }
+        reach(Rare::DataPageDamaged);
+        self.damaged_pages += 1;
+        self.pages.clear(page);
+        if page < self.pages.geometry().page_count(self.length) {
+            self.absent.insert(page);
+            self.demand(page..page + 1, port);
+        }
+        false
+    }
+
+    /// A question that cannot be answered yet is set aside: it must not hold up its link.
+    fn handle_ask(&mut self, ask: Ask, port: &mut dyn Port) {
+        match self.phase {
+            Phase::Serving { .. } if ask.urgent => self.answer(&ask, port),
+            Phase::Serving { .. } => self.asks.push_back(ask),
+            Phase::TakingOver(_) => {
+                reach(Rare::AskedDuringTakeover);
+                self.asks.push_back(ask);
+            }
+            Phase::Retiring { .. } | Phase::Retired => {}
+        }
+    }
+
+    fn answer_asks(&mut self, port: &mut dyn Port) {
+        for _ in 0..self.asks.len() {
+            let Some(ask) = self.asks.pop_front() else { break };
+            if ask.urgent || self.follower(ask.parity).is_none() || port.has_bandwidth(ask.parity) {
+                self.answer(&ask, port);
+            } else {
+                self.asks.push_back(ask);
+            }
+        }
+    }
+
+    /// Shows pages only to a parity that has had every delta in them. [answer-in-stream]
+    fn answer(&mut self, ask: &Ask, port: &mut dyn Port) {
+        if self.follower(ask.parity).is_none() && keeps(Rule::AnswerInStream) {
+            return reach(Rare::FormerParityIgnored);
+        }
+        let lacking = ask.span.pages().filter(|&page| !self.verify(page, port));
+        let absent = lacking.fold(0, |mask, page| mask | ask.span.bit(page));
+        let image = self.pages.image(ask.span);
+        let answer = Message::Down(Down::Answer { scratch: ask.scratch, absent, image });
+        if ask.urgent {
+            port.send(ask.parity, &answer)
+        } else {
+            port.send_bulk(ask.parity, &answer)
+        }
+    }
+}

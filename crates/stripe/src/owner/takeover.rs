@@ -1,0 +1,182 @@
+//! How a lane changes owner.
+//!
+//! The new owner fences the old at every whole parity, and each tells its position. Nothing above
+//! the lowest was saved, so that is the cut: each parity undoes back to it, and then the stripe is
+//! of one piece again. A planned move is the same, with the heir's own copy as one more voice.
+
+use probes::{Rare, Rule, keeps, reach};
+
+use super::{Owner, Phase};
+use crate::delta::Tail;
+use crate::message::Down;
+use crate::page_set::PageSet;
+use crate::{Epoch, Message, Parity, Port, Position, Seat};
+
+pub struct Takeover {
+    step: Step,
+    /// The parities that have yet to answer this step.
+    awaited: Vec<Seat>,
+    /// The lane's pages, if it was moved here.
+    copy: Option<Box<Parity>>,
+    handed_over: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    /// The copy still follows the former owner, which is saving its last writes.
+    Waiting,
+    Fencing {
+        lowest: Option<Position>,
+    },
+    Cutting {
+        cut: Position,
+    },
+}
+
+impl Takeover {
+    pub fn new(copy: Option<Parity>) -> Self {
+        let copy = copy.map(Box::new);
+        Self { step: Step::Waiting, awaited: Vec::new(), copy, handed_over: false }
+    }
+
+    /// Whether this is the answer that was awaited from `parity`.
+    fn hears(&mut self, parity: Seat) -> bool {
+        let before = self.awaited.len();
+        self.awaited.retain(|&seat| seat != parity);
+        self.awaited.len() < before
+    }
+}
+
+impl Owner {
+    /// Takes no more transactions, if the lane has gone to one of its followers, and tells whether
+    /// it has. What is unsaved goes on being saved until the heir fences it.
+    pub fn retire(&mut self, heir: Seat) -> bool {
+        let planned = self.is_serving() && self.follower(heir).is_some();
+        if planned {
+            self.phase = Phase::Retiring { heir };
+            self.asks.clear();
+        }
+        planned
+    }
+
+    /// Lets the heir write at once, if all is saved and confirmed, and tells whether it has been
+    /// told. Call it only once the leases of all earlier owners have run out.
+    pub fn hand_over(&mut self, port: &mut dyn Port) -> bool {
+        let all = super::Ticket { position: self.position(), round: self.round_wanted };
+        if let (Phase::Retiring { heir }, true) = (&self.phase, self.honours(all)) {
+            port.send(*heir, &Message::Down(Down::Handover));
+            self.phase = Phase::Retired;
+        }
+        matches!(self.phase, Phase::Retired)
+    }
+
+    /// Takes the lane from a former owner that has not handed it over.
+    pub fn stop_waiting(&mut self, port: &mut dyn Port) {
+        if let Phase::TakingOver(Takeover { step: Step::Waiting, .. }) = self.phase {
+            reach(Rare::HandoverMissed);
+            self.fence(port);
+        }
+    }
+
+    pub(super) fn handle_predecessor(
+        &mut self,
+        from: Seat,
+        message: Down<'_>,
+        port: &mut dyn Port,
+    ) {
+        let Phase::TakingOver(takeover) = &mut self.phase else { return };
+        let (Step::Waiting, Some(copy)) = (takeover.step, &mut takeover.copy) else { return };
+        if let Down::Handover = message {
+            reach(Rare::HandedOver);
+            takeover.handed_over = true;
+            self.fence(port);
+        } else {
+            copy.handle_message(from, Message::Down(message), port);
+            copy.flush(port);
+        }
+    }
+
+    /// The set of whole parities may have changed, so the answers so far count for nothing.
+    pub(super) fn restart_takeover(&mut self, port: &mut dyn Port) {
+        if !matches!(self.phase, Phase::TakingOver(Takeover { step: Step::Waiting, .. })) {
+            reach(Rare::TakeoverRestarted);
+            self.fence(port);
+        }
+    }
+
+    pub(super) fn fence(&mut self, port: &mut dyn Port) {
+        let Phase::TakingOver(takeover) = &self.phase else { return };
+        let lowest = takeover.copy.as_ref().map(|copy| copy.position(self.place.into()));
+        let epoch = self.roster.epoch;
+        self.begin_step(Step::Fencing { lowest }, Down::Fence { epoch }, port);
+        if let (Some(cut), 0) = (lowest, self.roster.whole_parities().count()) {
+            self.serve(cut, None, port);
+        }
+    }
+
+    pub(super) fn handle_fenced(
+        &mut self,
+        from: Seat,
+        epoch: Epoch,
+        position: Position,
+        port: &mut dyn Port,
+    ) {
+        let Phase::TakingOver(takeover) = &mut self.phase else { return };
+        let Step::Fencing { lowest } = takeover.step else { return };
+        if epoch != self.roster.epoch || !takeover.hears(from) {
+            return;
+        }
+        let cut = lowest.map_or(position, |lowest| lowest.min(position));
+        takeover.step = Step::Fencing { lowest: Some(cut) };
+        if takeover.awaited.is_empty() {
+            self.begin_step(Step::Cutting { cut }, Down::Cut { epoch, cut }, port);
+        }
+    }
+
+    /// Serves only once all have undone. Otherwise a second takeover could find deltas of two
+    /// owners at one position. [cut-confirmed]
+    pub(super) fn handle_cut_done(
+        &mut self,
+        from: Seat,
+        epoch: Epoch,
+        length: u32,
+        port: &mut dyn Port,
+    ) {
+        let Phase::TakingOver(takeover) = &mut self.phase else { return };
+        let Step::Cutting { cut } = takeover.step else { return };
+        if epoch != self.roster.epoch || !takeover.hears(from) {
+            return;
+        }
+        if takeover.awaited.is_empty() || !keeps(Rule::CutConfirmed) {
+            self.serve(cut, Some(length), port);
+        }
+    }
+
+    fn begin_step(&mut self, step: Step, message: Down<'_>, port: &mut dyn Port) {
+        let Phase::TakingOver(takeover) = &mut self.phase else { return };
+        takeover.step = step;
+        takeover.awaited = self.roster.whole_parities().collect();
+        let message = Message::Down(message);
+        takeover.awaited.iter().for_each(|&parity| port.send(parity, &message));
+    }
+
+    /// `length` is the lane's at the cut, as the parities have it.
+    fn serve(&mut self, cut: Position, length: Option<u32>, port: &mut dyn Port) {
+        let Phase::TakingOver(takeover) = &mut self.phase else { return };
+        if let Some(copy) = &mut takeover.copy {
+            (self.pages, self.length) = copy.bequeath(self.place.into(), cut);
+            assert!(
+                length.is_none_or(|length| length == self.length),
+                "followers agree at the cut"
+            );
+        } else {
+            self.length = length.expect("a lane with no copy is taken over from a parity");
+            self.absent = PageSet::below(self.pages.geometry().page_count(self.length));
+        }
+        self.phase = Phase::Serving { handed_over: takeover.handed_over };
+        self.pages.fit(self.length);
+        self.tail = Tail::starting_at(cut);
+        self.open_streams(port);
+        self.answer_asks(port);
+    }
+}

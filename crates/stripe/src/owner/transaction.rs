@@ -1,0 +1,252 @@
+//! Reading and changing a lane, all or nothing.
+//!
+//! Before its first change, a transaction checks every page that it has touched, and from then on
+//! each new one. A write over a flipped bit would leave a page that neither matches its checksum
+//! nor can be decoded, and a write that copied one would spread the damage.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+
+use probes::{Rare, reach};
+
+use super::Owner;
+use crate::delta::{self, Plane};
+use crate::{Port, Position};
+
+/// Runs of this many bytes that a write leaves as they were stay out of the delta.
+const CHUNK_BYTES: usize = 32;
+
+/// Why a transaction cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// Pages or room have been sent for. Try again when the lane has had a message.
+    Pending,
+    /// There is no room, or the change is too large.
+    Full,
+}
+
+/// When a transaction begins to check pages against their checksums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Care {
+    /// At its first access.
+    Always,
+    /// At its first write, if it has one.
+    OnceWriting,
+}
+
+/// A transaction's working space. One serves for all of a node's lanes.
+#[derive(Default)]
+pub struct Draft {
+    delta: Vec<u8>,
+    written: Vec<u32>,
+    touched: RefCell<Touched>,
+}
+
+impl Draft {
+    /// Gives back what a large transaction left behind.
+    pub fn tidy(&mut self) {
+        self.delta.shrink_to(64 << 10);
+        self.written.shrink_to(1 << 10);
+        self.touched.get_mut().pages.shrink_to(1 << 10);
+    }
+}
+
+/// The pages that a transaction has touched, in order and with repeats.
+#[derive(Default)]
+struct Touched {
+    pages: Vec<u32>,
+    /// How many of them have been checked.
+    checked: usize,
+    /// A bit for each of those. A page is checked once, since it may have been changed since.
+    seen: Vec<u64>,
+}
+
+impl Touched {
+    /// The first page that is new since the last call, and not sound.
+    #[inline]
+    fn find_unsound(&mut self, is_sound: impl Fn(u32) -> bool) -> Option<u32> {
+        while let Some(&page) = self.pages.get(self.checked) {
+            let (word, bit) = (page as usize / 64, 1 << (page % 64));
+            self.seen.resize(self.seen.len().max(word + 1), 0);
+            if self.seen[word] & bit == 0 && !is_sound(page) {
+                return Some(page);
+            }
+            self.seen[word] |= bit;
+            self.checked += 1;
+        }
+        None
+    }
+
+    #[inline]
+    fn clear(&mut self) {
+        self.pages[..self.checked].iter().for_each(|&page| self.seen[page as usize / 64] = 0);
+        self.pages.clear();
+        self.checked = 0;
+    }
+}
+
+/// What stopped a transaction, to be put right once it is rolled back.
+enum Miss {
+    Absent(Range<u32>),
+    Unsound(u32),
+}
+
+/// Changes are made in place, and undone unless the transaction commits.
+pub struct Transaction<'t> {
+    owner: &'t mut Owner,
+    draft: &'t mut Draft,
+    port: &'t mut dyn Port,
+    care: Care,
+    length: u32,
+    miss: Cell<Option<Miss>>,
+}
+
+impl Owner {
+    /// Begins a transaction. The lane must be serving.
+    #[inline]
+    pub fn begin<'t>(
+        &'t mut self,
+        care: Care,
+        draft: &'t mut Draft,
+        port: &'t mut dyn Port,
+    ) -> Transaction<'t> {
+        assert!(self.is_serving(), "only a serving owner takes transactions");
+        Transaction { length: self.length, owner: self, draft, port, care, miss: Cell::new(None) }
+    }
+}
+
+impl Transaction<'_> {
+    /// The lane's length.
+    #[inline]
+    pub fn length(&self) -> u32 {
+        self.length
+    }
+
+    /// Some of its bytes.
+    #[inline]
+    pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], Obstacle> {
+        self.touch(offset, length)?;
+        Ok(&self.owner.pages.bytes()[offset as usize..][..length as usize])
+    }
+
+    /// Replaces some of its bytes.
+    pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), Obstacle> {
+        self.care = Care::Always;
+        self.touch(offset, new.len() as u32)?;
+        if self.draft.delta.len() + new.len() > self.owner.pages.geometry().delta_bytes {
+            return Err(Obstacle::Full);
+        }
+        let old = &mut self.owner.pages.bytes_mut()[offset as usize..][..new.len()];
+        let mut done = 0;
+        while done < new.len() {
+            let start = done + run_bytes(&old[done..], &new[done..], true);
+            done = start + run_bytes(&old[start..], &new[start..], false);
+            if start < done {
+                let (old, new, at) = (&mut old[start..done], &new[start..done], start as u32);
+                delta::push_difference(&mut self.draft.delta, Plane::Bytes, offset + at, old, new);
+                old.copy_from_slice(new);
+            }
+        }
+        Ok(())
+    }
+
+    /// Grows by zeros, within the room that every follower has granted, or shrinks. What goes is
+    /// zeroed first, so that the parities lose it too.
+    pub fn resize(&mut self, length: u32) -> Result<(), Obstacle> {
+        const ZEROS: [u8; 4096] = [0; 4096];
+        if length > self.length {
+            self.owner.make_room(length, self.port)?;
+            self.owner.pages.cover(length);
+        } else {
+            self.touch(length, self.length - length)?;
+            for offset in (length..self.length).step_by(ZEROS.len()) {
+                self.write(offset, &ZEROS[..ZEROS.len().min((self.length - offset) as usize)])?;
+            }
+        }
+        self.length = length;
+        Ok(())
+    }
+
+    /// Whether anything has changed. If not, the transaction is a read.
+    #[inline]
+    pub fn has_changes(&self) -> bool {
+        !self.draft.delta.is_empty() || self.length != self.owner.length
+    }
+
+    /// Whether writes should wait. See [`Owner::is_congested`].
+    pub fn is_congested(&self) -> bool {
+        self.owner.is_congested(self.port)
+    }
+
+    /// Streams the changes as one delta, and tells its position.
+    pub fn commit(self) -> Position {
+        let Draft { delta, written, .. } = self.draft;
+        written.clear();
+        self.owner.list_pages(delta, written);
+        if self.owner.is_folding() {
+            self.owner.pages.toggle(delta);
+            self.owner.fold_ahead(written, self.port);
+            self.owner.pages.toggle(delta);
+        }
+        written.iter().for_each(|&page| self.owner.pages.seal(self.owner.place, page, delta));
+        let position = self.owner.publish(delta, self.length, self.port);
+        delta.clear();
+        position
+    }
+
+    #[inline]
+    fn touch(&self, offset: u32, length: u32) -> Result<(), Obstacle> {
+        let end = u64::from(offset) + u64::from(length);
+        assert!(end <= u64::from(self.length), "an access lies within the lane");
+        let (pages, absent) =
+            (self.owner.pages.geometry().pages_of(offset, length), &self.owner.absent);
+        if !absent.is_empty() && pages.clone().any(|page| absent.contains(page)) {
+            return self.stop(Miss::Absent(pages));
+        }
+        let mut touched = self.draft.touched.borrow_mut();
+        if pages.len() > 1 || touched.pages.last() != Some(&pages.start) {
+            touched.pages.extend(pages);
+        }
+        if self.care == Care::Always
+            && let Some(page) = touched.find_unsound(|page| self.owner.is_sound(page))
+        {
+            return self.stop(Miss::Unsound(page));
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn stop(&self, miss: Miss) -> Result<(), Obstacle> {
+        self.miss.set(Some(miss));
+        Err(Obstacle::Pending)
+    }
+}
+
+impl Drop for Transaction<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.draft.touched.get_mut().clear();
+        if !self.draft.delta.is_empty() {
+            reach(Rare::RolledBack);
+            self.owner.pages.toggle(&self.draft.delta);
+            self.draft.delta.clear();
+        }
+        match self.miss.take() {
+            Some(Miss::Absent(pages)) => self.owner.demand(pages, self.port),
+            Some(Miss::Unsound(page)) => _ = self.owner.verify(page, self.port),
+            None => {}
+        }
+    }
+}
+
+/// How far the two stay `equal`, or stay different, in whole chunks.
+#[inline]
+fn run_bytes(old: &[u8], new: &[u8], equal: bool) -> usize {
+    let ((old_chunks, old_rest), (new_chunks, new_rest)) =
+        (old.as_chunks::<CHUNK_BYTES>(), new.as_chunks::<CHUNK_BYTES>());
+    match old_chunks.iter().zip(new_chunks).position(|(old, new)| (old == new) != equal) {
+        Some(chunks) => chunks * CHUNK_BYTES,
+        None if (old_rest == new_rest) == equal => new.len(),
+        None => new.len() - new_rest.len(),
+    }
+}

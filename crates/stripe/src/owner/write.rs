@@ -1,0 +1,129 @@
+//! Streaming deltas, and knowing when an answer may be shown.
+
+use probes::{Rare, Rule, keeps, reach};
+
+use super::Owner;
+use crate::delta::{self, Plane};
+use crate::message::Down;
+use crate::{Message, Port, Position, Seat};
+
+/// What an answer waits for. The default waits for nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ticket {
+    /// Every follower must hold this.
+    pub position: Position,
+    /// Every follower must have confirmed this round.
+    pub round: u64,
+}
+
+impl Owner {
+    /// The position of the latest delta.
+    pub fn position(&self) -> Position {
+        self.tail.position()
+    }
+
+    /// The highest position that every follower holds.
+    pub fn stable(&self) -> Position {
+        self.tail.stable()
+    }
+
+    /// Whether further writes should wait: too much is unsaved, or none would be saved soon.
+    pub fn is_congested(&self, port: &dyn Port) -> bool {
+        self.tail.bytes() > self.pages.geometry().unsaved_bytes
+            || !self.followers.iter().all(|follower| port.reaches(follower.seat))
+    }
+
+    /// A round of confirmation that begins after this call. Once it is over, no later owner was
+    /// serving at the time of the call: it would have fenced a follower first.
+    pub fn confirm(&mut self) -> u64 {
+        self.round_wanted = self.round_sent + 1;
+        self.round_wanted
+    }
+
+    /// Whether an answer with this ticket may be shown.
+    #[inline]
+    pub fn honours(&self, ticket: Ticket) -> bool {
+        let confirmed = || self.followers.iter().all(|f| f.confirmed_round >= ticket.round);
+        ticket.position <= self.stable() && (ticket.round == 0 || confirmed())
+    }
+
+    /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
+    /// Fails while one of their pages is absent.
+    pub fn retract(&mut self, port: &mut dyn Port) -> bool {
+        let Some(first) = self.tail.above(self.retracted).next() else { return true };
+        let length = first.length_before;
+        let unsaved = self.tail.above(self.retracted);
+        let delta: Vec<u8> = unsaved.flat_map(|delta| &delta.extents).copied().collect();
+        let mut pages = Vec::new();
+        self.list_pages(&delta, &mut pages);
+        if !pages.iter().all(|&page| self.verify(page, port)) {
+            return false;
+        }
+        reach(Rare::WritesRetracted);
+        self.fold_ahead(&pages, port);
+        self.pages.cover(length);
+        self.pages.toggle(&delta);
+        self.retracted = self.publish(&delta, length, port);
+        true
+    }
+
+    /// Adds the pages that `delta` changes to `pages`, and leaves those sorted and distinct.
+    pub(super) fn list_pages(&self, delta: &[u8], pages: &mut Vec<u32>) {
+        for extent in delta::extents(delta).filter(|extent| extent.plane == Plane::Bytes) {
+            pages.extend(self.pages.geometry().pages_of(extent.offset, extent.bytes.len() as u32));
+        }
+        pages.sort_unstable();
+        pages.dedup();
+    }
+
+    /// Gives a delta that is done to the pages the next position, and streams it.
+    pub(super) fn publish(&mut self, extents: &[u8], length: u32, port: &mut dyn Port) -> Position {
+        self.tail.push(extents, self.length);
+        self.length = length;
+        let (position, stable) = (self.position(), self.stable());
+        let delta = Message::Down(Down::Delta { position, stable, length, extents });
+        for follower in &mut self.followers {
+            follower.marked = stable;
+            port.send(follower.seat, &delta);
+        }
+        self.settle();
+        position
+    }
+
+    pub(super) fn handle_held(&mut self, from: Seat, position: Position) {
+        let Some(follower) = self.follower(from) else { return };
+        follower.held = position;
+        assert!(position <= self.position(), "nobody holds what was never sent");
+        self.settle();
+    }
+
+    pub(super) fn handle_confirmed(&mut self, from: Seat, round: u64) {
+        if let Some(follower) = self.follower(from) {
+            follower.confirmed_round = round;
+        }
+    }
+
+    /// Raises the stable mark to what every follower holds. [ack-all]
+    pub(super) fn settle(&mut self) {
+        let held = self.followers.iter().map(|follower| follower.held);
+        let stable = if keeps(Rule::AckAll) { held.min() } else { held.max() };
+        self.tail.settle(stable.unwrap_or(self.position()));
+    }
+
+    pub(super) fn send_confirm(&mut self, port: &mut dyn Port) {
+        if self.round_sent < self.round_wanted {
+            self.round_sent = self.round_wanted;
+            let confirm = Message::Down(Down::Confirm { round: self.round_sent });
+            self.followers.iter().for_each(|follower| port.send(follower.seat, &confirm));
+        }
+    }
+
+    /// The mark rides on deltas. This is for a lane that has gone quiet.
+    pub(super) fn send_marks(&mut self, port: &mut dyn Port) {
+        let stable = self.stable();
+        for follower in self.followers.iter_mut().filter(|follower| follower.marked < stable) {
+            follower.marked = stable;
+            port.send(follower.seat, &Message::Down(Down::Mark { stable }));
+        }
+    }
+}

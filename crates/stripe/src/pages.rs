@@ -1,0 +1,277 @@
+//! A lane's pages with their checksums, and copies of a few of them.
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::Geometry;
+use crate::delta::{self, Extent, Plane};
+use crate::geometry::Span;
+use crate::region::Region;
+
+const SUM_BYTES: usize = size_of::<u32>();
+
+/// A page's checksum.
+pub type Sum = [u8; SUM_BYTES];
+
+/// The pages of a lane, data or parity. All beyond those that it holds are zero.
+pub struct Pages {
+    geometry: Geometry,
+    bytes: Region,
+    sums: Region,
+    hash_of_zeros: u64,
+}
+
+impl Pages {
+    pub fn new(geometry: Geometry) -> Self {
+        let most_pages = geometry.page_count(geometry.capacity_bytes) as usize;
+        Self {
+            geometry,
+            bytes: Region::with_capacity(geometry.capacity_bytes as usize),
+            sums: Region::with_capacity(most_pages * SUM_BYTES),
+            hash_of_zeros: XxHash3_64::oneshot(&vec![0; geometry.page_bytes()]),
+        }
+    }
+
+    #[inline]
+    pub fn geometry(&self) -> &Geometry {
+        &self.geometry
+    }
+
+    pub fn count(&self) -> u32 {
+        (self.sums.bytes().len() / SUM_BYTES) as u32
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        self.bytes.bytes()
+    }
+
+    #[inline]
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        self.bytes.bytes_mut()
+    }
+
+    /// The memory that they take when all are written.
+    pub fn size_bytes(&self) -> u64 {
+        (self.bytes.bytes().len() + self.sums.bytes().len()) as u64
+    }
+
+    /// Holds just the pages of a lane of `length` bytes.
+    pub fn fit(&mut self, length: u32) {
+        let count = self.geometry.page_count(length) as usize;
+        self.bytes.resize(count << self.geometry.page_shift);
+        self.sums.resize(count * SUM_BYTES);
+    }
+
+    /// Holds at least the pages of a lane of `length` bytes.
+    #[inline]
+    pub fn cover(&mut self, length: u32) {
+        if length as usize > self.bytes().len() {
+            self.fit(length);
+        }
+    }
+
+    /// Adds `factor` times an extent.
+    pub fn add(&mut self, factor: u8, extent: Extent<'_>) {
+        if extent.bytes.is_empty() {
+            return;
+        }
+        let (start, end) = (extent.offset as usize, extent.offset as usize + extent.bytes.len());
+        let plane = match extent.plane {
+            Plane::Bytes => {
+                self.cover(end as u32);
+                &mut self.bytes
+            }
+            Plane::Sums => {
+                self.cover((end.div_ceil(SUM_BYTES) as u32) << self.geometry.page_shift);
+                &mut self.sums
+            }
+        };
+        code::mul_add(&mut plane.bytes_mut()[start..end], factor, extent.bytes);
+    }
+
+    /// Does a delta to a data lane, or undoes it.
+    pub fn toggle(&mut self, delta: &[u8]) {
+        delta::extents(delta).for_each(|extent| self.add(1, extent));
+    }
+
+    /// As much of `span` as is held.
+    pub fn image(&self, span: Span) -> Image<'_> {
+        let held = self.count().min(span.first) as usize..self.count().min(span.end()) as usize;
+        let shift = self.geometry.page_shift;
+        Image {
+            first: span.first,
+            bytes: &self.bytes.bytes()[held.start << shift..held.end << shift],
+            sums: &self.sums.bytes()[held.start * SUM_BYTES..held.end * SUM_BYTES],
+        }
+    }
+
+    /// Whether an image of one page of the data lane at `place` matches its checksum.
+    pub fn is_sound(&self, place: u8, image: Image<'_>) -> bool {
+        image.bytes.is_empty() || image.sums == self.checksum(place, image)
+    }
+
+    /// Brings a data page's checksum up to date, and appends that change to `delta`.
+    pub fn seal(&mut self, place: u8, page: u32, delta: &mut Vec<u8>) {
+        let sum = self.checksum(place, self.image(Span::page(page)));
+        let offset = page as usize * SUM_BYTES;
+        let stored = &mut self.sums.bytes_mut()[offset..offset + SUM_BYTES];
+        delta::push_difference(delta, Plane::Sums, offset as u32, stored, &sum);
+        stored.copy_from_slice(&sum);
+    }
+
+    /// Zeroes a page and its checksum.
+    pub fn clear(&mut self, page: u32) {
+        let (page, page_bytes) = (page as usize, self.geometry.page_bytes());
+        self.bytes.bytes_mut()[page * page_bytes..][..page_bytes].fill(0);
+        self.sums.bytes_mut()[page * SUM_BYTES..][..SUM_BYTES].fill(0);
+    }
+
+    /// Not linear, or any sum of sound pages would pass. Zero for a page of zeros, so that a lane
+    /// grows with no delta. Salted, so that a page passes nowhere but in its own place.
+    fn checksum(&self, place: u8, image: Image<'_>) -> Sum {
+        let salt = (u64::from(image.first) << 8 | u64::from(place)) << 1 | 1;
+        let hash = XxHash3_64::oneshot(image.bytes) ^ self.hash_of_zeros;
+        let mixed = hash.wrapping_mul(salt.wrapping_mul(0x9E37_79B9_7F4A_7C15));
+        ((mixed >> 32) as u32).to_le_bytes()
+    }
+
+    /// Flips one bit of the first `length` bytes, as failing memory would.
+    pub fn flip_bit(&mut self, length: u32, bit: u64) -> Option<u32> {
+        let offset = (bit / 8).checked_rem(u64::from(length))? as u32;
+        self.add(1, Extent { plane: Plane::Bytes, offset, bytes: &[1 << (bit % 8)] });
+        Some(offset >> self.geometry.page_shift)
+    }
+}
+
+/// Neighbouring pages with their checksums, borrowed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Image<'a> {
+    pub(crate) first: u32,
+    #[serde(with = "serde_bytes")]
+    pub(crate) bytes: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub(crate) sums: &'a [u8],
+}
+
+impl<'a> Image<'a> {
+    /// The image as a delta from zero.
+    pub(crate) fn extents(self, geometry: &Geometry) -> [Extent<'a>; 2] {
+        [(Plane::Bytes, self.bytes), (Plane::Sums, self.sums)].map(|(plane, bytes)| Extent {
+            plane,
+            offset: self.first * unit(geometry, plane) as u32,
+            bytes,
+        })
+    }
+
+    pub(crate) fn is_zero(self) -> bool {
+        self.bytes.iter().chain(self.sums).fold(0, |any, byte| any | byte) == 0
+    }
+}
+
+/// A span's worth of pages and checksums, to do arithmetic on.
+pub struct Sheet {
+    geometry: Geometry,
+    span: Span,
+    planes: [Vec<u8>; 2],
+}
+
+impl Sheet {
+    /// The image, filled out to `span` with zeros.
+    pub fn new(geometry: Geometry, span: Span, image: Image<'_>) -> Self {
+        let planes = image.extents(&geometry).map(|extent| {
+            let size = span.count as usize * unit(&geometry, extent.plane);
+            let mut plane = Vec::with_capacity(size);
+            plane.extend_from_slice(extent.bytes);
+            plane.resize(size, 0);
+            plane
+        });
+        Self { geometry, span, planes }
+    }
+
+    pub fn zeros(geometry: Geometry, span: Span) -> Self {
+        Self::new(geometry, span, Image { first: span.first, bytes: &[], sums: &[] })
+    }
+
+    pub fn span(&self) -> Span {
+        self.span
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.planes.iter().map(Vec::len).sum()
+    }
+
+    /// Adds `factor` times the part of an extent that falls on the sheet.
+    pub fn add(&mut self, factor: u8, extent: Extent<'_>) {
+        let plane = &mut self.planes[extent.plane as usize];
+        let base = self.span.first as usize * unit(&self.geometry, extent.plane);
+        let offset = extent.offset as usize;
+        let (start, end) =
+            (offset.max(base), (offset + extent.bytes.len()).min(base + plane.len()));
+        if start < end {
+            let source = &extent.bytes[start - offset..end - offset];
+            code::mul_add(&mut plane[start - base..end - base], factor, source);
+        }
+    }
+
+    pub fn add_image(&mut self, factor: u8, image: Image<'_>) {
+        image.extents(&self.geometry).into_iter().for_each(|extent| self.add(factor, extent));
+    }
+
+    /// Some of its pages.
+    pub fn image(&self, span: Span) -> Image<'_> {
+        let [bytes, sums] = [Plane::Bytes, Plane::Sums].map(|plane| {
+            let unit = unit(&self.geometry, plane);
+            let skipped = (span.first - self.span.first) as usize;
+            &self.planes[plane as usize][skipped * unit..][..span.count as usize * unit]
+        });
+        Image { first: span.first, bytes, sums }
+    }
+}
+
+/// How many bytes a page has in a plane.
+fn unit(geometry: &Geometry, plane: Plane) -> usize {
+    match plane {
+        Plane::Bytes => geometry.page_bytes(),
+        Plane::Sums => SUM_BYTES,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GEOMETRY: Geometry = Geometry::MINIATURE;
+
+    fn sealed(fill: u8) -> Pages {
+        let mut pages = Pages::new(GEOMETRY);
+        pages.fit(128);
+        pages.bytes_mut().fill(fill);
+        (0..2).for_each(|page| pages.seal(0, page, &mut Vec::new()));
+        pages
+    }
+
+    #[test]
+    fn a_new_page_is_sound_with_no_delta() {
+        let mut pages = Pages::new(GEOMETRY);
+        pages.fit(1);
+        assert!(pages.is_sound(3, pages.image(Span::page(0))));
+    }
+
+    #[test]
+    fn a_page_is_sound_only_in_its_own_place() {
+        let pages = sealed(1);
+        let image = pages.image(Span::page(0));
+        assert!(pages.is_sound(0, image));
+        assert!(!pages.is_sound(1, image));
+        assert!(!pages.is_sound(0, Image { first: 1, ..image }));
+    }
+
+    #[test]
+    fn a_sum_of_sound_pages_is_not_sound() {
+        let span = Span::page(0);
+        let mut sheet = Sheet::zeros(GEOMETRY, span);
+        [1, 2, 4].into_iter().for_each(|fill| sheet.add_image(1, sealed(fill).image(span)));
+        assert!(!sealed(0).is_sound(0, sheet.image(span)));
+    }
+}

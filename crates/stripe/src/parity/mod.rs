@@ -1,0 +1,223 @@
+//! The holder of a parity lane, or of the copy of a data lane that is being moved.
+//!
+//! The two differ only in their factors: a copy takes one data lane once, and no other.
+
+mod scratch;
+mod scrub;
+
+use probes::{Rare, Rule, keeps, reach};
+
+use self::scratch::{Purpose, Scratch};
+use self::scrub::Scrub;
+use crate::delta::{self, Extent, Tail};
+use crate::message::{Down, Up};
+use crate::pages::Pages;
+use crate::{Geometry, Message, Port, Position, Roster, Seat};
+
+/// A weighted sum of data lanes, kept up by their deltas.
+pub struct Parity {
+    roster: Roster,
+    pages: Pages,
+    /// One for each data lane, by place.
+    streams: Vec<Stream>,
+    scratches: Vec<Scratch>,
+    scratches_made: u64,
+    scrub: Scrub,
+}
+
+/// What is known of one data lane.
+#[derive(Default)]
+struct Stream {
+    factor: u8,
+    /// The latest owner to be heard from. All earlier ones are refused.
+    owner: Option<Seat>,
+    tail: Tail,
+    length: u32,
+    claimed_bytes: u32,
+    /// Whether all of the lane is in the sum.
+    folded: bool,
+    owes_held: bool,
+}
+
+impl Parity {
+    /// A lane of zeros. It is `whole` only if the data lanes start out empty with it.
+    pub fn new(geometry: Geometry, place: u8, whole: bool, roster: Roster) -> Self {
+        let stream = |lane| {
+            let factor = match usize::from(place).checked_sub(roster.k()) {
+                Some(row) => code::coefficient(row, lane),
+                None => u8::from(lane == usize::from(place)),
+            };
+            Stream { factor, folded: whole || factor == 0, ..Stream::default() }
+        };
+        Self {
+            streams: (0..roster.k()).map(stream).collect(),
+            roster,
+            pages: Pages::new(geometry),
+            scratches: Vec::new(),
+            scratches_made: 0,
+            scrub: Scrub::default(),
+        }
+    }
+
+    /// The stripe has a new roster. Those who wanted residuals will ask again.
+    pub fn handle_roster(&mut self, roster: Roster) {
+        self.roster = roster;
+        self.scratches.clear();
+    }
+
+    /// Takes the next message of an owner's stream.
+    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
+        let Message::Down(message) = message else { return };
+        if !self.heeds(from) {
+            return reach(Rare::FormerOwnerRefused);
+        }
+        let lane = usize::from(from.place);
+        let stream = &mut self.streams[lane];
+        let mut reply = |message| port.send(from, &Message::Up(message));
+        match message {
+            Down::Delta { position, stable, length, extents } => {
+                assert_eq!(position.0, stream.tail.position().0 + 1, "a stream has no gaps");
+                stream.tail.settle(stable);
+                stream.tail.push(extents, stream.length);
+                (stream.length, stream.owes_held) = (length, true);
+                delta::extents(extents).for_each(|extent| self.add(lane, extent));
+            }
+            Down::Mark { stable } => stream.tail.settle(stable),
+            Down::Fence { epoch } => reply(Up::Fenced { epoch, position: stream.tail.position() }),
+            Down::Cut { epoch, cut } => {
+                self.cut(lane, cut);
+                reply(Up::CutDone { epoch, length: self.streams[lane].length });
+            }
+            Down::Join { position, length } => {
+                stream.tail = Tail::starting_at(position);
+                (stream.length, stream.owes_held) = (length, true);
+            }
+            Down::Fold(image) => {
+                let extents = image.extents(self.pages.geometry());
+                extents.into_iter().for_each(|extent| self.add(lane, extent));
+            }
+            Down::Folded => stream.folded = true,
+            Down::Confirm { round } => reply(Up::Confirmed { round }),
+            Down::Decode { request, epoch, span, urgent } if epoch == self.roster.epoch => {
+                self.start_scratch(span, Purpose::Decode { owner: from, request, urgent }, port);
+            }
+            Down::Answer { scratch, absent, image } => {
+                self.handle_answer(lane, scratch, absent, image, port);
+            }
+            Down::Claim { bytes } => self.handle_claim(from, bytes, port),
+            Down::Decode { .. } | Down::Handover => {}
+        }
+    }
+
+    /// Acknowledges all that has come since the last call, with one message for each owner.
+    pub fn flush(&mut self, port: &mut dyn Port) {
+        for stream in &mut self.streams {
+            if let (true, Some(owner)) = (std::mem::take(&mut stream.owes_held), stream.owner) {
+                port.send(owner, &Message::Up(Up::Held { position: stream.tail.position() }));
+            }
+        }
+    }
+
+    /// Gives memory back. Call it now and then.
+    pub fn tick(&mut self) {
+        // Beyond the longest data lane the sum is zero, and an undo would simply grow it again.
+        self.pages.fit(self.length());
+        self.streams.iter_mut().for_each(|stream| stream.tail.tidy());
+        self.scrub.wake();
+    }
+
+    /// Whether every data lane is folded in.
+    pub fn is_whole(&self) -> bool {
+        self.streams.iter().all(|stream| stream.folded)
+    }
+
+    /// Whether it is whole, with nothing that a cut could undo.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_whole() && self.streams.iter().all(|s| s.tail.position() == s.tail.stable())
+    }
+
+    /// The length of the longest data lane.
+    pub fn length(&self) -> u32 {
+        self.streams.iter().map(|stream| stream.length).max().unwrap_or(0)
+    }
+
+    /// Its bytes. All beyond them are zero.
+    pub fn bytes(&self) -> &[u8] {
+        self.pages.bytes()
+    }
+
+    /// The memory that its pages take.
+    pub fn page_bytes(&self) -> u64 {
+        self.pages.size_bytes()
+    }
+
+    /// The memory that its tails and scratches take.
+    pub fn buffer_bytes(&self) -> usize {
+        let tails = self.streams.iter().map(|stream| stream.tail.bytes());
+        tails.chain(self.scratches.iter().map(Scratch::size_bytes)).sum()
+    }
+
+    /// The length that it has promised room for.
+    pub fn reserved_bytes(&self) -> u32 {
+        self.streams.iter().map(|stream| stream.claimed_bytes).fold(self.length(), u32::max)
+    }
+
+    /// Flips one bit, as failing memory would, if there is one.
+    pub fn flip_bit(&mut self, bit: u64) -> bool {
+        self.pages.flip_bit(self.length(), bit).is_some()
+    }
+
+    /// The position of one data lane here.
+    pub(crate) fn position(&self, lane: usize) -> Position {
+        self.streams[lane].tail.position()
+    }
+
+    /// Ends the life of a copy: gives up its pages, and the length of its lane.
+    pub(crate) fn bequeath(&mut self, lane: usize, cut: Position) -> (Pages, u32) {
+        self.cut(lane, cut);
+        let none = Pages::new(*self.pages.geometry());
+        (std::mem::replace(&mut self.pages, none), self.streams[lane].length)
+    }
+
+    /// Whether `owner` is its lane's latest. Hearing from one fences all before it. [fence]
+    fn heeds(&mut self, owner: Seat) -> bool {
+        let Some(stream) = self.streams.get_mut(usize::from(owner.place)) else { return false };
+        if stream.owner.is_some_and(|latest| latest.incarnation > owner.incarnation) {
+            return !keeps(Rule::Fence);
+        }
+        if stream.owner.replace(owner) != Some(owner) {
+            stream.owes_held = false;
+        }
+        true
+    }
+
+    /// Adds a change of one data lane to the sum, and to the scratches that follow that lane.
+    fn add(&mut self, lane: usize, extent: Extent<'_>) {
+        let factor = self.streams[lane].factor;
+        self.pages.add(factor, extent);
+        self.scratches.iter_mut().for_each(|scratch| scratch.follow(lane, factor, extent));
+    }
+
+    /// Undoes what a former owner sent but never saved. [cut]
+    fn cut(&mut self, lane: usize, cut: Position) {
+        let tail = &self.streams[lane].tail;
+        assert!(tail.stable() <= cut, "a cut never drops a saved write");
+        assert!(cut <= tail.position(), "a cut is the lowest position");
+
+        while let Some(delta) = self.streams[lane].tail.pop_above(cut) {
+            reach(Rare::CutUndidDeltas);
+            self.streams[lane].length = delta.length_before;
+            if keeps(Rule::Cut) {
+                delta::extents(&delta.extents).for_each(|extent| self.add(lane, extent));
+            }
+        }
+    }
+
+    /// Only the longest claim costs memory.
+    fn handle_claim(&mut self, owner: Seat, bytes: u32, port: &mut dyn Port) {
+        let free = bytes.min(self.reserved_bytes());
+        let bytes = free + port.reserve(bytes - free);
+        self.streams[usize::from(owner.place)].claimed_bytes = bytes;
+        port.send(owner, &Message::Up(Up::Granted { bytes }));
+    }
+}

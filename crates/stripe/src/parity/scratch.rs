@@ -1,0 +1,96 @@
+//! Taking data lanes out of a copy of some parity pages, while those lanes go on writing.
+//!
+//! A lane's answer shows its pages as of one point in its stream. If the scratch has had exactly
+//! the deltas before that point, the answer cancels the lane out, with no lock and no pause.
+
+use probes::{Rare, Rule, keeps, reach};
+
+use super::Parity;
+use crate::delta::Extent;
+use crate::geometry::Span;
+use crate::message::Up;
+use crate::pages::{Image, Sheet};
+use crate::{Message, Port, Seat};
+
+/// What a scratch is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// What remains goes to an owner, which is not asked for its own pages.
+    Decode { owner: Seat, request: u64, urgent: bool },
+    /// Every lane is asked, so nothing should remain.
+    Scrub,
+}
+
+pub struct Scratch {
+    id: u64,
+    pub purpose: Purpose,
+    sheet: Sheet,
+    /// A bit for each data lane that has yet to answer.
+    awaited: u16,
+    /// For each data lane, the pages that it could not show.
+    absent: Vec<u64>,
+}
+
+impl Scratch {
+    /// Takes a lane's change until that lane answers [scratch-follows], and no longer
+    /// [scratch-stops].
+    pub fn follow(&mut self, lane: usize, factor: u8, extent: Extent<'_>) {
+        let awaited = self.awaited >> lane & 1 != 0;
+        if if awaited { keeps(Rule::ScratchFollows) } else { !keeps(Rule::ScratchStops) } {
+            self.sheet.add(factor, extent);
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.sheet.size_bytes()
+    }
+}
+
+impl Parity {
+    pub(super) fn start_scratch(&mut self, span: Span, purpose: Purpose, port: &mut dyn Port) {
+        let (requester, urgent) = match purpose {
+            Purpose::Decode { owner, urgent, .. } => (Some(owner.place), urgent),
+            Purpose::Scrub => (None, false),
+        };
+        self.scratches_made += 1;
+        let (id, mut awaited) = (self.scratches_made, 0);
+        for owner in self.roster.owners.iter().filter(|o| Some(o.seat.place) != requester) {
+            awaited |= 1 << owner.seat.place;
+            port.send(owner.seat, &Message::Up(Up::Ask { scratch: id, span, urgent }));
+        }
+        let sheet = Sheet::new(*self.pages.geometry(), span, self.pages.image(span));
+        let absent = vec![0; self.roster.k()];
+        self.scratches.push(Scratch { id, purpose, sheet, awaited, absent });
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        lane: usize,
+        id: u64,
+        absent: u64,
+        image: Image<'_>,
+        port: &mut dyn Port,
+    ) {
+        let Some(index) = self.scratches.iter().position(|scratch| scratch.id == id) else {
+            return reach(Rare::AnswerOutlivedScratch);
+        };
+        let scratch = &mut self.scratches[index];
+        assert!(scratch.awaited >> lane & 1 != 0, "a lane answers once");
+        scratch.awaited &= !(1 << lane);
+        scratch.absent[lane] = absent;
+        scratch.sheet.add_image(self.streams[lane].factor, image);
+        if scratch.awaited == 0 {
+            let scratch = self.scratches.swap_remove(index);
+            self.finish(scratch, port);
+        }
+    }
+
+    fn finish(&mut self, Scratch { purpose, sheet, absent, .. }: Scratch, port: &mut dyn Port) {
+        let Purpose::Decode { owner, request, urgent } = purpose else {
+            return self.correct(&sheet, absent.iter().fold(0, |any, mask| any | mask));
+        };
+        let (epoch, image) = (self.roster.epoch, sheet.image(sheet.span()));
+        let residual = Message::Up(Up::Residual { request, epoch, absent, image });
+        if urgent { port.send(owner, &residual) } else { port.send_bulk(owner, &residual) }
+    }
+}

@@ -1,0 +1,73 @@
+//! Checking a parity against the data, a span at a time, under live writes.
+//!
+//! Owners check their pages against the checksums before they show them. So when all k have been
+//! taken out of a scratch, whatever remains is this parity's own error. Deltas do not alter an
+//! error, and adding it once more removes it.
+
+use probes::{Rare, reach};
+
+use super::{Parity, Purpose};
+use crate::Port;
+use crate::geometry::Span;
+use crate::pages::Sheet;
+
+#[derive(Default)]
+pub struct Scrub {
+    /// All below this page has been checked in this pass.
+    cursor: u32,
+    /// A page was absent somewhere: try again after the next tick.
+    resting: bool,
+    corrected_pages: u64,
+}
+
+impl Scrub {
+    pub fn wake(&mut self) {
+        self.resting = false;
+    }
+}
+
+impl Parity {
+    /// Begins a pass over the whole lane.
+    pub fn restart_scrub(&mut self) {
+        self.scratches.retain(|scratch| scratch.purpose != Purpose::Scrub);
+        self.scrub.cursor = 0;
+    }
+
+    /// How much this pass has yet to check.
+    pub fn unscrubbed_bytes(&self) -> u64 {
+        let geometry = self.pages.geometry();
+        geometry.bytes_of(geometry.page_count(self.length()).saturating_sub(self.scrub.cursor))
+    }
+
+    /// Starts checking the next span, unless one is being checked. Only for a whole parity.
+    pub fn scrub(&mut self, port: &mut dyn Port) {
+        let busy = self.scratches.iter().any(|scratch| scratch.purpose == Purpose::Scrub);
+        if self.is_whole() && !busy && !self.scrub.resting && self.unscrubbed_bytes() > 0 {
+            let span = Span::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
+            self.start_scratch(span, Purpose::Scrub, port);
+        }
+    }
+
+    /// How many pages it has corrected since the last call.
+    pub fn take_corrected_pages(&mut self) -> u64 {
+        std::mem::take(&mut self.scrub.corrected_pages)
+    }
+
+    /// Removes the errors that remain on `sheet`, but for the pages that some lane lacked.
+    pub(super) fn correct(&mut self, sheet: &Sheet, absent: u64) {
+        let span = sheet.span();
+        for error in span.pages_in(!absent).map(|page| sheet.image(Span::page(page))) {
+            if !error.is_zero() {
+                reach(Rare::ParityPageCorrected);
+                self.scrub.corrected_pages += 1;
+                let extents = error.extents(self.pages.geometry());
+                extents.into_iter().for_each(|extent| self.pages.add(1, extent));
+            }
+        }
+        if absent == 0 {
+            self.scrub.cursor = span.end();
+        } else {
+            self.scrub.resting = true;
+        }
+    }
+}

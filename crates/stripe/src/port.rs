@@ -1,0 +1,22 @@
+//! What a lane needs of the node that it lives on.
+
+use crate::{Message, Seat};
+
+/// A lane's way out. All that is sent to one seat arrives once and in order, or from some point
+/// on not at all.
+pub trait Port {
+    /// Sends a message at once.
+    fn send(&mut self, to: Seat, message: &Message<'_>);
+
+    /// Whether background pages may go to `to` now, with no write left queueing behind them.
+    fn has_bandwidth(&self, to: Seat) -> bool;
+
+    /// Sends background pages, which use up bandwidth.
+    fn send_bulk(&mut self, to: Seat, message: &Message<'_>);
+
+    /// Whether `to` seems to be listening. Only a hint.
+    fn reaches(&self, to: Seat) -> bool;
+
+    /// Sets aside up to `bytes` more of the node's memory, and tells how much it could.
+    fn reserve(&mut self, bytes: u32) -> u32;
+}

@@ -1,0 +1,62 @@
+//! Who holds a stripe's lanes.
+
+use serde::{Deserialize, Serialize};
+
+/// Names one roster of a stripe. Later rosters have higher epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+/// Names one tenure of a lane. Later tenures have higher incarnations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// One tenure of one lane: what messages come from and go to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    /// Where the [`Port`](crate::Port) finds it.
+    pub node: u64,
+    /// Its place in the stripe: data below k, parity from there.
+    pub place: u8,
+    /// The tenure.
+    pub incarnation: Incarnation,
+}
+
+/// A holder of a lane.
+#[derive(Clone, Copy, Debug)]
+pub struct Member {
+    /// Who it is.
+    pub seat: Seat,
+    /// Whether the map says that it has all of its lane.
+    pub whole: bool,
+}
+
+/// The holders of one stripe in one epoch.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The owners of the k data lanes, by place.
+    pub owners: Vec<Member>,
+    /// The holders of those parity places that are not vacant.
+    pub parities: Vec<Member>,
+    /// The copy that is being filled for a planned move, of a data or a parity lane.
+    pub incoming: Option<Seat>,
+}
+
+impl Roster {
+    pub(crate) fn k(&self) -> usize {
+        self.owners.len()
+    }
+
+    /// The parities that can be fenced and decoded from.
+    pub(crate) fn whole_parities(&self) -> impl Iterator<Item = Seat> + '_ {
+        self.parities.iter().filter(|parity| parity.whole).map(|parity| parity.seat)
+    }
+
+    /// All who get the deltas of the data lane at `place`.
+    pub(crate) fn followers(&self, place: u8) -> impl Iterator<Item = Member> + '_ {
+        let follows = |seat: &Seat| seat.place == place || usize::from(seat.place) >= self.k();
+        let incoming = self.incoming.filter(follows).map(|seat| Member { seat, whole: false });
+        self.parities.iter().copied().chain(incoming)
+    }
+}
