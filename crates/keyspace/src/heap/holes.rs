@@ -9,7 +9,7 @@ use crate::header::HEADS;
 pub const CLASSES: u32 = 128;
 
 /// How many holes a search reads and turns down before it gives up on a class.
-const PROBES: usize = 2;
+const PROBES: usize = 4;
 
 /// A hole under this share of the mean record is not listed. Linking it would touch other pages
 /// for bytes that are seldom wanted, and it is still won back when a neighbour goes.

@@ -11,7 +11,7 @@ use crate::{Halt, Memory};
 
 /// A block whose size changes by no more than this share keeps its start if it can, so that
 /// appending to a value or adding a field is a small delta.
-const NUDGE: u32 = 8;
+const NUDGE: u32 = 16;
 
 /// The heap, for the span of one operation.
 pub struct Heap<'t> {

@@ -33,9 +33,9 @@ struct Budget(u32);
 impl Budget {
     const STEP: Self = Self(32 * 1024);
     /// Reading a block that is not in the cache.
-    const LOOK: u32 = 48;
+    const LOOK: u32 = 64;
     /// The handful of small writes that free a block or find it a place.
-    const CHANGE: u32 = 320;
+    const CHANGE: u32 = 512;
 
     fn spend(&mut self, cost: u32) {
         self.0 = self.0.saturating_sub(cost);

@@ -12,9 +12,11 @@ pub type Sizes = RangeInclusive<u32>;
 pub const MIX: Sizes = 100..=4096;
 pub const HOUR_MS: u64 = 3_600_000;
 
-/// How many writes a lane takes between two calls of `tend`: several times what a busy one does.
+/// How many writes a lane takes between two calls of `tend`: about its share of a saturated node.
 const WRITES_PER_TICK: u32 = 100;
 const TICK_MS: u64 = 100;
+/// Values are cut from this much noise.
+const NOISE_BYTES: usize = 1 << 20;
 
 /// The sum of some transactions' costs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,7 +64,7 @@ impl Lane {
             requests: Bill::default(),
             tending: Bill::default(),
             chores: Chores::default(),
-            noise: (0..2 * *sizes.end().max(&65_536)).map(|_| random.random()).collect(),
+            noise: (0..NOISE_BYTES).map(|_| random.random()).collect(),
             random,
         };
         (0..keys).for_each(|number| lane.put(number, &sizes, life_ms));
@@ -85,7 +87,7 @@ impl Lane {
         let (least, most) = (f64::from(*sizes.start()), f64::from(*sizes.end()));
         let length = (least * (most / least).powf(self.random.random())) as usize;
         let noise = std::mem::take(&mut self.noise);
-        let value = &noise[self.random.random_range(0..noise.len() / 2)..][..length];
+        let value = &noise[self.random.random_range(0..16_384)..][..length];
         let expires_at_ms = life_ms.map(|life_ms| self.now_ms + life_ms);
         let entry = Entry { kind: Kind::String, expires_at_ms, value };
         self.request(|keyspace| keyspace.put(&key(number), entry));

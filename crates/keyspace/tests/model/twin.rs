@@ -237,7 +237,7 @@ impl Twins {
         self.keyspace().check().unwrap();
 
         let (usage, length) = (self.keyspace().usage().unwrap(), self.memory.length());
-        assert!(usage.hole_bytes <= 1024.max(length / 16).into(), "{usage:?}");
+        assert!(usage.hole_bytes <= 1024.max(length / 25).into(), "{usage:?}");
         assert_eq!(usage.keys == 0, length == 0);
         for key in self.model.live.keys().cloned().collect::<Vec<_>>() {
             self.get(&key).unwrap();

@@ -1,0 +1,153 @@
+//! What single operations read, write and note.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use stripewell_keyspace::{
+    Backlog, Chores, Entry, Halt, Keyspace, Kind, Memory, PlainMemory, Touch,
+};
+use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::LIFE;
+use crate::workload::{Lane, MIX, key};
+
+fn string(value: &[u8]) -> Entry<'_> {
+    Entry { kind: Kind::String, expires_at_ms: None, value }
+}
+
+/// Notes the pages that are read, and allows no change.
+struct ReadOnly<'m>(&'m PlainMemory, RefCell<BTreeSet<u32>>);
+
+impl Memory for ReadOnly<'_> {
+    fn length(&self) -> u32 {
+        self.0.length()
+    }
+
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+        self.1.borrow_mut().extend(offset / 1024..(offset + length).div_ceil(1024));
+        self.0.read(offset, length)
+    }
+
+    fn write(&mut self, offset: u32, _: &[u8]) -> Result<(), Halt> {
+        panic!("wrote at {offset}")
+    }
+
+    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+        panic!("resized to {length}")
+    }
+
+    fn touch(&mut self, _: Touch) {}
+}
+
+fn pages_read(lane: &Lane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32> {
+    let mut memory = ReadOnly(&lane.memory, RefCell::default());
+    work(&mut Keyspace::new(&mut memory, 7, lane.now_ms));
+    memory.1.into_inner().into_iter().collect()
+}
+
+fn touches<T>(lane: &mut Lane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<Touch> {
+    work(&mut Keyspace::new(&mut lane.memory, 7, lane.now_ms));
+    let touches = lane.memory.touches().to_vec();
+    lane.memory.roll_back();
+    touches
+}
+
+#[test]
+fn a_get_reads_little_more_than_the_header_a_bucket_and_the_record() {
+    let lane = Lane::loaded(3500, 100..=100, LIFE);
+    let get = |number| pages_read(&lane, |keyspace| _ = keyspace.get(&key(number)).unwrap()).len();
+    let pages: usize = (0..3500).map(get).sum();
+    assert!(pages < 3500 * 7 / 2, "{pages}");
+}
+
+#[test]
+fn what_changes_nothing_writes_nothing() {
+    for lane in [Lane::loaded(0, MIX, None), Lane::loaded(100, MIX, LIFE)] {
+        pages_read(&lane, |keyspace| {
+            assert_eq!(keyspace.get(b"absent"), Ok(None));
+            assert_eq!(keyspace.remove(b"absent"), Ok(false));
+            assert_eq!(keyspace.set_expiry(b"absent", Some(1)), Ok(false));
+            keyspace.footprint(&key(1)).unwrap();
+            keyspace.scan(0, 1000, &mut |_, _| {}).unwrap();
+            keyspace.random_key(u64::MAX).unwrap();
+        });
+    }
+}
+
+#[test]
+fn an_idle_lane_is_tended_by_reading_its_header() {
+    let mut lane = Lane::loaded(3500, MIX, LIFE);
+    lane.churn(3, MIX, LIFE);
+    let mut chores = Chores::default();
+    for _ in 0..100 {
+        lane.request(|keyspace| keyspace.tend(&mut chores));
+    }
+    for _ in 0..1000 {
+        lane.now_ms += 100;
+        let tend = |keyspace: &mut Keyspace<'_>| {
+            assert_eq!(keyspace.tend(&mut chores), Ok(Backlog::Clear));
+        };
+        assert_eq!(pages_read(&lane, tend), [0]);
+    }
+}
+
+#[test]
+fn changing_or_appending_a_little_is_a_small_delta() {
+    let mut lane = Lane::loaded(100, MIX, None);
+    let mut value: Vec<u8> = (0..8000).map(|at| (at % 251) as u8).collect();
+    lane.request(|keyspace| keyspace.put(b"inventory", string(&value)));
+
+    let mut lane = lane.fork();
+    value[4000] ^= 1;
+    lane.request(|keyspace| keyspace.put(b"inventory", string(&value)));
+    assert_eq!(lane.requests.total.changed_bytes, 1);
+
+    value.extend(b"one more sword");
+    lane.request(|keyspace| keyspace.put(b"inventory", string(&value)));
+    assert!(lane.requests.largest_delta < 100, "{:?}", lane.requests);
+}
+
+#[test]
+fn a_new_key_is_taken_though_the_index_cannot_grow() {
+    // The first segment is full, so the next key would bring another.
+    let mut lane = Lane::loaded(16 * 14, 100..=100, None);
+    lane.memory.limit = Some(lane.memory.length() + 1000);
+    (1000..1005).for_each(|number| lane.put(number, &(100..=100), None));
+    lane.request(|keyspace| keyspace.check());
+}
+
+#[test]
+fn the_largest_key_value_and_expiry_come_back() {
+    let (key, value) = ([b'k'; MAX_KEY_BYTES], vec![b'v'; MAX_VALUE_BYTES]);
+    let entry = Entry { kind: Kind::Hash, expires_at_ms: Some(i64::MAX as u64), value: &value };
+    Lane::loaded(0, MIX, None).request(|keyspace| {
+        keyspace.put(&key, entry)?;
+        assert_eq!(keyspace.get(&key)?, Some(entry));
+        keyspace.check()
+    });
+}
+
+/// The hash is pinned: nodes of different builds serve the same bytes.
+#[test]
+fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
+    const HASH: u64 = 0x2e2ca4daf2bc51f3;
+    let (read, changed) = (Touch::Read(HASH), Touch::Changed(HASH));
+    let lane = &mut Lane::loaded(3, MIX, None);
+    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
+    assert_eq!(touches(lane, |keyspace| keyspace.remove(b"k")), [read]);
+
+    let entry = Entry { expires_at_ms: Some(lane.now_ms), ..string(b"v") };
+    assert_eq!(touches(lane, |keyspace| keyspace.put(b"k", entry)), [read, changed]);
+    lane.request(|keyspace| keyspace.put(b"k", entry));
+    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
+    assert_eq!(touches(lane, |keyspace| keyspace.remove(b"k")), [read, changed]);
+    assert_eq!(touches(lane, |keyspace| keyspace.set_expiry(b"k", None)), [read, changed]);
+
+    lane.now_ms += 1;
+    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, changed]);
+    assert_eq!(touches(lane, |keyspace| keyspace.tend(&mut Chores::default())), [changed]);
+    assert_eq!(touches(lane, |keyspace| keyspace.usage()), [Touch::ReadAll]);
+    assert_eq!(touches(lane, |keyspace| keyspace.random_key(0)), [Touch::ReadAll]);
+    assert_eq!(touches(lane, |keyspace| keyspace.scan(0, 1, &mut |_, _| {})), [Touch::ReadAll]);
+    assert_eq!(touches(lane, |keyspace| keyspace.clear()), [Touch::ReadAll, Touch::ChangedAll]);
+}

@@ -1,0 +1,80 @@
+//! How long a lane is, and what it costs to keep it short.
+
+mod costs;
+mod tending;
+mod workload;
+
+use workload::{HOUR_MS, Lane, MIX};
+
+/// A lane of a small cluster, and one of a larger.
+const KEY_COUNTS: [u32; 2] = [3500, 30_000];
+const LIFE: Option<u64> = Some(24 * HOUR_MS);
+
+#[track_caller]
+fn assert_settles_under(mut lane: Lane, bound: f64) {
+    lane.tick();
+    lane.request(|keyspace| keyspace.check());
+    assert!(lane.ratio() < bound, "{:.3} with {:?}", lane.ratio(), lane.usage());
+    assert!(lane.tending.largest_delta < 80 * 1024, "{:?}", lane.tending);
+}
+
+#[test]
+fn a_loaded_lane_wastes_under_three_percent() {
+    for keys in KEY_COUNTS {
+        assert_settles_under(Lane::loaded(keys, MIX, None), 1.03);
+    }
+}
+
+#[test]
+fn constant_rewrites_waste_under_six_percent_and_move_little() {
+    for keys in KEY_COUNTS {
+        let mut lane = Lane::loaded(keys, MIX, LIFE).fork();
+        let worst = lane.churn(10, MIX, LIFE);
+        assert!(worst < 1.06, "{worst:.3} with {keys} keys");
+        assert!(lane.tending.total.changed_bytes < lane.requests.total.changed_bytes / 3);
+    }
+}
+
+#[test]
+fn small_values_with_expiry_waste_under_fifteen_percent_at_every_phase_of_the_index() {
+    for keys in (8000..17_000).step_by(500) {
+        let mut lane = Lane::loaded(keys, 100..=100, LIFE);
+        lane.churn(1, 100..=100, LIFE);
+        assert_settles_under(lane, 1.15);
+    }
+}
+
+#[test]
+fn a_lane_shrinks_when_half_its_keys_go() {
+    for keys in KEY_COUNTS {
+        let mut churned = Lane::loaded(keys, MIX, None);
+        churned.churn(2, MIX, LIFE);
+        for halve in [Lane::delete_half, Lane::expire_half] {
+            let mut lane = churned.fork();
+            halve(&mut lane);
+            lane.tick();
+            assert_eq!(lane.usage().keys, u64::from(keys / 2));
+            assert_settles_under(lane, 1.06);
+        }
+    }
+}
+
+#[test]
+fn a_lane_follows_sizes_that_drift_up_or_down() {
+    for keys in KEY_COUNTS {
+        for (from, to) in [(100..=1000, MIX), (MIX, 1024..=8192), (1024..=4096, 100..=2048)] {
+            let mut lane = Lane::loaded(keys, from, LIFE);
+            lane.churn(4, to, LIFE);
+            assert_settles_under(lane, 1.08);
+        }
+    }
+}
+
+#[test]
+fn holes_are_widened_when_none_fits_the_top() {
+    for keys in KEY_COUNTS {
+        let mut lane = Lane::loaded(keys, 100..=300, None);
+        lane.delete_half_and_grow_a_tenth();
+        assert_settles_under(lane, 1.08);
+    }
+}

@@ -1,0 +1,89 @@
+//! Background work in the awkward cases.
+
+use stripewell_keyspace::{Backlog, Chores, Keyspace, Memory};
+
+use crate::workload::{HOUR_MS, Lane, MIX, key};
+use crate::{LIFE, assert_settles_under};
+
+#[test]
+fn clearing_is_a_small_change_and_the_room_comes_back_in_steps() {
+    let mut lane = Lane::loaded(3500, MIX, LIFE).fork();
+    lane.memory.limit = Some(0);
+    lane.request(|keyspace| keyspace.clear());
+    assert!(lane.requests.largest_delta < 64);
+
+    assert_eq!(lane.tend(), Backlog::Pressing);
+    lane.put(1, &MIX, Some(1000));
+    lane.tick();
+    assert!(lane.memory.length() < 8000 && lane.usage().keys == 1);
+
+    lane.now_ms += 1000;
+    lane.tick();
+    assert_eq!(lane.memory.length(), 0);
+    assert!(lane.tending.largest_delta < 40 * 1024);
+}
+
+#[test]
+fn records_larger_than_all_the_holes_do_not_pin_the_top() {
+    let mut lane = Lane::loaded(1000, MIX, None);
+    (1000..1003).for_each(|number| lane.put(number, &(1_000_000..=1_000_000), None));
+    (0..1000).step_by(2).for_each(|number| lane.remove(number));
+    lane.tick();
+    assert!(lane.ratio() < 1.05, "{:?}", lane.usage());
+    assert!(lane.tending.total.changed_bytes < 10_000_000, "{:?}", lane.tending);
+}
+
+#[test]
+fn a_lone_expired_key_is_found_in_seconds_without_hurry() {
+    let mut lane = Lane::loaded(3500, 100..=100, LIFE);
+    (0..100).for_each(|_| lane.tick());
+    lane.put(0, &(100..=100), Some(0));
+    (0..60).for_each(|_| lane.tick());
+    assert_eq!(lane.usage().keys, 3499);
+    assert!(lane.tending.transactions < 170);
+}
+
+#[test]
+fn keys_that_expire_steadily_are_reclaimed_as_they_go() {
+    let mut lane = Lane::loaded(0, MIX, None);
+    for number in 0..100_000 {
+        lane.put(number, &(100..=100), Some(30_000));
+        if number % 100 == 0 {
+            lane.tick();
+            assert!(lane.usage().keys < 31_000, "30,000 are live of {:?}", lane.usage());
+        }
+    }
+}
+
+#[test]
+fn expiry_survives_lost_chores_and_rolled_back_steps() {
+    let mut lane = Lane::loaded(1000, 100..=100, Some(HOUR_MS));
+    lane.put(0, &(100..=100), Some(0));
+    lane.now_ms += 1;
+    lane.request(|keyspace| keyspace.tend(&mut Chores::default()));
+
+    lane.now_ms += HOUR_MS;
+    let mut chores = Chores::default();
+    for _ in 0..100 {
+        Keyspace::new(&mut lane.memory, 7, lane.now_ms).tend(&mut chores).unwrap();
+        lane.memory.roll_back();
+    }
+    while lane.request(|keyspace| keyspace.tend(&mut chores)) == Backlog::Pressing {}
+    assert_eq!(lane.memory.length(), 0);
+}
+
+#[test]
+fn the_index_grows_through_every_level_of_its_directory_and_back() {
+    const KEYS: u32 = 1_900_000;
+    let mut lane = Lane::loaded(KEYS, 1..=1, Some(0));
+    assert!(lane.requests.largest_delta < 1024, "{:?}", lane.requests);
+    lane.request(|keyspace| keyspace.check());
+
+    for number in (0..KEYS).step_by(200) {
+        lane.put(number, &MIX, None);
+    }
+    lane.tick();
+    assert!(lane.request(|keyspace| Ok(keyspace.get(&key(KEYS - 200))?.is_some())));
+    assert_eq!(lane.usage().keys, u64::from(KEYS / 200));
+    assert_settles_under(lane, 1.06);
+}
