@@ -29,6 +29,9 @@ pub(crate) struct Plan {
     /// In each pool of each thread.
     pub connections: usize,
     pub pipeline: usize,
+    /// A sweep takes the keys this far apart. Were it the same each time, rewrites would free
+    /// memory in the order in which it was filled, and flatter any allocator.
+    pub stride: u64,
     pub timeout: Duration,
     pub patience: Duration,
     pub interval: Duration,
@@ -57,6 +60,7 @@ impl Plan {
             threads,
             connections,
             pipeline,
+            stride: coprime_to(args.data.keys.get().into()),
             timeout: client.timeout,
             patience: client.patience,
             interval: output.interval,
@@ -79,4 +83,12 @@ impl Plan {
             Pace::Open { .. } => OPEN_WINDOW,
         }
     }
+}
+
+fn coprime_to(count: u64) -> u64 {
+    fn gcd(a: u64, b: u64) -> u64 {
+        if b == 0 { a } else { gcd(b, a % b) }
+    }
+    let mut draws = std::iter::repeat_with(|| rand::random_range(1..=count));
+    draws.find(|&draw| gcd(draw, count) == 1).expect("the draws never end")
 }

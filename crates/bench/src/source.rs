@@ -44,7 +44,9 @@ impl<'a> Source<'a> {
         thread: usize,
         start: Instant,
     ) -> anyhow::Result<Self> {
-        let keys = (thread as u32..args.data.keys.get()).step_by(plan.threads).map(Key);
+        let (count, stride) = (u64::from(args.data.keys.get()), plan.stride);
+        let steps = (thread as u64..count).step_by(plan.threads);
+        let keys = steps.map(move |step| Key((step * stride % count) as u32));
         let delete_share = args.data.delete_share;
         Ok(match phase {
             Phase::Load => Self::Sweep(Operation::Set, Box::new(keys)),

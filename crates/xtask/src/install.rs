@@ -21,7 +21,12 @@ const COMPONENTS: &[(&str, &str)] = &[("fmt", "rustfmt"), ("clippy", "clippy")];
 
 /// Installs the programs that are missing.
 pub fn programs() -> anyhow::Result<()> {
-    let packages = missing_packages();
+    programs_named(&PROGRAMS.iter().map(|&(program, _)| program).collect::<Vec<_>>())
+}
+
+/// Installs those of these programs that are missing.
+pub fn programs_named(names: &[&str]) -> anyhow::Result<()> {
+    let packages = missing_packages(names);
     if packages.is_empty() {
         return Ok(());
     }
@@ -32,7 +37,7 @@ pub fn programs() -> anyhow::Result<()> {
     }
     run(apt_get().args(["install", "--no-install-recommends"]).args(&packages))
         .with_context(advice)?;
-    ensure!(missing_packages().is_empty(), advice());
+    ensure!(missing_packages(names).is_empty(), advice());
     Ok(())
 }
 
@@ -46,10 +51,11 @@ pub fn components() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn missing_packages() -> Vec<&'static str> {
+fn missing_packages(names: &[&str]) -> Vec<&'static str> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     let has = |program| std::env::split_paths(&path).any(|folder| folder.join(program).is_file());
-    PROGRAMS.iter().filter(|(program, _)| !has(program)).map(|&(_, package)| package).collect()
+    let missing = PROGRAMS.iter().filter(|(program, _)| names.contains(program) && !has(program));
+    missing.map(|&(_, package)| package).collect()
 }
 
 fn apt_get() -> Command {

@@ -4,8 +4,9 @@ mod install;
 mod shell;
 
 use std::path::Path;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
+use anyhow::ensure;
 use clap::Parser;
 
 use crate::shell::cargo;
@@ -20,6 +21,12 @@ enum Chore {
     Lint,
     /// Install the programs that the tests need
     Install,
+    /// Measure memory, speed and failover beside Redis, and draw the results
+    #[command(disable_help_flag = true)]
+    Measure {
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -34,6 +41,7 @@ fn run(chore: Chore) -> anyhow::Result<()> {
         Chore::Test => test(),
         Chore::Lint => lint(),
         Chore::Install => install::programs(),
+        Chore::Measure { words } => measure(&words),
     }
 }
 
@@ -49,4 +57,12 @@ fn lint() -> anyhow::Result<()> {
     install::components()?;
     cargo("fmt --all --check")?;
     cargo("clippy --workspace --all-targets --locked -- --deny warnings")
+}
+
+/// A program of its own, so that the other chores need not wait for it to be built.
+fn measure(words: &[String]) -> anyhow::Result<()> {
+    install::programs_named(&["redis-server"])?;
+    let run = ["run", "--quiet", "--package", "stripewell-measure", "--"];
+    ensure!(Command::new("cargo").args(run).args(words).status()?.success(), "measuring failed");
+    Ok(())
 }

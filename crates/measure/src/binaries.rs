@@ -1,0 +1,51 @@
+//! Builds the programs to be measured.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+
+/// This checkout's release build.
+pub fn current() -> anyhow::Result<PathBuf> {
+    build(Path::new("."), &target())
+}
+
+/// A program as it is, or else a commit, built under `target/` by its hash.
+pub fn earlier(commit_or_file: &str) -> anyhow::Result<PathBuf> {
+    if Path::new(commit_or_file).is_file() {
+        return Ok(fs::canonicalize(commit_or_file)?);
+    }
+    let commit = format!("{commit_or_file}^{{commit}}");
+    let hash = printed("git", &["rev-parse", "--verify", "--short=12", &commit])
+        .with_context(|| format!("--baseline {commit_or_file} is neither a file nor a commit"))?;
+    let tree = target().join("baseline").join(&hash);
+    let archive = tree.with_extension("tar");
+    fs::create_dir_all(&tree)?;
+    run(Command::new("git").args(["archive", &hash, "--output"]).arg(&archive))?;
+    run(Command::new("tar").arg("-xf").arg(&archive).arg("-C").arg(&tree))?;
+    build(&tree, &tree.join("target"))
+}
+
+/// What a command prints, if it can be run and succeeds.
+pub fn printed(program: &str, words: &[&str]) -> Option<String> {
+    let output = Command::new(program).args(words).output().ok()?;
+    output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
+
+fn target() -> PathBuf {
+    std::env::var_os("CARGO_TARGET_DIR").map_or("target".into(), PathBuf::from)
+}
+
+fn build(tree: &Path, target: &Path) -> anyhow::Result<PathBuf> {
+    let target = std::path::absolute(target)?;
+    let words = ["build", "--release", "--package", "stripewell", "--target-dir"];
+    run(Command::new("cargo").args(words).arg(&target).current_dir(tree))?;
+    Ok(target.join("release/stripewell"))
+}
+
+fn run(command: &mut Command) -> anyhow::Result<()> {
+    let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(status.success(), "{command:?} failed");
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! What is measured, of whom, and against what goal.
+
+use serde::{Deserialize, Serialize};
+
+use crate::figure::Figure;
+use crate::lab::Trial;
+use crate::results::Run;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[derive(clap::ValueEnum)]
+pub enum Contender {
+    Stripewell,
+    /// With TLS on every connection
+    StripewellTls,
+    /// The program that --baseline names
+    Baseline,
+    /// One unprotected copy
+    Redis,
+    /// Two replicas, and WAIT 2 after writes
+    RedisWait,
+}
+
+impl Contender {
+    pub const OURS: &[Self] = &[Self::Stripewell, Self::Baseline];
+    pub const SINGLE_COPIES: &[Self] = &[Self::Stripewell, Self::Baseline, Self::Redis];
+    pub const ALL: &[Self] = &[Self::Stripewell, Self::Baseline, Self::Redis, Self::RedisWait];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Stripewell => "Stripewell",
+            Self::StripewellTls => "with TLS",
+            Self::Baseline => "baseline",
+            Self::Redis => "Redis",
+            Self::RedisWait => "Redis, WAIT 2",
+        }
+    }
+}
+
+/// One table of the documents.
+pub struct Suite {
+    pub name: &'static str,
+    pub title: &'static str,
+    /// The conditions that all its experiments share.
+    pub note: &'static str,
+    pub seating: Seating,
+    pub experiments: Vec<Experiment>,
+}
+
+/// How the machine is shared out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Seating {
+    /// One cluster at a time on the servers' cores, and the load on the others.
+    Pinned,
+    /// One cluster at a time, sharing every core with the load.
+    WholeMachine,
+    /// Speed is not at stake, so contenders run at once if each can have this much memory.
+    SideBySide { bytes: u64 },
+}
+
+pub type Procedure = dyn Fn(&Trial) -> anyhow::Result<Run> + Sync;
+
+pub struct Experiment {
+    pub name: String,
+    pub contenders: &'static [Contender],
+    pub rows: Vec<Row>,
+    pub procedure: Box<Procedure>,
+}
+
+impl Experiment {
+    pub fn new(
+        name: impl Into<String>,
+        contenders: &'static [Contender],
+        procedure: impl Fn(&Trial) -> anyhow::Result<Run> + Sync + 'static,
+    ) -> Self {
+        Self { name: name.into(), contenders, rows: Vec::new(), procedure: Box::new(procedure) }
+    }
+
+    /// Shows one of its figures in the table.
+    pub fn row(mut self, figure: Figure, case: &str, goals: &[Goal]) -> Self {
+        self.rows.push(Row { figure, case: case.to_owned(), goals: goals.to_vec() });
+        self
+    }
+}
+
+pub struct Row {
+    pub figure: Figure,
+    pub case: String,
+    pub goals: Vec<Goal>,
+}
+
+/// What Stripewell's median should be.
+#[derive(Clone, Copy)]
+pub enum Goal {
+    AtMost(Bound),
+    AtLeast(Bound),
+}
+
+#[derive(Clone, Copy)]
+pub enum Bound {
+    Fixed(f64),
+    /// A multiple of another contender's median.
+    Times(f64, Contender),
+}
+
+impl Goal {
+    pub const fn under(limit: f64) -> Self {
+        Self::AtMost(Bound::Fixed(limit))
+    }
+
+    pub fn bound(self) -> Bound {
+        let (Self::AtMost(bound) | Self::AtLeast(bound)) = self;
+        bound
+    }
+}

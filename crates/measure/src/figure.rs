@@ -1,0 +1,80 @@
+//! The quantities that are measured.
+
+use serde::{Deserialize, Serialize};
+
+/// One number that a run yields. Tables list them in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Figure {
+    MemoryRatio,
+    RawBytes,
+    OperationsPerCpuSecond,
+    OperationsPerSecond,
+    BusyCores,
+    ReadP99Us,
+    WriteP99Us,
+    HotWriteOverlap,
+    HotWritesPerSecond,
+    P99OverCalm,
+    P999Ms,
+    MaxMs,
+    ReadySeconds,
+    IdleCpuPercent,
+    FalseEvictions,
+    ReadOutageMs,
+    WriteOutageMs,
+    RebuildP99OverCalm,
+    ProtectionSeconds,
+    NoSlackSeconds,
+    WrongAnswers,
+}
+
+impl Figure {
+    /// What it is called, and what follows its value.
+    fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::MemoryRatio => ("Resident memory over raw data", "x"),
+            Self::RawBytes => ("Raw data", " B"),
+            Self::OperationsPerCpuSecond => ("Operations per server CPU second", ""),
+            Self::OperationsPerSecond => ("Operations a second", ""),
+            Self::BusyCores => ("Cores that the servers kept busy", ""),
+            Self::ReadP99Us => ("Read p99", " µs"),
+            Self::WriteP99Us => ("Write p99", " µs"),
+            Self::HotWriteOverlap => ("Writes to one key in the time of a lone write", ""),
+            Self::HotWritesPerSecond => ("Writes to one key a second", ""),
+            Self::P99OverCalm => ("Other keys' p99 over calm", "x"),
+            Self::P999Ms => ("p99.9", " ms"),
+            Self::MaxMs => ("Slowest request", " ms"),
+            Self::ReadySeconds => ("Time until ready", " s"),
+            Self::IdleCpuPercent => ("Idle CPU a node", "%"),
+            Self::FalseEvictions => ("False evictions", ""),
+            Self::ReadOutageMs => ("Longest read outage of any key", " ms"),
+            Self::WriteOutageMs => ("Longest write outage of any key", " ms"),
+            Self::RebuildP99OverCalm => ("Read p99 during the rebuild over calm", "x"),
+            Self::ProtectionSeconds => ("Time to full protection", " s"),
+            Self::NoSlackSeconds => ("Time with no slack", " s"),
+            Self::WrongAnswers => ("Wrong answers and lost keys", ""),
+        }
+    }
+
+    pub fn title(self) -> &'static str {
+        self.words().0
+    }
+
+    /// A value with its unit.
+    pub fn show(self, value: f64) -> String {
+        format!("{}{}", rounded(value), self.words().1)
+    }
+}
+
+/// To about three figures.
+pub fn rounded(value: f64) -> String {
+    match value {
+        0.0 => "0".to_owned(),
+        ..9.995 => format!("{value:.2}"),
+        ..99.95 => format!("{value:.1}"),
+        ..1e4 => format!("{value:.0}"),
+        ..999.5e3 => format!("{}k", rounded(value / 1e3)),
+        _ => format!("{}M", rounded(value / 1e6)),
+    }
+}

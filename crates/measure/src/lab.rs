@@ -1,0 +1,109 @@
+//! The programs, the cores and the scale that every experiment uses.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+
+use crate::experiment::{Contender, Seating};
+use crate::machine::{self, Cores};
+use crate::{Args, binaries};
+
+pub struct Lab {
+    pub cores: Cores,
+    /// When, on what machine, and with which programs.
+    pub setting: String,
+    /// Makes the load for every contender.
+    bench: PathBuf,
+    stripewell: PathBuf,
+    baseline: Option<PathBuf>,
+    server_cores: Cores,
+    load_cores: Cores,
+    only: Vec<Contender>,
+    quick: bool,
+}
+
+/// One contender's turn in the lab.
+pub struct Trial<'a> {
+    pub contender: Contender,
+    pub seating: Seating,
+    pub stripewell: &'a Path,
+    pub bench: &'a Path,
+    pub server_cores: &'a Cores,
+    pub load_cores: &'a Cores,
+    pub quick: bool,
+}
+
+impl Lab {
+    pub fn prepare(args: &Args) -> anyhow::Result<Self> {
+        machine::allow_many_files()?;
+        let cores = Cores::allowed()?;
+        let (server_cores, load_cores) = cores
+            .split(args.server_cores.unwrap_or(cores.count() / 2))
+            .context("the servers and the load each need a core: change --server-cores")?;
+        let bench = binaries::current()?;
+        Ok(Self {
+            setting: setting(args, &cores, &server_cores)?,
+            stripewell: args.binary.clone().unwrap_or_else(|| bench.clone()),
+            baseline: args.baseline.as_deref().map(binaries::earlier).transpose()?,
+            only: args.only.clone(),
+            quick: args.quick,
+            bench,
+            cores,
+            server_cores,
+            load_cores,
+        })
+    }
+
+    pub fn admits(&self, contender: Contender) -> bool {
+        let wanted = self.only.is_empty() || self.only.contains(&contender);
+        wanted && (contender != Contender::Baseline || self.baseline.is_some())
+    }
+
+    pub fn trial(&self, contender: Contender, seating: Seating) -> Trial<'_> {
+        let baseline = self.baseline.as_ref().filter(|_| contender == Contender::Baseline);
+        let pinned = seating == Seating::Pinned;
+        Trial {
+            contender,
+            seating,
+            stripewell: baseline.unwrap_or(&self.stripewell),
+            bench: &self.bench,
+            server_cores: if pinned { &self.server_cores } else { &self.cores },
+            load_cores: if pinned { &self.load_cores } else { &self.cores },
+            quick: self.quick,
+        }
+    }
+}
+
+impl Trial<'_> {
+    /// This many keys, unless in a hurry.
+    pub fn keys(&self, keys: u64) -> u64 {
+        if self.quick { keys / 10 } else { keys }
+    }
+
+    /// This long, unless in a hurry.
+    pub fn seconds(&self, seconds: u64) -> Duration {
+        Duration::from_secs(seconds) / if self.quick { 3 } else { 1 }
+    }
+}
+
+fn setting(args: &Args, cores: &Cores, server_cores: &Cores) -> anyhow::Result<String> {
+    let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    let (day, _) = now.split_once('T').expect("a timestamp has a date and a time");
+    let ours = match &args.binary {
+        Some(binary) => Some(binary.display().to_string()),
+        None => binaries::printed("git", &["describe", "--always", "--dirty", "--exclude=*"]),
+    };
+    let redis = binaries::printed("redis-server", &["--version"])
+        .and_then(|line| Some(line.split(' ').find_map(|it| it.strip_prefix("v="))?.to_owned()));
+    let parts = [
+        Some(day.to_owned()),
+        Some(machine::describe(cores)?),
+        Some(format!("{} cores for pinned servers", server_cores.count())),
+        ours.map(|version| format!("Stripewell {version}")),
+        args.baseline.as_ref().map(|version| format!("baseline `{version}`")),
+        redis.map(|version| format!("Redis {version}")),
+        args.quick.then(|| "quick mode, not to be quoted".to_owned()),
+    ];
+    Ok(parts.into_iter().flatten().collect::<Vec<_>>().join("; "))
+}

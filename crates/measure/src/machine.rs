@@ -1,0 +1,87 @@
+//! The machine: its cores, and what its kernel says of our processes.
+
+use std::path::Path;
+use std::process::Command;
+
+use procfs::process::{Process, Stat};
+use procfs::{CpuInfo, Current, Meminfo};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+/// Some of the machine's cores.
+#[derive(Clone, Debug)]
+pub struct Cores(Vec<usize>);
+
+impl Cores {
+    /// All that this process may use.
+    pub fn allowed() -> anyhow::Result<Self> {
+        let set = sched_getaffinity(None)?;
+        Ok(Self((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()))
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The first `count`, and the rest.
+    pub fn split(&self, count: usize) -> Option<(Self, Self)> {
+        let (first, rest) = self.0.split_at_checked(count)?;
+        (!first.is_empty() && !rest.is_empty()).then(|| (Self(first.into()), Self(rest.into())))
+    }
+
+    /// A command that keeps to these cores, as do its children.
+    pub fn command(&self, program: impl AsRef<Path>) -> Command {
+        let list: Vec<_> = self.0.iter().map(usize::to_string).collect();
+        let mut command = Command::new("taskset");
+        command.args(["--cpu-list", &list.join(",")]).arg(program.as_ref());
+        command
+    }
+}
+
+/// Every process of one cluster. Those that have ended count for nothing.
+pub struct Family(Vec<Process>);
+
+impl Family {
+    /// These processes and their children.
+    pub fn of(heads: &[u32]) -> anyhow::Result<Self> {
+        let is_head = |id: i32| heads.contains(&id.unsigned_abs());
+        let belongs = |stat: Stat| is_head(stat.pid) || is_head(stat.ppid);
+        let all = procfs::process::all_processes()?.flatten();
+        Ok(Self(all.filter(|process| process.stat().is_ok_and(belongs)).collect()))
+    }
+
+    /// User and system time together.
+    pub fn cpu_seconds(&self) -> f64 {
+        let stats = self.0.iter().flat_map(Process::stat);
+        stats.map(|it| it.utime + it.stime).sum::<u64>() as f64 / procfs::ticks_per_second() as f64
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.0.iter().flat_map(Process::statm).map(|it| it.resident * procfs::page_size()).sum()
+    }
+
+    /// The member that was started with this flag and value.
+    pub fn started_with(&self, flag: &str, value: &str) -> Option<i32> {
+        let has_it = |words: Vec<String>| words.windows(2).any(|pair| pair == [flag, value]);
+        self.0.iter().find(|process| process.cmdline().is_ok_and(has_it)).map(Process::pid)
+    }
+}
+
+pub fn describe(cores: &Cores) -> anyhow::Result<String> {
+    let cpus = CpuInfo::current()?;
+    let model = cpus.model_name(0).unwrap_or("an unknown processor");
+    let gib = Meminfo::current()?.mem_total >> 30;
+    let kernel = procfs::KernelVersion::current()?;
+    let count = cores.count();
+    Ok(format!("{count} cores of {model}, {gib} GiB, Linux {}.{}", kernel.major, kernel.minor))
+}
+
+pub fn available_bytes() -> anyhow::Result<u64> {
+    Ok(Meminfo::current()?.mem_available.unwrap_or(0))
+}
+
+/// A thousand nodes take more descriptors than the usual soft limit allows.
+pub fn allow_many_files() -> anyhow::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}

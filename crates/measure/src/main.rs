@@ -1,0 +1,86 @@
+//! Reproduces every published figure, on one Linux machine.
+//!
+//! A *suite* is one table of the documents. Each of its *experiments* is *run* several times for
+//! each *contender*, in turn and on a fresh cluster, and yields *figures*. Every run is kept.
+
+mod binaries;
+mod experiment;
+mod figure;
+mod lab;
+mod load;
+mod machine;
+mod redis_cluster;
+mod render;
+mod results;
+mod schedule;
+mod servers;
+mod suites;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use clap::Parser;
+
+use crate::experiment::Contender;
+use crate::lab::Lab;
+use crate::results::Results;
+
+/// Measures Stripewell beside Redis, saves every run, and draws tables and charts.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask measure", after_help = suites::listing())]
+struct Args {
+    /// `all`, suites or single experiments; or `render`, to draw the saved results again
+    #[arg(required = true)]
+    what: Vec<String>,
+    /// One short run on a tenth of the data, to see that all works; saved under target/
+    #[arg(long)]
+    quick: bool,
+    /// Runs of each experiment for each contender [default: 3]
+    #[arg(long)]
+    runs: Option<usize>,
+    /// Measure only these contenders
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Contender>,
+    /// The `stripewell` to measure [default: this checkout's release build]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Also measure an earlier `stripewell`: a commit to build, or a built program
+    #[arg(long, value_name = "COMMIT|FILE", num_args = 0..=1, default_missing_value = "baseline")]
+    baseline: Option<String>,
+    /// How many cores the servers get, while the load gets the others [default: half]
+    #[arg(long, value_name = "N")]
+    server_cores: Option<usize>,
+    /// Where the results are kept [default: docs/results]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let usual = Path::new(if args.quick { "target/quick-results" } else { "docs/results" });
+    let out = args.out.as_deref().unwrap_or(usual);
+    if args.what == ["render"] {
+        return suites::all().iter().try_for_each(|suite| render::files(suite, out));
+    }
+
+    let chosen = suites::choose(&args.what)?;
+    let lab = Lab::prepare(&args)?;
+    let runs = args.runs.unwrap_or(if args.quick { 1 } else { 3 });
+    let mut measured = Vec::new();
+    for suite in &chosen {
+        let results = schedule::measure(&lab, suite, runs, |so_far| so_far.save(out, suite.name))?;
+        measured.push(results);
+    }
+    for suite in suites::all().iter().filter(|it| chosen.iter().any(|suite| suite.name == it.name))
+    {
+        render::files(suite, out)?;
+    }
+
+    println!("\nEvery run, with tables and charts, is in {}", out.display());
+    for (suite, results) in chosen.iter().zip(&measured) {
+        print!("\n{}", render::summary(suite, results));
+    }
+    let failures = measured.iter().flat_map(Results::failures).count();
+    ensure!(failures == 0, "{failures} runs failed");
+    Ok(())
+}

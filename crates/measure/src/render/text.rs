@@ -1,0 +1,89 @@
+//! A suite's results as a Markdown page, and in brief for the terminal.
+
+use std::collections::BTreeSet;
+
+use super::line::{Line, contenders, lines};
+use crate::experiment::{Contender, Suite};
+use crate::figure::rounded;
+use crate::results::Results;
+
+pub fn page(suite: &Suite, results: &Results, pictures: &[&str]) -> String {
+    let Suite { name, title, note, .. } = suite;
+    let settings: BTreeSet<_> = results.0.values().map(|record| &record.setting).collect();
+    let mut blocks = vec![
+        format!("# {title}"),
+        format!(
+            "{note}\n\nMade by `cargo xtask measure {name}`. Each cell is the median of its runs, \
+             then the least and the greatest; [{name}.json]({name}.json) has every run."
+        ),
+        table(&lines(suite, results)),
+    ];
+    blocks.extend(failures(results));
+    blocks.extend(pictures.iter().map(|file| format!("![{title}]({file})")));
+    blocks.extend(settings.iter().map(|setting| format!("Measured on {setting}.")));
+    blocks.join("\n\n") + "\n"
+}
+
+pub fn summary(suite: &Suite, results: &Results) -> String {
+    let lines = lines(suite, results);
+    let contenders = contenders(&lines);
+    let mut out = Vec::new();
+    for group in lines.chunk_by(|a, b| a.row.figure == b.row.figure) {
+        let figure = group[0].row.figure;
+        let names: Vec<_> = contenders.iter().map(|it| it.name()).collect();
+        let legend = if out.is_empty() {
+            format!("{} [{}]\n", suite.name, names.join(" | "))
+        } else {
+            String::new()
+        };
+        out.push(format!("{legend} {}", figure.title()));
+        for line in group {
+            let median =
+                |who| line.samples.get(who).map_or("-".into(), |it| figure.show(it.median()));
+            let medians: Vec<_> = contenders.iter().map(median).collect();
+            let verdicts = line.verdicts().join("; ");
+            out.push(format!("  {}: {}  {verdicts}", line.row.case, medians.join(" | ")));
+        }
+    }
+    out.extend(failures(results));
+    out.join("\n") + "\n"
+}
+
+fn table(lines: &[Line]) -> String {
+    let contenders = contenders(lines);
+    let has_goals = lines.iter().any(|line| !line.row.goals.is_empty());
+    let row = |first: &str, cells: Vec<String>, last: &str| {
+        let last = if has_goals { format!(" {last} |") } else { String::new() };
+        format!("| {first} | {} |{last}", cells.join(" | "))
+    };
+    let each = |cell: &dyn Fn(Contender) -> String| contenders.iter().map(|&it| cell(it)).collect();
+
+    let mut rows = vec![
+        row("", each(&|contender| contender.name().into()), "goal"),
+        row("---", each(&|_| "---".into()), "---"),
+    ];
+    for group in lines.chunk_by(|a, b| a.row.figure == b.row.figure) {
+        rows.push(row(&format!("**{}**", group[0].row.figure.title()), each(&|_| "".into()), ""));
+        rows.extend(group.iter().map(|line| {
+            let verdicts = line.verdicts().join("; ").replace("MISSED", "**missed**");
+            row(&line.row.case, each(&|contender| cell(line, contender)), &verdicts)
+        }));
+    }
+    rows.join("\n")
+}
+
+fn cell(line: &Line, contender: Contender) -> String {
+    let Some(sample) = line.samples.get(&contender) else { return String::new() };
+    let median = line.row.figure.show(sample.median());
+    match [sample.0[0], sample.greatest()].map(rounded) {
+        [least, greatest] if least == greatest => median,
+        [least, greatest] => format!("{median} ({least}–{greatest})"),
+    }
+}
+
+fn failures(results: &Results) -> impl Iterator<Item = String> {
+    results.failures().map(|(experiment, contender, reason)| {
+        let reason = reason.lines().next().unwrap_or_default();
+        format!("A run of `{experiment}` FAILED for {}: {reason}", contender.name())
+    })
+}

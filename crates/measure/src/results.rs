@@ -1,0 +1,79 @@
+//! Every run of a suite, as it is saved.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::experiment::Contender;
+use crate::figure::Figure;
+
+/// By experiment.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Results(pub BTreeMap<String, Record>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Record {
+    /// When, on what machine, and with which programs.
+    pub setting: String,
+    pub runs: BTreeMap<Contender, Vec<Run>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Run {
+    pub figures: BTreeMap<Figure, f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<Timeline>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failure: Option<String>,
+}
+
+/// Latency through a fault.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Timeline {
+    pub interval_s: f64,
+    pub read_p99_us: Vec<f64>,
+    pub write_p99_us: Vec<f64>,
+    /// What happened, and after how many seconds.
+    pub marks: Vec<(String, f64)>,
+}
+
+impl Run {
+    pub fn with(mut self, figure: Figure, value: f64) -> Self {
+        self.figures.insert(figure, (value * 1e4).round() / 1e4);
+        self
+    }
+}
+
+impl Results {
+    /// Nothing, if the suite was never measured.
+    pub fn load(folder: &Path, suite: &str) -> anyhow::Result<Self> {
+        let path = folder.join(format!("{suite}.json"));
+        if !path.exists() {
+            return Ok(Self::default());
+        }
+        serde_json::from_slice(&fs::read(&path)?).with_context(|| path.display().to_string())
+    }
+
+    /// Replaces these experiments' saved runs, and keeps the others'.
+    pub fn save(&self, folder: &Path, suite: &str) -> anyhow::Result<()> {
+        let mut all = Self::load(folder, suite)?;
+        all.0.extend(self.0.clone());
+        fs::create_dir_all(folder)?;
+        let json = serde_json::to_string_pretty(&all)? + "\n";
+        Ok(fs::write(folder.join(format!("{suite}.json")), json)?)
+    }
+
+    /// Each failed run: its experiment, its contender and the reason.
+    pub fn failures(&self) -> impl Iterator<Item = (&str, Contender, &str)> {
+        self.0.iter().flat_map(|(name, record)| {
+            record.runs.iter().flat_map(move |(&contender, runs)| {
+                let reasons = runs.iter().filter_map(|run| run.failure.as_deref());
+                reasons.map(move |reason| (name.as_str(), contender, reason))
+            })
+        })
+    }
+}

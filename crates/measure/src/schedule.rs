@@ -1,0 +1,74 @@
+//! The order of runs. Contenders and experiments take turns, so that a machine whose speed drifts
+//! favours none of them.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::Instant;
+
+use crate::experiment::{Contender, Experiment, Seating, Suite};
+use crate::lab::Lab;
+use crate::machine;
+use crate::results::{Record, Results, Run};
+
+/// Calls `keep` after each experiment, so that an interrupted suite loses little.
+pub fn measure(
+    lab: &Lab,
+    suite: &Suite,
+    runs: usize,
+    keep: impl Fn(&Results) -> anyhow::Result<()>,
+) -> anyhow::Result<Results> {
+    let mut results = Results::default();
+    for round in 0..runs {
+        for experiment in &suite.experiments {
+            eprintln!("{}/{}, run {} of {runs}", suite.name, experiment.name, round + 1);
+            let fresh = || Record { setting: lab.setting.clone(), runs: BTreeMap::new() };
+            let record = results.0.entry(experiment.name.clone()).or_insert_with(fresh);
+            for (contender, run) in take_turns(lab, suite.seating, experiment, round)? {
+                record.runs.entry(contender).or_default().push(run);
+            }
+            keep(&results)?;
+        }
+    }
+    Ok(results)
+}
+
+fn take_turns(
+    lab: &Lab,
+    seating: Seating,
+    experiment: &Experiment,
+    round: usize,
+) -> anyhow::Result<Vec<(Contender, Run)>> {
+    let mut contenders = experiment.contenders.to_vec();
+    contenders.retain(|&contender| lab.admits(contender));
+    if round % 2 == 1 {
+        contenders.reverse();
+    }
+    let at_once = match seating {
+        Seating::SideBySide { bytes } => {
+            ((machine::available_bytes()? / bytes) as usize).min(lab.cores.count() / 8).max(1)
+        }
+        Seating::Pinned | Seating::WholeMachine => 1,
+    };
+    let run_together = |group: &[Contender]| {
+        thread::scope(|scope| {
+            let start = |&who| scope.spawn(move || (who, run(lab, seating, experiment, who)));
+            let threads: Vec<_> = group.iter().map(start).collect();
+            threads.into_iter().map(|it| it.join().expect("a run panicked")).collect::<Vec<_>>()
+        })
+    };
+    Ok(contenders.chunks(at_once).flat_map(run_together).collect())
+}
+
+fn run(lab: &Lab, seating: Seating, experiment: &Experiment, contender: Contender) -> Run {
+    let start = Instant::now();
+    let run = (experiment.procedure)(&lab.trial(contender, seating))
+        .unwrap_or_else(|error| Run { failure: Some(format!("{error:#}")), ..Run::default() });
+
+    let shown = run.figures.iter().map(|(it, &value)| format!("{it:?} {}", it.show(value)));
+    let told = match &run.failure {
+        Some(reason) => format!("FAILED: {reason}"),
+        None => shown.collect::<Vec<_>>().join(", "),
+    };
+    eprintln!("  {:<14}{:>4} s  {told}", contender.name(), start.elapsed().as_secs());
+    run
+}

@@ -1,0 +1,94 @@
+//! What clients see when a node fails, and how soon the data is safe again.
+
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use super::drill::{Drill, Fault, watch_repair};
+use crate::experiment::{Contender, Experiment, Goal, Seating, Suite};
+use crate::figure::Figure;
+use crate::lab::Trial;
+use crate::load::{KEYS_PER_GB, NODE_RATE};
+use crate::results::Run;
+use crate::servers::{Servers, Shape};
+
+pub fn suite() -> Suite {
+    let drill = |name, fault, case, read_limit_ms| {
+        Experiment::new(name, Contender::OURS, move |trial| fail(trial, fault))
+            .row(Figure::ReadOutageMs, case, &[Goal::under(read_limit_ms)])
+            .row(Figure::WriteOutageMs, case, &[Goal::under(1000.0)])
+            .row(Figure::ProtectionSeconds, case, &[])
+            .row(Figure::WrongAnswers, case, &[Goal::under(0.0)])
+    };
+    let (kill, freeze, twice) =
+        ("a node is killed", "a node is frozen", "a second dies in mid-rebuild");
+    Suite {
+        name: "failover",
+        title: "Failover",
+        note: "Eight nodes at 4+2 hold 1 GB raw each, and take 22,000 operations a second each in \
+               open loop. The client refreshes its map on errors, and resends. Every key is read \
+               back afterwards. The rebuild's p99 counts from 1 s after takeover.",
+        seating: Seating::Pinned,
+        experiments: vec![
+            drill("kill", Fault::Kill, kill, 250.0).row(
+                Figure::RebuildP99OverCalm,
+                kill,
+                &[Goal::under(3.0)],
+            ),
+            drill("freeze", Fault::Freeze, freeze, 1000.0).row(
+                Figure::RebuildP99OverCalm,
+                freeze,
+                &[Goal::under(3.0)],
+            ),
+            drill("second-death", Fault::TwoKills(Duration::from_secs(1)), twice, 1000.0).row(
+                Figure::NoSlackSeconds,
+                twice,
+                &[],
+            ),
+        ],
+    }
+}
+
+pub fn rebuild_suite() -> Suite {
+    let pod = |nodes: usize| {
+        let goals: &[_] = if nodes == 24 { &[Goal::under(10.0)] } else { &[] };
+        Experiment::new(nodes.to_string(), &[Contender::Stripewell], move |it| rebuild(it, nodes))
+            .row(Figure::ProtectionSeconds, &format!("a pod of {nodes} nodes"), goals)
+    };
+    Suite {
+        name: "rebuild",
+        title: "Rebuild",
+        note: "One pod at 4+2 with 0.5 GB raw a node, and no other load. One node is killed, and \
+               every key is read back afterwards. All nodes share one machine's cores.",
+        seating: Seating::WholeMachine,
+        experiments: [7, 12, 24, 48].map(pod).into(),
+    }
+}
+
+fn fail(trial: &Trial, fault: Fault) -> anyhow::Result<Run> {
+    let nodes = Shape::USUAL.nodes;
+    let (servers, keys) =
+        (Servers::start(trial, Shape::USUAL)?, trial.keys(nodes as u64 * KEYS_PER_GB));
+    servers.bench(&format!("--phases load --keys {keys}"))?;
+    let fault = match fault {
+        Fault::TwoKills(gap) if trial.quick => Fault::TwoKills(gap / 10),
+        fault => fault,
+    };
+    let (calm, aftermath) = (trial.seconds(3), trial.seconds(10));
+    Drill { fault, keys, rate: nodes * NODE_RATE, calm, aftermath }.run(&servers)
+}
+
+fn rebuild(trial: &Trial, nodes: usize) -> anyhow::Result<Run> {
+    let servers = Servers::start(trial, Shape { nodes, pod_hosts: Some(nodes), ..Shape::USUAL })?;
+    let keys = trial.keys(nodes as u64 * KEYS_PER_GB / 2);
+    servers.bench(&format!("--phases load --keys {keys}"))?;
+
+    let [victim, _] = servers.victims()?;
+    let struck = Instant::now();
+    servers.signal(&victim, Signal::KILL)?;
+    watch_repair(&servers, &[victim])?;
+    let run = Run::default().with(Figure::ProtectionSeconds, struck.elapsed().as_secs_f64());
+
+    let verify = servers.bench(&format!("--phases verify --keys {keys} --loaded"))?;
+    Ok(run.with(Figure::RawBytes, verify.total.found_bytes as f64))
+}

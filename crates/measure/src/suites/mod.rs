@@ -1,0 +1,50 @@
+//! Every experiment, with its goals.
+
+mod drill;
+mod failover;
+mod fleet;
+mod memory;
+mod speed;
+
+use anyhow::ensure;
+
+use crate::experiment::Suite;
+
+pub fn all() -> Vec<Suite> {
+    vec![
+        memory::suite(),
+        speed::suite(),
+        speed::tls_suite(),
+        failover::suite(),
+        failover::rebuild_suite(),
+        fleet::suite(),
+        fleet::lanes_suite(),
+    ]
+}
+
+/// The suites, cut down to what `names` ask for.
+pub fn choose(names: &[String]) -> anyhow::Result<Vec<Suite>> {
+    let picks = |name: &str, suite: &str, experiment: &str| {
+        name == "all" || name == suite || name.split_once('/') == Some((suite, experiment))
+    };
+    let mut suites = all();
+    for name in names {
+        let is_known =
+            |it: &Suite| it.experiments.iter().any(|one| picks(name, it.name, &one.name));
+        ensure!(suites.iter().any(is_known), "there is no `{name}`.\n\n{}", listing());
+    }
+    for suite in &mut suites {
+        suite.experiments.retain(|it| names.iter().any(|name| picks(name, suite.name, &it.name)));
+    }
+    suites.retain(|suite| !suite.experiments.is_empty());
+    Ok(suites)
+}
+
+pub fn listing() -> String {
+    let line = |suite: &Suite| {
+        let names: Vec<_> = suite.experiments.iter().map(|it| it.name.as_str()).collect();
+        format!("\n  {:<10}{}", suite.name, names.join(" "))
+    };
+    let lines: String = all().iter().map(line).collect();
+    format!("Suites, and their experiments (name one as memory/loaded):{lines}")
+}

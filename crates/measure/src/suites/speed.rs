@@ -1,0 +1,164 @@
+//! Throughput for the CPU spent, and latency at Kestrel's load.
+
+use anyhow::ensure;
+use bench::{Latencies, Tally, unix_ms};
+
+use crate::experiment::Bound::{Fixed, Times};
+use crate::experiment::Contender::{self, Redis, RedisWait, Stripewell, StripewellTls};
+use crate::experiment::Goal::{self, AtLeast, AtMost};
+use crate::experiment::{Experiment, Seating, Suite};
+use crate::figure::Figure;
+use crate::lab::Trial;
+use crate::load::{KEYS_PER_GB, NODE_RATE};
+use crate::results::Run;
+use crate::servers::{Servers, Shape};
+
+const KEYS: u64 = 500_000;
+const RATE: usize = NODE_RATE * Shape::USUAL.nodes;
+const AT_RATE: &str = "22,000 a second a node";
+/// Long enough to load a million keys before they expire.
+const EXPIRY_LEAD_MS: u64 = 5000;
+
+pub fn suite() -> Suite {
+    let as_redis = [AtLeast(Times(1.0, Redis))];
+    let pause = |name, procedure: fn(&Trial) -> _, case| {
+        Experiment::new(name, Contender::SINGLE_COPIES, procedure)
+            .row(Figure::P999Ms, case, &[Goal::under(5.0)])
+            .row(Figure::MaxMs, case, &[])
+    };
+    let write_goals = [AtMost(Times(3.0, Redis)), AtMost(Times(1.0, RedisWait))];
+    Suite {
+        name: "speed",
+        title: "Speed",
+        note: "Eight nodes at 4+2 beside eight Redis masters, on the same cores. Zipf keys, 77% \
+               reads, values of 100 B to 4 KB, every answer checked. The CPU of every server \
+               process counts. Latencies are in open loop, from each request's scheduled start.",
+        seating: Seating::Pinned,
+        experiments: vec![
+            saturating("unpipelined", Contender::ALL, 1, &as_redis),
+            saturating("pipelined", Contender::ALL, 16, &as_redis),
+            Experiment::new("latency", Contender::ALL, latency)
+                .row(Figure::ReadP99Us, AT_RATE, &[AtMost(Times(1.25, Redis))])
+                .row(Figure::WriteP99Us, AT_RATE, &write_goals),
+            Experiment::new("hot-key", Contender::SINGLE_COPIES, hot_key)
+                .row(Figure::HotWriteOverlap, "64 writers; 1 is a queue", &[AtLeast(Fixed(2.0))])
+                .row(Figure::P99OverCalm, "one key takes a third", &[Goal::under(2.0)]),
+            pause("index", index_growth, "while the index grows"),
+            pause("compaction", compaction, "after half of 2 GB is deleted"),
+            pause("expiry", mass_expiry, "while a million keys expire at once"),
+        ],
+    }
+}
+
+pub fn tls_suite() -> Suite {
+    let both = &[Stripewell, StripewellTls];
+    Suite {
+        name: "tls",
+        title: "The cost of TLS",
+        note: "As for speed, without TLS and with it on client, peer and controller connections.",
+        seating: Seating::Pinned,
+        experiments: vec![
+            saturating("unpipelined", both, 1, &[]),
+            saturating("pipelined", both, 16, &[]),
+            Experiment::new("latency", both, latency).row(Figure::ReadP99Us, AT_RATE, &[]).row(
+                Figure::WriteP99Us,
+                AT_RATE,
+                &[],
+            ),
+        ],
+    }
+}
+
+fn saturating(name: &str, who: &'static [Contender], depth: usize, goals: &[Goal]) -> Experiment {
+    let procedure = move |trial: &Trial| {
+        let (servers, keys) = loaded(trial)?;
+        saturate(&servers, keys, depth)
+    };
+    let case = if depth == 1 { "no pipelining".to_owned() } else { format!("{depth} deep") };
+    Experiment::new(name, who, procedure).row(Figure::OperationsPerCpuSecond, &case, goals).row(
+        Figure::OperationsPerSecond,
+        &case,
+        &[],
+    )
+}
+
+pub fn saturate(servers: &Servers, keys: u64, depth: usize) -> anyhow::Result<Run> {
+    let cpu_before = servers.family.cpu_seconds();
+    let run = servers.bench(&mix(servers.trial, keys, &format!("--loaded --pipeline {depth}")))?;
+    let cpu_seconds = servers.family.cpu_seconds() - cpu_before;
+    Ok(Run::default()
+        .with(Figure::OperationsPerCpuSecond, run.total.answered() as f64 / cpu_seconds)
+        .with(Figure::OperationsPerSecond, run.throughput)
+        .with(Figure::BusyCores, cpu_seconds / run.seconds))
+}
+
+fn latency(trial: &Trial) -> anyhow::Result<Run> {
+    let (servers, keys) = loaded(trial)?;
+    let Tally { reads, writes, .. } = at_rate(&servers, keys, "--loaded")?;
+    Ok(Run::default()
+        .with(Figure::ReadP99Us, reads.percentiles().p99_us)
+        .with(Figure::WriteP99Us, writes.percentiles().p99_us))
+}
+
+fn hot_key(trial: &Trial) -> anyhow::Result<Run> {
+    let (servers, keys) = loaded(trial)?;
+    let calm = at_rate(&servers, keys, "--loaded")?;
+    let hot = at_rate(&servers, keys, "--loaded --hot-share 0.3333")?;
+    let writers = servers.bench(
+        "--phases run --duration 1s --hot-share 1 --read-share 0 --connections 64 --keys 1",
+    )?;
+    let p99 = |tally| both(tally).percentiles().p99_us;
+    let lone_write_s = calm.writes.percentiles().p50_us / 1e6;
+    Ok(Run::default()
+        .with(Figure::P99OverCalm, p99(&hot) / p99(&calm))
+        .with(Figure::HotWritesPerSecond, writers.throughput)
+        .with(Figure::HotWriteOverlap, writers.throughput * lone_write_s))
+}
+
+/// The cluster starts empty, and most requests add a key.
+fn index_growth(trial: &Trial) -> anyhow::Result<Run> {
+    let servers = Servers::start(trial, Shape::USUAL)?;
+    Ok(tail(&at_rate(&servers, 10_000_000, "--zipf 0 --read-share 0.23")?))
+}
+
+fn compaction(trial: &Trial) -> anyhow::Result<Run> {
+    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(2 * KEYS_PER_GB));
+    servers.bench(&format!("--phases load,delete --keys {keys}"))?;
+    Ok(tail(&at_rate(&servers, keys, "")?))
+}
+
+fn mass_expiry(trial: &Trial) -> anyhow::Result<Run> {
+    let (servers, keys) = loaded(trial)?;
+    let (doomed, moment) = (trial.keys(1_000_000), unix_ms() + EXPIRY_LEAD_MS);
+    servers
+        .bench(&format!("--phases load --prefix doomed: --keys {doomed} --expire-at {moment}"))?;
+    let start = moment - 100;
+    ensure!(unix_ms() < start, "the keys took so long to load that they had expired");
+    Ok(tail(&at_rate(&servers, keys, &format!("--loaded --start-at {start}"))?))
+}
+
+fn loaded<'a>(trial: &'a Trial) -> anyhow::Result<(Servers<'a>, u64)> {
+    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
+    servers.bench(&format!("--phases load --keys {keys}"))?;
+    Ok((servers, keys))
+}
+
+fn at_rate(servers: &Servers, keys: u64, flags: &str) -> anyhow::Result<Tally> {
+    Ok(servers.bench(&mix(servers.trial, keys, &format!("--rate {RATE} {flags}")))?.total)
+}
+
+fn mix(trial: &Trial, keys: u64, flags: &str) -> String {
+    format!("--phases run --keys {keys} --duration {}ms {flags}", trial.seconds(4).as_millis())
+}
+
+fn tail(tally: &Tally) -> Run {
+    let all = both(tally).percentiles();
+    Run::default().with(Figure::P999Ms, all.p999_us / 1e3).with(Figure::MaxMs, all.max_us / 1e3)
+}
+
+/// Reads and writes, but for those of the hot key.
+fn both(tally: &Tally) -> Latencies {
+    let mut both = tally.reads.clone();
+    both.add(&tally.writes);
+    both
+}
