@@ -110,4 +110,12 @@ impl Clients {
     pub fn held_bytes(&self) -> usize {
         self.shared.queued_bytes + self.shared.watches.held_bytes()
     }
+
+    /// One client's part of [`Self::held_bytes`].
+    pub fn held_by(&self, client: ClientId) -> usize {
+        self.shared.sessions.get(&client).map_or(0, |session| {
+            let watches = session.watches.keys().map(|key| key.len() + watch::OVERHEAD_BYTES);
+            session.queue.as_ref().map_or(0, |queue| queue.bytes) + watches.sum::<usize>()
+        })
+    }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 /// About what one watch costs, beside its key.
-const OVERHEAD_BYTES: usize = 128;
+pub const OVERHEAD_BYTES: usize = 128;
 
 /// One client's watch on one key.
 pub struct Watch {

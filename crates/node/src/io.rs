@@ -1,5 +1,7 @@
 //! What passes between a node and whatever runs it: connections, as plain streams of bytes.
 
+use std::collections::VecDeque;
+
 /// Names a connection. No name is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
@@ -44,4 +46,39 @@ pub enum Action {
     Read(ConnId),
     /// Close the connection. The node has forgotten it already.
     Close(ConnId),
+}
+
+/// The actions that have yet to be polled, and the source of names for connections.
+#[derive(Default)]
+pub(crate) struct Actions {
+    queue: VecDeque<Action>,
+    conns_made: u64,
+}
+
+impl Actions {
+    /// A fresh name, whose lowest two bits tell the party.
+    pub fn name(&mut self, party: Party) -> ConnId {
+        self.conns_made += 1;
+        ConnId(self.conns_made << 2 | party as u64)
+    }
+
+    pub fn dial(&mut self, party: Party, address: &str) -> ConnId {
+        let conn = self.name(party);
+        self.push(Action::Dial { conn, party, address: address.to_owned() });
+        conn
+    }
+
+    pub fn push(&mut self, action: Action) {
+        self.queue.push_back(action);
+    }
+
+    pub fn pop(&mut self) -> Option<Action> {
+        self.queue.pop_front()
+    }
+}
+
+impl ConnId {
+    pub(crate) fn party(self) -> Party {
+        [Party::Client, Party::Peer, Party::Controller][(self.0 & 3).min(2) as usize]
+    }
 }

@@ -6,109 +6,259 @@
 //! 2. Pass on what happened, by `handle_accept`, `handle_bytes` and `handle_close`.
 //! 3. Call [`Node::handle_turn`].
 //! 4. Carry out each [`Node::poll_action`].
-#![allow(unused_variables, dead_code)]
+//!
+//! A connection that the node has forgotten may still be named: nothing comes of it.
 
+mod buffer;
+mod callers;
+mod control;
 mod io;
+mod lanes;
+mod limits;
+mod mail;
+mod membership;
+mod peers;
 mod settings;
+mod vitals;
 
-use cluster::{Instant, LaneId, Map, NodeId, Now, Version, Vitals};
-pub use io::{Action, ConnId, Ending, Party};
-pub use settings::{Scale, Settings};
+use cluster::{BEAT, FromNode, Instant, LEASE, Map, NodeId, Now, Vitals};
+use probes::{Rare, reach};
+use stripe::Care;
 
-/// One lane's bytes, for a checker to look at.
-pub struct LaneView<'a> {
-    /// The lane.
-    pub lane: LaneId,
-    /// Its incarnation.
-    pub incarnation: Version,
-    /// Its bytes. All beyond them are zero.
-    pub bytes: &'a [u8],
-    /// Whether it has every page, and no unsaved delta.
-    pub at_rest: bool,
-}
+use self::callers::{Callers, Premises};
+use self::control::Control;
+use self::io::Actions;
+pub use self::io::{Action, ConnId, Ending, Party};
+pub use self::lanes::LaneView;
+use self::lanes::{Lanes, Terms};
+use self::limits::Limits;
+use self::membership::Membership;
+use self::peers::Peers;
+pub use self::settings::{Scale, Settings};
+
+/// Figures are sent, and buffers tidied, once in this many ticks.
+const TICKS_A_REPORT: u64 = 10;
 
 /// One node.
-pub struct Node {}
+pub struct Node {
+    settings: Settings,
+    started: Instant,
+    now: Now,
+    /// When the first event of this turn came.
+    turn_began: Option<Instant>,
+    next_tick: Instant,
+    ticks: u64,
+    actions: Actions,
+    membership: Membership,
+    control: Control,
+    peers: Peers,
+    lanes: Lanes,
+    callers: Callers,
+}
 
 impl Node {
     /// An empty node, which will ask its controllers to let it join.
     pub fn new(settings: Settings, now: Now) -> Self {
-        todo!()
+        let limits = Limits::of(&settings);
+        Self {
+            started: now.instant,
+            now,
+            turn_began: None,
+            next_tick: now.instant,
+            ticks: 0,
+            actions: Actions::default(),
+            membership: Membership::default(),
+            control: Control::new(&settings.controllers),
+            peers: Peers::new(
+                membership::name_from(settings.seed),
+                limits.window_bytes,
+                now.instant,
+            ),
+            lanes: Lanes::new(limits, now.instant),
+            callers: Callers::new(&settings, limits),
+            settings,
+        }
     }
 
     /// A client or a peer has connected from `address`.
     pub fn handle_accept(&mut self, party: Party, address: &str, now: Now) -> ConnId {
-        todo!()
+        self.set_time(now);
+        let conn = self.actions.name(party);
+        match party {
+            Party::Client => {
+                let (callers, premises, _) = self.front();
+                callers.handle_accept(conn, address, &premises);
+            }
+            Party::Peer => self.peers.handle_accept(conn),
+            Party::Controller => self.actions.push(Action::Close(conn)),
+        }
+        conn
     }
 
     /// Bytes have arrived. Leases rely on `now` being read after they did.
     pub fn handle_bytes(&mut self, conn: ConnId, bytes: &[u8], now: Now) {
-        todo!()
+        self.set_time(now);
+        match conn.party() {
+            Party::Client => {
+                let (callers, mut premises, actions) = self.front();
+                callers.handle_bytes(conn, bytes, &mut premises, actions);
+            }
+            Party::Peer => self.handle_peer_bytes(conn, bytes),
+            Party::Controller => self.handle_controller_bytes(conn, bytes),
+        }
     }
 
     /// A connection has ended, or could not be made.
     pub fn handle_close(&mut self, conn: ConnId, ending: Ending, now: Now) {
-        todo!()
+        self.set_time(now);
+        match conn.party() {
+            Party::Client => self.callers.handle_close(conn, ending, &mut self.actions),
+            Party::Peer => self.peers.handle_close(conn, ending, &mut self.actions),
+            Party::Controller => self.control.handle_close(conn, now.instant, &mut self.actions),
+        }
     }
 
     /// The first `bytes` of the connection's output have been sent.
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        todo!()
+        match conn.party() {
+            Party::Client => self.callers.handle_written(conn, bytes),
+            Party::Peer => self.peers.handle_written(conn, bytes),
+            Party::Controller => self.control.handle_written(conn, bytes),
+        }
     }
 
     /// Ends a turn of the loop: runs timers and background work, and gathers the output.
     pub fn handle_turn(&mut self, now: Now) {
-        todo!()
+        self.set_time(now);
+        let is_tick = self.next_tick <= now.instant;
+        if is_tick {
+            self.tick();
+        }
+        self.read_own_letters();
+
+        self.flush_lanes();
+        let (callers, mut premises, actions) = self.front();
+        callers.resume(&mut premises, actions);
+        premises.lanes.work(premises.terms, premises.peers);
+        self.flush_lanes();
+
+        if let Some(map) = self.membership.map() {
+            self.peers.flush(map, &mut self.actions);
+        }
+        if is_tick | self.lanes.take_news() | self.peers.take_news() {
+            self.beat();
+        }
+        self.callers.end_turn(now.instant - self.turn_began.take().unwrap_or(now.instant));
     }
 
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
-        todo!()
+        self.actions.pop()
     }
 
     /// What to send next on a connection. More may follow once that is written.
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        todo!()
+        match conn.party() {
+            Party::Client => self.callers.output(conn),
+            Party::Peer => self.peers.output(conn),
+            Party::Controller => self.control.output(conn),
+        }
     }
 
-    /// Whether to read from a connection. If not, wait for [`Action::Read`].
+    /// Whether to read from a connection. If not, wait for [`Action::Read`]. Peers are always read:
+    /// one that waited for us while we waited for it would deadlock a takeover.
     pub fn wants_input(&self, conn: ConnId) -> bool {
-        todo!()
+        conn.party() != Party::Client || self.callers.wants_input(conn)
     }
 
     /// When to call [`Self::handle_turn`] if nothing happens. It may have passed already.
     pub fn deadline(&self) -> Instant {
-        todo!()
+        let now = self.now.instant;
+        let peers = self.membership.map().map(|_| self.peers.deadline());
+        let others = [peers, self.lanes.deadline(now), self.callers.deadline(now)];
+        others.into_iter().flatten().fold(self.next_tick, Instant::min)
     }
 
     /// Its name.
     pub fn id(&self) -> NodeId {
-        todo!()
+        self.peers.id()
     }
 
     /// Its map, once it has one.
     pub fn map(&self) -> Option<&Map> {
-        todo!()
+        self.membership.latest_map()
     }
 
     /// Why a controller would not let it join, if one said so. The process should end.
     pub fn rejection(&self) -> Option<&str> {
-        todo!()
+        self.membership.rejection()
     }
 
     /// Its figures.
     pub fn vitals(&mut self) -> Vitals {
-        todo!()
+        let (callers, mut premises, _) = self.front();
+        vitals::gather(&mut premises, callers.tally())
     }
 
     /// The lanes that it holds.
     pub fn lanes(&self) -> Vec<LaneView<'_>> {
-        todo!()
+        self.lanes.views()
     }
 
-    /// Flips one bit of a lane behind the protocol's back, as failing memory would.
+    /// Flips one bit of a whole lane behind the protocol's back, as failing memory would.
     #[cfg(debug_assertions)]
-    pub fn flip_bit(&mut self, lane: LaneId, bit: u64) {
-        todo!()
+    pub fn flip_bit(&mut self, lane: cluster::LaneId, bit: u64) {
+        self.lanes.flip_bit(bit, |held| held == lane);
+    }
+
+    /// Notices if the node has been stalled: it ticks far more often than a lease lasts.
+    #[inline]
+    fn set_time(&mut self, now: Now) {
+        let stalled = now.instant - self.now.instant > LEASE;
+        self.now = now;
+        self.turn_began.get_or_insert(now.instant);
+        self.peers.set_time(now.instant);
+        if stalled {
+            reach(Rare::NodeWoke);
+            self.peers.forgive();
+            self.callers.handle_stall(now.instant);
+        }
+    }
+
+    fn tick(&mut self) {
+        self.next_tick = self.now.instant + BEAT;
+        self.ticks += 1;
+        self.dial_controllers();
+        self.peers.tick(&mut self.actions);
+        self.lanes.tick(self.now.instant, &mut self.peers);
+        self.callers.wake_all();
+        if self.ticks.is_multiple_of(TICKS_A_REPORT) {
+            self.peers.tidy();
+            self.lanes.tidy();
+            self.callers.tidy(&mut self.actions);
+            let vitals = FromNode::Vitals(Box::new(self.vitals()));
+            self.control.report(&vitals, &mut self.actions);
+        }
+    }
+
+    fn flush_lanes(&mut self) {
+        self.lanes.flush(self.now.instant, &mut self.peers, |lane| self.callers.wake(lane));
+    }
+
+    /// The clients, apart from all that their requests use.
+    #[inline]
+    fn front(&mut self) -> (&mut Callers, Premises<'_>, &mut Actions) {
+        let (settings, map, now) = (&self.settings, self.membership.latest_map(), self.now);
+        let terms = Terms {
+            now: now.instant,
+            unix_ms: now.unix_us / 1000,
+            seed: map.map_or(0, |map| map.seed),
+            care: if settings.verify_reads { Care::Always } else { Care::OnceWriting },
+            leased: self.control.is_leased(now.instant) && !settings.confirm_reads,
+        };
+        let (lanes, peers, started) = (&mut self.lanes, &mut self.peers, self.started);
+        let premises =
+            Premises { settings, map, lanes, peers, terms, unix_us: now.unix_us, started };
+        (&mut self.callers, premises, &mut self.actions)
     }
 }

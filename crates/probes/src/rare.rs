@@ -25,6 +25,14 @@ named! {
 
         // The node.
         FrameRepeated = "frame-repeated",
+        AnotherNodeAnswered = "another-node-answered",
+        LetterAheadOfMap = "letter-ahead-of-map",
+        DroppedAndRejoined = "dropped-and-rejoined",
+        NodeWoke = "node-woke",
+        ReadConfirmed = "read-confirmed",
+        ReadUnconfirmed = "read-unconfirmed",
+        WriteUncertain = "write-uncertain",
+        RequestOverdue = "request-overdue",
 
         // The controller.
         SwapLost = "swap-lost",

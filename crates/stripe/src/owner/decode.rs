@@ -63,12 +63,12 @@ impl Residual {
 }
 
 impl Owner {
-    /// Goes on with the background sweep, starting `most` decodes at most.
+    /// Goes on with the background sweep, until it has `most` decodes under way.
     pub fn sweep(&mut self, most: usize, port: &mut dyn Port) {
         if !self.is_serving() || self.decodes.pending.len() >= MOST_DECODES {
             return;
         }
-        for _ in 0..most.min(SWEEP_DECODES.saturating_sub(self.sweeps_under_way())) {
+        for _ in 0..most.min(SWEEP_DECODES).saturating_sub(self.sweeps_under_way()) {
             let Some(page) = self.absent.next(self.decodes.cursor) else {
                 // A page that failed its checksum may lie behind the sweep.
                 if self.decodes.pending.is_empty() {
@@ -85,6 +85,11 @@ impl Owner {
     /// How many background decodes await an answer.
     pub fn sweeps_under_way(&self) -> usize {
         self.decodes.pending.iter().filter(|d| !d.urgent && !d.asked.is_empty()).count()
+    }
+
+    /// Whether a decode would wait for another data lane that is not listening.
+    pub fn awaits_the_silent(&self, port: &dyn Port) -> bool {
+        !self.roster.owners.iter().all(|owner| port.reaches(owner.seat))
     }
 
     /// Whether some page comes out wrong whichever parities are used.

@@ -29,6 +29,8 @@ pub struct Owner {
     place: u8,
     roster: Roster,
     phase: Phase,
+    /// Whether the former owner has said that no earlier owner still reads.
+    handed_over: bool,
     pages: Pages,
     length: u32,
     /// Pages that have yet to be decoded. They read as zeros here, and nothing may touch them.
@@ -53,10 +55,7 @@ pub struct Owner {
 
 enum Phase {
     TakingOver(Takeover),
-    Serving {
-        /// Whether the former owner has said that no earlier owner still reads.
-        handed_over: bool,
-    },
+    Serving,
     /// The map has given the lane to `heir`. What is unsaved may still be saved.
     Retiring {
         heir: Seat,
@@ -86,7 +85,7 @@ struct Ask {
 impl Owner {
     /// An empty lane, at the start of its history.
     pub fn empty(geometry: Geometry, place: u8, roster: Roster, port: &mut dyn Port) -> Self {
-        let mut owner = Self::new(geometry, place, roster, Phase::Serving { handed_over: false });
+        let mut owner = Self::new(geometry, place, roster, Phase::Serving);
         owner.open_streams(port);
         owner
     }
@@ -109,6 +108,7 @@ impl Owner {
             place,
             roster,
             phase,
+            handed_over: false,
             pages: Pages::new(geometry),
             length: 0,
             absent: PageSet::default(),
@@ -131,7 +131,7 @@ impl Owner {
         self.roster = roster;
         match self.phase {
             Phase::TakingOver(_) => self.restart_takeover(port),
-            Phase::Serving { .. } => {
+            Phase::Serving => {
                 self.open_streams(port);
                 self.restart_decodes(port);
             }
@@ -193,17 +193,22 @@ impl Owner {
 
     /// Whether it takes transactions.
     pub fn is_serving(&self) -> bool {
-        matches!(self.phase, Phase::Serving { .. })
+        matches!(self.phase, Phase::Serving)
     }
 
     /// Whether its former owner has said that no earlier owner still reads.
     pub fn was_handed_over(&self) -> bool {
-        matches!(self.phase, Phase::Serving { handed_over: true })
+        self.handed_over
     }
 
     /// Whether it serves, and has every page.
     pub fn is_whole(&self) -> bool {
         self.is_serving() && self.absent.is_empty()
+    }
+
+    /// Whether it is whole, with nothing unsaved.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_whole() && self.stable() == self.position()
     }
 
     /// Its length.
@@ -279,8 +284,8 @@ impl Owner {
     /// A question that cannot be answered yet is set aside: it must not hold up its link.
     fn handle_ask(&mut self, ask: Ask, port: &mut dyn Port) {
         match self.phase {
-            Phase::Serving { .. } if ask.urgent => self.answer(&ask, port),
-            Phase::Serving { .. } => self.asks.push_back(ask),
+            Phase::Serving if ask.urgent => self.answer(&ask, port),
+            Phase::Serving => self.asks.push_back(ask),
             Phase::TakingOver(_) => {
                 reach(Rare::AskedDuringTakeover);
                 self.asks.push_back(ask);

@@ -18,7 +18,6 @@ pub struct Takeover {
     awaited: Vec<Seat>,
     /// The lane's pages, if it was moved here.
     copy: Option<Box<Parity>>,
-    handed_over: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +35,7 @@ enum Step {
 impl Takeover {
     pub fn new(copy: Option<Parity>) -> Self {
         let copy = copy.map(Box::new);
-        Self { step: Step::Waiting, awaited: Vec::new(), copy, handed_over: false }
+        Self { step: Step::Waiting, awaited: Vec::new(), copy }
     }
 
     /// Whether this is the answer that was awaited from `parity`.
@@ -59,15 +58,14 @@ impl Owner {
         planned
     }
 
-    /// Lets the heir write at once, if all is saved and confirmed, and tells whether it has been
-    /// told. Call it only once the leases of all earlier owners have run out.
-    pub fn hand_over(&mut self, port: &mut dyn Port) -> bool {
+    /// Lets the heir write at once, if all is saved and confirmed. Call it only once the leases of
+    /// all earlier owners have run out.
+    pub fn hand_over(&mut self, port: &mut dyn Port) {
         let all = super::Ticket { position: self.position(), round: self.round_wanted };
         if let (Phase::Retiring { heir }, true) = (&self.phase, self.honours(all)) {
             port.send(*heir, &Message::Down(Down::Handover));
             self.phase = Phase::Retired;
         }
-        matches!(self.phase, Phase::Retired)
     }
 
     /// Takes the lane from a former owner that has not handed it over.
@@ -88,7 +86,7 @@ impl Owner {
         let (Step::Waiting, Some(copy)) = (takeover.step, &mut takeover.copy) else { return };
         if let Down::Handover = message {
             reach(Rare::HandedOver);
-            takeover.handed_over = true;
+            self.handed_over = true;
             self.fence(port);
         } else {
             copy.handle_message(from, Message::Down(message), port);
@@ -173,7 +171,7 @@ impl Owner {
             self.length = length.expect("a lane with no copy is taken over from a parity");
             self.absent = PageSet::below(self.pages.geometry().page_count(self.length));
         }
-        self.phase = Phase::Serving { handed_over: takeover.handed_over };
+        self.phase = Phase::Serving;
         self.pages.fit(self.length);
         self.tail = Tail::starting_at(cut);
         self.open_streams(port);

@@ -33,8 +33,11 @@ impl Parity {
         self.scrub.cursor = 0;
     }
 
-    /// How much this pass has yet to check.
+    /// How much this pass has yet to check. The copy of a data lane has nothing to check against.
     pub fn unscrubbed_bytes(&self) -> u64 {
+        if self.streams.iter().any(|stream| stream.factor == 0) {
+            return 0;
+        }
         let geometry = self.pages.geometry();
         geometry.bytes_of(geometry.page_count(self.length()).saturating_sub(self.scrub.cursor))
     }

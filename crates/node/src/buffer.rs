@@ -1,0 +1,77 @@
+//! Bytes that are added at one end and used up from the other.
+
+#[derive(Default)]
+pub struct Buffer {
+    bytes: Vec<u8>,
+    used: usize,
+}
+
+impl Buffer {
+    /// What has yet to be used.
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[self.used..]
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.used..]
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.used
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// For adding to. What is there already must be left alone.
+    #[inline]
+    pub fn end(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
+    }
+
+    /// Uses up `count` bytes. The rest is moved down only once that costs less than they did.
+    #[inline]
+    pub fn consume(&mut self, count: usize) {
+        assert!(count <= self.len(), "only what is there can be used");
+        self.used += count;
+        if self.used >= self.len() {
+            self.bytes.drain(..self.used);
+            self.used = 0;
+        }
+    }
+
+    /// Puts `new` in the place of `length` bytes at `offset`.
+    pub fn replace(&mut self, offset: usize, length: usize, new: &[u8]) {
+        let start = self.used + offset;
+        self.bytes.splice(start..start + length, new.iter().copied());
+    }
+
+    /// Lets `parse` use up what it can of this buffer followed by `fresh`, and keeps the rest.
+    /// Nearly always the buffer is empty and all is used, so nothing is copied.
+    #[inline]
+    pub fn feed(&mut self, fresh: &[u8], parse: impl FnOnce(&[u8]) -> usize) {
+        if self.is_empty() {
+            let used = parse(fresh);
+            self.bytes.extend_from_slice(&fresh[used..]);
+        } else {
+            self.bytes.extend_from_slice(fresh);
+            let used = parse(self.bytes());
+            self.consume(used);
+        }
+    }
+
+    /// Gives back the room that a burst left behind.
+    pub fn tidy(&mut self) {
+        if self.capacity() > 4 * self.len() {
+            *self = Self { bytes: self.bytes().to_vec(), used: 0 };
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! One client's connection: its requests run in order, even when one has to wait.
+
+use std::time::Duration;
+
+use cluster::{Instant, LaneId};
+use commands::{ClientId, Step};
+use probes::{Rare, reach};
+
+use super::host::{Attempt, Premises};
+use super::replies::Replies;
+use super::{Counter, Wait};
+use crate::buffer::Buffer;
+
+/// How long a request waits to run. The least patient stock client gives up at two seconds.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// The most replies that one connection has waiting for the parities.
+const MOST_HOLDS: usize = 1024;
+/// A connection whose first request waits is read no further than this.
+const WAITING_INPUT_BYTES: usize = 256 << 10;
+/// Some clients send a whole pipeline before they read, and would deadlock if we stopped reading.
+const UNREAD_INPUT_BYTES: usize = 64 << 20;
+
+pub struct Caller {
+    client: ClientId,
+    input: Buffer,
+    pub replies: Replies,
+    state: State,
+    /// Whether the client has sent all that it will.
+    pub has_finished: bool,
+    /// The requests in this much of the input have waited behind one that gave up.
+    overdue_bytes: usize,
+    /// The lanes that will wake it.
+    pub watched: Vec<LaneId>,
+    /// Its buffers' size, as last added to the total.
+    pub counted_bytes: usize,
+    /// Whether it is being read from.
+    pub is_read: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Every whole request has run.
+    Idle,
+    /// The first request cannot run yet.
+    Waiting { since: Instant, wait: Wait },
+    /// Too many replies have yet to go.
+    Choked,
+    /// No more requests will run.
+    Closing,
+}
+
+impl Caller {
+    pub fn new(client: ClientId) -> Self {
+        Self {
+            client,
+            input: Buffer::default(),
+            replies: Replies::default(),
+            state: State::Idle,
+            has_finished: false,
+            overdue_bytes: 0,
+            watched: Vec::new(),
+            counted_bytes: 0,
+            is_read: true,
+        }
+    }
+
+    pub fn client(&self) -> ClientId {
+        self.client
+    }
+
+    /// Says why, and runs nothing.
+    pub fn turn_away(&mut self, error: &[u8], now: Instant) {
+        self.replies.end().extend(error);
+        self.replies.finish(error.len(), now);
+        self.state = State::Closing;
+    }
+
+    /// Takes more input, and runs it unless an earlier request waits.
+    pub fn handle_bytes(
+        &mut self,
+        bytes: &[u8],
+        counter: &mut Counter,
+        premises: &mut Premises<'_>,
+    ) {
+        match self.state {
+            State::Idle => self.run(bytes, counter, premises),
+            State::Waiting { .. } | State::Choked => self.input.end().extend(bytes),
+            State::Closing => {}
+        }
+    }
+
+    /// Tries the requests that had to wait.
+    pub fn resume(&mut self, counter: &mut Counter, premises: &mut Premises<'_>) {
+        if matches!(self.state, State::Waiting { .. } | State::Choked) {
+            self.run(&[], counter, premises);
+        }
+    }
+
+    pub fn wait(&self) -> Option<Wait> {
+        match self.state {
+            State::Waiting { wait, .. } => Some(wait),
+            _ => None,
+        }
+    }
+
+    pub fn is_choked(&self) -> bool {
+        self.state == State::Choked
+    }
+
+    /// Whether all that will be said has been sent.
+    pub fn is_done(&self) -> bool {
+        let ended = self.state == State::Closing || self.has_finished && self.state == State::Idle;
+        ended && self.replies.len() == 0
+    }
+
+    pub fn wants_input(&self, memory_is_short: bool) -> bool {
+        match self.state {
+            State::Idle | State::Closing => true,
+            _ if memory_is_short => false,
+            State::Choked if !self.replies.output().is_empty() => {
+                self.input.len() < UNREAD_INPUT_BYTES
+            }
+            State::Waiting { .. } | State::Choked => self.input.len() < WAITING_INPUT_BYTES,
+        }
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        size_of::<Self>() + self.input.capacity() + self.replies.capacity()
+    }
+
+    pub fn tidy(&mut self) {
+        self.input.tidy();
+        self.replies.tidy();
+    }
+
+    fn run(&mut self, fresh: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) {
+        let mut input = std::mem::take(&mut self.input);
+        input.feed(fresh, |input| {
+            let mut used = 0;
+            while let Some(length) = self.step(&input[used..], counter, premises) {
+                used += length;
+            }
+            used
+        });
+        self.input = input;
+    }
+
+    /// Runs the first request, if it can, and tells its length.
+    #[inline]
+    fn step(
+        &mut self,
+        input: &[u8],
+        counter: &mut Counter,
+        premises: &mut Premises<'_>,
+    ) -> Option<usize> {
+        let now = premises.terms.now;
+        let since = if let State::Waiting { since, .. } = self.state { since } else { now };
+        if input.is_empty() {
+            self.state = State::Idle;
+            return None;
+        }
+        let is_choked =
+            self.replies.len() > counter.reply_bytes() || self.replies.held_count() >= MOST_HOLDS;
+        if is_choked && self.wait().is_none() {
+            self.state = State::Choked;
+            return None;
+        }
+        if now - since >= PATIENCE {
+            reach(Rare::RequestOverdue);
+            self.overdue_bytes = input.len();
+        }
+
+        let mut attempt = Attempt {
+            premises,
+            tally: &mut counter.tally,
+            conditions: &mut counter.conditions,
+            is_overdue: self.overdue_bytes > 0,
+            dazed_until: counter.dazed_until,
+            wait: None,
+            ran: false,
+        };
+        let before = self.replies.len();
+        let step = counter.clients.step(self.client, input, &mut attempt, self.replies.end());
+        let Attempt { wait, ran, .. } = attempt;
+        counter.conditions.drain(..).for_each(|condition| self.replies.require(condition));
+
+        if let Step::Answered { .. } | Step::Close = step {
+            let is_held = self.replies.finish(self.replies.len() - before, since);
+            if ran && !is_held {
+                counter.tally.record_prompt_read(now - since);
+            }
+        }
+        self.state = match step {
+            Step::Incomplete | Step::Answered { .. } => State::Idle,
+            Step::Waiting => {
+                State::Waiting { since, wait: wait.expect("only the node makes a request wait") }
+            }
+            Step::Close => State::Closing,
+        };
+        let consumed = if let Step::Answered { consumed } = step { Some(consumed) } else { None };
+        self.overdue_bytes =
+            consumed.map_or(0, |consumed| self.overdue_bytes.saturating_sub(consumed));
+        consumed
+    }
+}

@@ -1,0 +1,142 @@
+//! The node as one client's request sees it: whether it runs here, waits, or is turned away.
+
+use cluster::{Instant, LaneId, Map, NodeId, Presence, Route, Vitals};
+use commands::{Host, Stop, Work};
+
+use super::{Tally, Wait};
+use crate::lanes::{Condition, Denial, Lanes, Terms};
+use crate::peers::Peers;
+use crate::{Settings, vitals};
+
+const NOT_FORMED: &str = "CLUSTERDOWN the cluster has not formed yet";
+const LOST: &str = "CLUSTERDOWN this key's stripe has lost more lanes than its parity covers: \
+                    see `stripewell status`";
+const UNPROTECTED: &str = "NOREPLICAS this key's stripe is short of nodes, so a write could not \
+                           be protected: see `stripewell status`";
+const FULL: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+const TOO_SLOW: &str =
+    "TRYAGAIN this key's stripe is recovering from a failure; nothing was changed";
+
+/// All of the node that requests use.
+pub struct Premises<'a> {
+    pub settings: &'a Settings,
+    pub map: Option<&'a Map>,
+    pub lanes: &'a mut Lanes,
+    pub peers: &'a mut Peers,
+    pub terms: Terms,
+    pub unix_us: u64,
+    pub started: Instant,
+}
+
+/// One attempt at one request.
+pub struct Attempt<'a, 'p> {
+    pub premises: &'a mut Premises<'p>,
+    pub tally: &'a mut Tally,
+    /// What the reply must wait for.
+    pub conditions: &'a mut Vec<Condition>,
+    /// Whether the request has waited as long as it may.
+    pub is_overdue: bool,
+    /// Until when requests wait for news, because this node has just woken.
+    pub dazed_until: Instant,
+    /// What it waits for, if it does.
+    pub wait: Option<Wait>,
+    /// Whether it ran a transaction.
+    pub ran: bool,
+}
+
+impl Attempt<'_, '_> {
+    /// Few clients retry, so a request is held for as long as it may be before it meets `otherwise`.
+    fn hold(&mut self, wait: Wait, otherwise: Stop) -> Stop {
+        if self.is_overdue {
+            return otherwise;
+        }
+        self.wait = Some(wait);
+        Stop::Wait
+    }
+
+    fn deny(&mut self, lane: LaneId, denial: Denial, map: &Map) -> Stop {
+        let Premises { lanes, terms, .. } = &*self.premises;
+        let wait = Wait { lane, until: None };
+        match denial {
+            Denial::NotServing => self.redirect(lane, map),
+            Denial::Full => Stop::Refused(FULL),
+            Denial::Unprotected => Stop::Refused(UNPROTECTED),
+            Denial::Pending if map.stripe(lane.stripe).halted && !map.owner(lane).whole => {
+                Stop::Refused(LOST)
+            }
+            Denial::Pending => self.hold(wait, Stop::Refused(TOO_SLOW)),
+            Denial::Congested => {
+                let until =
+                    lanes.outwaits_until(lane, terms.now).or(Some(terms.now + super::BACKOFF));
+                self.hold(Wait { lane, until }, Stop::Refused(TOO_SLOW))
+            }
+        }
+    }
+
+    /// Sends the client to the lane's owner, unless that is about to change.
+    fn redirect(&mut self, lane: LaneId, map: &Map) -> Stop {
+        let Route::Owner(owner) = map.route(lane) else { return Stop::Refused(LOST) };
+        let (wait, member) = (Wait { lane, until: None }, &map.members[&owner]);
+        let Premises { lanes, peers, .. } = &*self.premises;
+        let moved = Stop::Moved(member.profile.client_address.clone());
+        if owner == peers.id() {
+            let halted = map.stripe(lane.stripe).halted;
+            if halted { Stop::Refused(LOST) } else { self.hold(wait, Stop::Refused(TOO_SLOW)) }
+        } else if member.presence != Presence::Up || !peers.reaches(owner) || lanes.expects(lane) {
+            self.hold(wait, moved)
+        } else {
+            moved
+        }
+    }
+}
+
+impl Host for Attempt<'_, '_> {
+    fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop> {
+        let Premises { map, lanes, peers, terms, .. } = &mut *self.premises;
+        let map = map.ok_or(Stop::Refused(NOT_FORMED))?;
+        if terms.now < self.dazed_until && !self.is_overdue {
+            return Err(self.hold(Wait { lane, until: Some(self.dazed_until) }, Stop::Wait));
+        }
+        match lanes.transact(lane, *terms, peers, work) {
+            Ok(condition) => {
+                self.ran = true;
+                self.conditions.extend(condition);
+                Ok(())
+            }
+            Err(denial) => {
+                let stop = self.deny(lane, denial, map);
+                self.tally.refusals += u64::from(matches!(stop, Stop::Refused(_)));
+                Err(stop)
+            }
+        }
+    }
+
+    fn tenure(&self, lane: LaneId) -> Option<u64> {
+        self.premises.lanes.tenure(lane)
+    }
+
+    fn map(&self) -> Option<&Map> {
+        self.premises.map
+    }
+
+    fn id(&self) -> NodeId {
+        self.premises.peers.id()
+    }
+
+    fn vitals(&mut self) -> Vitals {
+        vitals::gather(self.premises, self.tally)
+    }
+
+    fn controllers(&self) -> &[String] {
+        &self.premises.settings.controllers
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.premises.unix_us
+    }
+
+    fn flip_bit(&mut self, parity: bool) -> bool {
+        let Some(k) = self.premises.map.map(|map| map.code.k) else { return false };
+        self.premises.lanes.flip_bit(self.premises.unix_us, |lane| (lane.place >= k) == parity)
+    }
+}

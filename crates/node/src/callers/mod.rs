@@ -1,0 +1,289 @@
+//! A node's clients: running their requests, waking those that wait, and bounding their buffers.
+
+mod caller;
+mod host;
+mod replies;
+
+use std::time::Duration;
+
+use cluster::{Instant, LaneId, Latencies};
+use commands::Clients;
+use rustc_hash::FxHashMap;
+
+use self::caller::Caller;
+pub use self::host::Premises;
+use crate::io::Actions;
+use crate::lanes::Condition;
+use crate::limits::Limits;
+use crate::{Action, ConnId, Ending, Settings};
+
+/// How soon a write that met congestion tries again, if nothing happens in its lane first.
+const BACKOFF: Duration = Duration::from_millis(2);
+/// How long a node that has woken waits for a lease or a map, rather than act on old news.
+const DAZE: Duration = Duration::from_millis(200);
+const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";
+
+pub struct Callers {
+    table: FxHashMap<ConnId, Caller>,
+    counter: Counter,
+    max_clients: usize,
+    /// Who to wake when something happens in a lane.
+    watchers: FxHashMap<LaneId, Vec<ConnId>>,
+    /// Who to look at again in this turn, perhaps with repeats.
+    woken: Vec<ConnId>,
+    /// When to wake all who wait.
+    alarm: Option<Instant>,
+}
+
+/// What all connections' requests go through.
+pub struct Counter {
+    clients: Clients,
+    limits: Limits,
+    tally: Tally,
+    conditions: Vec<Condition>,
+    dazed_until: Instant,
+}
+
+/// What a request waits for: news of a lane, or else a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Wait {
+    lane: LaneId,
+    until: Option<Instant>,
+}
+
+/// The clients' part of the node's figures.
+#[derive(Default)]
+pub struct Tally {
+    pub clients: usize,
+    pub buffer_bytes: usize,
+    pub reads: Latencies,
+    pub writes: Latencies,
+    pub refusals: u64,
+    /// Reads of this turn that waited for nothing but its end.
+    prompt_reads: u64,
+}
+
+impl Tally {
+    fn record(&mut self, wrote: bool, took: Duration, requests: u64) {
+        let latencies = if wrote { &mut self.writes } else { &mut self.reads };
+        latencies.record(took.as_micros() as u64, requests);
+    }
+
+    #[inline]
+    fn record_prompt_read(&mut self, waited: Duration) {
+        if waited.is_zero() { self.prompt_reads += 1 } else { self.record(false, waited, 1) }
+    }
+}
+
+impl Counter {
+    fn memory_is_short(&self) -> bool {
+        self.tally.buffer_bytes > self.limits.client_bytes
+    }
+
+    /// How much a connection may have unsent before its next request waits.
+    #[inline]
+    fn reply_bytes(&self) -> usize {
+        if self.memory_is_short() { 0 } else { self.limits.reply_bytes }
+    }
+}
+
+impl Callers {
+    pub fn new(settings: &Settings, limits: Limits) -> Self {
+        let counter = Counter {
+            clients: Clients::new(settings.commands.clone()),
+            limits,
+            tally: Tally::default(),
+            conditions: Vec::new(),
+            dazed_until: Instant(0),
+        };
+        Self {
+            table: FxHashMap::default(),
+            counter,
+            max_clients: settings.max_clients,
+            watchers: FxHashMap::default(),
+            woken: Vec::new(),
+            alarm: None,
+        }
+    }
+
+    pub fn tally(&self) -> &Tally {
+        &self.counter.tally
+    }
+
+    pub fn handle_accept(&mut self, conn: ConnId, address: &str, premises: &Premises<'_>) {
+        let mut caller = Caller::new(self.counter.clients.open(address, premises.unix_us));
+        if self.table.len() >= self.max_clients {
+            caller.turn_away(TOO_MANY, premises.terms.now);
+            self.woken.push(conn);
+        }
+        self.table.insert(conn, caller);
+        self.counter.tally.clients = self.table.len();
+    }
+
+    pub fn handle_bytes(
+        &mut self,
+        conn: ConnId,
+        bytes: &[u8],
+        premises: &mut Premises<'_>,
+        actions: &mut Actions,
+    ) {
+        if let Some(caller) = self.table.get_mut(&conn) {
+            caller.handle_bytes(bytes, &mut self.counter, premises);
+            self.review(conn, premises, actions);
+        }
+    }
+
+    pub fn handle_close(&mut self, conn: ConnId, ending: Ending, actions: &mut Actions) {
+        match self.table.get_mut(&conn) {
+            Some(caller) if ending == Ending::Finished => {
+                caller.has_finished = true;
+                self.woken.push(conn);
+            }
+            _ => self.close(conn, actions),
+        }
+    }
+
+    #[inline]
+    pub fn output(&self, conn: ConnId) -> &[u8] {
+        self.table.get(&conn).map_or(&[], |caller| caller.replies.output())
+    }
+
+    #[inline]
+    pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
+        let Some(caller) = self.table.get_mut(&conn) else { return };
+        caller.replies.handle_written(bytes);
+        if caller.is_choked() || caller.is_done() || self.counter.memory_is_short() {
+            self.woken.push(conn);
+        }
+    }
+
+    #[inline]
+    pub fn wants_input(&self, conn: ConnId) -> bool {
+        self.table.get(&conn).is_some_and(|caller| caller.is_read)
+    }
+
+    /// This node has been stalled, and may have lost its lanes meanwhile.
+    pub fn handle_stall(&mut self, now: Instant) {
+        self.counter.dazed_until = now + DAZE;
+    }
+
+    pub fn handle_lease(&mut self, now: Instant) {
+        if std::mem::take(&mut self.counter.dazed_until) > now {
+            self.wake_all();
+        }
+    }
+
+    /// Something has happened in a lane.
+    #[inline]
+    pub fn wake(&mut self, lane: LaneId) {
+        for conn in self.watchers.get_mut(&lane).into_iter().flat_map(|conns| conns.drain(..)) {
+            if let Some(caller) = self.table.get_mut(&conn) {
+                caller.watched.retain(|&watched| watched != lane);
+                self.woken.push(conn);
+            }
+        }
+    }
+
+    pub fn wake_all(&mut self) {
+        self.woken.extend(self.watchers.values().flatten());
+    }
+
+    /// Goes on with the connections that have been woken.
+    pub fn resume(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) {
+        if self.alarm.take_if(|alarm| *alarm <= premises.terms.now).is_some() {
+            self.wake_all();
+        }
+        let mut woken = std::mem::take(&mut self.woken);
+        for conn in woken.drain(..) {
+            let Some(caller) = self.table.get_mut(&conn) else { continue };
+            caller.replies.release(premises.lanes, premises.terms.now, &mut self.counter.tally);
+            caller.resume(&mut self.counter, premises);
+            self.review(conn, premises, actions);
+        }
+        woken.append(&mut self.woken);
+        self.woken = woken;
+    }
+
+    /// Counts this turn's prompt reads as having taken all of it.
+    pub fn end_turn(&mut self, took: Duration) {
+        let tally = &mut self.counter.tally;
+        let reads = std::mem::take(&mut tally.prompt_reads);
+        tally.record(false, took, reads);
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        if self.woken.is_empty() { self.alarm } else { Some(now) }
+    }
+
+    /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
+    pub fn tidy(&mut self, actions: &mut Actions) {
+        self.watchers.retain(|_, conns| !conns.is_empty());
+        for (&conn, caller) in &mut self.table {
+            caller.tidy();
+            caller.counted_bytes = caller.buffer_bytes();
+            self.woken.extend((!caller.is_read).then_some(conn));
+        }
+        self.counter.tally.buffer_bytes =
+            self.table.values().map(|caller| caller.counted_bytes).sum();
+        while self.is_over_limit() {
+            let size = |caller: &Caller| {
+                caller.counted_bytes + self.counter.clients.held_by(caller.client())
+            };
+            let Some((&conn, _)) = self.table.iter().max_by_key(|(_, caller)| size(caller)) else {
+                break;
+            };
+            tracing::warn!("closed the client with the largest buffers, to stay within memory");
+            self.close(conn, actions);
+        }
+    }
+
+    fn is_over_limit(&self) -> bool {
+        let Counter { clients, limits, tally, .. } = &self.counter;
+        tally.buffer_bytes + clients.held_bytes() > 2 * limits.client_bytes
+    }
+
+    /// Sees to what follows from a connection's progress: output, watches, reading and closing.
+    #[inline]
+    fn review(&mut self, conn: ConnId, premises: &Premises<'_>, actions: &mut Actions) {
+        let Some(caller) = self.table.get_mut(&conn) else { return };
+        let held_on =
+            caller.replies.release(premises.lanes, premises.terms.now, &mut self.counter.tally);
+        if caller.is_done() {
+            return self.close(conn, actions);
+        }
+        if !caller.replies.output().is_empty() {
+            actions.push(Action::Write(conn));
+        }
+        let wait = caller.wait();
+        for lane in held_on.into_iter().chain(wait.map(|wait| wait.lane)) {
+            if !caller.watched.contains(&lane) {
+                caller.watched.push(lane);
+                self.watchers.entry(lane).or_default().push(conn);
+            }
+        }
+        self.alarm = self.alarm.into_iter().chain(wait.and_then(|wait| wait.until)).min();
+
+        if self.counter.memory_is_short() {
+            caller.tidy();
+        }
+        let tally = &mut self.counter.tally;
+        tally.buffer_bytes = tally.buffer_bytes - caller.counted_bytes + caller.buffer_bytes();
+        caller.counted_bytes = caller.buffer_bytes();
+        let wants_input = caller.wants_input(self.counter.memory_is_short());
+        if !std::mem::replace(&mut caller.is_read, wants_input) && wants_input {
+            actions.push(Action::Read(conn));
+        }
+        if self.is_over_limit() {
+            self.tidy(actions);
+        }
+    }
+
+    fn close(&mut self, conn: ConnId, actions: &mut Actions) {
+        if let Some(caller) = self.table.remove(&conn) {
+            self.counter.clients.close(caller.client());
+            self.counter.tally.buffer_bytes -= caller.counted_bytes;
+            self.counter.tally.clients = self.table.len();
+            actions.push(Action::Close(conn));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! A client's replies, in order. One that waits for a write to be saved holds back all after it,
+//! while the requests after it go ahead and run.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cluster::{Instant, LaneId};
+use probes::{Rare, reach};
+
+use super::Tally;
+use crate::buffer::Buffer;
+use crate::lanes::{Condition, Lanes, Verdict};
+
+/// How long a reply waits for the parities.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Unlike every other error, this one does not mean that nothing happened.
+const UNCERTAIN: &[u8] =
+    b"-UNCERTAIN a node failed while this write was being saved: it may or may not take effect\r\n";
+const UNCONFIRMED: &[u8] = b"-TRYAGAIN a node failed while this read was being confirmed\r\n";
+
+#[derive(Default)]
+pub struct Replies {
+    bytes: Buffer,
+    /// How many of the bytes may be sent.
+    released: usize,
+    holds: VecDeque<Hold>,
+    /// The conditions of the holds, in order, and then those of the request under way.
+    conditions: VecDeque<Condition>,
+    conditions_under_way: usize,
+}
+
+/// A reply that waits, and the replies after it that wait only for it.
+struct Hold {
+    length: usize,
+    following_bytes: usize,
+    conditions: usize,
+    since: Instant,
+}
+
+impl Replies {
+    /// Where the next reply is written.
+    #[inline]
+    pub fn end(&mut self) -> &mut Vec<u8> {
+        self.bytes.end()
+    }
+
+    /// The bytes that have yet to be sent, released or not.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn held_count(&self) -> usize {
+        self.holds.len()
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity() + self.holds.capacity() * (size_of::<Hold>() + size_of::<Condition>())
+    }
+
+    /// The request under way has run a transaction that its reply must wait for.
+    #[inline]
+    pub fn require(&mut self, condition: Condition) {
+        self.conditions.push_back(condition);
+        self.conditions_under_way += 1;
+    }
+
+    /// The request under way has its reply, of `length` bytes. Tells whether that has to wait on
+    /// its own account.
+    #[inline]
+    pub fn finish(&mut self, length: usize, since: Instant) -> bool {
+        let conditions = std::mem::take(&mut self.conditions_under_way);
+        match self.holds.back_mut() {
+            _ if conditions > 0 => {
+                self.holds.push_back(Hold { length, following_bytes: 0, conditions, since });
+            }
+            Some(last) => last.following_bytes += length,
+            None => self.released += length,
+        }
+        conditions > 0
+    }
+
+    /// Releases the replies whose wait is over, and names the lane that the next one waits for.
+    pub fn release(&mut self, lanes: &Lanes, now: Instant, tally: &mut Tally) -> Option<LaneId> {
+        while let Some(hold) = self.holds.front() {
+            let conditions = || self.conditions.range(..hold.conditions);
+            let wrote = conditions().any(|condition| condition.wrote);
+            let unmet =
+                conditions().map(|c| (c.lane, lanes.judge(c))).find(|(_, v)| *v != Verdict::Met);
+            let length = match unmet {
+                Some((lane, Verdict::Pending)) if now - hold.since < PATIENCE => return Some(lane),
+                Some(_) => {
+                    reach(if wrote { Rare::WriteUncertain } else { Rare::ReadUnconfirmed });
+                    let error = if wrote { UNCERTAIN } else { UNCONFIRMED };
+                    self.bytes.replace(self.released, hold.length, error);
+                    tally.refusals += 1;
+                    error.len()
+                }
+                None => {
+                    tally.record(wrote, now - hold.since, 1);
+                    hold.length
+                }
+            };
+            self.released += length + hold.following_bytes;
+            self.conditions.drain(..hold.conditions);
+            self.holds.pop_front();
+        }
+        None
+    }
+
+    #[inline]
+    pub fn output(&self) -> &[u8] {
+        &self.bytes.bytes()[..self.released]
+    }
+
+    #[inline]
+    pub fn handle_written(&mut self, bytes: usize) {
+        self.released -= bytes;
+        self.bytes.consume(bytes);
+    }
+
+    pub fn tidy(&mut self) {
+        self.bytes.tidy();
+        self.holds.shrink_to(4);
+        self.conditions.shrink_to(4);
+    }
+}

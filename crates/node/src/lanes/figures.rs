@@ -1,0 +1,111 @@
+//! What the lanes tell people and checkers about themselves.
+
+use cluster::{LaneId, Version, Vitals};
+use stripe::Care;
+
+use super::{Lanes, Role, Standing, Terms};
+use crate::peers::Peers;
+
+/// One lane's bytes, for a checker to look at.
+pub struct LaneView<'a> {
+    /// The lane.
+    pub lane: LaneId,
+    /// Its incarnation.
+    pub incarnation: Version,
+    /// Its bytes. All beyond them are zero.
+    pub bytes: &'a [u8],
+    /// Whether it has every page, and no unsaved delta.
+    pub at_rest: bool,
+}
+
+/// Counts that outlive the lanes that they came from.
+#[derive(Default)]
+pub struct Counts {
+    repaired_bytes: u64,
+    damaged_data_pages: u64,
+    damaged_parity_pages: u64,
+}
+
+impl Lanes {
+    /// The lanes' part of the node's figures.
+    pub fn vitals(&mut self, terms: Terms, peers: &mut Peers) -> Vitals {
+        self.read_usage(terms, peers);
+        let mut vitals = Vitals { scrub_round: self.scrub.finished_round(), ..Vitals::default() };
+        let (memory, counts) = (&mut vitals.memory, &mut self.counts);
+        for (&id, lane) in &mut self.table {
+            match &mut lane.role {
+                Role::Data(data) if lane.standing == Standing::Retiring => {
+                    memory.buffers += data.owner.page_bytes();
+                }
+                Role::Data(data) => {
+                    let (owner, usage) = (&mut data.owner, data.usage);
+                    vitals.keys += usage.keys;
+                    vitals.expiring_keys += usage.expiring_keys;
+                    memory.raw += usage.raw_bytes;
+                    memory.records += usage.record_bytes;
+                    memory.holes += usage.hole_bytes;
+                    memory.index +=
+                        usage.index_bytes + owner.page_bytes() - u64::from(owner.length());
+                    memory.buffers += owner.buffer_bytes() as u64;
+                    vitals.lane_bytes.push((id, owner.length()));
+                    vitals.repair_pending_bytes += owner.unrepaired_bytes();
+                    vitals.undecodable_lanes.extend(owner.is_undecodable().then_some(id));
+                    counts.repaired_bytes += owner.take_repaired_bytes();
+                    counts.damaged_data_pages += owner.take_damaged_pages();
+                }
+                Role::Parity(parity) => {
+                    memory.parity += parity.page_bytes();
+                    memory.buffers += parity.buffer_bytes() as u64;
+                    vitals.lane_bytes.push((id, parity.length()));
+                    counts.damaged_parity_pages += parity.take_corrected_pages();
+                }
+            }
+        }
+        memory.room =
+            self.limits.lane_bytes.map(|all| all.saturating_sub(self.budget.reserved_bytes));
+        let unscrubbed = |id| match &self.table.get(&id)?.role {
+            Role::Parity(parity) => Some(parity.unscrubbed_bytes()),
+            Role::Data(_) => None,
+        };
+        Vitals {
+            scrub_pending_bytes: self.scrub.pending().filter_map(unscrubbed).sum(),
+            repair_done_bytes: counts.repaired_bytes,
+            damaged_data_pages: counts.damaged_data_pages,
+            damaged_parity_pages: counts.damaged_parity_pages,
+            ..vitals
+        }
+    }
+
+    pub fn views(&self) -> Vec<LaneView<'_>> {
+        let current = self.table.iter().filter(|(_, lane)| lane.standing != Standing::Retiring);
+        let views = current.map(|(&id, lane)| {
+            let (bytes, at_rest) = match &lane.role {
+                Role::Parity(parity) => (parity.bytes(), parity.is_at_rest()),
+                Role::Data(data) => (data.owner.bytes(), data.owner.is_at_rest()),
+            };
+            LaneView { lane: id, incarnation: lane.incarnation(), bytes, at_rest }
+        });
+        views.collect()
+    }
+
+    /// Flips one bit in the first whole lane that `chosen` picks, and tells whether there was one.
+    pub fn flip_bit(&mut self, bit: u64, chosen: impl Fn(LaneId) -> bool) -> bool {
+        let lanes = self.table.iter_mut().filter(|(id, lane)| chosen(**id) && lane.is_whole());
+        lanes.into_iter().any(|(_, lane)| match &mut lane.role {
+            Role::Data(data) => data.owner.flip_bit(bit),
+            Role::Parity(parity) => parity.flip_bit(bit),
+        })
+    }
+
+    fn read_usage(&mut self, terms: Terms, peers: &mut Peers) {
+        let terms = Terms { care: Care::Always, leased: true, ..terms };
+        for id in self.table.keys().copied().collect::<Vec<_>>() {
+            let mut usage = None;
+            let _ =
+                self.transact(id, terms, peers, |keys| keys.usage().map(|read| usage = Some(read)));
+            if let (Some(data), Some(usage)) = (self.data_mut(id), usage) {
+                data.usage = usage;
+            }
+        }
+    }
+}

@@ -1,0 +1,338 @@
+//! The lanes that a node holds.
+
+mod chores;
+mod data;
+mod figures;
+mod port;
+mod reconcile;
+mod repair;
+mod scrub;
+mod unsaved;
+
+use std::time::Duration;
+
+use cluster::{Instant, LaneId, NodeId, Version};
+use keyspace::{Halt, Keyspace};
+use rustc_hash::FxHashMap;
+use stripe::{Message, Parity, Ticket};
+
+use self::chores::ChoreQueue;
+use self::data::{DataLane, Desk};
+pub use self::data::{Denial, Terms};
+use self::figures::Counts;
+pub use self::figures::LaneView;
+use self::port::{Budget, LanePort};
+use self::scrub::Scrub;
+use crate::limits::Limits;
+use crate::peers::{Envelope, Peers};
+
+/// How long an heir waits for the former owner to hand over.
+const HANDOVER: Duration = Duration::from_millis(500);
+/// How long a former owner stays, for the sake of the answers that still wait on it.
+const RETIREMENT: Duration = Duration::from_secs(1);
+
+pub struct Lanes {
+    table: FxHashMap<LaneId, Box<Lane>>,
+    limits: Limits,
+    budget: Budget,
+    desk: Desk,
+    /// The lanes that something has happened to in this turn.
+    stirred: Vec<LaneId>,
+    /// The data lanes with pages to decode, fold or show, as (slack, lane): the most urgent first.
+    repairing: Vec<(u8, LaneId)>,
+    chores: ChoreQueue,
+    scrub: Scrub,
+    counts: Counts,
+    tenures_made: u64,
+    /// Whether a lane has become whole, which the controllers should hear at once.
+    has_news: bool,
+}
+
+struct Lane {
+    /// The envelope of its messages, which names it and its stripe's epoch.
+    envelope: Envelope,
+    role: Role,
+    standing: Standing,
+    /// How many more lanes its stripe can lose.
+    slack: u8,
+    is_stirred: bool,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a lane is boxed, and never moved")]
+enum Role {
+    Data(DataLane),
+    /// A parity lane, or the copy of a data lane that is moving here.
+    Parity(Parity),
+}
+
+/// What the map says of a lane.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Unfinished,
+    /// It is whole, and the map has yet to say so.
+    Finished,
+    Whole,
+    /// It has moved away.
+    Retiring,
+}
+
+/// What an answer waits for before it may be shown.
+#[derive(Clone, Copy)]
+pub struct Condition {
+    pub lane: LaneId,
+    tenure: u64,
+    ticket: Ticket,
+    /// Whether the answer is to a write, whose outcome is unknown if the condition fails.
+    pub wrote: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Met,
+    Pending,
+    Failed,
+}
+
+impl Lane {
+    fn data(&self) -> Option<&DataLane> {
+        match &self.role {
+            Role::Data(data) => Some(data),
+            Role::Parity(_) => None,
+        }
+    }
+
+    fn incarnation(&self) -> Version {
+        Version(self.envelope.from.incarnation)
+    }
+
+    fn is_whole(&self) -> bool {
+        match &self.role {
+            Role::Data(data) => data.owner.is_whole(),
+            Role::Parity(parity) => parity.is_whole(),
+        }
+    }
+
+    fn reserved_bytes(&self) -> u64 {
+        match &self.role {
+            Role::Data(data) => data.owner.reserved_bytes().into(),
+            Role::Parity(parity) => parity.reserved_bytes().into(),
+        }
+    }
+
+    /// Its role, with its way out.
+    #[inline]
+    fn open<'a>(
+        &mut self,
+        peers: &'a mut Peers,
+        budget: &'a mut Budget,
+    ) -> (&mut Role, LanePort<'a>) {
+        (&mut self.role, LanePort { envelope: self.envelope, peers, budget })
+    }
+
+    #[inline]
+    fn stir(&mut self, id: LaneId, stirred: &mut Vec<LaneId>) {
+        if !std::mem::replace(&mut self.is_stirred, true) {
+            stirred.push(id);
+        }
+    }
+}
+
+impl Lanes {
+    pub fn new(limits: Limits, now: Instant) -> Self {
+        Self {
+            table: FxHashMap::default(),
+            limits,
+            budget: Budget::new(now),
+            desk: Desk::default(),
+            stirred: Vec::new(),
+            repairing: Vec::new(),
+            chores: ChoreQueue::default(),
+            scrub: Scrub::default(),
+            counts: Counts::default(),
+            tenures_made: 0,
+            has_news: false,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.table.clear();
+    }
+
+    /// Passes a message to its lane. One for a tenure that has ended is dropped.
+    pub fn handle_message(
+        &mut self,
+        peer: NodeId,
+        Envelope { stripe, from, to, .. }: Envelope,
+        message: Message<'_>,
+        peers: &mut Peers,
+    ) {
+        let id = LaneId { stripe, place: to.place };
+        let current = |lane: &&mut Box<Lane>| lane.incarnation().0 == to.incarnation;
+        let Some(lane) = self.table.get_mut(&id).filter(current) else { return };
+        match lane.open(peers, &mut self.budget) {
+            (Role::Data(data), mut port) => {
+                data.owner.handle_message(from.on(peer.0), message, &mut port)
+            }
+            (Role::Parity(parity), mut port) => {
+                parity.handle_message(from.on(peer.0), message, &mut port)
+            }
+        }
+        lane.stir(id, &mut self.stirred);
+    }
+
+    /// Runs `work` on a lane's keys, and tells what its answer must wait for, if anything.
+    #[inline]
+    pub fn transact(
+        &mut self,
+        id: LaneId,
+        terms: Terms,
+        peers: &mut Peers,
+        work: impl FnOnce(&mut Keyspace<'_>) -> Result<(), Halt>,
+    ) -> Result<Option<Condition>, Denial> {
+        let lane = self.table.get_mut(&id).ok_or(Denial::NotServing)?;
+        let (Role::Data(data), mut port) = lane.open(peers, &mut self.budget) else {
+            return Err(Denial::NotServing);
+        };
+        let backlogged = port.peers.is_backlogged(self.limits.backlog_bytes);
+        let outcome = data.transact(terms, backlogged, &mut self.desk, &mut port, work)?;
+        if !outcome.wrote && data.owner.honours(outcome.ticket) {
+            return Ok(None);
+        }
+        let condition = Condition {
+            lane: id,
+            tenure: data.tenure,
+            ticket: outcome.ticket,
+            wrote: outcome.wrote,
+        };
+        if outcome.ticket.round != 0 {
+            lane.stir(id, &mut self.stirred);
+        }
+        Ok(Some(condition))
+    }
+
+    #[inline]
+    pub fn judge(&self, condition: &Condition) -> Verdict {
+        match self.data(condition.lane) {
+            Some(data) if data.tenure != condition.tenure => Verdict::Failed,
+            Some(data) if data.owner.honours(condition.ticket) => Verdict::Met,
+            Some(_) => Verdict::Pending,
+            None => Verdict::Failed,
+        }
+    }
+
+    pub fn tenure(&self, id: LaneId) -> Option<u64> {
+        self.data(id).filter(|data| data.owner.is_serving()).map(|data| data.tenure)
+    }
+
+    /// When a lane will take its first write, if it is outwaiting a lease.
+    pub fn outwaits_until(&self, id: LaneId, now: Instant) -> Option<Instant> {
+        self.data(id)?.outwaits_until(now)
+    }
+
+    /// Whether a lane is about to move here, so that its owner may already be sending clients.
+    pub fn expects(&self, id: LaneId) -> bool {
+        self.table.get(&id).is_some_and(|lane| lane.data().is_none() && lane.is_whole())
+    }
+
+    /// The lanes that are whole although the map does not say so.
+    pub fn newly_whole(&self) -> Vec<(LaneId, Version)> {
+        let finished = self.table.iter().filter(|(_, lane)| lane.standing == Standing::Finished);
+        finished.map(|(&id, lane)| (id, lane.incarnation())).collect()
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Sends what the lanes have gathered, and names those that anything has happened to.
+    pub fn flush(&mut self, now: Instant, peers: &mut Peers, mut stirred: impl FnMut(LaneId)) {
+        for id in self.stirred.drain(..) {
+            stirred(id);
+            let Some(lane) = self.table.get_mut(&id) else { continue };
+            let (standing, rank) = (lane.standing, (lane.slack, id));
+            match lane.open(peers, &mut self.budget) {
+                (Role::Parity(parity), mut port) => parity.flush(&mut port),
+                (Role::Data(data), mut port) => {
+                    data.owner.flush(&mut port);
+                    data.forget_saved();
+                    if standing == Standing::Retiring && data.leases_are_over(now) {
+                        data.owner.hand_over(&mut port);
+                    }
+                    if data.owner.has_background_work()
+                        && let Err(place) = self.repairing.binary_search(&rank)
+                    {
+                        self.repairing.insert(place, rank);
+                    }
+                }
+            }
+            lane.is_stirred = false;
+            if standing == Standing::Unfinished && lane.is_whole() {
+                (lane.standing, self.has_news) = (Standing::Finished, true);
+            }
+        }
+    }
+
+    /// Runs every lane's timers.
+    pub fn tick(&mut self, now: Instant, peers: &mut Peers) {
+        let retired = |lane: &Lane, data: &DataLane| {
+            lane.standing == Standing::Retiring && now - data.since > RETIREMENT
+        };
+        self.table.retain(|_, lane| !lane.data().is_some_and(|data| retired(lane, data)));
+        for (&id, lane) in &mut self.table {
+            match lane.open(peers, &mut self.budget) {
+                (Role::Parity(parity), _) => parity.tick(),
+                (Role::Data(data), mut port) => {
+                    data.owner.tick(&mut port);
+                    if now - data.since > HANDOVER {
+                        data.owner.stop_waiting(&mut port);
+                    }
+                    if data.finish_halting(&mut port) {
+                        self.tenures_made += 1;
+                        data.tenure = self.tenures_made;
+                    }
+                    lane.stir(id, &mut self.stirred);
+                }
+            }
+        }
+        self.budget.reserved_bytes = self.table.values().map(|lane| lane.reserved_bytes()).sum();
+        self.queue_chores();
+        self.tick_scrub(peers);
+    }
+
+    /// Does a turn's share of repair, scrubbing and chores.
+    pub fn work(&mut self, terms: Terms, peers: &mut Peers) {
+        self.repair(terms.now, peers);
+        self.scrub(peers);
+        self.do_chores(terms, peers);
+    }
+
+    /// When there is more to do, if no message comes first.
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        if !self.stirred.is_empty() || self.chores.is_ready() {
+            return Some(now);
+        }
+        self.budget.spent_until().filter(|_| !self.repairing.is_empty())
+    }
+
+    pub fn tidy(&mut self) {
+        self.desk.draft.tidy();
+        self.desk.touches.shrink_to(64);
+        for lane in self.table.values_mut() {
+            if let Role::Data(data) = &mut lane.role {
+                data.tidy();
+            }
+        }
+    }
+
+    #[inline]
+    fn data(&self, id: LaneId) -> Option<&DataLane> {
+        self.table.get(&id)?.data()
+    }
+
+    fn data_mut(&mut self, id: LaneId) -> Option<&mut DataLane> {
+        match &mut self.table.get_mut(&id)?.role {
+            Role::Data(data) => Some(data),
+            Role::Parity(_) => None,
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What a node's lanes share, and each lane's way out.
+
+use std::time::Duration;
+
+use cluster::{Instant, NodeId};
+use stripe::{Message, Port, Seat};
+
+use crate::peers::{Envelope, Letter, Peers, Tenure};
+
+/// How much unused bandwidth is saved up.
+const BURST: Duration = Duration::from_millis(4);
+
+/// The memory and the background bandwidth that are left.
+pub struct Budget {
+    pub growth_bytes: u64,
+    /// At least what the lanes have set aside. It is counted afresh at each tick.
+    pub reserved_bytes: u64,
+    pub bytes_per_s: u64,
+    /// What may be sent in the background. It goes below zero by the last message.
+    allowance_bytes: i64,
+    refilled: Instant,
+    /// What may still be sent in this turn, so that clients get theirs.
+    turn_bytes: i64,
+}
+
+impl Budget {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            growth_bytes: u64::MAX,
+            reserved_bytes: 0,
+            bytes_per_s: 1,
+            allowance_bytes: 0,
+            refilled: now,
+            turn_bytes: 0,
+        }
+    }
+
+    pub fn begin_turn(&mut self, turn_bytes: usize, now: Instant) {
+        let earned = |span: Duration| (span.as_secs_f64() * self.bytes_per_s as f64) as i64;
+        if earned(now - self.refilled) > 0 {
+            let allowance = self.allowance_bytes.saturating_add(earned(now - self.refilled));
+            (self.allowance_bytes, self.refilled) = (allowance.min(earned(BURST).max(1)), now);
+        }
+        self.turn_bytes = turn_bytes as i64;
+    }
+
+    /// When there will be bandwidth again, if there is none now.
+    pub fn spent_until(&self) -> Option<Instant> {
+        let debt = (1 - self.allowance_bytes).max(0) as f64 / self.bytes_per_s.max(1) as f64;
+        let wait = Duration::from_micros((debt * 1e6).ceil() as u64);
+        self.is_spent().then(|| self.refilled + wait)
+    }
+
+    fn is_spent(&self) -> bool {
+        self.allowance_bytes <= 0 || self.turn_bytes <= 0
+    }
+}
+
+pub struct LanePort<'a> {
+    /// For every message but for its `to`.
+    pub envelope: Envelope,
+    pub peers: &'a mut Peers,
+    pub budget: &'a mut Budget,
+}
+
+impl LanePort<'_> {
+    fn post(&mut self, to: Seat, message: &Message<'_>) -> usize {
+        let envelope = Envelope { to: Tenure::of(to), ..self.envelope };
+        self.peers.send(NodeId(to.node), &Letter::Lane(envelope, message.clone()))
+    }
+}
+
+impl Port for LanePort<'_> {
+    fn send(&mut self, to: Seat, message: &Message<'_>) {
+        self.post(to, message);
+    }
+
+    fn has_bandwidth(&self, to: Seat) -> bool {
+        !self.budget.is_spent() && self.peers.has_window(NodeId(to.node))
+    }
+
+    fn send_bulk(&mut self, to: Seat, message: &Message<'_>) {
+        let bytes = self.post(to, message) as i64;
+        self.budget.allowance_bytes -= bytes;
+        self.budget.turn_bytes -= bytes;
+    }
+
+    fn reaches(&self, to: Seat) -> bool {
+        self.peers.reaches(NodeId(to.node))
+    }
+
+    fn reserve(&mut self, bytes: u32) -> u32 {
+        let free = self.budget.growth_bytes.saturating_sub(self.budget.reserved_bytes);
+        let bytes = free.min(bytes.into());
+        self.budget.reserved_bytes += bytes;
+        bytes as u32
+    }
+}

@@ -1,0 +1,155 @@
+//! Making the lanes that a node holds those that the map gives it.
+
+use std::collections::BTreeSet;
+
+use cluster::{Holder, Instant, LaneId, Map, NodeId, Stripe, StripeId, Version};
+use stripe::{Epoch, Incarnation, Member, Owner, Parity, Roster, Seat};
+
+use super::data::{Access, DataLane};
+use super::port::LanePort;
+use super::{Lane, Lanes, Role, Standing};
+use crate::peers::{Envelope, Letter, Peers, Tenure};
+
+impl Lanes {
+    /// The nodes that share a stripe with `me`.
+    pub fn mates(&self, map: &Map, me: NodeId) -> BTreeSet<NodeId> {
+        let ours = map.stripes.iter().filter(|stripe| stripe.holders().any(|(_, h)| h.node == me));
+        ours.flat_map(Stripe::holders).map(|(_, holder)| holder.node).collect()
+    }
+
+    /// Follows the stripes that have changed since version `known`.
+    pub fn handle_map(
+        &mut self,
+        map: &Map,
+        known: Option<Version>,
+        now: Instant,
+        peers: &mut Peers,
+    ) {
+        self.budget.growth_bytes = self.limits.growth_bytes(map, peers.id());
+        self.budget.bytes_per_s = map.settings.repair_bytes_per_s;
+        for (id, stripe) in map.each_stripe().filter(|(_, stripe)| Some(stripe.epoch) > known) {
+            let view = View { id, stripe, k: map.code.k, me: peers.id() };
+            for place in 0..stripe.places.len() as u8 {
+                self.reconcile(view, place, now, peers);
+            }
+        }
+        self.repairing.clear();
+        self.table.iter_mut().for_each(|(&id, lane)| lane.stir(id, &mut self.stirred));
+        self.begin_scrub_round(map.settings.scrub_round);
+    }
+
+    fn reconcile(&mut self, view: View<'_>, place: u8, now: Instant, peers: &mut Peers) {
+        let id = LaneId { stripe: view.id, place };
+        let held = self.table.remove(&id);
+        let Some(holder) = view.ours(place) else {
+            if let Some(lane) = held.and_then(|lane| view.retire(lane, now)) {
+                self.table.insert(id, lane);
+            }
+            return;
+        };
+        let notice = Letter::Notice(view.stripe.epoch);
+        view.stripe.holders().for_each(|(_, mate)| _ = peers.send(mate.node, &notice));
+
+        let from = Tenure::of(seat(place, holder));
+        let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
+        let mut port = LanePort { envelope, peers, budget: &mut self.budget };
+        let held = held.filter(|lane| lane.incarnation() == holder.incarnation);
+        let (geometry, roster) = (self.limits.geometry, view.roster());
+        let mut tenure = || {
+            self.tenures_made += 1;
+            self.tenures_made
+        };
+        let mut own = |owner| Role::Data(DataLane::new(owner, tenure(), now));
+        let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
+            (None, true) if holder.whole => own(Owner::empty(geometry, place, roster, &mut port)),
+            (None, true) => own(Owner::take_over(geometry, place, roster, &mut port)),
+            (None, false) => Role::Parity(Parity::new(geometry, place, holder.whole, roster)),
+            (Some(Role::Parity(copy)), true) => own(Owner::inherit(geometry, place, roster, copy)),
+            (Some(Role::Parity(mut parity)), false) => {
+                parity.handle_roster(roster);
+                Role::Parity(parity)
+            }
+            (Some(Role::Data(mut data)), _) => {
+                data.owner.handle_roster(roster, &mut port);
+                Role::Data(data)
+            }
+        };
+        if let Role::Data(data) = &mut role
+            && data.set_access(view.access(holder), &mut port)
+        {
+            data.tenure = tenure();
+        }
+        let standing = if holder.whole { Standing::Whole } else { Standing::Unfinished };
+        let lane = Lane { envelope, role, standing, slack: view.slack(), is_stirred: false };
+        self.table.insert(id, Box::new(lane));
+    }
+}
+
+/// One stripe of the map, as one node sees it.
+#[derive(Clone, Copy)]
+struct View<'a> {
+    id: StripeId,
+    stripe: &'a Stripe,
+    k: u8,
+    me: NodeId,
+}
+
+impl View<'_> {
+    /// Our tenure of a place, as its holder or its next.
+    fn ours(self, place: u8) -> Option<Holder> {
+        let mut holders = self.stripe.holders();
+        holders
+            .find(|&(at, holder)| at == place && holder.node == self.me)
+            .map(|(_, holder)| holder)
+    }
+
+    fn holder(self, place: u8) -> Option<Holder> {
+        self.stripe.places[usize::from(place)]
+    }
+
+    fn owns(self, place: u8) -> bool {
+        place < self.k && self.holder(place).is_some_and(|holder| holder.node == self.me)
+    }
+
+    fn roster(self) -> Roster {
+        let member = |(place, holder)| Member { seat: seat(place, holder), whole: holder.whole };
+        let (owners, parities) =
+            self.stripe.placed().map(member).partition(|m| m.seat.place < self.k);
+        let incoming = self.stripe.incoming.map(|incoming| seat(incoming.place, incoming.holder));
+        Roster { epoch: Epoch(self.stripe.epoch.0), owners, parities, incoming }
+    }
+
+    fn access(self, owner: Holder) -> Access {
+        if self.stripe.halted {
+            Access::Halting
+        } else if owner.stand_in || self.stripe.places.contains(&None) {
+            Access::ReadOnly
+        } else {
+            Access::Open
+        }
+    }
+
+    fn slack(self) -> u8 {
+        let whole = self.stripe.placed().filter(|(_, holder)| holder.whole).count();
+        (whole as u8).saturating_sub(self.k)
+    }
+
+    /// Keeps a lane that is no longer ours, if it moved by plan and may yet save its last writes.
+    fn retire(self, mut lane: Box<Lane>, now: Instant) -> Option<Box<Lane>> {
+        let place = lane.envelope.from.place;
+        let Role::Data(data) = &mut lane.role else { return None };
+        if lane.standing != Standing::Retiring {
+            if !data.owner.retire(seat(place, self.holder(place)?)) {
+                tracing::debug!(stripe = %self.id, place, "lost a data lane");
+                return None;
+            }
+            (lane.standing, data.since) = (Standing::Retiring, now);
+            lane.envelope.epoch = self.stripe.epoch.0;
+        }
+        Some(lane)
+    }
+}
+
+fn seat(place: u8, holder: Holder) -> Seat {
+    Seat { node: holder.node.0, place, incarnation: Incarnation(holder.incarnation.0) }
+}

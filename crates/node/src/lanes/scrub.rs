@@ -1,0 +1,90 @@
+//! When parity lanes check themselves: slowly all the time, and quickly when an operator asks.
+
+use std::collections::VecDeque;
+
+use cluster::LaneId;
+
+use super::{Lane, Lanes, Role};
+use crate::peers::Peers;
+
+/// How many lanes a round checks at once.
+const LANES_AT_ONCE: usize = 4;
+/// The slow scrub checks one span in this many ticks.
+const TICKS_A_SPAN: u32 = 2;
+
+#[derive(Default)]
+pub struct Scrub {
+    /// The latest round that was asked for.
+    round: u64,
+    finished_round: u64,
+    /// The lanes that the round has yet to finish.
+    pending: VecDeque<LaneId>,
+    ticks: u32,
+}
+
+impl Scrub {
+    pub fn finished_round(&self) -> u64 {
+        self.finished_round
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = LaneId> {
+        self.pending.iter().copied()
+    }
+}
+
+impl Lanes {
+    pub(super) fn begin_scrub_round(&mut self, round: u64) {
+        if round <= self.scrub.round {
+            return;
+        }
+        self.scrub.round = round;
+        self.scrub.pending.clear();
+        for (&id, lane) in &mut self.table {
+            if let Role::Parity(parity) = &mut lane.role {
+                parity.restart_scrub();
+                self.scrub.pending.push_back(id);
+            }
+        }
+    }
+
+    pub(super) fn scrub(&mut self, peers: &mut Peers) {
+        let mut index = 0;
+        while index < LANES_AT_ONCE.min(self.scrub.pending.len()) {
+            let lane = self.table.get_mut(&self.scrub.pending[index]);
+            match lane.map(|lane| lane.open(peers, &mut self.budget)) {
+                Some((Role::Parity(parity), mut port)) if parity.unscrubbed_bytes() > 0 => {
+                    parity.scrub(&mut port);
+                    index += 1;
+                }
+                _ => _ = self.scrub.pending.remove(index),
+            }
+        }
+        if self.scrub.pending.is_empty() {
+            self.scrub.finished_round = self.scrub.round;
+        }
+    }
+
+    pub(super) fn tick_scrub(&mut self, peers: &mut Peers) {
+        self.scrub.ticks = self.scrub.ticks.wrapping_add(1);
+        // A lane whose stripe is in trouble must not keep the others from their turn.
+        if let Some(lane) = self.scrub.pending.pop_front() {
+            return self.scrub.pending.push_back(lane);
+        }
+        if !self.scrub.ticks.is_multiple_of(TICKS_A_SPAN) {
+            return;
+        }
+        let has_pages =
+            |lane: &Lane| matches!(&lane.role, Role::Parity(parity) if parity.length() > 0);
+        let count = self.table.values().filter(|lane| has_pages(lane)).count();
+        let turn = (self.scrub.ticks / TICKS_A_SPAN) as usize % count.max(1);
+        let lane = self.table.values_mut().filter(|lane| has_pages(lane)).nth(turn);
+        if let Some((Role::Parity(parity), mut port)) =
+            lane.map(|lane| lane.open(peers, &mut self.budget))
+        {
+            if parity.unscrubbed_bytes() == 0 {
+                parity.restart_scrub();
+            }
+            parity.scrub(&mut port);
+        }
+    }
+}

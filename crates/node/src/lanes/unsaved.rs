@@ -1,0 +1,57 @@
+//! Which keys have writes that are not yet saved, so that only their readers wait.
+
+use std::collections::VecDeque;
+
+use keyspace::Touch;
+use rustc_hash::FxHashMap;
+use stripe::Position;
+
+#[derive(Default)]
+pub struct UnsavedKeys {
+    /// The latest change of each key, by its hash.
+    latest: FxHashMap<u64, Position>,
+    in_order: VecDeque<(Position, u64)>,
+    /// The latest change of every key at once.
+    barrier: Position,
+}
+
+impl UnsavedKeys {
+    pub fn record(&mut self, touches: &[Touch], position: Position) {
+        for touch in touches {
+            match *touch {
+                Touch::Changed(key) | Touch::Expired(key) => {
+                    self.latest.insert(key, position);
+                    self.in_order.push_back((position, key));
+                }
+                Touch::ChangedAll => self.barrier = position,
+                Touch::Read(_) | Touch::ReadAll => {}
+            }
+        }
+    }
+
+    /// The latest change that a transaction could have seen.
+    pub fn seen_by(&self, touches: &[Touch]) -> Position {
+        let latest = |touch: &Touch| match *touch {
+            Touch::Read(key) | Touch::Changed(key) | Touch::Expired(key) => {
+                self.latest.get(&key).copied()
+            }
+            Touch::ReadAll | Touch::ChangedAll => {
+                self.in_order.back().map(|&(position, _)| position)
+            }
+        };
+        touches.iter().filter_map(latest).fold(self.barrier, Position::max)
+    }
+
+    pub fn forget_up_to(&mut self, stable: Position) {
+        while let Some((position, key)) = self.in_order.pop_front_if(|(at, _)| *at <= stable) {
+            if self.latest.get(&key) == Some(&position) {
+                self.latest.remove(&key);
+            }
+        }
+    }
+
+    pub fn tidy(&mut self) {
+        self.latest.shrink_to(8);
+        self.in_order.shrink_to(8);
+    }
+}

@@ -1,0 +1,130 @@
+//! A node's place in the cluster: joining, following the map, and reporting to the controllers.
+
+use std::sync::Arc;
+
+use cluster::{Beat, FromNode, Map, MapLog, NodeId, ToNode, Update, Version};
+use probes::{Rare, reach};
+use twox_hash::XxHash3_64;
+
+use crate::{ConnId, Node};
+
+#[derive(Default)]
+pub struct Membership {
+    maps: MapLog,
+    /// Whether the map has had this node, under its present name.
+    is_member: bool,
+    rejection: Option<String>,
+}
+
+impl Membership {
+    /// The map, if this node is in it.
+    #[inline]
+    pub fn map(&self) -> Option<&Map> {
+        self.latest_map().filter(|_| self.is_member)
+    }
+
+    #[inline]
+    pub fn latest_map(&self) -> Option<&Map> {
+        self.maps.map().map(Arc::as_ref)
+    }
+
+    pub fn update_from(&self, version: Version) -> Option<Update> {
+        self.maps.update_from(Some(version))
+    }
+
+    pub fn rejection(&self) -> Option<&str> {
+        self.rejection.as_deref()
+    }
+}
+
+/// A name that follows from a random number, and does not give it away.
+pub fn name_from(seed: u64) -> NodeId {
+    NodeId(XxHash3_64::oneshot(&seed.to_le_bytes()))
+}
+
+impl Node {
+    pub(crate) fn handle_controller_bytes(&mut self, conn: ConnId, bytes: &[u8]) {
+        let id = self.id();
+        for message in self.control.handle_bytes(conn, bytes, self.now.instant, &mut self.actions) {
+            // What was said to our former name means nothing to this one.
+            if self.id() == id {
+                self.handle_controller_message(conn, message);
+            }
+        }
+    }
+
+    fn handle_controller_message(&mut self, conn: ConnId, message: ToNode) {
+        match (message, self.membership.map()) {
+            (ToNode::Update(update), _) => self.handle_update(update),
+            (ToNode::Lease { asked, version }, Some(map)) if map.history.includes(version) => {
+                self.control.take_lease(asked.min(self.now.instant));
+                if self.control.is_leased(self.now.instant) {
+                    self.callers.handle_lease(self.now.instant);
+                }
+            }
+            (ToNode::Probe(peer), Some(map)) => self.peers.probe(peer, map),
+            (ToNode::ShowMap, _) => {
+                if let Some(map) = self.membership.maps.map() {
+                    self.control.reply(conn, &FromNode::Map(Arc::clone(map)), &mut self.actions);
+                }
+            }
+            // A member holds data, and no controller's word alone makes it give that up.
+            (ToNode::Rejected(reason), None) => self.membership.rejection = Some(reason),
+            (ToNode::Rejected(_) | ToNode::Lease { .. } | ToNode::Probe(_), _) => {}
+        }
+    }
+
+    pub(crate) fn handle_update(&mut self, update: Update) {
+        let known = self.membership.map().map(Map::version);
+        let before = self.membership.latest_map().map(Map::version);
+        if let Err(rejection) = self.membership.maps.apply(update) {
+            tracing::debug!(%rejection, "ignored an update");
+        }
+        let Some(map) = self.membership.maps.map().filter(|map| Some(map.version()) != before)
+        else {
+            return;
+        };
+        let (now, is_member) = (self.now.instant, map.members.contains_key(&self.peers.id()));
+        if is_member {
+            let mates = self.lanes.mates(map, self.peers.id());
+            self.peers.handle_map(map, &mates, &mut self.actions);
+            self.lanes.handle_map(map, known, now, &mut self.peers);
+        }
+        self.callers.wake_all();
+        match (std::mem::replace(&mut self.membership.is_member, is_member), is_member) {
+            (true, true) => self.read_early_letters(),
+            (true, false) => self.start_over(),
+            (false, true) => {
+                tracing::info!(node = %self.id(), "joined the cluster");
+                self.beat();
+            }
+            (false, false) => {}
+        }
+    }
+
+    /// The others have forgotten their streams with this node, so it comes back as another.
+    fn start_over(&mut self) {
+        reach(Rare::DroppedAndRejoined);
+        let id = name_from(self.id().0 ^ self.settings.seed);
+        tracing::warn!(was = %self.id(), now = %id, "dropped from the map; joining again, empty");
+        self.lanes.clear();
+        self.peers.reset(id, &mut self.actions);
+        self.control.reset(&mut self.actions);
+    }
+
+    pub(crate) fn dial_controllers(&mut self) {
+        let (node, profile) = (self.id(), &self.settings.profile);
+        let hello = || FromNode::Hello { node, profile: profile.clone() };
+        self.control.dial(hello, self.now.instant, &mut self.actions);
+    }
+
+    pub(crate) fn beat(&mut self) {
+        let beat = Beat {
+            asked: self.now.instant,
+            map: self.membership.latest_map().map(|map| (map.cluster, map.version())),
+            whole: self.lanes.newly_whole(),
+            suspects: self.peers.suspects(),
+        };
+        self.control.report(&FromNode::Beat(beat), &mut self.actions);
+    }
+}

@@ -1,0 +1,88 @@
+//! The bytes of a connection between two nodes: a greeting each way, then frames.
+//!
+//! ```text
+//! greeting  | cluster: u64 | from: u64 | to: u64 | version of the sender's map: u64 |
+//! frame     | checksum: u32 | length: u32 | offset: u64 | received: u64 | letters ... |
+//! ```
+//!
+//! `offset` is where the frame starts among all that its sender ever sent this peer, over any
+//! connection, and `received` is how much it has had from this peer. Numbers are little-endian.
+
+use cluster::wire::Malformed;
+use cluster::{ClusterId, NodeId, Version};
+use twox_hash::XxHash3_64;
+
+pub const GREETING_BYTES: usize = 32;
+pub const HEADER_BYTES: usize = 24;
+/// Room for the largest delta, with all that is unsaved before it.
+const MAX_FRAME_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    pub cluster: ClusterId,
+    pub from: NodeId,
+    pub to: NodeId,
+    /// A version of the map that has the sender as a member.
+    pub version: Version,
+}
+
+impl Greeting {
+    pub fn encode(self, out: &mut Vec<u8>) {
+        let words = [self.cluster.0, self.from.0, self.to.0, self.version.0];
+        out.extend(words.into_iter().flat_map(u64::to_le_bytes));
+    }
+
+    pub fn decode(input: &[u8]) -> Option<Self> {
+        let [cluster, from, to, version] = words(input.get(..GREETING_BYTES)?);
+        let (from, to) = (NodeId(from), NodeId(to));
+        Some(Self { cluster: ClusterId(cluster), from, to, version: Version(version) })
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Frame<'a> {
+    pub offset: u64,
+    pub received: u64,
+    pub letters: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Fills in the header at the start of `frame`.
+    pub fn seal(frame: &mut [u8], offset: u64, received: u64) {
+        let length = frame.len() as u32;
+        frame[4..8].copy_from_slice(&length.to_le_bytes());
+        frame[8..16].copy_from_slice(&offset.to_le_bytes());
+        frame[16..24].copy_from_slice(&received.to_le_bytes());
+        let checksum = checksum(frame);
+        frame[..4].copy_from_slice(&checksum.to_le_bytes());
+    }
+
+    /// The first frame in `input`, if all of it is there.
+    pub fn decode(input: &'a [u8]) -> Result<Option<Self>, Malformed> {
+        let Some(header) = input.get(..HEADER_BYTES) else { return Ok(None) };
+        let [first, offset, received] = words(header);
+        let length = (first >> 32) as usize;
+        if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&length) {
+            return Err(Malformed);
+        }
+        let Some(frame) = input.get(..length) else { return Ok(None) };
+        if checksum(frame) != first as u32 {
+            return Err(Malformed);
+        }
+        Ok(Some(Self { offset, received, letters: &frame[HEADER_BYTES..] }))
+    }
+
+    pub fn len(&self) -> usize {
+        HEADER_BYTES + self.letters.len()
+    }
+}
+
+/// TCP's own checksum is weak, and a delta that arrives wrong spoils a parity.
+fn checksum(frame: &[u8]) -> u32 {
+    XxHash3_64::oneshot(&frame[4..]) as u32
+}
+
+fn words<const N: usize>(bytes: &[u8]) -> [u64; N] {
+    let (words, _) = bytes.as_chunks();
+    std::array::from_fn(|i| u64::from_le_bytes(words[i]))
+}

@@ -1,0 +1,70 @@
+//! What one node says to another.
+
+use cluster::wire::Malformed;
+use cluster::{StripeId, Update, Version};
+use serde::{Deserialize, Serialize};
+use stripe::{Incarnation, Message, Seat};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Letter<'a> {
+    /// From one of the sender's lanes to one of the receiver's.
+    Lane(Envelope, #[serde(borrow)] Message<'a>),
+    /// A stripe that we share, or shared, changed at this version.
+    Notice(Version),
+    /// Your letters are ahead of my map, which is at this version.
+    WantMap(Version),
+    Map(Update),
+    /// Acknowledge this at once.
+    Ping,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub stripe: StripeId,
+    /// The stripe's epoch at the sender.
+    #[serde(with = "postcard::fixint::le")]
+    pub epoch: u64,
+    pub from: Tenure,
+    pub to: Tenure,
+}
+
+/// A seat, less the node, which the link tells.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tenure {
+    pub place: u8,
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u64,
+}
+
+impl Tenure {
+    pub fn of(seat: Seat) -> Self {
+        Self { place: seat.place, incarnation: seat.incarnation.0 }
+    }
+
+    pub fn on(self, node: u64) -> Seat {
+        Seat { node, place: self.place, incarnation: Incarnation(self.incarnation) }
+    }
+}
+
+impl<'a> Letter<'a> {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("a vector takes any letter");
+    }
+
+    /// Takes the first letter off `input`, and gives its bytes too.
+    pub fn take(input: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+        let (letter, rest) = postcard::take_from_bytes(input).map_err(|_| Malformed)?;
+        let bytes = &input[..input.len() - rest.len()];
+        *input = rest;
+        Ok((letter, bytes))
+    }
+
+    /// The version that the receiver's map must include before it acts on this.
+    pub fn presumes(&self) -> Option<Version> {
+        match self {
+            Self::Lane(envelope, _) => Some(Version(envelope.epoch)),
+            Self::Notice(version) => Some(*version),
+            Self::WantMap(_) | Self::Map(_) | Self::Ping => None,
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A node's links to other nodes. All that its lanes send one peer goes in one stream, and all of
+//! a turn in one write.
+
+mod frame;
+mod letter;
+mod link;
+mod stream;
+mod wires;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use cluster::{Instant, Map, NodeId, Sign, Version};
+use rustc_hash::FxHashMap;
+
+pub use self::letter::{Envelope, Letter, Tenure};
+use self::link::Link;
+pub use self::wires::Arrival;
+use self::wires::Wire;
+use crate::io::Actions;
+use crate::{Action, ConnId};
+
+pub struct Peers {
+    id: NodeId,
+    now: Instant,
+    window_bytes: usize,
+    links: FxHashMap<NodeId, Link>,
+    wires: FxHashMap<ConnId, Wire>,
+    /// Letters between two of our own lanes, which happen only with a stand-in.
+    own_letters: Vec<u8>,
+    /// The links that have an open frame.
+    unflushed: Vec<NodeId>,
+    /// At least what listening peers have yet to acknowledge.
+    backlog_bytes: usize,
+    /// When some link may need a dial, or become a suspect.
+    review_at: Instant,
+    stalled_count: usize,
+    /// Whether the controllers should hear of our suspects at once.
+    has_news: bool,
+}
+
+impl Peers {
+    pub fn new(id: NodeId, window_bytes: usize, now: Instant) -> Self {
+        Self {
+            id,
+            now,
+            window_bytes,
+            links: FxHashMap::default(),
+            wires: FxHashMap::default(),
+            own_letters: Vec::new(),
+            unflushed: Vec::new(),
+            backlog_bytes: 0,
+            review_at: now,
+            stalled_count: 0,
+            has_news: false,
+        }
+    }
+
+    #[inline]
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    #[inline]
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    /// Forgets the peers that the map has dropped, and connects to `mates`.
+    pub fn handle_map(&mut self, map: &Map, mates: &BTreeSet<NodeId>, actions: &mut Actions) {
+        let dropped = self.links.extract_if(|&peer, link| is_dropped(map, peer, link.member_at));
+        for (_, link) in dropped.collect::<Vec<_>>() {
+            self.discard(link.conn, actions);
+            self.discard(link.spare, actions);
+        }
+        for &mate in mates {
+            self.link(mate, map.version(), map);
+        }
+        for (peer, link) in &mut self.links {
+            link.is_mate = mates.contains(peer);
+            link.address = map.members.get(peer).map(|member| member.profile.peer_address.clone());
+        }
+        self.review_at = self.now;
+    }
+
+    /// Closes every connection, and goes on under a new name.
+    pub fn reset(&mut self, id: NodeId, actions: &mut Actions) {
+        self.wires.keys().for_each(|&conn| actions.push(Action::Close(conn)));
+        *self = Self::new(id, self.window_bytes, self.now);
+    }
+
+    /// Queues a letter, and tells its size. One to a peer that the map has dropped goes nowhere.
+    pub fn send(&mut self, to: NodeId, letter: &Letter<'_>) -> usize {
+        if to == self.id {
+            let before = self.own_letters.len();
+            letter.encode(&mut self.own_letters);
+            return self.own_letters.len() - before;
+        }
+        let Some(link) = self.open(to) else { return 0 };
+        let before = link.stream.unacknowledged_bytes();
+        link.stream.push(letter);
+        let bytes = link.stream.unacknowledged_bytes() - before;
+        self.backlog_bytes += bytes;
+        bytes
+    }
+
+    /// Acknowledges what a peer has sent in this turn, rather than with the next letter.
+    pub fn acknowledge(&mut self, peer: NodeId) {
+        self.open(peer);
+    }
+
+    /// Finds out whether a member is there.
+    pub fn probe(&mut self, peer: NodeId, map: &Map) {
+        if self.link(peer, map.version(), map).is_some_and(|link| link.stalls_at().is_none()) {
+            self.send(peer, &Letter::Ping);
+        }
+    }
+
+    pub fn take_own_letters(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.own_letters)
+    }
+
+    /// The letters from a peer that are ahead of our map.
+    pub fn early(&mut self, peer: NodeId) -> Option<&mut VecDeque<Box<[u8]>>> {
+        self.links.get_mut(&peer).map(|link| &mut link.early)
+    }
+
+    pub fn ahead_of_us(&self) -> Vec<NodeId> {
+        self.links
+            .iter()
+            .filter(|(_, link)| !link.early.is_empty())
+            .map(|(&peer, _)| peer)
+            .collect()
+    }
+
+    /// Whether a peer is no suspect.
+    #[inline]
+    pub fn reaches(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_none_or(|link| link.sign(self.now).is_none())
+    }
+
+    /// Whether background pages to a peer would hold up no write for long.
+    pub fn has_window(&self, peer: NodeId) -> bool {
+        let link = self.links.get(&peer);
+        link.is_none_or(|link| link.stream.unacknowledged_bytes() < self.window_bytes)
+    }
+
+    /// Whether listening peers have more than `bytes` to acknowledge.
+    pub fn is_backlogged(&mut self, bytes: usize) -> bool {
+        if self.backlog_bytes > bytes {
+            let listening = self.links.values().filter(|link| link.sign(self.now).is_none());
+            self.backlog_bytes = listening.map(|link| link.stream.unacknowledged_bytes()).sum();
+        }
+        self.backlog_bytes > bytes
+    }
+
+    pub fn suspects(&self) -> Vec<(NodeId, Sign)> {
+        self.links.iter().filter_map(|(&peer, link)| Some((peer, link.sign(self.now)?))).collect()
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// This node has been stalled.
+    pub fn forgive(&mut self) {
+        self.links.values_mut().for_each(|link| link.stream.forgive(self.now));
+    }
+
+    /// Acknowledges what no letter has.
+    pub fn tick(&mut self, actions: &mut Actions) {
+        let owed = self.links.iter().filter(|(_, link)| link.stream.owed_bytes() > 0);
+        for peer in owed.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            self.acknowledge(peer);
+        }
+        self.close_strangers(actions);
+        self.review_at = self.now;
+    }
+
+    pub fn tidy(&mut self) {
+        self.links.values_mut().for_each(|link| link.stream.tidy());
+        self.wires.values_mut().for_each(|wire| wire.input.tidy());
+    }
+
+    /// Closes this turn's frames, and dials where that is due.
+    pub fn flush(&mut self, map: &Map, actions: &mut Actions) {
+        for peer in self.unflushed.drain(..) {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            link.is_listed = false;
+            link.stream.flush(self.now);
+            match link.conn {
+                Some(conn) => actions.push(Action::Write(conn)),
+                None => self.review_at = self.now,
+            }
+        }
+        if self.review_at <= self.now {
+            self.review(map, actions);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let busy = !self.own_letters.is_empty() || !self.unflushed.is_empty();
+        if busy { self.now } else { self.review_at }
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        let inputs = self.wires.values().map(|wire| wire.input.capacity());
+        self.links.values().map(|link| link.stream.buffer_bytes()).chain(inputs).sum()
+    }
+
+    fn review(&mut self, map: &Map, actions: &mut Actions) {
+        let now = self.now;
+        let due = self.links.iter().filter(|(_, link)| link.dial_at().is_some_and(|at| at <= now));
+        for peer in due.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            self.dial(peer, map, actions);
+        }
+        let stalled_count = self.links.keys().filter(|&&peer| !self.reaches(peer)).count();
+        self.has_news |= stalled_count > self.stalled_count;
+        self.stalled_count = stalled_count;
+        let times = self.links.values().flat_map(|link| [link.dial_at(), link.stalls_at()]);
+        self.review_at = times.flatten().filter(|&at| at > now).min().unwrap_or(Instant(u64::MAX));
+    }
+
+    /// The link to a peer, with an open frame that this turn will send.
+    fn open(&mut self, peer: NodeId) -> Option<&mut Link> {
+        let link = self.links.get_mut(&peer)?;
+        link.stream.open();
+        if !std::mem::replace(&mut link.is_listed, true) {
+            self.unflushed.push(peer);
+        }
+        Some(link)
+    }
+
+    /// The link to a node that was a member at `member_at`, unless it has since been dropped.
+    fn link(&mut self, peer: NodeId, member_at: Version, map: &Map) -> Option<&mut Link> {
+        if peer == self.id || is_dropped(map, peer, member_at) {
+            return None;
+        }
+        Some(self.links.entry(peer).or_insert_with(|| {
+            let mut link = Link::new(member_at, self.id < peer, self.now);
+            link.address = map.members.get(&peer).map(|member| member.profile.peer_address.clone());
+            link
+        }))
+    }
+}
+
+/// A peer that our map lacks may only be ahead of it. Its stream must then be kept.
+fn is_dropped(map: &Map, peer: NodeId, member_at: Version) -> bool {
+    map.history.includes(member_at) && !map.members.contains_key(&peer)
+}

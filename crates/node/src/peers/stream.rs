@@ -1,0 +1,194 @@
+//! Letters to and from one peer, each delivered once and in order, whatever connections do.
+//!
+//! A delta that is added twice is undone, and an answer that overtakes a delta spoils a decode.
+//! So frames are kept until they are acknowledged, every new connection starts from the first of
+//! those, and the receiver passes over what it has had. No handshake is needed to resume.
+
+use cluster::Instant;
+use cluster::wire::Malformed;
+use probes::{Rare, Rule, keeps, reach};
+
+use super::frame::{Frame, HEADER_BYTES};
+use super::letter::Letter;
+use crate::buffer::Buffer;
+
+/// A frame is closed once it is this long, so that the receiver can begin on it.
+const FULL_FRAME_BYTES: usize = 64 << 10;
+
+/// All offsets count from the first byte ever sent in their direction.
+#[derive(Default)]
+pub struct Stream {
+    /// Our frames from `kept` on. The last may be open.
+    frames: Buffer,
+    kept: u64,
+    /// The present connection has taken all before this.
+    written: u64,
+    /// The end of our last closed frame.
+    sealed: u64,
+    /// The end of our last frame with letters in it. Only those call for an acknowledgement.
+    awaited: u64,
+    acknowledged: u64,
+    /// Since when the peer has acknowledged nothing of what it should.
+    waiting_since: Option<Instant>,
+    received: u64,
+    /// Bytes of letters that we have received, and not yet acknowledged.
+    owed_bytes: usize,
+}
+
+impl Stream {
+    pub fn push(&mut self, letter: &Letter<'_>) {
+        self.open();
+        letter.encode(self.frames.end());
+        self.awaited = self.end();
+        if self.end() - self.sealed >= FULL_FRAME_BYTES as u64 {
+            self.seal();
+        }
+    }
+
+    /// Makes sure that there is an open frame. Even an empty one carries an acknowledgement.
+    pub fn open(&mut self) {
+        if self.end() == self.sealed {
+            self.frames.end().extend([0; HEADER_BYTES]);
+        }
+    }
+
+    /// Closes the open frame, if there is one.
+    pub fn flush(&mut self, now: Instant) {
+        if self.end() > self.sealed {
+            self.seal();
+        }
+        if self.acknowledged < self.awaited {
+            self.waiting_since.get_or_insert(now);
+        }
+    }
+
+    /// Takes a frame, and tells whether its letters are new. [deliver-once]
+    pub fn receive(&mut self, frame: &Frame<'_>, now: Instant) -> Result<bool, Malformed> {
+        if frame.offset > self.received || frame.received > self.sealed {
+            return Err(Malformed);
+        }
+        if frame.received > self.acknowledged {
+            self.acknowledged = frame.received;
+            self.waiting_since = (self.acknowledged < self.awaited).then_some(now);
+            self.forget();
+        }
+        self.owed_bytes += frame.letters.len();
+        if frame.offset < self.received {
+            reach(Rare::FrameRepeated);
+            return Ok(!keeps(Rule::DeliverOnce));
+        }
+        self.received += frame.len() as u64;
+        Ok(true)
+    }
+
+    /// A new connection takes over.
+    pub fn rewind(&mut self) {
+        self.written = self.acknowledged;
+        self.forget();
+    }
+
+    pub fn output(&self) -> &[u8] {
+        &self.frames.bytes()
+            [(self.written - self.kept) as usize..(self.sealed - self.kept) as usize]
+    }
+
+    pub fn handle_written(&mut self, bytes: usize) {
+        self.written += bytes as u64;
+    }
+
+    pub fn unacknowledged_bytes(&self) -> usize {
+        self.awaited.saturating_sub(self.acknowledged) as usize
+    }
+
+    pub fn owed_bytes(&self) -> usize {
+        self.owed_bytes
+    }
+
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.waiting_since
+    }
+
+    /// It was we who stalled: the peer is not to blame for the time that has passed.
+    pub fn forgive(&mut self, now: Instant) {
+        self.waiting_since = self.waiting_since.map(|_| now);
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        self.frames.capacity()
+    }
+
+    pub fn tidy(&mut self) {
+        self.frames.tidy();
+    }
+
+    fn end(&self) -> u64 {
+        self.kept + self.frames.len() as u64
+    }
+
+    fn seal(&mut self) {
+        let start = (self.sealed - self.kept) as usize;
+        Frame::seal(&mut self.frames.bytes_mut()[start..], self.sealed, self.received);
+        (self.sealed, self.owed_bytes) = (self.end(), 0);
+    }
+
+    /// An acknowledgement of what an earlier connection carried may be ahead of this one, which
+    /// must still finish the frame that it is in.
+    fn forget(&mut self) {
+        let done = self.acknowledged.min(self.written);
+        self.frames.consume((done - self.kept) as usize);
+        self.kept = done;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::Version;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Moves up to `count` bytes from one end to the other, and collects the notices that arrive.
+    fn carry(from: &mut Stream, wire: &mut Buffer, to: &mut Stream, count: usize) -> Vec<u64> {
+        from.flush(Instant(0));
+        let bytes = from.output()[..count.min(from.output().len())].to_vec();
+        from.handle_written(bytes.len());
+        wire.end().extend(bytes);
+        let mut notices = Vec::new();
+        while let Some(mut frame) = Frame::decode(wire.bytes()).unwrap() {
+            let (length, fresh) = (frame.len(), to.receive(&frame, Instant(0)).unwrap());
+            while fresh && !frame.letters.is_empty() {
+                notices.extend(Letter::take(&mut frame.letters).unwrap().0.presumes().map(|v| v.0));
+            }
+            wire.consume(length);
+        }
+        notices
+    }
+
+    proptest! {
+        #[test]
+        fn letters_arrive_once_and_in_order_however_connections_break(steps: Vec<(u8, u8)>) {
+            let (mut here, mut there) = (Stream::default(), Stream::default());
+            let (mut forth, mut back) = (Buffer::default(), Buffer::default());
+            let (mut sent, mut arrived) = (0, Vec::new());
+            for (step, count) in steps {
+                match step % 4 {
+                    0 => {
+                        here.push(&Letter::Notice(Version(sent)));
+                        sent += 1;
+                    }
+                    1 => arrived.extend(carry(&mut here, &mut forth, &mut there, count.into())),
+                    2 => {
+                        there.open();
+                        carry(&mut there, &mut back, &mut here, count.into());
+                    }
+                    _ => {
+                        here.rewind();
+                        forth = Buffer::default();
+                    }
+                }
+            }
+            arrived.extend(carry(&mut here, &mut forth, &mut there, usize::MAX));
+            prop_assert_eq!(arrived, Vec::from_iter(0..sent));
+        }
+    }
+}
