@@ -94,7 +94,8 @@ impl<'t> Table<'t> {
     }
 
     fn count_change(&mut self, hash: Hash, old: Option<Shape>, new: Option<Shape>) {
-        self.heap.memory.touch(Touch::Changed(hash.0));
+        let expired = new.is_none() && old.is_some_and(|old| old.has_expired(self.now_ms));
+        self.heap.memory.touch(if expired { Touch::Expired } else { Touch::Changed }(hash.0));
         let header = &mut self.heap.header;
         let recount = |count: &mut u32, measure: fn(Shape) -> u32| {
             *count = *count - old.map_or(0, measure) + new.map_or(0, measure);
