@@ -1,9 +1,14 @@
 //! Tests of real processes on real sockets. They share one binary, which is linked once.
 
 mod client;
+mod control_plane;
 mod crowds;
 mod doors;
+mod ledger;
+mod observing;
+mod operator;
 mod program;
+mod scene;
 mod settings;
 mod tls;
 mod up;

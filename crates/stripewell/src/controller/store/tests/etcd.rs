@@ -8,12 +8,12 @@ use torture::rig::{self, Cluster, Part, Plan, Port, Process};
 use super::*;
 
 /// Three members, and nothing else.
-fn etcd() -> Cluster {
+pub fn etcd() -> Cluster {
     let store = rig::Store::Etcd { controllers: 0 };
     Cluster::launch(Plan { nodes: 0, store, ..Plan::new("") }).unwrap()
 }
 
-fn open_with(flags: &str) -> EtcdStore {
+pub fn open_with(flags: &str) -> EtcdStore {
     #[derive(Parser)]
     struct Line {
         #[command(flatten)]
@@ -23,7 +23,7 @@ fn open_with(flags: &str) -> EtcdStore {
         .unwrap()
 }
 
-fn open(etcd: &Cluster) -> EtcdStore {
+pub fn open(etcd: &Cluster) -> EtcdStore {
     open_with(&format!("--etcd {}", etcd.etcd_urls()))
 }
 

@@ -1,6 +1,7 @@
 //! What every store must do. Each runs this contract, and has its own ways to fail.
 
 mod etcd;
+mod figures;
 mod file;
 
 use std::time::Duration;

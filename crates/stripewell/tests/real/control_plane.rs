@@ -1,0 +1,170 @@
+//! Controllers and their store may fail in any way. That may cost time, and nothing else.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use cluster::{Health, Status};
+use torture::rig::{Cluster, Part, Plan, Store};
+
+use crate::ledger::Ledger;
+use crate::program::BINARY;
+use crate::scene::{await_repair, await_response, await_status, lose, play};
+
+const ETCD: [Part; 3] = [Part::Etcd(0), Part::Etcd(1), Part::Etcd(2)];
+
+/// Room to lose three nodes, one after another.
+fn plan(store: Store) -> Plan {
+    Plan { nodes: 7, k: 2, m: 2, store, ..Plan::new(BINARY) }
+}
+
+fn on_etcd(controllers: usize) -> Plan {
+    plan(Store::Etcd { controllers })
+}
+
+fn await_leases(cluster: &Cluster, held: bool) -> Result<()> {
+    let line = format!("\nstripewell_node_leased {}", u8::from(held));
+    let mut nodes = cluster.running_nodes().into_iter().map(Part::Node);
+    nodes.try_for_each(|node| await_response(cluster, node, "/metrics", &line).map(drop))
+}
+
+#[test]
+fn any_one_of_three_controllers_repairs_alone() {
+    play(on_etcd(3), |cluster, ledger| {
+        ledger.during(|| {
+            for survivor in 0..3 {
+                let others = [1, 2].map(|step| Part::Controller((survivor + step) % 3));
+                cluster.kill(others[0]);
+                cluster.kill(Part::Node(survivor));
+                cluster.kill(others[1]);
+                await_repair(cluster, survivor)?;
+                others.into_iter().try_for_each(|other| cluster.restart(other))?;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn repair_goes_on_when_the_leader_of_etcd_freezes_or_dies() {
+    play(on_etcd(2), |cluster, ledger| {
+        ledger.during(|| {
+            let leader = cluster.etcd_leader().expect("a cluster has just formed on it");
+            cluster.pause(leader);
+            lose(cluster, 0)?;
+            await_leases(cluster, true)?;
+            let next = cluster.etcd_leader().expect("the map has just changed");
+            cluster.resume(leader);
+            cluster.kill(next);
+            lose(cluster, 1).map(drop)
+        })
+    });
+}
+
+/// While `parts` are down no request fails, and a death is repaired once they are back.
+fn outage(cluster: &mut Cluster, ledger: &mut Ledger, parts: &[Part]) -> Result<()> {
+    ledger.during(|| {
+        parts.iter().for_each(|&part| cluster.kill(part));
+        await_leases(cluster, false)
+    })?;
+    ensure!(ledger.failures == 0, "{} requests failed", ledger.failures);
+    cluster.kill(Part::Node(0));
+    ledger.during(|| {
+        parts.iter().try_for_each(|&part| cluster.restart(part))?;
+        await_repair(cluster, 0)?;
+        await_leases(cluster, true)
+    })
+}
+
+#[test]
+fn clients_are_served_while_every_controller_is_down() {
+    play(on_etcd(2), |cluster, ledger| outage(cluster, ledger, &[0, 1].map(Part::Controller)));
+}
+
+#[test]
+fn clients_are_served_while_all_of_etcd_is_down() {
+    play(on_etcd(2), |cluster, ledger| outage(cluster, ledger, &ETCD));
+}
+
+#[test]
+fn clients_are_served_while_the_only_controller_is_down() {
+    play(plan(Store::File), |cluster, ledger| outage(cluster, ledger, &[Part::Controller(0)]));
+}
+
+fn members(status: &Status) -> Vec<&str> {
+    status.nodes.iter().filter(|node| node.lanes() > 0).map(|node| &*node.id).collect()
+}
+
+#[test]
+fn a_controller_that_wakes_from_a_pause_evicts_nobody() {
+    play(on_etcd(2), |cluster, ledger| {
+        ledger.during(|| {
+            cluster.pause(Part::Controller(0));
+            let before = lose(cluster, 0)?;
+            cluster.kill(Part::Controller(1));
+            await_leases(cluster, false)?;
+            cluster.resume(Part::Controller(0));
+            await_leases(cluster, true)?;
+            let after = await_repair(cluster, 0)?;
+            ensure!(after.version >= before.version && members(&after) == members(&before));
+            lose(cluster, 1).map(drop)
+        })
+    });
+}
+
+/// Stops the store, does something to each of its directories, and starts it again. With etcd, the
+/// controllers run on throughout.
+fn tamper(cluster: &mut Cluster, act: impl Fn(&Path) -> Result<()>) -> Result<()> {
+    let (parts, dirs): (&[Part], &[&str]) = match cluster.plan().store {
+        Store::File => (&[Part::Controller(0)], &["map"]),
+        Store::Etcd { .. } => (&ETCD, &["etcd0", "etcd1", "etcd2"]),
+    };
+    parts.iter().for_each(|&part| cluster.kill(part));
+    dirs.iter().try_for_each(|dir| act(&cluster.dir().join(dir)))?;
+    parts.iter().try_for_each(|&part| cluster.restart(part))
+}
+
+fn back_up(dir: &Path) -> Result<()> {
+    ensure!(
+        Command::new("cp").arg("-a").arg(dir).arg(dir.with_extension("old")).status()?.success()
+    );
+    Ok(())
+}
+
+fn empty(dir: &Path) -> Result<()> {
+    Ok(fs::remove_dir_all(dir)?)
+}
+
+fn restore(dir: &Path) -> Result<()> {
+    empty(dir)?;
+    Ok(fs::rename(dir.with_extension("old"), dir)?)
+}
+
+fn forgetful_store(plan: Plan) {
+    play(plan, |cluster, ledger| {
+        ledger.during(|| {
+            tamper(cluster, back_up)?;
+            let mut before = lose(cluster, 0)?;
+            for (node, forget) in [(1, restore as fn(&Path) -> _), (2, empty)] {
+                tamper(cluster, forget)?;
+                let after = await_status(cluster, "the nodes' map to be taken back", |status| {
+                    status.version >= before.version && status.health == Health::Protected
+                })?;
+                ensure!(after.cluster == before.cluster && members(&after) == members(&before));
+                before = lose(cluster, node)?;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_directory_that_is_restored_or_emptied_takes_no_node_backwards() {
+    forgetful_store(plan(Store::File));
+}
+
+#[test]
+fn an_etcd_that_is_restored_or_emptied_takes_no_node_backwards() {
+    forgetful_store(on_etcd(2));
+}

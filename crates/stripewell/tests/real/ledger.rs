@@ -1,0 +1,138 @@
+//! Some keys, and a record of what each must hold.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry::{Occupied, Vacant};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Context, Result, bail, ensure};
+use torture::rig::{Cluster, PATIENCE, wait_for};
+
+use crate::client::Client;
+
+pub const KEYS: usize = 600;
+const NOT_APPLIED: [&str; 4] = ["-TRYAGAIN", "-CLUSTERDOWN", "-NOREPLICAS", "-OOM"];
+
+pub struct Ledger {
+    addresses: Vec<String>,
+    clients: HashMap<String, Client>,
+    /// For each key, the latest saved value.
+    saved: Vec<String>,
+    /// Writes whose outcome is unknown.
+    doubtful: Vec<(usize, String)>,
+    writes: usize,
+    /// Requests that ended in an error or a broken connection.
+    pub failures: usize,
+}
+
+pub fn name(key: usize) -> String {
+    format!("key:{key}")
+}
+
+impl Ledger {
+    /// Writes every key.
+    pub fn fill(cluster: &Cluster) -> Result<Self> {
+        let mut ledger = Self {
+            addresses: cluster.addresses(),
+            clients: HashMap::new(),
+            saved: vec![String::new(); KEYS],
+            doubtful: Vec::new(),
+            writes: 0,
+            failures: 0,
+        };
+        ledger.rewrite()?;
+        Ok(Self { failures: 0, ..ledger })
+    }
+
+    /// Checks every key, and then gives each a new value.
+    pub fn turn_over(&mut self) -> Result<()> {
+        self.check().and_then(|()| self.rewrite())
+    }
+
+    /// Turns the keys over again and again while `work` is done, and once more after it.
+    pub fn during(&mut self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        struct Finish<'a>(&'a AtomicBool);
+        impl Drop for Finish<'_> {
+            fn drop(&mut self) {
+                self.0.store(true, Ordering::Relaxed);
+            }
+        }
+        let finished = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let load = scope.spawn(|| {
+                while !finished.load(Ordering::Relaxed) {
+                    self.turn_over()?;
+                }
+                self.turn_over()
+            });
+            let finish = Finish(&finished);
+            let outcome = work();
+            drop(finish);
+            load.join().expect("the load does not panic").and(outcome)
+        })
+    }
+
+    pub fn check(&mut self) -> Result<()> {
+        (0..KEYS).try_for_each(|key| self.check_key(key))
+    }
+
+    /// A refusal is waited out. A wrong answer is final.
+    pub fn check_key(&mut self, key: usize) -> Result<()> {
+        let value = wait_for("a read", PATIENCE, || self.succeed(&["GET", &name(key)]))?;
+        let saved = &self.saved[key];
+        let is_right = value == *saved || self.doubtful.contains(&(key, value.clone()));
+        ensure!(is_right, "{} holds {value:.20}, not {saved:.20}", name(key));
+        Ok(())
+    }
+
+    pub fn rewrite(&mut self) -> Result<()> {
+        (0..KEYS).try_for_each(|key| wait_for("a write", PATIENCE, || self.write(key)))
+    }
+
+    fn write(&mut self, key: usize) -> Result<()> {
+        self.writes += 1;
+        let value = format!("{},", self.writes).repeat(20 + self.writes * 7 % 300);
+        let outcome = self.succeed(&["SET", &name(key), &value]);
+        match &outcome {
+            Ok(_) => self.saved[key] = value,
+            Err(error) if NOT_APPLIED.iter().any(|it| error.to_string().starts_with(it)) => {}
+            Err(_) => self.doubtful.push((key, value)),
+        }
+        outcome.map(drop)
+    }
+
+    fn succeed(&mut self, words: &[&str]) -> Result<String> {
+        let outcome = match self.call(words) {
+            Ok(error) if error.starts_with('-') => Err(anyhow::Error::msg(error)),
+            outcome => outcome,
+        };
+        self.failures += usize::from(outcome.is_err());
+        outcome
+    }
+
+    /// One request, sent on from node to node as they direct.
+    pub fn call(&mut self, words: &[&str]) -> Result<String> {
+        let mut address = self.living_address()?;
+        for _ in 0..100 {
+            let reply = self.client(&address).and_then(|client| client.call(words));
+            let reply = reply.inspect_err(|_| drop(self.clients.remove(&address)))?;
+            match reply.strip_prefix("-MOVED ").and_then(|it| it.split_once(' ')) {
+                Some((_slot, owner)) => address = owner.to_owned(),
+                None => return Ok(reply),
+            }
+        }
+        bail!("-TRYAGAIN the nodes send {words:.2?} round in circles")
+    }
+
+    fn living_address(&mut self) -> Result<String> {
+        let mut addresses = self.addresses.clone().into_iter();
+        addresses.find(|address| self.client(address).is_ok()).context("no node is up")
+    }
+
+    fn client(&mut self, address: &str) -> Result<&mut Client> {
+        Ok(match self.clients.entry(address.to_owned()) {
+            Occupied(client) => client.into_mut(),
+            Vacant(place) => place.insert(Client::connect(address)?),
+        })
+    }
+}

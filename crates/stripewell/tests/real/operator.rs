@@ -1,0 +1,196 @@
+//! The operator's commands, against real clusters.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Health, SlotRange, Status};
+use serde_json::Value;
+use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+
+use crate::client::Client;
+use crate::ledger::{KEYS, Ledger, name};
+use crate::program::{BINARY, expect_failure, small_plan, stripewell};
+use crate::scene::{await_status, lose, member, play};
+
+/// `stripewell WORDS --at` a running node.
+fn order(cluster: &Cluster, words: &str) -> Command {
+    stripewell(&format!("{words} --at {}", cluster.address(cluster.running_nodes()[0])))
+}
+
+fn has_health(cluster: &Cluster, health: Health) -> Result<Status> {
+    await_status(cluster, &format!("it to be {health}"), |status| status.health == health)
+}
+
+/// The keys of `lost` must be refused, and all others right. Returns the former.
+fn survey(ledger: &mut Ledger, lost: &[SlotRange]) -> Result<Vec<usize>> {
+    let is_lost = |key: &usize| {
+        let slot = commands::slot_of(name(*key).as_bytes());
+        lost.iter().any(|range| (range.first..=range.last).contains(&slot))
+    };
+    let (refused, kept): (Vec<_>, Vec<_>) = (0..KEYS).partition(is_lost);
+    kept.into_iter().try_for_each(|key| ledger.check_key(key))?;
+    for &key in refused.iter().step_by(refused.len().div_ceil(10)) {
+        let reply = wait_for("a reply", PATIENCE, || ledger.call(&["GET", &name(key)]))?;
+        ensure!(reply.starts_with("-CLUSTERDOWN"), "{} of a lost lane gave {reply:.40}", name(key));
+    }
+    Ok(refused)
+}
+
+/// Nothing reopens the lost slots but `accept-loss --yes`, and it empties no others.
+fn accept_loss(cluster: &Cluster, ledger: &mut Ledger, lost: &[SlotRange]) -> Result<()> {
+    let refused = survey(ledger, lost)?;
+    let first = format!(" {}", lost[0].first);
+    let report = cluster.run(&["status"])?;
+    ensure!(
+        report.starts_with(" UNAVAILABLE") && report.contains(&format!("refused:{first}")),
+        "{report}"
+    );
+    expect_failure(order(cluster, "scrub"), "cannot be scrubbed")?;
+    ensure!(expect_failure(order(cluster, "accept-loss"), "--yes")?.contains(&first));
+    ensure!(has_health(cluster, Health::Unavailable)?.lost_slots == lost);
+
+    ensure!(cluster.run(&["accept-loss", "--yes"])?.contains(&first));
+    has_health(cluster, Health::Protected)?;
+    for key in 0..KEYS {
+        if refused.contains(&key) {
+            ensure!(ledger.call(&["EXISTS", &name(key)])? == "0", "{} is back", name(key));
+        } else {
+            ledger.check_key(key)?;
+        }
+    }
+    ledger.rewrite()?;
+    ensure!(cluster.run(&["scrub"])?.contains("every page is sound"));
+    ledger.check()
+}
+
+#[test]
+fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
+    play(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, ledger| {
+        let status = has_health(cluster, Health::Protected)?;
+        let holders = status.stripes[0].places.iter().flatten().take(3);
+        let node = |address: &String| cluster.addresses().iter().position(|it| it == address);
+        let victims: Vec<_> = holders.filter_map(|it| node(&it.address)).map(Part::Node).collect();
+        // Frozen first, so that none helps to rebuild another.
+        victims.iter().for_each(|&victim| cluster.pause(victim));
+        victims.iter().for_each(|&victim| cluster.kill(victim));
+
+        let status = await_status(cluster, "all that can be repaired to be", |status| {
+            let counts = &status.stripe_counts;
+            status.slack < 0 && counts.repairing + counts.degraded == 0
+        })?;
+        accept_loss(cluster, ledger, &status.lost_slots)
+    });
+}
+
+#[test]
+fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
+    play(small_plan(), |cluster, ledger| {
+        cluster.parts().into_iter().for_each(|part| cluster.kill(part));
+        cluster.parts().into_iter().try_for_each(|part| cluster.restart(part))?;
+        let status = await_status(cluster, "the new nodes to find every slot lost", |status| {
+            let lost: usize = status.lost_slots.iter().map(SlotRange::count).sum();
+            lost == 16384 && status.nodes.iter().filter(|node| node.living).count() == 4
+        })?;
+        accept_loss(cluster, ledger, &status.lost_slots)
+    });
+}
+
+#[test]
+fn accepting_a_loss_when_there_is_none_changes_nothing() {
+    play(small_plan(), |cluster, ledger| {
+        ensure!(cluster.run(&["accept-loss", "--yes"])?.contains("No slot is lost"));
+        ledger.check()
+    });
+}
+
+#[test]
+fn a_node_joins_and_another_is_drained_without_a_failed_request() {
+    play(Plan { nodes: 7, ..Plan::new(BINARY) }, |cluster, ledger| {
+        ledger.during(|| {
+            let newcomer = cluster.add_node(&[])?;
+            await_status(cluster, "the new node to have its share", |status| {
+                assert_eq!(status.slack, 2, "a planned move never lowers protection");
+                let lanes = member(status, &cluster.address(newcomer)).map_or(0, |it| it.lanes());
+                status.repair.moves == 0 && lanes * 8 >= status.stripes.len() * 6 * 9 / 10
+            })?;
+            ensure!(cluster.run(&["drain", &cluster.address(6)])?.contains("can be stopped"));
+            let status = has_health(cluster, Health::Protected)?;
+            ensure!(member(&status, &cluster.address(6)).is_some_and(|it| it.is_drained()));
+            Ok(())
+        })?;
+        ensure!(ledger.failures == 0, "{} requests failed", ledger.failures);
+        // The moved lanes must be able to rebuild any two others.
+        [6, 0].into_iter().for_each(|node| cluster.kill(Part::Node(node)));
+        cluster.kill(Part::Node(1));
+        ledger.check()
+    });
+}
+
+#[test]
+fn a_drain_that_cannot_finish_says_why() {
+    play(Plan { nodes: 3, ..small_plan() }, |cluster, ledger| {
+        expect_failure(order(cluster, "drain 127.0.0.1:1"), "127.0.0.1:1")?;
+        let drain = format!("drain {} --patience 2", cluster.address(2));
+        expect_failure(order(cluster, &drain), "host")?;
+        has_health(cluster, Health::Protected)?;
+        ledger.turn_over()
+    });
+}
+
+fn damage_found(scrub: &str, kind: &str) -> Result<u64> {
+    let (scrub, field): (Value, _) =
+        (serde_json::from_str(scrub)?, format!("damaged_{kind}_pages"));
+    // The slow scrub may have got there first.
+    let counts = scrub[&field].as_u64().zip(scrub["earlier"][&field].as_u64());
+    counts.map(|(now, earlier)| now + earlier).context("the findings lack a count")
+}
+
+#[test]
+fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
+    play(Plan::new(BINARY), |cluster, ledger| {
+        ensure!(cluster.run(&["scrub"])?.contains("every page is sound"));
+        for (kind, expected) in [("data", [1, 0]), ("parity", [1, 1])] {
+            ensure!(Client::connect(cluster.address(3))?.call(&["DEBUG", "FLIP", kind])? == "OK");
+            let scrub = cluster.run(&["scrub", "--json"])?;
+            let found = [damage_found(&scrub, "data")?, damage_found(&scrub, "parity")?];
+            ensure!(found == expected, "{scrub}");
+        }
+        ledger.during(|| {
+            let report = cluster.run(&["scrub"])?;
+            ensure!(report.contains("every page is sound"), "{report}");
+            Ok(())
+        })?;
+        cluster.kill(Part::Node(0));
+        lose(cluster, 1)?;
+        ledger.check()
+    });
+}
+
+#[test]
+fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
+    play(small_plan(), |cluster, _| {
+        cluster.pause(Part::Controller(0));
+        let report = cluster.run(&["status"])?;
+        let report = report.split_whitespace().collect::<Vec<_>>().join(" ");
+        ensure!(
+            report.starts_with("PROTECTED") && report.contains("no controller answers"),
+            "{report}"
+        );
+        cluster.kill(Part::Controller(0));
+        let json = cluster.status()?;
+        ensure!(json["health"] == "protected" && json["controller"].is_null());
+        expect_failure(order(cluster, "scrub"), "no controller answers")?;
+        expect_failure(stripewell("status --at 127.0.0.1:1"), "--at").map(drop)
+    });
+}
+
+#[test]
+fn the_repair_rate_is_set_live_and_outlasts_the_controller() {
+    play(small_plan(), |cluster, _| {
+        let controller = cluster.seat(Part::Controller(0)).peer.to_string();
+        cluster.run(&["set", "repair-rate", "3MiB", "--controller", &controller])?;
+        expect_failure(order(cluster, "set repair-rate 0"), "error")?;
+        cluster.restart(Part::Controller(0))?;
+        await_status(cluster, "the rate", |it| it.repair.limit_bytes_per_s == 3 << 20).map(drop)
+    });
+}

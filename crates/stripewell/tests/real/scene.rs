@@ -1,0 +1,64 @@
+//! A cluster with keys in it, seen as its operator sees it.
+
+use std::io::Write;
+
+use anyhow::{Context, Result, ensure};
+use cluster::{Health, NodeStatus, Status};
+use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+
+use crate::client;
+use crate::ledger::Ledger;
+
+/// Plays a scene on a new cluster. If it fails, the logs are shown.
+pub fn play(plan: Plan, scene: impl FnOnce(&mut Cluster, &mut Ledger) -> Result<()>) {
+    let mut cluster = Cluster::start(plan).unwrap();
+    let mut ledger = Ledger::fill(&cluster).unwrap();
+    let outcome = scene(&mut cluster, &mut ledger);
+    cluster.check_alive().and(outcome).unwrap();
+}
+
+/// Waits until a controller, and not merely a node, gives a status that is as `wanted`.
+pub fn await_status(
+    cluster: &Cluster,
+    what: &str,
+    wanted: impl Fn(&Status) -> bool,
+) -> Result<Status> {
+    wait_for(what, PATIENCE, || {
+        let json = cluster.status()?;
+        ensure!(json["controller"].is_string(), "no controller answers");
+        let status: Status = serde_json::from_value(json)?;
+        ensure!(wanted(&status), "it is {}: {} {:?}", status.health, status.summary, status.brake);
+        Ok(status)
+    })
+}
+
+pub fn member<'a>(status: &'a Status, address: &str) -> Option<&'a NodeStatus> {
+    status.nodes.iter().find(|node| node.address == address)
+}
+
+/// Waits until the cluster is protected without this node.
+pub fn await_repair(cluster: &Cluster, node: usize) -> Result<Status> {
+    await_status(cluster, &format!("the lanes of node{node} to be rebuilt"), |status| {
+        let lanes = member(status, &cluster.address(node)).map_or(0, NodeStatus::lanes);
+        status.health == Health::Protected && lanes == 0
+    })
+}
+
+pub fn lose(cluster: &mut Cluster, node: usize) -> Result<Status> {
+    cluster.kill(Part::Node(node));
+    await_repair(cluster, node)
+}
+
+/// The whole response to a GET of `path`.
+pub fn fetch(cluster: &Cluster, part: Part, path: &str) -> Result<String> {
+    let mut socket = client::connect(cluster.seat(part).http.address())?;
+    socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())?;
+    Ok(String::from_utf8(client::read_until_closed(socket)?)?)
+}
+
+pub fn await_response(cluster: &Cluster, part: Part, path: &str, text: &str) -> Result<String> {
+    wait_for(&format!("{path} of {part} to have `{text}`"), PATIENCE, || {
+        let response = fetch(cluster, part, path)?;
+        response.contains(text).then(|| response.clone()).context(response)
+    })
+}
