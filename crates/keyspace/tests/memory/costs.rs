@@ -144,8 +144,10 @@ fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
     assert_eq!(touches(lane, |keyspace| keyspace.set_expiry(b"k", None)), [read, changed]);
 
     lane.now_ms += 1;
-    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, changed]);
-    assert_eq!(touches(lane, |keyspace| keyspace.tend(&mut Chores::default())), [changed]);
+
+    let expired = Touch::Expired(HASH);
+    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, expired]);
+    assert_eq!(touches(lane, |keyspace| keyspace.tend(&mut Chores::default())), [expired]);
     assert_eq!(touches(lane, |keyspace| keyspace.usage()), [Touch::ReadAll]);
     assert_eq!(touches(lane, |keyspace| keyspace.random_key(0)), [Touch::ReadAll]);
     assert_eq!(touches(lane, |keyspace| keyspace.scan(0, 1, &mut |_, _| {})), [Touch::ReadAll]);

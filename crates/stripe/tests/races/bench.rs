@@ -1,0 +1,234 @@
+//! One stripe on a workbench, where a script decides which messages get through.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use stripewell_stripe::{
+    Care, Draft, Epoch, Geometry, Incarnation, Member, Message, Obstacle, Owner, Parity, Port,
+    Position, Roster, Seat,
+};
+
+pub const K: u8 = 3;
+pub const P: u8 = K;
+pub const Q: u8 = K + 1;
+/// Every data lane's length: several spans.
+pub const LENGTH: u32 = 1000;
+const GEOMETRY: Geometry = Geometry::MINIATURE;
+/// Enough for any repair: a background question is answered in the round after it is asked.
+const ROUNDS: usize = 40;
+
+type Links = BTreeMap<(u64, u64), VecDeque<Vec<u8>>>;
+
+/// Each holder has a node of its own, numbered in order of birth.
+pub struct Bench {
+    roster: Roster,
+    seats: Vec<Seat>,
+    owners: BTreeMap<u64, Owner>,
+    parities: BTreeMap<u64, Parity>,
+    links: Links,
+    stalled: BTreeSet<(u64, u64)>,
+}
+
+struct Outlet<'a> {
+    from: u64,
+    links: &'a mut Links,
+}
+
+impl Port for Outlet<'_> {
+    fn send(&mut self, to: Seat, message: &Message<'_>) {
+        let bytes = postcard::to_stdvec(message).unwrap();
+        self.links.entry((self.from, to.node)).or_default().push_back(bytes);
+    }
+
+    fn has_bandwidth(&self, _: Seat) -> bool {
+        true
+    }
+
+    fn send_bulk(&mut self, to: Seat, message: &Message<'_>) {
+        self.send(to, message);
+    }
+
+    fn reaches(&self, _: Seat) -> bool {
+        true
+    }
+
+    fn reserve(&mut self, bytes: u32) -> u32 {
+        bytes
+    }
+}
+
+impl Bench {
+    /// A 3+2 stripe whose data lane `i` is full of the byte `i + 1`.
+    pub fn new() -> Self {
+        let seat = |place: u8| Seat { node: place.into(), place, incarnation: Incarnation(0) };
+        let member = |place| Member { seat: seat(place), whole: true };
+        let (owners, parities) = ((0..K).map(member).collect(), [P, Q].map(member).to_vec());
+        let roster = Roster { epoch: Epoch(0), owners, parities, incoming: None };
+        let mut links = Links::new();
+        let owner = |place: u8| {
+            let port = &mut Outlet { from: place.into(), links: &mut links };
+            (place.into(), Owner::empty(GEOMETRY, place, roster.clone(), port))
+        };
+        let parity = |place: u8| (place.into(), Parity::new(GEOMETRY, place, true, roster.clone()));
+        let mut bench = Self {
+            seats: (0..=Q).map(seat).collect(),
+            owners: (0..K).map(owner).collect(),
+            parities: [P, Q].map(parity).into(),
+            roster,
+            links,
+            stalled: BTreeSet::new(),
+        };
+        for place in 0..K {
+            let fill = [place + 1; LENGTH as usize];
+            assert_eq!(bench.write(place.into(), 0, &fill), Err(Obstacle::Pending), "no room yet");
+            bench.deliver();
+            bench.write(place.into(), 0, &fill).unwrap();
+        }
+        bench.repair();
+        bench
+    }
+
+    /// The node that holds a place now.
+    pub fn at(&self, place: u8) -> u64 {
+        let mut members = self.roster.owners.iter().chain(&self.roster.parities);
+        members.find(|member| member.seat.place == place).unwrap().seat.node
+    }
+
+    pub fn owner(&mut self, node: u64) -> &mut Owner {
+        self.owners.get_mut(&node).unwrap()
+    }
+
+    pub fn parity(&mut self, node: u64) -> &mut Parity {
+        self.parities.get_mut(&node).unwrap()
+    }
+
+    pub fn write(&mut self, node: u64, offset: u32, bytes: &[u8]) -> Result<Position, Obstacle> {
+        let (mut draft, port) =
+            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let owner = self.owners.get_mut(&node).unwrap();
+        let mut transaction = owner.begin(Care::OnceWriting, &mut draft, port);
+        transaction.resize(LENGTH)?;
+        transaction.write(offset, bytes)?;
+        Ok(transaction.commit())
+    }
+
+    pub fn try_read(&mut self, node: u64, offset: u32) -> Result<u8, Obstacle> {
+        let (mut draft, port) =
+            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let transaction = self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
+        transaction.read(offset, 1).map(|bytes| bytes[0])
+    }
+
+    /// Reads a byte of a place, decoding it if need be.
+    pub fn read(&mut self, place: u8, offset: u32) -> u8 {
+        let node = self.at(place);
+        let _ = self.try_read(node, offset);
+        self.deliver();
+        self.try_read(node, offset).unwrap()
+    }
+
+    pub fn retract(&mut self, node: u64) -> bool {
+        self.owners
+            .get_mut(&node)
+            .unwrap()
+            .retract(&mut Outlet { from: node, links: &mut self.links })
+    }
+
+    pub fn stall(&mut self, from: u64, to: u64) {
+        self.stalled.insert((from, to));
+    }
+
+    pub fn heal(&mut self) {
+        self.stalled.clear();
+    }
+
+    /// Gives places to new holders, and lets the takeovers run. Their former holders hear nothing
+    /// of it, and go on.
+    pub fn replace(&mut self, places: &[u8]) {
+        self.roster.epoch.0 += 1;
+        for &place in places {
+            let (node, incarnation) = (self.seats.len() as u64, Incarnation(self.roster.epoch.0));
+            let seat = Seat { node, place, incarnation };
+            self.seats.push(seat);
+            let mut members = self.roster.owners.iter_mut().chain(&mut self.roster.parities);
+            *members.find(|member| member.seat.place == place).unwrap() =
+                Member { seat, whole: false };
+        }
+        let members = self.roster.owners.iter().chain(&self.roster.parities);
+        for Seat { node, place, .. } in members.map(|member| member.seat) {
+            let (roster, port) =
+                (self.roster.clone(), &mut Outlet { from: node, links: &mut self.links });
+            match (self.owners.get_mut(&node), self.parities.get_mut(&node)) {
+                (Some(owner), _) => owner.handle_roster(roster, port),
+                (_, Some(parity)) => parity.handle_roster(roster),
+                _ if place < K => {
+                    _ = self.owners.insert(node, Owner::take_over(GEOMETRY, place, roster, port))
+                }
+                _ => _ = self.parities.insert(node, Parity::new(GEOMETRY, place, false, roster)),
+            }
+        }
+        self.deliver();
+    }
+
+    /// Moves messages until only those on stalled links are left.
+    pub fn deliver(&mut self) {
+        let flows = |link: &(u64, u64), stalled: &BTreeSet<_>| !stalled.contains(link);
+        while let Some((&(from, to), queue)) = self
+            .links
+            .iter_mut()
+            .find(|(link, queue)| !queue.is_empty() && flows(link, &self.stalled))
+        {
+            let bytes = queue.pop_front().unwrap();
+            let (from, message) =
+                (self.seats[from as usize], postcard::from_bytes(&bytes).unwrap());
+            let port = &mut Outlet { from: to, links: &mut self.links };
+            if let Some(owner) = self.owners.get_mut(&to) {
+                owner.handle_message(from, message, port);
+                owner.flush(port);
+            } else if let Some(parity) = self.parities.get_mut(&to) {
+                parity.handle_message(from, message, port);
+                parity.flush(port);
+            }
+        }
+    }
+
+    /// Gives the present holders time enough for all their background work.
+    pub fn repair(&mut self) {
+        for _ in 0..ROUNDS {
+            for node in (0..K).map(|place| self.at(place)).collect::<Vec<_>>() {
+                let port = &mut Outlet { from: node, links: &mut self.links };
+                let owner = self.owners.get_mut(&node).unwrap();
+                owner.tick(port);
+                owner.sweep(usize::MAX, port);
+                owner.send_bulk(port);
+            }
+            self.deliver();
+        }
+    }
+
+    /// Runs one pass of a parity's scrub, and tells how many pages it corrected.
+    pub fn scrub(&mut self, place: u8) -> u64 {
+        let node = self.at(place);
+        self.parity(node).restart_scrub();
+        while self.parity(node).unscrubbed_bytes() > 0 {
+            let parity = self.parities.get_mut(&node).unwrap();
+            parity.tick();
+            parity.scrub(&mut Outlet { from: node, links: &mut self.links });
+            self.repair();
+        }
+        self.parity(node).take_corrected_pages()
+    }
+
+    /// Checks both parities against the data, byte by byte.
+    pub fn assert_coded(&self) {
+        for (row, place) in [P, Q].into_iter().enumerate() {
+            let mut expected = vec![0; LENGTH as usize];
+            for lane in 0..K {
+                let (owner, factor) =
+                    (&self.owners[&self.at(lane)], code::coefficient(row, lane.into()));
+                assert!(owner.is_at_rest());
+                code::mul_add(&mut expected, factor, owner.bytes());
+            }
+            assert_eq!(self.parities[&self.at(place)].bytes()[..LENGTH as usize], expected);
+        }
+    }
+}

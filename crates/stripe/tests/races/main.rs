@@ -1,0 +1,144 @@
+//! The protocol's races, each as a short script. The simulator looks for the ones not thought of.
+
+mod bench;
+
+use bench::{Bench, P, Q};
+use stripewell_stripe::Obstacle;
+
+const NODE_P: u64 = P as u64;
+const NODE_Q: u64 = Q as u64;
+
+#[test]
+fn a_write_is_saved_only_when_every_parity_holds_it() {
+    let mut stripe = Bench::new();
+    stripe.stall(0, NODE_Q);
+    let position = stripe.write(0, 10, &[9]).unwrap();
+    stripe.deliver();
+    assert!(stripe.owner(0).stable() < position);
+
+    stripe.heal();
+    stripe.deliver();
+    assert_eq!(stripe.owner(0).stable(), position);
+}
+
+#[test]
+fn a_delta_at_only_one_parity_does_not_spoil_another_lanes_rebuild() {
+    let mut stripe = Bench::new();
+    stripe.stall(0, NODE_Q);
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.deliver();
+
+    stripe.replace(&[0, 1]);
+    assert_eq!([stripe.read(0, 10), stripe.read(1, 10)], [1, 2]);
+    stripe.heal();
+    stripe.repair();
+    stripe.assert_coded();
+}
+
+#[test]
+fn an_owner_that_was_taken_for_dead_saves_nothing() {
+    let mut stripe = Bench::new();
+    stripe.replace(&[0]);
+    let position = stripe.write(0, 10, &[9]).unwrap();
+    stripe.repair();
+
+    assert!(stripe.owner(0).stable() < position);
+    assert_eq!(stripe.read(0, 10), 1);
+    stripe.assert_coded();
+}
+
+#[test]
+fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
+    let mut stripe = Bench::new();
+    stripe.replace(&[0]);
+    let heir = stripe.at(0);
+    for parity in [NODE_P, NODE_Q] {
+        stripe.stall(parity, 2);
+    }
+    assert_eq!(stripe.try_read(heir, 10), Err(Obstacle::Pending));
+    stripe.deliver();
+
+    // Lane 1 has answered, and lane 2 has yet to be asked.
+    stripe.write(1, 10, &[7]).unwrap();
+    stripe.write(2, 10, &[8]).unwrap();
+    stripe.deliver();
+    stripe.heal();
+    stripe.deliver();
+    assert_eq!(stripe.try_read(heir, 10), Ok(1));
+}
+
+#[test]
+fn a_new_parity_is_not_whole_while_its_folds_show_an_unsaved_write() {
+    let mut stripe = Bench::new();
+    stripe.stall(0, NODE_P);
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.replace(&[Q]);
+    stripe.repair();
+    let newcomer = stripe.at(Q);
+    assert!(!stripe.parity(newcomer).is_whole());
+
+    stripe.heal();
+    stripe.repair();
+    assert!(stripe.parity(newcomer).is_whole());
+    stripe.assert_coded();
+}
+
+#[test]
+fn a_retraction_shows_what_is_saved_and_keeps_the_stripe_whole() {
+    let mut stripe = Bench::new();
+    stripe.stall(0, NODE_Q);
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.write(0, 10, &[8]).unwrap();
+    assert!(stripe.retract(0));
+    assert_eq!(stripe.try_read(0, 10), Ok(1));
+
+    stripe.heal();
+    stripe.repair();
+    stripe.assert_coded();
+}
+
+#[test]
+fn a_write_over_a_flipped_bit_waits_for_the_page_to_be_decoded() {
+    let mut stripe = Bench::new();
+    assert!(stripe.owner(0).flip_bit(10 * 8));
+    assert_eq!(stripe.write(0, 10, &[9]), Err(Obstacle::Pending));
+    stripe.deliver();
+
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.repair();
+    stripe.assert_coded();
+}
+
+#[test]
+fn a_damaged_parity_page_is_passed_over_for_the_other_parity() {
+    for damaged in [NODE_P, NODE_Q] {
+        let mut stripe = Bench::new();
+        assert!(stripe.parity(damaged).flip_bit(10 * 8));
+        stripe.replace(&[0]);
+        assert_eq!(stripe.read(0, 10), 1);
+    }
+}
+
+#[test]
+fn a_page_that_no_parities_can_give_back_is_never_used() {
+    let mut stripe = Bench::new();
+    assert!(stripe.parity(NODE_P).flip_bit(10 * 8));
+    stripe.replace(&[0, 1]);
+    stripe.repair();
+
+    let heir = stripe.at(0);
+    assert_eq!(stripe.try_read(heir, 10), Err(Obstacle::Pending));
+    assert!(stripe.owner(heir).is_undecodable());
+    assert_eq!(stripe.read(0, 900), 1);
+}
+
+#[test]
+fn a_scrub_repairs_a_flipped_bit_on_either_side() {
+    let mut stripe = Bench::new();
+    assert!(stripe.owner(1).flip_bit(700 * 8));
+    assert!(stripe.parity(NODE_Q).flip_bit(10 * 8));
+
+    assert_eq!([stripe.scrub(P), stripe.scrub(Q)], [0, 1]);
+    assert_eq!(stripe.owner(1).take_damaged_pages(), 1);
+    stripe.assert_coded();
+}
