@@ -14,6 +14,11 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("etcdctl", "etcd-client"),
     ("promtool", "prometheus"),
     ("chromium", "chromium"),
+    ("pip", "python3-pip"),
+    ("go", "golang-go"),
+    ("npm", "npm"),
+    ("javac", "default-jdk-headless"),
+    ("mvn", "maven"),
 ];
 
 /// Each cargo command that the checks run, and the rustup component that has it.

@@ -1,5 +1,6 @@
 //! The project's chores.
 
+mod clients;
 mod install;
 mod shell;
 
@@ -19,7 +20,7 @@ enum Chore {
     Test,
     /// Check the formatting, and run clippy
     Lint,
-    /// Install the programs that the tests need
+    /// Install the programs and the clients that the tests need
     Install,
     /// Measure memory, speed and failover beside Redis, and draw the results
     #[command(disable_help_flag = true)]
@@ -40,13 +41,18 @@ fn run(chore: Chore) -> anyhow::Result<()> {
     match chore {
         Chore::Test => test(),
         Chore::Lint => lint(),
-        Chore::Install => install::programs(),
+        Chore::Install => install(),
         Chore::Measure { words } => measure(&words),
     }
 }
 
-fn test() -> anyhow::Result<()> {
+fn install() -> anyhow::Result<()> {
     install::programs()?;
+    clients::install()
+}
+
+fn test() -> anyhow::Result<()> {
+    install()?;
     lint()?;
     cargo("test --workspace --locked --no-fail-fast")?;
     eprintln!("\nEvery check passed.");

@@ -10,5 +10,7 @@ mod operator;
 mod program;
 mod scene;
 mod settings;
+mod stock_clients;
+mod stock_tools;
 mod tls;
 mod up;

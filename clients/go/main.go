@@ -1,0 +1,37 @@
+// go-redis, set up to recover quickly. See docs/clients.md.
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+func main() {
+	ctx := context.Background()
+	cluster := redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs:                      os.Args[1:],
+		DialTimeout:                time.Second,
+		ReadTimeout:                2 * time.Second,
+		ClusterStateReloadInterval: time.Second,
+	})
+
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		var reply string
+		var err error
+		if key, value, isWrite := strings.Cut(lines.Text(), " "); isWrite {
+			reply, err = cluster.Set(ctx, key, value, 0).Result()
+		} else {
+			reply, err = cluster.Get(ctx, key).Result()
+		}
+		if err != nil && err != redis.Nil {
+			reply = fmt.Sprintf("ERROR %q", err)
+		}
+		fmt.Println(reply)
+	}
+}

@@ -1,0 +1,21 @@
+// ioredis, set up to recover quickly. See docs/clients.md.
+
+const readline = require("node:readline");
+const { Cluster } = require("ioredis");
+
+const cluster = new Cluster(process.argv.slice(2), {
+  slotsRefreshInterval: 1000,
+  redisOptions: { connectTimeout: 1000, commandTimeout: 2000 },
+});
+cluster.on("error", (error) => console.error(error.message));
+
+async function main() {
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const [key, value] = line.split(" ");
+    const reply = value ? cluster.set(key, value) : cluster.get(key);
+    console.log(await reply.catch((error) => `ERROR ${error.message}`));
+  }
+  cluster.disconnect();
+}
+
+main();

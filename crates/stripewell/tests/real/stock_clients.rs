@@ -1,0 +1,177 @@
+//! Each client library of `clients/`, through the death of a node and through a frozen one.
+//!
+//! Those programs all answer a line `KEY VALUE` by SET and a line `KEY` by GET, and print the
+//! reply, or `ERROR` and a reason. With `--nocapture`, each test tells how long recovery took.
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use torture::rig::{Cluster, PATIENCE, Part, wait_for};
+
+use crate::program::{Run, small_plan};
+
+/// Enough that every node has dozens.
+const KEYS: usize = 200;
+/// Also the first seed, which many clients favour.
+const VICTIM: Part = Part::Node(0);
+
+macro_rules! through_failures {
+    ($($client:ident),*) => {$(
+        mod $client {
+            use super::*;
+
+            #[test]
+            fn carries_on_when_a_node_dies() -> Result<()> {
+                carries_on(super::$client()?, Cluster::kill)
+            }
+
+            #[test]
+            fn carries_on_when_a_node_freezes() -> Result<()> {
+                carries_on(super::$client()?, Cluster::pause)
+            }
+        }
+    )*};
+}
+
+through_failures!(redis_py, go_redis, ioredis, jedis, lettuce, redis_rs);
+
+#[test]
+fn the_shop_sells_one_sword() -> Result<()> {
+    let cluster = Cluster::start(small_plan())?;
+    let mut command = python("examples/shop.py")?;
+    command.arg(cluster.address(0));
+    let mut shop = Run::start(command)?;
+    shop.finish()?;
+    assert_eq!(
+        shop.process.log(),
+        "ada is logged in for 30 minutes\n\
+         a sword for 60: bought\n\
+         the same order, sent again: bought\n\
+         a second sword: not enough gold\n\
+         ada has 40 gold and {'sword': '1'}\n"
+    );
+    Ok(())
+}
+
+fn carries_on(mut command: Command, fault: fn(&mut Cluster, Part)) -> Result<()> {
+    let mut cluster = Cluster::start(small_plan())?;
+    let mut client = StockClient::start(command.args(cluster.addresses()))?;
+    for key in 0..KEYS {
+        assert_eq!(client.ask(&format!("key{key} old{key}"))?, "OK");
+    }
+
+    fault(&mut cluster, VICTIM);
+    let (struck, mut recovered) = (Instant::now(), Duration::ZERO);
+    for key in 0..KEYS {
+        let asked = Instant::now();
+        assert_eq!(client.insist(&format!("key{key}"))?, format!("old{key}"));
+        assert_eq!(client.insist(&format!("key{key} new{key}"))?, "OK");
+        assert_eq!(client.insist(&format!("key{key}"))?, format!("new{key}"));
+        if asked.elapsed() > Duration::from_millis(50) {
+            recovered = struck.elapsed();
+        }
+    }
+    let test = thread::current().name().unwrap_or_default().to_owned();
+    println!("{test}: back after {recovered:.1?} and {} errors", client.errors);
+    cluster.check_alive()
+}
+
+fn redis_py() -> Result<Command> {
+    python("clients/python/client.py")
+}
+
+fn go_redis() -> Result<Command> {
+    Ok(Command::new(installed("go")?.join("client")))
+}
+
+fn ioredis() -> Result<Command> {
+    let mut command = Command::new("node");
+    command.arg(root().join("clients/node/client.js"));
+    command.env("NODE_PATH", installed("node")?.join("node_modules"));
+    Ok(command)
+}
+
+fn jedis() -> Result<Command> {
+    java("clients/java/WithJedis.java")
+}
+
+fn lettuce() -> Result<Command> {
+    java("clients/java/WithLettuce.java")
+}
+
+fn redis_rs() -> Result<Command> {
+    Ok(Command::new(installed("rust")?.join("bin/with-redis-rs")))
+}
+
+fn python(script: &str) -> Result<Command> {
+    let mut command = Command::new("python3");
+    command.arg(root().join(script)).env("PYTHONPATH", installed("python")?);
+    Ok(command)
+}
+
+fn java(source: &str) -> Result<Command> {
+    let mut command = Command::new("java");
+    command.arg("--class-path").arg(installed("java")?.join("*")).arg(root().join(source));
+    Ok(command)
+}
+
+fn installed(language: &str) -> Result<PathBuf> {
+    let home = root().join("target/clients").join(language);
+    ensure!(home.exists(), "the {language} client is missing: run `cargo xtask install`");
+    Ok(home)
+}
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+struct StockClient {
+    child: Child,
+    replies: Receiver<String>,
+    errors: usize,
+}
+
+impl StockClient {
+    fn start(command: &mut Command) -> Result<Self> {
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        let (sender, replies) = channel();
+        let stdout = BufReader::new(child.stdout.take().expect("it is piped"));
+        thread::spawn(move || {
+            stdout.lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
+        });
+        // Passed on by a thread of the test, so that it shows only if the test fails.
+        let stderr = BufReader::new(child.stderr.take().expect("it is piped"));
+        thread::spawn(move || {
+            stderr.lines().map_while(Result::ok).for_each(|it| eprintln!("{it}"))
+        });
+        Ok(Self { child, replies, errors: 0 })
+    }
+
+    fn ask(&mut self, line: &str) -> Result<String> {
+        writeln!(self.child.stdin.as_ref().expect("it is piped"), "{line}")?;
+        self.replies.recv_timeout(PATIENCE).with_context(|| format!("no reply to `{line}`"))
+    }
+
+    /// Asks again after an error, as an application would.
+    fn insist(&mut self, line: &str) -> Result<String> {
+        wait_for(&format!("`{line}` to succeed"), PATIENCE, || {
+            let reply = self.ask(line)?;
+            let failed = reply.starts_with("ERROR");
+            self.errors += usize::from(failed);
+            ensure!(!failed, "{reply}");
+            Ok(reply)
+        })
+    }
+}
+
+impl Drop for StockClient {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}

@@ -1,0 +1,74 @@
+//! Installs the stock Redis clients of `clients/`, at their pinned versions, under `target/clients`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::shell::run;
+
+const HOME: &str = "target/clients";
+const COPY_JARS: &str = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies";
+
+/// Installs each client whose folder has changed since it was last installed.
+pub fn install() -> anyhow::Result<()> {
+    let installers = [
+        ("python", python as fn(&Path) -> anyhow::Result<()>),
+        ("go", go),
+        ("node", node),
+        ("java", java),
+        ("rust", rust),
+    ];
+    for (language, installer) in installers {
+        let home = std::path::absolute(HOME)?.join(language);
+        let (stamp, sources) = (home.join("installed-from"), sources(language)?);
+        if fs::read(&stamp).is_ok_and(|stamped| stamped == sources) {
+            continue;
+        }
+        if home.exists() {
+            fs::remove_dir_all(&home)?;
+        }
+        fs::create_dir_all(&home)?;
+        installer(&home)?;
+        fs::write(stamp, sources)?;
+    }
+    Ok(())
+}
+
+fn sources(language: &str) -> anyhow::Result<Vec<u8>> {
+    let entries = fs::read_dir(Path::new("clients").join(language))?.flatten();
+    let mut files: Vec<_> = entries.map(|it| it.path()).filter(|path| path.is_file()).collect();
+    files.sort();
+    Ok(files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+fn python(home: &Path) -> anyhow::Result<()> {
+    run(command("pip install --quiet --requirement clients/python/requirements.txt --target")
+        .arg(home))
+}
+
+fn go(home: &Path) -> anyhow::Result<()> {
+    run(command("go build -C clients/go -buildvcs=false -o").arg(home.join("client")))
+}
+
+fn node(home: &Path) -> anyhow::Result<()> {
+    for file in ["package.json", "package-lock.json"] {
+        fs::copy(Path::new("clients/node").join(file), home.join(file))?;
+    }
+    run(command("npm ci --ignore-scripts --no-audit --no-fund").current_dir(home))
+}
+
+fn java(home: &Path) -> anyhow::Result<()> {
+    let into = format!("-DoutputDirectory={}", home.display());
+    run(command("mvn --batch-mode --quiet --file clients/java/pom.xml").args([COPY_JARS, &into]))
+}
+
+fn rust(home: &Path) -> anyhow::Result<()> {
+    run(command("cargo install --quiet --locked --debug --path clients/rust --root").arg(home))
+}
+
+fn command(line: &str) -> Command {
+    let mut words = line.split(' ');
+    let mut command = Command::new(words.next().unwrap_or_default());
+    command.args(words);
+    command
+}
