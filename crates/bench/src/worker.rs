@@ -104,7 +104,7 @@ impl<'a> Worker<'a> {
             match pause {
                 _ if finished => return Ok(()),
                 Pause::Until(due) if due - now < SPIN_BELOW => self.spin()?,
-                Pause::Until(_) => self.receive(SPIN_BELOW / 2)?,
+                Pause::Until(due) => self.receive(TICK.min(due - now - SPIN_BELOW / 2))?,
                 Pause::WindowFull | Pause::Done => self.receive(TICK)?,
             }
         }

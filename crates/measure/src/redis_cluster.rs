@@ -6,7 +6,6 @@ use anyhow::ensure;
 use redis::Connection;
 use torture::rig::{PATIENCE, Port, Process, wait_for};
 
-use crate::experiment::Seating;
 use crate::lab::Trial;
 
 const SLOTS: usize = 16384;
@@ -43,12 +42,10 @@ pub fn start(
 
 fn spawn(trial: &Trial, [client, bus]: &[Port; 2], dir: &Path) -> anyhow::Result<Process> {
     let (client, bus) = (client.number(), bus.number());
-    // Defragmenting helps Redis's memory and may hurt its speed, so each is measured at its best.
-    let defragment = if trial.seating == Seating::Pinned { "no" } else { "yes" };
     let flags = format!(
         "--bind 127.0.0.1 --port {client} --cluster-port {bus} --cluster-enabled yes \
          --cluster-config-file {client}.conf --dbfilename {client}.rdb \
-         --repl-diskless-sync-delay 0 --activedefrag {defragment}"
+         --repl-diskless-sync-delay 0"
     );
     let mut command = trial.server_cores.command("redis-server");
     command.args(flags.split(' ')).args(["--save", ""]).current_dir(dir);

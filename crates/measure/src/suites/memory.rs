@@ -29,7 +29,8 @@ pub fn suite() -> Suite {
         name: "memory",
         title: "Memory",
         note: "Eight nodes hold at least 2 GB raw: 24 B keys, and incompressible values of 100 B to \
-               4 KB at 4+2 unless said. Every process counts. Redis runs with `activedefrag yes`.",
+               4 KB at 4+2 unless said. Every process counts. Redis does not defragment, which \
+               Debian's build cannot do; one that can does better after churn.",
         seating: Seating::SideBySide { bytes: 20 << 30 },
         experiments: vec![
             ratio("loaded", all, |it| loaded(it, Shape::USUAL), "loaded", 1.60),
