@@ -8,6 +8,7 @@ mod ids;
 mod log;
 mod map;
 mod order;
+mod plan;
 mod status;
 mod store;
 mod time;
@@ -16,7 +17,7 @@ pub mod wire;
 
 pub use change::{Change, Rejection};
 pub use control::{Beat, FromNode, Sign, ToNode};
-pub use controller::{Controller, Founding, Output, Session};
+pub use controller::{Controller, Output, Session};
 pub use history::History;
 pub use ids::{BadCode, ClusterId, Code, LaneId, NodeId, PodId, Slot, StripeId, Version};
 pub use log::{MapLog, Update};
@@ -24,6 +25,7 @@ pub use map::{
     Holder, Incoming, Map, Member, Presence, Profile, Route, Settings, SlotRange, Stripe,
 };
 pub use order::{Order, Reply, Ticket};
+pub use plan::{Founding, Unfit};
 pub use status::{
     Health, LaneStatus, Memory, NodeStatus, Percentiles, Repair, Scrub, Status, StripeCounts,
     StripeStatus, Traffic,

@@ -92,6 +92,8 @@ pub enum Presence {
 pub struct Stripe {
     /// The version at which anything here last changed.
     pub epoch: Version,
+    /// The pod that its lanes belong in. Some may be elsewhere for a while.
+    pub pod: PodId,
     /// The k data places, never vacant, then the m parity places.
     pub places: Vec<Option<Holder>>,
     /// The planned move, if one is under way.
@@ -156,6 +158,13 @@ impl Profile {
     }
 }
 
+impl Member {
+    /// Whether it is up, and not draining.
+    pub fn is_willing(&self) -> bool {
+        self.presence == Presence::Up && !self.draining
+    }
+}
+
 impl Stripe {
     /// The holder of every place that is not vacant.
     pub fn placed(&self) -> impl Iterator<Item = (u8, Holder)> + '_ {
@@ -182,6 +191,15 @@ impl Map {
     /// Every stripe, in order.
     pub fn each_stripe(&self) -> impl Iterator<Item = (StripeId, &Stripe)> {
         (0..).map(StripeId).zip(&self.stripes)
+    }
+
+    /// How many lanes each node holds or is being given, if any.
+    pub fn lane_counts(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts = BTreeMap::new();
+        for (_, holder) in self.stripes.iter().flat_map(Stripe::holders) {
+            *counts.entry(holder.node).or_default() += 1;
+        }
+        counts
     }
 
     /// One stripe.

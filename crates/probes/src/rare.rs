@@ -36,5 +36,22 @@ named! {
 
         // The controller.
         SwapLost = "swap-lost",
+        StoreRewritten = "store-rewritten",
+        MapAdopted = "map-adopted",
+        ControllerStalled = "controller-stalled",
+        NodeBlamed = "node-blamed",
+        BrakeApplied = "brake-applied",
+        ParityRestarted = "parity-restarted",
+        UnfinishedLaneReassigned = "unfinished-lane-reassigned",
+        StandInChosen = "stand-in-chosen",
+        VacancyFilled = "vacancy-filled",
+        StripeHalted = "stripe-halted",
+        StripeResumed = "stripe-resumed",
+        HaltOutwaited = "halt-outwaited",
+        LossAccepted = "loss-accepted",
+        MoveFinished = "move-finished",
+        MoveCancelled = "move-cancelled",
+        PodSplit = "pod-split",
+        PodsMerged = "pods-merged",
     }
 }

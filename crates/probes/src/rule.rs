@@ -34,5 +34,11 @@ named! {
         RestartParity = "restart-parity",
         /// A lane is replaced only if k whole lanes remain on living nodes.
         EvictAtMostM = "evict-at-most-m",
+        /// A data lane changes owner only once the leases of its stripe's last halt have run out.
+        OutwaitHalt = "outwait-halt",
+        /// A lease rests on a read of the store that began after it was asked for.
+        LeaseAfterRead = "lease-after-read",
+        /// A controller acts on a stored map only once it has heard that no node is ahead of it.
+        HearMajority = "hear-majority",
     }
 }

@@ -27,7 +27,7 @@ pub fn map(nodes: usize, stripes: usize) -> Map {
             stand_in: false,
         };
         let places = (0..code.width()).map(holder).map(Some).collect();
-        Stripe { epoch: FOUNDED, places, incoming: None, halted: false }
+        Stripe { epoch: FOUNDED, pod: PodId(0), places, incoming: None, halted: false }
     };
     let start = |lane: usize| (lane * usize::from(Slot::COUNT) / (4 * stripes)) as u16;
     let range = |lane| SlotRange {

@@ -1,0 +1,158 @@
+//! What the nodes' latest beats say of one another, at one moment.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::roster::{Contact, EARSHOT, Footing, Roster};
+use crate::{Instant, Map, NodeId, Presence};
+
+/// A node that has just woken finds every peer stalled, so its word counts only after this long.
+const WAKING: Duration = Duration::from_millis(200);
+/// One witness may be the one who is cut off.
+const WITNESSES: usize = 2;
+/// How long a node that was late counts as a sign of overload.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+
+/// A link that one end says is stalled.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stall {
+    pub reporter: NodeId,
+    pub peer: NodeId,
+    is_gone: bool,
+    /// For how long the controller has known of it, with neither end asleep.
+    pub age: Duration,
+}
+
+impl Stall {
+    pub fn ends(&self) -> [NodeId; 2] {
+        [self.reporter, self.peer]
+    }
+}
+
+pub(super) struct Evidence<'a> {
+    pub map: &'a Map,
+    pub now: Instant,
+    roster: &'a Roster,
+    awake_since: Instant,
+    /// The members that beat, and are not known to be on another timeline.
+    pub heard: BTreeMap<NodeId, &'a Contact>,
+    /// The members that are.
+    pub forked: BTreeSet<NodeId>,
+    /// By peer.
+    pub stalls: Vec<Stall>,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn gather(map: &'a Map, roster: &'a Roster, awake_since: Instant, now: Instant) -> Self {
+        let (mut heard, mut forked) = (BTreeMap::new(), BTreeSet::new());
+        for (&node, contact) in
+            roster.contacts.iter().filter(|(it, _)| map.members.contains_key(it))
+        {
+            if contact.footing(Some(map)) == Footing::Forked {
+                forked.insert(node);
+            } else if contact.is_heard(awake_since, now) {
+                heard.insert(node, contact);
+            }
+        }
+
+        let mut stalls = Vec::new();
+        for (&reporter, contact) in &heard {
+            for it in &contact.suspicions {
+                if it.peer != reporter && map.members.contains_key(&it.peer) {
+                    let peer_since = heard.get(&it.peer).map_or(awake_since, |it| it.steady_since);
+                    let age = now - it.since.max(contact.steady_since).max(peer_since);
+                    stalls.push(Stall { reporter, peer: it.peer, is_gone: it.is_gone, age });
+                }
+            }
+        }
+        stalls.sort_by_key(|stall| stall.peer);
+        Self { map, now, roster, awake_since, heard, forked, stalls }
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.map.members[&node].presence == Presence::Up
+    }
+
+    /// For how long the controller has listened to the node in vain.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        let spoke_at = self.roster.contacts.get(&node).map(|contact| contact.spoke_at);
+        self.now - spoke_at.unwrap_or_default().max(self.awake_since)
+    }
+
+    pub fn has_hung_up(&self, node: NodeId) -> bool {
+        self.roster.contacts.get(&node).is_some_and(|contact| contact.line.is_none())
+    }
+
+    /// The members whose port is closed or has passed to another node, and which do not beat.
+    pub fn proven_dead(&self) -> BTreeSet<NodeId> {
+        let has_stopped = |node| self.has_hung_up(node) || self.silence(node) >= EARSHOT;
+        let mut stopped =
+            self.map.members.iter().filter(|&(&node, _)| has_stopped(node)).peekable();
+        if stopped.peek().is_none() {
+            return BTreeSet::new();
+        }
+        let callers = self.roster.heard(self.awake_since, self.now);
+        let taken: BTreeSet<_> =
+            callers.map(|(_, contact)| &contact.profile.peer_address).collect();
+        let proven = stopped.filter(|&(&node, member)| {
+            member.presence == Presence::Dead
+                || taken.contains(&member.profile.peer_address)
+                || self.stalls_towards(node).iter().any(|stall| stall.is_gone)
+        });
+        proven.map(|(&node, _)| node).collect()
+    }
+
+    /// Tells whether a node's peers cannot reach it either. Those that are up speak for all, unless
+    /// none of them is heard.
+    pub fn witnesses(&self) -> impl Fn(NodeId) -> bool {
+        let up = self.heard.keys().filter(|&&node| self.is_up(node)).count();
+        let needed = if up > 0 { up } else { self.heard.len() }.clamp(1, WITNESSES);
+        let is_credible = move |stall: &&Stall| {
+            let is_awake = self.now - self.heard[&stall.reporter].steady_since >= WAKING;
+            is_awake && (up == 0 || self.is_up(stall.reporter))
+        };
+        move |node| self.stalls_towards(node).iter().filter(is_credible).count() >= needed
+    }
+
+    /// How many other nodes of its pod have lately been slow to beat, and then caught up.
+    pub fn late_neighbours(&self, node: NodeId) -> usize {
+        let pod = self.map.members[&node].pod;
+        let is_late = |it: &Contact| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_MEMORY);
+        let late = self.heard.iter().filter(|&(&other, contact)| other != node && is_late(contact));
+        late.filter(|(other, _)| self.map.members[other].pod == pod).count()
+    }
+
+    /// Few nodes that between them explain the stalls among those `in_play`, each with the age of
+    /// its oldest. Of two ends, the one that is unheard or has fewer `lanes` is the cheaper to lose.
+    pub fn culprits(
+        &self,
+        in_play: impl Fn(NodeId) -> bool,
+        lanes: &BTreeMap<NodeId, usize>,
+    ) -> BTreeMap<NodeId, Duration> {
+        let mut links: BTreeMap<NodeId, BTreeMap<NodeId, Duration>> = BTreeMap::new();
+        for stall in self.stalls.iter().filter(|stall| stall.ends().into_iter().all(&in_play)) {
+            for (end, other) in [(stall.reporter, stall.peer), (stall.peer, stall.reporter)] {
+                let age = links.entry(end).or_default().entry(other).or_default();
+                *age = stall.age.max(*age);
+            }
+        }
+        let mut culprits = BTreeMap::new();
+        while let Some((&culprit, _)) = links.iter().max_by_key(|&(node, others)| {
+            (others.len(), !self.heard.contains_key(node), Reverse(lanes.get(node)))
+        }) {
+            let others = links.remove(&culprit).unwrap_or_default();
+            let Some(&oldest) = others.values().max() else { break };
+            for other in others.into_keys() {
+                links.entry(other).or_default().remove(&culprit);
+            }
+            culprits.insert(culprit, oldest);
+        }
+        culprits
+    }
+
+    fn stalls_towards(&self, node: NodeId) -> &[Stall] {
+        let first = self.stalls.partition_point(|stall| stall.peer < node);
+        &self.stalls[first..self.stalls.partition_point(|stall| stall.peer <= node)]
+    }
+}

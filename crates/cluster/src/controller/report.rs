@@ -1,0 +1,91 @@
+//! The status, as one controller sees it.
+
+use std::time::Duration;
+
+use super::roster::{Contact, Footing};
+use super::{Controller, Mandate};
+use crate::status::{News, count};
+use crate::{Health, Instant, Map, Status};
+
+/// A controller that has been listening for less than this has not heard from everyone yet.
+const SETTLING: Duration = Duration::from_secs(1);
+
+impl Controller {
+    /// How the cluster is, as of the latest event.
+    pub fn status(&self) -> Status {
+        let mut status = match self.map() {
+            Some(map) => self.status_of(map),
+            None => Status {
+                summary: self.awaited(),
+                code: Some(self.founding.code),
+                ..Status::default()
+            },
+        };
+        status.brake = self.hindrance();
+        status.waiting =
+            self.outsiders().map(|(_, it)| it.profile.client_address.clone()).collect();
+        status.waiting.sort();
+        status
+    }
+
+    fn status_of(&self, map: &Map) -> Status {
+        let is_forked = |contact: &Contact| contact.footing(Some(map)) == Footing::Forked;
+        let mut status = Status::compose(map, |node| {
+            let contact = self.roster.contacts.get(&node);
+            let heard = contact
+                .is_some_and(|it| it.is_heard(Instant::default(), self.now) && !is_forked(it));
+            News { heard, pulse: contact.and_then(|contact| contact.pulse.as_ref()) }
+        });
+        let is_loss_known = map.stripes.iter().any(|stripe| stripe.halted)
+            || !status.scrub.undecodable_lanes.is_empty();
+        if status.health == Health::Unavailable
+            && !is_loss_known
+            && self.now - self.awake_since < SETTLING
+        {
+            (status.health, status.lost_slots) = (Health::Degraded, Vec::new());
+            status.summary = "This controller has yet to hear from some nodes.".to_owned();
+        }
+        let forked =
+            self.roster.heard(Instant::default(), self.now).filter(|(_, it)| is_forked(it));
+        status.warnings.extend(forked.map(|(_, contact)| {
+            let address = &contact.profile.client_address;
+            format!("{address} has the map of another cluster or timeline: restart it, empty.")
+        }));
+        status
+    }
+
+    fn awaited(&self) -> String {
+        let (heard, wanted) = (self.outsiders().count(), count(self.founding.nodes, "node"));
+        match self.unfit {
+            Some(unfit) => format!("Cannot form a cluster yet: {unfit}."),
+            None => format!("Waiting for {wanted} to form a cluster: {heard} so far."),
+        }
+    }
+
+    /// What keeps this controller from changing the map as it otherwise would.
+    pub(super) fn hindrance(&self) -> Option<String> {
+        let census = self.detector.census();
+        let hears =
+            |of| format!("this controller hears only {} of {}", census.heard, count(of, "node"));
+        if self.ledger.is_failing() {
+            Some(
+                "the store does not answer, so nothing can be repaired and reads are slower".into(),
+            )
+        } else if self.timeline.is_store_behind() {
+            Some("a node has a later map than the store, and has been asked for it".into())
+        } else if self.map().is_none() {
+            None
+        } else if self.mandate == Mandate::Sought {
+            Some(format!(
+                "{}, too few to be sure that its map is the latest",
+                hears(census.expected)
+            ))
+        } else if self.detector.is_overruled() {
+            Some(format!("{}, and defers to one that hears more", hears(census.needed)))
+        } else if census.is_minority() {
+            Some(format!("{}, and evicts none for silence", hears(census.needed)))
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Whether this controller's map is the latest. The store says so, but it may have been restored
+//! from an old copy, and then only the nodes know better.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::ledger::Round;
+use super::roster::{Contact, Footing, Roster};
+use crate::{Instant, Map, NodeId, Presence, Version};
+
+/// How long a node has to show its map before another is asked.
+const SHOWING_TIME: Duration = Duration::from_millis(500);
+/// How long a claim holds everything up once its node has fallen silent.
+const CLAIM_LIFE: Duration = Duration::from_secs(10);
+
+/// A node's word that there is a version which this map lacks.
+#[derive(Clone, Copy, Debug)]
+struct Claim {
+    version: Version,
+    /// The round that will tell whether the store lacks it too.
+    round: Round,
+    asked_at: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Timeline {
+    claims: BTreeMap<NodeId, Claim>,
+    /// The latest round in which the store agreed with this map.
+    checked: Round,
+    /// The last map that a node showed of another timeline.
+    rival: Option<Arc<Map>>,
+}
+
+impl Timeline {
+    pub fn note_claim(&mut self, node: NodeId, version: Version, round: Round) {
+        self.claims.entry(node).or_insert(Claim { version, round, asked_at: None });
+    }
+
+    pub fn note_rival(&mut self, rival: Arc<Map>) {
+        self.rival = Some(rival);
+    }
+
+    /// Drops the claims that are answered, now that the store has agreed with `map` in `round`.
+    pub fn check(&mut self, round: Round, map: Option<&Map>, roster: &mut Roster, now: Instant) {
+        self.checked = round;
+        self.claims.retain(|node, claim| {
+            let Some(contact) = roster.contacts.get_mut(node) else { return false };
+            let Footing::Ahead(latest) = contact.footing(map) else { return false };
+            if map.is_some_and(|map| map.history.includes(claim.version)) {
+                *claim = Claim { version: latest, round: round.next(), asked_at: None };
+            }
+            contact.is_forked = claim.round <= round && follows(self.rival.as_deref(), contact);
+            !contact.is_forked && now - contact.spoke_at < CLAIM_LIFE
+        });
+    }
+
+    /// Whether no node has spoken of a version that this map lacks.
+    pub fn is_unchallenged(&self) -> bool {
+        self.claims.is_empty()
+    }
+
+    /// Whether some node has a version that the store lacks too.
+    pub fn is_store_behind(&self) -> bool {
+        self.claims.values().any(|claim| claim.round <= self.checked)
+    }
+
+    /// The node to ask for its map. They are asked one at a time, since most have the same.
+    pub fn poll_showing(
+        &mut self,
+        is_heard: impl Fn(NodeId) -> bool,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let mut asked = self.claims.values().filter_map(|claim| claim.asked_at);
+        if asked.any(|at| now - at < SHOWING_TIME) {
+            return None;
+        }
+        let open = self
+            .claims
+            .iter_mut()
+            .filter(|(node, it)| it.round <= self.checked && is_heard(**node));
+        let (&node, claim) = open.max_by_key(|(_, it)| (Reverse(it.asked_at), it.version))?;
+        claim.asked_at = Some(now);
+        Some(node)
+    }
+
+    /// The rival map, if most members are on its timeline. They can never take this map, so no
+    /// majority will ever stand behind it.
+    pub fn take_prevailing(&mut self, map: &Map, roster: &Roster) -> Option<Arc<Map>> {
+        self.rival.take_if(|rival| {
+            let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
+            let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
+            let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
+            let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
+            rival.cluster == map.cluster && 2 * followers > living().count()
+        })
+    }
+}
+
+fn follows(rival: Option<&Map>, contact: &Contact) -> bool {
+    rival.zip(contact.claim).is_some_and(|(rival, (cluster, version))| {
+        rival.cluster == cluster && rival.history.includes(version)
+    })
+}

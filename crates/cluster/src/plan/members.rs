@@ -1,0 +1,57 @@
+//! Who is in the map, and what it says of them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::{Absence, Draft, Outlook, Standing, pods};
+use crate::{Member, NodeId, Presence, Profile};
+
+/// A dead node is listed this long, so that whoever looks next sees what happened.
+const MOURNING: Duration = Duration::from_secs(5);
+/// A silent node is waited for this long.
+const VIGIL: Duration = Duration::from_secs(30);
+
+/// Brings each member's presence into line with its standing.
+pub(crate) fn mark_presence(draft: &mut Draft, outlook: &Outlook) {
+    for (&node, member) in &mut draft.map.members {
+        member.presence = match outlook.standing(node) {
+            Standing::Living => Presence::Up,
+            Standing::Absent { .. } if member.presence == Presence::Up => Presence::Silent,
+            Standing::Absent { .. } | Standing::Unsure => member.presence,
+            Standing::Dead { .. } => Presence::Dead,
+        };
+    }
+}
+
+/// Adds a member, with no lanes.
+pub(crate) fn admit(draft: &mut Draft, node: NodeId, profile: Profile) {
+    let pod = pods::pod_for(&draft.map, &profile);
+    let member = Member { profile, pod, presence: Presence::Up, draining: false };
+    draft.map.members.insert(node, member);
+}
+
+/// Drops the members that hold nothing and are not coming back.
+pub(crate) fn drop_departed(draft: &mut Draft, outlook: &Outlook) {
+    let members = &draft.map.members;
+    let living = members.values().filter(|member| member.presence == Presence::Up);
+    let taken: BTreeSet<_> = living.map(|member| &member.profile.peer_address).collect();
+    let has_departed = |node: NodeId, member: &Member| match outlook.standing(node) {
+        Standing::Dead { .. } if taken.contains(&member.profile.peer_address) => true,
+        Standing::Dead { since } | Standing::Absent { since, cause: Absence::Forked } => {
+            outlook.now - since >= MOURNING
+        }
+        Standing::Absent { since, cause: Absence::Silent } => outlook.now - since >= VIGIL,
+        Standing::Absent { cause: Absence::Blamed, .. } | Standing::Living | Standing::Unsure => {
+            false
+        }
+    };
+    let departed = members.iter().filter(|&(&node, member)| has_departed(node, member));
+    let departed: Vec<NodeId> = departed.map(|(&node, _)| node).collect();
+    if departed.is_empty() {
+        return;
+    }
+    let lanes = draft.map.lane_counts();
+    for node in departed.iter().filter(|node| !lanes.contains_key(node)) {
+        draft.map.members.remove(node);
+    }
+}

@@ -1,0 +1,114 @@
+//! How long each stripe has been in a state to lose a lane.
+
+use std::time::Duration;
+
+use probes::{Rare, Rule};
+
+use crate::{Instant, LEASE, LEASE_MARGIN, Map, StripeId};
+
+/// How long silence lasts before it costs a lane.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(500);
+/// How long it lasts before it costs a stripe its last slack.
+const LONG_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct StripeTimers {
+    /// When every lease that was granted while it was halted will have run out.
+    owners_may_change_at: Instant,
+    /// Since when it has had k whole lanes on living nodes.
+    decodable_since: Option<Instant>,
+    /// Since when it has had more.
+    slack_since: Option<Instant>,
+}
+
+/// One controller's timers for every stripe.
+#[derive(Debug, Default)]
+pub(crate) struct Timers {
+    stripes: Vec<StripeTimers>,
+    /// The earliest moment at which something that had to wait falls due.
+    wake_at: Option<Instant>,
+}
+
+impl Timers {
+    /// The timers of a map that this controller has just formed, and so has never been halted.
+    pub fn of_new(map: &Map) -> Self {
+        Self { stripes: vec![StripeTimers::default(); map.stripes.len()], wake_at: None }
+    }
+
+    /// The timers of a map that was found in the store, and may have been halted a moment ago.
+    pub fn of_found(map: &Map, now: Instant) -> Self {
+        let mut timers = Self::of_new(map);
+        timers
+            .stripes
+            .iter_mut()
+            .for_each(|it| it.owners_may_change_at = now + LEASE + LEASE_MARGIN);
+        timers
+    }
+
+    /// Notes the step from `old` to `new`. Versions that were skipped may have halted any stripe
+    /// that they touched.
+    pub fn follow(&mut self, old: &Map, new: &Map, now: Instant) {
+        let skipped = !new.history.between(old.version()).is_empty();
+        for ((was, is), timers) in old.stripes.iter().zip(&new.stripes).zip(&mut self.stripes) {
+            if was.halted || skipped && was.epoch != is.epoch {
+                timers.owners_may_change_at = now + LEASE + LEASE_MARGIN;
+            }
+        }
+    }
+
+    /// Forgets how long the stripes have been sound, since the controller was not watching.
+    pub fn restart(&mut self) {
+        for timers in &mut self.stripes {
+            (timers.decodable_since, timers.slack_since) = (None, None);
+        }
+    }
+
+    /// When to plan again, if anything had to wait.
+    pub fn take_wake(&mut self) -> Option<Instant> {
+        self.wake_at.take()
+    }
+
+    /// Notes how many whole lanes beyond k the stripe has on living nodes.
+    pub(super) fn observe(&mut self, id: StripeId, spare: Option<usize>, now: Instant) {
+        let timers = &mut self.stripes[usize::from(id.0)];
+        let since = |since: Option<Instant>, holds: bool| holds.then(|| since.unwrap_or(now));
+        timers.decodable_since = since(timers.decodable_since, spare.is_some());
+        timers.slack_since = since(timers.slack_since, spare > Some(0));
+    }
+
+    /// Whether a data lane may change owner. A halted owner retracts writes that its parities may
+    /// hold, and a new owner must not show those while the old one can still answer reads.
+    pub(super) fn may_change_owner(&mut self, id: StripeId, now: Instant) -> bool {
+        let due = self.stripes[usize::from(id.0)].owners_may_change_at;
+        let may = !probes::keeps(Rule::OutwaitHalt) || self.is_due(due, now);
+        if !may {
+            probes::reach(Rare::HaltOutwaited);
+        }
+        may
+    }
+
+    /// Whether a holder that has been absent `since` has been waited for long enough.
+    pub(super) fn may_give_up(
+        &mut self,
+        id: StripeId,
+        is_whole: bool,
+        since: Instant,
+        now: Instant,
+    ) -> bool {
+        let timers = self.stripes[usize::from(id.0)];
+        let due = match (timers.slack_since, timers.decodable_since) {
+            (_, None) => return !probes::keeps(Rule::EvictAtMostM),
+            (_, Some(decodable)) if !is_whole => decodable + PATIENCE,
+            (Some(slack), _) => slack + PATIENCE,
+            (None, Some(decodable)) => decodable.max(since) + LONG_PATIENCE,
+        };
+        self.is_due(due, now)
+    }
+
+    fn is_due(&mut self, due: Instant, now: Instant) -> bool {
+        if due > now {
+            self.wake_at = Some(self.wake_at.map_or(due, |wake| wake.min(due)));
+        }
+        due <= now
+    }
+}
