@@ -1,0 +1,154 @@
+//! A member of a cluster, and ways of throwing bytes at it. The fuzzer uses this too.
+
+use std::sync::Arc;
+
+use cluster::{
+    ClusterId, Code, History, Holder, Instant, LaneId, Map, Member, NodeId, Now, PodId, Presence,
+    Profile, Slot, SlotRange, Stripe, StripeId, ToNode, Update, Version, wire,
+};
+use stripewell_node::{Action, ConnId, Node, Party, Scale, Settings};
+use twox_hash::XxHash3_64;
+
+const CLUSTER: ClusterId = ClusterId(1);
+const VERSION: Version = Version(1);
+
+/// How far into the protocol the bytes are carried before they speak for themselves.
+#[derive(Clone, Copy, Debug)]
+pub enum Disguise {
+    None,
+    Greeted,
+    /// As the letters of a sound frame.
+    Framed,
+    Controller,
+}
+
+impl From<u8> for Disguise {
+    fn from(byte: u8) -> Self {
+        [Self::None, Self::Greeted, Self::Framed, Self::Controller][usize::from(byte % 4)]
+    }
+}
+
+pub struct Siege {
+    node: Node,
+    now: Now,
+    controller: Option<ConnId>,
+    /// Each blow comes from a new peer, whose stream starts at 0.
+    blows: u64,
+}
+
+impl Siege {
+    pub fn new() -> Self {
+        let now = Now { instant: Instant(1), unix_us: 1 };
+        let mut siege = Self { node: Node::new(settings(), now), now, controller: None, blows: 0 };
+        siege.turn();
+        let mut update = Vec::new();
+        wire::encode(&ToNode::Update(Update::Whole(Arc::new(map(siege.node.id())))), &mut update);
+        siege.strike(Disguise::Controller, &update);
+        assert!(siege.node.map().is_some());
+        siege
+    }
+
+    /// Sends bytes, and tells whether the node closed the connection.
+    pub fn strike(&mut self, disguise: Disguise, bytes: &[u8]) -> bool {
+        self.blows += 1;
+        let words = [CLUSTER.0, 100 + self.blows, self.node.id().0, VERSION.0 + 1];
+        let greeting = words.map(u64::to_le_bytes).concat();
+        let (conn, bytes) = match (disguise, self.controller) {
+            (Disguise::Controller, Some(conn)) => (conn, bytes.to_vec()),
+            (Disguise::Controller | Disguise::None, _) => {
+                (self.accept(Party::Peer), bytes.to_vec())
+            }
+            (Disguise::Greeted, _) => (self.accept(Party::Peer), [&greeting, bytes].concat()),
+            (Disguise::Framed, _) => (self.accept(Party::Peer), [greeting, frame(bytes)].concat()),
+        };
+        self.node.handle_bytes(conn, &bytes, self.now);
+        self.turn().contains(&conn)
+    }
+
+    /// Checks that clients are still answered.
+    pub fn assert_standing(&mut self) {
+        let client = self.accept(Party::Client);
+        self.node.handle_bytes(client, b"PING\r\n", self.now);
+        assert_eq!(self.node.output(client), b"+PONG\r\n");
+    }
+
+    fn accept(&mut self, party: Party) -> ConnId {
+        self.node.handle_accept(party, "somewhere:1", self.now)
+    }
+
+    /// Lets some time pass, and tells which connections were closed.
+    fn turn(&mut self) -> Vec<ConnId> {
+        self.now.instant.0 += 50_000;
+        self.node.handle_turn(self.now);
+        let mut closed = Vec::new();
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Dial { conn, party: Party::Controller, .. } => self.controller = Some(conn),
+                Action::Write(conn) => self.node.handle_written(conn, self.node.output(conn).len()),
+                Action::Close(conn) => closed.push(conn),
+                Action::Dial { .. } | Action::Read(_) => {}
+            }
+        }
+        closed
+    }
+}
+
+fn frame(letters: &[u8]) -> Vec<u8> {
+    let rest = [&(24 + letters.len() as u32).to_le_bytes()[..], &[0; 16], letters].concat();
+    [&(XxHash3_64::oneshot(&rest) as u32).to_le_bytes()[..], &rest].concat()
+}
+
+fn profile(name: u64) -> Profile {
+    let (client_address, peer_address) = (format!("host{name}:1"), format!("host{name}:2"));
+    Profile {
+        client_address,
+        peer_address,
+        host: format!("host{name}"),
+        rack: None,
+        memory_bytes: None,
+    }
+}
+
+fn settings() -> Settings {
+    Settings {
+        profile: profile(0),
+        controllers: vec!["controller:1".to_owned()],
+        seed: 0,
+        confirm_reads: false,
+        verify_reads: false,
+        max_clients: 10,
+        commands: commands::Settings { password: None, process_id: 0, seed: 0, stopwatch_us: || 0 },
+        resident_bytes: || 0,
+        scale: Scale::Miniature,
+    }
+}
+
+/// One 2+1 stripe on three other nodes. A holder believes the others of its stripe, and stops if
+/// they break the protocol; so the besieged node holds no lane.
+fn map(besieged: NodeId) -> Map {
+    let holder =
+        |node| Holder { node: NodeId(node), incarnation: VERSION, whole: true, stand_in: false };
+    let member = |node: NodeId| {
+        (
+            node,
+            Member {
+                profile: profile(node.0),
+                pod: PodId(0),
+                presence: Presence::Up,
+                draining: false,
+            },
+        )
+    };
+    let places = (1..=3).map(|node| Some(holder(node))).collect();
+    let lane = LaneId { stripe: StripeId(0), place: 0 };
+    Map {
+        cluster: CLUSTER,
+        history: History::starting_at(VERSION),
+        code: Code { k: 2, m: 1 },
+        seed: 0,
+        settings: cluster::Settings { repair_bytes_per_s: 1 << 20, scrub_round: 0 },
+        members: [NodeId(1), NodeId(2), NodeId(3), besieged].map(member).into(),
+        stripes: vec![Stripe { epoch: VERSION, places, incoming: None, halted: false }],
+        slots: vec![SlotRange { first: Slot(0), last: Slot(Slot::COUNT - 1), lane }],
+    }
+}

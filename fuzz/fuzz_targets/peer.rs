@@ -1,0 +1,13 @@
+//! Any bytes from a peer or a controller, bare or dressed as the protocol, leave a node standing.
+#![no_main]
+
+#[path = "../../crates/node/tests/garbage/siege.rs"]
+mod siege;
+
+libfuzzer_sys::fuzz_target!(|blows: Vec<(u8, &[u8])>| {
+    let mut siege = siege::Siege::new();
+    for (disguise, bytes) in blows {
+        siege.strike(disguise.into(), bytes);
+    }
+    siege.assert_standing();
+});
