@@ -44,14 +44,21 @@ impl Control {
         self.lease_ends = self.lease_ends.max(asked + LEASE);
     }
 
-    /// Connects where it is time to, and says `hello` there.
-    pub fn dial(&mut self, hello: impl Fn() -> FromNode, now: Instant, actions: &mut Actions) {
+    /// Connects where it is time to, and says `hello` there. Tells whether it was time anywhere.
+    pub fn dial(
+        &mut self,
+        hello: impl Fn() -> FromNode,
+        now: Instant,
+        actions: &mut Actions,
+    ) -> bool {
+        let is_due = self.lines.iter().any(|line| line.dial_at <= now);
         for line in self.lines.iter_mut().filter(|line| line.dial_at <= now) {
             line.hang_up(actions);
             line.conn = Some(actions.dial(Party::Controller, &line.address));
             line.dial_at = now + PATIENCE;
             line.send(&hello(), actions);
         }
+        is_due
     }
 
     /// Closes every connection, and gives up the lease.

@@ -21,7 +21,7 @@ mod peers;
 mod settings;
 mod vitals;
 
-use cluster::{BEAT, FromNode, Instant, LEASE, Map, NodeId, Now, Vitals};
+use cluster::{BEAT, Instant, LEASE, Map, NodeId, Now, Vitals};
 use probes::{Rare, reach};
 use stripe::Care;
 
@@ -236,8 +236,7 @@ impl Node {
             self.peers.tidy();
             self.lanes.tidy();
             self.callers.tidy(&mut self.actions);
-            let vitals = FromNode::Vitals(Box::new(self.vitals()));
-            self.control.report(&vitals, &mut self.actions);
+            self.report_vitals();
         }
     }
 

@@ -115,7 +115,14 @@ impl Node {
     pub(crate) fn dial_controllers(&mut self) {
         let (node, profile) = (self.id(), &self.settings.profile);
         let hello = || FromNode::Hello { node, profile: profile.clone() };
-        self.control.dial(hello, self.now.instant, &mut self.actions);
+        if self.control.dial(hello, self.now.instant, &mut self.actions) {
+            self.report_vitals();
+        }
+    }
+
+    pub(crate) fn report_vitals(&mut self) {
+        let vitals = FromNode::Vitals(Box::new(self.vitals()));
+        self.control.report(&vitals, &mut self.actions);
     }
 
     pub(crate) fn beat(&mut self) {

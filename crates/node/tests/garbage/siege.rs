@@ -148,7 +148,13 @@ fn map(besieged: NodeId) -> Map {
         seed: 0,
         settings: cluster::Settings { repair_bytes_per_s: 1 << 20, scrub_round: 0 },
         members: [NodeId(1), NodeId(2), NodeId(3), besieged].map(member).into(),
-        stripes: vec![Stripe { epoch: VERSION, places, incoming: None, halted: false }],
+        stripes: vec![Stripe {
+            epoch: VERSION,
+            pod: PodId(0),
+            places,
+            incoming: None,
+            halted: false,
+        }],
         slots: vec![SlotRange { first: Slot(0), last: Slot(Slot::COUNT - 1), lane }],
     }
 }
