@@ -1,11 +1,14 @@
 //! What a node command sees: its session, what sessions share, and the host.
 
+use std::cell::RefCell;
+
 use cluster::{LaneId, Slot};
 use keyspace::{Halt, Keyspace, PlainMemory};
 use resp::Writer;
 use rustc_hash::FxHashMap;
 
 use crate::failure::{Failure, NOT_FORMED, Outcome};
+use crate::lua::Scripts;
 use crate::random::Random;
 use crate::session::Session;
 use crate::slowlog::Slowlog;
@@ -19,6 +22,7 @@ pub struct Shared {
     pub settings: Settings,
     pub sessions: FxHashMap<ClientId, Session>,
     pub watches: Watches,
+    pub scripts: RefCell<Scripts>,
     pub topology: Topology,
     pub slowlog: Slowlog,
     pub random: Random,
@@ -44,6 +48,7 @@ impl Shared {
         Self {
             sessions: FxHashMap::default(),
             watches: Watches::default(),
+            scripts: RefCell::new(Scripts::new(settings.stopwatch_us)),
             topology: Topology::default(),
             slowlog: Slowlog::default(),
             random: Random(settings.seed),
@@ -94,8 +99,10 @@ impl Context<'_> {
             outcome = body(&mut Txn {
                 keys: Keys::new(space, &mut shared.watches),
                 reply: reply.reborrow(),
+                slot,
                 now_us: *now_us,
                 random: &mut shared.random,
+                scripts: &shared.scripts,
             });
             match outcome {
                 Err(Failure::Halt(halt)) => Err(halt),

@@ -12,6 +12,7 @@ mod fields;
 mod glob;
 mod host;
 mod long_double;
+mod lua;
 mod random;
 mod session;
 mod slot;
@@ -108,7 +109,8 @@ impl Clients {
 
     /// The bytes held for clients between requests: queued transactions, watches and scripts.
     pub fn held_bytes(&self) -> usize {
-        self.shared.queued_bytes + self.shared.watches.held_bytes()
+        let Shared { queued_bytes, watches, scripts, .. } = &self.shared;
+        queued_bytes + watches.held_bytes() + scripts.borrow().held_bytes()
     }
 
     /// One client's part of [`Self::held_bytes`].

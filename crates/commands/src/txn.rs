@@ -1,9 +1,13 @@
 //! What a data command sees: one transaction on the keys of one slot.
 
+use std::cell::RefCell;
+
+use cluster::Slot;
 use keyspace::{Entry, Keyspace, Kind, MAX_VALUE_BYTES};
 use resp::Writer;
 
 use crate::failure::{Failure, Outcome, WRONG_TYPE, fail};
+use crate::lua::Scripts;
 use crate::random::Random;
 use crate::watch::Watches;
 
@@ -17,8 +21,12 @@ pub const TOO_MUCH: &str =
 pub struct Txn<'t, 'm> {
     pub keys: Keys<'t, 'm>,
     pub reply: Writer<'t>,
+    /// The slot that the request named, if any. No key of another may be touched.
+    pub slot: Option<Slot>,
     pub now_us: u64,
     pub random: &'t mut Random,
+    /// Only a cache, so it need not be rolled back.
+    pub scripts: &'t RefCell<Scripts>,
 }
 
 impl Txn<'_, '_> {

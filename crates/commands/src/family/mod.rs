@@ -10,6 +10,7 @@ mod info;
 mod introspection;
 mod keys;
 mod lcs;
+mod scripting;
 mod server;
 mod set;
 mod strings;
@@ -35,6 +36,7 @@ pub static FAMILIES: &[Family] = &[
     Family { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
     Family { title: "Keys", group: "generic", parts: &[keys::COMMANDS, sweeps::COMMANDS] },
     Family { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
+    Family { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
     Family {
         title: "Connections",
         group: "connection",

@@ -1,0 +1,74 @@
+//! A script's text, and its name.
+
+use super::{Access, NO_SCRIPT};
+use crate::failure::{Outcome, fail};
+use crate::word::Word;
+
+/// Compiling cannot be interrupted, and a long chain of `or` takes quadratic time.
+const MAX_SCRIPT_BYTES: usize = 64 << 10;
+
+/// A script's SHA-1, in lower-case hexadecimal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Digest([u8; 40]);
+
+impl Digest {
+    pub fn of(text: &[u8]) -> Self {
+        let hex = sha1_smol::Sha1::from(text).digest().to_string();
+        Self(hex.as_bytes().try_into().expect("SHA-1 has 160 bits"))
+    }
+
+    pub fn parse(word: &[u8]) -> Outcome<Self> {
+        let mut hex =
+            <[u8; 40]>::try_from(word).ok().filter(|hex| hex.is_ascii()).ok_or(NO_SCRIPT)?;
+        hex.make_ascii_lowercase();
+        Ok(Self(hex))
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a digest is ASCII")
+    }
+}
+
+pub struct Source {
+    pub code: Box<[u8]>,
+    /// What its `#!lua` line declares, if it has one.
+    pub access: Option<Access>,
+}
+
+impl Source {
+    pub fn parse(text: &[u8]) -> Outcome<Self> {
+        if text.len() > MAX_SCRIPT_BYTES {
+            return fail(format!("ERR a script may take at most {MAX_SCRIPT_BYTES} bytes"));
+        }
+        if !text.starts_with(b"#!") {
+            return Ok(Self { code: text.into(), access: None });
+        }
+        // The line end stays with the code, so that errors give the right line.
+        let (line, code) =
+            text.split_at(memchr::memchr(b'\n', text).ok_or("ERR Invalid script shebang")?);
+        Ok(Self { code: code.into(), access: Some(parse_shebang(&line.excerpt())?) })
+    }
+}
+
+fn parse_shebang(line: &str) -> Outcome<Access> {
+    let (mut words, mut access) = (line.split_whitespace(), Access::Write);
+    if let Some(engine) = words.next().filter(|engine| *engine != "#!lua") {
+        return fail(format!("ERR Unexpected engine in script shebang: {engine}"));
+    }
+    for option in words {
+        let flags = option.strip_prefix("flags=");
+        for flag in
+            flags.ok_or_else(|| format!("ERR Unknown lua shebang option: {option}"))?.split(',')
+        {
+            match flag {
+                "no-writes" => access = Access::Read,
+                "" | "allow-oom" | "allow-stale" | "allow-cross-slot-keys" => {}
+                "no-cluster" => {
+                    return fail("ERR Can not run script on cluster, 'no-cluster' flag is set.");
+                }
+                _ => return fail(format!("ERR Unexpected flag in script shebang: {flag}")),
+            }
+        }
+    }
+    Ok(access)
+}
