@@ -20,7 +20,7 @@ const SUBCOMMANDS: &[Command] = &[
     node("command|list", -2, &[], list, "Names the commands."),
     node("command|docs", -2, &[], docs, "Returns their summaries.")
         .differs("Does not describe arguments."),
-    node("command|getkeys", -3, &[], getkeys, "Picks the keys out of a request."),
+    node("command|getkeys", -4, &[], getkeys, "Picks the keys out of a request."),
     node("command|help", 2, &[], help, "Lists the subcommands."),
 ];
 

@@ -83,16 +83,22 @@ fn copy(txn: &mut Txn, args: Args) -> Outcome {
 
 /// Tells whether `REPLACE` was given.
 fn parse_copy_options(args: Args) -> Outcome<bool> {
-    let mut replaces = false;
+    let (mut replaces, mut database) = (false, 0);
     let mut words = args.iter();
     while let Some(word) = words.next() {
         if word.is("replace") {
             replaces = true;
-        } else if !word.is("db") {
+        } else if word.is("db") {
+            database = words.next().ok_or(SYNTAX)?.integer()?;
+        } else {
             return fail(SYNTAX);
-        } else if words.next().ok_or(SYNTAX)?.integer()? != 0 {
+        }
+        if !(0..16).contains(&database) {
             return fail("ERR DB index is out of range");
         }
+    }
+    if database != 0 {
+        return fail("ERR Copying to another database is not allowed in cluster mode");
     }
     Ok(replaces)
 }

@@ -260,8 +260,13 @@ fn scan(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
+/// Redis takes whatever C's `strtoul` does.
 pub fn parse_cursor(word: &[u8]) -> Outcome<u64> {
-    let cursor = str::from_utf8(word).ok().and_then(|text| text.parse().ok());
+    let cursor = match str::from_utf8(word).unwrap_or("?") {
+        "" => Some(0),
+        negative if negative.starts_with('-') => negative.parse().ok().map(i64::cast_unsigned),
+        digits => digits.parse().ok(),
+    };
     Ok(cursor.ok_or("ERR invalid cursor")?)
 }
 

@@ -16,7 +16,7 @@ use crate::{MAX_REQUEST_BYTES, slot_of};
 pub const COMMANDS: &[Command] = &[
     node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").differs("The queue may take 16 MiB."),
     node("exec", 1, &[Unqueued], exec, "Runs the queue, all or nothing.").differs(
-        "Watched keys must be in the transaction's slot too. It also returns null if their lane has moved.",
+        "Watched keys must be in the transaction's slot too. `CROSSSLOT` outranks a broken watch. A watch also breaks when its lane moves.",
     ),
     node("discard", 1, &[Fast, Unqueued], discard, "Drops the queue and the watches."),
     node("watch", -2, &[Fast, Unqueued], watch, "Makes the next `EXEC` fail if these keys change.")
@@ -104,9 +104,11 @@ fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> 
     if queue.bytes + bytes > MAX_REQUEST_BYTES {
         return fail(format!("ERR a transaction may take at most {MAX_REQUEST_BYTES} bytes"));
     }
-    queue.commands.push((command, args));
-    queue.bytes += bytes;
-    context.shared.queued_bytes += bytes;
+    if !queue.spoiled {
+        queue.commands.push((command, args));
+        queue.bytes += bytes;
+        context.shared.queued_bytes += bytes;
+    }
     context.reply.simple("QUEUED");
     Ok(())
 }

@@ -34,8 +34,8 @@ struct Lap {
 
 impl Budget {
     pub fn new(stopwatch_us: fn() -> u64) -> Self {
-        let (steps_left, doom, doomed, lap) = Default::default();
-        Self { steps_left, doom, doomed, lap, stopwatch_us }
+        let (doom, doomed, lap) = Default::default();
+        Self { steps_left: Cell::new(MAX_STEPS), doom, doomed, lap, stopwatch_us }
     }
 
     pub fn begin(&self) {

@@ -17,12 +17,13 @@ use resp::Args;
 pub use source::Digest;
 use source::Source;
 
-use crate::failure::{Outcome, fail};
+use crate::failure::{Failure, Outcome, fail};
 use crate::txn::Txn;
 
 const MAX_SCRIPTS: usize = 1000;
 const MAX_CACHED_BYTES: usize = 2 << 20;
-/// An interpreter that has grown beyond this is dropped, which gives all its memory back.
+/// An interpreter that has grown beyond this, or had a runaway script, is dropped. That gives all
+/// its memory back.
 const MAX_IDLE_INTERPRETER_BYTES: usize = 8 << 20;
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 
@@ -105,6 +106,7 @@ impl Scripts {
         let interpreter =
             self.interpreter.get_or_insert_with(|| Interpreter::new(self.stopwatch_us));
         let outcome = interpreter.run(digest, &source.code, &call, txn);
+        self.interpreter.take_if(|_| matches!(outcome, Err(Failure::Excess(_))));
         self.trim_interpreter();
         outcome
     }

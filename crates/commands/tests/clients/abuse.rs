@@ -1,0 +1,39 @@
+//! Whatever a client sends, each request gets one well-formed reply, and the lanes stay sound.
+//! The fuzzer and the property test share this.
+
+use keyspace::Keyspace;
+use resp::Reply;
+use stripewell_commands::{Clients, Step};
+
+use crate::host::{SETTINGS, TestHost, Upset};
+
+/// The first byte says how the rest trickles in, and where pages go absent.
+pub fn withstand(bytes: &[u8]) {
+    let Some((&mood, mut input)) = bytes.split_first() else { return };
+    let (mut host, mut clients) = (TestHost::default(), Clients::new(SETTINGS));
+    host.upsets = [Upset::Nothing, Upset::AbsentAfter(u32::from(mood / 8))].repeat(8);
+    let client = clients.open("10.1.1.1:1", host.unix_us);
+    let mut arrived = 0;
+    loop {
+        let mut reply = Vec::new();
+        let step = clients.step(client, &input[..arrived], &mut host, &mut reply);
+        if !reply.is_empty() {
+            assert!(matches!(step, Step::Answered { .. } | Step::Close));
+            assert!(matches!(Reply::parse(&reply), Ok(Some((_, length))) if length == reply.len()));
+        }
+        match step {
+            Step::Answered { consumed } => {
+                (input, arrived) = (&input[consumed..], arrived - consumed)
+            }
+            Step::Incomplete if arrived < input.len() => {
+                arrived = input.len().min(arrived + (1 << (mood % 8)))
+            }
+            Step::Incomplete | Step::Close => break,
+            Step::Waiting => {}
+        }
+    }
+    clients.close(client);
+    for memory in host.lanes.values_mut() {
+        Keyspace::new(memory, host.map.as_ref().unwrap().seed, 0).check().unwrap();
+    }
+}

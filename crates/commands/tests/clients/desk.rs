@@ -1,0 +1,89 @@
+//! Two clients at one node, and replies in a form that is easy to assert on.
+
+use resp::{Reply, encode_request};
+use stripewell_commands::{ClientId, Clients, Settings, Step};
+
+use crate::host::{SETTINGS, TestHost};
+
+pub struct Desk {
+    pub host: TestHost,
+    pub clients: Clients,
+    pub ids: [ClientId; 2],
+}
+
+impl Desk {
+    pub fn new() -> Self {
+        Self::with(SETTINGS)
+    }
+
+    pub fn with(settings: Settings) -> Self {
+        let (host, mut clients) = (TestHost::default(), Clients::new(settings));
+        let ids = ["10.1.1.1:1", "10.1.1.2:2"].map(|address| clients.open(address, host.unix_us));
+        Self { host, clients, ids }
+    }
+
+    /// Offers one request until it is answered.
+    pub fn exchange(&mut self, client: usize, request: &[u8]) -> Vec<u8> {
+        const EARLIER: &[u8] = b"+an earlier reply\r\n";
+        let mut reply = EARLIER.to_vec();
+        loop {
+            match self.clients.step(self.ids[client], request, &mut self.host, &mut reply) {
+                Step::Waiting => assert_eq!(reply, EARLIER),
+                step => {
+                    assert_eq!(step, Step::Answered { consumed: request.len() });
+                    return reply.strip_prefix(EARLIER).unwrap().to_vec();
+                }
+            }
+        }
+    }
+
+    /// The first client sends these words.
+    pub fn send<W: AsRef<[u8]>>(&mut self, words: &[W]) -> String {
+        let mut request = Vec::new();
+        encode_request(&mut request, words);
+        show(&self.exchange(0, &request))
+    }
+
+    /// The first client types these requests, separated by `;`. Returns the last reply.
+    pub fn ask(&mut self, lines: &str) -> String {
+        self.type_in(0, lines)
+    }
+
+    pub fn other_asks(&mut self, lines: &str) -> String {
+        self.type_in(1, lines)
+    }
+
+    fn type_in(&mut self, client: usize, lines: &str) -> String {
+        let replies =
+            lines.split(';').map(|line| self.exchange(client, format!("{line}\r\n").as_bytes()));
+        show(&replies.collect::<Vec<_>>().pop().unwrap())
+    }
+}
+
+fn show(bytes: &[u8]) -> String {
+    let (reply, length) = Reply::parse(bytes).unwrap().unwrap();
+    assert_eq!(length, bytes.len(), "one request has one reply");
+    plain(&reply)
+}
+
+fn plain(reply: &Reply<'_>) -> String {
+    let list = |items: Vec<String>| format!("[{}]", items.join(" "));
+    match reply {
+        Reply::Simple(text) | Reply::Error(text) | Reply::Bulk(text) | Reply::Double(text) => {
+            String::from_utf8_lossy(text).into()
+        }
+        Reply::Integer(value) => value.to_string(),
+        Reply::Boolean(truth) => truth.to_string(),
+        Reply::Null => "nil".into(),
+        Reply::Array(items) => list(items.iter().map(plain).collect()),
+        Reply::Map(pairs) => {
+            list(pairs.iter().map(|(key, value)| plain(key) + "=" + &plain(value)).collect())
+        }
+    }
+}
+
+/// Asserts that a reply holds some text.
+#[track_caller]
+pub fn says(reply: String, text: &str) {
+    assert!(reply.contains(text), "expected {text:?} in {reply:.300}");
+}

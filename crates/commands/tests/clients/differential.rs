@@ -1,0 +1,235 @@
+//! The same requests go to a real Redis and to us, and the replies must be the same bytes, though
+//! our transactions keep being halted, rolled back and offered again.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+
+use anyhow::Context;
+use resp::{Reply, encode_request};
+use torture::rig::{PATIENCE, Port, Process, wait_for};
+
+use crate::desk::Desk;
+use crate::host::Upset;
+use crate::requests::{Requests, Words};
+
+const ROUNDS: usize = 30_000;
+
+struct Redis {
+    connections: [UnixStream; 2],
+    _process: Process,
+    _ports: [Port; 2],
+    _dir: tempfile::TempDir,
+}
+
+impl Redis {
+    fn start() -> Self {
+        let (dir, ports) =
+            (tempfile::tempdir().unwrap(), [(); 2].map(|()| Port::reserve().unwrap()));
+        let mut command = Command::new("redis-server");
+        let flags = format!(
+            "--bind 127.0.0.1 --port {} --cluster-port {} --unixsocket socket --cluster-enabled yes \
+             --hash-max-listpack-entries 10000 --hash-max-listpack-value 100000",
+            ports[0].number(),
+            ports[1].number(),
+        );
+        command.current_dir(&dir).args(flags.split(' ')).args(["--save", ""]);
+        let process =
+            Process::spawn(command, &dir.path().join("log")).expect("redis-server is installed");
+        let connect = || {
+            wait_for("Redis to listen", PATIENCE, || {
+                Ok(UnixStream::connect(dir.path().join("socket"))?)
+            })
+            .unwrap()
+        };
+        let mut redis = Self {
+            connections: [connect(), connect()],
+            _process: process,
+            _ports: ports,
+            _dir: dir,
+        };
+        redis.exchange(0, b"cluster addslotsrange 0 16383\r\n");
+        wait_for("Redis to serve", PATIENCE, || {
+            (redis.exchange(0, b"exists k\r\n") == b":0\r\n")
+                .then_some(())
+                .context("its cluster is down")
+        })
+        .unwrap();
+        redis
+    }
+
+    fn exchange(&mut self, client: usize, request: &[u8]) -> Vec<u8> {
+        let (connection, mut reply) = (&mut self.connections[client], Vec::new());
+        connection.write_all(request).unwrap();
+        while Reply::parse(&reply).unwrap().is_none() {
+            let mut chunk = [0; 4096];
+            let length = connection.read(&mut chunk).unwrap();
+            assert!(length > 0, "Redis hung up on {}", request.escape_ascii());
+            reply.extend(&chunk[..length]);
+        }
+        reply
+    }
+
+    fn unix_us(&mut self) -> u64 {
+        let time = String::from_utf8(self.exchange(1, b"time\r\n")).unwrap();
+        time.lines().nth(2).unwrap().parse::<u64>().unwrap() * 1_000_000
+    }
+}
+
+struct Twins {
+    redis: Redis,
+    ours: Desk,
+    requests: Requests,
+    recent: Vec<String>,
+}
+
+impl Twins {
+    fn new(protocol: u8) -> Self {
+        let (mut redis, mut ours) = (Redis::start(), Desk::new());
+        let hello = format!("hello {protocol}\r\n");
+        redis.exchange(0, hello.as_bytes());
+        ours.exchange(0, hello.as_bytes());
+        ours.host.unix_us = redis.unix_us();
+        let seed = std::env::var("SEED").map_or(protocol.into(), |seed| seed.parse().unwrap());
+        Self { redis, ours, requests: Requests(fastrand::Rng::with_seed(seed)), recent: Vec::new() }
+    }
+
+    fn both(&mut self, client: usize, words: &Words) -> [Vec<u8>; 2] {
+        let random = &mut self.requests.0;
+        let upset = |random: &mut fastrand::Rng| match random.u8(..4) {
+            0 => Upset::Wait,
+            1 => Upset::Nothing,
+            _ => Upset::AbsentAfter(random.u32(..40)),
+        };
+        // A SCAN that must wait rightly returns early, with a cursor that Redis has no need of.
+        let upsets = if words[0] == b"scan" { 0 } else { random.u8(..4) };
+        self.ours.host.upsets = (0..upsets).map(|_| upset(random)).collect();
+        let shown: Vec<_> =
+            words.iter().map(|word| format!("\"{}\"", word.escape_ascii())).collect();
+        self.recent.drain(..self.recent.len().saturating_sub(8));
+        self.recent.push(format!("{client}> {}", shown.join(" ")));
+        let mut request = Vec::new();
+        encode_request(&mut request, words);
+        [self.ours.exchange(client, &request), self.redis.exchange(client, &request)]
+    }
+
+    fn compare(&mut self, client: usize, words: &Words) {
+        let [ours, theirs] = self.both(client, words);
+        let outranked =
+            words[0] == b"exec" && ours.starts_with(b"-CROSSSLOT") && parse(&theirs) == Reply::Null;
+        assert!(
+            ours == theirs || outranked,
+            "{}\nours:  {}\nRedis: {}",
+            self.recent.join("\n"),
+            ours.escape_ascii(),
+            theirs.escape_ascii()
+        );
+    }
+
+    fn compare_shape(&mut self, shape: &str) {
+        let words = self.requests.fill(shape);
+        self.compare(0, &words);
+    }
+
+    /// Our clock stands still, so times may differ by as much as Redis's has run.
+    fn compare_expiry(&mut self) {
+        let words = self.requests.fill("ttl|pttl|expiretime|pexpiretime $k");
+        let [ours, theirs] = self.both(0, &words).map(|reply| parse(&reply).as_integer().unwrap());
+        let unit_us = if words[0][0] == b'p' { 1000 } else { 1_000_000 };
+        let slack = if ours < 0 {
+            0
+        } else {
+            (self.redis.unix_us() - self.ours.host.unix_us + 2_000_000) / unit_us
+        };
+        assert!(
+            ours.abs_diff(theirs) <= slack,
+            "{}\nours {ours}, Redis {theirs}",
+            self.recent.join("\n")
+        );
+    }
+
+    fn compare_unordered(&mut self, shape: &str) {
+        let words = self.requests.fill(shape);
+        let replies = self.both(0, &words);
+        let [ours, theirs] = replies.each_ref().map(|reply| sorted(parse(reply)));
+        assert_eq!(ours, theirs, "{}", self.recent.join("\n"));
+    }
+
+    fn compare_transaction(&mut self) {
+        for _ in 0..self.requests.pick(&[0, 1, 1, 2]) {
+            self.compare_shape("watch {a}0|{a}1|{a}2 [{a}3|{a}4]");
+            let (client, words) = (self.requests.0.usize(..2), self.requests.data());
+            self.compare(client, &words);
+        }
+        self.compare_shape("multi");
+        // This keeps the transaction in the slot of its watches.
+        self.compare_shape("type {a}0");
+        for _ in 0..self.requests.0.u8(..6) {
+            let words = self.requests.any();
+            match self.requests.0.u8(..30) {
+                0 => self.compare_shape("multi|watch|unwatch [{a}0]"),
+                1..4 => self.compare(1, &words),
+                _ => self.compare(0, &words),
+            }
+        }
+        let ending =
+            self.requests.pick(&["exec", "exec", "exec", "exec", "exec", "discard", "exec now"]);
+        self.compare_shape(ending);
+    }
+
+    fn round(&mut self) {
+        match self.requests.0.u16(..200) {
+            0 => self.compare_shape("flushall|flushdb [sync|async|now]"),
+            1 => self.compare_shape("exec|discard"),
+            2 => self.compare_unordered("keys *|{a}*|*1|?a?2"),
+            3 => {
+                self.compare_unordered("scan 0 count 1000 [match *1|{a}*] [type hash|string|list]")
+            }
+            4 => self.compare_unordered("hrandfield $k 100"),
+            5..20 => self.compare_expiry(),
+            20..40 => self.compare_transaction(),
+            _ => {
+                let words = self.requests.any();
+                self.compare(0, &words);
+            }
+        }
+    }
+}
+
+fn parse(bytes: &[u8]) -> Reply<'_> {
+    Reply::parse(bytes).unwrap().unwrap().0
+}
+
+fn sorted(reply: Reply<'_>) -> Reply<'_> {
+    let Reply::Array(items) = reply else { return reply };
+    let mut items: Vec<_> = items.into_iter().map(sorted).collect();
+    items.sort();
+    Reply::Array(items)
+}
+
+fn replies_match(protocol: u8) {
+    let mut twins = Twins::new(protocol);
+    let shebangs = [
+        "#!lua\nerror('x')",
+        "#!lua flags=no-writes\nreturn redis.call('del', KEYS[1])",
+        "#!js\n",
+        "#!lua x\n",
+        "#!lua flags=x\n",
+        "#!lua",
+    ];
+    for script in include_str!("same_as_redis.lua").lines().chain(shebangs) {
+        twins.compare(0, &["eval", script, "1", "{a}0", "x", "10"].map(Vec::from).into());
+        twins.compare(0, &["script", "load", script].map(Vec::from).into());
+    }
+    (0..ROUNDS).for_each(|_| twins.round());
+}
+
+#[test]
+fn replies_match_redis_in_resp2() {
+    replies_match(2);
+}
+
+#[test]
+fn replies_match_redis_in_resp3() {
+    replies_match(3);
+}

@@ -1,0 +1,195 @@
+//! A host without a cluster behind it, as awkward as its contract allows.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use cluster::{
+    ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence, Profile, Route,
+    Slot, SlotRange, Stripe, StripeId, Version, Vitals,
+};
+use keyspace::{Halt, Keyspace, Memory, PlainMemory, Touch};
+use stripewell_commands::{Host, Settings, Stop, Work};
+
+pub const ME: NodeId = NodeId(1);
+pub const SETTINGS: Settings =
+    Settings { password: None, process_id: 42, seed: 7, stopwatch_us: || 0 };
+
+pub struct TestHost {
+    pub map: Option<Map>,
+    pub lanes: BTreeMap<LaneId, PlainMemory>,
+    pub tenure: u64,
+    pub unix_us: u64,
+    /// How coming transactions are upset, the next one last.
+    pub upsets: Vec<Upset>,
+    /// What the latest transaction would have sent to each parity.
+    pub changed_bytes: u64,
+    pub measures_changes: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Upset {
+    /// It goes well.
+    Nothing,
+    /// It does not start.
+    Wait,
+    /// It finds a page absent after this many accesses, or else is rolled back at its end.
+    AbsentAfter(u32),
+    /// It runs, and is then refused.
+    Refuse(&'static str),
+}
+
+/// Three nodes and two stripes, with every data lane at [`ME`].
+pub fn map() -> Map {
+    let holder = |node| {
+        Some(Holder { node: NodeId(node), incarnation: Version(1), whole: true, stand_in: false })
+    };
+    let stripe = Stripe {
+        epoch: Version(1),
+        places: vec![holder(1), holder(1), holder(2)],
+        incoming: None,
+        halted: false,
+    };
+    let range = |index: u16| SlotRange {
+        first: Slot(index * 4096),
+        last: Slot(index * 4096 + 4095),
+        lane: LaneId { stripe: StripeId(index / 2), place: index as u8 % 2 },
+    };
+    Map {
+        cluster: ClusterId(9),
+        history: History::starting_at(Version(1)),
+        code: Code { k: 2, m: 1 },
+        seed: 0x5ec2e7,
+        settings: cluster::Settings { repair_bytes_per_s: 1, scrub_round: 0 },
+        members: (1..=3).map(|node| (NodeId(node), member(node))).collect(),
+        stripes: vec![stripe; 2],
+        slots: (0..4).map(range).collect(),
+    }
+}
+
+fn member(node: u64) -> Member {
+    let profile = Profile {
+        client_address: format!("10.0.0.{node}:7000"),
+        peer_address: format!("10.0.0.{node}:17000"),
+        host: format!("host{node}"),
+        rack: None,
+        memory_bytes: None,
+    };
+    Member { profile, pod: PodId(0), presence: Presence::Up, draining: false }
+}
+
+impl Default for TestHost {
+    fn default() -> Self {
+        Self {
+            map: Some(map()),
+            lanes: BTreeMap::new(),
+            tenure: 1,
+            unix_us: 1_800_000_000_000_000,
+            upsets: Vec::new(),
+            changed_bytes: 0,
+            measures_changes: false,
+        }
+    }
+}
+
+impl Host for TestHost {
+    fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop> {
+        let map = self.map.as_ref().expect("there are no lanes before the map");
+        match map.route(lane) {
+            Route::Owner(ME) => {}
+            Route::Owner(other) => {
+                return Err(Stop::Moved(map.members[&other].profile.client_address.clone()));
+            }
+            Route::Lost => return Err(Stop::Refused("CLUSTERDOWN lost")),
+        }
+        let upset = self.upsets.pop().unwrap_or(Upset::Nothing);
+        let accesses = match upset {
+            Upset::Wait => return Err(Stop::Wait),
+            Upset::AbsentAfter(accesses) => accesses,
+            Upset::Nothing | Upset::Refuse(_) => u32::MAX,
+        };
+        let memory = self.lanes.entry(lane).or_default();
+        let mut patchy = Patchy { memory, accesses_left: Cell::new(Some(accesses)) };
+        let outcome = work(&mut Keyspace::new(&mut patchy, map.seed, self.unix_us / 1000));
+        assert!(
+            patchy.accesses_left.get().is_some() || outcome == Err(Halt::Absent),
+            "a halt was swallowed"
+        );
+
+        let stop = match (upset, outcome) {
+            (Upset::AbsentAfter(_), _) => Stop::Wait,
+            (Upset::Refuse(error), _) => Stop::Refused(error),
+            (_, Err(_)) => Stop::Refused("OOM full"),
+            (_, Ok(())) => {
+                if self.measures_changes {
+                    self.changed_bytes = memory.cost().changed_bytes;
+                }
+                memory.commit();
+                return Ok(());
+            }
+        };
+        memory.roll_back();
+        Err(stop)
+    }
+
+    fn tenure(&self, lane: LaneId) -> Option<u64> {
+        (self.map.as_ref()?.route(lane) == Route::Owner(ME)).then_some(self.tenure)
+    }
+
+    fn map(&self) -> Option<&Map> {
+        self.map.as_ref()
+    }
+
+    fn id(&self) -> NodeId {
+        ME
+    }
+
+    fn vitals(&mut self) -> Vitals {
+        Vitals::default()
+    }
+
+    fn controllers(&self) -> &[String] {
+        &[]
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.unix_us
+    }
+}
+
+/// A memory whose pages go absent after some accesses.
+struct Patchy<'a> {
+    memory: &'a mut PlainMemory,
+    accesses_left: Cell<Option<u32>>,
+}
+
+impl Patchy<'_> {
+    fn access(&self) -> Result<(), Halt> {
+        let left = self.accesses_left.get().expect("work went on after a halt");
+        self.accesses_left.set(left.checked_sub(1));
+        if left == 0 { Err(Halt::Absent) } else { Ok(()) }
+    }
+}
+
+impl Memory for Patchy<'_> {
+    fn length(&self) -> u32 {
+        self.memory.length()
+    }
+
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+        self.access()?;
+        self.memory.read(offset, length)
+    }
+
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+        self.access()?;
+        self.memory.write(offset, bytes)
+    }
+
+    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+        self.memory.resize(length)
+    }
+
+    fn touch(&mut self, touch: Touch) {
+        self.memory.touch(touch);
+    }
+}

@@ -1,0 +1,56 @@
+//! What is too large gets an error, changes nothing, and leaves the connection usable.
+
+use keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::desk::{Desk, says};
+
+#[test]
+fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
+    let mut desk = Desk::new();
+    let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
+    assert_eq!(desk.send(&["set", &key, &value]), "OK");
+    says(desk.send(&["get", &format!("{key}k")]), "at most 1024 bytes");
+
+    let larger = format!("{value}v");
+    for words in [
+        &["set", &key, &larger, "get"][..],
+        &["append", &key, "v"],
+        &["setrange", &key, "9223372036854775807", "v"],
+        &["mset", "{k}1", "v", "{k}2", &larger],
+        &["hset", "{k}3", "field", &value],
+    ] {
+        says(desk.send(words), "at most 1048576 bytes");
+    }
+    assert_eq!(desk.ask("dbsize"), "1");
+    assert!(desk.send(&["get", &key]) == value);
+}
+
+#[test]
+fn a_short_request_cannot_ask_for_a_vast_reply() {
+    let mut desk = Desk::new();
+    desk.ask("setrange k 1000000 v");
+    desk.send(&["hset", "{k}h", "k", &"v".repeat(1_000_000)]);
+    let many = " k".repeat(10_000);
+    for request in [
+        &format!("mget {many}"),
+        &format!("hmget {{k}}h {many}"),
+        "hrandfield {k}h -999999999999 withvalues",
+        "lcs k k",
+    ] {
+        says(desk.ask(request), "at most 64 MiB");
+    }
+    says(
+        desk.ask(&format!("multi; set {{k}}2 v; {} exec", "get k;".repeat(100))),
+        "at most 64 MiB",
+    );
+    assert_eq!(desk.ask("exists {k}2"), "0");
+}
+
+#[test]
+fn a_queue_is_bounded() {
+    let (mut desk, value) = (Desk::new(), "v".repeat(MAX_VALUE_BYTES));
+    desk.ask("multi");
+    (0..40).for_each(|_| drop(desk.send(&["set", "k", &value])));
+    assert!(desk.clients.held_bytes() <= stripewell_commands::MAX_REQUEST_BYTES);
+    says(desk.ask("exec"), "EXECABORT");
+}

@@ -1,0 +1,23 @@
+//! The commands as clients see them, on a host whose lanes are plain vectors.
+
+mod abuse;
+mod desk;
+mod differential;
+mod garbage;
+mod host;
+mod limits;
+mod requests;
+mod scripts;
+mod sessions;
+mod topology;
+mod transactions;
+
+#[test]
+fn the_manual_is_up_to_date() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
+    if std::env::var_os("UPDATE_DOCS").is_some() {
+        std::fs::write(path, stripewell_commands::manual()).unwrap();
+    }
+    let on_disk = std::fs::read_to_string(path).unwrap();
+    assert!(on_disk == stripewell_commands::manual(), "run this test with UPDATE_DOCS=1");
+}

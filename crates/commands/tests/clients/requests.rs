@@ -1,0 +1,136 @@
+//! Random requests whose replies depend on neither luck nor the passing of time.
+
+use fastrand::Rng;
+
+pub type Words = Vec<Vec<u8>>;
+
+/// In a shape, `$x` is drawn by [`Requests::draw`], `a|b` is a choice, and `[...]` comes 0 to 3 times.
+#[rustfmt::skip]
+const DATA_SHAPES: &[&str] = &[
+    "get $k", "set $k $v", "set $k $v", "SET $k $v [nx|xx|get|keepttl|persist|GET]",
+    "set $k $v [NX|xx|get] ex|px $t [keepttl|get]", "set $k $v exat|pxat $t [ex|exat $t]",
+    "setnx $k $v", "setex|psetex $k $t $v", "getset $k $v", "getdel $k", "getex $k [persist|nx]",
+    "getex $k ex|px|exat|pxat $t", "mget $k [$k]", "mset|msetnx $k $v [$k $v]", "strlen $k",
+    "append $k $v", "getrange|substr $k $i $i", "setrange $k $n $v", "incr|decr $k",
+    "incrby|decrby $k $i", "incrbyfloat $k $f", "set $k $f", "set $k $i",
+    "lcs $k $k [len|idx|withmatchlen]", "lcs $k $k idx minmatchlen $n",
+    "expire|pexpire|expireat|pexpireat $k $t [nx|xx|gt|lt]", "persist $k",
+    "del|unlink|exists|touch $k [$k]", "type $k", "rename|renamenx $k $k", "copy $k $k [replace]",
+    "copy $k $k db $n", "hset|hmset $k $h $v [$h $v]", "hset $k $h $v [$h $v] [$h $f] [$h $i]",
+    "hset $k $h $v $x", "hsetnx $k $h $v", "hdel $k $h [$h]", "hget|hexists|hstrlen $k $h",
+    "hmget $k $h [$h]", "hlen|hkeys|hvals|hgetall $k", "hincrby $k $h $i", "hincrbyfloat $k $h $f",
+    "hscan $k 0|7|x [match $g] [count $n]", "hrandfield $k 0|x|-9223372036854775808 [withvalues]",
+    "ping [$v]", "echo $v",
+];
+
+#[rustfmt::skip]
+const NODE_SHAPES: &[&str] = &[
+    "cluster keyslot $v", "client setname $v", "client getname", "client|cluster|config|script $v",
+    "nonesuch [$v]", "select $n", "unwatch", "readonly|readwrite", "command getkeys mset $k $v [$k $v]",
+    "command getkeys get|ping|nonesuch [$k]", "config get appendonly|nonesuch", "auth $v [$v]",
+    "script exists $v", "evalsha $v $n [$k]",
+];
+
+const FLOATS: &str = "0.1 0.2 1.5 -2.25 3e3 1e-5 1e17 1.23456789012345678e20 1e300 1e4932 -1e4932 1e5000 1e-5000 \
+    1e-18 -1e-20 inf -inf nan 0x10 0x1.8p1 0x.8 .5 5. . +1 -0 1e 1e+2 --1 10.50 5.0e3 1_0 0.000000000000000005";
+const INTEGERS: &str = "0 1 -1 2 -2 5 -7 100 -100 9223372036854775807 -9223372036854775807 \
+    -9223372036854775808 9223372036854775808 007 +1 -0 1.0";
+const GLOBS: &str = r"* f* *1 f? ?? f[0-3] f[^12] f[3-1]* \f* f[\1] f[ *[a-]x]* *f*f* f\ [^";
+const JUNK: &[&str] = &["", "junk", "-1", "0", " 1", "{a}9"];
+
+pub struct Requests(pub Rng);
+
+impl Requests {
+    /// A command on keys, now and then malformed.
+    pub fn data(&mut self) -> Words {
+        let shape = self.pick(DATA_SHAPES);
+        let mut words = self.fill(shape);
+        match self.0.u8(..40) {
+            0 if words.len() > 1 => drop(words.pop()),
+            1 => words.push(self.pick(JUNK).into()),
+            2 if words.len() > 2 => {
+                let index = self.0.usize(2..words.len());
+                words[index] = self.pick(JUNK).into();
+            }
+            _ => {}
+        }
+        words
+    }
+
+    /// Any command that may be queued.
+    pub fn any(&mut self) -> Words {
+        match self.0.u8(..10) {
+            0 => {
+                let shape = self.pick(NODE_SHAPES);
+                self.fill(shape)
+            }
+            1 | 2 => self.script(),
+            _ => self.data(),
+        }
+    }
+
+    /// A script that runs a data command, and returns its reply.
+    fn script(&mut self) -> Words {
+        let body = self.pick(&[
+            "return redis.call(unpack(ARGV))",
+            "return redis.pcall(unpack(ARGV))",
+            "return {pcall(redis.call, unpack(ARGV))}",
+            "redis.call('append', KEYS[1], 'x')\nlocal reply = redis.call(unpack(ARGV))\nreturn {type(reply), reply}",
+        ]);
+        let mut call = self.data();
+        // Redis lets such a script stray into other slots.
+        while call.get(1).is_none_or(|key| !key.starts_with(b"{a}")) || strays(&call) {
+            call = self.data();
+        }
+        let name = self.pick(&["eval", "eval", "eval", "eval_ro"]);
+        [name, body, "1", "{a}0"].map(Vec::from).into_iter().chain(call).collect()
+    }
+
+    pub fn fill(&mut self, shape: &str) -> Words {
+        let Some((before, rest)) = shape.split_once('[') else {
+            return shape.split_whitespace().flat_map(|token| self.draw(token)).collect();
+        };
+        let (group, after) = rest.split_once(']').unwrap();
+        let times = self.pick(&[0, 0, 1, 1, 2, 3]);
+        self.fill(&format!("{before} {} {after}", format!("{group} ").repeat(times)))
+    }
+
+    fn draw(&mut self, token: &str) -> Words {
+        let text = match token {
+            "$k" if self.0.u8(..50) == 0 => "{b}0".to_owned(),
+            "$k" => format!("{{a}}{}", self.0.u8(..6)),
+            "$h" => format!("f{}", self.0.u8(..6)),
+            "$v" => (0..self.pick(&[0, 1, 3, 8, 150]))
+                .map(|_| self.pick(&['a', 'b', '1', ' ', '{', '}', '\n']))
+                .collect(),
+            "$x" => return self.fill(&"$h $v ".repeat(20)),
+            "$n" => self.0.i8(-1..12).to_string(),
+            "$i" => self.pick_from(INTEGERS, ' '),
+            "$f" if self.0.bool() => format!("{}e{}", self.0.i64(..), self.0.i8(-40..10)),
+            "$f" => self.pick_from(FLOATS, ' '),
+            "$g" => self.pick_from(GLOBS, ' '),
+            "$t" if self.0.u8(..6) == 0 => {
+                self.pick_from("0 -5 x 9223372036854775 9223372036854776", ' ')
+            }
+            // Distinct, and far from the present whether read as seconds or milliseconds, from now or not.
+            "$t" => (self.pick(&[3_000_000_000, 3_000_000_000_000])
+                + self.0.u64(..1_000_000) * 1_000_000)
+                .to_string(),
+            choices => self.pick_from(choices, '|'),
+        };
+        vec![text.into()]
+    }
+
+    fn pick_from(&mut self, list: &str, separator: char) -> String {
+        self.pick(&list.split(separator).collect::<Vec<_>>()).to_owned()
+    }
+
+    pub fn pick<T: Copy>(&mut self, items: &[T]) -> T {
+        items[self.0.usize(..items.len())]
+    }
+}
+
+fn strays(call: &Words) -> bool {
+    let is_junk = |word: &Vec<u8>| JUNK.iter().any(|junk| word == junk.as_bytes());
+    call.iter().any(|word| word.starts_with(b"{b}") || is_junk(word))
+}

@@ -1,0 +1,56 @@
+-- One script a line, each with the same reply as in Redis. KEYS is {'{a}0'} and ARGV is {'x', '10'}.
+return {1, 2.9, -2.9, 'three', true, false, {4, {5}}, nil, 6}
+return {KEYS[1], ARGV[1], ARGV[2] + 1, #KEYS, #ARGV, _VERSION}
+return {1e30, 0/0, 2^53}
+return
+return print
+return {ok = 'fine'}
+return {err = 'CUSTOM trouble'}
+return {err = 7, 'not an error'}
+return {double = 3.5}
+return {{double = 0.1}, {double = 1e100}, {double = 1/0}, {double = 12}, {double = 0}}
+return {map = {a = 1}}
+return {set = {a = true}}
+return {redis.status_reply('A b'), redis.error_reply('oops'), redis.error_reply('MY oops'), redis.error_reply('-X y')}
+return redis.error_reply(5)
+return redis.sha1hex('') .. redis.sha1hex(ARGV[1])
+redis.log(redis.LOG_DEBUG, 'hello') return redis.replicate_commands()
+error('plain')
+error({err = 'CODED trouble'})
+error()
+error(42)
+local t return t.x
+return 1 +
+return nonesuch
+leak = 1
+redis.call = nil
+string.rep = nil
+return {pcall(error, 'x')}
+return {pcall(error, {err = 'CODED x'})}
+return {pcall(function(a, b) return a + b, 'more' end, 1, 2)}
+return {xpcall(function() error('x') end, function(e) return 'handled ' .. e end)}
+return redis.call()
+return redis.call('nonesuch')
+return redis.call('get')
+return redis.call('get', {})
+return redis.call('multi')
+return redis.call('eval', 'return 1', 0)
+return redis.pcall('nonesuch')
+redis.call('set', KEYS[1], 0.1) return redis.call('get', KEYS[1])
+redis.call('set', KEYS[1], 1e15) return redis.call('incr', KEYS[1])
+redis.call('set', KEYS[1], -1e21) return redis.call('get', KEYS[1])
+redis.call('del', KEYS[1]) return {type(redis.call('get', KEYS[1])), redis.call('set', KEYS[1], 'v').ok}
+redis.setresp(3) redis.call('del', KEYS[1]) return {type(redis.call('get', KEYS[1])), true, false}
+redis.setresp(3) redis.call('hset', KEYS[1], 'f', 'v') return redis.call('hgetall', KEYS[1])
+return cjson.encode({1, 'two', {three = 3.25}, true, cjson.null, {}, 1e20, 1/3})
+return cjson.encode('a"b\\c/d\n\t\r\b\f\1\11\127\200')
+return cjson.encode({[1] = 1, [3] = 3})
+return cjson.encode({[0] = 1})
+return cjson.encode(cjson.decode('{"a":[1,2.5,null,{"b":"\\u00e9"}],"c":false,"d":-3e2}'))
+return {(pcall(cjson.decode, '{')), (pcall(cjson.encode, {[100] = 1})), (pcall(cjson.encode, 0/0)), (pcall(cjson.encode, type))}
+return {bit.band(255, 15, 6), bit.bor(1, 2), bit.bxor(5, 1), bit.bnot(0), bit.lshift(1, 31), bit.rshift(-1, 28)}
+return {bit.arshift(-256, 4), bit.rol(1, 33), bit.ror(1, 1), bit.bswap(1), bit.tobit(2^32 + 5), bit.tohex(255), bit.tohex(255, -2)}
+return {string.find('a.b', '.', 1, true), ('key:12'):match('(%a+):(%d+)'), (('abc'):gsub('%w', '%0%0')), ('x'):rep(3)}
+local words = {} for word in ('one two'):gmatch('%S+') do table.insert(words, 1, word) end return words
+local t = {3, 1, 2} table.sort(t) table.insert(t, 9) return {table.concat(t, ','), unpack(t, 2, 3)}
+return {math.random(5, 5), math.floor(math.random()), math.max(1, 2), string.format('%5.2f', 1 / 3)}

@@ -1,0 +1,167 @@
+//! The sandbox holds.
+
+use std::cell::Cell;
+
+use stripewell_commands::Settings;
+
+use crate::desk::{Desk, says};
+use crate::host::{SETTINGS, Upset};
+
+fn eval(desk: &mut Desk, script: &str) -> String {
+    desk.send(&["eval", script, "1", "k"])
+}
+
+/// The script writes, and then does `mischief`.
+#[track_caller]
+fn is_rolled_back(desk: &mut Desk, mischief: &str, limit: &str) {
+    let reply = eval(desk, &format!("redis.call('set', KEYS[1], 1) {mischief} return 'survived'"));
+    assert!(reply.contains(limit), "{mischief} gave {reply:.200}");
+    assert_eq!(desk.ask("exists k"), "0");
+    assert_eq!(eval(desk, "return 1"), "1");
+}
+
+#[test]
+fn a_runaway_script_is_rolled_back_whatever_it_catches() {
+    for mischief in [
+        "while true do end",
+        "while true do pcall(function() while true do end end) end",
+        "xpcall(function() while true do end end, function() while true do end end)",
+        "pcall(string.find, ('a'):rep(1000), '.-.-.-.-.-b')",
+        "pcall(string.gsub, ('a'):rep(1e5), 'a*b', '')",
+        "pcall(string.match, ('a'):rep(1e5), ('a?'):rep(1e5))",
+        "pcall(string.find, ('a'):rep(2e6), ('a'):rep(1e6) .. 'b', 1, true)",
+        "pcall(string.rep, 'a', 1e9)",
+        "local t = {} for i = 1, 50 do t = {t, t} end pcall(cjson.encode, t)",
+        "local t = {} for i = 1, 50 do t = {t, t} end if t then return t end",
+        "while true do redis.pcall('get', KEYS[1]) end",
+    ] {
+        is_rolled_back(&mut Desk::new(), mischief, "million steps");
+    }
+}
+
+#[test]
+fn a_greedy_script_is_rolled_back_and_its_memory_given_back() {
+    for mischief in [
+        "local s = 'a' while true do s = s .. s end",
+        "pcall(function() local s = 'a' while true do s = s .. s end end)",
+        "local t, s = {}, ('a'):rep(1e4) while true do t[#t + 1] = s .. #t end",
+        "redis.call('set', '{k}2', ('a'):rep(1e6)) local t = {} while true do redis.call('append', '{k}2', 'a') \
+         t[#t + 1] = redis.pcall('get', '{k}2') t[#t + 1] = t[#t] .. 1 t[#t + 1] = t[#t] .. 1 end",
+    ] {
+        let mut desk = Desk::new();
+        is_rolled_back(&mut desk, mischief, "32 MiB");
+        assert!(desk.clients.held_bytes() < 1 << 20);
+    }
+}
+
+thread_local! {
+    /// The stopwatch, and how far it jumps at its coming readings, the next one last.
+    static STOPWATCH: Cell<(u64, &'static [u64])> = const { Cell::new((0, &[])) };
+}
+
+fn desk_with_jumps(jumps_us: &'static [u64]) -> Desk {
+    STOPWATCH.set((0, jumps_us));
+    let stopwatch_us = || {
+        let (now, jumps) = STOPWATCH.get();
+        let (jump, rest) = jumps.split_last().unwrap_or((&0, &[]));
+        STOPWATCH.set((now + jump, rest));
+        now + jump
+    };
+    Desk::with(Settings { stopwatch_us, ..SETTINGS })
+}
+
+#[test]
+fn slow_instructions_stop_a_script_but_one_pause_of_the_process_does_not() {
+    let busy = "for i = 1, 10000 do end";
+    let mut slow = desk_with_jumps(&[10_000; 30]);
+    is_rolled_back(&mut slow, busy, "100 ms");
+    says(slow.ask("slowlog get -1"), "[eval redis.call('set'");
+    assert_eq!(eval(&mut desk_with_jumps(&[5_000_000, 0, 0, 0, 0]), busy), "nil");
+}
+
+#[test]
+fn an_absent_page_cannot_be_caught() {
+    let script = "local ok = pcall(redis.call, 'incr', KEYS[1]) redis.pcall('incr', KEYS[1]) \
+                  return {ok, xpcall(function() return redis.call('incr', KEYS[1]) end, type)}";
+    for accesses in 0..60 {
+        let mut desk = Desk::new();
+        desk.host.upsets = vec![Upset::AbsentAfter(accesses)];
+        assert_eq!(eval(&mut desk, script), "[1 1 3]");
+    }
+}
+
+#[test]
+fn nothing_passes_from_one_script_to_the_next() {
+    let mut desk = Desk::new();
+    for attempt in [
+        "leak = 1",
+        "_G.leak = 1",
+        "rawset(_G, 'leak', 1)",
+        "rawset(math, 'leak', 1)",
+        "table.insert(redis, 1)",
+    ] {
+        says(eval(&mut desk, attempt), "readonly table");
+    }
+    says(eval(&mut desk, "setmetatable(_G, nil)"), "protected metatable");
+    says(eval(&mut desk, "getmetatable('').__index.leak = 1"), "attempt to index");
+    eval(&mut desk, "KEYS.leak = 1 redis.setresp(3)");
+    assert_eq!(
+        eval(&mut desk, "return {type(KEYS.leak), type(redis.call('get', 'k'))}"),
+        "[nil boolean]"
+    );
+}
+
+#[test]
+fn there_is_no_way_out() {
+    let mut desk = Desk::new();
+    for name in "os io debug package require dofile loadfile load loadstring getfenv setfenv newproxy coroutine".split(' ') {
+        says(eval(&mut desk, &format!("return {name}")), "nonexistent global");
+    }
+    let lua = mlua::Lua::new();
+    let bytecode = lua.load("return 1").into_function().unwrap().dump(false);
+    says(desk.send(&[&b"eval"[..], &bytecode, b"0"]), "Error compiling");
+}
+
+#[test]
+fn extremes_are_errors_rather_than_crashes() {
+    let mut desk = Desk::new();
+    says(eval(&mut desk, "return unpack({}, 0, 2^31 - 1)"), "out of range");
+    says(eval(&mut desk, "table.insert({}, -2^31, 1)"), "out of range");
+    says(eval(&mut desk, "local function f() return 1 + f() end f()"), "stack overflow");
+    says(eval(&mut desk, "local t = {} t[1] = t return t"), "stack limit");
+    says(eval(&mut desk, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
+    says(eval(&mut desk, "return cjson.decode(('['):rep(1e5))"), "recursion limit");
+    // mlua has 8,000 slots for the values that Rust holds.
+    for count in 7950..8010 {
+        for function in ["redis.call", "redis.pcall", "redis.sha1hex", "string.find", "bit.bor"] {
+            eval(
+                &mut desk,
+                &format!(
+                    "local t = {{'mget'}} for i = 2, {count} do t[i] = 'k' end return {function}(unpack(t))"
+                ),
+            );
+        }
+    }
+    assert_eq!(eval(&mut desk, "return 1"), "1");
+}
+
+#[test]
+fn a_script_has_every_key_of_its_slot_and_no_other() {
+    let mut desk = Desk::new();
+    assert_eq!(eval(&mut desk, "return redis.call('incr', '{k}undeclared')"), "1");
+    says(eval(&mut desk, "return redis.call('incr', 'elsewhere')"), "same slot");
+    says(desk.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
+}
+
+#[test]
+fn the_cache_keeps_the_scripts_in_use() {
+    let mut desk = Desk::new();
+    let (used, unused) = (desk.ask("script load 'return 1'"), desk.ask("script load 'return 2'"));
+    for number in 0..3000 {
+        desk.send(&["script", "load", &format!("return '{number}'")]);
+        assert_eq!(desk.ask(&format!("evalsha {} 0", used.to_uppercase())), "1");
+    }
+    says(desk.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
+    desk.ask("script flush");
+    assert_eq!(desk.clients.held_bytes(), 0);
+}

@@ -1,0 +1,77 @@
+//! The password, and what a connection can learn.
+
+use stripewell_commands::{Settings, Step};
+
+use crate::desk::{Desk, says};
+use crate::host::SETTINGS;
+
+fn locked() -> Desk {
+    Desk::with(Settings { password: Some("sesame".into()), ..SETTINGS })
+}
+
+#[test]
+fn without_the_password_only_the_door_answers() {
+    let names = Desk::new().ask("command list").replace(['[', ']'], "");
+    let open = ["auth", "hello", "quit", "reset", "stripewell|controllers"];
+    for name in names.split(' ').filter(|name| !open.contains(name)) {
+        let with = |words| locked().ask(&(name.replace('|', " ") + &" 1".repeat(words)));
+        let replies: Vec<_> = (0..5).map(with).collect();
+        let is_refusal = |reply: &String| {
+            ["NOAUTH", "wrong number", "unknown sub"].iter().any(|text| reply.contains(text))
+        };
+        assert!(replies.iter().all(is_refusal), "{name}: {replies:?}");
+    }
+    assert_eq!(locked().ask("stripewell controllers"), "[]");
+}
+
+#[test]
+fn the_password_opens_one_connection_until_it_is_reset() {
+    let mut desk = locked();
+    for wrong in ["auth sesam", "auth ''", "auth root sesame", "hello 3 auth default open"] {
+        says(desk.ask(wrong), "WRONGPASS");
+    }
+    says(desk.ask("hello 3"), "NOAUTH");
+    says(desk.ask("get k"), "NOAUTH");
+    assert_eq!(desk.ask("auth sesame; get k"), "nil");
+    says(desk.other_asks("get k"), "NOAUTH");
+    says(desk.other_asks("hello 3 auth default sesame setname second"), "proto=3");
+    says(desk.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
+    says(desk.ask("reset; get k"), "NOAUTH");
+}
+
+#[test]
+fn a_stranger_cannot_make_the_node_buffer_much() {
+    let (mut desk, request) = (locked(), b"*2\r\n$4\r\nauth\r\n$100000\r\n");
+    desk.other_asks("auth sesame");
+    let steps = desk.ids.map(|id| desk.clients.step(id, request, &mut desk.host, &mut Vec::new()));
+    assert_eq!(steps, [Step::Close, Step::Incomplete]);
+}
+
+#[test]
+fn quitting_and_speaking_http_close_the_connection() {
+    for request in ["quit\r\n", "POST / HTTP/1.1\r\n", "Host: localhost\r\n"] {
+        let mut desk = Desk::new();
+        assert_eq!(
+            desk.clients.step(desk.ids[0], request.as_bytes(), &mut desk.host, &mut Vec::new()),
+            Step::Close
+        );
+    }
+}
+
+#[test]
+fn the_table_tells_clients_where_keys_are() {
+    let mut desk = Desk::new();
+    says(desk.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
+    says(desk.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
+    says(desk.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
+    assert_eq!(desk.ask("command getkeys evalsha x 2 a b c"), "[a b]");
+    says(desk.ask("hello 3; command docs"), "get=[summary=Returns a string. group=string]");
+}
+
+#[test]
+fn an_absent_command_says_why() {
+    assert_eq!(
+        Desk::new().ask("LPUSH k v"),
+        "ERR unknown command 'LPUSH': Stripewell has no lists"
+    );
+}

@@ -1,0 +1,125 @@
+//! What clients are told of the cluster, and the commands that span lanes.
+
+use std::collections::BTreeSet;
+
+use cluster::{History, Map, NodeId, Presence, Version};
+
+use crate::desk::{Desk, says};
+use crate::host::Upset;
+
+fn change_map(desk: &mut Desk, change: impl FnOnce(&mut Map)) {
+    let map = desk.host.map.as_mut().unwrap();
+    change(map);
+    map.history = History::starting_at(Version(map.version().0 + 1));
+}
+
+/// Moves one of the four data lanes.
+pub fn give_away(desk: &mut Desk, lane: usize, to: NodeId) {
+    change_map(desk, |map| map.stripes[lane / 2].places[lane % 2].as_mut().unwrap().node = to);
+}
+
+fn name(node: u8) -> String {
+    format!("{node:016}{:024}", 0)
+}
+
+fn filled(keys: usize) -> Desk {
+    let mut desk = Desk::new();
+    (0..keys).for_each(|key| drop(desk.ask(&format!("set key{key} v"))));
+    desk
+}
+
+#[test]
+fn ranges_are_merged_and_follow_the_map() {
+    let mut desk = Desk::new();
+    let range = |slots, node| format!("[{slots} [10.0.0.{node} 7000 {} []]]", name(node));
+    assert_eq!(desk.ask("cluster slots"), format!("[{}]", range("0 16383", 1)));
+    give_away(&mut desk, 1, NodeId(3));
+    let ranges = [range("0 4095", 1), range("4096 8191", 3), range("8192 16383", 1)];
+    assert_eq!(desk.ask("cluster slots"), format!("[{}]", ranges.join(" ")));
+    says(desk.ask("cluster shards"), "[slots [0 4095 8192 16383] nodes [[id 0000");
+    says(desk.ask("hello 3; cluster shards"), "[slots=[4096 8191] nodes=[[id=0000");
+    let myself = " 10.0.0.1:7000@17000 myself,master - 0 0 1 connected 0-4095 8192-16383\n";
+    says(desk.ask("cluster nodes"), &(name(1) + myself));
+}
+
+#[test]
+fn lost_slots_are_shown_at_a_living_node_which_refuses_them() {
+    let mut desk = Desk::new();
+    give_away(&mut desk, 1, NodeId(3));
+    change_map(&mut desk, |map| {
+        map.stripes[0].halted = true;
+        map.members.get_mut(&NodeId(3)).unwrap().presence = Presence::Dead;
+    });
+    says(desk.ask("cluster slots"), "[[0 16383 [10.0.0.1 ");
+    assert!(!desk.ask("cluster nodes").contains("10.0.0.3"));
+    says(desk.ask("cluster info"), "cluster_slots_fail:4096");
+    says(desk.ask("get k"), "CLUSTERDOWN");
+}
+
+#[test]
+fn before_the_map_only_keys_are_refused() {
+    let mut desk = Desk::new();
+    let map = desk.host.map.take();
+    for request in ["get k", "dbsize", "watch k", "eval 'return 1' 1 k", "stripewell status"] {
+        says(desk.ask(request), "CLUSTERDOWN");
+    }
+    assert_eq!(desk.ask("ping"), "PONG");
+    assert_eq!(desk.ask("cluster slots"), "[]");
+    says(desk.ask("cluster info"), "cluster_state:fail");
+    says(desk.ask("info"), "process_id:42");
+    desk.host.map = map;
+    says(desk.ask("cluster slots"), "16383");
+}
+
+#[test]
+fn the_status_keeps_the_seed_secret() {
+    let mut desk = Desk::new();
+    let status = desk.ask("stripewell status");
+    assert!(
+        status.contains("\"health\"") && !status.contains(&desk.host.map.unwrap().seed.to_string())
+    );
+}
+
+#[test]
+fn a_scan_shows_every_key_of_the_lanes_that_stay() {
+    let mut desk = filled(2000);
+    let (mut seen, mut cursor) = (BTreeSet::new(), "0".to_owned());
+    for turn in 0.. {
+        desk.host.upsets = vec![Upset::AbsentAfter(turn % 50), Upset::Nothing, Upset::Wait];
+        let reply = desk.ask(&format!("scan {cursor} count 37")).replace(['[', ']'], "");
+        let mut words = reply.split_whitespace().map(str::to_owned);
+        cursor = words.next().unwrap();
+        seen.extend(words);
+        match turn {
+            _ if cursor == "0" => break,
+            3 => give_away(&mut desk, 0, NodeId(2)),
+            20 => give_away(&mut desk, 2, NodeId(2)),
+            _ => {}
+        }
+    }
+    let stayed = desk.ask("keys *").replace(['[', ']'], "");
+    assert_eq!(stayed.split(' ').count().to_string(), desk.ask("dbsize"));
+    assert!(stayed.split(' ').all(|key| seen.contains(key)));
+}
+
+#[test]
+fn a_sweep_that_waits_goes_on_where_it_was() {
+    let mut desk = filled(100);
+    desk.host.upsets = [Upset::Nothing, Upset::AbsentAfter(0)].repeat(4);
+    assert_eq!(desk.ask("dbsize"), "100");
+    assert_eq!(
+        desk.ask("cluster countkeysinslot 7629; set k v; cluster getkeysinslot 7629 5"),
+        "[k]"
+    );
+    assert_eq!(desk.ask("flushall; randomkey"), "nil");
+    assert_eq!(desk.ask("set k v; randomkey"), "k");
+}
+
+#[test]
+fn a_flush_that_fails_midway_does_not_claim_to_have_done_nothing() {
+    let mut desk = filled(100);
+    desk.host.upsets = vec![Upset::Refuse("NOREPLICAS no")];
+    assert_eq!(desk.ask("flushall"), "NOREPLICAS no");
+    desk.host.upsets = vec![Upset::Refuse("TRYAGAIN no"), Upset::Wait, Upset::Nothing];
+    assert!(desk.ask("flushall").starts_with("UNCERTAIN"));
+}
