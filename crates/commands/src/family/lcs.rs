@@ -13,7 +13,7 @@ pub const COMMANDS: &[Command] =
     &[data("lcs", -3, &[Read], lcs, "Finds what two strings have in common.")
         .keys(KeyWords::Two)
         .differs(
-            "Its table counts towards the 64 MiB, which allows two strings of about 4,000 bytes.",
+            "Its table counts towards the 64 MiB, which allows two strings of about 5,700 bytes.",
         )];
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ type Match = (usize, usize);
 fn lcs(txn: &mut Txn, args: Args) -> Outcome {
     let (one, other) = (operand(txn, &args[1])?, operand(txn, &args[2])?);
     let options = parse_options(args.skip(3))?;
-    txn.keys.charge((one.len() + 1) * (other.len() + 1) * size_of::<u32>())?;
+    txn.keys.charge((one.len() + 1) * (other.len() + 1) * size_of::<u16>())?;
     let matches = align(&one, &other);
     if options.positions {
         write_runs(&matches, &options, &mut txn.reply);
@@ -68,10 +68,11 @@ fn parse_options(args: Args) -> Outcome<Options> {
     Ok(options)
 }
 
-/// The bytes of a longest common subsequence, the last first.
+/// The bytes of a longest common subsequence, the last first. The bound on the table keeps the
+/// shorter string, and so every length, within 16 bits.
 fn align(one: &[u8], other: &[u8]) -> Vec<Match> {
     let at = |i: usize, j: usize| i * (other.len() + 1) + j;
-    let mut lengths = vec![0u32; at(one.len(), other.len()) + 1];
+    let mut lengths = vec![0u16; at(one.len(), other.len()) + 1];
     for (i, a) in one.iter().enumerate() {
         for (j, b) in other.iter().enumerate() {
             let skipping = lengths[at(i, j + 1)].max(lengths[at(i + 1, j)]);

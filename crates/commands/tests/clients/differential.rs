@@ -115,8 +115,10 @@ impl Twins {
 
     fn compare(&mut self, client: usize, words: &Words) {
         let [ours, theirs] = self.both(client, words);
-        let outranked =
-            words[0] == b"exec" && ours.starts_with(b"-CROSSSLOT") && parse(&theirs) == Reply::Null;
+        // Once a watch is broken Redis stops queueing, and so misses a command in another slot.
+        let outranked = words[0] == b"exec"
+            && ours.starts_with(b"-CROSSSLOT")
+            && (parse(&theirs) == Reply::Null || theirs.starts_with(b"-EXECABORT"));
         assert!(
             ours == theirs || outranked,
             "{}\nours:  {}\nRedis: {}",

@@ -44,6 +44,7 @@ pub fn map() -> Map {
         Some(Holder { node: NodeId(node), incarnation: Version(1), whole: true, stand_in: false })
     };
     let stripe = Stripe {
+        pod: PodId(0),
         epoch: Version(1),
         places: vec![holder(1), holder(1), holder(2)],
         incoming: None,

@@ -46,6 +46,8 @@ impl Requests {
         let shape = self.pick(DATA_SHAPES);
         let mut words = self.fill(shape);
         match self.0.u8(..40) {
+            // Without its count, it picks at random.
+            _ if shape.starts_with("hrandfield") => {}
             0 if words.len() > 1 => drop(words.pop()),
             1 => words.push(self.pick(JUNK).into()),
             2 if words.len() > 2 => {
