@@ -46,6 +46,7 @@ fn main() {
     row("100-300 B, rewritten with expiry", &narrow, |lane| _ = lane.churn(5, 100..=300, LIFE));
     row("  or half deleted, a tenth grown", &narrow, Lane::delete_half_and_grow_a_tenth);
 
+    println!();
     time_reads(churned);
 }
 
@@ -58,7 +59,7 @@ fn row(name: &str, lane: &Lane, work: impl FnOnce(&mut Lane)) -> Lane {
 
     let (length, moved) = (lane.memory.bytes().len(), lane.tending.total.changed_bytes);
     let step = settle(&mut lane);
-    let won = (length - lane.memory.bytes().len()) as f64;
+    let won = length - lane.memory.bytes().len();
     let (requests, background) = (lane.requests.total, lane.tending.total.changed_bytes);
     let each = |total: u64| total as f64 / lane.requests.transactions as f64;
     let (bytes, extents) = (each(requests.changed_bytes), each(requests.extents));
@@ -67,7 +68,7 @@ fn row(name: &str, lane: &Lane, work: impl FnOnce(&mut Lane)) -> Lane {
     println!(
         "{name:36}{:7.3}{bytes:9.0}{extents:9.1}{pages:7.1}{nanos:7.0}{share:6.0}%{:13.1}{:13}",
         lane.ratio(),
-        (background - moved) as f64 / won.max(1.0),
+        if won == 0 { 0.0 } else { (background - moved) as f64 / won as f64 },
         step.as_micros(),
     );
     lane
@@ -97,6 +98,6 @@ fn time_reads(mut lane: Lane) {
             black_box(Keyspace::new(&mut lane.memory, 7, lane.now_ms).get(&key).unwrap());
             lane.memory.commit();
         }
-        println!("\nget, {name}: {} ns", (start.elapsed() / READS).as_nanos());
+        println!("get, {name}: {} ns", (start.elapsed() / READS).as_nanos());
     }
 }

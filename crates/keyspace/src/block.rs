@@ -105,6 +105,15 @@ impl Block {
         let place = Place { span: Span::ending(end, size), hole_above: tag & HOLE_ABOVE != 0 };
         Self::Used(Used { place, content })
     }
+
+    /// This block, which a slot of the index led to.
+    #[inline]
+    pub fn record(self) -> Record {
+        match self {
+            Self::Used(Used { place, content: Content::Record(shape) }) => Record { place, shape },
+            other => panic!("the index leads to {other:?}"),
+        }
+    }
 }
 
 /// The bits of a trailer, taken from the tag backwards.

@@ -45,8 +45,7 @@ impl Table<'_> {
         Ok(None)
     }
 
-    fn records_in(&self, bucket: u32) -> Result<Vec<Record>, Halt> {
-        let slots = self.heap.contents(bucket)?.slots;
-        slots.iter().map(|slot| self.heap.record(slot.record_end)).collect()
+    pub fn records_in(&self, bucket: u32) -> Result<Vec<Record>, Halt> {
+        self.heap.records(&self.heap.contents(bucket)?.slots)
     }
 }

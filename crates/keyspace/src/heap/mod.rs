@@ -4,8 +4,7 @@ mod holes;
 
 pub use holes::CLASSES;
 
-use crate::block::{Block, HOLE_ABOVE, Hole, Place, Record, Span, TRAILER_BYTES};
-use crate::block::{Content, Used};
+use crate::block::{Block, HOLE_ABOVE, Hole, Place, Record, Span, TRAILER_BYTES, Used};
 use crate::header::Header;
 use crate::{Halt, Memory};
 
@@ -62,7 +61,11 @@ impl<'t> Heap<'t> {
     /// The block that ends at `end`.
     #[inline]
     pub fn block(&self, end: u32) -> Result<Block, Halt> {
-        Ok(Block::decode(end, self.array(end - TRAILER_BYTES as u32)?))
+        Ok(Block::decode(end, self.trailer(end)?))
+    }
+
+    pub fn trailer(&self, end: u32) -> Result<[u8; TRAILER_BYTES], Halt> {
+        self.array(end - TRAILER_BYTES as u32)
     }
 
     pub fn used(&self, end: u32) -> Result<Used, Halt> {
@@ -71,12 +74,7 @@ impl<'t> Heap<'t> {
     }
 
     pub fn record(&self, end: u32) -> Result<Record, Halt> {
-        match self.block(end)? {
-            Block::Used(Used { place, content: Content::Record(shape) }) => {
-                Ok(Record { place, shape })
-            }
-            other => panic!("the index leads to {other:?}"),
-        }
+        self.block(end).map(Block::record)
     }
 
     /// A place for a new block, which the caller must write. With none, nothing has changed.

@@ -8,7 +8,7 @@ pub use pieces::{BUCKETS_PER_SEGMENT, Level, Piece, ROOT_COUNT};
 use siphasher::sip::SipHasher13;
 
 use crate::Halt;
-use crate::block::Record;
+use crate::block::{Block, Record, TRAILER_BYTES};
 use crate::heap::Heap;
 
 /// A bucket is added when the mean bucket has more keys than this.
@@ -83,6 +83,17 @@ impl Heap<'_> {
         Ok(found.expect("every record is in the index").0)
     }
 
+    /// The records of some slots. All are fetched before any is decoded, so that the processor
+    /// waits for their cache misses together.
+    pub fn records(&self, slots: &[Slot]) -> Result<Vec<Record>, Halt> {
+        let mut trailers = vec![[0; TRAILER_BYTES]; slots.len()];
+        for (trailer, slot) in trailers.iter_mut().zip(slots) {
+            *trailer = self.trailer(slot.record_end)?;
+        }
+        let decode = |(slot, trailer): (&Slot, _)| Block::decode(slot.record_end, trailer).record();
+        Ok(slots.iter().zip(trailers).map(decode).collect())
+    }
+
     /// Makes the first bucket, if there is none.
     pub fn found_index(&mut self) -> Result<(), Halt> {
         if self.header.buckets != 0 {
@@ -118,8 +129,8 @@ impl Heap<'_> {
 
         let Contents { slots, mut overflows } = self.contents(origin(new))?;
         let (mut staying, mut leaving) = (Vec::new(), Vec::new());
-        for slot in slots {
-            let hash = Hash::of(self.bytes(self.record(slot.record_end)?.key())?, seed);
+        for (&slot, record) in slots.iter().zip(self.records(&slots)?) {
+            let hash = Hash::of(self.bytes(record.key())?, seed);
             if self.bucket_of(hash) == new { &mut leaving } else { &mut staying }.push(slot);
         }
         self.fill_bucket(origin(new), &staying, &mut overflows)?;

@@ -78,16 +78,8 @@ impl Table<'_> {
         let Some(hole) = self.heap.find_hole(span.size(), |hole| hole.end <= span.start)? else {
             return Ok(false);
         };
-        self.fill(hole, block, budget)?;
+        self.move_block(block, hole, Side::Low, budget)?;
         Ok(true)
-    }
-
-    /// Moves `block` down into `hole`. The broom's hole is filled from behind, or the broom would
-    /// only have to move the block again.
-    fn fill(&mut self, hole: Hole, block: Used, budget: &mut Budget) -> Result<(), Halt> {
-        let end = hole.span.end;
-        let is_swept = end == self.heap.header.broom && end != block.place.span.start;
-        self.move_block(block, hole, if is_swept { Side::High } else { Side::Low }, budget)
     }
 
     /// Works the broom until `block` has moved down or the budget is spent.
@@ -101,7 +93,7 @@ impl Table<'_> {
             match self.heap.block(self.heap.header.broom)? {
                 Block::Used(used) => self.heap.header.broom = used.place.span.start,
                 Block::Hole(hole) if hole.span.size() >= span.size() => {
-                    return self.fill(hole, block, budget);
+                    return self.move_block(block, hole, Side::Low, budget);
                 }
                 Block::Hole(hole) if hole.span.start == FLOOR => self.heap.header.broom = FLOOR,
                 Block::Hole(hole) => self.widen(hole, span.start, budget)?,

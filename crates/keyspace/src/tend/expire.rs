@@ -6,6 +6,7 @@
 
 use super::Budget;
 use crate::Halt;
+use crate::block::Record;
 use crate::index::Found;
 use crate::table::Table;
 
@@ -83,21 +84,25 @@ impl Table<'_> {
     ) -> Result<(), Halt> {
         let bucket;
         (bucket, lap.cursor) = self.heap.bucket_at(lap.cursor);
-        let slots = self.heap.contents(bucket)?.slots;
-        *looks = looks.saturating_sub(slots.len().max(1) as u32);
-        budget.spend((1 + slots.len() as u32) * Budget::LOOK);
+        let records = self.records_in(bucket)?;
+        *looks = looks.saturating_sub(records.len().max(1) as u32);
+        budget.spend((1 + records.len() as u32) * Budget::LOOK);
 
-        for slot in slots.iter().rev() {
-            let record = self.heap.record(slot.record_end)?;
-            lap.soonest_ms = lap.soonest_ms.min(record.shape.expires_at_ms.unwrap_or(u64::MAX));
-            if record.shape.has_expired(self.now_ms) {
-                let hash = self.hash_of(record)?;
-                let seat = self.heap.seat_of(hash, slot.record_end)?;
-                self.delete(hash, Found { seat, record })?;
+        for Record { place, shape } in records.into_iter().rev() {
+            lap.soonest_ms = lap.soonest_ms.min(shape.expires_at_ms.unwrap_or(u64::MAX));
+            if shape.has_expired(self.now_ms) {
+                self.reclaim(place.span.end)?;
                 budget.spend(Budget::CHANGE);
                 *looks += REWARD_LOOKS.min(MAX_REWARD_LOOKS.saturating_sub(*looks));
             }
         }
         Ok(())
+    }
+
+    /// Reads the record afresh: reclaiming another may have made a hole above it.
+    fn reclaim(&mut self, record_end: u32) -> Result<(), Halt> {
+        let record = self.heap.record(record_end)?;
+        let hash = self.hash_of(record)?;
+        self.delete(hash, Found { seat: self.heap.seat_of(hash, record_end)?, record })
     }
 }

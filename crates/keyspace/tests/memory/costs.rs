@@ -131,7 +131,7 @@ fn the_largest_key_value_and_expiry_come_back() {
 #[test]
 fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
     const HASH: u64 = 0x2e2ca4daf2bc51f3;
-    let (read, changed) = (Touch::Read(HASH), Touch::Changed(HASH));
+    let [read, changed, expired] = [Touch::Read, Touch::Changed, Touch::Expired].map(|of| of(HASH));
     let lane = &mut Lane::loaded(3, MIX, None);
     assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
     assert_eq!(touches(lane, |keyspace| keyspace.remove(b"k")), [read]);
@@ -144,8 +144,6 @@ fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
     assert_eq!(touches(lane, |keyspace| keyspace.set_expiry(b"k", None)), [read, changed]);
 
     lane.now_ms += 1;
-
-    let expired = Touch::Expired(HASH);
     assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, expired]);
     assert_eq!(touches(lane, |keyspace| keyspace.tend(&mut Chores::default())), [expired]);
     assert_eq!(touches(lane, |keyspace| keyspace.usage()), [Touch::ReadAll]);
