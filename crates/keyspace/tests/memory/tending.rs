@@ -87,3 +87,15 @@ fn the_index_grows_through_every_level_of_its_directory_and_back() {
     assert_eq!(lane.usage().keys, u64::from(KEYS / 200));
     assert_settles_under(lane, 1.06);
 }
+
+#[test]
+fn a_merge_that_runs_out_of_room_halfway_leaves_nothing_behind() {
+    for keys in (100..2000).step_by(10) {
+        // No hole is large enough for an overflow piece, and the lane can grow by just one.
+        let mut lane = Lane::loaded(keys, 1..=1, None);
+        (0..keys).step_by(5).for_each(|number| lane.remove(number));
+        lane.memory.limit = Some(lane.memory.length() + 60);
+        lane.tick();
+        lane.request(|keyspace| keyspace.check());
+    }
+}
