@@ -44,6 +44,9 @@ enum Command {
 
     /// Load any Redis Cluster, check every answer, and report throughput and latency
     Bench(bench::Args),
+
+    /// Inject faults into a cluster under load, and check every answer for linearizability
+    Torture(torture::Args),
 }
 
 fn main() -> ExitCode {
@@ -63,5 +66,6 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Controller(args) => controller::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Operator(command) => operator::run(command),
         Command::Bench(args) => bench::run(args),
+        Command::Torture(args) => torture::run(args),
     }
 }

@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Network, Operator, PATIENCE, Part, Plan, Process, Seat, State, Store, etcd, wait_for};
+use super::{
+    Member, Network, Operator, PATIENCE, Part, Plan, Process, Seat, State, Status, Store, etcd,
+    wait_for,
+};
+use crate::Target;
 
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -89,6 +94,17 @@ impl Cluster {
         self.nodes().map(|node| self.address(node)).collect()
     }
 
+    /// The node that has this client address.
+    pub fn node_at(&self, address: &str) -> Option<usize> {
+        self.nodes().find(|&node| self.address(node) == address)
+    }
+
+    /// How clients reach it.
+    pub fn target(&self) -> Target {
+        let password = self.plan.env.iter().find(|(name, _)| name == "STRIPEWELL_PASSWORD");
+        Target { addresses: self.addresses(), password: password.map(|(_, value)| value.clone()) }
+    }
+
     /// The links, which the plan must have made breakable.
     pub fn network(&self) -> &Network {
         self.network.as_ref().expect("the plan asks for breakable links")
@@ -131,6 +147,7 @@ impl Cluster {
             network.admit(part, process.id());
         }
         (seat.process, seat.state) = (Some(process), State::Running);
+        seat.starts += 1;
         Ok(())
     }
 
@@ -169,18 +186,51 @@ impl Cluster {
         Ok(self.address(*self.running_nodes().first().context("no node runs")?))
     }
 
-    /// Waits until every running node reports this health.
+    /// The same, as far as the rig understands it.
+    pub fn survey(&self) -> Result<Status> {
+        Ok(serde_json::from_value(self.status()?)?)
+    }
+
+    /// Waits until `status` reports this health. `protected` counts only once it is news: when no
+    /// lane is still put down to a process that was killed or paused.
     pub fn wait_until(&mut self, health: &str) -> Result<()> {
-        wait_for(&format!("the cluster to be {health}"), PATIENCE, || match self.check_alive() {
-            Ok(()) => self.check_health(health).map(Ok),
+        self.watch(&format!("the cluster to be {health}"), PATIENCE, |cluster| {
+            cluster.check_health(health).map(drop)
+        })
+    }
+
+    /// Like [`wait_for`], but gives up at once if a process ends by itself.
+    pub fn watch<T>(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut attempt: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
+        wait_for(what, limit, || match self.check_alive() {
+            Ok(()) => attempt(self).map(Ok),
             Err(crash) => Ok(Err(crash)),
         })?
     }
 
-    fn check_health(&self, health: &str) -> Result<()> {
-        for node in self.running_nodes() {
-            let status = self.operator().status(&self.address(node))?;
-            ensure!(status["health"] == health, "node{node} says {}", status["health"]);
+    /// The status, if it has this health now, as [`Self::wait_until`] means it.
+    pub fn check_health(&self, health: &str) -> Result<Status> {
+        let status = self.survey()?;
+        ensure!(status.health == health, "it is {}. {}", status.health, status.summary);
+        if health == "protected" {
+            let mut holders = status.nodes.iter().filter(|member| member.lanes() > 0);
+            holders.try_for_each(|member| self.check_is_running(member))?;
+        }
+        Ok(status)
+    }
+
+    fn check_is_running(&self, member: &Member) -> Result<()> {
+        let Some(node) = self.node_at(&member.address) else { return Ok(()) };
+        let seat = self.seat(Part::Node(node));
+        ensure!(seat.state == State::Running, "node{node} is {:?}, and has lanes", seat.state);
+        if seat.starts > 1 {
+            let mut connection = self.target().connect(&member.address, Duration::from_secs(1))?;
+            let id: String = redis::cmd("CLUSTER").arg("MYID").query(&mut connection)?;
+            ensure!(id.contains(&member.id), "the former node{node} has lanes");
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ mod plan;
 mod port;
 mod process;
 mod seat;
+mod status;
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,6 +33,7 @@ pub use plan::{Plan, Store};
 pub use port::Port;
 pub use process::Process;
 pub use seat::{Part, Seat, State};
+pub use status::{Lane, Member, Status, Stripe};
 
 /// How long to wait for what should take moments, on a machine that may be very busy.
 pub const PATIENCE: Duration = Duration::from_secs(60);

@@ -146,7 +146,7 @@ async fn keep_gate(wiring: Arc<Wiring>, part: Part, listener: TcpListener, back:
     }
 }
 
-/// Carries one connection. A stranger, or a caller that has hung up already, is dropped.
+/// Carries one connection. That of a stranger, such as an operator's command, is never disturbed.
 async fn relay(
     wiring: Arc<Wiring>,
     callee: Part,
@@ -154,10 +154,10 @@ async fn relay(
     back: SocketAddr,
 ) -> io::Result<()> {
     let (from, to, finder) = (near.peer_addr()?, near.local_addr()?, wiring.clone());
-    let Some(caller) = task::spawn_blocking(move || finder.caller(from, to)).await? else {
-        return Ok(());
+    let (there, home) = match task::spawn_blocking(move || finder.caller(from, to)).await? {
+        Some(caller) => (wiring.link(caller, callee), wiring.link(callee, caller)),
+        None => Default::default(),
     };
-    let (there, home) = (wiring.link(caller, callee), wiring.link(callee, caller));
     let (mut resets, opened) = (there.subscribe(), there.borrow().resets);
 
     let mut far = TcpStream::connect(back).await?;

@@ -17,6 +17,16 @@ pub enum Part {
     Etcd(usize),
 }
 
+impl Part {
+    /// Its number, if it is a node.
+    pub fn node(self) -> Option<usize> {
+        match self {
+            Self::Node(index) => Some(index),
+            Self::Controller(_) | Self::Etcd(_) => None,
+        }
+    }
+}
+
 impl fmt::Display for Part {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -53,6 +63,8 @@ pub struct Seat {
     pub(super) flags: Vec<String>,
     pub(super) process: Option<Process>,
     pub(super) state: State,
+    /// How many processes it has had.
+    pub(super) starts: usize,
 }
 
 impl Seat {
@@ -65,6 +77,7 @@ impl Seat {
             flags: Vec::new(),
             process: None,
             state: State::Killed,
+            starts: 0,
         })
     }
 

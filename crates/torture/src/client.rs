@@ -1,0 +1,210 @@
+//! A cluster client that never sends anything twice.
+//!
+//! The connections are the stock `redis` crate's. The routing is here, because a history must say
+//! whether a request may have arrived, and because some clients must cling to an old map.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use redis::{Cmd, Connection, IntoConnectionInfo, RedisConnectionInfo, RedisResult, Value, cmd};
+
+use crate::{Slot, Slots};
+
+/// The errors that promise that a request was not applied.
+const NOT_APPLIED: [&str; 6] =
+    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "EXECABORT"];
+
+/// How to reach a cluster.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// The client addresses of some of its nodes.
+    pub addresses: Vec<String>,
+    /// The password for clients, if it has one.
+    pub password: Option<String>,
+}
+
+impl Target {
+    /// A cluster with no password.
+    pub fn at(addresses: Vec<String>) -> Self {
+        Self { addresses, password: None }
+    }
+
+    /// A connection to one node, on which every step gives up after `timeout`.
+    pub fn connect(&self, address: &str, timeout: Duration) -> RedisResult<Connection> {
+        // With no greeting, a request can be left waiting at a frozen node.
+        let mut settings = RedisConnectionInfo::default().set_skip_set_lib_name();
+        if let Some(password) = &self.password {
+            settings = settings.set_password(password);
+        }
+        let info =
+            format!("redis://{address}").into_connection_info()?.set_redis_settings(settings);
+        let connection = redis::Client::open(info)?.get_connection_with_timeout(timeout)?;
+        connection.set_read_timeout(Some(timeout))?;
+        connection.set_write_timeout(Some(timeout))?;
+        Ok(connection)
+    }
+}
+
+/// Why a request has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Miss {
+    /// It was never sent.
+    #[error("not sent: {0}")]
+    Unsent(String),
+    /// The node promised that it was not applied.
+    #[error("refused: {0}")]
+    Refused(String),
+    /// The node said that it may or may not be applied, or the connection broke.
+    #[error("unknown: {0}")]
+    Unknown(String),
+    /// No reply came in time.
+    #[error("unknown: timed out")]
+    TimedOut,
+}
+
+impl Miss {
+    /// Whether the request may take effect, now or later.
+    pub fn is_open(&self) -> bool {
+        matches!(self, Self::Unknown(_) | Self::TimedOut)
+    }
+}
+
+/// Who owns each slot, as `CLUSTER SLOTS` told it.
+#[derive(Clone, Debug, Default)]
+pub struct Routes(Vec<(RangeInclusive<Slot>, String)>);
+
+impl Routes {
+    fn parse(reply: Vec<Vec<Value>>) -> Option<Self> {
+        let range = |entry: Vec<Value>| {
+            let [Value::Int(first), Value::Int(last), Value::Array(node), ..] = &entry[..] else {
+                return None;
+            };
+            let [Value::BulkString(host), Value::Int(port), ..] = &node[..] else { return None };
+            let address = format!("{}:{port}", String::from_utf8_lossy(host));
+            Some((Slot(*first as u16)..=Slot(*last as u16), address))
+        };
+        reply.into_iter().map(range).collect::<Option<_>>().map(Self)
+    }
+
+    /// The address of a slot's owner.
+    pub fn owner(&self, slot: Slot) -> Option<&str> {
+        self.0.iter().find(|(range, _)| range.contains(&slot)).map(|(_, owner)| owner.as_str())
+    }
+
+    /// The slots of the node at `address`.
+    pub fn slots_of(&self, address: &str) -> Slots {
+        Slots(self.0.iter().filter(|(_, owner)| owner == address).map(|it| it.0.clone()).collect())
+    }
+}
+
+/// A client of a whole cluster.
+pub struct Client {
+    target: Target,
+    timeout: Duration,
+    routes: Routes,
+    /// What `MOVED` has said since the routes were fetched.
+    detours: BTreeMap<Slot, String>,
+    connections: BTreeMap<String, Connection>,
+}
+
+impl Client {
+    /// A client that waits `timeout` for each reply.
+    pub fn new(target: &Target, timeout: Duration) -> Self {
+        let (routes, detours, connections) = Default::default();
+        Self { target: target.clone(), timeout, routes, detours, connections }
+    }
+
+    /// Where it would send a request for `slot`.
+    pub fn route(&mut self, slot: Slot) -> String {
+        if self.routes.0.is_empty() {
+            self.refresh();
+        }
+        let owner = self.detours.get(&slot).map(String::as_str).or(self.routes.owner(slot));
+        owner.map_or_else(|| self.any_node(), str::to_owned)
+    }
+
+    /// Asks the node at `address` who owns each slot.
+    pub fn routes_at(&mut self, address: &str) -> anyhow::Result<Routes> {
+        let reply = self.send_to(address, &[cmd("CLUSTER").arg("SLOTS").clone()])?;
+        Routes::parse(redis::from_redis_value(reply)?).ok_or(anyhow::anyhow!("bad CLUSTER SLOTS"))
+    }
+
+    /// Asks any node for new routes, and keeps the old ones if it does not answer.
+    pub fn refresh(&mut self) {
+        if let Ok(routes) = self.routes_at(&self.any_node()) {
+            self.routes = routes;
+            self.detours.clear();
+        }
+    }
+
+    /// Sends one command to the slot's owner. After a miss, it learns new routes for next time.
+    pub fn ask(&mut self, slot: Slot, command: &Cmd) -> Result<Value, Miss> {
+        self.send(slot, std::slice::from_ref(command)).inspect_err(|miss| {
+            if !matches!(miss, Miss::Refused(why) if why.starts_with("MOVED")) {
+                self.refresh();
+            }
+        })
+    }
+
+    /// Sends `commands` to the slot's owner, and returns the last reply.
+    pub fn send(&mut self, slot: Slot, commands: &[Cmd]) -> Result<Value, Miss> {
+        let address = self.route(slot);
+        self.send_to(&address, commands)
+    }
+
+    /// Sends `commands` in one write, and returns the last reply. An error that promises nothing
+    /// about the outcome is a reply like any other.
+    pub fn send_to(&mut self, address: &str, commands: &[Cmd]) -> Result<Value, Miss> {
+        let (address, mut connection) = match self.connections.remove_entry(address) {
+            Some(open) => open,
+            None => {
+                let opened = self.target.connect(address, self.timeout);
+                (address.to_owned(), opened.map_err(|error| Miss::Unsent(error.to_string()))?)
+            }
+        };
+        let mut replies = exchange(&mut connection, commands).map_err(|error| {
+            if error.is_timeout() { Miss::TimedOut } else { Miss::Unknown(error.to_string()) }
+        })?;
+        self.connections.insert(address, connection);
+        replies.iter().for_each(|reply| self.follow(reply));
+        judge(replies.pop().expect("a command was sent"))
+    }
+
+    /// Closes the connection to a node, and with it any `WATCH`.
+    pub fn hang_up(&mut self, address: &str) {
+        self.connections.remove(address);
+    }
+
+    fn follow(&mut self, reply: &Value) {
+        if let Value::ServerError(error) = reply
+            && error.code() == "MOVED"
+            && let Some((slot, address)) = error.details().and_then(|it| it.split_once(' '))
+            && let Ok(slot) = slot.parse()
+        {
+            self.detours.insert(Slot(slot), address.to_owned());
+        }
+    }
+
+    fn any_node(&self) -> String {
+        let known = self.routes.0.iter().map(|(_, owner)| owner).chain(&self.target.addresses);
+        fastrand::choice(known.collect::<Vec<_>>()).expect("a target has an address").clone()
+    }
+}
+
+fn exchange(connection: &mut Connection, commands: &[Cmd]) -> RedisResult<Vec<Value>> {
+    let bytes: Vec<_> = commands.iter().flat_map(Cmd::get_packed_command).collect();
+    connection.send_packed_command(&bytes)?;
+    commands.iter().map(|_| connection.recv_response()).collect()
+}
+
+/// Sorts a reply by what it promises.
+pub fn judge(reply: Value) -> Result<Value, Miss> {
+    let Value::ServerError(error) = &reply else { return Ok(reply) };
+    let text = format!("{} {}", error.code(), error.details().unwrap_or_default());
+    match error.code() {
+        code if NOT_APPLIED.contains(&code) => Err(Miss::Refused(text)),
+        "UNCERTAIN" => Err(Miss::Unknown(text)),
+        _ => Ok(reply),
+    }
+}

@@ -1,0 +1,151 @@
+//! What one key must do, if requests came one at a time.
+
+use std::time::Duration;
+
+/// Names a value, or an expiry. Each write has its own, so a read shows which write it saw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Stamp(pub u64);
+
+/// One of the eight items that move between two bags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Item(pub u8);
+
+impl Item {
+    /// How many there are.
+    pub const COUNT: u8 = 8;
+
+    /// Its place in a bag's set of bits.
+    pub fn bit(self) -> u8 {
+        1 << self.0
+    }
+}
+
+/// How an item is moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Means {
+    /// `EVAL`.
+    Script,
+    /// `WATCH`, `MULTI` and `EXEC`.
+    Transaction,
+}
+
+/// A request, or an event that no client asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    Get,
+    Set(Stamp),
+    /// `SET GET`.
+    Swap(Stamp),
+    SetIfAbsent(Stamp),
+    SetIfEqual {
+        expected: Stamp,
+        value: Stamp,
+    },
+    Delete,
+    DeleteIfEqual(Stamp),
+
+    /// `SET NX PX`.
+    LogIn(Stamp, Duration),
+    /// `PEXPIRE`.
+    Renew(Stamp, Duration),
+    Persist,
+
+    Add(i64),
+    /// `GET`, of a counter.
+    Count,
+
+    /// Puts an item in the first bag, if it is in neither.
+    Mint(Item),
+    /// Moves an item to the other bag, if it is in bag `from`.
+    Move {
+        item: Item,
+        from: usize,
+        by: Means,
+    },
+    /// Reads both bags at once.
+    Look,
+
+    /// The time that this `LogIn` or `Renew` gave has run out.
+    Expire(Stamp),
+    /// The operator has accepted the loss of the key's slot.
+    Wipe,
+}
+
+impl Op {
+    /// Whether it can change nothing.
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Get | Self::Count | Self::Look)
+    }
+}
+
+/// What a reply means.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// Whether its condition held.
+    Done(bool),
+    Value(Option<Stamp>),
+    Number(i64),
+    /// The items in each bag, as bits.
+    Bags([u8; 2]),
+    /// A watched key changed, so the transaction did nothing.
+    Interrupted,
+    /// Something that no state explains: a corrupt value, or an error.
+    Nonsense(String),
+}
+
+/// All that a key can hold. Each kind of key uses its own fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    value: Option<Stamp>,
+    expiry: Option<Stamp>,
+    count: i64,
+    bags: [u8; 2],
+}
+
+impl State {
+    /// The answer that `op` gets here, and the state that it leaves.
+    pub fn apply(self, op: Op) -> (Answer, Self) {
+        let holding = |value| Self { value: Some(value), ..Self::default() };
+        let only_if =
+            |condition, next| (Answer::Done(condition), if condition { next } else { self });
+        let (present, empty) = (self.value.is_some(), Self::default());
+        match op {
+            Op::Get => (Answer::Value(self.value), self),
+            Op::Set(value) => only_if(true, holding(value)),
+            Op::Swap(value) => (Answer::Value(self.value), holding(value)),
+            Op::SetIfAbsent(value) => only_if(!present, holding(value)),
+            Op::SetIfEqual { expected, value } => {
+                only_if(self.value == Some(expected), holding(value))
+            }
+            Op::Delete => only_if(present, empty),
+            Op::DeleteIfEqual(expected) => only_if(self.value == Some(expected), empty),
+            Op::LogIn(stamp, _) => {
+                only_if(!present, Self { expiry: Some(stamp), ..holding(stamp) })
+            }
+            Op::Renew(stamp, _) => only_if(present, Self { expiry: Some(stamp), ..self }),
+            Op::Persist => only_if(self.expiry.is_some(), Self { expiry: None, ..self }),
+            Op::Add(amount) => {
+                (Answer::Number(self.count + amount), Self { count: self.count + amount, ..self })
+            }
+            Op::Count => (Answer::Number(self.count), self),
+            Op::Mint(item) => {
+                only_if(!self.has(0, item) && !self.has(1, item), self.toggle(0, item))
+            }
+            Op::Move { item, from, .. } => {
+                only_if(self.has(from, item), self.toggle(0, item).toggle(1, item))
+            }
+            Op::Look => (Answer::Bags(self.bags), self),
+            Op::Expire(stamp) => only_if(self.expiry == Some(stamp), empty),
+            Op::Wipe => only_if(true, empty),
+        }
+    }
+
+    fn has(self, bag: usize, item: Item) -> bool {
+        self.bags[bag] & item.bit() != 0
+    }
+
+    fn toggle(mut self, bag: usize, item: Item) -> Self {
+        self.bags[bag] ^= item.bit();
+        self
+    }
+}

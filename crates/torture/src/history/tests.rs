@@ -1,0 +1,111 @@
+use super::Verdict::{Linearizable, Wrong};
+use super::*;
+
+const A: Stamp = Stamp(1);
+const B: Stamp = Stamp(2);
+const DONE: Result<Answer, Miss> = Ok(Answer::Done(true));
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn entry(span: Range<u64>, op: Op, outcome: Result<Answer, Miss>) -> Entry {
+    Entry { span: ms(span.start)..ms(span.end), node: String::new(), op, outcome }
+}
+
+fn saw(at: u64, value: Option<Stamp>) -> Entry {
+    entry(at..at + 1, Op::Get, Ok(Answer::Value(value)))
+}
+
+fn check(entries: &[Entry]) -> Verdict {
+    History { entries: entries.to_vec(), ..History::default() }.check()
+}
+
+#[test]
+fn a_stale_read_is_wrong_and_is_named() {
+    let (first, second) = (entry(0..1, Op::Set(A), DONE), entry(2..3, Op::Set(B), DONE));
+    assert_eq!(check(&[first, second, saw(4, Some(A)), saw(6, Some(B))]), Wrong(2));
+}
+
+#[test]
+fn an_open_write_may_land_late_or_never_but_not_flicker() {
+    let open = || entry(0..1, Op::Set(A), Err(Miss::TimedOut));
+    assert_eq!(check(&[open(), saw(2, None)]), Linearizable);
+    assert_eq!(check(&[open(), saw(2, None), saw(4, Some(A))]), Linearizable);
+    assert_eq!(check(&[open(), saw(2, Some(A)), saw(4, None)]), Wrong(2));
+}
+
+#[test]
+fn a_refused_write_must_never_show() {
+    let refused = entry(0..1, Op::Set(A), Err(Miss::Refused("TRYAGAIN".into())));
+    assert_eq!(check(&[refused, saw(2, Some(A))]), Wrong(1));
+}
+
+#[test]
+fn a_key_expires_on_time_and_stays_gone() {
+    let log_in = || entry(0..10, Op::LogIn(A, ms(50)), DONE);
+    assert_eq!(check(&[log_in(), saw(52, Some(A)), saw(55, None)]), Linearizable);
+    assert_eq!(check(&[log_in(), saw(40, None)]), Wrong(1));
+    assert_eq!(check(&[log_in(), saw(70, Some(A))]), Wrong(1));
+    assert_eq!(check(&[log_in(), saw(52, None), saw(55, Some(A))]), Wrong(2));
+}
+
+#[test]
+fn an_item_is_never_in_both_bags_or_in_neither() {
+    let after_open_move = |bags| {
+        let moving = Op::Move { item: Item(0), from: 0, by: Means::Script };
+        check(&[
+            entry(0..1, Op::Mint(Item(0)), DONE),
+            entry(2..3, moving, Err(Miss::TimedOut)),
+            entry(4..5, Op::Look, Ok(Answer::Bags(bags))),
+        ])
+    };
+    assert_eq!([[1, 0], [0, 1]].map(after_open_move), [Linearizable; 2]);
+    assert_eq!([[1, 1], [0, 0]].map(after_open_move), [Wrong(2); 2]);
+}
+
+#[test]
+fn a_key_may_vanish_only_once_its_loss_is_accepted() {
+    let vanishing = |at| {
+        let entries = vec![entry(0..1, Op::Set(A), DONE), saw(at, None)];
+        History { entries, wipes: vec![ms(10)..ms(20)], ..History::default() }.check()
+    };
+    assert_eq!([5, 15].map(vanishing), [Wrong(1), Linearizable]);
+}
+
+/// Whether some order of `left` respects real time and explains every answer.
+fn has_an_order(state: State, left: &[&Entry]) -> bool {
+    let goes_next = |index: usize| {
+        let (mut rest, (due, next)) = (left.to_vec(), state.apply(left[index].op));
+        let first = rest.remove(index);
+        rest.iter().all(|other| other.is_open() || other.span.end >= first.span.start)
+            && (first.is_open() || first.outcome == Ok(due))
+            && has_an_order(next, &rest)
+    };
+    left.is_empty() || (0..left.len()).any(goes_next)
+}
+
+#[test]
+fn porcupine_agrees_with_trying_every_order() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut legal = 0;
+    for _ in 0..5000 {
+        let random_entry = |_| {
+            let (start, stamp) = (rng.u64(..12), Stamp(rng.u64(..2)));
+            let seen = Ok(Answer::Value(rng.bool().then(|| Stamp(rng.u64(..2)))));
+            let (op, outcome) = match rng.u8(..5) {
+                0 => (Op::Set(stamp), DONE),
+                1 => (Op::Set(stamp), Err(Miss::TimedOut)),
+                2 => (Op::Delete, Ok(Answer::Done(rng.bool()))),
+                3 => (Op::Swap(stamp), seen),
+                _ => (Op::Get, seen),
+            };
+            entry(start..start + rng.u64(1..6), op, outcome)
+        };
+        let entries: Vec<_> = (0..6).map(random_entry).collect();
+        let expected = has_an_order(State::default(), &Vec::from_iter(&entries));
+        assert_eq!(check(&entries) == Linearizable, expected, "{entries:#?}");
+        legal += usize::from(expected);
+    }
+    assert!((1000..4000).contains(&legal), "both verdicts must be common: {legal}");
+}

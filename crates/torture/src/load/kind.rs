@@ -1,0 +1,54 @@
+//! The kinds of key, and the mix of requests that each gets.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::history::{Item, Means, Op, Stamp};
+
+/// What a key is used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// A value that is set, swapped and deleted.
+    Value,
+    /// A value that changes by compare-and-set, which Redis 7 lacks.
+    Guarded,
+    /// A counter.
+    Counter,
+    /// A value that expires.
+    Session,
+    /// Two hashes, with items that move between them by script and by transaction.
+    Inventory,
+}
+
+impl Kind {
+    /// The request that shows all of such a key.
+    pub(super) fn read(self) -> Op {
+        match self {
+            Self::Value | Self::Guarded | Self::Session => Op::Get,
+            Self::Counter => Op::Count,
+            Self::Inventory => Op::Look,
+        }
+    }
+
+    /// Any write. `stamp` is fresh, and `latest` is the value that the key was last seen to have.
+    pub(super) fn write(self, rng: &mut Rng, stamp: Stamp, latest: Option<Stamp>) -> Op {
+        let life = Duration::from_millis(rng.u64(10..200));
+        let (item, from) = (Item(rng.u8(..Item::COUNT)), rng.usize(..2));
+        match (self, rng.u8(..10), latest) {
+            (Self::Value, 0..4, _) => Op::Set(stamp),
+            (Self::Value, 4..8, _) => Op::Swap(stamp),
+            (Self::Value, 8, _) => Op::Delete,
+            (Self::Guarded, 0..8, Some(expected)) => Op::SetIfEqual { expected, value: stamp },
+            (Self::Guarded, 8, Some(expected)) => Op::DeleteIfEqual(expected),
+            (Self::Value | Self::Guarded, ..) => Op::SetIfAbsent(stamp),
+            (Self::Counter, ..) => Op::Add(rng.i64(1..1_000_000)),
+            (Self::Session, 0..8, _) => Op::LogIn(stamp, life),
+            (Self::Session, 8, _) if rng.bool() => Op::Persist,
+            (Self::Session, ..) => Op::Renew(stamp, life),
+            (Self::Inventory, 0..2, _) => Op::Mint(item),
+            (Self::Inventory, 2..6, _) => Op::Move { item, from, by: Means::Script },
+            (Self::Inventory, ..) => Op::Move { item, from, by: Means::Transaction },
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! As much of `status --json` as the faults need.
+
+use serde::Deserialize;
+
+use crate::{Slot, Slots};
+
+/// How the cluster says that it is.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    /// `protected`, or something worse.
+    pub health: String,
+    /// The reason for it.
+    pub summary: String,
+    /// The controller that answered, if one did.
+    pub controller: Option<String>,
+    /// The members.
+    pub nodes: Vec<Member>,
+    /// The stripes.
+    pub stripes: Vec<Stripe>,
+    lost_slots: Vec<SlotRange>,
+}
+
+/// A node in the map.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Member {
+    /// Its name, which no other process has had.
+    pub id: String,
+    /// Its client address.
+    pub address: String,
+    /// Whether a controller hears from it.
+    pub living: bool,
+    /// How many data lanes it owns.
+    pub data_lanes: usize,
+    /// How many parity lanes it holds.
+    pub parity_lanes: usize,
+    vitals: Option<Vitals>,
+}
+
+/// Who holds one stripe.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Stripe {
+    /// The data places, then the parity places.
+    pub places: Vec<Option<Lane>>,
+}
+
+/// Who holds one lane.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Lane {
+    /// The holder's client address.
+    pub address: String,
+    /// Its slots, as first and last.
+    pub slots: Vec<(Slot, Slot)>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct SlotRange {
+    first: Slot,
+    last: Slot,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Vitals {
+    damaged_data_pages: u64,
+    damaged_parity_pages: u64,
+}
+
+impl Status {
+    /// The slots whose keys are refused.
+    pub fn lost_slots(&self) -> Slots {
+        Slots(self.lost_slots.iter().map(|range| range.first..=range.last).collect())
+    }
+
+    /// The living member at `address`.
+    pub fn living_at(&self, address: &str) -> Option<&Member> {
+        self.nodes.iter().find(|member| member.living && member.address == address)
+    }
+}
+
+impl Member {
+    /// How many lanes it holds.
+    pub fn lanes(&self) -> usize {
+        self.data_lanes + self.parity_lanes
+    }
+
+    /// How many pages it has found damaged since it started.
+    pub fn damaged_pages(&self) -> u64 {
+        self.vitals.as_ref().map_or(0, |it| it.damaged_data_pages + it.damaged_parity_pages)
+    }
+}

@@ -1,0 +1,175 @@
+//! Requests and faults over time, in a fixed amount of memory.
+
+mod picture;
+
+use std::ops::{AddAssign, Range};
+use std::time::Duration;
+
+use crate::history::Entry;
+
+/// When a run outgrows this many columns, neighbours merge.
+const MOST_COLUMNS: usize = 1200;
+const FIRST_COLUMN_SPAN: Duration = Duration::from_millis(100);
+const BUCKETS_PER_DOUBLING: f64 = 4.0;
+const BUCKETS: usize = 104;
+
+/// A family of faults: one row of the picture.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Family {
+    /// A node is killed.
+    Kill,
+    /// A node is frozen.
+    Pause,
+    /// Links lag, are cut or are reset.
+    Link,
+    /// A controller or a member of etcd is killed or frozen.
+    Control,
+    /// More than m nodes fail at once.
+    Beyond,
+    /// A node joins or is drained.
+    Membership,
+    /// A bit flips.
+    Flip,
+}
+
+impl Family {
+    /// Every one.
+    pub const ALL: [Self; 7] = [
+        Self::Kill,
+        Self::Pause,
+        Self::Link,
+        Self::Control,
+        Self::Beyond,
+        Self::Membership,
+        Self::Flip,
+    ];
+
+    /// Its name, for people.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::Pause => "pause",
+            Self::Link => "link",
+            Self::Control => "control plane",
+            Self::Beyond => "more than m",
+            Self::Membership => "join or drain",
+            Self::Flip => "bit flip",
+        }
+    }
+}
+
+/// One fault.
+#[derive(Clone, Debug)]
+pub struct Mark {
+    /// From when it struck until it was healed.
+    pub span: Range<Duration>,
+    /// Its family.
+    pub family: Family,
+    /// What was done to whom.
+    pub label: String,
+}
+
+/// What came of some requests.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    /// Reads that were answered.
+    pub reads: u64,
+    /// Writes that were answered.
+    pub writes: u64,
+    /// Requests that were refused or never sent.
+    pub refused: u64,
+    /// Requests whose outcome is unknown.
+    pub unknown: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.reads += other.reads;
+        self.writes += other.writes;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+    }
+}
+
+/// The requests that began in one stretch of time.
+#[derive(Clone)]
+struct Column {
+    tally: Tally,
+    /// Answered requests, by the logarithm of their microseconds.
+    latencies: [u32; BUCKETS],
+}
+
+impl Column {
+    const EMPTY: Self = Self {
+        tally: Tally { reads: 0, writes: 0, refused: 0, unknown: 0 },
+        latencies: [0; BUCKETS],
+    };
+
+    fn merge(columns: &[Self]) -> Self {
+        columns.iter().fold(Self::EMPTY, |mut sum, column| {
+            sum.tally += column.tally;
+            sum.latencies.iter_mut().zip(column.latencies).for_each(|(sum, count)| *sum += count);
+            sum
+        })
+    }
+
+    /// The latency in microseconds that `share` of the answers kept to.
+    fn quantile_us(&self, share: f64) -> Option<f64> {
+        let rank = (((self.tally.reads + self.tally.writes) as f64 * share).ceil() as u32).max(1);
+        let mut seen = 0;
+        let bucket = self.latencies.iter().position(|count| {
+            seen += count;
+            seen >= rank
+        })?;
+        Some(((bucket as f64 + 0.5) / BUCKETS_PER_DOUBLING).exp2())
+    }
+}
+
+/// Requests and faults over time.
+pub struct Timeline {
+    column_span: Duration,
+    columns: Vec<Column>,
+    /// The faults, in order.
+    pub marks: Vec<Mark>,
+}
+
+impl Default for Timeline {
+    fn default() -> Self {
+        Self { column_span: FIRST_COLUMN_SPAN, columns: Vec::new(), marks: Vec::new() }
+    }
+}
+
+impl Timeline {
+    pub(crate) fn add_request(&mut self, entry: &Entry) {
+        let column = self.column_at(entry.span.start);
+        match &entry.outcome {
+            Ok(_) if entry.op.is_read() => column.tally.reads += 1,
+            Ok(_) => column.tally.writes += 1,
+            Err(miss) if miss.is_open() => column.tally.unknown += 1,
+            Err(_) => column.tally.refused += 1,
+        }
+        if entry.outcome.is_ok() {
+            let micros = (entry.span.end - entry.span.start).as_micros() as f64;
+            column.latencies[((micros.log2() * BUCKETS_PER_DOUBLING) as usize).min(BUCKETS - 1)] +=
+                1;
+        }
+    }
+
+    fn column_at(&mut self, time: Duration) -> &mut Column {
+        while time >= self.column_span * MOST_COLUMNS as u32 {
+            self.columns = self.columns.chunks(2).map(Column::merge).collect();
+            self.column_span *= 2;
+        }
+        let index = (time.as_nanos() / self.column_span.as_nanos()) as usize;
+        self.columns.resize(self.columns.len().max(index + 1), Column::EMPTY);
+        &mut self.columns[index]
+    }
+
+    /// What came of all requests so far.
+    pub fn total(&self) -> Tally {
+        self.columns.iter().fold(Tally::default(), |mut sum, column| {
+            sum += column.tally;
+            sum
+        })
+    }
+}
