@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use probes::Rule;
 
 use super::ledger::Round;
 use super::roster::Footing;
 use super::{Controller, Mandate, Output};
-use crate::{Instant, NodeId, ToNode};
+use crate::{Instant, NodeId, ToNode, Update};
+
+const REASSURANCE_GAP: Duration = Duration::from_secs(1);
 
 /// The beats that have yet to be answered.
 #[derive(Debug, Default)]
@@ -65,8 +68,23 @@ impl Controller {
         for (node, asked) in due {
             if self.bring_up_to_date(node) && may_lease && map.members.contains_key(&node) {
                 let lease = ToNode::Lease { asked, version: map.version() };
-                self.outputs.extend(self.roster.session(node).map(|it| Output::Send(it, lease)));
+                self.answer(node, lease);
             }
+        }
+    }
+
+    /// Tells a node that gets no leases that there is no news, or it would hang up and call again.
+    pub(super) fn reassure(&mut self, node: NodeId) {
+        let line = self.roster.contacts.get(&node).and_then(|contact| contact.line);
+        if line.is_some_and(|line| self.now - line.answered_at >= REASSURANCE_GAP) {
+            self.answer(node, ToNode::Update(Update::Changes(Vec::new())));
+        }
+    }
+
+    fn answer(&mut self, node: NodeId, message: ToNode) {
+        if let Some(line) = self.roster.contacts.get_mut(&node).and_then(|it| it.line.as_mut()) {
+            line.answered_at = self.now;
+            self.outputs.push_back(Output::Send(line.session, message));
         }
     }
 

@@ -22,6 +22,8 @@ const PACE_PER_NODE: Duration = Duration::from_micros(100);
 /// A controller that did not write the last version waits one to two times this for the one that
 /// did.
 const HANG_BACK: Duration = Duration::from_millis(40);
+/// Formation waits this long, in which a node with the map of an emptied store has time to call.
+const LAST_CALL: Duration = Duration::from_millis(400);
 /// Keeps a crowd of new nodes from stalling the controller.
 const JOINS_PER_CHANGE: usize = 64;
 
@@ -80,16 +82,19 @@ impl Controller {
 
     fn form(&mut self, now: Now) {
         let nodes = self.applicants();
-        if nodes.len() < self.founding.nodes.max(1) || self.may_know_a_map() {
-            self.unfit = None;
-            return;
+        let is_quorate = nodes.len() >= self.founding.nodes.max(1) && !self.may_know_a_map();
+        let verdict = is_quorate.then(|| self.founding.check(&nodes));
+        let unfit = verdict.and_then(Result::err);
+        if let Some(unfit) = unfit.filter(|&unfit| self.unfit != Some(unfit)) {
+            error!("cannot form a cluster yet: {unfit}");
         }
-        match self.founding.form(&nodes, lot(self.seed), self.ledger.next_version(now)) {
-            Ok(map) => self.outputs.push_back(Output::Store(self.ledger.swap(map, None, self.now))),
-            Err(unfit) if self.unfit.replace(unfit) != Some(unfit) => {
-                error!("cannot form a cluster yet: {unfit}");
-            }
-            Err(_) => {}
+        self.unfit = unfit;
+        if verdict == Some(Ok(()))
+            && self.now - *self.agenda.wanting_since.get_or_insert(self.now) >= LAST_CALL
+        {
+            let map = self.founding.form(&nodes, lot(self.seed), self.ledger.next_version(now));
+            let map = map.expect("the nodes have been checked");
+            self.outputs.push_back(Output::Store(self.ledger.swap(map, None, self.now)));
         }
     }
 
@@ -135,7 +140,8 @@ impl Controller {
         plan::repair(&mut draft, &outlook, &mut self.timers);
         self.orders.carry_out(&mut draft, &outlook);
         plan::drop_departed(&mut draft, &outlook);
-        plan::regroup(&mut draft, &outlook, self.founding.pod_hosts);
+        plan::regroup(&mut draft.map, self.founding.pod_hosts);
+        plan::migrate(&mut draft, &outlook);
         plan::start_moves(&mut draft, &outlook);
         draft
     }

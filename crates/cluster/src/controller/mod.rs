@@ -241,6 +241,7 @@ impl Controller {
         if let Footing::Ahead(version) = contact.footing(self.ledger.map().map(Arc::as_ref)) {
             self.timeline.note_claim(node, version, round);
         }
+        self.reassure(node);
         if news.of_health {
             self.review_at = self.now;
         }

@@ -42,6 +42,8 @@ pub(super) struct Line {
     pub beat_at: Option<Instant>,
     /// The version that the node has, or will have once it has read what was sent.
     pub sent: Option<Version>,
+    /// When the node was last given a sign of life.
+    pub answered_at: Instant,
     /// The version from which the node was last sent everything again.
     resent_from: Option<Version>,
 }
@@ -177,7 +179,7 @@ impl Roster {
         self.close(session);
         self.sessions.insert(session, node);
         let contact = self.contacts.entry(node).or_insert_with(|| Contact::new(profile, now));
-        let line = Line { session, beat_at: None, sent: None, resent_from: None };
+        let line = Line { session, beat_at: None, sent: None, answered_at: now, resent_from: None };
         let former = contact.line.replace(line)?.session;
         self.sessions.remove(&former);
         Some(former)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::domains::lanes_per_rack;
-use super::{Draft, Layout, Outlook, Report, lot, moves, pods};
+use super::{Draft, Layout, Outlook, Report, lot, migration, moves, pods};
 use crate::{
     ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence, Profile,
     Settings, Slot, SlotRange, Stripe, StripeId, Version,
@@ -50,6 +50,12 @@ pub enum Unfit {
 }
 
 impl Founding {
+    /// Whether these nodes can make a cluster.
+    pub fn check(&self, nodes: &BTreeMap<NodeId, Profile>) -> Result<(), Unfit> {
+        lanes_per_rack(nodes.values(), self.code)?;
+        self.stripe_count(nodes.len()).map(drop)
+    }
+
     /// The first map of a cluster of these nodes. `seed` must be random.
     pub fn form(
         &self,
@@ -57,7 +63,7 @@ impl Founding {
         seed: u64,
         version: Version,
     ) -> Result<Map, Unfit> {
-        lanes_per_rack(nodes.values(), self.code)?;
+        self.check(nodes)?;
         let stripes = self.stripe_count(nodes.len())?;
         let pods = pods::deal_hosts(nodes.values(), self.code, self.pod_hosts);
         let member = |profile: &Profile| Member {
@@ -83,7 +89,7 @@ impl Founding {
         let reports = nodes.keys().map(|&node| (node, Report::NEWCOMER)).collect();
         let outlook = Outlook { reports, ..Outlook::default() };
         let mut draft = Draft::new(map, version);
-        pods::deal_stripes(&mut draft.map);
+        migration::deal_stripes(&mut draft.map);
         deal_lanes(&mut draft, &outlook);
         polish(&mut draft, &outlook);
         gather_slots(&mut draft.map);

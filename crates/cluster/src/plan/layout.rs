@@ -76,7 +76,7 @@ impl Site {
         self.loads[kind as usize]
     }
 
-    fn total(&self) -> u32 {
+    pub fn total(&self) -> u32 {
         self.loads[0] + self.loads[1] + self.guests
     }
 }

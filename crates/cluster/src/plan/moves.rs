@@ -92,9 +92,9 @@ impl Mover<'_> {
 
     /// Moves one lane from a heavy node to a light one, and tells whether it found one to move.
     ///
-    /// Each such move lowers the sum of the squares of the loads, so they come to an end. While
-    /// others are under way only nodes above the mean give, or a light node would give in place of
-    /// a busy one and later have to take.
+    /// Each such move lowers the sum of the squares of this kind's loads, or keeps that and lowers
+    /// the same of the totals, so they come to an end. While others are under way only nodes above
+    /// the mean give, or a light node would give in place of a busy one and later have to take.
     fn even_out(
         &mut self,
         pod: PodId,
@@ -103,11 +103,12 @@ impl Mover<'_> {
         movable: &BTreeMap<NodeId, Vec<LaneId>>,
     ) -> bool {
         let mut sites: Vec<_> = self.layout.pod_sites(pod).collect();
-        sites.sort_by_key(|site| Reverse(site.load(kind)));
+        sites.sort_by_key(|site| Reverse((site.load(kind), site.total())));
         let load = |site: &Site| f64::from(site.load(kind));
         let mean = sites.iter().map(|site| load(site)).sum::<f64>() / sites.len() as f64;
         let is_worth = |from: &Site, to: &Site, lane: LaneId| {
-            from.load(kind) > to.load(kind) + self.layout.weight(lane.stripe)
+            let weight = self.layout.weight(lane.stripe);
+            (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
                 && (load(from) - mean).max(mean - load(to)) > mean * TOLERANCE
         };
         let Some(lightest) = sites.iter().rev().find(|site| is_free(site)) else { return false };

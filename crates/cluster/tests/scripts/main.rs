@@ -1,0 +1,11 @@
+//! The controller's decisions, as short scripts on a pretend cluster.
+
+mod detection;
+mod growth;
+mod leases;
+mod log;
+mod loss;
+mod placement;
+mod rig;
+mod status;
+mod stores;

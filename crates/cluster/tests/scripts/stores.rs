@@ -1,0 +1,116 @@
+//! A store that is emptied, or restored from an old copy.
+
+use stripewell_cluster::*;
+
+use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::*;
+
+/// A cluster that has moved on from the copy of its map.
+fn after_backup() -> (Rig, std::sync::Arc<Map>) {
+    let mut rig = Rig::of(8);
+    let backup = rig.map();
+    rig.set([0], Paused);
+    rig.settle();
+    (rig, backup)
+}
+
+#[test]
+fn a_living_controller_writes_its_map_back() {
+    let (mut rig, backup) = after_backup();
+    let latest = rig.map();
+    for copy in [Some(backup), None] {
+        rig.store = copy;
+        rig.run(ms(100));
+        assert_eq!(rig.map(), latest);
+    }
+}
+
+#[test]
+fn a_new_controller_takes_the_map_from_the_nodes() {
+    let (mut rig, backup) = after_backup();
+    let latest = rig.map();
+    for copy in [Some(backup), None] {
+        rig.store = copy;
+        rig.restart_controllers();
+        rig.run(ms(1000));
+        assert_eq!(rig.map(), latest);
+        assert!(rig.has_lease(1));
+    }
+}
+
+#[test]
+fn no_cluster_forms_while_one_node_has_a_map() {
+    let mut rig = Rig::of(6);
+    let cluster = rig.map().cluster;
+    rig.set(1..6, Killed);
+    (0..6).for_each(|_| rig.join());
+    rig.store = None;
+    rig.restart_controllers();
+    rig.run(ms(2000));
+    assert_eq!(rig.map().cluster, cluster);
+}
+
+#[test]
+fn an_evicted_owner_gets_no_lease_from_an_old_copy() {
+    let (mut rig, backup) = after_backup();
+    rig.nodes[0].log = MapLog::default();
+    rig.nodes[0].log.apply(Update::Whole(backup.clone())).unwrap();
+    rig.set([0], Running);
+    rig.set(1..8, Paused);
+    rig.store = Some(backup.clone());
+    rig.restart_controllers();
+    rig.run(ms(30_000));
+    assert!(!rig.has_lease(0));
+    assert_eq!(rig.map(), backup);
+}
+
+#[test]
+fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
+    let mut rig = Rig::of(8);
+    let backup = rig.map();
+    rig.seats[0].paused = true;
+    rig.add_controller();
+    rig.set([0], Killed);
+    rig.run(ms(2000));
+    let latest = rig.map();
+
+    rig.seats.pop();
+    rig.store = Some(backup);
+    rig.seats[0].paused = false;
+    rig.settle();
+    assert!(rig.map().descends_from(&latest));
+}
+
+/// Leaves the `ahead` nodes on a version that the store then loses and moves on from.
+fn fork(ahead: std::ops::Range<usize>) -> Rig {
+    let mut rig = Rig::of(8);
+    let backup = rig.map();
+    rig.seats[0].deaf_to.extend((0..8).filter(|node| !ahead.contains(node)));
+    rig.order(Order::Scrub);
+
+    let mut other = (*backup).clone();
+    let (from, to) = (backup.version(), Version(backup.version().0 + 1000));
+    let change = Change { from, to, ..Change::leading(&backup, &backup) };
+    other.apply(&change).unwrap();
+    rig.store = Some(other.into());
+    rig.restart_controllers();
+    rig
+}
+
+#[test]
+fn a_node_on_a_fork_gets_no_lease_and_is_replaced() {
+    let mut rig = fork(0..1);
+    let stranded = rig.nodes[0].version();
+    rig.settle();
+    assert_eq!((rig.lanes(0), rig.nodes[0].version()), (0, stranded));
+    assert!(!rig.has_lease(0) && rig.has_lease(1));
+    rig.until("it is told to restart", |rig| rig.nodes[0].rejection.is_some());
+}
+
+#[test]
+fn the_store_follows_a_fork_that_most_nodes_are_on() {
+    let mut rig = fork(0..8);
+    rig.settle();
+    assert_eq!(rig.map().settings.scrub_round, 1);
+    assert!((0..8).all(|node| rig.has_lease(node)));
+}
