@@ -1,5 +1,7 @@
 //! The node as one client's request sees it: whether it runs here, waits, or is turned away.
 
+use std::time::Duration;
+
 use cluster::{Instant, LaneId, Map, NodeId, Presence, Route, Vitals};
 use commands::{Host, Stop, Work};
 
@@ -7,6 +9,9 @@ use super::{Tally, Wait};
 use crate::lanes::{Condition, Denial, Lanes, Terms};
 use crate::peers::Peers;
 use crate::{Settings, vitals};
+
+/// How soon a write tries again when the links were full.
+const BACKOFF: Duration = Duration::from_millis(2);
 
 const NOT_FORMED: &str = "CLUSTERDOWN the cluster has not formed yet";
 const LOST: &str = "CLUSTERDOWN this key's stripe has lost more lanes than its parity covers: \
@@ -55,22 +60,18 @@ impl Attempt<'_, '_> {
     }
 
     fn deny(&mut self, lane: LaneId, denial: Denial, map: &Map) -> Stop {
-        let Premises { lanes, terms, .. } = &*self.premises;
-        let wait = Wait { lane, until: None };
-        match denial {
-            Denial::NotServing => self.redirect(lane, map),
-            Denial::Full => Stop::Refused(FULL),
-            Denial::Unprotected => Stop::Refused(UNPROTECTED),
-            Denial::Pending if map.stripe(lane.stripe).halted && !map.owner(lane).whole => {
-                Stop::Refused(LOST)
-            }
-            Denial::Pending => self.hold(wait, Stop::Refused(TOO_SLOW)),
-            Denial::Congested => {
-                let until =
-                    lanes.outwaits_until(lane, terms.now).or(Some(terms.now + super::BACKOFF));
-                self.hold(Wait { lane, until }, Stop::Refused(TOO_SLOW))
-            }
-        }
+        let now = self.premises.terms.now;
+        let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
+        let until = match denial {
+            Denial::NotServing => return self.redirect(lane, map),
+            Denial::Full => return Stop::Refused(FULL),
+            Denial::Unprotected => return Stop::Refused(UNPROTECTED),
+            Denial::Pending if is_stranded() => return Stop::Refused(LOST),
+            Denial::Pending => None,
+            Denial::Congested => self.premises.lanes.outwaits_until(lane, now),
+            Denial::Backlogged => Some(now + BACKOFF),
+        };
+        self.hold(Wait { lane, until }, Stop::Refused(TOO_SLOW))
     }
 
     /// Sends the client to the lane's owner, unless that is about to change.

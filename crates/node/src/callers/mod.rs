@@ -17,8 +17,6 @@ use crate::lanes::Condition;
 use crate::limits::Limits;
 use crate::{Action, ConnId, Ending, Settings};
 
-/// How soon a write that met congestion tries again, if nothing happens in its lane first.
-const BACKOFF: Duration = Duration::from_millis(2);
 /// How long a node that has woken waits for a lease or a map, rather than act on old news.
 const DAZE: Duration = Duration::from_millis(200);
 const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";

@@ -26,8 +26,10 @@ pub enum Denial {
     NotServing,
     /// Pages or room are on their way.
     Pending,
-    /// It is a write, and those must wait.
+    /// It is a write, and those must wait for the lane's followers or for a lease to end.
     Congested,
+    /// It is a write, and the node's links are full.
+    Backlogged,
     Full,
     /// It is a write, and the stripe is short of lanes.
     Unprotected,
@@ -168,9 +170,9 @@ impl DataLane {
         match self.access {
             Access::Halting | Access::Halted => return Err(Denial::Unprotected),
             Access::ReadOnly if wrote => return Err(Denial::Unprotected),
-            _ if outwaits || backlogged || transaction.is_congested() => {
-                return Err(Denial::Congested);
-            }
+            _ if outwaits || transaction.is_congested() => return Err(Denial::Congested),
+            _ if backlogged => return Err(Denial::Backlogged),
+
             Access::Open | Access::ReadOnly => {}
         }
         let position = transaction.commit();

@@ -52,6 +52,8 @@ struct Lane {
     /// The envelope of its messages, which names it and its stripe's epoch.
     envelope: Envelope,
     role: Role,
+    /// The nodes of its stripe, which hear of the next epoch even if it ends their tenure.
+    mates: Vec<NodeId>,
     standing: Standing,
     /// How many more lanes its stripe can lose.
     slack: u8,

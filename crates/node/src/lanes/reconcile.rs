@@ -47,8 +47,11 @@ impl Lanes {
             }
             return;
         };
-        let notice = Letter::Notice(view.stripe.epoch);
-        view.stripe.holders().for_each(|(_, mate)| _ = peers.send(mate.node, &notice));
+        let mates: Vec<NodeId> = view.stripe.holders().map(|(_, mate)| mate.node).collect();
+        let former = held.iter().flat_map(|lane| &lane.mates).filter(|node| !mates.contains(node));
+        for &mate in mates.iter().chain(former) {
+            peers.send(mate, &Letter::Notice(view.stripe.epoch));
+        }
 
         let from = Tenure::of(seat(place, holder));
         let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
@@ -80,7 +83,7 @@ impl Lanes {
             data.tenure = tenure();
         }
         let standing = if holder.whole { Standing::Whole } else { Standing::Unfinished };
-        let lane = Lane { envelope, role, standing, slack: view.slack(), is_stirred: false };
+        let lane = Lane { envelope, role, mates, standing, slack: view.slack(), is_stirred: false };
         self.table.insert(id, Box::new(lane));
     }
 }
