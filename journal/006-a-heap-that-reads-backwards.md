@@ -12,7 +12,8 @@ small delta. Holes are merged at once, and listed in 128 classes whose heads sha
 
 **Measured** with `cargo run --release -p stripewell-keyspace --example workloads -- 3500`, by changing the
 constants in `tend/compact.rs` and `heap/`. That is a 4 MB lane, as in a small cluster. Ratios are length over raw
-bytes; "moved" is compaction's share of all bytes sent to the parities.
+bytes; "moved" is compaction's share of all bytes sent to the parities. All but the last of the smaller choices below
+were measured before that one was made, which adds a point to "moved".
 
 | compaction | 100 B-4 KB rewritten: worst ratio | moved | then half deleted | drift of `002` |
 |---|---|---|---|---|
@@ -40,7 +41,7 @@ of them have gathered beneath it.
 | choice | result | the other way |
 |---|---|---|
 | holes under an eighth of the mean record (128 B at most) are not listed | 6.8 pages a write | 7.7, at the same worst ratio |
-| a record keeps its start only if its size changes by under a sixteenth | 1.040 and 2% moved at 60,000 keys | up to double or half: 1.057 and 22% |
+| a record keeps its start only if its size changes by under a sixteenth | 1.040 and 2% moved at 60,000 keys | whenever it fits, down to half: 1.057 and 22% |
 | a search reads up to four holes of a class | 1.040 at 60,000 keys | one hole: 1.045 |
 | the broom's hole is filled from below, like any other | 23% moved | from above, so as not to meet the block again: 22%. Not worth its code |
 

@@ -37,5 +37,5 @@ ten million keys took 6.5 s; fetching a bucket's trailers in one tight loop befo
 (two runs each, on a busy machine).
 
 **Cost.** Finding expired keys takes a lap of the whole lane, however few they are, and under 1.6% the lap is slow:
-five seconds at 3,500 keys, and a hundred at most. They are never shown meanwhile. A split reads the keys of one
+five seconds at 3,500 keys, and about a hundred at most. They are never shown meanwhile. A split reads the keys of one
 bucket, so on a lane that is being rebuilt one insert in fourteen may wait for twenty or so pages.

@@ -1,6 +1,6 @@
 //! Background work in the awkward cases.
 
-use stripewell_keyspace::{Backlog, Chores, Keyspace, Memory};
+use stripewell_keyspace::{Backlog, Chores, Entry, Keyspace, Kind, Memory};
 
 use crate::workload::{HOUR_MS, Lane, MIX, key};
 use crate::{LIFE, assert_settles_under};
@@ -91,9 +91,19 @@ fn the_index_grows_through_every_level_of_its_directory_and_back() {
 #[test]
 fn a_merge_that_runs_out_of_room_halfway_leaves_nothing_behind() {
     for keys in (100..2000).step_by(10) {
-        // No hole is large enough for an overflow piece, and the lane can grow by just one.
         let mut lane = Lane::loaded(keys, 1..=1, None);
         (0..keys).step_by(5).for_each(|number| lane.remove(number));
+
+        // Records as large as an overflow piece take every hole that would fit one. Then the lane
+        // may grow by just one more.
+        lane.memory.limit = Some(lane.memory.length());
+        let entry = Entry { kind: Kind::String, expires_at_ms: None, value: &[1; 22] };
+        for number in (2..keys).step_by(5) {
+            match Keyspace::new(&mut lane.memory, 7, lane.now_ms).put(&key(number), entry) {
+                Ok(()) => lane.memory.commit(),
+                Err(_) => lane.memory.roll_back(),
+            }
+        }
         lane.memory.limit = Some(lane.memory.length() + 60);
         lane.tick();
         lane.request(|keyspace| keyspace.check());
