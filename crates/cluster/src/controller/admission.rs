@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::Controller;
 use super::roster::{Contact, Footing};
-use super::{Controller, Mandate, Session};
 use crate::plan::Standing;
-use crate::{Map, NodeId, Profile};
+use crate::{NodeId, Profile};
 
 /// A node that has just called has this long to show what it is. Two that beat from one address for
 /// this long are not one node restarting.
@@ -63,40 +63,24 @@ impl Controller {
     /// Sees to the nodes that are not members.
     pub(super) fn review_callers(&mut self) {
         self.roster.forget_departed(self.ledger.map().map(Arc::as_ref), self.now);
-        let Some(map) = self.map().cloned() else { return };
         if !self.applicants().is_empty() {
             self.agenda.plan_soon(self.pace());
         }
-        let unwelcome = self
-            .outsiders()
-            .filter_map(|(_, it)| Some((it.line?.session, self.objection(it, &map)?)));
-        for (session, reason) in unwelcome.collect::<Vec<(Session, String)>>() {
-            self.reject(session, reason);
+        let doubles = self.outsiders().filter(|(_, contact)| self.is_double(contact));
+        let doubles =
+            doubles.filter_map(|(_, it)| Some((it.line?.session, it.profile.peer_address.clone())));
+        for (session, address) in doubles.collect::<Vec<_>>() {
+            self.reject(
+                session,
+                format!("another node has the address {address}: set --peer-advertise"),
+            );
         }
     }
 
-    /// Why a node will never be able to join. That ends its process, so a node that may have the
-    /// only copy of anything is left alone.
-    fn objection(&self, contact: &Contact, map: &Map) -> Option<String> {
-        let address = &contact.profile.peer_address;
-        match contact.footing(Some(map)) {
-            _ if self.now - contact.steady_since < GRACE => None,
-            Footing::Blank => {
-                let occupant = self.roster.contacts.get(&self.occupant(&contact.profile)?)?;
-                (occupant.spoke_at >= contact.steady_since + GRACE).then(|| {
-                    format!("another node has the address {address}: set --peer-advertise")
-                })
-            }
-            Footing::Forked => {
-                let is_replaced = contact.claim.is_some_and(|(cluster, _)| cluster == map.cluster)
-                    && self.mandate == Mandate::Given
-                    && !self.detector.has_forked_holder()
-                    && map.stripes.iter().all(|stripe| !stripe.halted);
-                is_replaced.then(|| {
-                    format!("the map at {address} was lost from the store, and its lanes have been rebuilt: restart the node")
-                })
-            }
-            Footing::Ours(_) | Footing::Ahead(_) => None,
-        }
+    /// Whether the node has nothing to lose, and an address at which a member goes on beating.
+    fn is_double(&self, contact: &Contact) -> bool {
+        let occupant = self.occupant(&contact.profile).and_then(|it| self.roster.contacts.get(&it));
+        contact.claim.is_none()
+            && occupant.is_some_and(|it| it.spoke_at >= contact.steady_since + GRACE)
     }
 }

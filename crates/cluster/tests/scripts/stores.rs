@@ -104,7 +104,7 @@ fn a_node_on_a_fork_gets_no_lease_and_is_replaced() {
     rig.settle();
     assert_eq!((rig.lanes(0), rig.nodes[0].version()), (0, stranded));
     assert!(!rig.has_lease(0) && rig.has_lease(1));
-    rig.until("it is told to restart", |rig| rig.nodes[0].rejection.is_some());
+    assert!(rig.status().warnings[0].starts_with("n0:7000 has the map of another"));
 }
 
 #[test]
