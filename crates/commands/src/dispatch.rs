@@ -111,6 +111,7 @@ fn conclude(context: &mut Context<'_>, outcome: Outcome, start: usize, consumed:
             Failure::Excess(error) => context.reply.error(error),
             Failure::Halt(_) => unreachable!("a halt ends with its transaction"),
         }
+        context.session().sweep = None;
         context.shared.errors += 1;
     }
     context.shared.requests += 1;

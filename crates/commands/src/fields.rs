@@ -22,13 +22,43 @@ pub fn find<'a>(packed: &'a [u8], field: &[u8]) -> Option<&'a [u8]> {
     unpack(packed).find(|pair| pair.0 == field).map(|pair| pair.1)
 }
 
+/// A packed hash with one field set. Unlike [`Fields`], it copies the others without unpacking them.
+pub fn with_field(packed: &[u8], field: &[u8], value: &[u8]) -> Vec<u8> {
+    let (mut out, mut rest) =
+        (Vec::with_capacity(packed.len() + field.len() + value.len() + 8), packed);
+    loop {
+        if rest.is_empty() {
+            out.extend_from_slice(packed);
+            put(&mut out, field);
+            break;
+        }
+        let (found, value_start) = (take(&mut rest) == field, packed.len() - rest.len());
+        take(&mut rest);
+        if found {
+            out.extend_from_slice(&packed[..value_start]);
+            break;
+        }
+    }
+    put(&mut out, value);
+    out.extend_from_slice(rest);
+    out
+}
+
+#[inline]
 fn take<'a>(packed: &mut &'a [u8]) -> &'a [u8] {
-    let last = packed.iter().position(|byte| *byte < 0x80).expect("a packed hash is well formed");
-    let (header, rest) = packed.split_at(last + 1);
-    let length = header.iter().rev().fold(0, |sum, byte| sum << 7 | usize::from(byte & 0x7f));
+    let (length, rest) = match **packed {
+        [length @ ..0x80, ref rest @ ..] => (usize::from(length), rest),
+        _ => long_length(packed),
+    };
     let item;
     (item, *packed) = rest.split_at(length);
     item
+}
+
+fn long_length(packed: &[u8]) -> (usize, &[u8]) {
+    let last = packed.iter().position(|byte| *byte < 0x80).expect("a packed hash is well formed");
+    let (header, rest) = packed.split_at(last + 1);
+    (header.iter().rev().fold(0, |sum, byte| sum << 7 | usize::from(byte & 0x7f)), rest)
 }
 
 fn put(packed: &mut Vec<u8>, item: &[u8]) {

@@ -5,7 +5,7 @@ use resp::{Args, Protocol, parse_integer};
 
 use super::sweeps::{ScanOptions, parse_cursor};
 use crate::failure::{NOT_FLOAT, OVERFLOW, Outcome, SYNTAX, fail, wrong_arity};
-use crate::fields::{Fields, find, unpack};
+use crate::fields::{Fields, find, unpack, with_field};
 use crate::long_double::LongDouble;
 use crate::table::Flag::{Fast, Grows, Read, Write};
 use crate::table::{Command, data};
@@ -59,12 +59,6 @@ fn rewrite(
     }
 }
 
-fn with_field(packed: &[u8], field: &[u8], value: &[u8]) -> Vec<u8> {
-    let mut fields = Fields::open(packed, 1);
-    fields.set(field, value);
-    fields.pack()
-}
-
 fn hset(txn: &mut Txn, args: Args) -> Outcome {
     txn.reply.count(set_fields(&mut txn.keys, args, "hset")?);
     Ok(())
@@ -82,6 +76,10 @@ fn set_fields(keys: &mut Keys, args: Args, command: &str) -> Outcome<usize> {
     }
     let (pairs, mut added) = (args.skip(2).pairs(), 0);
     rewrite(keys, &args[1], |packed| {
+        if pairs.len() == 1 {
+            added = find(packed, &args[2]).is_none().into();
+            return Ok(Some(with_field(packed, &args[2], &args[3])));
+        }
         let mut fields = Fields::open(packed, pairs.len());
         added = pairs.filter(|(field, value)| fields.set(field, value)).count();
         Ok(Some(fields.pack()))

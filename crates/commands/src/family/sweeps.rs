@@ -20,8 +20,7 @@ use crate::txn::check_handled;
 use crate::word::Word;
 use crate::{Stop, slot_of};
 
-const FLUSHES: &str =
-    "Empties this node's lanes one by one. If it fails midway, it says `UNCERTAIN`.";
+const FLUSHES: &str = "Empties this node's lanes one by one. If it fails midway, it says `UNCERTAIN`. A lane that moves away first is not emptied.";
 const EVERYWHERE: &[&str] = &["request_policy:all_shards", "response_policy:all_succeeded"];
 
 pub const COMMANDS: &[Command] = &[

@@ -14,7 +14,7 @@ use crate::failure::{Failure, Outcome, fail};
 use crate::txn::Txn;
 
 const CHUNK_NAME: &str = "@user_script";
-const INSTRUCTIONS_PER_CHECK: u32 = 50;
+const INSTRUCTIONS_PER_CHECK: u32 = 25;
 /// All that Lua says of a refused allocation. It calls no error handler.
 const NO_MEMORY: &str = "not enough memory";
 

@@ -35,6 +35,14 @@ for _, name in ipairs { "find", "match", "gmatch", "gsub" } do
   end
 end
 
+for _, name in ipairs { "upper", "lower", "reverse" } do
+  local unguarded = string[name]
+  string[name] = function(text)
+    if type(text) == "string" and #text > 256 then spend(#text) end
+    return unguarded(text)
+  end
+end
+
 function string.rep(text, count)
   check_index(count)
   if text == "" then return "" end
