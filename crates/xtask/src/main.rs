@@ -28,6 +28,12 @@ enum Chore {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Run whole simulated clusters from seeds, under faults, or replay one
+    #[command(disable_help_flag = true)]
+    Sim {
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -43,6 +49,7 @@ fn run(chore: Chore) -> anyhow::Result<()> {
         Chore::Lint => lint(),
         Chore::Install => install(),
         Chore::Measure { words } => measure(&words),
+        Chore::Sim { words } => simulate(&words),
     }
 }
 
@@ -70,5 +77,13 @@ fn measure(words: &[String]) -> anyhow::Result<()> {
     install::programs_named(&["redis-server"])?;
     let run = ["run", "--quiet", "--package", "stripewell-measure", "--"];
     ensure!(Command::new("cargo").args(run).args(words).status()?.success(), "measuring failed");
+    Ok(())
+}
+
+/// In the dev profile, which is optimised and has the probes.
+fn simulate(words: &[String]) -> anyhow::Result<()> {
+    let mut command = Command::new("cargo");
+    let status = command.args(["run", "--package", "stripewell-sim", "--"]).args(words).status()?;
+    ensure!(status.success(), "the simulation failed");
     Ok(())
 }

@@ -14,6 +14,8 @@ pub struct LaneView<'a> {
     pub incarnation: Version,
     /// Its bytes. All beyond them are zero.
     pub bytes: &'a [u8],
+    /// Whether it has every page and, if it is a data lane, has been taken over.
+    pub whole: bool,
     /// Whether it has every page, and no unsaved delta.
     pub at_rest: bool,
 }
@@ -83,7 +85,13 @@ impl Lanes {
                 Role::Parity(parity) => (parity.bytes(), parity.is_at_rest()),
                 Role::Data(data) => (data.owner.bytes(), data.owner.is_at_rest()),
             };
-            LaneView { lane: id, incarnation: lane.incarnation(), bytes, at_rest }
+            LaneView {
+                lane: id,
+                incarnation: lane.incarnation(),
+                bytes,
+                whole: lane.is_whole(),
+                at_rest,
+            }
         });
         views.collect()
     }

@@ -1,0 +1,125 @@
+//! Follows the map, knowing which nodes truly live, and so which losses are excused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cluster::{Holder, LaneId, Map, NodeId, Stripe, StripeId, Version};
+use node::Node;
+
+use super::Violation;
+use crate::fleet::Fleet;
+use crate::process::Commit;
+use crate::site::Seat;
+use crate::time::Time;
+
+#[derive(Default)]
+pub struct Ledger {
+    /// The last map that was written to the store, whatever became of the store since.
+    pub map: Option<Arc<Map>>,
+    /// Until then, no living node has been silent for long enough to cost a stripe its last slack.
+    pub slack_kept_until: Time,
+    /// Stripes that have truly had more than m failures at once.
+    doomed: BTreeSet<StripeId>,
+    versions: BTreeMap<Seat, (NodeId, Version)>,
+}
+
+impl Ledger {
+    pub fn is_doomed(&self, stripe: StripeId) -> bool {
+        self.doomed.contains(&stripe)
+    }
+
+    /// Whether every stripe that can be rebuilt now could still be without the node at `seat`.
+    pub fn can_spare(&self, seat: Seat, fleet: &Fleet) -> bool {
+        let Some(map) = &self.map else { return false };
+        let remains = |holder: &Holder| fleet.seat_of(holder.node).is_some_and(|at| at != seat);
+        map.each_stripe().all(|(id, stripe)| {
+            self.is_doomed(id) || whole(stripe).filter(remains).count() >= usize::from(map.code.k)
+        })
+    }
+
+    /// Notes the stripes that deaths have doomed. Evictions alone are no excuse: a map with under
+    /// k whole lanes is the controller's doing.
+    pub fn count_deaths(&mut self, fleet: &Fleet) {
+        let Some(map) = &self.map else { return };
+        let k = usize::from(map.code.k);
+        for (id, stripe) in map.each_stripe() {
+            let living = whole(stripe).filter(|holder| fleet.seat_of(holder.node).is_some());
+            if living.count() < k && whole(stripe).count() >= k && self.doomed.insert(id) {
+                tracing::info!("stripe {id} has had more than m failures");
+            }
+        }
+    }
+
+    /// Judges a change of the map, and gives the lanes whose loss it accepted.
+    pub fn record(
+        &mut self,
+        commit: &Commit,
+        fleet: &Fleet,
+        now: Time,
+    ) -> Result<Vec<LaneId>, Violation> {
+        let mut forfeits = Vec::new();
+        let after = &commit.after;
+        // A swap that puts a restored store right repeats changes that were judged at the time.
+        let before = self.map.replace(after.clone()).filter(|known| after.descends_from(known));
+        for (id, old) in before.iter().flat_map(|before| before.each_stripe()) {
+            let emptied = self.emptied(id, old, after, fleet)?;
+            if !emptied.is_empty() {
+                self.doomed.remove(&id);
+            } else if now < self.slack_kept_until {
+                check_slack(id, old, after, fleet)?;
+            }
+            forfeits.extend(emptied);
+        }
+        self.count_deaths(fleet);
+        Ok(forfeits)
+    }
+
+    /// Checks that a node's map only ever moves forward.
+    pub fn follow(&mut self, seat: Seat, node: &Node) -> Result<(), Violation> {
+        let Some(map) = node.map() else { return Ok(()) };
+        match self.versions.insert(seat, (node.id(), map.version())) {
+            Some((id, last)) if id == node.id() && !map.history.includes(last) => {
+                Err(Violation::WentBackwards(seat))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The data lanes of a stripe that start again empty in `after`.
+    fn emptied(
+        &self,
+        id: StripeId,
+        old: &Stripe,
+        after: &Map,
+        fleet: &Fleet,
+    ) -> Result<Vec<LaneId>, Violation> {
+        let data = old.placed().take(after.code.k.into());
+        data.map(|(place, former)| (LaneId { stripe: id, place }, former))
+            .filter(|&(lane, former)| {
+                let heir = after.owner(lane);
+                heir != former && heir.whole && heir.incarnation == after.version()
+            })
+            .map(|(lane, former)| {
+                let intact = former.whole && fleet.seat_of(former.node).is_some();
+                if self.is_doomed(id) && !intact { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
+            })
+            .collect()
+    }
+}
+
+fn check_slack(id: StripeId, old: &Stripe, after: &Map, fleet: &Fleet) -> Result<(), Violation> {
+    let new = after.stripe(id);
+    if whole(new).count() > usize::from(after.code.k) {
+        return Ok(());
+    }
+    let stays_whole = |place: u8| new.places[usize::from(place)].is_some_and(|heir| heir.whole);
+    let mut evicted = old.placed().filter(|(place, holder)| holder.whole && !stays_whole(*place));
+    match evicted.find_map(|(_, holder)| fleet.seat_of(holder.node)) {
+        Some(seat) => Err(Violation::SlackSpent(seat, id)),
+        None => Ok(()),
+    }
+}
+
+fn whole(stripe: &Stripe) -> impl Iterator<Item = Holder> {
+    stripe.placed().map(|(_, holder)| holder).filter(|holder| holder.whole)
+}

@@ -1,0 +1,272 @@
+//! Looks for one order of a key's calls that explains every answer.
+//!
+//! This is Wing and Gong's search, with Lowe's memory of the states already tried. A call that was
+//! refused is left out, so an answer that shows its effect has no explanation. A call of unknown
+//! fate may take effect at any time after it was made, or never.
+
+use std::fmt;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use super::model::{Answer, Op, Record};
+use crate::time::Time;
+
+/// One request, and what came of it.
+#[derive(Clone)]
+pub struct Call {
+    pub op: Op,
+    /// The calls of one connection take effect in order.
+    pub connection: usize,
+    pub made: Time,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fate {
+    Pending,
+    Answered(Answer, Time),
+    /// It was not applied, for this reason.
+    Refused(String),
+    Unknown,
+}
+
+struct Answered<'a> {
+    call: &'a Call,
+    answer: &'a Answer,
+    returned: Time,
+    /// The last answered call of its connection.
+    follows: Option<usize>,
+}
+
+/// A start of an order.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct Prefix {
+    /// The answered calls before this one are in it, but for those `skipped`.
+    next: usize,
+    skipped: Vec<usize>,
+    /// A bit for each unknown call that is in it.
+    guessed: u64,
+    record: Option<Record>,
+}
+
+struct Search<'a> {
+    answered: Vec<Answered<'a>>,
+    unknown: Vec<&'a Call>,
+    /// How far any wall clock may be from the truth.
+    skew: Duration,
+}
+
+/// Checks `calls`, which are in the order in which they were made. If no order explains them,
+/// gives the call that the best attempt could not get past.
+pub fn linearize(calls: &[Call], skew: Duration) -> Result<(), &Call> {
+    let search = Search::new(calls, skew);
+    let mut tried = FxHashSet::default();
+    let mut stack = vec![Prefix::default()];
+    let mut furthest = 0;
+    while let Some(prefix) = stack.pop() {
+        let ready = search.ready(&prefix);
+        let Some(&urgent) = ready.first() else { return Ok(()) };
+        if search.answered[urgent].returned > search.answered[furthest].returned {
+            furthest = urgent;
+        }
+        if tried.insert(prefix.clone()) {
+            search.extend(&prefix, &ready, &mut stack);
+        }
+    }
+    Err(search.answered[furthest].call)
+}
+
+impl<'a> Search<'a> {
+    fn new(calls: &'a [Call], skew: Duration) -> Self {
+        let (mut answered, mut unknown) = (Vec::<Answered<'_>>::new(), Vec::new());
+        for call in calls {
+            match &call.fate {
+                Fate::Answered(answer, returned) => {
+                    let follows =
+                        answered.iter().rposition(|a| a.call.connection == call.connection);
+                    answered.push(Answered { call, answer, returned: *returned, follows });
+                }
+                Fate::Pending | Fate::Unknown if call.op != Op::Get => unknown.push(call),
+                _ => {}
+            }
+        }
+        assert!(unknown.len() <= 64, "clients leave a key alone once much about it is unknown");
+        Self { answered, unknown, skew }
+    }
+
+    /// The calls that were made before any outside `prefix` returned, the first to return first.
+    fn ready(&self, prefix: &Prefix) -> Vec<usize> {
+        let mut ready = Vec::new();
+        let mut horizon = Time::MAX;
+        for index in prefix.skipped.iter().copied().chain(prefix.next..self.answered.len()) {
+            if self.answered[index].call.made > horizon {
+                break;
+            }
+            horizon = horizon.min(self.answered[index].returned);
+            ready.push(index);
+        }
+        ready.sort_by_key(|&index| self.answered[index].returned);
+        ready
+    }
+
+    /// Pushes each way to go on from `prefix`, the likeliest last.
+    fn extend(&self, prefix: &Prefix, ready: &[usize], stack: &mut Vec<Prefix>) {
+        // A read that fits now can only be harder to fit later.
+        let is_read = |&&i: &&usize| self.answered[i].call.op.only_read(self.answered[i].answer);
+        if let Some(longer) = ready.iter().filter(is_read).find_map(|&i| self.with(prefix, i)) {
+            return stack.push(longer);
+        }
+        let horizon = self.answered[ready[0]].returned;
+        for (bit, call) in self.unknown.iter().enumerate() {
+            if prefix.guessed & (1 << bit) == 0 && call.made <= horizon {
+                let Some((record, _)) = self.run(call, prefix) else { continue };
+                if record != prefix.record {
+                    let guessed = prefix.guessed | (1 << bit);
+                    stack.push(Prefix { guessed, record, ..prefix.clone() });
+                }
+            }
+        }
+        if prefix.expires().is_some_and(|expires| expires <= horizon + self.skew) {
+            stack.push(Prefix { record: None, ..prefix.clone() });
+        }
+        stack.extend(ready.iter().rev().filter_map(|&index| self.with(prefix, index)));
+    }
+
+    /// `prefix` and then an answered call, if that would give its answer.
+    fn with(&self, prefix: &Prefix, index: usize) -> Option<Prefix> {
+        let Answered { call, answer, follows, .. } = self.answered[index];
+        if follows.is_some_and(|first| first >= prefix.next || prefix.skipped.contains(&first)) {
+            return None;
+        }
+        let (record, _) = self.run(call, prefix).filter(|(_, given)| given == answer)?;
+        let outside = prefix.skipped.iter().copied().chain(prefix.next..index);
+        let skipped = outside.filter(|&other| other != index).collect();
+        Some(Prefix { next: prefix.next.max(index + 1), skipped, guessed: prefix.guessed, record })
+    }
+
+    /// Runs `call` after `prefix`, unless the key must expire first by every clock.
+    fn run(&self, call: &Call, prefix: &Prefix) -> Option<(Option<Record>, Answer)> {
+        if prefix.expires().is_some_and(|expires| expires + self.skew < call.made) {
+            return None;
+        }
+        let mut record = prefix.record.clone();
+        let answer = call.op.apply(&mut record);
+        Some((record, answer))
+    }
+}
+
+impl Prefix {
+    fn expires(&self) -> Option<Time> {
+        self.record.as_ref()?.expires
+    }
+}
+
+impl fmt::Debug for Call {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { op, connection, made, fate } = self;
+        write!(out, "{:10.6} #{connection} {op:?} -> ", made.as_secs_f64())?;
+        match fate {
+            Fate::Answered(answer, at) => write!(out, "{answer:?} at {:.6}", at.as_secs_f64()),
+            other => other.fmt(out),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checks::model::Value;
+    use crate::dice::Dice;
+    use crate::time::millis;
+
+    fn value(name: u8) -> Value {
+        vec![name].into()
+    }
+
+    fn call(op: Op, made: u64, fate: Fate) -> Call {
+        Call { op, connection: made as usize, made: millis(made), fate }
+    }
+
+    fn set(name: u8, made: u64, returned: u64) -> Call {
+        call(Op::Set(value(name), None), made, Fate::Answered(Answer::Did(true), millis(returned)))
+    }
+
+    fn get(name: Option<u8>, made: u64, returned: u64) -> Call {
+        call(Op::Get, made, Fate::Answered(Answer::Value(name.map(value)), millis(returned)))
+    }
+
+    fn holds(calls: &[Call]) -> bool {
+        linearize(calls, millis(5)).is_ok()
+    }
+
+    #[test]
+    fn a_read_sees_the_latest_or_a_concurrent_write_and_nothing_older() {
+        assert!(holds(&[set(1, 0, 1), set(2, 2, 9), get(Some(1), 3, 4), get(Some(2), 5, 6)]));
+        assert!(!holds(&[set(1, 0, 1), set(2, 2, 9), get(Some(2), 3, 4), get(Some(1), 5, 6)]));
+        assert!(!holds(&[set(1, 0, 1), get(None, 2, 3)]));
+    }
+
+    #[test]
+    fn an_unknown_write_lands_late_or_never_and_a_refused_one_never() {
+        let write = |fate| call(Op::Set(value(1), None), 0, fate);
+        assert!(holds(&[write(Fate::Unknown), get(None, 1, 2), get(Some(1), 3, 4)]));
+        assert!(!holds(&[write(Fate::Unknown), get(Some(1), 1, 2), get(None, 3, 4)]));
+        assert!(!holds(&[write(Fate::Refused("OOM".into())), get(Some(1), 1, 2)]));
+    }
+
+    #[test]
+    fn a_key_expires_on_time_and_never_comes_back() {
+        let mortal = Call { op: Op::Set(value(1), Some(millis(20))), ..set(1, 0, 1) };
+        assert!(holds(&[mortal.clone(), get(Some(1), 22, 23), get(None, 24, 25)]));
+        assert!(!holds(&[mortal.clone(), get(None, 17, 18), get(Some(1), 19, 20)]));
+        assert!(!holds(&[mortal.clone(), get(None, 2, 3)]));
+        assert!(!holds(&[mortal, get(Some(1), 30, 31)]));
+    }
+
+    #[test]
+    fn the_calls_of_a_connection_keep_their_order() {
+        assert!(holds(&[set(1, 0, 5), get(None, 1, 6)]));
+        assert!(!holds(&[set(1, 0, 5), Call { connection: 0, ..get(None, 1, 6) }]));
+    }
+
+    /// Tries every order.
+    fn holds_naively(calls: &[Call], record: &Option<Record>) -> bool {
+        let returned = |call: &Call| match call.fate {
+            Fate::Answered(_, at) => at,
+            _ => Time::MAX,
+        };
+        calls.iter().all(|call| call.fate == Fate::Unknown)
+            || (0..calls.len()).any(|first| {
+                let (mut rest, mut record) = (calls.to_vec(), record.clone());
+                let call = rest.remove(first);
+                let given = call.op.apply(&mut record);
+                !matches!(&call.fate, Fate::Answered(answer, _) if *answer != given)
+                    && rest.iter().all(|other| returned(other) >= call.made)
+                    && holds_naively(&rest, &record)
+            })
+    }
+
+    #[test]
+    fn the_search_agrees_with_trying_every_order() {
+        let mut dice = Dice::new(1);
+        let mut verdicts = [0; 2];
+        for _ in 0..5000 {
+            let random_call = |made| {
+                let (name, returned) = (dice.pick(&[1, 2]), made + dice.pick(&[0, 1, 4]));
+                let did = Fate::Answered(Answer::Did(dice.chance(0.5)), millis(returned));
+                match dice.between(0, 5) {
+                    0 => set(name, made, returned),
+                    1 => call(Op::Set(value(name), None), made, Fate::Unknown),
+                    2 => call(Op::Delete, made, did),
+                    3 => call(Op::SetIf(Some(value(name)), value(3 - name)), made, did),
+                    _ => get(dice.pick(&[None, Some(name)]), made, returned),
+                }
+            };
+            let calls: Vec<Call> = (0..6).map(random_call).collect();
+            assert_eq!(holds(&calls), holds_naively(&calls, &None), "{calls:#?}");
+            verdicts[usize::from(holds(&calls))] += 1;
+        }
+        assert!(verdicts.iter().all(|&count| count > 500), "{verdicts:?}");
+    }
+}

@@ -1,0 +1,46 @@
+//! What must hold, and how it is judged.
+
+mod ledger;
+mod linearizable;
+mod model;
+mod rest;
+
+use cluster::{LaneId, StripeId};
+pub use ledger::Ledger;
+pub use linearizable::{Call, Fate, linearize};
+pub use model::{Answer, ITEM_BYTES, Op, Purse, Value, traded, treasure};
+pub use rest::{check_parity, lanes_at_rest, mended};
+
+use crate::site::Seat;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// A write was lost or came back, or an answer was stale or made up.
+    #[error("not linearizable: {0}")]
+    NotLinearizable(String),
+    /// A reply that its request could never get. This covers torn transactions and lost items.
+    #[error("senseless reply: {0:?} said {1}")]
+    Nonsense(Seat, String),
+    /// At rest, a parity lane is not the code of the data lanes.
+    #[error("torn stripe: lane {0} is wrong at byte {1}")]
+    Torn(LaneId, usize),
+    /// A page was found damaged although no bit was flipped, so a checksum hid a bug.
+    #[error("damage without a cause: {0}")]
+    Damaged(String),
+    /// A node that was only briefly silent was evicted from a stripe that could not spare it.
+    #[error("last slack spent: {0:?} was evicted from stripe {1}")]
+    SlackSpent(Seat, StripeId),
+    /// A lane was emptied although it could have been kept or rebuilt.
+    #[error("lane given up: {0}")]
+    GivenUp(LaneId),
+    /// A node took a map that does not descend from its last.
+    #[error("map went backwards: at {0:?}")]
+    WentBackwards(Seat),
+    /// With every fault over, something still did not happen.
+    #[error("stuck: {0}")]
+    Stuck(String),
+    /// An assertion failed.
+    #[error("panic: {0}")]
+    Panic(String),
+}

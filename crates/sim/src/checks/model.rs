@@ -1,0 +1,162 @@
+//! What one key would do on a single, faultless server.
+
+use std::fmt;
+use std::rc::Rc;
+
+use crate::time::Time;
+
+/// Parts the two purses of a vault, whose value is both at once.
+pub const DIVIDER: u8 = b'|';
+/// The length of an item in a vault.
+pub const ITEM_BYTES: usize = 12;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Value(pub Rc<[u8]>);
+
+/// A value, and when a perfect clock would expire it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Record {
+    pub value: Value,
+    pub expires: Option<Time>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Op {
+    Get,
+    Set(Value, Option<Time>),
+    /// Sets, and gives the former value.
+    Swap(Value),
+    /// Sets, and tells whether the key is new.
+    Put(Value),
+    /// Sets the second, if the key holds the first.
+    SetIf(Option<Value>, Value),
+    Delete,
+    Append(Value),
+    Add(i64),
+    ExpireAt(Time),
+    Persist,
+    /// Moves the first item of one purse of a vault to the end of the other, and gives both.
+    Trade(Purse),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Purse {
+    Left,
+    Right,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Answer {
+    Value(Option<Value>),
+    Number(i64),
+    /// Whether it did what it might not have.
+    Did(bool),
+}
+
+impl Op {
+    /// Runs it on `record`.
+    pub fn apply(&self, record: &mut Option<Record>) -> Answer {
+        let former = record.as_ref().map(|record| record.value.clone());
+        let expires = record.as_ref().and_then(|record| record.expires);
+        let mut store = |value: &Value, expires| {
+            *record = Some(Record { value: value.clone(), expires });
+            true
+        };
+        match self {
+            Self::Get => Answer::Value(former),
+            Self::Set(value, expires) => Answer::Did(store(value, *expires)),
+            Self::Swap(value) => {
+                store(value, None);
+                Answer::Value(former)
+            }
+            Self::Put(value) => Answer::Did(store(value, None) && former.is_none()),
+            Self::SetIf(expected, value) => Answer::Did(*expected == former && store(value, None)),
+            Self::Delete => Answer::Did(record.take().is_some()),
+            Self::Append(suffix) => {
+                let value =
+                    Value::from([former.as_ref().map_or(&[][..], |v| &v.0), &suffix.0].concat());
+                store(&value, expires);
+                Answer::Number(value.0.len() as i64)
+            }
+            Self::Add(amount) => {
+                let sum = former.map_or(0, |value| value.number()) + amount;
+                store(&sum.to_string().into_bytes().into(), expires);
+                Answer::Number(sum)
+            }
+            Self::ExpireAt(time) => Answer::Did(former.is_some_and(|v| store(&v, Some(*time)))),
+            Self::Persist => Answer::Did(expires.and(former).is_some_and(|v| store(&v, None))),
+            Self::Trade(from) => {
+                let value = traded(former.as_ref(), *from);
+                store(&value, None);
+                Answer::Value(Some(value))
+            }
+        }
+    }
+
+    /// Whether giving `answer` shows that it changed nothing.
+    pub fn only_read(&self, answer: &Answer) -> bool {
+        match self {
+            Self::Get => true,
+            Self::Put(_) => false,
+            _ => *answer == Answer::Did(false),
+        }
+    }
+}
+
+/// Every item there is. A vault that does not exist yet has them all in its left purse.
+pub fn treasure() -> Vec<u8> {
+    (b'A'..=b'H').flat_map(|item| [item; ITEM_BYTES]).collect()
+}
+
+/// A vault after an item has left the purse `from`, if it had one.
+pub fn traded(vault: Option<&Value>, from: Purse) -> Value {
+    let (mut left, mut right) = vault.map_or((treasure(), Vec::new()), |vault| {
+        let (left, right) = vault.purses();
+        (left.to_vec(), right.to_vec())
+    });
+    let (source, target) = match from {
+        Purse::Left => (&mut left, &mut right),
+        Purse::Right => (&mut right, &mut left),
+    };
+    target.extend(source.drain(..ITEM_BYTES.min(source.len())));
+    Value::vault(&left, &right)
+}
+
+impl Value {
+    pub fn vault(left: &[u8], right: &[u8]) -> Self {
+        [left, &[DIVIDER], right].concat().into()
+    }
+
+    pub fn purses(&self) -> (&[u8], &[u8]) {
+        let divider = self.0.iter().position(|&byte| byte == DIVIDER).expect("it is a vault");
+        (&self.0[..divider], &self.0[divider + 1..])
+    }
+
+    fn number(&self) -> i64 {
+        String::from_utf8_lossy(&self.0).parse().expect("a counter is only ever added to")
+    }
+}
+
+impl From<Vec<u8>> for Value {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self(bytes.into())
+    }
+}
+
+impl fmt::Debug for Value {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &*self.0 {
+            short if short.len() <= 16 => write!(out, "{}", short.escape_ascii()),
+            vault if vault.contains(&DIVIDER) => {
+                let mut items = vault.to_vec();
+                items.dedup();
+                write!(out, "{}", items.escape_ascii())
+            }
+            long => {
+                let (head, tail) =
+                    (long[..6].escape_ascii(), long[long.len() - 4..].escape_ascii());
+                write!(out, "{head}..{tail}[{}]", long.len())
+            }
+        }
+    }
+}

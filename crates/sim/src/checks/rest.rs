@@ -1,0 +1,104 @@
+//! What a cluster must look like once it has been left in peace.
+
+use std::collections::BTreeMap;
+
+use cluster::{LaneId, Map, Member, Presence, Stripe, StripeId};
+
+use super::{Ledger, Violation};
+use crate::fleet::Fleet;
+
+/// Whether repair has gone as far as it can. If not, says what is left.
+pub fn mended(map: &Map, fleet: &Fleet, ledger: &Ledger) -> Result<(), String> {
+    for (seat, node) in fleet.living() {
+        if node.map().map(Map::version) != Some(map.version()) {
+            return Err(format!("{seat:?} lacks the map"));
+        }
+        if map.members.get(&node.id()).is_none_or(|member| member.presence != Presence::Up) {
+            return Err(format!("{seat:?} lives, but is not up in the map"));
+        }
+    }
+    for (id, member) in &map.members {
+        if member.presence == Presence::Up && fleet.seat_of(*id).is_none() {
+            return Err(format!("{} is dead, but up in the map", member.profile.client_address));
+        }
+    }
+    map.each_stripe().try_for_each(|(id, stripe)| {
+        let flaw = stripe_flaw(id, stripe, map, fleet, ledger);
+        flaw.map_or(Ok(()), |flaw| Err(format!("stripe {id} {flaw}")))
+    })
+}
+
+fn stripe_flaw(
+    id: StripeId,
+    stripe: &Stripe,
+    map: &Map,
+    fleet: &Fleet,
+    ledger: &Ledger,
+) -> Option<&'static str> {
+    let any = |test: &dyn Fn(cluster::Holder) -> bool| stripe.placed().any(|(_, h)| test(h));
+    let short = stripe.places.contains(&None) || any(&|holder| holder.stand_in);
+    let draining = any(&|holder| map.members[&holder.node].draining);
+    let spare = map.members.values().any(|member| is_spare(member, stripe, map));
+    if stripe.halted {
+        (!ledger.is_doomed(id)).then_some("is halted, though it lost at most m lanes")
+    } else if any(&|holder| fleet.seat_of(holder.node).is_none()) {
+        Some("has a dead holder")
+    } else if any(&|holder| !holder.whole) {
+        Some("has a lane that is not whole")
+    } else if stripe.incoming.is_some() {
+        Some("is in mid-move")
+    } else if spare && short {
+        Some("is degraded, though there is a spare")
+    } else {
+        (spare && draining).then_some("stays on a draining node, though there is a spare")
+    }
+}
+
+/// Whether a node could take a lane of `stripe` under the strictest rules of placement.
+fn is_spare(candidate: &Member, stripe: &Stripe, map: &Map) -> bool {
+    let apart = |other: &Member| {
+        other.pod == candidate.pod
+            && other.profile.host != candidate.profile.host
+            && (other.profile.rack.is_none() || other.profile.rack != candidate.profile.rack)
+    };
+    let mut proper = stripe.placed().filter(|(_, holder)| !holder.stand_in);
+    candidate.presence == Presence::Up
+        && !candidate.draining
+        && proper.all(|(_, holder)| apart(&map.members[&holder.node]))
+}
+
+/// The bytes of every lane of the stripes that are not halted, if nothing is on its way to any.
+pub fn lanes_at_rest<'a>(
+    map: &Map,
+    fleet: &'a Fleet,
+) -> Result<BTreeMap<LaneId, &'a [u8]>, String> {
+    let views = fleet.living().flat_map(|(_, node)| node.lanes());
+    let views: BTreeMap<_, _> = views.map(|view| ((view.lane, view.incarnation), view)).collect();
+    let mut lanes = BTreeMap::new();
+    for (id, stripe) in map.each_stripe().filter(|(_, stripe)| !stripe.halted) {
+        for (place, holder) in stripe.placed() {
+            let lane = LaneId { stripe: id, place };
+            let view = views.get(&(lane, holder.incarnation)).filter(|view| view.at_rest);
+            lanes.insert(lane, view.ok_or_else(|| format!("lane {lane} is not at rest"))?.bytes);
+        }
+    }
+    Ok(lanes)
+}
+
+/// Checks that each parity lane is the code of its stripe's data lanes.
+pub fn check_parity(map: &Map, lanes: &BTreeMap<LaneId, &[u8]>) -> Result<(), Violation> {
+    let k = map.code.k;
+    for (&lane, parity) in lanes.iter().filter(|(lane, _)| lane.place >= k) {
+        let mut sum = parity.to_vec();
+        for place in 0..k {
+            let data = lanes[&LaneId { place, ..lane }];
+            let factor = code::coefficient(usize::from(lane.place - k), usize::from(place));
+            sum.resize(sum.len().max(data.len()), 0);
+            code::mul_add(&mut sum[..data.len()], factor, data);
+        }
+        if let Some(offset) = sum.iter().position(|&byte| byte != 0) {
+            return Err(Violation::Torn(lane, offset));
+        }
+    }
+    Ok(())
+}

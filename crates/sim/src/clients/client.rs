@@ -1,0 +1,306 @@
+//! A cluster client. It pipelines, and never resends.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use cluster::{Map, Presence, Route, Slot};
+use resp::Reply;
+use rustc_hash::FxHashMap;
+use tracing::debug;
+
+use super::dialect::{self, Commands};
+use super::key::{KeyId, Kind};
+use super::workload::Workload;
+use crate::checks::{Answer, Fate, Op, Purse, Violation, traded};
+use crate::dice::Dice;
+use crate::network::Network;
+use crate::site::{Port, Seat, Site};
+use crate::stream::Stream;
+use crate::time::{Time, millis};
+
+/// The most requests that wait on one connection.
+const PIPELINE: usize = 6;
+
+/// How a client behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Temper {
+    routing: Routing,
+    writes: f64,
+    /// The most requests that it sends at once.
+    burst: usize,
+    /// When it hangs up on a node that does not answer. If never, it must get every answer.
+    patience: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Routing {
+    /// Knows the map as soon as the store does.
+    Informed,
+    /// Follows `MOVED`, and tries any node when one fails it.
+    Follows,
+    /// Stays with a node for as long as it answers, and for a while after it says `MOVED`.
+    Clings,
+}
+
+impl Temper {
+    /// Sends only what it is told to.
+    pub const AUDITOR: Self =
+        Self { routing: Routing::Informed, writes: 0.0, burst: 0, patience: None };
+
+    /// The first two are the pair that shows a stale read: one writes to a new owner at once, and
+    /// one reads from the old, with no write of its own to wait behind.
+    pub fn new(index: usize, dice: &mut Dice) -> Self {
+        let any_routing = dice.pick(&[Routing::Informed, Routing::Follows, Routing::Clings]);
+        let (routing, writes) = match index {
+            0 => (Routing::Informed, 0.7),
+            1 => (Routing::Clings, 0.0),
+            _ => (any_routing, dice.pick(&[0.0, 0.3, 0.6, 0.9])),
+        };
+        let patience = (index > 1 && dice.chance(0.5)).then(|| dice.millis(200, 3000));
+        Self { routing, writes, burst: dice.pick(&[1, 2, 4]), patience }
+    }
+}
+
+pub struct Client {
+    site: Site,
+    temper: Temper,
+    dice: Dice,
+    lines: BTreeMap<Seat, Line>,
+    routes: FxHashMap<Slot, Seat>,
+    next_burst: Time,
+}
+
+/// A connection to one node.
+struct Line {
+    stream: Stream,
+    waiting: VecDeque<Request>,
+}
+
+struct Request {
+    key: KeyId,
+    call: usize,
+    sent: Time,
+    replies_to_come: usize,
+    watch: Watch,
+}
+
+/// A request's part in a transaction. A connection has one under way at most.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Watch {
+    None,
+    /// It watches a vault and reads it. A trade follows.
+    Reading,
+}
+
+impl Client {
+    pub fn new(site: Site, temper: Temper, dice: Dice) -> Self {
+        let (lines, routes) = Default::default();
+        Self { site, temper, dice, lines, routes, next_burst: Time::ZERO }
+    }
+
+    /// Whether it waits for no answer.
+    pub fn is_idle(&self) -> bool {
+        self.lines.values().all(|line| line.waiting.is_empty())
+    }
+
+    /// The pace has changed: stop waiting.
+    pub fn rouse(&mut self, network: &mut Network) {
+        self.next_burst = network.now;
+        network.wake(self.site, network.now);
+    }
+
+    pub fn turn(
+        &mut self,
+        network: &mut Network,
+        workload: &mut Workload,
+        map: &Map,
+    ) -> Result<(), Violation> {
+        network.poll(self.site);
+        for seat in self.lines.keys().copied().collect::<Vec<_>>() {
+            self.listen(seat, network, workload)?;
+        }
+        if self.next_burst <= network.now {
+            let pause = workload.pause(network.now).filter(|_| self.temper.burst > 0);
+            if pause.is_some() {
+                for _ in 0..self.dice.between(1, self.temper.burst) {
+                    self.improvise(network, workload, map);
+                }
+            }
+            self.next_burst = network.now + pause.unwrap_or(millis(500));
+        }
+        self.lines.values_mut().for_each(|line| line.stream.flush(network));
+        network.wake(self.site, self.next_burst);
+        Ok(())
+    }
+
+    /// Sends one request in its next turn, and gives its place in the key's history.
+    pub fn ask(
+        &mut self,
+        key: KeyId,
+        op: Op,
+        network: &mut Network,
+        workload: &mut Workload,
+        map: &Map,
+    ) -> usize {
+        let seat = self.route(workload.keys[key.0].slot, map);
+        network.wake(self.site, network.now);
+        self.line(seat, network).send(key, op, Watch::None, workload, network.now)
+    }
+
+    fn improvise(&mut self, network: &mut Network, workload: &mut Workload, map: &Map) {
+        let key = workload.pick_key();
+        let seat = self.route(workload.keys[key.0].slot, map);
+        let writes = self.dice.chance(self.temper.writes) && workload.takes_writes(key);
+        let transacts = workload.keys[key.0].kind == Kind::Vault && self.dice.chance(0.7);
+        let line = self.line(seat, network);
+        if line.waiting.len() >= PIPELINE {
+            return;
+        }
+        let watching = line.waiting.iter().any(|request| request.watch == Watch::Reading);
+        let (op, watch) = match writes {
+            true if transacts && !watching => (Op::Get, Watch::Reading),
+            true => (workload.pick_write(key, network.now), Watch::None),
+            false => (Op::Get, Watch::None),
+        };
+        line.send(key, op, watch, workload, network.now);
+    }
+
+    fn route(&mut self, slot: Slot, map: &Map) -> Seat {
+        let lane = map.lane_of(slot);
+        let owner = || Seat::of(map.owner(lane).node, map);
+        let up = map.members.iter().filter(|(_, member)| member.presence == Presence::Up);
+        let anyone = || self.dice.any(up).map_or_else(owner, |(id, _)| Seat::of(*id, map));
+        match self.temper.routing {
+            Routing::Informed if map.route(lane) == Route::Lost => anyone(),
+            Routing::Informed => owner(),
+            Routing::Follows => *self.routes.entry(slot).or_insert_with(anyone),
+            Routing::Clings => *self.routes.entry(slot).or_insert_with(owner),
+        }
+    }
+
+    fn line(&mut self, seat: Seat, network: &mut Network) -> &mut Line {
+        self.lines.entry(seat).or_insert_with(|| Line {
+            stream: Stream::new(network.dial(self.site, Site::Node(seat), Port::Client)),
+            waiting: VecDeque::new(),
+        })
+    }
+
+    /// Takes in a node's replies, and hangs up if there will be no more.
+    fn listen(
+        &mut self,
+        seat: Seat,
+        network: &mut Network,
+        workload: &mut Workload,
+    ) -> Result<(), Violation> {
+        let line = self.lines.get_mut(&seat).expect("only this hangs up");
+        let open = line.stream.fill(network);
+        while let Some((request, fate)) = self.lines.get_mut(&seat).map_or(Ok(None), |line| {
+            line.next_outcome(workload, network.now)
+                .map_err(|reply| Violation::Nonsense(seat, reply))
+        })? {
+            self.conclude(seat, &request, fate, workload, network.now);
+        }
+        let line = &self.lines[&seat];
+        let orphaned = network.is_orphan(line.stream.socket).then_some(millis(1000));
+        let waited = line.waiting.front().map(|request| network.now - request.sent);
+        if !open || self.temper.patience.or(orphaned).is_some_and(|most| waited > Some(most)) {
+            self.hang_up(seat, network, workload);
+        }
+        Ok(())
+    }
+
+    fn conclude(
+        &mut self,
+        seat: Seat,
+        request: &Request,
+        fate: Fate,
+        workload: &mut Workload,
+        now: Time,
+    ) {
+        let key = &mut workload.keys[request.key.0];
+        key.end(request.call, fate.clone());
+        debug!("{} at {seat:?}: {:?}", key.name, key.calls[request.call]);
+        let slot = key.slot;
+        match fate {
+            Fate::Answered(Answer::Value(vault), _)
+                if request.watch == Watch::Reading && workload.takes_writes(request.key) =>
+            {
+                let after = traded(vault.as_ref(), self.dice.pick(&[Purse::Left, Purse::Right]));
+                let line = self.lines.get_mut(&seat).expect("it has just answered");
+                line.send(request.key, Op::SetIf(vault, after), Watch::None, workload, now);
+            }
+            Fate::Refused(_) if self.temper.routing == Routing::Clings && self.dice.chance(0.7) => {
+            }
+            Fate::Refused(error) if error.starts_with("MOVED") => {
+                self.routes.insert(slot, Seat::at(error.rsplit(' ').next().unwrap_or_default()));
+            }
+            Fate::Refused(error) if error.starts_with("CLUSTERDOWN") => {
+                self.routes.remove(&slot);
+            }
+            _ => {}
+        }
+    }
+
+    fn hang_up(&mut self, seat: Seat, network: &mut Network, workload: &mut Workload) {
+        let Some(line) = self.lines.remove(&seat) else { return };
+        for request in line.waiting {
+            let key = &mut workload.keys[request.key.0];
+            let unsent = network.was_refused(line.stream.socket);
+            let fate = if unsent { Fate::Refused("no connection".into()) } else { Fate::Unknown };
+            key.end(request.call, fate);
+            debug!("{} at {seat:?}: {:?}", key.name, key.calls[request.call]);
+        }
+        network.close(line.stream.socket);
+        self.routes.retain(|_, route| *route != seat);
+    }
+}
+
+impl Line {
+    fn send(
+        &mut self,
+        id: KeyId,
+        op: Op,
+        watch: Watch,
+        workload: &mut Workload,
+        now: Time,
+    ) -> usize {
+        let key = &mut workload.keys[id.0];
+        let mut commands = Commands { output: &mut self.stream.output, count: 0 };
+        if watch == Watch::Reading {
+            commands.watch(key);
+        }
+        commands.op(key, &op);
+        let (replies_to_come, call) = (commands.count, key.begin(op, self.stream.socket.0, now));
+        self.waiting.push_back(Request { key: id, call, sent: now, replies_to_come, watch });
+        call
+    }
+
+    /// The first request and its fate, once all its replies are here. Or else a senseless reply.
+    fn next_outcome(
+        &mut self,
+        workload: &Workload,
+        now: Time,
+    ) -> Result<Option<(Request, Fate)>, String> {
+        loop {
+            let input = &self.stream.input;
+            let quote = || input.escape_ascii().to_string();
+            let Some((reply, length)) = Reply::parse(input).map_err(|_| quote())? else {
+                return Ok(None);
+            };
+            let request = self.waiting.front_mut().ok_or_else(quote)?;
+            request.replies_to_come -= 1;
+            if request.replies_to_come == 0 {
+                let key = &workload.keys[request.key.0];
+                let op = &key.calls[request.call].op;
+                let fate = dialect::fate(key.kind, op, &reply, now)
+                    .ok_or_else(|| format!("{} to {op:?} on {}", quote(), key.name))?;
+                self.stream.input.drain(..length);
+                return Ok(self.waiting.pop_front().map(|request| (request, fate)));
+            }
+            if matches!(reply, Reply::Error(_)) {
+                request.watch = Watch::None;
+            }
+            self.stream.input.drain(..length);
+        }
+    }
+}

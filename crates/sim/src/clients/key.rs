@@ -1,0 +1,84 @@
+//! One thing that must be linearizable, and its history.
+
+use cluster::Slot;
+
+use crate::checks::{Answer, Call, Fate, Op, Value};
+use crate::time::Time;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyId(pub usize);
+
+/// What stands for a key in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A string.
+    Plain,
+    /// A string that is given an expiry.
+    Session,
+    /// A number.
+    Counter,
+    /// One field of a hash that other keys share.
+    Field,
+    /// Two strings, always written together.
+    Twins,
+    /// Two purses, between which items move by transaction and by script.
+    Vault,
+}
+
+pub struct Key {
+    pub kind: Kind,
+    /// Its hash tag, with the braces.
+    pub tag: String,
+    pub name: String,
+    pub slot: Slot,
+    pub calls: Vec<Call>,
+    /// The last value that any client saw or set.
+    pub last_known: Option<Value>,
+    pub pending_writes: usize,
+    pub unknown_writes: usize,
+}
+
+impl Key {
+    pub fn new(id: KeyId, kind: Kind, tag: String) -> Self {
+        Self {
+            kind,
+            name: format!("{tag}{kind:?}{}", id.0),
+            slot: commands::slot_of(tag.as_bytes()),
+            tag,
+            calls: Vec::new(),
+            last_known: None,
+            pending_writes: 0,
+            unknown_writes: 0,
+        }
+    }
+
+    /// Records a request, and gives its place in the history.
+    pub fn begin(&mut self, op: Op, connection: usize, now: Time) -> usize {
+        self.pending_writes += usize::from(op != Op::Get);
+        self.calls.push(Call { op, connection, made: now, fate: Fate::Pending });
+        self.calls.len() - 1
+    }
+
+    pub fn end(&mut self, call: usize, fate: Fate) {
+        let call = &mut self.calls[call];
+        if call.op != Op::Get {
+            self.pending_writes -= 1;
+            self.unknown_writes += usize::from(fate == Fate::Unknown);
+        }
+        if let Fate::Answered(answer, _) = &fate {
+            match (&call.op, answer) {
+                (Op::Set(value, _) | Op::Swap(value), _)
+                | (Op::SetIf(_, value), Answer::Did(true)) => self.last_known = Some(value.clone()),
+                (_, Answer::Value(value)) => self.last_known.clone_from(value),
+                _ => {}
+            }
+        }
+        call.fate = fate;
+    }
+
+    /// An operator has given up its lane, so it may vanish, once.
+    pub fn forfeit(&mut self, now: Time) {
+        let call = self.begin(Op::Delete, usize::MAX, now);
+        self.end(call, Fate::Unknown);
+    }
+}

@@ -1,0 +1,138 @@
+//! What clients ask for, and how often.
+
+use std::time::Duration;
+
+use super::key::{Key, KeyId, Kind};
+use crate::checks::{Op, Purse, Value};
+use crate::dice::Dice;
+use crate::scenario::Scenario;
+use crate::time::{Time, millis};
+
+/// The search for an order grows exponentially with the writes that may or may not have happened.
+/// So a key with this many gets no more for now,
+const MOST_OPEN_WRITES: usize = 9;
+/// and one with this many that will never be settled is only read from then on.
+const MOST_UNKNOWN_WRITES: usize = 5;
+
+const KINDS: &[Kind] = &[
+    Kind::Plain,
+    Kind::Plain,
+    Kind::Plain,
+    Kind::Session,
+    Kind::Session,
+    Kind::Counter,
+    Kind::Field,
+    Kind::Field,
+    Kind::Twins,
+    Kind::Vault,
+];
+
+/// How busy the clients are, outside a rush.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Still,
+    Trickle,
+    Steady,
+}
+
+pub struct Workload {
+    pub keys: Vec<Key>,
+    pub pace: Pace,
+    /// Until then, clients send as fast as the network carries, so that faults find work under way.
+    pub rush_until: Time,
+    /// The keys that are still written, the hottest first.
+    current: Vec<KeyId>,
+    latency: Duration,
+    largest_value: usize,
+    /// In an ebb, values are small and deletions common, so that lanes shrink.
+    ebb: bool,
+    dice: Dice,
+}
+
+impl Workload {
+    pub fn new(scenario: &Scenario, mut dice: Dice) -> Self {
+        let tags = (0..scenario.keys).map(|_| format!("{{{}}}", dice.between(0, 9999)));
+        let tags: Vec<String> = tags.collect();
+        let new_key = |id| {
+            let kind = dice.pick(KINDS);
+            let sharers = if kind == Kind::Field { tags.len().div_ceil(8) } else { tags.len() };
+            Key::new(KeyId(id), kind, tags[id % sharers].clone())
+        };
+        Self {
+            keys: (0..scenario.keys).map(new_key).collect(),
+            pace: Pace::Still,
+            rush_until: Time::ZERO,
+            current: (0..scenario.keys).map(KeyId).collect(),
+            latency: scenario.wiring.latency,
+            largest_value: scenario.largest_value,
+            ebb: false,
+            dice,
+        }
+    }
+
+    /// How long a client waits before its next requests, if there will be any.
+    pub fn pause(&mut self, now: Time) -> Option<Duration> {
+        let longest = match self.pace {
+            Pace::Still => return None,
+            _ if now < self.rush_until => self.latency * 3,
+            Pace::Steady => millis(100),
+            Pace::Trickle => millis(800),
+        };
+        Some(self.dice.within(longest))
+    }
+
+    pub fn current(&self) -> &[KeyId] {
+        &self.current
+    }
+
+    pub fn pick_key(&mut self) -> KeyId {
+        if self.dice.chance(0.002) {
+            self.ebb = !self.ebb;
+        }
+        let count = self.current.len();
+        let hot = self.dice.chance(0.5);
+        let rank =
+            if hot { self.dice.magnitude(1, count) } else { self.dice.between(1, count) } - 1;
+        let worn = &self.keys[self.current[rank].0];
+        if worn.unknown_writes >= MOST_UNKNOWN_WRITES {
+            self.current[rank] = KeyId(self.keys.len());
+            self.keys.push(Key::new(self.current[rank], worn.kind, worn.tag.clone()));
+        }
+        self.current[rank]
+    }
+
+    pub fn takes_writes(&self, id: KeyId) -> bool {
+        let key = &self.keys[id.0];
+        key.pending_writes + key.unknown_writes < MOST_OPEN_WRITES
+    }
+
+    pub fn pick_write(&mut self, id: KeyId, now: Time) -> Op {
+        let key = &self.keys[id.0];
+        let (kind, known) = (key.kind, key.last_known.clone());
+        // Each order of some appends gives another value, which the search would have to try.
+        let may_append = key.pending_writes + key.unknown_writes < 3;
+        let expiry = millis((now + self.dice.millis(5, 2000)).as_millis() as u64);
+        let delete = self.dice.chance(if self.ebb { 0.4 } else { 0.05 });
+        match (kind, self.dice.between(1, 8)) {
+            (Kind::Counter, _) => Op::Add(self.dice.magnitude(1, 1000) as i64),
+            (Kind::Vault, _) => Op::Trade(self.dice.pick(&[Purse::Left, Purse::Right])),
+            _ if delete => Op::Delete,
+            (Kind::Field, 1) => Op::SetIf(None, self.value()),
+            (Kind::Field, _) => Op::Put(self.value()),
+            (Kind::Plain, 1 | 2) | (Kind::Session, 1) => Op::SetIf(known, self.value()),
+            (Kind::Plain, 3) => Op::Swap(self.value()),
+            (Kind::Plain | Kind::Session, 4) if may_append => {
+                Op::Append(self.dice.letters(9).into())
+            }
+            (Kind::Session, 2) => Op::Persist,
+            (Kind::Session, 3) => Op::ExpireAt(expiry),
+            (Kind::Session, _) => Op::Set(self.value(), Some(expiry)),
+            (Kind::Plain | Kind::Twins, _) => Op::Set(self.value(), None),
+        }
+    }
+
+    fn value(&mut self) -> Value {
+        let length = self.dice.magnitude(6, if self.ebb { 12 } else { self.largest_value });
+        self.dice.letters(length).into()
+    }
+}

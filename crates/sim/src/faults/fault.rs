@@ -1,0 +1,92 @@
+//! The single things that can be done to a cluster.
+
+use std::time::Duration;
+
+use cluster::{LaneId, Order};
+use tracing::info;
+
+use crate::network::Power;
+use crate::site::Site;
+use crate::world::World;
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Ends a process, and leaves its machine stopped or dark.
+    End(Site, Power),
+    Start(Site),
+    Pause(Vec<Site>, Duration),
+    /// Holds back all that any of the first send to any of the second.
+    Stall(Vec<Site>, Vec<Site>, Duration),
+    Reset(Site, Site),
+    StepClock(Site),
+    FlakyStore(Duration),
+    RestoreStore,
+    EmptyStore,
+    /// Flips a bit somewhere in a lane.
+    Flip(LaneId),
+    Order(Order),
+    /// Has the clients send all they can, so that the next fault finds work under way.
+    Rush(Duration),
+}
+
+impl World {
+    pub fn suffer(&mut self, fault: Fault) {
+        if self.is_spared(&fault) {
+            return;
+        }
+        info!("{fault:?}");
+        let now = self.network.now;
+        let ends = |span: Duration| (now + span).min(self.nemesis.all_clear());
+        match fault {
+            Fault::End(site, power) => {
+                self.fleet.end(site, power, &mut self.network);
+                self.ledger.count_deaths(&self.fleet);
+            }
+            Fault::Start(site) => self.fleet.start(site, &mut self.network),
+            Fault::Pause(sites, span) => {
+                sites.into_iter().for_each(|site| self.network.scheduler.pause(site, ends(span)));
+            }
+            Fault::Stall(senders, receivers, span) => {
+                for from in senders {
+                    receivers.iter().for_each(|&to| self.network.stall(from, to, ends(span)));
+                }
+            }
+            Fault::Reset(one, other) => self.network.reset(one, other),
+            Fault::StepClock(site) => self.fleet.step_clock(site),
+            Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
+            Fault::RestoreStore => self.store.restore(),
+            Fault::EmptyStore => self.store.empty(),
+            Fault::Flip(lane) => self.flip(lane),
+            Fault::Order(order) => drop(self.order(order)),
+            Fault::Rush(span) => {
+                self.workload.rush_until = self.workload.rush_until.max(now + span);
+                self.clients.iter_mut().for_each(|client| client.rouse(&mut self.network));
+            }
+        }
+    }
+
+    fn is_spared(&self, fault: &Fault) -> bool {
+        match *fault {
+            Fault::Start(site) => self.network.power(site) == Power::Running,
+            Fault::End(Site::Node(seat), _) => {
+                !self.scenario.merciless && !self.ledger.can_spare(seat, &self.fleet)
+            }
+            _ => false,
+        }
+    }
+
+    fn flip(&mut self, lane: LaneId) {
+        let holder = self.map().stripe(lane.stripe).places[usize::from(lane.place)];
+        let Some(seat) = holder.and_then(|holder| self.fleet.seat_of(holder.node)) else { return };
+        let node = &mut self.fleet.nodes.get_mut(&seat).expect("it lives").node;
+        let view = node.lanes().into_iter().find(|view| view.lane == lane);
+        let Some(length) = view.map(|view| view.bytes.len()).filter(|length| *length > 0) else {
+            return;
+        };
+        let bit = self.dice.between(0, length * 8 - 1) as u64;
+        info!("bit {bit} flips at {seat:?}");
+        self.flipped = true;
+        #[cfg(debug_assertions)]
+        node.flip_bit(lane, bit);
+    }
+}

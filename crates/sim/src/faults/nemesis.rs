@@ -1,0 +1,213 @@
+//! Chooses when trouble comes, and to whom.
+//!
+//! Random timing seldom hits a takeover that lasts two round trips. So besides striking at random,
+//! the nemesis watches the map and the rare paths, and strikes just after something has happened.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use cluster::{LEASE, LEASE_MARGIN, LaneId, Map, Stripe};
+use probes::Rare;
+
+use super::trouble::Script;
+use super::{Fault, Trouble};
+use crate::dice::Dice;
+use crate::network::Power;
+use crate::scenario::{Scenario, Storm};
+use crate::site::{Seat, Site};
+use crate::time::{Agenda, Time, millis};
+
+/// The most aimed strikes in a storm. Each may cause the change that draws the next.
+const MOST_STRIKES: usize = 10;
+
+pub struct Nemesis {
+    scenario: Rc<Scenario>,
+    dice: Dice,
+    agenda: Agenda<Plan>,
+    storm: Storm,
+    /// No trouble starts after this,
+    storm_ends: Time,
+    /// and all of it is over by this.
+    all_clear: Time,
+    strikes_left: usize,
+}
+
+enum Plan {
+    /// The victim is any holder, if none is named.
+    Trouble(Trouble, Option<Seat>),
+    Fault(Fault),
+}
+
+impl Nemesis {
+    pub fn new(scenario: Rc<Scenario>, dice: Dice) -> Self {
+        Self {
+            scenario,
+            dice,
+            agenda: Agenda::default(),
+            storm: Storm::Decay,
+            storm_ends: Time::ZERO,
+            all_clear: Time::ZERO,
+            strikes_left: 0,
+        }
+    }
+
+    pub fn storm_ends(&self) -> Time {
+        self.storm_ends
+    }
+
+    pub fn all_clear(&self) -> Time {
+        self.all_clear
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.agenda.next_due()
+    }
+
+    pub fn begin(&mut self, storm: Storm, map: &Map, now: Time) {
+        let (length, aftermath) = match storm {
+            Storm::Brief(length) => (length, self.dice.millis(200, 2000)),
+            Storm::Long => (millis(4000), millis(10_000)),
+            Storm::Decay => (millis(1000), millis(100)),
+        };
+        (self.storm, self.storm_ends) = (storm, now + length);
+        self.all_clear = self.storm_ends + aftermath;
+        if storm == Storm::Decay {
+            self.strikes_left = 0;
+            return self.plan_decay(map, now);
+        }
+        self.strikes_left = MOST_STRIKES;
+        let mut due = now;
+        while due < self.storm_ends {
+            let trouble = self.dice.pick(&self.scenario.troubles);
+            self.plan(due, trouble, None);
+            due += self.dice.within(self.scenario.lull);
+        }
+    }
+
+    /// The next fault that is due.
+    pub fn poll_fault(&mut self, map: &Map, now: Time) -> Option<Fault> {
+        loop {
+            match self.agenda.take_due(now)?.1 {
+                Plan::Fault(fault) => return Some(fault),
+                Plan::Trouble(trouble, victim) => self.unfold(trouble, victim, map, now),
+            }
+        }
+    }
+
+    /// Sees a change of the map, before any node does.
+    pub fn handle_change(&mut self, before: &Map, after: &Map, now: Time) {
+        for (old, new) in before.stripes.iter().zip(&after.stripes) {
+            if old != new && self.takes_aim(self.scenario.aim, now) {
+                self.strike_stripe((old, before), (new, after), now);
+            }
+        }
+    }
+
+    /// Sees a node take a rare path.
+    pub fn handle_rare(&mut self, path: Rare, seat: Seat, now: Time) {
+        if self.scenario.omens.contains(&path) && self.takes_aim(0.3, now) {
+            let (delay, trouble) = (self.trips(2), self.dice.pick(Trouble::AIMED));
+            self.plan(now + delay, trouble, Some(seat));
+        }
+    }
+
+    fn takes_aim(&mut self, probability: f64, now: Time) -> bool {
+        let aims = self.strikes_left > 0 && now < self.storm_ends && self.dice.chance(probability);
+        self.strikes_left -= usize::from(aims);
+        aims
+    }
+
+    fn strike_stripe(&mut self, old: (&Stripe, &Map), new: (&Stripe, &Map), now: Time) {
+        let [old, new] = [old, new].map(|(stripe, map)| -> Vec<_> {
+            stripe.holders().map(|(_, h)| (Seat::of(h.node, map), h.incarnation)).collect()
+        });
+        let leavers = old.iter().filter(|tenure| !new.contains(tenure));
+        for &(seat, _) in self.dice.some(leavers, 0.6) {
+            self.deceive(seat, now);
+        }
+        let newcomers = new.iter().filter(|tenure| !old.contains(tenure));
+        for _ in 0..self.dice.between(1, 3) {
+            let newcomer = self.dice.any(newcomers.clone()).filter(|_| self.dice.chance(0.6));
+            let (seat, _) = *newcomer.unwrap_or(&self.dice.pick(&new));
+            let delay = match self.dice.between(1, 4) {
+                1 => Duration::ZERO,
+                2 => self.scenario.store_latency + self.trips(10),
+                3 => self.first_writes(),
+                _ => self.dice.millis(1, 600),
+            };
+            let trouble = self.dice.pick(Trouble::AIMED);
+            self.plan(now + delay, trouble, Some(seat));
+        }
+    }
+
+    /// Keeps a replaced holder from learning of it, while clients try both it and its heir.
+    fn deceive(&mut self, seat: Seat, now: Time) {
+        let controllers = (0..self.scenario.controllers).map(Site::Controller);
+        let peers = self.dice.some(self.scenario.layout.seats().map(Site::Node), 0.9);
+        let span = self.dice.millis(100, 1500);
+        let stall = Fault::Stall(controllers.chain(peers).collect(), vec![Site::Node(seat)], span);
+        self.agenda.add(now, Plan::Fault(stall));
+        let takeover = now + self.scenario.store_latency + self.trips(6);
+        self.rush(takeover);
+    }
+
+    fn first_writes(&mut self) -> Duration {
+        let wait = LEASE + LEASE_MARGIN;
+        let drift = if self.scenario.drift { self.dice.pick(&[0.928, 1.082]) } else { 1.0 };
+        wait.mul_f64(drift) + self.dice.within(self.scenario.store_latency) + self.trips(10)
+    }
+
+    fn plan(&mut self, due: Time, trouble: Trouble, victim: Option<Seat>) {
+        if self.dice.chance(0.6) {
+            let lead = self.trips(4);
+            self.rush(due.saturating_sub(lead));
+        }
+        self.agenda.add(due, Plan::Trouble(trouble, victim));
+    }
+
+    fn rush(&mut self, due: Time) {
+        let span = self.scenario.wiring.latency * 5 + self.trips(15);
+        self.agenda.add(due, Plan::Fault(Fault::Rush(span)));
+    }
+
+    fn unfold(&mut self, trouble: Trouble, victim: Option<Seat>, map: &Map, now: Time) {
+        if now > self.storm_ends {
+            return;
+        }
+        let victim = victim.unwrap_or_else(|| self.any_holder(map));
+        let (scenario, long) = (&*self.scenario, self.storm == Storm::Long);
+        let mut script =
+            Script { scenario, map, dice: &mut self.dice, victim, long, faults: vec![] };
+        script.write(trouble);
+        for (delay, fault) in script.faults {
+            self.agenda.add((now + delay).min(self.all_clear), Plan::Fault(fault));
+        }
+    }
+
+    /// A damaged lane is one failure, which leaves room for m - 1 more.
+    fn plan_decay(&mut self, map: &Map, now: Time) {
+        let mut faults = Vec::new();
+        for (stripe, _) in map.each_stripe() {
+            let place = self.dice.between(0, map.code.width() - 1) as u8;
+            faults.extend(vec![Fault::Flip(LaneId { stripe, place }); self.dice.between(1, 6)]);
+        }
+        for _ in 0..self.dice.between(0, usize::from(map.code.m) - 1) {
+            faults.push(Fault::End(Site::Node(self.any_holder(map)), Power::Stopped));
+        }
+        let spread = self.dice.millis(10, 1000);
+        for fault in faults {
+            self.agenda.add(now + self.dice.within(spread), Plan::Fault(fault));
+        }
+    }
+
+    fn any_holder(&mut self, map: &Map) -> Seat {
+        let holders = map.stripes.iter().flat_map(Stripe::holders);
+        let (_, holder) = self.dice.any(holders).expect("data places are never vacant");
+        Seat::of(holder.node, map)
+    }
+
+    /// The time of up to `count` trips across the network.
+    fn trips(&mut self, count: u32) -> Duration {
+        self.dice.within(self.scenario.wiring.latency * count)
+    }
+}

@@ -1,0 +1,115 @@
+//! The processes that are running, and how they start and end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use cluster::NodeId;
+use node::{Node, Scale};
+
+use crate::dice::Dice;
+use crate::network::{Network, Power};
+use crate::process::{ControllerProcess, NodeProcess};
+use crate::scenario::Scenario;
+use crate::site::{Port, Seat, Site};
+use crate::time::Clock;
+
+pub struct Fleet {
+    pub nodes: BTreeMap<Seat, NodeProcess>,
+    pub controllers: BTreeMap<usize, ControllerProcess>,
+    /// The seats where a node has ever run.
+    pub used_seats: BTreeSet<Seat>,
+    scenario: Rc<Scenario>,
+    dice: Dice,
+}
+
+impl Fleet {
+    pub fn new(scenario: Rc<Scenario>, dice: Dice) -> Self {
+        let (nodes, controllers, used_seats) = Default::default();
+        Self { nodes, controllers, used_seats, scenario, dice }
+    }
+
+    /// Starts an empty process at `site`, unless one runs there.
+    pub fn start(&mut self, site: Site, network: &mut Network) {
+        if network.power(site) == Power::Running {
+            return;
+        }
+        network.set_power(site, Power::Running);
+        network.wake(site, network.now);
+        let (seed, clock) = (self.dice.seed(), self.new_clock());
+        match site {
+            Site::Node(seat) => {
+                self.used_seats.insert(seat);
+                let settings = self.settings(seat, seed);
+                self.nodes.insert(seat, NodeProcess::new(site, settings, clock, network));
+            }
+            Site::Controller(index) => {
+                let founding = self.scenario.founding();
+                let process = ControllerProcess::new(site, founding, seed, clock, network);
+                self.controllers.insert(index, process);
+            }
+            _ => unreachable!("{site:?} is always there"),
+        }
+    }
+
+    /// Ends the process at `site`, and leaves its machine with this `power`.
+    pub fn end(&mut self, site: Site, power: Power, network: &mut Network) {
+        network.set_power(site, power);
+        match site {
+            Site::Node(seat) => drop(self.nodes.remove(&seat)),
+            Site::Controller(index) => drop(self.controllers.remove(&index)),
+            _ => unreachable!("{site:?} is always there"),
+        }
+    }
+
+    /// Makes the wall clock at `site` jump.
+    pub fn step_clock(&mut self, site: Site) {
+        let skew_us = self.new_clock().skew_us;
+        let clock = match site {
+            Site::Node(seat) => self.nodes.get_mut(&seat).map(|process| &mut process.clock),
+            Site::Controller(i) => self.controllers.get_mut(&i).map(|process| &mut process.clock),
+            _ => None,
+        };
+        if let Some(clock) = clock {
+            clock.skew_us = skew_us;
+        }
+    }
+
+    /// The seat of the node with this name, if it lives.
+    pub fn seat_of(&self, id: NodeId) -> Option<Seat> {
+        self.living().find(|(_, node)| node.id() == id).map(|(seat, _)| seat)
+    }
+
+    pub fn living(&self) -> impl Iterator<Item = (Seat, &Node)> {
+        self.nodes.iter().map(|(seat, process)| (*seat, &process.node))
+    }
+
+    fn new_clock(&mut self) -> Clock {
+        let most_us = self.scenario.skew.as_micros() as i64;
+        let rates = if self.scenario.drift { [Clock::SLOWEST, Clock::FASTEST] } else { [1000; 2] };
+        Clock {
+            origin_us: self.dice.magnitude(1, 1 << 40) as u64,
+            us_per_ms: self.dice.pick(&rates),
+            skew_us: self.dice.pick(&[-most_us, -most_us / 3, 0, most_us / 3, most_us]),
+        }
+    }
+
+    fn settings(&self, seat: Seat, seed: u64) -> node::Settings {
+        let controllers = (0..self.scenario.controllers).map(Site::Controller);
+        node::Settings {
+            profile: self.scenario.profile(seat),
+            controllers: controllers.map(|site| site.address(Port::Control)).collect(),
+            seed,
+            confirm_reads: self.scenario.confirm_reads,
+            verify_reads: self.scenario.verify_reads,
+            max_clients: 1000,
+            commands: commands::Settings {
+                password: None,
+                process_id: seat.0 as u32,
+                seed,
+                stopwatch_us: || 0,
+            },
+            resident_bytes: || 0,
+            scale: Scale::Miniature,
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! Whole clusters in one thread: the real nodes and controllers, on a network, clocks and a store
+//! that a seed makes up and then breaks. The same seed always gives the same run.
+//!
+//! `story` is the course of a run, `faults` what goes wrong in it, and `checks` what must hold.
+
+mod checks;
+mod clients;
+mod dice;
+mod faults;
+mod fleet;
+mod network;
+mod process;
+mod run;
+mod scenario;
+mod scheduler;
+mod site;
+mod story;
+mod stream;
+mod sweep;
+mod time;
+mod trace;
+mod world;
+
+pub use checks::Violation;
+pub use run::{Report, run};
+pub use site::Seat;
+pub use sweep::sweep;
+pub use trace::traced;

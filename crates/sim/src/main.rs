@@ -1,0 +1,141 @@
+//! `cargo xtask sim`: runs many seeds, or replays one.
+
+use std::ops::ControlFlow;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use indicatif::{ProgressBar, ProgressStyle};
+use probes::{Rare, Rule};
+use stripewell_sim::{Report, run, sweep, traced};
+use tracing::Level;
+
+/// Runs whole clusters from seeds, under faults, and checks every promise.
+#[derive(Parser)]
+#[command(name = "cargo xtask sim")]
+struct Args {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Replays this one seed, and tells what happens.
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// Tells more in a replay: each request and rare path, or if given twice, everything.
+    #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
+    verbose: u8,
+    /// Breaks this rule of the design, so that seeds should fail.
+    #[arg(long, value_name = "RULE", value_parser = rules())]
+    plant: Option<Rule>,
+    /// Stops once this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    max_failures: u64,
+    /// How many threads to use [default: one for each core].
+    #[arg(long)]
+    threads: Option<std::num::NonZeroUsize>,
+}
+
+fn rules() -> impl TypedValueParser<Value = Rule> {
+    PossibleValuesParser::new(Rule::ALL.iter().map(|rule| rule.name()))
+        .map(|name| Rule::named(&name).expect("it is one of the names"))
+}
+
+/// The sum of some reports.
+#[derive(Default)]
+struct Tally {
+    seeds: u64,
+    failures: u64,
+    answers: u64,
+    turns: u64,
+    simulated: Duration,
+    /// For each rare path, the seeds that reached it and their visits.
+    reached: Vec<(u64, u64)>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if !probes::ENABLED {
+        eprintln!("the simulator needs debug assertions: build it without --release");
+        return ExitCode::FAILURE;
+    }
+    let passed = match args.seed {
+        Some(seed) => replay(seed, &args),
+        None => survey(&args),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, args: &Args) -> bool {
+    let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(args.verbose.min(2))];
+    let report = traced(level, || run(seed, args.plant));
+    match &report.violation {
+        Some(violation) => println!("seed {seed}: {violation}"),
+        None => println!("seed {seed} passed: {} answers, {} turns", report.answers, report.turns),
+    }
+    report.violation.is_none()
+}
+
+fn survey(args: &Args) -> bool {
+    let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left");
+    let progress = ProgressBar::new(args.seeds).with_style(style.expect("the template is valid"));
+    let (start, mut tally) = (Instant::now(), Tally::default());
+    sweep(args.from..args.from.saturating_add(args.seeds), args.plant, threads, |report| {
+        progress.inc(1);
+        tally.add(&report);
+        if let Some(violation) = report.violation {
+            progress.suspend(|| println!("seed {}: {violation}", report.seed));
+        }
+        if tally.failures < args.max_failures {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
+    });
+    progress.finish_and_clear();
+    if args.plant.is_none() {
+        tally.print_rare_paths();
+    }
+    tally.print_verdict(start.elapsed(), threads);
+    if tally.failures > 0 {
+        let plant = args.plant.map(|rule| format!(" --plant {}", rule.name())).unwrap_or_default();
+        println!("Replay one with: cargo xtask sim{plant} --seed N");
+    }
+    tally.failures == 0
+}
+
+impl Tally {
+    fn add(&mut self, report: &Report) {
+        self.seeds += 1;
+        self.failures += u64::from(report.violation.is_some());
+        self.answers += report.answers;
+        self.turns += report.turns;
+        self.simulated += report.simulated;
+        self.reached.resize(Rare::ALL.len(), (0, 0));
+        for ((seeds, visits), more) in self.reached.iter_mut().zip(report.reached) {
+            *seeds += u64::from(more > 0);
+            *visits += more;
+        }
+    }
+
+    fn print_rare_paths(&self) {
+        println!("{:32} {:>9} {:>12}", "rare path", "seeds", "visits");
+        for (path, (seeds, visits)) in Rare::ALL.iter().zip(&self.reached) {
+            let note = if *seeds == 0 { "  never reached" } else { "" };
+            println!("{:32} {seeds:9} {visits:12}{note}", path.name());
+        }
+    }
+
+    fn print_verdict(&self, elapsed: Duration, threads: usize) {
+        let Self { seeds, failures, answers, turns, .. } = self;
+        let hours = self.simulated.as_secs_f64() / 3600.0;
+        println!(
+            "{failures} of {seeds} seeds failed: {answers} answers, {turns} turns and {hours:.1} \
+             simulated hours, in {elapsed:.1?} on {threads} threads."
+        );
+    }
+}

@@ -1,0 +1,112 @@
+//! A controller, joined to the simulated network and store.
+
+use std::collections::BTreeMap;
+
+use cluster::{Controller, Founding, FromNode, Now, Order, Output, Reply, Session, wire};
+
+use super::store::{Store, Ticket};
+use crate::network::{Network, Readiness, Socket};
+use crate::site::Site;
+use crate::stream::Stream;
+use crate::time::Clock;
+
+pub struct ControllerProcess {
+    pub controller: Controller,
+    pub clock: Clock,
+    site: Site,
+    streams: BTreeMap<Session, Stream>,
+    asked: Option<Ticket>,
+    orders: Vec<(cluster::Ticket, Order)>,
+    /// What it has answered operators.
+    pub replies: BTreeMap<cluster::Ticket, Reply>,
+    tickets: u64,
+}
+
+impl ControllerProcess {
+    pub fn new(site: Site, founding: Founding, seed: u64, clock: Clock, network: &Network) -> Self {
+        Self {
+            controller: Controller::new(founding, seed, clock.read(network.now)),
+            clock,
+            site,
+            streams: BTreeMap::new(),
+            asked: None,
+            orders: Vec::new(),
+            replies: BTreeMap::new(),
+            tickets: 0,
+        }
+    }
+
+    /// Gives it an operator's order, to read in its next turn.
+    pub fn order(&mut self, order: Order, network: &mut Network) -> cluster::Ticket {
+        self.tickets += 1;
+        self.orders.push((cluster::Ticket(self.tickets), order));
+        network.wake(self.site, network.now);
+        cluster::Ticket(self.tickets)
+    }
+
+    pub fn turn(&mut self, network: &mut Network, store: &mut Store) {
+        let now = self.clock.read(network.now);
+        for readiness in network.poll(self.site) {
+            let (Readiness::Accepted(socket, _) | Readiness::Stirred(socket)) = readiness;
+            if matches!(readiness, Readiness::Accepted(..)) {
+                self.streams.insert(session_of(socket), Stream::new(socket));
+            }
+            self.serve(session_of(socket), network, now);
+        }
+        if let Some(reply) = self.asked.and_then(|ticket| store.take_reply(ticket)) {
+            self.asked = None;
+            self.controller.handle_store(reply, now);
+        }
+        for (ticket, order) in self.orders.drain(..) {
+            self.controller.handle_order(ticket, order, now);
+        }
+        self.controller.handle_turn(now);
+        while let Some(output) = self.controller.poll_output() {
+            self.act(output, network, store);
+        }
+        self.streams.values_mut().for_each(|stream| stream.flush(network));
+        network.wake(self.site, self.clock.reaches(self.controller.deadline()));
+    }
+
+    fn serve(&mut self, session: Session, network: &mut Network, now: Now) {
+        let Some(stream) = self.streams.get_mut(&session) else { return };
+        let open = stream.fill(network);
+        while let Some((message, length)) =
+            wire::decode::<FromNode>(&stream.input).expect("a node sends only messages")
+        {
+            stream.input.drain(..length);
+            self.controller.handle_message(session, message, now);
+        }
+        if !open {
+            self.close(session, network);
+            self.controller.handle_close(session, now);
+        }
+    }
+
+    fn act(&mut self, output: Output, network: &mut Network, store: &mut Store) {
+        match output {
+            Output::Send(session, message) => {
+                if let Some(stream) = self.streams.get_mut(&session) {
+                    wire::encode(&message, &mut stream.output);
+                }
+            }
+            Output::Close(session) => self.close(session, network),
+            Output::Reply(ticket, reply) => drop(self.replies.insert(ticket, reply)),
+            Output::Store(request) => {
+                assert!(self.asked.is_none(), "a controller asks the store one thing at a time");
+                self.asked = Some(store.ask(self.site, request, network));
+            }
+        }
+    }
+
+    fn close(&mut self, session: Session, network: &mut Network) {
+        if let Some(mut stream) = self.streams.remove(&session) {
+            stream.flush(network);
+            network.close(stream.socket);
+        }
+    }
+}
+
+fn session_of(socket: Socket) -> Session {
+    Session(socket.0 as u64)
+}

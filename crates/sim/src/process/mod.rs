@@ -1,0 +1,9 @@
+//! What runs the real code: each of these does for the simulator what the binary does for a machine.
+
+mod controller;
+mod node;
+mod store;
+
+pub use controller::ControllerProcess;
+pub use node::NodeProcess;
+pub use store::{Commit, Store};

@@ -1,0 +1,129 @@
+//! A node, joined to the simulated network.
+
+use cluster::Now;
+use node::{Action, ConnId, Ending, Node, Party, Settings};
+use rustc_hash::FxHashMap;
+
+use crate::network::{Network, Readiness, Socket};
+use crate::site::{Port, Site};
+use crate::time::Clock;
+
+pub struct NodeProcess {
+    pub node: Node,
+    pub clock: Clock,
+    site: Site,
+    conns: FxHashMap<Socket, Conn>,
+    sockets: FxHashMap<ConnId, Socket>,
+    /// Sockets to look at in the next turn, though nothing new may have happened to them.
+    backlog: Vec<Socket>,
+    input: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Conn {
+    id: ConnId,
+    told_finished: bool,
+}
+
+impl NodeProcess {
+    pub fn new(site: Site, settings: Settings, clock: Clock, network: &Network) -> Self {
+        Self {
+            node: Node::new(settings, clock.read(network.now)),
+            clock,
+            site,
+            conns: FxHashMap::default(),
+            sockets: FxHashMap::default(),
+            backlog: Vec::new(),
+            input: Vec::new(),
+        }
+    }
+
+    pub fn turn(&mut self, network: &mut Network) {
+        let now = self.clock.read(network.now);
+        for socket in std::mem::take(&mut self.backlog) {
+            self.serve(socket, network, now);
+        }
+        for readiness in network.poll(self.site) {
+            match readiness {
+                Readiness::Accepted(socket, port) => {
+                    let party = if port == Port::Client { Party::Client } else { Party::Peer };
+                    let address = network.remote(socket).address(port);
+                    let conn = self.node.handle_accept(party, &address, now);
+                    self.adopt(conn, socket);
+                    self.serve(socket, network, now);
+                }
+                Readiness::Stirred(socket) => self.serve(socket, network, now),
+            }
+        }
+        self.node.handle_turn(now);
+        while let Some(action) = self.node.poll_action() {
+            self.act(action, network);
+        }
+        let idle = self.backlog.is_empty();
+        let next = if idle { self.clock.reaches(self.node.deadline()) } else { network.now };
+        network.wake(self.site, next);
+    }
+
+    fn adopt(&mut self, id: ConnId, socket: Socket) {
+        self.conns.insert(socket, Conn { id, told_finished: false });
+        self.sockets.insert(id, socket);
+    }
+
+    fn serve(&mut self, socket: Socket, network: &mut Network, now: Now) {
+        let Some(&conn) = self.conns.get(&socket) else { return };
+        self.flush(conn.id, socket, network);
+        // As with epoll, a broken connection is noticed even while its input is unwanted.
+        if !self.node.wants_input(conn.id) && !network.is_broken(socket) {
+            return;
+        }
+        self.input.clear();
+        let ending = network.read(socket, &mut self.input);
+        if !self.input.is_empty() && self.node.wants_input(conn.id) {
+            self.node.handle_bytes(conn.id, &self.input, now);
+        }
+        match ending {
+            None => {}
+            Some(Ending::Finished) if conn.told_finished => {}
+            Some(Ending::Finished) => {
+                self.conns.insert(socket, Conn { told_finished: true, ..conn });
+                self.node.handle_close(conn.id, Ending::Finished, now);
+            }
+            Some(ending) => {
+                self.node.handle_close(conn.id, ending, now);
+                self.close(conn.id, network);
+            }
+        }
+    }
+
+    fn act(&mut self, action: Action, network: &mut Network) {
+        match action {
+            Action::Dial { conn, address, .. } => {
+                let (to, port) = Site::at(&address);
+                self.adopt(conn, network.dial(self.site, to, port));
+            }
+            Action::Write(conn) => {
+                if let Some(&socket) = self.sockets.get(&conn) {
+                    self.flush(conn, socket, network);
+                }
+            }
+            Action::Read(conn) => self.backlog.extend(self.sockets.get(&conn)),
+            Action::Close(conn) => self.close(conn, network),
+        }
+    }
+
+    fn flush(&mut self, conn: ConnId, socket: Socket, network: &mut Network) {
+        loop {
+            match network.write(socket, self.node.output(conn)) {
+                0 => return,
+                sent => self.node.handle_written(conn, sent),
+            }
+        }
+    }
+
+    fn close(&mut self, conn: ConnId, network: &mut Network) {
+        if let Some(socket) = self.sockets.remove(&conn) {
+            self.conns.remove(&socket);
+            network.close(socket);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The place where the map is kept: linearizable, but slow, forgetful of its answers, and at the
+//! mercy of whoever has its backups.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{Map, StoreReply, StoreRequest};
+use rustc_hash::FxHashMap;
+
+use crate::dice::Dice;
+use crate::network::Network;
+use crate::site::Site;
+use crate::time::{Agenda, Time, millis};
+
+/// How long a controller's shell waits for the store.
+const TIMEOUT: Duration = millis(1000);
+
+/// Names one request.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Ticket(u64);
+
+/// One swap that took place.
+pub struct Commit {
+    pub before: Option<Arc<Map>>,
+    pub after: Arc<Map>,
+}
+
+enum Step {
+    /// The request takes effect. Its asker hears of that, unless it has been given up on.
+    Apply(StoreRequest, Option<(Site, Ticket)>),
+    Reply(Site, Ticket, StoreReply),
+}
+
+pub struct Store {
+    /// Until then, half of all requests fail.
+    pub flaky_until: Time,
+    map: Option<Arc<Map>>,
+    backups: Vec<Arc<Map>>,
+    latency: Duration,
+    dice: Dice,
+    steps: Agenda<Step>,
+    replies: FxHashMap<Ticket, StoreReply>,
+    tickets: u64,
+}
+
+impl Store {
+    pub fn new(latency: Duration, dice: Dice) -> Self {
+        Self {
+            flaky_until: Time::ZERO,
+            map: None,
+            backups: Vec::new(),
+            latency,
+            dice,
+            steps: Agenda::default(),
+            replies: FxHashMap::default(),
+            tickets: 0,
+        }
+    }
+
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.map.as_ref()
+    }
+
+    pub fn ask(&mut self, asker: Site, request: StoreRequest, network: &mut Network) -> Ticket {
+        self.tickets += 1;
+        let (ticket, now) = (Ticket(self.tickets), network.now);
+        let arrival =
+            network.stall_ends(asker, Site::Store).unwrap_or(now) + self.dice.within(self.latency);
+        let flaky = now < self.flaky_until && self.dice.chance(0.5);
+        if flaky || arrival > now + TIMEOUT {
+            let failure = now + if flaky { self.dice.millis(1, 1000) } else { TIMEOUT };
+            self.steps.add(failure, Step::Reply(asker, ticket, StoreReply::Failed));
+            if self.dice.chance(0.5) {
+                self.steps.add(arrival + self.dice.millis(1, 1500), Step::Apply(request, None));
+            }
+        } else {
+            self.steps.add(arrival, Step::Apply(request, Some((asker, ticket))));
+        }
+        self.set_alarm(network);
+        ticket
+    }
+
+    pub fn take_reply(&mut self, ticket: Ticket) -> Option<StoreReply> {
+        self.replies.remove(&ticket)
+    }
+
+    pub fn turn(&mut self, network: &mut Network) -> Vec<Commit> {
+        let mut commits = Vec::new();
+        while let Some((_, step)) = self.steps.take_due(network.now) {
+            match step {
+                Step::Apply(request, asker) => {
+                    let reply = self.apply(request, &mut commits);
+                    let Some((asker, ticket)) = asker else { continue };
+                    let sent = network.stall_ends(Site::Store, asker).unwrap_or(network.now);
+                    let arrival = sent + self.dice.within(self.latency);
+                    self.steps.add(arrival, Step::Reply(asker, ticket, reply));
+                }
+                Step::Reply(asker, ticket, reply) => {
+                    self.replies.insert(ticket, reply);
+                    network.wake(asker, network.now);
+                }
+            }
+        }
+        self.set_alarm(network);
+        commits
+    }
+
+    /// Goes back to a copy of some earlier map.
+    pub fn restore(&mut self) {
+        if !self.backups.is_empty() {
+            let age = self.dice.magnitude(1, self.backups.len());
+            self.map = Some(self.backups[self.backups.len() - age].clone());
+        }
+    }
+
+    pub fn empty(&mut self) {
+        self.map = None;
+    }
+
+    fn apply(&mut self, request: StoreRequest, commits: &mut Vec<Commit>) -> StoreReply {
+        let version = self.map.as_ref().map(|map| map.version());
+        match request {
+            StoreRequest::Read { known } => match &self.map {
+                None => StoreReply::Empty,
+                Some(_) if version == known => StoreReply::Unchanged,
+                Some(map) => StoreReply::Found(map.clone()),
+            },
+            StoreRequest::Swap { expected, .. } if expected != version => StoreReply::Conflict,
+            StoreRequest::Swap { map, .. } => {
+                let before = self.map.replace(map.clone());
+                self.backups.extend(before.clone());
+                commits.push(Commit { before, after: map });
+                StoreReply::Swapped
+            }
+        }
+    }
+
+    fn set_alarm(&self, network: &mut Network) {
+        if let Some(due) = self.steps.next_due() {
+            network.scheduler.wake(Site::Store, due);
+        }
+    }
+}

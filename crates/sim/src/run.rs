@@ -1,0 +1,73 @@
+//! One seed, from start to verdict.
+
+use std::cell::RefCell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use probes::{Rare, Rule};
+
+use crate::checks::{Fate, Violation};
+use crate::world::World;
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The seed.
+    pub seed: u64,
+    /// The first promise that was broken, if any was.
+    pub violation: Option<Violation>,
+    /// A hash of every byte that was sent, and when.
+    pub digest: u64,
+    /// How long the run was in its own time.
+    pub simulated: Duration,
+    /// How many turns its processes took.
+    pub turns: u64,
+    /// How many requests got an answer that was then checked.
+    pub answers: u64,
+    /// The visits to each of [`Rare::ALL`].
+    pub reached: [u64; Rare::ALL.len()],
+}
+
+/// Runs the cluster, the load and the faults of `seed`, with a planted bug or without.
+pub fn run(seed: u64, bug: Option<Rule>) -> Report {
+    probes::plant(bug);
+    probes::take_reached();
+    let mut world = World::new(seed);
+    let verdict = catch_panic(|| world.play()).unwrap_or_else(|text| Err(Violation::Panic(text)));
+    probes::plant(None);
+    let calls = world.workload.keys.iter().flat_map(|key| &key.calls);
+    Report {
+        seed,
+        violation: verdict.err(),
+        digest: world.network.digest(),
+        simulated: world.network.now,
+        turns: world.turns,
+        answers: calls.filter(|call| matches!(call.fate, Fate::Answered(..))).count() as u64,
+        reached: world.reached,
+    }
+}
+
+/// Gives a panic's message and place instead of printing them. Other threads panic as ever.
+fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+    thread_local! {
+        static CAUGHT: RefCell<Option<String>> = const { RefCell::new(None) };
+    }
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            CAUGHT.with_borrow_mut(|caught| match caught {
+                None => usual(panic),
+                Some(text) => {
+                    tracing::error!("{panic}\n{}", std::backtrace::Backtrace::force_capture());
+                    *text = panic.to_string().replace("panicked at ", "").replace('\n', " ");
+                }
+            });
+        }));
+    });
+    CAUGHT.set(Some(String::new()));
+    let outcome = panic::catch_unwind(AssertUnwindSafe(work));
+    let text = CAUGHT.take().unwrap_or_default();
+    outcome.map_err(|_| text)
+}

@@ -1,0 +1,54 @@
+//! Whose turn it is.
+
+use rustc_hash::FxHashMap;
+
+use crate::site::Site;
+use crate::time::{Agenda, Time};
+
+/// When each site runs next. A site that wants a later turn asks for it in each turn.
+#[derive(Default)]
+pub struct Scheduler {
+    agenda: Agenda<Site>,
+    sleepers: FxHashMap<Site, Sleeper>,
+}
+
+#[derive(Default)]
+struct Sleeper {
+    alarm: Option<Time>,
+    paused_until: Time,
+}
+
+impl Scheduler {
+    /// Gives `site` a turn no later than `at`, or than the end of its pause.
+    pub fn wake(&mut self, site: Site, at: Time) {
+        let sleeper = self.sleepers.entry(site).or_default();
+        let at = at.max(sleeper.paused_until);
+        if sleeper.alarm.is_none_or(|alarm| at < alarm) {
+            sleeper.alarm = Some(at);
+            self.agenda.add(at, site);
+        }
+    }
+
+    pub fn pause(&mut self, site: Site, until: Time) {
+        let sleeper = self.sleepers.entry(site).or_default();
+        sleeper.paused_until = sleeper.paused_until.max(until);
+        sleeper.alarm = None;
+        self.wake(site, until);
+    }
+
+    /// Forgets the alarm and the pause of a process that has ended.
+    pub fn forget(&mut self, site: Site) {
+        self.sleepers.remove(&site);
+    }
+
+    /// The next turn, if it is due by `limit`.
+    pub fn take_due(&mut self, limit: Time) -> Option<(Time, Site)> {
+        loop {
+            let (due, site) = self.agenda.take_due(limit)?;
+            let Some(sleeper) = self.sleepers.get_mut(&site) else { continue };
+            if sleeper.alarm.take_if(|alarm| *alarm == due).is_some() {
+                return Some((due, site));
+            }
+        }
+    }
+}

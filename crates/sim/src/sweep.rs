@@ -1,0 +1,29 @@
+//! Many seeds, on many threads.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::thread;
+
+use probes::Rule;
+
+use crate::{Report, run};
+
+/// Runs `seeds` and shows each report to `visit`, in about their order, until it breaks off.
+pub fn sweep<T>(
+    seeds: Range<u64>,
+    bug: Option<Rule>,
+    threads: usize,
+    visit: impl FnMut(Report) -> ControlFlow<T>,
+) -> Option<T> {
+    let next = AtomicU64::new(seeds.start);
+    let (sender, reports) = mpsc::sync_channel(threads);
+    thread::scope(|scope| {
+        for sender in vec![sender; threads] {
+            let unclaimed = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+            let mut mine = unclaimed.take_while(|seed| *seed < seeds.end);
+            scope.spawn(move || mine.try_for_each(|seed| sender.send(run(seed, bug)).ok()));
+        }
+        reports.into_iter().try_for_each(visit).break_value()
+    })
+}

@@ -1,0 +1,91 @@
+//! True time, what is due when, and the imperfect clocks that processes read.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use cluster::{Instant, Now};
+
+/// True time, from the start of the run. No process can read it.
+pub type Time = Duration;
+
+/// The true Unix time at which every run starts.
+const START: Duration = Duration::from_secs(1_800_000_000);
+
+pub const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// What a perfect wall clock shows at `time`.
+pub fn unix_ms(time: Time) -> u128 {
+    (START + time).as_millis()
+}
+
+/// Things to come. Those due at once keep the order in which they were added.
+pub struct Agenda<T> {
+    order: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    things: Vec<Option<T>>,
+    vacant: Vec<usize>,
+    added: u64,
+}
+
+impl<T> Default for Agenda<T> {
+    fn default() -> Self {
+        Self { order: BinaryHeap::new(), things: Vec::new(), vacant: Vec::new(), added: 0 }
+    }
+}
+
+impl<T> Agenda<T> {
+    pub fn add(&mut self, due: Time, thing: T) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.things.push(None);
+            self.things.len() - 1
+        });
+        self.things[place] = Some(thing);
+        self.added += 1;
+        self.order.push(Reverse((due, self.added, place)));
+    }
+
+    pub fn next_due(&self) -> Option<Time> {
+        self.order.peek().map(|Reverse((due, ..))| *due)
+    }
+
+    /// The first thing, if it is due by `limit`.
+    pub fn take_due(&mut self, limit: Time) -> Option<(Time, T)> {
+        self.next_due().filter(|due| *due <= limit)?;
+        let Reverse((due, _, place)) = self.order.pop()?;
+        self.vacant.push(place);
+        Some((due, self.things[place].take()?))
+    }
+}
+
+/// One machine's two clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    /// What the steady clock shows when the run starts.
+    pub origin_us: u64,
+    /// How far it moves in a true millisecond.
+    pub us_per_ms: u64,
+    /// How far ahead the wall clock is.
+    pub skew_us: i64,
+}
+
+impl Clock {
+    /// The fastest rate is a sixth above the slowest, which is all that leases allow.
+    pub const SLOWEST: u64 = 924;
+    pub const FASTEST: u64 = 1078;
+
+    pub fn read(self, time: Time) -> Now {
+        let true_us = time.as_micros() as u64;
+        Now {
+            instant: Instant(self.origin_us + true_us * self.us_per_ms / 1000),
+            unix_us: (START.as_micros() as u64 + true_us).strict_add_signed(self.skew_us),
+        }
+    }
+
+    /// The true time at which the steady clock reaches `instant`.
+    pub fn reaches(self, instant: Instant) -> Time {
+        let ahead_us = instant.0.saturating_sub(self.origin_us);
+        Duration::from_micros(ahead_us.saturating_mul(1000).div_ceil(self.us_per_ms))
+    }
+}

@@ -1,0 +1,73 @@
+//! A run told as a story: every log line, with the true time and who said it.
+
+use std::cell::Cell;
+use std::fmt::{self, Write};
+
+use cluster::{Holder, Map, Stripe};
+use tracing::{Level, info};
+use tracing_subscriber::fmt::format::Writer;
+
+use crate::process::Commit;
+use crate::site::{Seat, Site};
+use crate::time::Time;
+
+thread_local! {
+    static SPEAKER: Cell<(Time, Option<Site>)> = const { Cell::new((Time::ZERO, None)) };
+}
+
+/// Prints what is logged at `level` or above while `run` runs on this thread.
+pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
+    let stamp: fn(&mut Writer<'_>) -> fmt::Result = |out| {
+        let (time, site) = SPEAKER.get();
+        let name = site.map(|site| format!("{site:?}")).unwrap_or_default();
+        write!(out, "{:10.6} {name:11}", time.as_secs_f64())
+    };
+    let printer = tracing_subscriber::fmt().with_max_level(level).with_timer(stamp);
+    let printer = printer.with_ansi(false).with_level(false).with_target(false);
+    tracing::subscriber::with_default(printer.finish(), run)
+}
+
+/// Puts this time and name on the lines that follow.
+pub fn enter(time: Time, site: Option<Site>) {
+    SPEAKER.set((time, site));
+}
+
+/// Tells what a swap changed.
+pub fn commit(Commit { before, after }: &Commit) {
+    if !tracing::enabled!(Level::INFO) {
+        return;
+    }
+    let from = before.as_ref().map_or("nothing".into(), |map| map.version().to_string());
+    info!("map {} replaces {from}", after.version());
+    for (id, member) in &after.members {
+        if before.as_ref().and_then(|map| map.members.get(id)) != Some(member) {
+            let draining = if member.draining { ", draining" } else { "" };
+            let (seat, pod) = (Seat::of(*id, after), member.pod);
+            info!("  {seat:?} ({id}, pod {pod}) is {:?}{draining}", member.presence);
+        }
+    }
+    for (id, stripe) in after.each_stripe() {
+        if before.as_ref().map(|map| map.stripe(id)) != Some(stripe) {
+            info!("  stripe {id}:{}", describe(stripe, after));
+        }
+    }
+}
+
+/// The holders by place: `?` marks one that is not whole, `~` a stand-in, and `*` a new tenure.
+fn describe(stripe: &Stripe, map: &Map) -> String {
+    let name = |holder: Holder| {
+        let new = holder.incarnation == map.version();
+        let marks = [(!holder.whole, '?'), (holder.stand_in, '~'), (new, '*')];
+        let marks: String = marks.iter().filter(|(on, _)| *on).map(|(_, mark)| mark).collect();
+        format!("{:?}{marks}", Seat::of(holder.node, map))
+    };
+    let mut text = String::new();
+    for (place, holder) in stripe.places.iter().enumerate() {
+        let bar = if place == usize::from(map.code.k) { " |" } else { "" };
+        let _ = write!(text, "{bar} {}", holder.map_or("-".into(), name));
+    }
+    if let Some(incoming) = stripe.incoming {
+        let _ = write!(text, ", place {} moves to {}", incoming.place, name(incoming.holder));
+    }
+    text + if stripe.halted { ", halted" } else { "" }
+}

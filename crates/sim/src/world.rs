@@ -1,0 +1,191 @@
+//! Everything in a run, and the loop that gives each part its turns.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{Map, Order, Ticket};
+use probes::Rare;
+
+use crate::checks::{Ledger, Violation};
+use crate::clients::{Client, Pace, Temper, Workload};
+use crate::dice::Dice;
+use crate::faults::Nemesis;
+use crate::fleet::Fleet;
+use crate::network::Network;
+use crate::process::{Commit, Store};
+use crate::scenario::Scenario;
+use crate::site::{Seat, Site};
+use crate::time::{Time, millis};
+use crate::trace;
+
+/// No sound run comes near this many turns.
+const MOST_TURNS: u64 = 5_000_000;
+
+/// Checksums would quietly mend a page that the protocol had garbled. Only a flip may lead here.
+const SIGNS_OF_DAMAGE: [Rare; 3] =
+    [Rare::DecodedPageUnsound, Rare::DataPageDamaged, Rare::ParityPageCorrected];
+
+pub struct World {
+    pub scenario: Rc<Scenario>,
+    pub dice: Dice,
+    pub network: Network,
+    pub fleet: Fleet,
+    pub store: Store,
+    /// The last is the auditor.
+    pub clients: Vec<Client>,
+    pub workload: Workload,
+    pub nemesis: Nemesis,
+    pub ledger: Ledger,
+    /// Whether any bit has been flipped.
+    pub flipped: bool,
+    pub turns: u64,
+    pub reached: [u64; Rare::ALL.len()],
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let scenario = Rc::new(Scenario::new(&mut dice.fork()));
+        let tempers = (0..scenario.clients).map(|index| Temper::new(index, &mut dice));
+        let tempers: Vec<Temper> = tempers.chain([Temper::AUDITOR]).collect();
+        let client = |(index, temper)| Client::new(Site::Client(index), temper, dice.fork());
+        Self {
+            clients: tempers.into_iter().enumerate().map(client).collect(),
+            network: Network::new(scenario.wiring, dice.fork()),
+            fleet: Fleet::new(scenario.clone(), dice.fork()),
+            store: Store::new(scenario.store_latency, dice.fork()),
+            workload: Workload::new(&scenario, dice.fork()),
+            nemesis: Nemesis::new(scenario.clone(), dice.fork()),
+            ledger: Ledger::default(),
+            flipped: false,
+            turns: 0,
+            reached: [0; Rare::ALL.len()],
+            scenario,
+            dice,
+        }
+    }
+
+    /// The newest map.
+    pub fn map(&self) -> Arc<Map> {
+        self.ledger.map.clone().expect("the cluster has formed")
+    }
+
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.workload.pace = pace;
+        self.clients.iter_mut().for_each(|client| client.rouse(&mut self.network));
+    }
+
+    /// Gives an order to any controller that runs.
+    pub fn order(&mut self, order: Order) -> Option<(usize, Ticket)> {
+        let index = self.dice.any(self.fleet.controllers.keys().copied())?;
+        Some((index, self.fleet.controllers.get_mut(&index)?.order(order, &mut self.network)))
+    }
+
+    pub fn run_until(&mut self, time: Time) -> Result<(), Violation> {
+        self.wake_nemesis();
+        while let Some(site) = self.network.next_turn(time.max(self.network.now)) {
+            trace::enter(self.network.now, Some(site));
+            self.turn(site)?;
+            self.turns += 1;
+            if self.turns > MOST_TURNS {
+                return Err(Violation::Stuck(format!("{site:?} is still spinning")));
+            }
+        }
+        trace::enter(self.network.now, None);
+        Ok(())
+    }
+
+    /// Runs until `goal` is met. If that takes longer than `limit`, its complaint is a violation.
+    pub fn run_to<T>(
+        &mut self,
+        limit: Duration,
+        mut goal: impl FnMut(&mut Self) -> Result<T, String>,
+    ) -> Result<T, Violation> {
+        let start = self.network.now;
+        loop {
+            let waited = self.network.now - start;
+            match goal(self) {
+                Ok(met) => return Ok(met),
+                Err(complaint) if waited > limit => return Err(Violation::Stuck(complaint)),
+                Err(_) => self.run_until(self.network.now + millis(5) + waited / 20)?,
+            }
+        }
+    }
+
+    fn turn(&mut self, site: Site) -> Result<(), Violation> {
+        match site {
+            Site::Node(seat) => self.node_turn(seat)?,
+            Site::Controller(index) => {
+                if let Some(process) = self.fleet.controllers.get_mut(&index) {
+                    process.turn(&mut self.network, &mut self.store);
+                }
+            }
+            Site::Client(index) => {
+                let map = self.ledger.map.as_ref().expect("clients start once there is a map");
+                self.clients[index].turn(&mut self.network, &mut self.workload, map)?;
+            }
+            Site::Store => {
+                for commit in self.store.turn(&mut self.network) {
+                    self.handle_commit(&commit)?;
+                }
+            }
+            Site::Nemesis => {
+                while let Some(fault) = self.nemesis.poll_fault(&self.map(), self.network.now) {
+                    self.suffer(fault);
+                }
+                self.wake_nemesis();
+            }
+        }
+        self.count_rare_paths(site)
+    }
+
+    fn node_turn(&mut self, seat: Seat) -> Result<(), Violation> {
+        let Some(process) = self.fleet.nodes.get_mut(&seat) else { return Ok(()) };
+        process.turn(&mut self.network);
+        if let Some(reason) = process.node.rejection() {
+            return Err(Violation::Stuck(format!("{seat:?} was turned away: {reason}")));
+        }
+        self.ledger.follow(seat, &process.node)
+    }
+
+    fn handle_commit(&mut self, commit: &Commit) -> Result<(), Violation> {
+        trace::commit(commit);
+        let now = self.network.now;
+        let forfeits = self.ledger.record(commit, &self.fleet, now)?;
+        for key in &mut self.workload.keys {
+            if forfeits.contains(&commit.after.lane_of(key.slot)) {
+                key.forfeit(now);
+            }
+        }
+        if let Some(before) = &commit.before {
+            self.nemesis.handle_change(before, &commit.after, now);
+            self.wake_nemesis();
+        }
+        Ok(())
+    }
+
+    fn count_rare_paths(&mut self, site: Site) -> Result<(), Violation> {
+        for (&path, visits) in Rare::ALL.iter().zip(probes::take_reached()) {
+            if visits == 0 {
+                continue;
+            }
+            tracing::debug!("rare path: {}", path.name());
+            self.reached[path as usize] += visits;
+            if SIGNS_OF_DAMAGE.contains(&path) && !self.flipped {
+                return Err(Violation::Damaged(format!("{} at {site:?}", path.name())));
+            }
+            if let Site::Node(seat) = site {
+                self.nemesis.handle_rare(path, seat, self.network.now);
+                self.wake_nemesis();
+            }
+        }
+        Ok(())
+    }
+
+    fn wake_nemesis(&mut self) {
+        if let Some(due) = self.nemesis.deadline() {
+            self.network.scheduler.wake(Site::Nemesis, due);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The share of the simulation that every test run can afford.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use probes::{Rare, Rule};
+use stripewell_sim::{run, sweep};
+
+const SHARE: u64 = 1000;
+/// A search that finds nothing in this many seeds has failed.
+const SEARCH: u64 = 20_000;
+
+/// Seeds that once caught a bug. Almost any change to the code moves them, which only costs time.
+const CAUGHT_BY: &[(Rule, u64)] = &[];
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
+#[test]
+#[ignore = "some paths are not reached yet"]
+fn seeds_pass_and_reach_every_rare_path() {
+    let mut unreached = BTreeSet::from_iter(Rare::ALL);
+    let mut passed = 0;
+    let failure = sweep(0..SEARCH, None, threads(), |report| {
+        if let Some(violation) = report.violation {
+            return ControlFlow::Break(Some((report.seed, violation)));
+        }
+        passed += 1;
+        unreached.retain(|path| report.reached[**path as usize] == 0);
+        let enough = passed >= SHARE && unreached.is_empty();
+        if enough { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
+    });
+    if let Some((seed, violation)) = failure.flatten() {
+        panic!("{violation}\nreplay it with: cargo xtask sim --seed {seed}");
+    }
+    assert!(unreached.is_empty(), "{passed} seeds never reached {unreached:?}");
+}
+
+#[test]
+#[ignore = "some bugs are not caught yet"]
+fn every_planted_bug_is_caught() {
+    let missed: Vec<_> = Rule::ALL.iter().filter(|rule| !is_caught(**rule)).collect();
+    assert!(missed.is_empty(), "{SEARCH} seeds never caught {missed:?}");
+}
+
+fn is_caught(rule: Rule) -> bool {
+    let known = CAUGHT_BY.iter().find(|(known, _)| *known == rule);
+    let searches = known.map(|&(_, seed)| seed..seed + 1).into_iter().chain(Some(0..SEARCH));
+    searches.into_iter().any(|seeds| {
+        let catch = sweep(seeds, Some(rule), threads(), |report| match report.violation {
+            // A seed that fails anyway proves nothing of the bug.
+            Some(violation) if run(report.seed, None).violation.is_none() => {
+                ControlFlow::Break((report.seed, violation))
+            }
+            _ => ControlFlow::Continue(()),
+        });
+        catch.inspect(|(seed, how)| println!("(Rule::{rule:?}, {seed}), // {how}")).is_some()
+    })
+}
+
+#[test]
+fn a_seed_gives_the_same_run_on_any_thread() {
+    let mut digests = BTreeSet::new();
+    sweep(0..30, None, threads(), |report| {
+        assert_eq!(report, run(report.seed, None));
+        assert!(digests.insert(report.digest), "two seeds gave one run");
+        ControlFlow::<()>::Continue(())
+    });
+}
