@@ -50,7 +50,8 @@ impl Owner {
         self.followers.push(Follower {
             seat,
             held: self.stable(),
-            marked: self.stable(),
+            // A parity that was there before this owner has yet to hear that the cut is stable.
+            marked: Position::default(),
             confirmed_round: self.round_sent,
             credit: Credit::for_length(length),
             folding,
