@@ -176,7 +176,7 @@ impl Scrub {
         let undecodable = pulses.iter().flat_map(|it| &it.vitals.undecodable_lanes);
         Self {
             round,
-            finished_round: rounds.iter().copied().min().unwrap_or(0),
+            finished_round: rounds.iter().copied().min().unwrap_or(round),
             pending_nodes: rounds.iter().filter(|&&finished| finished < round).count(),
             pending_bytes: sum(pulses, |it| it.vitals.scrub_pending_bytes),
             damaged_data_pages: sum(pulses, |it| it.vitals.damaged_data_pages),
