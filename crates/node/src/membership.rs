@@ -58,6 +58,7 @@ impl Node {
             (ToNode::Update(update), _) => self.handle_update(update),
             (ToNode::Lease { asked, version }, Some(map)) if map.history.includes(version) => {
                 self.control.take_lease(asked.min(self.now.instant));
+                self.lanes.handle_lease(asked.min(self.now.instant));
                 if self.control.is_leased(self.now.instant) {
                     self.callers.handle_lease(self.now.instant);
                 }

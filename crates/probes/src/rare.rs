@@ -30,6 +30,7 @@ named! {
         DroppedAndRejoined = "dropped-and-rejoined",
         NodeWoke = "node-woke",
         ReadConfirmed = "read-confirmed",
+        ReadVouchedFor = "read-vouched-for",
         ReadUnconfirmed = "read-unconfirmed",
         WriteUncertain = "write-uncertain",
         RequestOverdue = "request-overdue",

@@ -107,6 +107,11 @@ impl DataLane {
         matches!(self.access, Access::Halting | Access::Halted)
     }
 
+    /// Whether it is halted and still ours, with every unsaved write retracted.
+    pub fn shows_only_saved(&self) -> bool {
+        self.access == Access::Halted && self.owner.is_serving()
+    }
+
     /// Takes what the map now allows, and tells whether answers that are waiting must fail: they
     /// would be retracted, or saved by too few.
     pub fn set_access(&mut self, access: Access, port: &mut dyn Port) -> bool {

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use cluster::{Instant, LaneId, NodeId, Version};
 use keyspace::{Halt, Keyspace};
+use probes::{Rare, reach};
 use rustc_hash::FxHashMap;
 use stripe::{Message, Parity, Ticket};
 
@@ -44,6 +45,8 @@ pub struct Lanes {
     scrub: Scrub,
     counts: Counts,
     tenures_made: u64,
+    /// The store has held this node's map, or one before it, at some moment after this.
+    vouched_after: Instant,
     /// Whether a lane has become whole, which the controllers should hear at once.
     has_news: bool,
 }
@@ -84,6 +87,7 @@ pub struct Condition {
     pub lane: LaneId,
     tenure: u64,
     ticket: Ticket,
+    ran_at: Instant,
     /// Whether the answer is to a write, whose outcome is unknown if the condition fails.
     pub wrote: bool,
 }
@@ -152,6 +156,7 @@ impl Lanes {
             scrub: Scrub::default(),
             counts: Counts::default(),
             tenures_made: 0,
+            vouched_after: Instant(0),
             has_news: false,
         }
     }
@@ -204,6 +209,7 @@ impl Lanes {
             lane: id,
             tenure: data.tenure,
             ticket: outcome.ticket,
+            ran_at: terms.now,
             wrote: outcome.wrote,
         };
         if outcome.ticket.round != 0 {
@@ -217,9 +223,20 @@ impl Lanes {
         match self.data(condition.lane) {
             Some(data) if data.tenure != condition.tenure => Verdict::Failed,
             Some(data) if data.owner.honours(condition.ticket) => Verdict::Met,
+            Some(data) if data.shows_only_saved() && condition.ran_at < self.vouched_after => {
+                reach(Rare::ReadVouchedFor);
+                Verdict::Met
+            }
             Some(_) => Verdict::Pending,
             None => Verdict::Failed,
         }
+    }
+
+    /// A lease has come that was `asked` for then. However late, it proves that the lanes were
+    /// still ours after every earlier read. That trusts no clock, and so can confirm the reads of a
+    /// halted stripe, whose parities may never answer.
+    pub fn handle_lease(&mut self, asked: Instant) {
+        self.vouched_after = self.vouched_after.max(asked);
     }
 
     pub fn tenure(&self, id: LaneId) -> Option<u64> {
