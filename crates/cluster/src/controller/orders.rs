@@ -89,7 +89,9 @@ impl Pending {
             Order::Status => unreachable!("the status is given at once"),
             Order::Scrub => {
                 let round = &mut draft.map.settings.scrub_round;
-                *round = round.saturating_add(1);
+                if self.reply != Some(Reply::Scrubbing { round: *round }) {
+                    *round = round.saturating_add(1);
+                }
                 Ok(Reply::Scrubbing { round: *round })
             }
             Order::SetRepairRate { bytes_per_s: 0 } => {

@@ -38,7 +38,9 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Forming a new cluster (ignored once there is one)")]
+#[command(
+    next_help_heading = "The cluster's shape (all but --pod-hosts are fixed once it has formed)"
+)]
 struct FoundingArgs {
     /// Data and parity lanes in a stripe. 6+2 stays under 1.7x for values from 100 B up
     #[arg(long, value_name = "K+M", default_value = "6+2")]
@@ -46,7 +48,7 @@ struct FoundingArgs {
     /// How many nodes to wait for [default: K+M]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
-    /// How many stripes to make, which bounds growth [default: enough to grow eightfold]
+    /// How many stripes to make, which bounds growth [default: about 64 data lanes a node]
     #[arg(long, value_name = "N")]
     stripes: Option<u16>,
     /// About how many hosts share stripes, and so share a rebuild

@@ -129,7 +129,9 @@ impl Report<'_> {
             ("buffers", memory.buffers),
             ("other", memory.other),
         ];
-        row(out, "", style(parts.map(share).join(", ")).dim())
+        let shares = parts.map(share);
+        row(out, "", style(format!("= {}", shares[..3].join(" + "))).dim())?;
+        row(out, "", style(format!("+ {}", shares[3..].join(" + "))).dim())
     }
 
     fn traffic(&self, out: &mut Formatter<'_>) -> fmt::Result {

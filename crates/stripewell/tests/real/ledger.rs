@@ -44,6 +44,11 @@ impl Ledger {
         Ok(Self { failures: 0, ..ledger })
     }
 
+    /// Drops its connections, which must be done when their nodes are restarted.
+    pub fn hang_up(&mut self) {
+        self.clients.clear();
+    }
+
     /// Checks every key, and then gives each a new value.
     pub fn turn_over(&mut self) -> Result<()> {
         self.check().and_then(|()| self.rewrite())

@@ -87,6 +87,7 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
     play(small_plan(), |cluster, ledger| {
         cluster.parts().into_iter().for_each(|part| cluster.kill(part));
         cluster.parts().into_iter().try_for_each(|part| cluster.restart(part))?;
+        ledger.hang_up();
         let status = await_status(cluster, "the new nodes to find every slot lost", |status| {
             let lost: usize = status.lost_slots.iter().map(SlotRange::count).sum();
             lost == 16384 && status.nodes.iter().filter(|node| node.living).count() == 4

@@ -89,8 +89,8 @@ function drawRepair({ lanes, moves, done_bytes, pending_bytes, bytes_per_s, seco
 }
 
 const place = (node) => (node.rack === null ? node.host : `${node.rack}/${node.host}`);
-const load = (node) => (node.resident === null ? "no figures" : `${bytes(node.resident)} · ${amount(node.requests_per_s)}/s`);
-const duty = (node) => (node.unfinished_lanes ? `${node.unfinished_lanes} of ${node.lanes}` : count(node.lanes, "lane"));
+const load = (node) => (node.resident === null ? "–" : `${bytes(node.resident)} · ${amount(node.requests_per_s)}/s`);
+const duty = (node) => (node.lanes ? count(node.condition === "rebuilding" ? node.unfinished_lanes : node.lanes, "lane") : "");
 
 function card(node) {
   const state = element("span", "", element("em", "", node.condition), ` ${duty(node)}`);
@@ -99,7 +99,7 @@ function card(node) {
 }
 
 function drawPods(nodes) {
-  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition}, ${duty(node)}`];
+  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition} ${duty(node)}`];
   const pods = [...Map.groupBy(nodes, (node) => node.pod).values()];
   fit($("pods"), pods.length, "div").forEach((block, index) => squares(block, pods[index].map(cell)));
   $("pods").style.setProperty("--cell", `${nodes.length > 500 ? 10 : nodes.length > 120 ? 19 : 26}px`);
@@ -124,7 +124,7 @@ function stripeState([health, slack, moving]) {
 function drawStripes(stripes) {
   const states = stripes.map(stripeState);
   legend("stripe-legend", STRIPE_STATES, states);
-  const height = stripes.length > 1000 ? 330 : 170;
+  const height = Math.max(stripes.length > 1000 ? 330 : 150, 0.95 * $("cards").clientHeight);
   const pitch = Math.min(44, Math.max(4, Math.floor(Math.sqrt(($("stripes").clientWidth * height) / stripes.length))));
   const gap = Math.ceil(pitch / 9);
   $("stripes").style.setProperty("--cell", `${pitch - gap}px`);

@@ -13,7 +13,7 @@ use cluster::{Change, Instant, Map, StoreReply, StoreRequest, Version};
 pub use etcd::{EtcdArgs, EtcdStore};
 pub use file::FileStore;
 use tokio::sync::mpsc;
-use tracing::{info, warn};
+use tracing::warn;
 
 use crate::clock;
 use crate::logging::Throttle;
@@ -41,7 +41,7 @@ pub struct Desk {
     asked_at: Instant,
     vitals: StoreVitals,
     complaints: Throttle,
-    complained: bool,
+    failing: bool,
 }
 
 impl Desk {
@@ -54,7 +54,7 @@ impl Desk {
             {}
         });
         let (asked_at, vitals, complaints) = Default::default();
-        Self { requests, outcomes, asked_at, vitals, complaints, complained: false }
+        Self { requests, outcomes, asked_at, vitals, complaints, failing: false }
     }
 
     pub fn ask(&mut self, request: StoreRequest) {
@@ -66,13 +66,12 @@ impl Desk {
     pub async fn reply(&mut self) -> StoreReply {
         let outcome = self.outcomes.recv().await.expect("the store outlives its desk");
         let now = clock::instant();
-        match &outcome {
-            Err(error) if !self.complained && self.complaints.allows(now) => {
-                self.complained = true;
-                warn!("the map's store is failing: {error:#}");
-            }
-            Ok(_) if mem::take(&mut self.complained) => info!("the map's store answers again"),
-            _ => {}
+        let was_failing = mem::replace(&mut self.failing, outcome.is_err());
+        if let Err(error) = &outcome
+            && !was_failing
+            && self.complaints.allows(now)
+        {
+            warn!("the store failed: {error:#}");
         }
         let reply = outcome.unwrap_or(StoreReply::Failed);
         self.vitals.record(&reply, now - self.asked_at, now);
