@@ -9,7 +9,9 @@ use std::sync::{LazyLock, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
+};
 
 /// A child process. It is killed when this is dropped, or when this process dies.
 #[derive(Debug)]
@@ -33,9 +35,11 @@ impl Process {
         self.child.id()
     }
 
-    /// Freezes it. Its ports stay open.
+    /// Freezes it, and returns when every thread has stopped. Its ports stay open.
     pub fn pause(&mut self) {
         self.signal(Signal::STOP);
+        let states = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&self.child)), states).ok();
     }
 
     /// Lets it run again.

@@ -1,0 +1,153 @@
+//! Nodes die and freeze under load from a stock client, whose every answer is checked.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use redis::{Cmd, Connection, Value, cmd};
+use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+use torture::{Client, Miss, Slot, judge};
+
+use crate::loaded::{await_writes, under_load};
+use crate::program::BINARY;
+
+const PAUSE: Duration = Duration::from_secs(5);
+
+/// A counter in a slot of our choosing.
+#[derive(Clone, Copy)]
+struct Counter(Slot);
+
+impl Counter {
+    fn add(self, amount: i64) -> Cmd {
+        cmd("INCRBY").arg(self.0.key("counter")).arg(amount).clone()
+    }
+
+    fn get(self) -> Cmd {
+        cmd("GET").arg(self.0.key("counter")).clone()
+    }
+
+    fn set(self, client: &mut Client, value: i64) -> Result<()> {
+        let write = cmd("SET").arg(self.0.key("counter")).arg(value).clone();
+        wait_for("a write", PATIENCE, || Ok(client.ask(self.0, &write).map(drop)?))
+    }
+
+    fn read(self, client: &mut Client) -> Result<i64> {
+        let reply = wait_for("a read", PATIENCE, || Ok(client.ask(self.0, &self.get())?))?;
+        Ok(redis::from_redis_value(reply)?)
+    }
+}
+
+/// Sends a request, and returns the connection on which its reply is due.
+fn leave_waiting(cluster: &Cluster, node: usize, request: &Cmd) -> Result<Connection> {
+    let mut connection = cluster.target().connect(&cluster.address(node), PATIENCE)?;
+    connection.send_packed_command(&request.get_packed_command())?;
+    Ok(connection)
+}
+
+fn outcome(mut waiting: Connection) -> Result<Value, Miss> {
+    judge(waiting.recv_response().map_err(|error| Miss::Unknown(error.to_string()))?)
+}
+
+#[test]
+fn a_node_lags_on_deltas_and_then_it_and_a_second_node_are_killed() {
+    under_load(Plan::new(BINARY), |cluster, load| {
+        let stripe = cluster.survey()?.stripes.remove(0);
+        let lanes: Vec<_> = stripe.places.into_iter().flatten().collect();
+        let holder = |place: usize| cluster.node_at(&lanes[place].address).context("a stranger");
+        let (owner, laggard, counter) = (holder(0)?, holder(4)?, Counter(lanes[0].slots[0].0));
+        let mut client = Client::new(load.target(), PATIENCE);
+        counter.set(&mut client, 1)?;
+
+        cluster.pause(Part::Node(laggard));
+        let unsaved = leave_waiting(cluster, owner, &counter.add(1))?;
+        // The owner has turned its loop since, so the other parity has been sent the delta.
+        client.send_to(&cluster.address(owner), &[cmd("PING")])?;
+        thread::sleep(Duration::from_millis(200));
+        cluster.kill(Part::Node(laggard));
+        cluster.kill(Part::Node(owner));
+
+        let least = if outcome(unsaved).is_ok() { 2 } else { 1 };
+        let value = counter.read(&mut client)?;
+        ensure!((least..=2).contains(&value), "the counter is at {value}");
+        await_writes(load)
+    });
+}
+
+#[test]
+fn a_node_that_wakes_from_a_5_s_pause_acknowledges_nothing_for_the_lanes_that_it_lost() {
+    under_load(Plan::new(BINARY), |cluster, load| {
+        let (sleeper, mut client) = (0, Client::new(load.target(), Duration::from_secs(2)));
+        let (address, witness) = (cluster.address(sleeper), cluster.address(1));
+        let lanes = cluster.survey()?.stripes.into_iter().flat_map(|it| it.places).flatten();
+        let owned = lanes.filter(|lane| lane.address == address);
+        let counters: Vec<_> = owned.filter_map(|it| Some(Counter(it.slots.first()?.0))).collect();
+        ensure!(!counters.is_empty(), "the node owns no lane");
+        counters.iter().try_for_each(|counter| counter.set(&mut client, 1))?;
+
+        cluster.pause(Part::Node(sleeper));
+        let (paused, mut waiting) = (Instant::now(), Vec::new());
+        for counter in &counters {
+            waiting.push(leave_waiting(cluster, sleeper, &counter.add(10))?);
+        }
+        wait_for("its lanes to be taken over", PATIENCE, || {
+            ensure!(client.routes_at(&witness)?.slots_of(&address).0.is_empty(), "it has slots");
+            Ok(())
+        })?;
+        client.refresh();
+        for counter in &counters {
+            counter.set(&mut client, 2)?;
+            waiting.push(leave_waiting(cluster, sleeper, &counter.get())?);
+            waiting.push(leave_waiting(cluster, sleeper, &counter.add(100))?);
+        }
+        thread::sleep(PAUSE.saturating_sub(paused.elapsed()));
+        cluster.resume(Part::Node(sleeper));
+
+        for request in waiting {
+            let outcome = outcome(request);
+            ensure!(outcome.is_err(), "the woken node answered {outcome:?}");
+        }
+        for counter in &counters {
+            ensure!(counter.read(&mut client)? == 2, "a write of the woken node took effect");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn with_no_spare_node_every_key_stays_readable_and_writes_return_with_a_new_node() {
+    under_load(Plan { nodes: 6, ..Plan::new(BINARY) }, |cluster, load| {
+        let mut client = Client::new(load.target(), PATIENCE);
+        let counters: Vec<_> = Slot::spread(64).map(Counter).collect();
+        counters.iter().try_for_each(|counter| counter.set(&mut client, 1))?;
+
+        for node in [0, 1] {
+            cluster.kill(Part::Node(node));
+            cluster.watch("its lanes to be given up", PATIENCE, |cluster| {
+                let status = cluster.check_health("degraded")?;
+                let is_left = |it: &torture::rig::Member| {
+                    it.address == cluster.address(node) && it.lanes() > 0
+                };
+                ensure!(!status.nodes.iter().any(is_left), "it has lanes");
+                Ok(())
+            })?;
+            load.ballast().read_back()?;
+            for counter in &counters {
+                wait_for("a write to be refused", PATIENCE, || {
+                    match client.ask(counter.0, &counter.add(1)) {
+                        Err(Miss::Refused(why)) if why.starts_with("NOREPLICAS") => Ok(()),
+                        Ok(reply) => {
+                            panic!("a stripe that lacks a parity answered a write with {reply:?}")
+                        }
+                        Err(miss) => Err(miss.into()),
+                    }
+                })?;
+                ensure!(counter.read(&mut client)? == 1, "a refused write took effect");
+            }
+        }
+
+        cluster.add_node(&[])?;
+        cluster.restart(Part::Node(0))?;
+        cluster.wait_until("protected")?;
+        counters.iter().try_for_each(|counter| counter.set(&mut client, 2))
+    });
+}

@@ -1,0 +1,163 @@
+//! A cluster with too little memory, and one with too many requests.
+
+use std::ops::Range;
+use std::thread;
+
+use anyhow::{Result, bail, ensure};
+use redis::{Cmd, Value, cmd};
+use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+use torture::{Client, Miss, Slot};
+
+use crate::program::{BINARY, Run, stripewell};
+
+const MEMORY_BYTES: u64 = 96 << 20;
+const KEYS_PER_BATCH: u64 = 32;
+const VALUE_BYTES: usize = 1000;
+/// The cluster is full once this many batches in a row are refused.
+const REFUSALS_WHEN_FULL: u64 = 200;
+const WRITERS: u64 = 4;
+
+/// Some keys in one slot.
+#[derive(Clone, Copy)]
+struct Batch(u64);
+
+impl Batch {
+    fn slot(self) -> Slot {
+        Slot((self.0 * 10_125 % u64::from(Slot::COUNT)) as u16)
+    }
+
+    fn numbers(self) -> Range<u64> {
+        self.0 * KEYS_PER_BATCH..(self.0 + 1) * KEYS_PER_BATCH
+    }
+
+    fn on_keys(self, name: &str) -> Cmd {
+        let keys: Vec<_> = self.numbers().map(|it| self.slot().key(&it.to_string())).collect();
+        cmd(name).arg(keys).clone()
+    }
+
+    fn values(self) -> Vec<Vec<u8>> {
+        self.numbers().map(|it| (it + 1).to_le_bytes().repeat(VALUE_BYTES / 8)).collect()
+    }
+
+    /// Writes it, and returns whether there was room.
+    fn write(self, client: &mut Client) -> Result<bool> {
+        let mut write = cmd("MSET");
+        for (number, value) in self.numbers().zip(self.values()) {
+            write.arg(self.slot().key(&number.to_string())).arg(value);
+        }
+        wait_for("a write or OOM", PATIENCE, || match client.ask(self.slot(), &write) {
+            Ok(Value::Okay) => Ok(true),
+            Err(Miss::Refused(why)) if why.starts_with("OOM") => Ok(false),
+            other => bail!("MSET gave {other:?}"),
+        })
+    }
+
+    fn ask(self, client: &mut Client, name: &str) -> Result<Value> {
+        wait_for(name, PATIENCE, || Ok(client.ask(self.slot(), &self.on_keys(name))?))
+    }
+
+    fn check(self, client: &mut Client) -> Result<()> {
+        let values = self.values().into_iter().map(Value::BulkString).collect();
+        ensure!(self.ask(client, "MGET")? == Value::Array(values), "batch {} is wrong", self.0);
+        Ok(())
+    }
+}
+
+/// Writes until nothing more fits anywhere, and returns what did.
+fn fill(cluster: &Cluster) -> Result<Vec<Batch>> {
+    let target = cluster.target();
+    let write = |writer| -> Result<_> {
+        let (mut client, mut saved, mut refusals) = (Client::new(&target, PATIENCE), Vec::new(), 0);
+        for batch in (0..).map(|index| Batch(index * WRITERS + writer)) {
+            if batch.write(&mut client)? {
+                saved.push(batch);
+                refusals = 0;
+            } else if refusals == REFUSALS_WHEN_FULL {
+                break;
+            } else {
+                ensure!(batch.ask(&mut client, "EXISTS")? == Value::Int(0), "OOM, yet applied");
+                refusals += 1;
+            }
+            check_memory(cluster)?;
+        }
+        Ok(saved)
+    };
+    thread::scope(|scope| {
+        let writers: Vec<_> =
+            (0..WRITERS).map(|writer| scope.spawn(move || write(writer))).collect();
+        let saved: Result<Vec<_>> =
+            writers.into_iter().map(|it| it.join().expect("a writer panicked")).collect();
+        Ok(saved?.concat())
+    })
+}
+
+fn check_memory(cluster: &Cluster) -> Result<()> {
+    for node in cluster.running_nodes() {
+        let peak = cluster.seat(Part::Node(node)).process().peak_resident_bytes()?;
+        ensure!(peak <= MEMORY_BYTES, "node{node} has had {} KiB resident", peak >> 10);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_cluster_keeps_within_its_memory_serves_reads_and_deletes_and_survives_two_deaths() {
+    let node_flags = vec!["--memory".into(), format!("{}MiB", MEMORY_BYTES >> 20)];
+    let mut cluster = Cluster::start(Plan { nodes: 9, node_flags, ..Plan::new(BINARY) }).unwrap();
+    stay_full(&mut cluster).unwrap();
+}
+
+fn stay_full(cluster: &mut Cluster) -> Result<()> {
+    let saved = fill(cluster)?;
+    let raw_bytes = saved.len() as u64 * KEYS_PER_BATCH * VALUE_BYTES as u64;
+    println!("full at {} MiB raw", raw_bytes >> 20);
+    ensure!(raw_bytes > 9 * MEMORY_BYTES / 5, "it is full at only {} MiB", raw_bytes >> 20);
+    let mut client = Client::new(&cluster.target(), PATIENCE);
+    saved.iter().try_for_each(|batch| batch.check(&mut client))?;
+
+    cluster.kill(Part::Node(0));
+    cluster.kill(Part::Node(1));
+    cluster.wait_until("protected")?;
+    saved.iter().try_for_each(|batch| batch.check(&mut client))?;
+    check_memory(cluster)?;
+
+    let (kept, deleted) = saved.split_at(saved.len() / 8);
+    for batch in deleted {
+        batch.ask(&mut client, "DEL")?;
+        ensure!(batch.ask(&mut client, "EXISTS")? == Value::Int(0), "a delete did nothing");
+    }
+    for batch in &deleted[..100] {
+        wait_for("deletes to make room", PATIENCE, || {
+            ensure!(batch.write(&mut client)?, "OOM");
+            Ok(())
+        })?;
+    }
+    kept.iter().try_for_each(|batch| batch.check(&mut client))?;
+    check_memory(cluster)
+}
+
+#[test]
+fn overload_evicts_nobody() {
+    let mut cluster = Cluster::start(Plan::new(BINARY)).unwrap();
+    overload(&mut cluster).unwrap();
+}
+
+fn overload(cluster: &mut Cluster) -> Result<()> {
+    let version = cluster.status()?["version"].take();
+    let mut command =
+        stripewell("bench --keys 20000 --read-share 0.2 --duration 8s --pipeline 128");
+    command.args([
+        "--threads",
+        "2",
+        "--connections",
+        "32",
+        "--timeout",
+        "15s",
+        "--at",
+        &cluster.address(0),
+    ]);
+    let mut flood = Run::start(command)?;
+    ensure!(flood.finish()?.success(), "{}", flood.process.log());
+    cluster.wait_until("protected")?;
+    ensure!(cluster.status()?["version"] == version, "the map has changed");
+    Ok(())
+}

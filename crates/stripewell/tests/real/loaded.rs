@@ -1,0 +1,39 @@
+//! A cluster under the torture load, for tests that choose their own faults.
+
+use anyhow::{Result, ensure};
+use torture::rig::{Cluster, PATIENCE, Plan, wait_for};
+use torture::{ExcusedDamage, Load, Record, Workload};
+
+/// Plays a scene under load. Afterwards the cluster must return to `protected`, every history must
+/// be linearizable, and a scrub must find nothing.
+pub fn under_load(plan: Plan, scene: impl FnOnce(&mut Cluster, &Load) -> Result<()>) {
+    let mut cluster = Cluster::start(plan).unwrap();
+    let workload = Workload {
+        rate: 3000,
+        ballast_bytes: 16 << 20,
+        stall_limit: PATIENCE,
+        ..Workload::default()
+    };
+    let mut load = Load::start(cluster.target(), workload, Record::default()).unwrap();
+    await_writes(&load).unwrap();
+    scene(&mut cluster, &load).unwrap();
+    cluster.wait_until("protected").unwrap();
+    await_writes(&load).unwrap();
+
+    load.finish();
+    if let Some(failure) = load.record().failures().first() {
+        panic!("{}", failure.headline);
+    }
+    ExcusedDamage::default().scrub(&cluster).unwrap();
+    cluster.check_alive().unwrap();
+}
+
+/// Waits until the load has had some more writes answered.
+pub fn await_writes(load: &Load) -> Result<()> {
+    let writes = || load.record().timeline().total().writes;
+    let enough = writes() + 500;
+    wait_for("writes to be answered", PATIENCE, || {
+        ensure!(writes() >= enough, "too few are");
+        Ok(())
+    })
+}

@@ -1,0 +1,107 @@
+//! `stripewell torture` passes on the real thing, and fails when a rule of the design is dropped.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+use torture::rig::{Cluster, Part, Plan};
+
+use crate::program::{BINARY, Run, stripewell};
+
+/// Light enough for two cores that run other tests too.
+const LOAD: &str = "--rate 3000 --crews 24 --ballast 16 --stall-limit 60s";
+const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
+
+fn torture(flags: &str, out: &TempDir) -> Command {
+    let mut command = stripewell(&format!("torture {LOAD} {flags}"));
+    command.arg("--out").arg(out.path());
+    command
+}
+
+fn printed(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+#[test]
+fn two_minutes_of_torture_break_no_promise() -> Result<()> {
+    let mut out = TempDir::with_prefix("torture-")?;
+    let output = torture("--seed 1 --duration 2m", &out).output()?;
+    out.disable_cleanup(!output.status.success());
+    ensure!(output.status.success(), "{}", printed(&output));
+    ensure!(fs::read_to_string(out.path().join("timeline.svg"))?.contains("<title>kill node"));
+    Ok(())
+}
+
+#[test]
+fn a_cluster_that_it_did_not_start_is_checked_while_faults_come_from_outside() -> Result<()> {
+    let (mut cluster, out) = (Cluster::start(Plan::new(BINARY))?, TempDir::new()?);
+    let mut run = Run::start(torture(
+        &format!("--at {} --duration 5s", cluster.addresses().join(",")),
+        &out,
+    ))?;
+    run.wait_for("faults may begin")?;
+    cluster.kill(Part::Node(0));
+    ensure!(run.finish()?.success(), "{}", run.process.log());
+    Ok(())
+}
+
+#[test]
+fn data_that_vanishes_behind_its_back_fails_the_run() -> Result<()> {
+    let (cluster, out) = (Cluster::start(Plan::new(BINARY))?, TempDir::new()?);
+    let mut run = Run::start(torture(&format!("--at {} --duration 1h", cluster.address(0)), &out))?;
+    run.wait_for("faults may begin")?;
+    crate::client::Client::connect(cluster.address(0))?.call(&["FLUSHALL"])?;
+    ensure!(!run.finish()?.success(), "{}", run.process.log());
+    let log = run.process.log();
+    ensure!(log.contains("is missing") || log.contains("not linearizable"), "{log}");
+    Ok(())
+}
+
+/// The run ends at its first failure, which must be one of `signs`.
+#[cfg(debug_assertions)]
+fn catches(rule: &str, faults: &str, signs: &[&str]) -> Result<()> {
+    let out = TempDir::new()?;
+    let mut command =
+        torture(&format!("{SMALL_CLUSTER} --seed 2 --duration 5m --faults {faults}"), &out);
+    let output = command.env("STRIPEWELL_PLANT", rule).output()?;
+    let failure =
+        fs::read_to_string(out.path().join("failure-0.txt")).with_context(|| printed(&output))?;
+    ensure!(
+        !output.status.success() && signs.iter().any(|sign| failure.contains(sign)),
+        "{failure}"
+    );
+    Ok(())
+}
+
+#[cfg(debug_assertions)]
+mod planted {
+    use super::*;
+
+    const WRONG_ANSWER: &str = "not linearizable";
+
+    #[test]
+    fn a_write_acknowledged_before_every_parity_holds_it_is_caught() -> Result<()> {
+        catches("ack-all", "torn-stripe", &[WRONG_ANSWER])
+    }
+
+    #[test]
+    fn a_read_that_shows_an_unsaved_write_is_caught() -> Result<()> {
+        catches("read-waits", "torn-stripe", &[WRONG_ANSWER])
+    }
+
+    #[test]
+    fn a_read_answered_with_neither_lease_nor_confirmation_is_caught() -> Result<()> {
+        catches("read-confirmed", "partition", &[WRONG_ANSWER])
+    }
+
+    #[test]
+    fn a_takeover_without_a_cut_is_caught() -> Result<()> {
+        catches("cut", "torn-stripe", &[WRONG_ANSWER, "damage", "ended by itself"])
+    }
+
+    #[test]
+    fn a_takeover_without_a_fence_is_caught() -> Result<()> {
+        catches("fence", "torn-stripe,partition", &[WRONG_ANSWER, "damage", "ended by itself"])
+    }
+}
