@@ -3,9 +3,9 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Connection, Value, cmd};
-use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+use torture::rig::{Cluster, Lane, PATIENCE, Part, Plan, Status, Stripe, wait_for};
 use torture::{Client, Miss, Slot, judge};
 
 use crate::loaded::{await_writes, under_load};
@@ -113,41 +113,51 @@ fn a_node_that_wakes_from_a_5_s_pause_acknowledges_nothing_for_the_lanes_that_it
     });
 }
 
+/// A counter in each data lane, with whether the lane has all its protection.
+fn counters_by_lane(status: &Status) -> Vec<(Counter, bool)> {
+    let of_stripe = |stripe: &Stripe| -> Vec<_> {
+        let has_every_parity = stripe.places.iter().all(Option::is_some);
+        let counter = |lane: &Lane| {
+            Some((Counter(lane.slots.first()?.0), has_every_parity && !lane.stand_in))
+        };
+        stripe.places.iter().flatten().filter_map(counter).collect()
+    };
+    status.stripes.iter().flat_map(of_stripe).collect()
+}
+
 #[test]
-fn with_no_spare_node_every_key_stays_readable_and_writes_return_with_a_new_node() {
-    under_load(Plan { nodes: 6, ..Plan::new(BINARY) }, |cluster, load| {
+fn with_no_spare_node_every_key_stays_readable_and_only_protected_lanes_take_writes() {
+    let controller_flags = vec!["--stripes".into(), "12".into()];
+    under_load(Plan { nodes: 6, controller_flags, ..Plan::new(BINARY) }, |cluster, load| {
         let mut client = Client::new(load.target(), PATIENCE);
-        let counters: Vec<_> = Slot::spread(64).map(Counter).collect();
+        let counters: Vec<_> = counters_by_lane(&cluster.survey()?).iter().map(|it| it.0).collect();
         counters.iter().try_for_each(|counter| counter.set(&mut client, 1))?;
 
         for node in [0, 1] {
             cluster.kill(Part::Node(node));
-            cluster.watch("its lanes to be given up", PATIENCE, |cluster| {
+            let status = cluster.watch("its lanes to be rebuilt", PATIENCE, |cluster| {
                 let status = cluster.check_health("degraded")?;
-                let is_left = |it: &torture::rig::Member| {
-                    it.address == cluster.address(node) && it.lanes() > 0
-                };
-                ensure!(!status.nodes.iter().any(is_left), "it has lanes");
-                Ok(())
+                let mut lanes = status.stripes.iter().flat_map(|it| &it.places).flatten();
+                ensure!(lanes.all(|it| it.whole && it.address != cluster.address(node)), "not yet");
+                Ok(status)
             })?;
             load.ballast().read_back()?;
-            for counter in &counters {
-                wait_for("a write to be refused", PATIENCE, || {
-                    match client.ask(counter.0, &counter.add(1)) {
-                        Err(Miss::Refused(why)) if why.starts_with("NOREPLICAS") => Ok(()),
-                        Ok(reply) => {
-                            panic!("a stripe that lacks a parity answered a write with {reply:?}")
-                        }
-                        Err(miss) => Err(miss.into()),
-                    }
-                })?;
-                ensure!(counter.read(&mut client)? == 1, "a refused write took effect");
+            let lanes = counters_by_lane(&status);
+            ensure!(lanes.iter().any(|(_, is_protected)| !is_protected), "no lane is short");
+            for (counter, is_protected) in lanes {
+                let before = counter.read(&mut client)?;
+                match client.ask(counter.0, &counter.add(1)) {
+                    Ok(_) if is_protected => {}
+                    Err(Miss::Refused(why)) if why.starts_with("NOREPLICAS") && !is_protected => {}
+                    other => bail!("a lane (protected: {is_protected}) gave a write {other:?}"),
+                }
+                ensure!(counter.read(&mut client)? == before + i64::from(is_protected));
             }
         }
 
         cluster.add_node(&[])?;
         cluster.restart(Part::Node(0))?;
         cluster.wait_until("protected")?;
-        counters.iter().try_for_each(|counter| counter.set(&mut client, 2))
+        counters.iter().try_for_each(|counter| counter.set(&mut client, 0))
     });
 }

@@ -26,7 +26,8 @@ impl Operator {
     /// What the node at `at` says to `status --json`, whatever the exit code.
     pub fn status(&self, at: &str) -> Result<Value> {
         let (_, text) = self.finish(&["status", "--json"], at, STATUS_LIMIT)?;
-        serde_json::from_str(&text).with_context(|| format!("status at {at} said: {text}"))
+        let json = text.lines().find(|line| line.starts_with('{')).unwrap_or_default();
+        serde_json::from_str(json).with_context(|| format!("status at {at} said: {text}"))
     }
 
     /// Runs a command that must succeed, and returns what it printed.

@@ -48,6 +48,10 @@ pub struct Stripe {
 pub struct Lane {
     /// The holder's client address.
     pub address: String,
+    /// Whether the holder has all its bytes.
+    pub whole: bool,
+    /// Whether the holder shares a host with another lane of the stripe.
+    pub stand_in: bool,
     /// Its slots, as first and last.
     pub slots: Vec<(Slot, Slot)>,
 }

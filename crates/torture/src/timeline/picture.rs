@@ -92,8 +92,8 @@ impl Canvas<'_> {
             self.level(y(f64::from(decade)), label);
         }
         for (_, share, colour) in QUANTILES {
-            let points = self.points(|column| Some(y(column.quantile_us(share)?.log10())));
-            self.path(&format!("M{points}"), colour, "none");
+            let line = self.line('M', |column| Some(y(column.quantile_us(share)?.log10())));
+            self.path(&line, colour, "none");
         }
         self.legend(
             LATENCY.start,
@@ -108,14 +108,14 @@ impl Canvas<'_> {
         let peak = self.timeline.columns.iter().map(|it| per_s(all(&it.tally))).fold(1.0, f64::max);
         let top = (peak / 1000.0).ceil() * 1000.0;
         let y = |rate: f64| THROUGHPUT.end - rate / top * (THROUGHPUT.end - THROUGHPUT.start);
-        let layers = LAYERS
-            .map(|(_, count, colour)| (self.points(|it| Some(y(per_s(count(&it.tally))))), colour));
+        let layers = LAYERS.map(|(_, count, colour)| {
+            (self.line('L', |it| Some(y(per_s(count(&it.tally))))), colour)
+        });
         for rate in [0.0, top / 2.0, top] {
             self.level(y(rate), &format!("{rate:.0}"));
         }
-        for (points, colour) in layers {
-            let outline =
-                format!("M{} {} {points}V{}Z", ACROSS.start, THROUGHPUT.end, THROUGHPUT.end);
+        for (line, colour) in layers {
+            let outline = format!("M{} {}{line}V{}Z", ACROSS.start, THROUGHPUT.end, THROUGHPUT.end);
             self.path(&outline, "none", colour);
         }
         self.legend(THROUGHPUT.start, "Requests a second", &LAYERS.map(|it| (it.0, it.2)));
@@ -125,13 +125,15 @@ impl Canvas<'_> {
         ACROSS.start + (second / self.seconds).min(1.0) * (ACROSS.end - ACROSS.start)
     }
 
-    /// A point for each column that has a height.
-    fn points(&self, height: impl Fn(&Column) -> Option<f64>) -> String {
+    /// A line through the columns, broken at those that have no height. `pen` begins it.
+    fn line(&self, mut pen: char, height: impl Fn(&Column) -> Option<f64>) -> String {
         let span = self.timeline.column_span.as_secs_f64();
-        let point = |(index, column)| {
-            Some(format!("{:.1} {:.1} ", self.x((index as f64 + 0.5) * span), height(column)?))
+        let step = |(index, column)| {
+            let (x, y) = (self.x((index as f64 + 0.5) * span), height(column));
+            let pen = std::mem::replace(&mut pen, if y.is_some() { 'L' } else { 'M' });
+            Some(format!("{pen}{x:.1} {:.1}", y?))
         };
-        self.timeline.columns.iter().enumerate().filter_map(point).collect()
+        self.timeline.columns.iter().enumerate().filter_map(step).collect()
     }
 
     fn level(&mut self, y: f64, label: &str) {
