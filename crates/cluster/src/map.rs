@@ -212,6 +212,11 @@ impl Map {
         self.slots[self.slots.partition_point(|range| range.last < slot)].lane
     }
 
+    /// The holder of a lane, if there is such a lane and its place is not vacant.
+    pub fn holder(&self, lane: LaneId) -> Option<Holder> {
+        *self.stripes.get(usize::from(lane.stripe.0))?.places.get(usize::from(lane.place))?
+    }
+
     /// The owner of a data lane.
     pub fn owner(&self, lane: LaneId) -> Holder {
         self.stripe(lane.stripe).places[usize::from(lane.place)]

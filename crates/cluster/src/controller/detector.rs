@@ -202,7 +202,11 @@ impl Detector {
             evidence.is_up(node) && !is_out
         };
         let culprits = evidence.culprits(in_play, &self.lanes);
-        let blamed = culprits.iter().filter(|&(&node, &age)| has_outlasted(node, age));
+        // Stalls that take many hosts to explain are more likely congestion than broken links.
+        let suspect_hosts = |node| evidence.hosts_in_pod_of(node, culprits.keys().copied());
+        let blamed = culprits.iter().filter(|&(&node, &age)| {
+            has_outlasted(node, age) && age >= stretched(suspect_hosts(node))
+        });
 
         let mut lingering: BTreeMap<NodeId, Duration> = BTreeMap::new();
         for stall in &evidence.stalls {
@@ -218,9 +222,13 @@ impl Detector {
 
     /// Evicting a node that is merely slow adds a rebuild to the load that slowed it.
     fn patience(&self, node: NodeId, evidence: &Evidence) -> Duration {
-        let late = evidence.late_neighbours(node) + usize::from(self.census.is_minority()) * 2;
-        PATIENCE * late.clamp(1, MAX_PATIENCE_FACTOR) as u32
+        stretched(evidence.late_neighbours(node) + usize::from(self.census.is_minority()) * 2)
     }
+}
+
+/// The patience that is due with this many signs that the trouble is not one node's.
+fn stretched(signs: usize) -> Duration {
+    PATIENCE * signs.clamp(1, MAX_PATIENCE_FACTOR) as u32
 }
 
 impl Watch {

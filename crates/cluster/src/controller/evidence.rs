@@ -123,6 +123,13 @@ impl<'a> Evidence<'a> {
         late.filter(|(other, _)| self.map.members[other].pod == pod).count()
     }
 
+    /// On how many hosts of `node`'s pod these nodes are.
+    pub fn hosts_in_pod_of(&self, node: NodeId, nodes: impl Iterator<Item = NodeId>) -> usize {
+        let pod = self.map.members[&node].pod;
+        let mates = nodes.map(|it| &self.map.members[&it]).filter(|member| member.pod == pod);
+        mates.map(|member| &member.profile.host).collect::<BTreeSet<_>>().len()
+    }
+
     /// Few nodes that between them explain the stalls among those `in_play`, each with the age of
     /// its oldest. Of two ends, the one that is unheard or has fewer `lanes` is the cheaper to lose.
     pub fn culprits(

@@ -1,5 +1,6 @@
 //! A controller's dealings with the store, which may fail, lose a race, or forget.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ const BLIND_SPELL: Duration = Duration::from_secs(1);
 /// A new run of versions starts up to this far ahead, by lot, so that even controllers whose
 /// clocks are behind do not pick the same numbers.
 const JUMP_SPREAD: u64 = 1 << 24;
+
+const TRIES_REMEMBERED: usize = 16;
 
 /// Counts the requests to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +69,8 @@ pub(super) struct Ledger {
     doubts: u64,
     /// The latest version, if this controller wrote it and has tried no other since.
     written: Option<Version>,
+    /// The last few that it has tried. A swap that seemed to fail may have taken place.
+    tried: VecDeque<Version>,
     failing: bool,
     seed: u64,
 }
@@ -82,6 +87,7 @@ impl Ledger {
             agreed_at: None,
             doubts: 0,
             written: None,
+            tried: VecDeque::new(),
             failing: false,
             seed,
         }
@@ -134,6 +140,8 @@ impl Ledger {
     pub fn swap(&mut self, map: Map, change: Option<Change>, now: Instant) -> StoreRequest {
         assert!(self.can_swap(), "a change rests on the store's own map");
         self.written = None;
+        self.tried.push_front(map.version());
+        self.tried.truncate(TRIES_REMEMBERED);
         self.begin(StoreRequest::Swap { expected: self.version(), map: Arc::new(map), change }, now)
     }
 
@@ -160,12 +168,12 @@ impl Ledger {
     pub fn handle_reply(&mut self, reply: StoreReply, now: Instant) -> Finding {
         let Some(request) = self.under_way.take() else { return Finding::Nothing };
         self.note_failure(matches!(reply, StoreReply::Failed));
-        let before = self.version();
+        let (before, is_swapped) = (self.version(), matches!(reply, StoreReply::Swapped));
         self.accord = match (reply, request) {
             (StoreReply::Unchanged, StoreRequest::Read { known }) => self.compare(known),
             (StoreReply::Empty, _) => self.compare(None),
             (StoreReply::Found(map), _) => self.take_found(map),
-            (StoreReply::Swapped, StoreRequest::Swap { map, .. }) => self.take_swapped(map),
+            (StoreReply::Swapped, StoreRequest::Swap { map, .. }) => self.take_found(map),
             (StoreReply::Conflict, _) => {
                 probes::reach(Rare::SwapLost);
                 Accord::Unknown
@@ -177,7 +185,12 @@ impl Ledger {
         }
         let was_blind = self.agreed_at.replace(now).is_none_or(|at| now - at > BLIND_SPELL);
         self.doubts += u64::from(was_blind);
-        if self.wrote_latest() && self.version() != before {
+        let is_new = self.version() != before;
+        if is_new {
+            self.written = self.version().filter(|version| self.tried.contains(version));
+            self.tried.clear();
+        }
+        if is_new && is_swapped && self.wrote_latest() {
             Finding::Committed(self.round)
         } else {
             Finding::Agreed(self.round)
@@ -227,13 +240,6 @@ impl Ledger {
         self.doubts += 1;
         self.written = None;
         Accord::Behind(stored)
-    }
-
-    fn take_swapped(&mut self, map: Arc<Map>) -> Accord {
-        let is_news = self.map().is_none_or(|own| !own.descends_from(&map));
-        let is_next = self.map().is_none_or(|own| map.descends_from(own));
-        self.written = (is_news && is_next).then(|| map.version());
-        self.take_found(map)
     }
 
     fn take_found(&mut self, map: Arc<Map>) -> Accord {

@@ -35,7 +35,7 @@ use timeline::Timeline;
 use tracing::warn;
 
 use crate::plan::Timers;
-use crate::status::Pulse;
+
 use crate::{
     Beat, Founding, FromNode, Instant, Map, NodeId, Now, Order, Profile, Reply, StoreReply,
     StoreRequest, Ticket, ToNode, Unfit, Version,
@@ -131,8 +131,9 @@ impl Controller {
             (_, None) => self.outputs.push_back(Output::Close(session)),
             (FromNode::Beat(beat), Some(_)) => self.handle_beat(session, beat),
             (FromNode::Map(map), Some((node, _))) => self.handle_shown(node, map),
-            (FromNode::Vitals(vitals), Some((_, contact))) => {
-                contact.pulse = Some(Pulse::after(contact.pulse.as_ref(), *vitals, self.now));
+            (FromNode::Vitals(vitals), Some((node, contact))) => {
+                contact.note_vitals(*vitals, self.now);
+                contact.forget_past_tenures(node, self.ledger.map().map(Arc::as_ref));
             }
         }
     }
@@ -149,15 +150,14 @@ impl Controller {
         self.advance(now);
         let (before, doubts) = (self.map().cloned(), self.ledger.doubts());
         let finding = self.ledger.handle_reply(reply, self.now);
-        let is_own = matches!(finding, Finding::Committed(_));
-        self.follow(before.as_deref(), is_own, doubts);
+        self.follow(before.as_deref(), doubts);
 
         let (Finding::Agreed(round) | Finding::Committed(round)) = finding else {
             return self.agenda.plan_at(self.now);
         };
         self.timeline.check(round, self.ledger.map().map(Arc::as_ref), &mut self.roster, self.now);
         self.orders.check(round);
-        if is_own {
+        if finding == Finding::Committed(round) {
             self.answer_orders();
         }
         if self.orders.any_ready() {
@@ -260,11 +260,11 @@ impl Controller {
                 self.timeline.note_rival(shown);
             }
         }
-        self.follow(before.as_deref(), false, doubts);
+        self.follow(before.as_deref(), doubts);
     }
 
     /// Catches up with whatever the ledger has done since it had the map `before`, and `doubts`.
-    fn follow(&mut self, before: Option<&Map>, is_own: bool, doubts: u64) {
+    fn follow(&mut self, before: Option<&Map>, doubts: u64) {
         if self.ledger.doubts() != doubts && probes::keeps(Rule::HearMajority) {
             self.mandate = Mandate::Sought;
             self.listen_afresh();
@@ -274,6 +274,7 @@ impl Controller {
             return;
         }
         let before = before.filter(|before| map.descends_from(before));
+        let is_own = self.ledger.wrote_latest();
         match before {
             Some(before) => self.follow_step(before, &map),
             None => self.begin_timeline(&map, is_own),
@@ -297,6 +298,9 @@ impl Controller {
     fn follow_step(&mut self, old: &Map, new: &Map) {
         self.story.tell(old, new, |node| self.detector.standing(node), self.now);
         self.timers.follow(old, new, self.now);
+        for (&node, contact) in &mut self.roster.contacts {
+            contact.forget_past_tenures(node, Some(new));
+        }
         let skipped = !new.history.between(old.version()).is_empty();
         if skipped || old.members.keys().any(|node| !new.members.contains_key(node)) {
             self.last_drop = new.version();

@@ -89,9 +89,9 @@ impl Pending {
             Order::Status => unreachable!("the status is given at once"),
             Order::Scrub => {
                 let round = &mut draft.map.settings.scrub_round;
-                if self.reply != Some(Reply::Scrubbing { round: *round }) {
-                    *round = round.saturating_add(1);
-                }
+                let is_begun =
+                    matches!(self.reply, Some(Reply::Scrubbing { round: it }) if it <= *round);
+                *round = round.saturating_add(u64::from(!is_begun));
                 Ok(Reply::Scrubbing { round: *round })
             }
             Order::SetRepairRate { bytes_per_s: 0 } => {

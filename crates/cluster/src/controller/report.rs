@@ -1,8 +1,9 @@
 //! The status, as one controller sees it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::roster::{Contact, Footing};
+use super::roster::Footing;
 use super::{Controller, Mandate};
 use crate::status::{News, count};
 use crate::{Health, Instant, Map, Status};
@@ -29,28 +30,32 @@ impl Controller {
     }
 
     fn status_of(&self, map: &Map) -> Status {
-        let is_forked = |contact: &Contact| contact.footing(Some(map)) == Footing::Forked;
-        let mut status = Status::compose(map, |node| {
-            let contact = self.roster.contacts.get(&node);
-            let heard = contact
-                .is_some_and(|it| it.is_heard(Instant::default(), self.now) && !is_forked(it));
-            News { heard, pulse: contact.and_then(|contact| contact.pulse.as_ref()) }
+        let heard = self.roster.heard(Instant::default(), self.now);
+        let footings: BTreeMap<_, _> =
+            heard.map(|(node, it)| (node, it.footing(Some(map)))).collect();
+        let mut status = Status::compose(map, |node| News {
+            heard: match footings.get(&node) {
+                Some(Footing::Ours(_)) => true,
+                Some(Footing::Ahead(_)) => !self.timeline.is_store_behind(),
+                Some(Footing::Blank | Footing::Forked) | None => false,
+            },
+            pulse: self.roster.contacts.get(&node).and_then(|contact| contact.pulse.as_ref()),
         });
+
+        let is_blank = |node| footings.get(node) == Some(&Footing::Blank);
+        let is_early = self.now - self.awake_since < SETTLING || map.members.keys().any(is_blank);
         let is_loss_known = map.stripes.iter().any(|stripe| stripe.halted)
             || !status.scrub.undecodable_lanes.is_empty();
-        if status.health == Health::Unavailable
-            && !is_loss_known
-            && self.now - self.awake_since < SETTLING
-        {
+        if status.health == Health::Unavailable && is_early && !is_loss_known {
             (status.health, status.lost_slots) = (Health::Degraded, Vec::new());
             status.summary = "This controller has yet to hear from some nodes.".to_owned();
         }
-        let forked =
-            self.roster.heard(Instant::default(), self.now).filter(|(_, it)| is_forked(it));
-        status.warnings.extend(forked.map(|(_, contact)| {
-            let address = &contact.profile.client_address;
-            format!("{address} has the map of another cluster or timeline: restart it, empty.")
-        }));
+        for (node, _) in footings.iter().filter(|(_, footing)| **footing == Footing::Forked) {
+            let address = &self.roster.contacts[node].profile.client_address;
+            let warning =
+                format!("{address} has the map of another cluster or timeline: restart it.");
+            status.warnings.push(warning);
+        }
         status
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Session;
 use crate::status::Pulse;
-use crate::{Beat, ClusterId, Instant, LaneId, Map, NodeId, Profile, Sign, Version};
+use crate::{Beat, ClusterId, Instant, LaneId, Map, NodeId, Profile, Sign, Version, Vitals};
 
 /// A node that has not beaten for this long is no longer heard.
 pub(super) const EARSHOT: Duration = Duration::from_millis(300);
@@ -63,6 +63,8 @@ pub(super) struct Contact {
     pub whole: Vec<(LaneId, Version)>,
     pub suspicions: Vec<Suspicion>,
     pub pulse: Option<Pulse>,
+    /// A version that it had reached when it took its pulse.
+    pulse_version: Option<Version>,
 }
 
 /// What in a beat calls for a fresh look.
@@ -85,6 +87,7 @@ impl Contact {
             whole: Vec::new(),
             suspicions: Vec::new(),
             pulse: None,
+            pulse_version: None,
         }
     }
 
@@ -134,6 +137,20 @@ impl Contact {
         (self.spoke_at, self.claim) = (now, beat.map);
         (self.whole, self.suspicions) = (beat.whole, suspicions);
         news
+    }
+
+    pub fn note_vitals(&mut self, vitals: Vitals, now: Instant) {
+        self.pulse = Some(Pulse::after(self.pulse.as_ref(), vitals, now));
+        self.pulse_version = self.claim.map(|(_, version)| version);
+    }
+
+    /// Drops word of damage in lanes that have since begun anew, or a loss could be accepted twice.
+    pub fn forget_past_tenures(&mut self, node: NodeId, map: Option<&Map>) {
+        let Some(pulse) = &mut self.pulse else { return };
+        pulse.vitals.undecodable_lanes.retain(|&lane| {
+            let holder = map.and_then(|map| map.holder(lane));
+            holder.is_some_and(|it| it.node == node && Some(it.incarnation) <= self.pulse_version)
+        });
     }
 
     fn suspicions_of(&self, beat: &Beat, now: Instant) -> Vec<Suspicion> {

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Absence, Draft, Outlook, Standing, pods};
-use crate::{Member, NodeId, Presence, Profile};
+use crate::{Member, NodeId, Presence, Profile, Stripe};
 
-/// A dead node is listed this long, so that whoever looks next sees what happened.
+/// A dead node is listed this long, and while its pod rebuilds, so that operators see the cause.
 const MOURNING: Duration = Duration::from_secs(5);
 /// A silent node is waited for this long.
 const VIGIL: Duration = Duration::from_secs(30);
@@ -35,8 +35,13 @@ pub(crate) fn drop_departed(draft: &mut Draft, outlook: &Outlook) {
     let members = &draft.map.members;
     let living = members.values().filter(|member| member.presence == Presence::Up);
     let taken: BTreeSet<_> = living.map(|member| &member.profile.peer_address).collect();
+    let is_rebuilding = |pod| {
+        let stripes = draft.map.stripes.iter().filter(|stripe| stripe.pod == pod);
+        stripes.flat_map(Stripe::placed).any(|(_, holder)| !holder.whole)
+    };
     let has_departed = |node: NodeId, member: &Member| match outlook.standing(node) {
         Standing::Dead { .. } if taken.contains(&member.profile.peer_address) => true,
+        Standing::Dead { .. } if is_rebuilding(member.pod) => false,
         Standing::Dead { since } | Standing::Absent { since, cause: Absence::Forked } => {
             outlook.now - since >= MOURNING
         }

@@ -85,7 +85,7 @@ impl Mover<'_> {
         } else {
             None
         };
-        if let Some(to) = to.filter(|to| is_free(to) && !to.draining) {
+        if let Some(to) = to.filter(|to| is_free(to) && (is_stand_in || !to.draining)) {
             self.start(lane, from, to.node);
         }
     }

@@ -86,7 +86,7 @@ impl Repair<'_> {
     fn end_move(&mut self, id: StripeId) {
         let Some(incoming) = self.stripe(id).incoming else { return };
         let (lane, holder) = (LaneId { stripe: id, place: incoming.place }, incoming.holder);
-        if !self.draft.map.members[&holder.node].is_willing() {
+        if self.draft.is_away(holder.node) {
             probes::reach(Rare::MoveCancelled);
             self.draft.alter(id).incoming = None;
         } else if self.says_whole(lane, holder)

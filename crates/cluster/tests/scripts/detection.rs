@@ -242,3 +242,14 @@ fn two_crashes_among_a_thousand_nodes_touch_only_their_own_stripes() {
     rig.settle();
     assert_even(&rig.map());
 }
+
+#[test]
+fn a_spell_of_stalls_on_every_link_costs_nothing() {
+    let mut rig = Rig::of(8);
+    let before = rig.map();
+    (0..8).for_each(|a| (0..a).for_each(|b| rig.cut(a, b)));
+    rig.run(ms(2500));
+    rig.heal();
+    rig.settle();
+    assert_eq!(rig.map(), before);
+}

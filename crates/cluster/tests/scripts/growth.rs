@@ -135,3 +135,17 @@ fn a_pod_that_is_too_small_borrows_and_then_merges() {
     assert_even(&rig.map());
     assert_spread(&rig.map(), 1);
 }
+
+#[test]
+fn a_drained_node_is_used_again_rather_than_leave_stripes_unprotected() {
+    let mut rig = Rig::of(7);
+    rig.order(drain(0));
+    rig.settle();
+    rig.set([0], State::Paused);
+    rig.run(ms(1000));
+    rig.set([1], Killed);
+    rig.until("it has stand-ins", |rig| holders_where(&rig.map(), |it| it.stand_in) > 0);
+
+    rig.set([0], State::Running);
+    rig.settle();
+}

@@ -155,4 +155,5 @@ fn a_lane_that_cannot_be_decoded_is_a_loss_too() {
     rig.run(ms(200));
     assert_eq!((rig.status().health, rig.status().lost_slots), (Health::Unavailable, vec![range]));
     assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(vec![range]));
+    assert_eq!(rig.status().lost_slots, []);
 }

@@ -7,5 +7,6 @@ mod log;
 mod loss;
 mod placement;
 mod rig;
+mod soak;
 mod status;
 mod stores;

@@ -114,3 +114,12 @@ fn the_store_follows_a_fork_that_most_nodes_are_on() {
     assert_eq!(rig.map().settings.scrub_round, 1);
     assert!((0..8).all(|node| rig.has_lease(node)));
 }
+
+#[test]
+fn an_order_is_done_once_though_the_store_never_confirms_it() {
+    let mut rig = Rig::of(8);
+    rig.store_is_slow = true;
+    assert_eq!(rig.order(Order::Scrub), Reply::Scrubbing { round: 1 });
+    rig.set([0], Killed);
+    assert!(rig.until("it is evicted", |rig| rig.lanes(0) == 0) <= ms(20));
+}

@@ -49,6 +49,8 @@ pub struct Rig {
     pub seats: Vec<Seat>,
     pub store: Option<Arc<Map>>,
     pub store_is_down: bool,
+    /// Swaps take place, but are answered as failed.
+    pub store_is_slow: bool,
     /// Every version that was stored, and when.
     pub stored: Vec<(Instant, Arc<Map>)>,
     pub conflicts: usize,
@@ -78,6 +80,7 @@ impl Rig {
             seats: Vec::new(),
             store: None,
             store_is_down: false,
+            store_is_slow: false,
             stored: Vec::new(),
             conflicts: 0,
             founding,
@@ -266,7 +269,7 @@ impl Rig {
                 }
                 self.stored.push((self.now.instant, map.clone()));
                 self.store = Some(map);
-                StoreReply::Swapped
+                if self.store_is_slow { StoreReply::Failed } else { StoreReply::Swapped }
             }
         };
         self.seats[seat].controller.handle_store(reply, self.now);
