@@ -53,8 +53,9 @@ impl Hub {
         }
     }
 
-    pub async fn run(mut self, mut listener: door::Listener) -> anyhow::Result<()> {
+    pub async fn run(mut self, listener: door::Listener) -> anyhow::Result<()> {
         let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
+        tokio::spawn(session::keep_door(listener, events));
         loop {
             self.turn();
             let gather = (GATHER_PER_NODE * self.lines.len() as u32).min(MAX_GATHER);
@@ -63,7 +64,6 @@ impl Hub {
             }
             let idle = (self.controller.deadline() - clock::instant()).min(PUBLISH_EVERY);
             tokio::select! {
-                admitted = listener.accept() => self.admit(admitted, events.clone()),
                 reply = self.store.reply() => self.controller.handle_store(reply, clock::now()),
                 Some(event) = inbox.recv() => self.handle(event, clock::now()),
                 () = sleep(idle) => {}
@@ -86,6 +86,7 @@ impl Hub {
 
     fn handle(&mut self, event: Event, now: Now) {
         match event {
+            Event::Admitted(admitted, events) => self.admit(admitted, events),
             Event::Message(session, message) if self.lines.contains_key(&session) => {
                 self.controller.handle_message(session, message, now);
             }

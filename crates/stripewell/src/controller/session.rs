@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::door::Stream;
+use crate::door::{Admitted, Listener, Stream};
 use crate::frames::{Frame, Frames};
 
 /// A node that lets this many messages wait, or one of them for this long, is hung up on. It calls
@@ -24,6 +24,8 @@ const LINGER: Duration = Duration::from_secs(1);
 const WRITE_BUFFER_BYTES: usize = 512;
 
 pub enum Event {
+    /// A new connection, and where its own events are to go.
+    Admitted(Admitted, mpsc::Sender<Event>),
     Message(Session, FromNode),
     Closed(Session),
     Order(Order, oneshot::Sender<Reply>),
@@ -93,6 +95,12 @@ async fn speak(
     timeout(WRITE_TIMEOUT, output.shutdown()).await??;
     sleep(LINGER).await;
     Ok(())
+}
+
+/// Lets callers in as fast as they come. At one for each of the hub's turns, a thousand nodes would
+/// give up and call again before they were reached.
+pub async fn keep_door(mut listener: Listener, events: mpsc::Sender<Event>) {
+    while events.send(Event::Admitted(listener.accept().await, events.clone())).await.is_ok() {}
 }
 
 /// Takes an operator's orders, one at a time.

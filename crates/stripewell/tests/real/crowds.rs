@@ -61,7 +61,8 @@ fn a_client_that_is_still_sending_learns_that_its_request_is_too_large() -> Resu
 
 #[test]
 fn a_client_that_does_not_read_is_held_back_and_loses_nothing() -> Result<()> {
-    let cluster = Cluster::start(small_plan())?;
+    let node_flags = vec!["--memory=256MiB".into()];
+    let cluster = Cluster::start(Plan { node_flags, ..small_plan() })?;
     let [mut slow, mut brisk] = [(); 2].map(|()| Client::connect(cluster.address(0)).unwrap());
     let (key, value) = (brisk.own_key()?, "x".repeat(MIB / 2));
     assert_eq!(brisk.call(&["SET", &key, &value])?, "OK");

@@ -24,7 +24,7 @@ fn configured(words: &str, file: &NamedTempFile) -> Command {
 #[test]
 fn a_flag_overrides_the_environment_which_overrides_the_file() -> Result<()> {
     let shared = "host = 'shared'\ncontroller = ['127.0.0.1:1', '127.0.0.1:2']\ncode = '4+2'\n";
-    let own = file(&format!("{shared}[node]\nhost = 'table'\n[controller]\nlisten = 1"))?;
+    let own = file(&format!("{shared}[node]\nhost = 'table'\n[up]\nport = 1"))?;
     for (file, variable, flag, winner) in [
         (&file(shared)?, None, "", "shared"),
         (&own, None, "", "table"),
