@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::{Command, Output};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use torture::rig::{Cluster, Part, Plan};
 
@@ -11,7 +11,6 @@ use crate::program::{BINARY, Run, stripewell};
 
 /// Light enough for two cores that run other tests too.
 const LOAD: &str = "--rate 3000 --crews 24 --ballast 16 --stall-limit 60s";
-const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
 
 fn torture(flags: &str, out: &TempDir) -> Command {
     let mut command = stripewell(&format!("torture {LOAD} {flags}"));
@@ -58,31 +57,35 @@ fn data_that_vanishes_behind_its_back_fails_the_run() -> Result<()> {
     Ok(())
 }
 
-/// The run ends at its first failure, which must be one of `signs`.
-#[cfg(debug_assertions)]
-fn catches(rule: &str, faults: &str, signs: &[&str]) -> Result<()> {
-    let out = TempDir::new()?;
-    let mut command =
-        torture(&format!("{SMALL_CLUSTER} --seed 2 --duration 5m --faults {faults}"), &out);
-    let output = command.env("STRIPEWELL_PLANT", rule).output()?;
-    let failure =
-        fs::read_to_string(out.path().join("failure-0.txt")).with_context(|| printed(&output))?;
-    ensure!(
-        !output.status.success() && signs.iter().any(|sign| failure.contains(sign)),
-        "{failure}"
-    );
-    Ok(())
-}
-
 #[cfg(debug_assertions)]
 mod planted {
+    use anyhow::Context;
+
     use super::*;
 
+    const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
     const WRONG_ANSWER: &str = "not linearizable";
+    /// Nodes check their own invariants, and may notice first.
+    const TORN_STRIPE: &[&str] = &[WRONG_ANSWER, "damage", "panicked"];
+
+    /// The run ends at its first failure, which must be one of `signs`.
+    fn catches(rule: &str, faults: &str, signs: &[&str]) -> Result<()> {
+        let out = TempDir::new()?;
+        let mut command =
+            torture(&format!("{SMALL_CLUSTER} --seed 2 --duration 5m --faults {faults}"), &out);
+        let output = command.env("STRIPEWELL_PLANT", rule).output()?;
+        let failure = fs::read_to_string(out.path().join("failure-0.txt"))
+            .with_context(|| printed(&output))?;
+        ensure!(
+            !output.status.success() && signs.iter().any(|sign| failure.contains(sign)),
+            "{failure}"
+        );
+        Ok(())
+    }
 
     #[test]
     fn a_write_acknowledged_before_every_parity_holds_it_is_caught() -> Result<()> {
-        catches("ack-all", "torn-stripe", &[WRONG_ANSWER])
+        catches("ack-all", "lagging-parity", TORN_STRIPE)
     }
 
     #[test]
@@ -97,11 +100,11 @@ mod planted {
 
     #[test]
     fn a_takeover_without_a_cut_is_caught() -> Result<()> {
-        catches("cut", "torn-stripe", &[WRONG_ANSWER, "damage", "ended by itself"])
+        catches("cut", "torn-stripe", TORN_STRIPE)
     }
 
     #[test]
     fn a_takeover_without_a_fence_is_caught() -> Result<()> {
-        catches("fence", "torn-stripe,partition", &[WRONG_ANSWER, "damage", "ended by itself"])
+        catches("fence", "torn-stripe,partition", TORN_STRIPE)
     }
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::stage::Stage;
 use crate::rig::Part;
-use crate::{Miss, Slots};
+use crate::{Ballast, Batch, Client, Miss, Slots};
 
 const SAMPLED_BATCHES: usize = 200;
 
@@ -21,10 +21,6 @@ impl Stage<'_> {
         self.pause(&self.running());
         self.let_run(300..2500);
         Ok(())
-    }
-
-    fn running(&self) -> Vec<Part> {
-        self.cluster.running_nodes().into_iter().map(Part::Node).collect()
     }
 
     /// m+1 nodes of a stripe die. Their slots stay shut, even when empty nodes take their
@@ -65,33 +61,32 @@ impl Stage<'_> {
     fn await_refusals(&mut self, theirs: &Slots) -> Result<Slots> {
         let ballast = self.load.ballast();
         let mut unread: Vec<_> = ballast.batches().take(SAMPLED_BATCHES).collect();
-        let lost = self.cluster.watch(
-            "only lost slots to be refused",
-            self.load.workload().stall_limit,
-            |cluster| {
-                let status = cluster.survey()?;
-                let lost = status.lost_slots();
-                // A planned move may have taken a lane from a victim just before the blow.
-                let is_decided = !lost.0.is_empty() || status.health == "protected";
-                ensure!(is_decided, "it is {}. {}", status.health, status.summary);
-                while let Some(&batch) = unread.last() {
-                    match (ballast.inspect(&mut self.client, batch), lost.contains(batch.slot())) {
-                        (Ok(()), false) => {}
-                        (Err(Miss::Refused(why)), true) if !why.starts_with("MOVED") => {}
-                        (outcome, is_lost) => {
-                            self.client.refresh();
-                            bail!("slot {} (lost: {is_lost}) gives {outcome:?}", batch.slot().0);
-                        }
-                    }
-                    unread.pop();
-                }
-                Ok(lost)
-            },
-        );
-        let lost = lost.context("stall")?;
+        let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
+            let status = cluster.survey()?;
+            let lost = status.lost_slots();
+            // A planned move may have taken a lane from a victim just before the blow.
+            let is_decided = !lost.0.is_empty() || status.health == "protected";
+            ensure!(is_decided, "it is {}. {}", status.health, status.summary);
+            while let Some(&batch) = unread.last() {
+                sample(ballast, &mut self.client, batch, lost.contains(batch.slot()))?;
+                unread.pop();
+            }
+            Ok(lost)
+        })?;
         if let Some(slot) = lost.iter().find(|&slot| !theirs.contains(slot)) {
             bail!("slot {} is lost, although its owner did not fail", slot.0);
         }
         Ok(lost)
+    }
+}
+
+fn sample(ballast: Ballast<'_>, client: &mut Client, batch: Batch, is_lost: bool) -> Result<()> {
+    match ballast.inspect(client, batch) {
+        Ok(()) if !is_lost => Ok(()),
+        Err(Miss::Refused(why)) if is_lost && !why.starts_with("MOVED") => Ok(()),
+        outcome => {
+            client.refresh();
+            bail!("slot {} (lost: {is_lost}) gives {outcome:?}", batch.slot().0)
+        }
     }
 }

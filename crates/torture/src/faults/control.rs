@@ -21,11 +21,10 @@ impl Stage<'_> {
 
     /// The leader of etcd does, or now and then all of etcd.
     pub fn etcd_loss(&mut self) -> Result<()> {
-        let leader = self.cluster.watch(
-            "etcd to have a leader",
-            self.load.workload().stall_limit,
-            |cluster| cluster.etcd_leader().context("it has none"),
-        )?;
+        let leader =
+            self.cluster.watch("etcd to have a leader", self.stall_limit(), |cluster| {
+                cluster.etcd_leader().context("it has none")
+            })?;
         let all = self.rng.u8(..4) == 0;
         let members = self.cluster.parts().into_iter().filter(|part| matches!(part, Part::Etcd(_)));
         self.amid_a_failover(

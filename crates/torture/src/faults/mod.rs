@@ -9,6 +9,7 @@ mod links;
 mod nodes;
 mod recovery;
 mod stage;
+mod storm;
 mod upkeep;
 
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub struct Episode {
 
 const ANY: fn(&Plan) -> bool = |_| true;
 const TWO_PARITIES: fn(&Plan) -> bool = |plan| plan.m >= 2;
+const ETCD: fn(&Plan) -> bool = |plan| plan.store != Store::File;
+const RACKS: fn(&Plan) -> bool = |plan| plan.racks.is_some();
 
 /// Every kind of episode.
 #[rustfmt::skip]
@@ -52,13 +55,14 @@ pub const EPISODES: &[Episode] = &[
     episode("partial-partition",  2, ANY,          |it| it.partial_partition()),
     episode("slow-links",         3, ANY,          |it| it.slow_links()),
     episode("flapping",           2, ANY,          |it| it.flapping()),
+    episode("storm",              4, ANY,          |it| it.storm()),
     episode("controller-loss",    2, ANY,          |it| it.controller_loss()),
     episode("control-plane-loss", 1, ANY,          |it| it.control_plane_loss()),
-    episode("etcd-loss",          2, |plan| plan.store != Store::File, |it| it.etcd_loss()),
+    episode("etcd-loss",          2, ETCD,         |it| it.etcd_loss()),
+    episode("all-away",           1, ANY,          |it| it.all_away()),
+    episode("rack-loss",          2, RACKS,        |it| it.rack_loss()),
     episode("too-many-away",      1, ANY,          |it| it.too_many_away()),
     episode("too-many-dead",      1, ANY,          |it| it.too_many_dead()),
-    episode("all-away",           1, ANY,          |it| it.all_away()),
-    episode("rack-loss",          2, |plan| plan.racks.is_some(), |it| it.rack_loss()),
     episode("replace-node",       2, ANY,          |it| it.replace_node()),
     episode("bit-flip",           2, ANY,          |it| it.bit_flip()),
 ];
@@ -93,6 +97,7 @@ impl<'a> Director<'a> {
             client: Client::new(load.target(), PROBE_WAIT),
             rng: rng.fork(),
             spare: None,
+            usual_repair_rate: None,
             excused_damage: Default::default(),
             cluster,
             load,

@@ -1,5 +1,6 @@
 //! Nodes that die or freeze, never more than m at once.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,7 @@ const PAUSES: [u64; 10] = [60, 200, 270, 330, 420, 550, 750, 1350, 1650, 2200];
 impl Stage<'_> {
     /// Up to m nodes die at once.
     pub fn crash(&mut self) -> Result<()> {
+        self.perhaps_slow_repair()?;
         let count = self.rng.usize(1..=self.m());
         let victims = self.stripe_mates(count);
         self.kill(&victims);
@@ -50,6 +52,7 @@ impl Stage<'_> {
     /// An owner dies when some of its parities have deltas that others lack. What was in flight is
     /// lost, or arrives after the takeover.
     pub fn torn_stripe(&mut self) -> Result<()> {
+        self.perhaps_slow_repair()?;
         let owner = self.victim();
         let mut peers = self.nodes_but(&[owner]);
         self.rng.shuffle(&mut peers);
@@ -95,7 +98,8 @@ impl Stage<'_> {
         self.two_in_a_row(25..400)
     }
 
-    fn two_in_a_row(&mut self, gap_millis: std::ops::Range<u64>) -> Result<()> {
+    fn two_in_a_row(&mut self, gap_millis: Range<u64>) -> Result<()> {
+        self.perhaps_slow_repair()?;
         let victims = self.stripe_mates(2);
         self.kill(&victims[..1]);
         self.let_run(gap_millis);
@@ -106,6 +110,7 @@ impl Stage<'_> {
 
     /// A node dies, and then the node that took one of its lanes over fails.
     pub fn new_owner_fails(&mut self) -> Result<()> {
+        self.perhaps_slow_repair()?;
         let pair = self.victims(2);
         let (former, witness) = (self.address(pair[0]), self.address(pair[1]));
         let slots = self.client.routes_at(&witness)?.slots_of(&former);
@@ -114,14 +119,14 @@ impl Stage<'_> {
         };
         self.kill(&pair[..1]);
 
-        let heir = self.cluster.watch("a takeover", self.load.workload().stall_limit, |cluster| {
+        let heir = self.cluster.watch("a takeover", self.stall_limit(), |cluster| {
             let routes = self.client.routes_at(&witness)?;
             let owner = routes.owner(slot).context("the slot has no owner")?;
             ensure!(owner != former, "the dead node still owns slot {}", slot.0);
             cluster.node_at(owner).context("a stranger owns the slot")
-        });
+        })?;
         self.let_run(0..60);
-        self.fail_somehow(Part::Node(heir.context("stall")?));
+        self.fail_somehow(Part::Node(heir));
         self.let_run(200..1000);
         Ok(())
     }

@@ -13,17 +13,31 @@ use crate::rig::{Cluster, Status};
 /// How long the cluster must stay protected before the next episode. An eviction that the last
 /// one caused may still be on its way, and would count as a failure.
 const CALM: Duration = Duration::from_millis(250);
+const SLOW_REPAIR_BYTES_PER_S: u64 = 2 << 20;
 const PROBED_SLOTS: u16 = 128;
 
 impl Stage<'_> {
+    /// Half the time, slows repair until service is back, so that later blows and much of the load
+    /// meet lanes that are still being rebuilt.
+    pub fn perhaps_slow_repair(&mut self) -> Result<()> {
+        if self.rng.bool() {
+            return Ok(());
+        }
+        self.usual_repair_rate = Some(self.calm.repair_rate());
+        self.set_repair_rate(SLOW_REPAIR_BYTES_PER_S)
+    }
+
     /// Heals everything, and waits for the cluster to recover. Returns how long that took.
     pub fn recover(&mut self) -> Result<Duration> {
         self.heal()?;
-        let (healed, limit) = (Instant::now(), self.load.workload().stall_limit);
+        let (healed, limit) = (Instant::now(), self.stall_limit());
         let left = || limit.saturating_sub(healed.elapsed());
-        self.await_service(left).context("stall")?;
+        self.await_service(left)?;
+        if let Some(rate) = self.usual_repair_rate.take() {
+            self.set_repair_rate(rate)?;
+        }
         loop {
-            self.cluster.watch("full protection", left(), at_full_strength).context("stall")?;
+            self.cluster.watch("full protection", left(), at_full_strength)?;
             let took = healed.elapsed();
             thread::sleep(CALM);
             match at_full_strength(self.cluster) {

@@ -27,6 +27,8 @@ pub struct Stage<'a> {
     pub calm: Status,
     /// The node that has been drained and stopped, and is the next to join.
     pub spare: Option<usize>,
+    /// The rate of repair to go back to, while repair is slowed.
+    pub usual_repair_rate: Option<u64>,
     pub excused_damage: ExcusedDamage,
 }
 
@@ -34,6 +36,14 @@ impl Stage<'_> {
     /// How many failures a stripe survives.
     pub fn m(&self) -> usize {
         self.cluster.plan().m
+    }
+
+    pub fn stall_limit(&self) -> Duration {
+        self.load.workload().stall_limit
+    }
+
+    pub fn running(&self) -> Vec<Part> {
+        self.cluster.running_nodes().into_iter().map(Part::Node).collect()
     }
 
     /// `count` running nodes, as far as possible owners of data lanes.

@@ -1,47 +1,56 @@
-//! What operators do to a living cluster: add a node, drain one, and scrub.
+//! What operators do to a living cluster: add a node, drain one, pace repair, and scrub.
 
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
-use redis::cmd;
+use anyhow::{Result, ensure};
+use redis::{Value, cmd};
 
 use super::stage::Stage;
-use crate::rig::Part;
+use crate::rig::{Member, Part};
 use crate::timeline::Family;
 
 impl Stage<'_> {
-    /// A node joins, and one of its rack is drained and stopped. Another may fail in mid-move.
+    /// A node joins, and one of its rack is drained and stopped. Either may die in mid-move.
     pub fn replace_node(&mut self) -> Result<()> {
         let newcomer = self.join()?;
-        let plan = self.cluster.plan();
-        let mut neighbours = self.cluster.running_nodes();
-        neighbours.retain(|&node| node != newcomer && plan.rack_of(node) == plan.rack_of(newcomer));
-        let leaver = self.rng.choice(neighbours).context("the rack has another node")?;
-        let bystander = self
-            .victims(3)
-            .into_iter()
-            .find(|part| ![Some(leaver), Some(newcomer)].contains(&part.node()));
-        let (leaving, at) = (
-            self.cluster.address(leaver),
-            self.address(bystander.context("there is a third node")?),
-        );
+        let (plan, mut others) = (self.cluster.plan(), self.cluster.running_nodes());
+        others.retain(|&node| node != newcomer);
+        self.rng.shuffle(&mut others);
+        others.sort_by_key(|&node| plan.rack_of(node) != plan.rack_of(newcomer));
+        let (leaver, witness) = (others[0], others[1]);
+        let (leaving, at) = (self.cluster.address(leaver), self.cluster.address(witness));
 
         self.mark(Family::Membership, format!("drain node{leaver}"));
         let operator = self.cluster.operator();
         thread::scope(|scope| {
             let drain = scope.spawn(|| operator.run(&["drain", &leaving], &at));
-            if self.rng.bool() {
-                self.let_run(100..400);
-                self.kill(&[Part::Node(newcomer)]);
-                self.cluster.restart(Part::Node(newcomer))?;
-            }
+            self.upset_move(newcomer, leaver)?;
             drain.join().expect("the drain panicked")
         })?;
 
-        let left = self.cluster.survey()?.living_at(&leaving).map_or(0, |member| member.lanes());
+        let left = self.cluster.survey()?.living_at(&leaving).map_or(0, Member::lanes);
         ensure!(left == 0, "node{leaver} was drained, and still has {left} lanes");
         self.cluster.kill(Part::Node(leaver));
         self.spare = Some(leaver);
+        Ok(())
+    }
+
+    fn upset_move(&mut self, newcomer: usize, leaver: usize) -> Result<()> {
+        self.cluster.watch("the drain to begin", self.stall_limit(), |cluster| {
+            let is_draining =
+                cluster.survey()?.living_at(&cluster.address(leaver)).map(|it| it.draining);
+            ensure!(is_draining == Some(true), "it has not");
+            Ok(())
+        })?;
+        self.let_run(0..200);
+        match self.rng.u8(..3) {
+            0 => self.kill(&[Part::Node(leaver)]),
+            1 => {
+                self.kill(&[Part::Node(newcomer)]);
+                self.cluster.restart(Part::Node(newcomer))?;
+            }
+            _ => {}
+        }
         Ok(())
     }
 
@@ -52,27 +61,28 @@ impl Stage<'_> {
         };
         self.mark(Family::Membership, format!("join node{newcomer}"));
         let what = format!("node{newcomer} to take a lane");
-        let taken = self.cluster.watch(&what, self.load.workload().stall_limit, |cluster| {
-            let lanes =
-                cluster.survey()?.living_at(&cluster.address(newcomer)).map(|it| it.lanes());
+        self.cluster.watch(&what, self.stall_limit(), |cluster| {
+            let lanes = cluster.survey()?.living_at(&cluster.address(newcomer)).map(Member::lanes);
             ensure!(lanes > Some(0), "it has none");
             Ok(newcomer)
-        });
-        taken.context("stall")
+        })
+    }
+
+    /// Sets the rate of repair, in bytes a second.
+    pub fn set_repair_rate(&mut self, rate: u64) -> Result<()> {
+        self.cluster.watch("the repair rate to be set", self.stall_limit(), |cluster| {
+            cluster.run(&["set", "repair-rate", &rate.to_string()]).map(drop)
+        })
     }
 
     /// A bit flips, and a scrub repairs it: until then it counts as a failure.
     pub fn bit_flip(&mut self) -> Result<()> {
         // A node that does not verify its reads is allowed to return a flipped bit.
         let verifies = self.cluster.plan().node_flags.iter().any(|flag| flag == "--verify-reads");
-        let (victim, lane) =
-            (self.victim(), if verifies && self.rng.bool() { "data" } else { "parity" });
-        let flip = cmd("DEBUG").arg("FLIP").arg(lane).clone();
-        if self
-            .client
-            .send_to(&self.address(victim), &[flip])
-            .is_ok_and(|reply| reply.extract_error().is_err())
-        {
+        let lane = if verifies && self.rng.bool() { "data" } else { "parity" };
+        let (victim, flip) = (self.victim(), cmd("DEBUG").arg("FLIP").arg(lane).clone());
+        // A release build has no such command.
+        if let Ok(Value::ServerError(_)) = self.client.send_to(&self.address(victim), &[flip]) {
             return Ok(());
         }
         self.mark(Family::Flip, format!("flip a {lane} bit of {victim}"));

@@ -209,7 +209,8 @@ impl Cluster {
         wait_for(what, limit, || match self.check_alive() {
             Ok(()) => attempt(self).map(Ok),
             Err(crash) => Ok(Err(crash)),
-        })?
+        })
+        .context("stall")?
     }
 
     /// The status, if it has this health now, as [`Self::wait_until`] means it.
@@ -275,7 +276,8 @@ impl Drop for Cluster {
     }
 }
 
+/// The end of a log, without the backtrace that would crowd out the reason for it.
 fn tail(log: &str) -> String {
-    let lines: Vec<_> = log.lines().collect();
+    let lines: Vec<_> = log.lines().filter(|line| !line.starts_with("  ")).collect();
     lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
 }

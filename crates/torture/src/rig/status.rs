@@ -17,6 +17,7 @@ pub struct Status {
     pub nodes: Vec<Member>,
     /// The stripes.
     pub stripes: Vec<Stripe>,
+    repair: Repair,
     lost_slots: Vec<SlotRange>,
 }
 
@@ -29,6 +30,8 @@ pub struct Member {
     pub address: String,
     /// Whether a controller hears from it.
     pub living: bool,
+    /// Whether an operator has asked for it to be emptied.
+    pub draining: bool,
     /// How many data lanes it owns.
     pub data_lanes: usize,
     /// How many parity lanes it holds.
@@ -57,6 +60,11 @@ pub struct Lane {
 }
 
 #[derive(Clone, Debug, Deserialize)]
+struct Repair {
+    limit_bytes_per_s: u64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
 struct SlotRange {
     first: Slot,
     last: Slot,
@@ -72,6 +80,11 @@ impl Status {
     /// The slots whose keys are refused.
     pub fn lost_slots(&self) -> Slots {
         Slots(self.lost_slots.iter().map(|range| range.first..=range.last).collect())
+    }
+
+    /// The most that one node may send for repair, in bytes a second.
+    pub fn repair_rate(&self) -> u64 {
+        self.repair.limit_bytes_per_s
     }
 
     /// The living member at `address`.
