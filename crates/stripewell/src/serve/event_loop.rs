@@ -139,6 +139,8 @@ impl EventLoop {
             board.publish(self.node.vitals(), ready);
         }
         self.sockets.shrink();
-        process::trim_heap();
+        if !*super::trial::NO_TRIM {
+            process::trim_heap();
+        }
     }
 }

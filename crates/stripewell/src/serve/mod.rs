@@ -8,6 +8,7 @@ mod event_loop;
 mod lobby;
 mod resolver;
 mod sockets;
+mod trial;
 
 use std::net::SocketAddr;
 
