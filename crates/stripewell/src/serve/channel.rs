@@ -139,7 +139,6 @@ impl Channel {
         }
         let (length, intake) = match self.socket.read(buffer) {
             Ok(0) => (0, Intake::Ended),
-            Ok(length) if *super::trial::READ_DRY => (length, self.intake),
             Ok(length) if length < buffer.len() && self.intake == Intake::Flowing => {
                 (length, Intake::Dry)
             }

@@ -139,8 +139,6 @@ impl EventLoop {
             board.publish(self.node.vitals(), ready);
         }
         self.sockets.shrink();
-        if !*super::trial::NO_TRIM {
-            process::trim_heap();
-        }
+        process::trim_heap();
     }
 }

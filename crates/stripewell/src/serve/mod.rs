@@ -8,7 +8,6 @@ mod event_loop;
 mod lobby;
 mod resolver;
 mod sockets;
-mod trial;
 
 use std::net::SocketAddr;
 

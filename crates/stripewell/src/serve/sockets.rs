@@ -153,7 +153,6 @@ impl Sockets {
     fn read_line(&mut self, line: Line, node: &mut Node) {
         let waiting = self.lines[line as usize].len();
         let until = (waiting > 1 && line != Line::Cluster).then(|| clock::instant() + SLICE);
-        let until = until.filter(|_| !*super::trial::NO_SLICE);
         for _ in 0..waiting {
             let token = self.lines[line as usize].pop_front().expect("they were counted");
             if let Err(fault) = self.read(token, node) {
