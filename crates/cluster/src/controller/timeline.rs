@@ -86,14 +86,20 @@ impl Timeline {
     }
 
     /// The rival map, if most members are on its timeline. They can never take this map, so no
-    /// majority will ever stand behind it.
+    /// majority will ever stand behind it. Each timeline has its own members, and so may have its
+    /// own majority: then the one with more nodes prevails, or the store would flip for ever.
     pub fn take_prevailing(&mut self, map: &Map, roster: &Roster) -> Option<Arc<Map>> {
         self.rival.take_if(|rival| {
             let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
             let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
             let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
             let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
-            rival.cluster == map.cluster && 2 * followers > living().count()
+            let is_loyal = |it: &&Contact| {
+                let is_ours = matches!(it.footing(Some(map)), Footing::Ours(_));
+                it.line.is_some() && is_ours && !follows(Some(rival), it)
+            };
+            let loyal = roster.contacts.values().filter(is_loyal).count();
+            rival.cluster == map.cluster && 2 * followers > living().count() && followers > loyal
         })
     }
 }
