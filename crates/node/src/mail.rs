@@ -6,7 +6,7 @@
 
 use cluster::NodeId;
 use cluster::wire::Malformed;
-use probes::{Rare, reach};
+use probes::{Rare, Rule, keeps, reach};
 
 use crate::peers::{Arrival, Letter};
 use crate::{ConnId, Ending, Node};
@@ -69,6 +69,11 @@ impl Node {
         let (Some(version), Some(map)) = (letter.presumes(), self.membership.map()) else {
             return false;
         };
+        // Waiting for the answer's map is the second guard of [answer-in-stream]: an evicted
+        // parity learns of its eviction first. So that bug is planted here too.
+        if !keeps(Rule::AnswerInStream) && matches!(letter, Letter::Lane(_, it) if it.is_answer()) {
+            return false;
+        }
         let Some(early) = self.peers.early(peer) else { return peer != self.peers.id() };
         if early.is_empty() && map.history.includes(version) {
             return false;

@@ -3,6 +3,7 @@
 //!
 //! `story` is the course of a run, `faults` what goes wrong in it, and `checks` what must hold.
 
+mod audit;
 mod checks;
 mod clients;
 mod dice;
@@ -10,6 +11,8 @@ mod faults;
 mod fleet;
 mod network;
 mod process;
+#[cfg(test)]
+mod regressions;
 mod run;
 mod scenario;
 mod scheduler;

@@ -8,6 +8,8 @@ use std::time::Duration;
 use probes::{Rare, Rule};
 
 use crate::checks::{Fate, Violation};
+use crate::dice::Dice;
+use crate::scenario::Scenario;
 use crate::world::World;
 
 /// What came of one seed.
@@ -33,7 +35,8 @@ pub struct Report {
 pub fn run(seed: u64, bug: Option<Rule>) -> Report {
     probes::plant(bug);
     probes::take_reached();
-    let mut world = World::new(seed);
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(Scenario::new(&mut dice.fork()), dice);
     let verdict = catch_panic(|| world.play()).unwrap_or_else(|text| Err(Violation::Panic(text)));
     probes::plant(None);
     let calls = world.workload.keys.iter().flat_map(|key| &key.calls);

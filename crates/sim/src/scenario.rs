@@ -9,7 +9,7 @@ use cluster::{Code, Founding, Profile};
 use probes::Rare;
 
 use crate::dice::Dice;
-use crate::faults::Trouble;
+use crate::faults::{Plot, Trouble};
 use crate::network::Wiring;
 use crate::site::{Port, Seat, Site};
 use crate::time::millis;
@@ -65,10 +65,31 @@ pub enum Storm {
     Long,
     /// Bits flip in one lane of each stripe, and up to m - 1 nodes crash.
     Decay,
+    /// Only ever the first, when the cluster is still as it was formed.
+    Plot(Plot),
 }
 
 impl Scenario {
     pub fn new(dice: &mut Dice) -> Self {
+        let mut scenario = Self::random(dice);
+        if dice.chance(0.25) {
+            scenario.stage(dice.pick(Plot::ALL), dice);
+        }
+        scenario
+    }
+
+    /// Makes room for a plot: parities and spares to lose, and a network that lets it keep time.
+    fn stage(&mut self, plot: Plot, dice: &mut Dice) {
+        let code = Code { k: dice.pick(&[2, 2, 3]), m: dice.pick(&[2, 2, 2, 3]) };
+        self.layout = Layout::of_one_stripe(code, code.width() + 3);
+        self.controllers = if plot == Plot::Secession { 2 } else { 1 };
+        self.wiring.latency = dice.millis(2, 4);
+        self.store_latency = dice.micros(200, 2000);
+        (self.keys, self.largest_value) = (dice.between(4, 8), dice.magnitude(8, 64));
+        self.storms[0] = Storm::Plot(plot);
+    }
+
+    fn random(dice: &mut Dice) -> Self {
         let layout = Layout::new(dice);
         let storms: Vec<Storm> =
             (0..dice.pick(&[1, 1, 2, 2, 3])).map(|_| Storm::new(dice)).collect();
@@ -134,6 +155,10 @@ impl Layout {
             racks: dice.chance(0.25).then(|| dice.between((k + m).div_ceil(m), pod_hosts)),
             late_hosts: dice.pick(&[0, 1, 2]),
         }
+    }
+
+    pub fn of_one_stripe(code: Code, pod_hosts: usize) -> Self {
+        Self { code, stripes: 1, pods: 1, pod_hosts, nodes_per_host: 1, racks: None, late_hosts: 1 }
     }
 
     /// The seats whose nodes form the cluster.

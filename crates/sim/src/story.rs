@@ -4,20 +4,21 @@
 
 use std::time::Duration;
 
-use cluster::{Order, Presence, Reply};
+use cluster::{LEASE, LEASE_MARGIN, Map, Order, Presence, Reply};
+use node::Node;
 use tracing::info;
 
-use crate::checks::{Fate, Op, Violation, check_parity, lanes_at_rest, linearize, mended};
-use crate::clients::{Client, Key, KeyId, Kind, Pace};
+use crate::checks::{Violation, mended};
+use crate::clients::Pace;
 use crate::faults::Fault;
+use crate::network::Power;
 use crate::scenario::Storm;
 use crate::site::Site;
 use crate::time::{Time, millis};
 use crate::world::World;
 
 /// Several times the longest wait in the design, which is 10 s of silence.
-const TIME_TO_MEND: Duration = millis(40_000);
-const TIME_TO_ANSWER: Duration = millis(5000);
+pub const TIME_TO_MEND: Duration = millis(40_000);
 /// A little under those 10 s, as the fastest clock counts them.
 const SILENCE_FORGIVEN: Duration = millis(8500);
 
@@ -37,7 +38,7 @@ impl World {
         self.workload.keys.iter().try_for_each(|key| self.check_history(key))
     }
 
-    fn form(&mut self) -> Result<(), Violation> {
+    pub fn form(&mut self) -> Result<(), Violation> {
         self.start_controllers();
         for seat in self.scenario.layout.founders() {
             self.fleet.start(Site::Node(seat), &mut self.network);
@@ -45,8 +46,10 @@ impl World {
         let formed = |world: &mut Self| world.ledger.map.clone().ok_or("no cluster forms".into());
         self.run_to(TIME_TO_MEND, formed)?;
         self.set_pace(Pace::Steady);
+        // Even the first owners hold their writes for a lease.
+        self.run_until(self.network.now + LEASE + LEASE_MARGIN * 2)?;
         self.suffer(Fault::Rush(self.scenario.wiring.latency * 30));
-        let warm_up = self.dice.millis(50, 800);
+        let warm_up = self.scenario.wiring.latency * 30 + self.dice.millis(10, 400);
         self.run_until(self.network.now + warm_up)
     }
 
@@ -57,9 +60,10 @@ impl World {
         }
         info!("a storm begins: {storm:?}");
         let now = self.network.now;
-        self.ledger.slack_kept_until =
-            if storm == Storm::Long { now + SILENCE_FORGIVEN } else { Time::MAX };
-        self.nemesis.begin(storm, &self.map(), now);
+        let (map, key) = (self.map(), self.workload.pick_key());
+        self.nemesis.begin(storm, map.lane_of(self.workload.keys[key.0].slot), &map, now);
+        let is_long = self.nemesis.all_clear() > now + SILENCE_FORGIVEN;
+        self.ledger.slack_kept_until = if is_long { now + SILENCE_FORGIVEN } else { Time::MAX };
         self.set_pace(Pace::Steady);
         self.run_until(self.nemesis.storm_ends() + millis(500))?;
         self.set_pace(Pace::Trickle);
@@ -114,9 +118,13 @@ impl World {
         places.any(|place| place.is_none_or(|holder| holder.stand_in))
     }
 
-    fn mend(&mut self) -> Result<(), Violation> {
+    pub fn mend(&mut self) -> Result<(), Violation> {
+        let overdue = self.network.now + TIME_TO_MEND / 2;
         self.run_to(TIME_TO_MEND, |world| {
             let map = world.store.map().ok_or("the store stays empty")?.clone();
+            if world.network.now > overdue {
+                world.restart_strays(&map);
+            }
             // An operator who had slowed repair down is now in a hurry.
             if map.settings.repair_bytes_per_s < 1 << 20 {
                 world.order(Order::SetRepairRate { bytes_per_s: 1 << 20 });
@@ -126,6 +134,20 @@ impl World {
             }
             mended(&map, &world.fleet, &world.ledger)
         })
+    }
+
+    /// A store that forgets can leave a few nodes with a map that nobody else will ever take. The
+    /// status tells the operator to restart them, which must cost no stripe that is still there.
+    fn restart_strays(&mut self, map: &Map) {
+        let is_stray = |node: &Node| node.map().is_some_and(|own| !map.descends_from(own));
+        let strays =
+            self.fleet.living().filter(|(_, node)| self.store.has_forgotten && is_stray(node));
+        for seat in strays.map(|(seat, _)| seat).collect::<Vec<_>>() {
+            if self.ledger.can_spare(seat, &self.fleet) {
+                self.suffer(Fault::End(Site::Node(seat), Power::Stopped));
+                self.suffer(Fault::Start(Site::Node(seat)));
+            }
+        }
     }
 
     /// Repeats an order until it is carried out.
@@ -146,7 +168,7 @@ impl World {
         })
     }
 
-    fn scrub(&mut self) -> Result<(), Violation> {
+    pub fn scrub(&mut self) -> Result<(), Violation> {
         let Reply::Scrubbing { round } = self.insist(&Order::Scrub)? else {
             return Err(Violation::Stuck("the scrub does not begin".into()));
         };
@@ -155,86 +177,5 @@ impl World {
             let over = status.scrub.finished_round >= round;
             over.then_some(()).ok_or_else(|| format!("the scrub does not end: {:?}", status.scrub))
         })
-    }
-
-    /// Stops the clients, reads every key, writes to some, and compares parity with data.
-    fn audit(&mut self) -> Result<(), Violation> {
-        info!("the audit begins");
-        self.set_pace(Pace::Still);
-        self.run_to(TIME_TO_ANSWER, |world| {
-            let idle = world.clients.iter().all(Client::is_idle);
-            idle.then_some(()).ok_or("a request is never answered".into())
-        })?;
-        let mut errands: Vec<_> =
-            (0..self.workload.keys.len()).map(|i| (KeyId(i), Op::Get)).collect();
-        for key in self.dice.some(self.workload.current().to_vec(), 0.3) {
-            if self.workload.takes_writes(key) {
-                errands.push((key, self.workload.pick_write(key, self.network.now)));
-            }
-        }
-        self.run_errands(errands)?;
-        self.run_to(TIME_TO_MEND, |world| {
-            let map = world.map();
-            mended(&map, &world.fleet, &world.ledger)?;
-            Ok(check_parity(&map, &lanes_at_rest(&map, &world.fleet)?))
-        })?
-    }
-
-    /// Has the auditor make each request, again and again while it is refused without good reason.
-    fn run_errands(&mut self, errands: Vec<(KeyId, Op)>) -> Result<(), Violation> {
-        let mut open: Vec<_> = errands.into_iter().map(|(key, op)| self.ask(key, op)).collect();
-        self.run_to(TIME_TO_ANSWER, |world| {
-            let mut verdict = Ok(());
-            for (id, index) in std::mem::take(&mut open) {
-                let key = &world.workload.keys[id.0];
-                let call = key.calls[index].clone();
-                match &call.fate {
-                    Fate::Answered(..) => continue,
-                    Fate::Refused(error) if world.is_excused(key, &call.op, error) => {
-                        continue;
-                    }
-                    _ => verdict = Err(format!("{} is not served: {call:?}", key.name)),
-                }
-                let pending = call.fate == Fate::Pending;
-                open.push(if pending { (id, index) } else { world.ask(id, call.op) });
-            }
-            verdict
-        })
-    }
-
-    fn ask(&mut self, key: KeyId, op: Op) -> (KeyId, usize) {
-        let map = self.map();
-        let auditor = self.clients.last_mut().expect("there is an auditor");
-        (key, auditor.ask(key, op, &mut self.network, &mut self.workload, &map))
-    }
-
-    fn check_history(&self, key: &Key) -> Result<(), Violation> {
-        // Expiry times are in whole milliseconds.
-        let Err(call) = linearize(&key.calls, self.scenario.skew + millis(2)) else {
-            return Ok(());
-        };
-        let lane = self.map().lane_of(key.slot);
-        info!("the history of {}, in lane {lane}:", key.name);
-        key.calls.iter().for_each(|call| info!("{call:?}"));
-        Err(Violation::NotLinearizable(format!("{} in lane {lane}: {call:?}", key.name)))
-    }
-
-    /// Whether a cluster that has mended as far as it can may refuse this.
-    fn is_excused(&self, key: &Key, op: &Op, error: &str) -> bool {
-        let map = self.map();
-        let lane = map.lane_of(key.slot);
-        let (stripe, owner) = (map.stripe(lane.stripe), map.owner(lane));
-        // The heir of a planned move is whole in the map a moment before it has the lane.
-        let mut views = self.fleet.living().flat_map(|(_, node)| node.lanes());
-        let is_intact = views.any(|view| {
-            (view.lane, view.incarnation) == (lane, owner.incarnation) && view.whole && owner.whole
-        });
-        match op {
-            // The deletion of a key that has expired could not be saved.
-            Op::Get => stripe.halted && (!is_intact || key.kind == Kind::Session),
-            _ if stripe.halted || owner.stand_in || stripe.places.contains(&None) => true,
-            Op::Delete => false,
-            _ => error.starts_with("OOM") && self.scenario.memory_bytes.is_some(),
-        }
     }
 }

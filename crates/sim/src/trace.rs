@@ -23,7 +23,8 @@ pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
         write!(out, "{:10.6} {name:11}", time.as_secs_f64())
     };
     let printer = tracing_subscriber::fmt().with_max_level(level).with_timer(stamp);
-    let printer = printer.with_ansi(false).with_level(false).with_target(false);
+    let printer =
+        printer.with_ansi(false).with_level(false).with_target(false).log_internal_errors(false);
     tracing::subscriber::with_default(printer.finish(), run)
 }
 

@@ -12,7 +12,7 @@ use crate::clients::{Client, Pace, Temper, Workload};
 use crate::dice::Dice;
 use crate::faults::Nemesis;
 use crate::fleet::Fleet;
-use crate::network::Network;
+use crate::network::{Network, Power};
 use crate::process::{Commit, Store};
 use crate::scenario::Scenario;
 use crate::site::{Seat, Site};
@@ -44,9 +44,8 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
-        let mut dice = Dice::new(seed);
-        let scenario = Rc::new(Scenario::new(&mut dice.fork()));
+    pub fn new(scenario: Scenario, mut dice: Dice) -> Self {
+        let scenario = Rc::new(scenario);
         let tempers = (0..scenario.clients).map(|index| Temper::new(index, &mut dice));
         let tempers: Vec<Temper> = tempers.chain([Temper::AUDITOR]).collect();
         let client = |(index, temper)| Client::new(Site::Client(index), temper, dice.fork());
@@ -143,10 +142,15 @@ impl World {
     fn node_turn(&mut self, seat: Seat) -> Result<(), Violation> {
         let Some(process) = self.fleet.nodes.get_mut(&seat) else { return Ok(()) };
         process.turn(&mut self.network);
-        if let Some(reason) = process.node.rejection() {
+        self.ledger.follow(seat, &process.node)?;
+        let Some(reason) = process.node.rejection() else { return Ok(()) };
+        if !self.store.has_forgotten {
             return Err(Violation::Stuck(format!("{seat:?} was turned away: {reason}")));
         }
-        self.ledger.follow(seat, &process.node)
+        // It is on a timeline that the store has lost. Its process ends, and is started again.
+        self.fleet.end(Site::Node(seat), Power::Stopped, &mut self.network);
+        self.fleet.start(Site::Node(seat), &mut self.network);
+        Ok(())
     }
 
     fn handle_commit(&mut self, commit: &Commit) -> Result<(), Violation> {
@@ -159,6 +163,10 @@ impl World {
             }
         }
         if let Some(before) = &commit.before {
+            let moved = |lane: &_| before.owner(*lane).node != commit.after.owner(*lane).node;
+            for lane in before.slots.iter().map(|range| range.lane).filter(moved) {
+                self.workload.former_owners.insert(lane, Seat::of(before.owner(lane).node, before));
+            }
             self.nemesis.handle_change(before, &commit.after, now);
             self.wake_nemesis();
         }

@@ -18,7 +18,6 @@ fn threads() -> usize {
 }
 
 #[test]
-#[ignore = "some paths are not reached yet"]
 fn seeds_pass_and_reach_every_rare_path() {
     let mut unreached = BTreeSet::from_iter(Rare::ALL);
     let mut passed = 0;
@@ -38,7 +37,6 @@ fn seeds_pass_and_reach_every_rare_path() {
 }
 
 #[test]
-#[ignore = "some bugs are not caught yet"]
 fn every_planted_bug_is_caught() {
     let missed: Vec<_> = Rule::ALL.iter().filter(|rule| !is_caught(**rule)).collect();
     assert!(missed.is_empty(), "{SEARCH} seeds never caught {missed:?}");

@@ -19,6 +19,13 @@ pub enum Message<'a> {
     Up(#[serde(borrow)] Up<'a>),
 }
 
+impl Message<'_> {
+    /// Whether it shows pages that a parity asked for.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Down(Down::Answer { .. }))
+    }
+}
+
 /// The stream from an owner to one of its followers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Down<'a> {

@@ -114,7 +114,10 @@ fn check_slack(id: StripeId, old: &Stripe, after: &Map, fleet: &Fleet) -> Result
     }
     let stays_whole = |place: u8| new.places[usize::from(place)].is_some_and(|heir| heir.whole);
     let mut evicted = old.placed().filter(|(place, holder)| holder.whole && !stays_whole(*place));
-    match evicted.find_map(|(_, holder)| fleet.seat_of(holder.node)) {
+    // One that a forgetful store has stranded on another timeline is never coming back.
+    let may_return =
+        |seat: &Seat| fleet.nodes[seat].node.map().is_none_or(|own| after.descends_from(own));
+    match evicted.find_map(|(_, holder)| fleet.seat_of(holder.node).filter(may_return)) {
         Some(seat) => Err(Violation::SlackSpent(seat, id)),
         None => Ok(()),
     }

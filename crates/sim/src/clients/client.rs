@@ -40,6 +40,8 @@ enum Routing {
     Follows,
     /// Stays with a node for as long as it answers, and for a while after it says `MOVED`.
     Clings,
+    /// Tries a lane's former owner as often as its present one.
+    Haunts,
 }
 
 impl Temper {
@@ -48,15 +50,15 @@ impl Temper {
         Self { routing: Routing::Informed, writes: 0.0, burst: 0, patience: None };
 
     /// The first two are the pair that shows a stale read: one writes to a new owner at once, and
-    /// one reads from the old, with no write of its own to wait behind.
+    /// one reads from the old, and hangs up rather than wait behind a read that is held.
     pub fn new(index: usize, dice: &mut Dice) -> Self {
         let any_routing = dice.pick(&[Routing::Informed, Routing::Follows, Routing::Clings]);
-        let (routing, writes) = match index {
-            0 => (Routing::Informed, 0.7),
-            1 => (Routing::Clings, 0.0),
-            _ => (any_routing, dice.pick(&[0.0, 0.3, 0.6, 0.9])),
+        let any_patience = dice.chance(0.5).then(|| dice.millis(200, 3000));
+        let (routing, writes, patience) = match index {
+            0 => (Routing::Informed, 0.7, None),
+            1 => (Routing::Haunts, 0.0, Some(dice.millis(20, 60))),
+            _ => (any_routing, dice.pick(&[0.0, 0.3, 0.6, 0.9]), any_patience),
         };
-        let patience = (index > 1 && dice.chance(0.5)).then(|| dice.millis(200, 3000));
         Self { routing, writes, burst: dice.pick(&[1, 2, 4]), patience }
     }
 }
@@ -142,14 +144,14 @@ impl Client {
         workload: &mut Workload,
         map: &Map,
     ) -> usize {
-        let seat = self.route(workload.keys[key.0].slot, map);
+        let seat = self.route(key, workload, map);
         network.wake(self.site, network.now);
         self.line(seat, network).send(key, op, Watch::None, workload, network.now)
     }
 
     fn improvise(&mut self, network: &mut Network, workload: &mut Workload, map: &Map) {
         let key = workload.pick_key();
-        let seat = self.route(workload.keys[key.0].slot, map);
+        let seat = self.route(key, workload, map);
         let writes = self.dice.chance(self.temper.writes) && workload.takes_writes(key);
         let transacts = workload.keys[key.0].kind == Kind::Vault && self.dice.chance(0.7);
         let line = self.line(seat, network);
@@ -165,7 +167,10 @@ impl Client {
         line.send(key, op, watch, workload, network.now);
     }
 
-    fn route(&mut self, slot: Slot, map: &Map) -> Seat {
+    fn route(&mut self, key: KeyId, workload: &Workload, map: &Map) -> Seat {
+        let slot = workload.keys[key.0].slot;
+        let former =
+            workload.former_owners.get(&map.lane_of(slot)).filter(|_| self.dice.chance(0.5));
         let lane = map.lane_of(slot);
         let owner = || Seat::of(map.owner(lane).node, map);
         let up = map.members.iter().filter(|(_, member)| member.presence == Presence::Up);
@@ -173,6 +178,7 @@ impl Client {
         match self.temper.routing {
             Routing::Informed if map.route(lane) == Route::Lost => anyone(),
             Routing::Informed => owner(),
+            Routing::Haunts => former.copied().unwrap_or_else(owner),
             Routing::Follows => *self.routes.entry(slot).or_insert_with(anyone),
             Routing::Clings => *self.routes.entry(slot).or_insert_with(owner),
         }

@@ -1,11 +1,15 @@
 //! What clients ask for, and how often.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use cluster::{LaneId, Map};
 
 use super::key::{Key, KeyId, Kind};
 use crate::checks::{Op, Purse, Value};
 use crate::dice::Dice;
 use crate::scenario::Scenario;
+use crate::site::Seat;
 use crate::time::{Time, millis};
 
 /// The search for an order grows exponentially with the writes that may or may not have happened.
@@ -40,8 +44,12 @@ pub struct Workload {
     pub pace: Pace,
     /// Until then, clients send as fast as the network carries, so that faults find work under way.
     pub rush_until: Time,
+    /// Where each lane was before its last change of owner.
+    pub former_owners: BTreeMap<LaneId, Seat>,
     /// The keys that are still written, the hottest first.
     current: Vec<KeyId>,
+    /// The places in `current` of a few keys that get most requests for now.
+    spotlit: Vec<usize>,
     latency: Duration,
     largest_value: usize,
     /// In an ebb, values are small and deletions common, so that lanes shrink.
@@ -63,6 +71,8 @@ impl Workload {
             pace: Pace::Still,
             rush_until: Time::ZERO,
             current: (0..scenario.keys).map(KeyId).collect(),
+            spotlit: Vec::new(),
+            former_owners: BTreeMap::new(),
             latency: scenario.wiring.latency,
             largest_value: scenario.largest_value,
             ebb: false,
@@ -85,14 +95,24 @@ impl Workload {
         &self.current
     }
 
+    /// A stale read shows only if the same key is written at one owner and then read at another.
+    pub fn spotlight(&mut self, lane: LaneId, map: &Map) {
+        let in_lane = |rank: &usize| map.lane_of(self.keys[self.current[*rank].0].slot) == lane;
+        self.spotlit = (0..self.current.len()).filter(in_lane).collect();
+        self.dice.shuffle(&mut self.spotlit);
+        self.spotlit.truncate(3);
+    }
+
     pub fn pick_key(&mut self) -> KeyId {
         if self.dice.chance(0.002) {
             self.ebb = !self.ebb;
         }
         let count = self.current.len();
-        let hot = self.dice.chance(0.5);
-        let rank =
-            if hot { self.dice.magnitude(1, count) } else { self.dice.between(1, count) } - 1;
+        let rank = match self.dice.between(1, 5) {
+            1..=3 if !self.spotlit.is_empty() => self.dice.pick(&self.spotlit),
+            1 | 4 => self.dice.magnitude(1, count) - 1,
+            _ => self.dice.between(0, count - 1),
+        };
         let worn = &self.keys[self.current[rank].0];
         if worn.unknown_writes >= MOST_UNKNOWN_WRITES {
             self.current[rank] = KeyId(self.keys.len());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cluster::{LaneId, Order};
+use cluster::{LaneId, Order, Version};
 use tracing::info;
 
 use crate::network::Power;
@@ -20,13 +20,18 @@ pub enum Fault {
     Reset(Site, Site),
     StepClock(Site),
     FlakyStore(Duration),
-    RestoreStore,
+    /// The store answers reads, and fails every swap.
+    FreezeStore(Duration),
+    /// Puts back this version of the map, or any earlier one.
+    RestoreStore(Option<Version>),
     EmptyStore,
     /// Flips a bit somewhere in a lane.
     Flip(LaneId),
     Order(Order),
     /// Has the clients send all they can, so that the next fault finds work under way.
     Rush(Duration),
+    /// Draws the clients to a few keys of this lane.
+    Spotlight(LaneId),
 }
 
 impl World {
@@ -54,10 +59,12 @@ impl World {
             Fault::Reset(one, other) => self.network.reset(one, other),
             Fault::StepClock(site) => self.fleet.step_clock(site),
             Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
-            Fault::RestoreStore => self.store.restore(),
+            Fault::FreezeStore(span) => self.store.frozen_until = ends(span),
+            Fault::RestoreStore(version) => self.store.restore(version),
             Fault::EmptyStore => self.store.empty(),
             Fault::Flip(lane) => self.flip(lane),
             Fault::Order(order) => drop(self.order(order)),
+            Fault::Spotlight(lane) => self.workload.spotlight(lane, &self.map()),
             Fault::Rush(span) => {
                 self.workload.rush_until = self.workload.rush_until.max(now + span);
                 self.clients.iter_mut().for_each(|client| client.rouse(&mut self.network));

@@ -2,8 +2,11 @@
 
 mod fault;
 mod nemesis;
+mod plot;
+mod script;
 mod trouble;
 
 pub use fault::Fault;
 pub use nemesis::Nemesis;
+pub use plot::Plot;
 pub use trouble::Trouble;

@@ -9,7 +9,9 @@ use std::time::Duration;
 use cluster::{LEASE, LEASE_MARGIN, LaneId, Map, Stripe};
 use probes::Rare;
 
-use super::trouble::Script;
+use super::plot::Cast;
+use super::script::Script;
+use super::trouble::Strike;
 use super::{Fault, Trouble};
 use crate::dice::Dice;
 use crate::network::Power;
@@ -30,6 +32,8 @@ pub struct Nemesis {
     /// and all of it is over by this.
     all_clear: Time,
     strikes_left: usize,
+    /// Of the plot whose second act is yet to come.
+    cast: Option<Cast>,
 }
 
 enum Plan {
@@ -48,6 +52,7 @@ impl Nemesis {
             storm_ends: Time::ZERO,
             all_clear: Time::ZERO,
             strikes_left: 0,
+            cast: None,
         }
     }
 
@@ -63,24 +68,24 @@ impl Nemesis {
         self.agenda.next_due()
     }
 
-    pub fn begin(&mut self, storm: Storm, map: &Map, now: Time) {
-        let (length, aftermath) = match storm {
-            Storm::Brief(length) => (length, self.dice.millis(200, 2000)),
-            Storm::Long => (millis(4000), millis(10_000)),
-            Storm::Decay => (millis(1000), millis(100)),
+    /// Starts a storm. A plot turns on `busy_lane`.
+    pub fn begin(&mut self, storm: Storm, busy_lane: LaneId, map: &Map, now: Time) {
+        let (length, longest) = match storm {
+            Storm::Brief(length) => (length, length + self.dice.millis(200, 2000)),
+            Storm::Long => (millis(4000), millis(14_000)),
+            Storm::Decay => (millis(1000), millis(1100)),
+            Storm::Plot(plot) => plot.lengths(),
         };
-        (self.storm, self.storm_ends) = (storm, now + length);
-        self.all_clear = self.storm_ends + aftermath;
-        if storm == Storm::Decay {
-            self.strikes_left = 0;
-            return self.plan_decay(map, now);
-        }
-        self.strikes_left = MOST_STRIKES;
-        let mut due = now;
-        while due < self.storm_ends {
-            let trouble = self.dice.pick(&self.scenario.troubles);
-            self.plan(due, trouble, None);
-            due += self.dice.within(self.scenario.lull);
+        (self.storm, self.storm_ends, self.all_clear) = (storm, now + length, now + longest);
+        (self.strikes_left, self.cast) = (0, None);
+        match storm {
+            Storm::Brief(_) | Storm::Long => self.plan_troubles(now),
+            Storm::Decay => self.plan_decay(map, now),
+            Storm::Plot(plot) => {
+                let cast = Cast::new(busy_lane, map, &mut self.dice);
+                self.stage(map, now, |script| plot.open(&cast, script));
+                self.cast = Some(cast);
+            }
         }
     }
 
@@ -96,6 +101,17 @@ impl Nemesis {
 
     /// Sees a change of the map, before any node does.
     pub fn handle_change(&mut self, before: &Map, after: &Map, now: Time) {
+        let has_heir = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
+        if let Storm::Plot(plot) = self.storm {
+            if let Some(cast) = self.cast.take_if(|cast| has_heir(cast.lane)) {
+                self.stage(after, now, |script| plot.follow(&cast, script));
+            }
+            return;
+        }
+        let lanes = after.slots.iter().map(|range| range.lane);
+        if let Some(lane) = self.dice.any(lanes.filter(|lane| has_heir(*lane))) {
+            self.agenda.add(now, Plan::Fault(Fault::Spotlight(lane)));
+        }
         for (old, new) in before.stripes.iter().zip(&after.stripes) {
             if old != new && self.takes_aim(self.scenario.aim, now) {
                 self.strike_stripe((old, before), (new, after), now);
@@ -175,12 +191,26 @@ impl Nemesis {
             return;
         }
         let victim = victim.unwrap_or_else(|| self.any_holder(map));
-        let (scenario, long) = (&*self.scenario, self.storm == Storm::Long);
-        let mut script =
-            Script { scenario, map, dice: &mut self.dice, victim, long, faults: vec![] };
-        script.write(trouble);
+        let long = self.storm == Storm::Long;
+        self.stage(map, now, |script| Strike { script, victim, long }.write(trouble));
+    }
+
+    fn stage(&mut self, map: &Map, now: Time, write: impl FnOnce(&mut Script<'_>)) {
+        let (scenario, dice) = (&*self.scenario, &mut self.dice);
+        let mut script = Script { scenario, map, dice, faults: Vec::new() };
+        write(&mut script);
         for (delay, fault) in script.faults {
             self.agenda.add((now + delay).min(self.all_clear), Plan::Fault(fault));
+        }
+    }
+
+    fn plan_troubles(&mut self, now: Time) {
+        self.strikes_left = MOST_STRIKES;
+        let mut due = now;
+        while due < self.storm_ends {
+            let trouble = self.dice.pick(&self.scenario.troubles);
+            self.plan(due, trouble, None);
+            due += self.dice.within(self.scenario.lull);
         }
     }
 

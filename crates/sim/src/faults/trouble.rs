@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use cluster::{Map, Order};
+use cluster::Order;
 
 use super::Fault;
-use crate::dice::Dice;
+use super::script::Script;
 use crate::network::Power;
-use crate::scenario::Scenario;
 use crate::site::{Port, Seat, Site};
 use crate::time::millis;
 
@@ -88,105 +87,104 @@ impl Trouble {
     ];
 }
 
-/// Turns a trouble into faults, each with its delay.
-pub struct Script<'a> {
-    pub scenario: &'a Scenario,
-    pub map: &'a Map,
-    pub dice: &'a mut Dice,
+/// Writes the faults of one trouble.
+pub struct Strike<'a, 's> {
+    pub script: &'a mut Script<'s>,
     pub victim: Seat,
     /// Whether a fault may outlast the controller's longest patience.
     pub long: bool,
-    pub faults: Vec<(Duration, Fault)>,
 }
 
-impl Script<'_> {
+impl Strike<'_, '_> {
     pub fn write(&mut self, trouble: Trouble) {
         let node = Site::Node(self.victim);
-        let controller = Site::Controller(self.dice.between(0, self.scenario.controllers - 1));
+        let controller =
+            Site::Controller(self.script.dice.between(0, self.script.scenario.controllers - 1));
         let span = self.span();
         match trouble {
             Trouble::Crash => self.crash(node, Power::Stopped, Duration::ZERO),
             Trouble::PowerCut => self.crash(node, Power::Dark, Duration::ZERO),
             Trouble::Tear => self.tear(span),
-            Trouble::Pause => self.now(Fault::Pause(vec![node], span)),
+            Trouble::Pause => self.script.now(Fault::Pause(vec![node], span)),
             Trouble::Isolation => self.isolate(span),
             Trouble::Outage => self.outage(span),
             Trouble::Blackout => self.blackout(span),
             Trouble::Split => self.split(span),
-            Trouble::Lag => (0..self.dice.between(1, 4)).for_each(|_| self.lag()),
-            Trouble::Resets => (0..self.dice.between(1, 6)).for_each(|_| self.reset()),
-            Trouble::LateMap => self.now(Fault::Stall(self.controllers(), vec![node], span)),
+            Trouble::Lag => (0..self.script.dice.between(1, 4)).for_each(|_| self.lag()),
+            Trouble::Resets => (0..self.script.dice.between(1, 6)).for_each(|_| self.reset()),
+            Trouble::LateMap => {
+                let controllers = self.script.controllers();
+                self.script.now(Fault::Stall(controllers, vec![node], span));
+            }
             Trouble::ClockStep => {
-                let site = self.dice.pick(&[node, node, controller]);
-                self.now(Fault::StepClock(site));
+                let site = self.script.dice.pick(&[node, node, controller]);
+                self.script.now(Fault::StepClock(site));
             }
             Trouble::ControllerCrash => {
-                let power = self.dice.pick(&[Power::Stopped, Power::Dark]);
-                self.now(Fault::End(controller, power));
-                self.faults.push((span, Fault::Start(controller)));
+                let power = self.script.dice.pick(&[Power::Stopped, Power::Dark]);
+                self.script.now(Fault::End(controller, power));
+                self.script.at(span, Fault::Start(controller));
             }
-            Trouble::ControllerPause => self.now(Fault::Pause(vec![controller], span)),
+            Trouble::ControllerPause => self.script.now(Fault::Pause(vec![controller], span)),
             Trouble::StoreOutage => self.store_outage(controller, span),
-            Trouble::StoreAmnesia if self.dice.chance(0.7) => self.now(Fault::RestoreStore),
-            Trouble::StoreAmnesia => self.now(Fault::EmptyStore),
+            Trouble::StoreAmnesia if self.script.dice.chance(0.7) => {
+                self.script.now(Fault::RestoreStore(None))
+            }
+            Trouble::StoreAmnesia => self.script.now(Fault::EmptyStore),
             Trouble::Join => {
-                let seats = self.dice.some(self.nodes(), 0.5);
-                seats.into_iter().for_each(|site| self.now(Fault::Start(site)));
+                let seats = self.script.dice.some(self.script.nodes(), 0.5);
+                seats.into_iter().for_each(|site| self.script.now(Fault::Start(site)));
             }
             Trouble::Drain => self.drain(span),
             Trouble::SlowRepair => {
-                let bytes_per_s = self.dice.magnitude(1 << 10, 1 << 16) as u64;
-                self.now(Fault::Order(Order::SetRepairRate { bytes_per_s }));
+                let bytes_per_s = self.script.dice.magnitude(1 << 8, 1 << 16) as u64;
+                self.script.now(Fault::Order(Order::SetRepairRate { bytes_per_s }));
             }
-            Trouble::Scrub => self.now(Fault::Order(Order::Scrub)),
+            Trouble::Scrub => self.script.now(Fault::Order(Order::Scrub)),
         }
-    }
-
-    fn now(&mut self, fault: Fault) {
-        self.faults.push((Duration::ZERO, fault));
     }
 
     /// How long a fault lasts: often just either side of some timeout.
     fn span(&mut self) -> Duration {
-        if self.long && self.dice.chance(0.3) {
-            millis(9000) + self.dice.within(millis(3000))
-        } else if self.dice.chance(0.5) {
-            let timeout = millis(self.dice.pick(&[250, 300, 350, 500, 600, 750, 1000, 1500]));
-            timeout * 4 / 5 + self.dice.within(timeout * 2 / 5)
+        if self.long && self.script.dice.chance(0.3) {
+            millis(9000) + self.script.dice.within(millis(3000))
+        } else if self.script.dice.chance(0.5) {
+            let timeout =
+                millis(self.script.dice.pick(&[250, 300, 350, 500, 600, 750, 1000, 1500]));
+            timeout * 4 / 5 + self.script.dice.within(timeout * 2 / 5)
         } else {
-            self.dice.millis(20, 5000)
+            self.script.dice.millis(20, 5000)
         }
     }
 
-    /// A few trips across the network.
-    fn moment(&mut self) -> Duration {
-        self.dice.within(self.scenario.wiring.latency * 8)
-    }
-
     fn crash(&mut self, site: Site, power: Power, delay: Duration) {
-        self.faults.push((delay, Fault::End(site, power)));
-        if self.dice.chance(0.8) {
-            self.faults.push((delay + self.dice.millis(1, 2500), Fault::Start(site)));
+        self.script.at(delay, Fault::End(site, power));
+        if self.script.dice.chance(0.8) {
+            let downtime = self.script.dice.millis(1, 2500);
+            self.script.at(delay + downtime, Fault::Start(site));
         }
     }
 
     fn tear(&mut self, span: Duration) {
         let (node, laggard) = (Site::Node(self.victim), self.partner());
-        let delay = self.moment();
-        self.now(Fault::Stall(vec![node], vec![laggard], span));
-        if self.dice.chance(0.75) {
+        let delay = self.script.trips(0, 8);
+        self.script.now(Fault::Stall(vec![node], vec![laggard], span));
+        if self.script.dice.chance(0.75) {
             self.crash(node, Power::Stopped, delay);
         } else {
-            self.faults.push((delay, Fault::Pause(vec![node], span)));
+            self.script.at(delay, Fault::Pause(vec![node], span));
         }
     }
 
     fn isolate(&mut self, span: Duration) {
-        let others = match self.dice.between(1, 5) {
-            1 => self.controllers(),
-            2 => self.nodes(),
-            3 => self.dice.some([self.nodes(), self.controllers()].concat(), 0.6),
-            _ => [self.nodes(), self.controllers()].concat(),
+        let others = match self.script.dice.between(1, 5) {
+            1 => self.script.controllers(),
+            2 => self.script.nodes(),
+            3 => self
+                .script
+                .dice
+                .some([self.script.nodes(), self.script.controllers()].concat(), 0.6),
+            _ => [self.script.nodes(), self.script.controllers()].concat(),
         };
         self.part(vec![Site::Node(self.victim)], others, span);
     }
@@ -194,18 +192,18 @@ impl Script<'_> {
     /// Cuts two sides off from each other, both ways or one.
     fn part(&mut self, one: Vec<Site>, other: Vec<Site>, span: Duration) {
         let (out, back) =
-            self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+            self.script.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         if out {
-            self.now(Fault::Stall(one.clone(), other.clone(), span));
+            self.script.now(Fault::Stall(one.clone(), other.clone(), span));
         }
         if back {
-            self.now(Fault::Stall(other, one, span));
+            self.script.now(Fault::Stall(other, one, span));
         }
     }
 
     fn outage(&mut self, span: Duration) {
-        let layout = self.scenario.layout;
-        let reach = self.dice.between(1, 4);
+        let layout = self.script.scenario.layout;
+        let reach = self.script.dice.between(1, 4);
         let domain = |seat: Seat| match reach {
             1 | 2 => layout.rack(seat).unwrap_or(layout.host(seat)),
             3 if layout.pods > 1 => self.pod(seat),
@@ -215,17 +213,17 @@ impl Script<'_> {
             layout.seats().partition(|&seat| domain(seat) == domain(self.victim));
         let [struck, rest] =
             [struck, rest].map(|seats| seats.into_iter().map(Site::Node).collect::<Vec<_>>());
-        match self.dice.between(1, 3) {
-            1 => self.part(struck, [rest, self.controllers()].concat(), span),
+        match self.script.dice.between(1, 3) {
+            1 => self.part(struck, [rest, self.script.controllers()].concat(), span),
             2 => self.silence(struck, span),
             _ => struck.into_iter().for_each(|site| self.crash(site, Power::Dark, Duration::ZERO)),
         }
     }
 
     fn blackout(&mut self, span: Duration) {
-        let share = self.dice.pick(&[0.5, 1.0]);
-        let nodes = self.dice.some(self.nodes(), share);
-        if self.scenario.merciless && self.dice.chance(0.4) {
+        let share = self.script.dice.pick(&[0.5, 1.0]);
+        let nodes = self.script.dice.some(self.script.nodes(), share);
+        if self.script.scenario.merciless && self.script.dice.chance(0.4) {
             nodes.into_iter().for_each(|site| self.crash(site, Power::Stopped, Duration::ZERO));
         } else {
             self.silence(nodes, span);
@@ -234,53 +232,59 @@ impl Script<'_> {
 
     /// Pauses nodes together. They wake one by one, which tempts a controller to evict the last.
     fn silence(&mut self, sites: Vec<Site>, span: Duration) {
-        let spread = self.dice.millis(1, 800);
+        let spread = self.script.dice.millis(1, 800);
         for site in sites {
-            let span = span + self.dice.within(spread);
-            self.now(Fault::Pause(vec![site], span));
+            let span = span + self.script.dice.within(spread);
+            self.script.now(Fault::Pause(vec![site], span));
         }
     }
 
     fn split(&mut self, span: Duration) {
-        let clients = (0..self.scenario.clients).map(Site::Client).collect();
-        let everyone = [self.nodes(), self.controllers(), clients, vec![Site::Store]].concat();
-        let share = self.dice.pick(&[0.25, 0.5]);
-        let (one, other) = everyone.into_iter().partition(|_| self.dice.chance(share));
+        let clients = (0..self.script.scenario.clients).map(Site::Client).collect();
+        let everyone =
+            [self.script.nodes(), self.script.controllers(), clients, vec![Site::Store]].concat();
+        let share = self.script.dice.pick(&[0.25, 0.5]);
+        let (one, other) = everyone.into_iter().partition(|_| self.script.dice.chance(share));
         self.part(one, other, span);
     }
 
     fn lag(&mut self) {
         let mut ends = [Site::Node(self.victim), self.partner()];
-        if self.dice.chance(0.3) {
+        if self.script.dice.chance(0.3) {
             ends[0] = self.partner();
         }
-        self.dice.shuffle(&mut ends);
-        let span = if self.dice.chance(0.7) { self.dice.millis(5, 500) } else { self.span() };
-        self.now(Fault::Stall(vec![ends[0]], vec![ends[1]], span));
+        self.script.dice.shuffle(&mut ends);
+        let span = if self.script.dice.chance(0.7) {
+            self.script.dice.millis(5, 500)
+        } else {
+            self.span()
+        };
+        self.script.now(Fault::Stall(vec![ends[0]], vec![ends[1]], span));
     }
 
     fn reset(&mut self) {
-        let controller = self.dice.pick(&self.controllers());
-        let client = Site::Client(self.dice.between(0, self.scenario.clients - 1));
+        let controller = self.script.dice.pick(&self.script.controllers());
+        let client = Site::Client(self.script.dice.between(0, self.script.scenario.clients - 1));
         let others = [self.partner(), self.partner(), self.partner(), controller, client];
-        let (delay, other) = (self.moment(), self.dice.pick(&others));
-        self.faults.push((delay, Fault::Reset(Site::Node(self.victim), other)));
+        let (delay, other) = (self.script.trips(0, 8), self.script.dice.pick(&others));
+        self.script.at(delay, Fault::Reset(Site::Node(self.victim), other));
     }
 
     fn store_outage(&mut self, controller: Site, span: Duration) {
-        match self.dice.between(1, 3) {
-            1 => self.now(Fault::FlakyStore(span)),
-            2 => self.part(vec![controller], vec![Site::Store], span),
-            _ => self.part(self.controllers(), vec![Site::Store], span),
+        match self.script.dice.between(1, 4) {
+            1 => self.script.now(Fault::FlakyStore(span)),
+            2 => self.script.now(Fault::FreezeStore(span)),
+            3 => self.part(vec![controller], vec![Site::Store], span),
+            _ => self.part(self.script.controllers(), vec![Site::Store], span),
         }
     }
 
     fn drain(&mut self, span: Duration) {
         let node = Site::Node(self.victim);
         let address = node.address(Port::Client);
-        self.now(Fault::Order(Order::Drain { address: address.clone() }));
-        match self.dice.between(1, 3) {
-            1 => self.faults.push((span, Fault::Order(Order::CancelDrain { address }))),
+        self.script.now(Fault::Order(Order::Drain { address: address.clone() }));
+        match self.script.dice.between(1, 3) {
+            1 => self.script.at(span, Fault::Order(Order::CancelDrain { address })),
             2 => self.crash(node, Power::Stopped, span),
             _ => {}
         }
@@ -289,30 +293,27 @@ impl Script<'_> {
     /// A node that shares a stripe with the victim, if there is one; more often a parity.
     fn partner(&mut self) -> Site {
         let mut partners = Vec::new();
-        for stripe in &self.map.stripes {
-            let seats: Vec<(u8, Seat)> =
-                stripe.holders().map(|(place, h)| (place, Seat::of(h.node, self.map))).collect();
+        for stripe in &self.script.map.stripes {
+            let seats: Vec<(u8, Seat)> = stripe
+                .holders()
+                .map(|(place, h)| (place, Seat::of(h.node, self.script.map)))
+                .collect();
             if seats.iter().any(|(_, seat)| *seat == self.victim) {
                 for (place, seat) in seats.into_iter().filter(|(_, seat)| *seat != self.victim) {
-                    let weight = if place < self.map.code.k { 1 } else { 3 };
+                    let weight = if place < self.script.map.code.k { 1 } else { 3 };
                     partners.extend(std::iter::repeat_n(Site::Node(seat), weight));
                 }
             }
         }
-        self.dice.any(partners).unwrap_or_else(|| self.dice.pick(&self.nodes()))
+        self.script
+            .dice
+            .any(partners)
+            .unwrap_or_else(|| self.script.dice.pick(&self.script.nodes()))
     }
 
     fn pod(&self, seat: Seat) -> usize {
-        let mut members = self.map.members.values();
+        let mut members = self.script.map.members.values();
         let member = members.find(|member| Seat::at(&member.profile.client_address) == seat);
         member.map_or(usize::MAX, |member| member.pod.0.into())
-    }
-
-    fn nodes(&self) -> Vec<Site> {
-        self.scenario.layout.seats().map(Site::Node).collect()
-    }
-
-    fn controllers(&self) -> Vec<Site> {
-        (0..self.scenario.controllers).map(Site::Controller).collect()
     }
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Map, StoreReply, StoreRequest};
+use cluster::{Map, StoreReply, StoreRequest, Version};
 use rustc_hash::FxHashMap;
 
 use crate::dice::Dice;
@@ -34,6 +34,10 @@ enum Step {
 pub struct Store {
     /// Until then, half of all requests fail.
     pub flaky_until: Time,
+    /// Until then, every swap fails, as on a disk that has stalled.
+    pub frozen_until: Time,
+    /// Whether it has ever been restored or emptied.
+    pub has_forgotten: bool,
     map: Option<Arc<Map>>,
     backups: Vec<Arc<Map>>,
     latency: Duration,
@@ -47,6 +51,8 @@ impl Store {
     pub fn new(latency: Duration, dice: Dice) -> Self {
         Self {
             flaky_until: Time::ZERO,
+            frozen_until: Time::ZERO,
+            has_forgotten: false,
             map: None,
             backups: Vec::new(),
             latency,
@@ -67,7 +73,9 @@ impl Store {
         let arrival =
             network.stall_ends(asker, Site::Store).unwrap_or(now) + self.dice.within(self.latency);
         let flaky = now < self.flaky_until && self.dice.chance(0.5);
-        if flaky || arrival > now + TIMEOUT {
+        if now < self.frozen_until && matches!(request, StoreRequest::Swap { .. }) {
+            self.steps.add(now + millis(100), Step::Reply(asker, ticket, StoreReply::Failed));
+        } else if flaky || arrival > now + TIMEOUT {
             let failure = now + if flaky { self.dice.millis(1, 1000) } else { TIMEOUT };
             self.steps.add(failure, Step::Reply(asker, ticket, StoreReply::Failed));
             if self.dice.chance(0.5) {
@@ -106,15 +114,18 @@ impl Store {
     }
 
     /// Goes back to a copy of some earlier map.
-    pub fn restore(&mut self) {
-        if !self.backups.is_empty() {
+    pub fn restore(&mut self, version: Option<Version>) {
+        self.has_forgotten = true;
+        if let Some(copy) = self.backups.iter().find(|map| Some(map.version()) == version) {
+            self.map = Some(copy.clone());
+        } else if !self.backups.is_empty() {
             let age = self.dice.magnitude(1, self.backups.len());
             self.map = Some(self.backups[self.backups.len() - age].clone());
         }
     }
 
     pub fn empty(&mut self) {
-        self.map = None;
+        (self.map, self.has_forgotten) = (None, true);
     }
 
     fn apply(&mut self, request: StoreRequest, commits: &mut Vec<Commit>) -> StoreReply {

@@ -142,3 +142,14 @@ fn a_scrub_repairs_a_flipped_bit_on_either_side() {
     assert_eq!(stripe.owner(1).take_damaged_pages(), 1);
     stripe.assert_coded();
 }
+
+#[test]
+fn parities_let_go_of_a_former_owners_deltas_though_the_new_one_never_writes() {
+    let mut stripe = Bench::new();
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.deliver();
+
+    stripe.replace(&[0]);
+    stripe.repair();
+    assert!(stripe.parity(NODE_P).is_at_rest());
+}

@@ -1,0 +1,97 @@
+//! What is asked of a cluster that has mended: to answer everyone, and to add up.
+
+use std::time::Duration;
+
+use tracing::info;
+
+use crate::checks::{Fate, Op, Violation, check_parity, lanes_at_rest, linearize, mended};
+use crate::clients::{Client, Key, KeyId, Kind, Pace};
+use crate::story::TIME_TO_MEND;
+use crate::time::millis;
+use crate::world::World;
+
+/// Longer than a node holds a request and then its reply.
+const TIME_TO_ANSWER: Duration = millis(5000);
+
+impl World {
+    /// Stops the clients, reads every key, writes to some, and compares parity with data.
+    pub fn audit(&mut self) -> Result<(), Violation> {
+        info!("the audit begins");
+        self.set_pace(Pace::Still);
+        self.run_to(TIME_TO_ANSWER, |world| {
+            let idle = world.clients.iter().all(Client::is_idle);
+            idle.then_some(()).ok_or("a request is never answered".into())
+        })?;
+        let mut errands: Vec<_> =
+            (0..self.workload.keys.len()).map(|i| (KeyId(i), Op::Get)).collect();
+        for key in self.dice.some(self.workload.current().to_vec(), 0.3) {
+            if self.workload.takes_writes(key) {
+                errands.push((key, self.workload.pick_write(key, self.network.now)));
+            }
+        }
+        self.run_errands(errands)?;
+        self.run_to(TIME_TO_MEND, |world| {
+            let map = world.map();
+            mended(&map, &world.fleet, &world.ledger)?;
+            Ok(check_parity(&map, &lanes_at_rest(&map, &world.fleet)?))
+        })?
+    }
+
+    /// Has the auditor make each request, again and again while it is refused without good reason.
+    fn run_errands(&mut self, errands: Vec<(KeyId, Op)>) -> Result<(), Violation> {
+        let mut open: Vec<_> = errands.into_iter().map(|(key, op)| self.ask(key, op)).collect();
+        self.run_to(TIME_TO_ANSWER, |world| {
+            let mut verdict = Ok(());
+            for (id, index) in std::mem::take(&mut open) {
+                let key = &world.workload.keys[id.0];
+                let call = key.calls[index].clone();
+                match &call.fate {
+                    Fate::Answered(..) => continue,
+                    Fate::Refused(error) if world.is_excused(key, &call.op, error) => {
+                        continue;
+                    }
+                    _ => verdict = Err(format!("{} is not served: {call:?}", key.name)),
+                }
+                let pending = call.fate == Fate::Pending;
+                open.push(if pending { (id, index) } else { world.ask(id, call.op) });
+            }
+            verdict
+        })
+    }
+
+    fn ask(&mut self, key: KeyId, op: Op) -> (KeyId, usize) {
+        let map = self.map();
+        let auditor = self.clients.last_mut().expect("there is an auditor");
+        (key, auditor.ask(key, op, &mut self.network, &mut self.workload, &map))
+    }
+
+    pub fn check_history(&self, key: &Key) -> Result<(), Violation> {
+        // Expiry times are in whole milliseconds.
+        let Err(call) = linearize(&key.calls, self.scenario.skew + millis(2)) else {
+            return Ok(());
+        };
+        let lane = self.map().lane_of(key.slot);
+        info!("the history of {}, in lane {lane}:", key.name);
+        key.calls.iter().for_each(|call| info!("{call:?}"));
+        Err(Violation::NotLinearizable(format!("{} in lane {lane}: {call:?}", key.name)))
+    }
+
+    /// Whether a cluster that has mended as far as it can may refuse this.
+    fn is_excused(&self, key: &Key, op: &Op, error: &str) -> bool {
+        let map = self.map();
+        let lane = map.lane_of(key.slot);
+        let (stripe, owner) = (map.stripe(lane.stripe), map.owner(lane));
+        // The heir of a planned move is whole in the map a moment before it has the lane.
+        let mut views = self.fleet.living().flat_map(|(_, node)| node.lanes());
+        let is_intact = views.any(|view| {
+            (view.lane, view.incarnation) == (lane, owner.incarnation) && view.whole && owner.whole
+        });
+        match op {
+            // The deletion of a key that has expired could not be saved.
+            Op::Get => stripe.halted && (!is_intact || key.kind == Kind::Session),
+            _ if stripe.halted || owner.stand_in || stripe.places.contains(&None) => true,
+            Op::Delete => false,
+            _ => error.starts_with("OOM") && self.scenario.memory_bytes.is_some(),
+        }
+    }
+}

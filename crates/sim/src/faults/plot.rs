@@ -1,0 +1,197 @@
+//! Schedules that chance would take millions of seeds to find.
+//!
+//! Each leads a stripe to where one rule alone stands between it and a wrong answer. A plot only
+//! sets the stage: its times are drawn like any others, and the usual checks are the judges.
+
+use std::time::Duration;
+
+use cluster::{LaneId, Map, Order};
+
+use super::Fault;
+use super::script::Script;
+use crate::dice::Dice;
+use crate::network::Power;
+use crate::site::{Seat, Site};
+use crate::time::millis;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plot {
+    /// An owner that its peers cannot reach is replaced, with its lease freshly renewed.
+    Usurpation,
+    /// An owner is cut off together with a controller, which cannot reach the store.
+    Secession,
+    /// An owner is replaced unawares. Then the store forgets that, and a new controller hears the
+    /// old owner alone.
+    Restoration,
+    /// A halted owner retracts a write that its parities hold. The store takes no swap until
+    /// the halt is over and the owner is due for eviction.
+    Limbo,
+    /// A new owner's cut reaches only the parity that has nothing to undo. It writes, and dies.
+    HalfCut,
+    /// Two lanes are being rebuilt. One waits for a residual, while the other writes and is lost
+    /// once more.
+    StaleResidual,
+    /// An evicted parity goes on asking the owners for pages.
+    Ghost,
+    /// A node is away until the map has dropped it.
+    Exile,
+}
+
+/// Who plays which part.
+#[derive(Clone)]
+pub struct Cast {
+    /// The lane that the plot is about.
+    pub lane: LaneId,
+    /// Another data lane of its stripe.
+    sibling: LaneId,
+    owner: Site,
+    /// The other owners, the sibling's first.
+    others: Vec<Site>,
+    parities: Vec<Site>,
+}
+
+impl Cast {
+    /// The stripe must have no vacant place.
+    pub fn new(lane: LaneId, map: &Map, dice: &mut Dice) -> Self {
+        let holders = map.stripe(lane.stripe).placed().filter(|(place, _)| *place != lane.place);
+        let mut holders: Vec<_> = holders.collect();
+        dice.shuffle(&mut holders);
+        let (others, parities): (Vec<_>, Vec<_>) =
+            holders.into_iter().partition(|(place, _)| *place < map.code.k);
+        let sibling = LaneId { place: others[0].0, ..lane };
+        let [others, parities] = [others, parities].map(|holders| {
+            holders.iter().map(|(_, holder)| Site::Node(Seat::of(holder.node, map))).collect()
+        });
+        Self { lane, sibling, owner: owner_of(lane, map), others, parities }
+    }
+}
+
+impl Plot {
+    /// Some are listed twice, because they succeed less often.
+    pub const ALL: &[Self] = &[
+        Self::Usurpation,
+        Self::Secession,
+        Self::Restoration,
+        Self::Limbo,
+        Self::HalfCut,
+        Self::HalfCut,
+        Self::StaleResidual,
+        Self::StaleResidual,
+        Self::Ghost,
+        Self::Exile,
+    ];
+
+    /// How long clients are busy, and how long the faults may last.
+    pub fn lengths(self) -> (Duration, Duration) {
+        match self {
+            Self::Exile => (millis(500), millis(36_000)),
+            Self::Restoration | Self::Limbo => (millis(3500), millis(5000)),
+            _ => (millis(2000), millis(3000)),
+        }
+    }
+
+    /// The first act.
+    pub fn open(self, cast: &Cast, script: &mut Script<'_>) {
+        script.now(Fault::Spotlight(cast.lane));
+        let (owner, whole_run) = (cast.owner, self.lengths().1);
+        match self {
+            Self::Usurpation => script.sever(vec![owner], script.nodes(), whole_run),
+            Self::Secession => {
+                let rest = [script.nodes(), script.controllers()[1..].to_vec(), vec![Site::Store]];
+                let rest = rest.concat().into_iter().filter(|site| *site != owner).collect();
+                script.sever(vec![owner, Site::Controller(0)], rest, whole_run);
+            }
+            Self::Restoration => restore(owner, whole_run, script),
+            Self::Limbo => halt(cast, whole_run, script),
+            Self::HalfCut => {
+                script.rush(Duration::ZERO, 10);
+                script.now(Fault::Stall(vec![owner], vec![cast.parities[0]], millis(500)));
+                let death = script.trips(3, 8);
+                script.at(death, Fault::End(owner, Power::Stopped));
+            }
+            Self::StaleResidual => {
+                // So slow that an owner answers one parity's question, and then none for a second.
+                script.now(Fault::Order(Order::SetRepairRate { bytes_per_s: 200 }));
+                let lead = script.trips(0, 3);
+                script.at(millis(100), Fault::End(cast.others[0], Power::Stopped));
+                script.at(millis(100) + lead, Fault::End(owner, Power::Stopped));
+            }
+            Self::Ghost => {
+                // Its questions arrive after its eviction, and the answers ahead of the news.
+                let (ghost, span) =
+                    (cast.parities[0], millis(850) + script.dice.within(millis(100)));
+                script.now(Fault::Stall(vec![ghost], script.nodes(), span));
+                script.now(Fault::Stall(script.controllers(), vec![ghost], whole_run));
+                script
+                    .at(millis(600), Fault::Stall(script.nodes(), vec![ghost], span - millis(570)));
+                script.rush(millis(760), 30);
+            }
+            Self::Exile => {
+                let span = millis(29_000) + script.dice.within(millis(6000));
+                script.now(Fault::Pause(vec![owner], span));
+            }
+        }
+    }
+
+    /// The second act, at the moment when the store gives the lane a new owner.
+    pub fn follow(self, cast: &Cast, script: &mut Script<'_>) {
+        let heir = owner_of(cast.lane, script.map);
+        match self {
+            Self::Usurpation | Self::Limbo => {
+                script.now(Fault::Stall(script.controllers(), vec![cast.owner], millis(500)));
+                script.rush(Duration::ZERO, 60);
+            }
+            Self::HalfCut => {
+                // Held up in its fence, the heir has no time to find the other parity silent.
+                let held_up = millis(150) + script.dice.within(millis(200));
+                script.now(Fault::Stall(vec![cast.parities[0]], vec![heir], held_up));
+                script
+                    .at(millis(130), Fault::Stall(vec![heir], vec![cast.parities[1]], millis(600)));
+                die_after_first_writes(heir, script);
+            }
+            Self::StaleResidual => {
+                // Clients would have the sibling's pages decoded at once.
+                let clients = (0..script.scenario.clients).map(Site::Client).collect();
+                let sibling = owner_of(cast.sibling, script.map);
+                script.now(Fault::Stall(clients, vec![sibling], millis(800)));
+                die_after_first_writes(heir, script);
+            }
+            Self::Secession | Self::Restoration | Self::Ghost | Self::Exile => {}
+        }
+    }
+}
+
+fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
+    let (amnesia, controllers) = (millis(1700), script.controllers());
+    let others: Vec<Site> = script.nodes().into_iter().filter(|site| *site != owner).collect();
+    script.sever(vec![owner], others.clone(), whole_run);
+    script.sever(vec![owner], controllers.clone(), amnesia);
+    script.at(amnesia, Fault::RestoreStore(Some(script.map.version())));
+    script.at(amnesia, Fault::Stall(others, controllers.clone(), millis(1500)));
+    for controller in controllers {
+        script.now(Fault::Reset(owner, controller));
+        script.at(amnesia, Fault::End(controller, Power::Stopped));
+        script.at(amnesia + millis(10), Fault::Start(controller));
+    }
+}
+
+fn halt(cast: &Cast, whole_run: Duration, script: &mut Script<'_>) {
+    let (cut_off, wake) = (script.trips(5, 10), millis(1500));
+    script.rush(Duration::ZERO, 10);
+    script.now(Fault::Stall(script.nodes(), vec![cast.owner], whole_run));
+    script.at(cut_off, Fault::Stall(vec![cast.owner], script.nodes(), whole_run));
+    let sleepers = cast.others.iter().chain(&cast.parities).take(cast.parities.len());
+    script.at(cut_off, Fault::Pause(sleepers.copied().collect(), wake));
+    let frozen = millis(600) + script.dice.within(millis(900));
+    script.at(wake, Fault::FreezeStore(frozen));
+}
+
+fn die_after_first_writes(heir: Site, script: &mut Script<'_>) {
+    script.rush(millis(320), 40);
+    let death = millis(390) + script.dice.within(millis(100));
+    script.at(death, Fault::End(heir, Power::Stopped));
+}
+
+fn owner_of(lane: LaneId, map: &Map) -> Site {
+    Site::Node(Seat::of(map.owner(lane).node, map))
+}
