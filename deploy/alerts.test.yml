@@ -87,7 +87,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: "n" }
             exp_annotations:
-              summary: "n has under 15% of its memory free. Add nodes before writes get OOM."
+              summary: "n has under a fifth of its memory free. Add nodes before writes get OOM."
 
   - interval: 1m
     input_series:

@@ -51,12 +51,14 @@ groups:
         annotations:
           summary: "Memory is over 1.7x the raw data. `stripewell status` shows where it goes."
 
+      # Writes get OOM while room is left for rebuilds: 13% in a pod of 24 hosts, and 29% in one of 8.
+      # Raise the threshold to suit a small pod.
       - alert: StripewellNodeNearlyFull
-        expr: stripewell_node_room_bytes / (stripewell_node_room_bytes + stripewell_node_resident_bytes) < 0.15
+        expr: stripewell_node_room_bytes / (stripewell_node_room_bytes + stripewell_node_resident_bytes) < 0.2
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} has under 15% of its memory free. Add nodes before writes get OOM."
+          summary: "{{ $labels.instance }} has under a fifth of its memory free. Add nodes before writes get OOM."
 
       - alert: StripewellRequestsRefused
         expr: sum by (cluster) (rate(stripewell_node_refusals_total[2m])) > 1

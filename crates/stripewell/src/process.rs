@@ -30,7 +30,7 @@ fn abort_on_panic() {
     }));
 }
 
-fn raise_file_limit() {
+pub fn raise_file_limit() {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     // If this is refused, the limit at hand must do.
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });

@@ -47,7 +47,7 @@ pub fn map(nodes: usize, stripes: usize) -> Map {
     }
 }
 
-fn member(index: usize) -> Member {
+pub fn member(index: usize) -> Member {
     let address = |port| format!("10.0.{}.{}:{port}", index / 250, index % 250);
     let profile = Profile {
         client_address: address(7000),

@@ -17,13 +17,7 @@ use crate::door::{self, Admitted, Role};
 use crate::frames::{self, Frame};
 
 /// Beyond this many waiting events, connections are no longer read.
-const MAX_EVENTS: usize = 4096;
-/// Between turns, events gather for this long for each connected node, so that a large cluster's
-/// beats share turns and reads of the store.
-const GATHER_PER_NODE: Duration = Duration::from_micros(5);
-const MAX_GATHER: Duration = Duration::from_millis(5);
-/// The finest that the runtime can sleep.
-const MIN_GATHER: Duration = Duration::from_millis(1);
+pub const MAX_EVENTS: usize = 4096;
 const PUBLISH_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Hub {
@@ -58,10 +52,6 @@ impl Hub {
         tokio::spawn(session::keep_door(listener, events));
         loop {
             self.turn();
-            let gather = (GATHER_PER_NODE * self.lines.len() as u32).min(MAX_GATHER);
-            if gather >= MIN_GATHER {
-                sleep(gather).await;
-            }
             let idle = (self.controller.deadline() - clock::instant()).min(PUBLISH_EVERY);
             tokio::select! {
                 reply = self.store.reply() => self.controller.handle_store(reply, clock::now()),

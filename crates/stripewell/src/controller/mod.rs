@@ -4,6 +4,8 @@ mod hub;
 mod page;
 mod session;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,6 +15,7 @@ use cluster::{Code, Controller, Founding};
 use hub::Hub;
 use page::Page;
 use store::{Desk, EtcdArgs, EtcdStore, FileStore};
+use tokio::runtime::{Builder, Runtime};
 use tracing::info;
 
 use crate::settings::values;
@@ -75,10 +78,19 @@ impl FoundingArgs {
     }
 }
 
+/// Every connection that has input is read between two turns. By default only 61 would be, so slow
+/// turns would leave beats unread, and silent-looking nodes would make the turns slower still.
+fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_current_thread()
+        .event_interval(hub::MAX_EVENTS as u32)
+        .max_io_events_per_tick(hub::MAX_EVENTS)
+        .enable_all()
+        .build()
+}
+
 /// Runs until the process is killed, which is always safe: the map is in the store.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
+    runtime()?.block_on(async {
         let controller = Controller::new(args.founding.check()?, process::seed(), clock::now());
         let listener = door::Listener::bind(args.listen, args.door.load()?)?;
         let store = if args.etcd.etcd.is_empty() {

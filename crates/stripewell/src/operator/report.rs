@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 
 use cluster::{Health, NodeStatus, Percentiles, SlotRange, Status};
 use console::{Alignment, Style, measure_text_width, pad_str, style};
+use indicatif::HumanCount;
 
 use crate::words::{self, Condition, amount, bytes, count, micros};
 
@@ -17,6 +18,8 @@ const PROSE_COLUMNS: usize = 76;
 
 pub struct Report<'a> {
     pub status: &'a Status,
+    /// Whether it comes from a node's map, which knows of no failure since a controller wrote it.
+    pub second_hand: bool,
     /// Whether to leave nothing out.
     pub all: bool,
 }
@@ -41,8 +44,12 @@ impl Report<'_> {
     fn verdict(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let status = self.status;
         let badge = format!(" {} ", status.health).to_uppercase();
-        let badge = colour(status.health).reverse().bold().apply_to(badge);
-        writeln!(out, "{badge} {}\n", style(words::verdict(status)).bold())?;
+        let (colour, verdict) = if self.second_hand && status.health == Health::Protected {
+            (Style::new().yellow(), "Your data was safe when a controller last looked.")
+        } else {
+            (colour(status.health), words::verdict(status))
+        };
+        writeln!(out, "{} {}\n", colour.reverse().bold().apply_to(badge), style(verdict).bold())?;
         prose(out, " ", &status.summary)?;
         if !status.lost_slots.is_empty() {
             let total = count(status.lost_slots.iter().map(SlotRange::count).sum(), "slot");
@@ -230,7 +237,7 @@ fn prose(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fmt::Result
 fn tally(counts: impl IntoIterator<Item = (usize, impl Display, Style)>) -> String {
     let some = counts.into_iter().filter(|&(number, ..)| number > 0);
     let spell = |(number, name, style): (_, _, Style)| {
-        style.apply_to(format!("{number} {name}")).to_string()
+        style.apply_to(format!("{} {name}", HumanCount(number as u64))).to_string()
     };
     some.map(spell).collect::<Vec<_>>().join(", ")
 }
@@ -260,7 +267,7 @@ mod tests {
     use crate::samples;
 
     fn lines(status: &Status, all: bool) -> Vec<String> {
-        let report = Report { status, all }.to_string();
+        let report = Report { status, all, second_hand: false }.to_string();
         console::strip_ansi_codes(&report).lines().map(Into::into).collect()
     }
 

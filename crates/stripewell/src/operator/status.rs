@@ -34,7 +34,11 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.json {
         say(serde_json::to_string(&answer)?);
     } else {
-        say(Report { status: &answer.status, all: args.all });
+        say(Report {
+            status: &answer.status,
+            second_hand: answer.controller.is_none(),
+            all: args.all,
+        });
     }
     Ok(ExitCode::SUCCESS)
 }

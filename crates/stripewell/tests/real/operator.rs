@@ -174,7 +174,8 @@ fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
         let report = cluster.run(&["status"])?;
         let report = report.split_whitespace().collect::<Vec<_>>().join(" ");
         ensure!(
-            report.starts_with("PROTECTED") && report.contains("no controller answers"),
+            report.starts_with("PROTECTED Your data was safe when")
+                && report.contains("no controller answers"),
             "{report}"
         );
         cluster.kill(Part::Controller(0));
