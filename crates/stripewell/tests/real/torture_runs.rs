@@ -11,6 +11,7 @@ use crate::program::{BINARY, Run, stripewell};
 
 /// Light enough for two cores that run other tests too.
 const LOAD: &str = "--rate 3000 --crews 24 --ballast 16 --stall-limit 60s";
+const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
 
 fn torture(flags: &str, out: &TempDir) -> Command {
     let mut command = stripewell(&format!("torture {LOAD} {flags}"));
@@ -22,13 +23,27 @@ fn printed(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
 }
 
-#[test]
-fn two_minutes_of_torture_break_no_promise() -> Result<()> {
+/// Runs one that must pass, and returns its picture. A failure leaves its evidence behind.
+fn passes(flags: &str) -> Result<String> {
     let mut out = TempDir::with_prefix("torture-")?;
-    let output = torture("--seed 1 --duration 2m", &out).output()?;
+    let output = torture(flags, &out).output()?;
     out.disable_cleanup(!output.status.success());
     ensure!(output.status.success(), "{}", printed(&output));
-    ensure!(fs::read_to_string(out.path().join("timeline.svg"))?.contains("<title>kill node"));
+    Ok(fs::read_to_string(out.path().join("timeline.svg"))?)
+}
+
+#[test]
+fn two_minutes_of_torture_break_no_promise() -> Result<()> {
+    let picture = passes("--seed 1 --duration 2m")?;
+    ensure!(picture.contains("<title>kill node"), "the picture marks no death");
+    Ok(())
+}
+
+#[test]
+fn nodes_that_confirm_every_read_still_serve_a_stripe_whose_parities_are_dead() -> Result<()> {
+    let picture =
+        passes(&format!("{SMALL_CLUSTER} --seed 4 --duration 1s --faults too-many-dead"))?;
+    ensure!(picture.contains("--confirm-reads"), "this seed does not confirm reads");
     Ok(())
 }
 
@@ -63,7 +78,6 @@ mod planted {
 
     use super::*;
 
-    const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
     const WRONG_ANSWER: &str = "not linearizable";
     /// Nodes check their own invariants, and may notice first.
     const TORN_STRIPE: &[&str] = &[WRONG_ANSWER, "damage", "panicked"];

@@ -49,7 +49,7 @@ impl Stage<'_> {
 
     fn slots_of(&mut self, victims: &[Part]) -> Result<Slots> {
         let addresses: Vec<_> = victims.iter().map(|&victim| self.address(victim)).collect();
-        let routes = self.client.routes_at(&self.address(self.witness(victims)?))?;
+        let routes = self.routes_at(self.witness(victims)?)?;
         Ok(Slots(addresses.iter().flat_map(|address| routes.slots_of(address).0).collect()))
     }
 

@@ -109,6 +109,8 @@ impl<'a> Director<'a> {
     pub fn play_next(&mut self) -> Result<(&'static str, Duration)> {
         let Episode { name, play, .. } = self.deal();
         self.stage.rng = self.rng.fork();
+        // Its connections may be to processes that have since been killed.
+        self.stage.client = Client::new(self.stage.load.target(), PROBE_WAIT);
         let recovery = play(&mut self.stage).and_then(|()| self.stage.recover());
         self.stage.end_marks();
         Ok((name, recovery.with_context(|| format!("in {name}"))?))

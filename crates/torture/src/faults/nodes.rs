@@ -113,7 +113,7 @@ impl Stage<'_> {
         self.perhaps_slow_repair()?;
         let pair = self.victims(2);
         let (former, witness) = (self.address(pair[0]), self.address(pair[1]));
-        let slots = self.client.routes_at(&witness)?.slots_of(&former);
+        let slots = self.routes_at(pair[1])?.slots_of(&former);
         let Some(slot) = self.rng.choice(slots.0).map(|range| *range.start()) else {
             return Ok(());
         };

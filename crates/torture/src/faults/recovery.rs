@@ -17,7 +17,7 @@ const SLOW_REPAIR_BYTES_PER_S: u64 = 2 << 20;
 const PROBED_SLOTS: u16 = 128;
 
 impl Stage<'_> {
-    /// Half the time, slows repair until service is back, so that later blows and much of the load
+    /// Half the time, slows repair for this episode, so that later blows and much of the load
     /// meet lanes that are still being rebuilt.
     pub fn perhaps_slow_repair(&mut self) -> Result<()> {
         if self.rng.bool() {
@@ -30,12 +30,13 @@ impl Stage<'_> {
     /// Heals everything, and waits for the cluster to recover. Returns how long that took.
     pub fn recover(&mut self) -> Result<Duration> {
         self.heal()?;
+        if let Some(rate) = self.usual_repair_rate.take() {
+            self.let_run(300..1000);
+            self.set_repair_rate(rate)?;
+        }
         let (healed, limit) = (Instant::now(), self.stall_limit());
         let left = || limit.saturating_sub(healed.elapsed());
         self.await_service(left)?;
-        if let Some(rate) = self.usual_repair_rate.take() {
-            self.set_repair_rate(rate)?;
-        }
         loop {
             self.cluster.watch("full protection", left(), at_full_strength)?;
             let took = healed.elapsed();

@@ -12,7 +12,7 @@ use super::ExcusedDamage;
 use crate::history::NEVER;
 use crate::rig::{Cluster, Part, Passage, State, Status};
 use crate::timeline::{Family, Mark};
-use crate::{Client, Load};
+use crate::{Client, Load, Routes};
 
 /// How long the stage's own requests wait.
 pub const PROBE_WAIT: Duration = Duration::from_millis(500);
@@ -87,6 +87,12 @@ impl Stage<'_> {
 
     pub fn address(&self, part: Part) -> String {
         self.cluster.seat(part).client.to_string()
+    }
+
+    /// Who owns each slot, as `witness` has it.
+    pub fn routes_at(&mut self, witness: Part) -> Result<Routes> {
+        let (address, what) = (self.address(witness), format!("{witness} to tell its routes"));
+        self.cluster.watch(&what, self.stall_limit(), |_| self.client.routes_at(&address))
     }
 
     /// Lets the load run for some number of milliseconds.
