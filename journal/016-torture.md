@@ -42,3 +42,8 @@ its first 5 s pause, on three keys. Of the planted bugs, at 3,000 requests a sec
 
 **Wrong guess.** That a cluster with no spare node refuses every write. It refuses those of a stand-in's lane, and
 of a stripe that lacks a parity; the other lanes of a stripe with a stand-in still have all their parities.
+
+**What failed.** Some episodes slow repair to 2 MiB/s, so that the load meets unfinished lanes. At first the rate was
+restored only once every probe had written. Two runs then reported stalls of their own making: a stand-in takes no
+writes until a planned move replaces it, and moves go at the rate of repair. Slowed repair is a fault, and is now
+healed with the others.
