@@ -53,6 +53,11 @@ fn plant_bug() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Puts a child ahead of others when cores are short, if this user may.
+pub fn favour(child: u32) {
+    let _ = rustix::process::setpriority_process(Pid::from_raw(child as i32), -10);
+}
+
 /// How many files the process may have open.
 pub fn file_limit() -> usize {
     let limit = rustix::process::getrlimit(Resource::Nofile).current;

@@ -19,8 +19,8 @@ use self::home::Home;
 use self::layout::Layout;
 use self::summary::say;
 use crate::door::{self, Keys};
-use crate::operator;
 use crate::settings::values;
+use crate::{operator, process};
 
 const DEFAULT_PORT: u16 = 7000;
 const POLL: Duration = Duration::from_millis(25);
@@ -92,7 +92,8 @@ async fn supervise(args: &Args) -> anyhow::Result<()> {
     let home = Home::claim(args.dir.as_deref())?;
     let mut children = Children::new(&home)?;
 
-    children.start("controller", &layout.controller_words(&home))?;
+    // On a busy machine, a thousand nodes can outvote the one process that they all wait for.
+    process::favour(children.start("controller", &layout.controller_words(&home))?);
     let controller = layout.controller.to_string();
     unless_one_fails(&mut children, wait_for_controller(&controller, &keys)).await?;
     let mut pids = Vec::new();
