@@ -48,6 +48,20 @@ impl History {
         clipped.filter(|(first, last)| first <= last).collect()
     }
 
+    /// Every version of either.
+    pub(crate) fn union(&self, other: &Self) -> Self {
+        let mut runs = [&self.runs[..], &other.runs].concat();
+        runs.sort_unstable();
+        runs.dedup_by(|next, run| {
+            let overlaps = next.0 <= run.1;
+            if overlaps {
+                run.1 = run.1.max(next.1);
+            }
+            overlaps
+        });
+        Self { runs }
+    }
+
     /// This history, continued by way of `between` to `latest`.
     pub(crate) fn continued(&self, between: &[Run], latest: Version) -> Result<Self, Rejection> {
         Self::try_from([&self.runs, between, &[(latest, latest)]].concat())

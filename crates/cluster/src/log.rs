@@ -91,8 +91,13 @@ impl MapLog {
             }
         }
         new.validate()?;
-        if let Some(old) = self.map.replace(new.clone()) {
-            self.record(Change::leading(&old, &new));
+        let Some(old) = self.map.replace(new.clone()) else { return Ok(true) };
+        let change = Change::leading(&old, &new);
+        if old.history.continued(&change.between, change.to).as_ref() == Ok(&new.history) {
+            self.record(change);
+        } else {
+            // Two timelines were merged, and only the whole map tells of both.
+            self.changes.clear();
         }
         Ok(true)
     }
@@ -110,7 +115,5 @@ impl MapLog {
 /// Whether `new` has left alone what never changes, and gave each altered stripe a new epoch.
 fn keeps_shape(old: &Map, new: &Map) -> bool {
     let mut stripes = old.stripes.iter().zip(&new.stripes);
-    (old.code, old.seed, old.stripes.len()) == (new.code, new.seed, new.stripes.len())
-        && old.slots == new.slots
-        && stripes.all(|(was, now)| was == now || now.epoch > old.version())
+    old.has_shape_of(new) && stripes.all(|(was, now)| was == now || now.epoch > old.version())
 }

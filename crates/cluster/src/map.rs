@@ -188,6 +188,12 @@ impl Map {
         self.cluster == other.cluster && self.history.includes(other.version())
     }
 
+    /// Whether the two agree on all that never changes.
+    pub(crate) fn has_shape_of(&self, other: &Self) -> bool {
+        (self.code, self.seed, self.stripes.len()) == (other.code, other.seed, other.stripes.len())
+            && self.slots == other.slots
+    }
+
     /// Every stripe, in order.
     pub fn each_stripe(&self) -> impl Iterator<Item = (StripeId, &Stripe)> {
         (0..).map(StripeId).zip(&self.stripes)

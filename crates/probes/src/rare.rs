@@ -39,6 +39,7 @@ named! {
         SwapLost = "swap-lost",
         StoreRewritten = "store-rewritten",
         MapAdopted = "map-adopted",
+        TimelinesMerged = "timelines-merged",
         ControllerStalled = "controller-stalled",
         NodeBlamed = "node-blamed",
         BrakeApplied = "brake-applied",

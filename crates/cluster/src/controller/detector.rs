@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use probes::Rare;
+use rustc_hash::FxHashSet;
 
 use super::evidence::Evidence;
 use crate::plan::{Absence, PATIENCE, Standing};
@@ -75,7 +76,7 @@ struct Findings {
     dead: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
     blamed: BTreeSet<NodeId>,
-    /// For members that the map calls away, the oldest stall between them and one that is in play.
+    /// See [`Evidence::lingering`].
     lingering: BTreeMap<NodeId, Duration>,
 }
 
@@ -190,39 +191,30 @@ impl Detector {
     }
 
     fn weigh(&self, evidence: &Evidence, dead: BTreeSet<NodeId>) -> Findings {
-        let has_outlasted = |node, span| span >= PATIENCE && span >= self.patience(node, evidence);
+        // Evicting a node that is merely slow adds a rebuild to the load that slowed it.
+        let (late, is_minority) = (evidence.late_neighbours(), self.census.is_minority());
+        let patience = |node| stretched(late(node) + 2 * usize::from(is_minority));
+
         let is_unreachable = evidence.witnesses();
+        let is_silent =
+            |&node: &NodeId| evidence.silence(node) >= patience(node) && is_unreachable(node);
         let unheard = evidence.map.members.keys().filter(|it| !evidence.heard.contains_key(it));
-        let silent =
-            unheard.filter(|&&it| has_outlasted(it, evidence.silence(it)) && is_unreachable(it));
-        let silent: BTreeSet<NodeId> = silent.copied().collect();
+        let silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).collect();
 
-        let in_play = |node| {
-            let is_out = [&dead, &silent, &evidence.forked].iter().any(|it| it.contains(&node));
-            evidence.is_up(node) && !is_out
-        };
-        let culprits = evidence.culprits(in_play, &self.lanes);
+        let members = evidence.map.members.iter().filter(|(_, it)| it.presence == Presence::Up);
+        let is_out = |node| [&dead, &silent, &evidence.forked].iter().any(|it| it.contains(node));
+        let in_play: FxHashSet<NodeId> =
+            members.map(|(node, _)| node).filter(|it| !is_out(it)).copied().collect();
+
         // Stalls that take many hosts to explain are more likely congestion than broken links.
-        let suspect_hosts = |node| evidence.hosts_in_pod_of(node, culprits.keys().copied());
-        let blamed = culprits.iter().filter(|&(&node, &age)| {
-            has_outlasted(node, age) && age >= stretched(suspect_hosts(node))
-        });
+        let culprits = evidence.culprits(|node| in_play.contains(&node), &self.lanes);
+        let hosts = evidence.hosts_in_pod(culprits.keys().copied());
+        let blamed =
+            culprits.iter().filter(|&(&it, &age)| age >= patience(it).max(stretched(hosts(it))));
+        let blamed = blamed.map(|(&node, _)| node).collect();
 
-        let mut lingering: BTreeMap<NodeId, Duration> = BTreeMap::new();
-        for stall in &evidence.stalls {
-            for (end, other) in [(stall.reporter, stall.peer), (stall.peer, stall.reporter)] {
-                if !evidence.is_up(end) && in_play(other) && evidence.heard.contains_key(&other) {
-                    let oldest = lingering.entry(end).or_default();
-                    *oldest = stall.age.max(*oldest);
-                }
-            }
-        }
-        Findings { blamed: blamed.map(|(&node, _)| node).collect(), dead, silent, lingering }
-    }
-
-    /// Evicting a node that is merely slow adds a rebuild to the load that slowed it.
-    fn patience(&self, node: NodeId, evidence: &Evidence) -> Duration {
-        stretched(evidence.late_neighbours(node) + usize::from(self.census.is_minority()) * 2)
+        let lingering = evidence.lingering(|node| in_play.contains(&node));
+        Findings { dead, silent, blamed, lingering }
     }
 }
 

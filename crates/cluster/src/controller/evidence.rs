@@ -1,11 +1,11 @@
 //! What the nodes' latest beats say of one another, at one moment.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use super::roster::{Contact, EARSHOT, Footing, Roster};
-use crate::{Instant, Map, NodeId, Presence};
+use crate::{Instant, Map, NodeId, PodId, Presence};
 
 /// A node that has just woken finds every peer stalled, so its word counts only after this long.
 const WAKING: Duration = Duration::from_millis(200);
@@ -115,19 +115,26 @@ impl<'a> Evidence<'a> {
         move |node| self.stalls_towards(node).iter().filter(is_credible).count() >= needed
     }
 
-    /// How many other nodes of its pod have lately been slow to beat, and then caught up.
-    pub fn late_neighbours(&self, node: NodeId) -> usize {
-        let pod = self.map.members[&node].pod;
-        let is_late = |it: &Contact| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_MEMORY);
-        let late = self.heard.iter().filter(|&(&other, contact)| other != node && is_late(contact));
-        late.filter(|(other, _)| self.map.members[other].pod == pod).count()
+    /// Tells how many other nodes of a node's pod have lately been slow to beat, and then caught up.
+    pub fn late_neighbours(&self) -> impl Fn(NodeId) -> usize {
+        let is_late = |it: &&Contact| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_MEMORY);
+        let mut by_pod: BTreeMap<PodId, usize> = BTreeMap::new();
+        for (&node, _) in self.heard.iter().filter(|(_, contact)| is_late(contact)) {
+            *by_pod.entry(self.pod(node)).or_default() += 1;
+        }
+        move |node| {
+            let own = usize::from(self.heard.get(&node).is_some_and(is_late));
+            by_pod.get(&self.pod(node)).map_or(0, |late| late - own)
+        }
     }
 
-    /// On how many hosts of `node`'s pod these nodes are.
-    pub fn hosts_in_pod_of(&self, node: NodeId, nodes: impl Iterator<Item = NodeId>) -> usize {
-        let pod = self.map.members[&node].pod;
-        let mates = nodes.map(|it| &self.map.members[&it]).filter(|member| member.pod == pod);
-        mates.map(|member| &member.profile.host).collect::<BTreeSet<_>>().len()
+    /// Tells on how many hosts of a node's pod these nodes are.
+    pub fn hosts_in_pod(&self, nodes: impl Iterator<Item = NodeId>) -> impl Fn(NodeId) -> usize {
+        let mut hosts: BTreeMap<PodId, BTreeSet<&str>> = BTreeMap::new();
+        for member in nodes.map(|node| &self.map.members[&node]) {
+            hosts.entry(member.pod).or_default().insert(&member.profile.host);
+        }
+        move |node| hosts.get(&self.pod(node)).map_or(0, BTreeSet::len)
     }
 
     /// Few nodes that between them explain the stalls among those `in_play`, each with the age of
@@ -144,18 +151,43 @@ impl<'a> Evidence<'a> {
                 *age = stall.age.max(*age);
             }
         }
+        let cheapness = |node| (!self.heard.contains_key(node), Reverse(lanes.get(node)));
+        let mut queue: BinaryHeap<_> =
+            links.iter().map(|(node, others)| (others.len(), cheapness(node), *node)).collect();
+
         let mut culprits = BTreeMap::new();
-        while let Some((&culprit, _)) = links.iter().max_by_key(|&(node, others)| {
-            (others.len(), !self.heard.contains_key(node), Reverse(lanes.get(node)))
-        }) {
-            let others = links.remove(&culprit).unwrap_or_default();
-            let Some(&oldest) = others.values().max() else { break };
-            for other in others.into_keys() {
-                links.entry(other).or_default().remove(&culprit);
+        while let Some((count, cheapness, node)) = queue.pop() {
+            let unexplained =
+                || links[&node].iter().filter(|(other, _)| !culprits.contains_key(*other));
+            match (unexplained().count(), unexplained().map(|(_, &age)| age).max()) {
+                (left, Some(oldest)) if left == count => drop(culprits.insert(node, oldest)),
+                (left, Some(_)) => queue.push((left, cheapness, node)),
+                (_, None) => {}
             }
-            culprits.insert(culprit, oldest);
         }
         culprits
+    }
+
+    /// For members that the map calls away, the oldest stall between them and one `in_play`.
+    pub fn lingering(&self, in_play: impl Fn(NodeId) -> bool) -> BTreeMap<NodeId, Duration> {
+        let mut lingering: BTreeMap<NodeId, Duration> = BTreeMap::new();
+        for stall in &self.stalls {
+            for (end, other) in [(stall.reporter, stall.peer), (stall.peer, stall.reporter)] {
+                if !in_play(end)
+                    && in_play(other)
+                    && !self.is_up(end)
+                    && self.heard.contains_key(&other)
+                {
+                    let oldest = lingering.entry(end).or_default();
+                    *oldest = stall.age.max(*oldest);
+                }
+            }
+        }
+        lingering
+    }
+
+    fn pod(&self, node: NodeId) -> PodId {
+        self.map.members[&node].pod
     }
 
     fn stalls_towards(&self, node: NodeId) -> &[Stall] {

@@ -129,11 +129,15 @@ impl Ledger {
 
     /// The number for the next version. See [`History`](crate::History).
     pub fn next_version(&self, now: Now) -> Version {
-        let latest = self.version().map_or(0, |version| version.0);
-        if self.wrote_latest() {
-            return Version(latest + 1);
+        match self.version() {
+            Some(latest) if self.wrote_latest() => Version(latest.0 + 1),
+            latest => self.jump_from(latest.unwrap_or(Version(0)), now),
         }
-        Version(latest.max(now.unix_us) + 2 + lot((self.seed, self.round.0)) % JUMP_SPREAD)
+    }
+
+    /// The start of a new run of versions.
+    pub fn jump_from(&self, latest: Version, now: Now) -> Version {
+        Version(latest.0.max(now.unix_us) + 2 + lot((self.seed, self.round.0)) % JUMP_SPREAD)
     }
 
     /// Tries to store the next version.
@@ -207,8 +211,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Gives up this timeline for that of `map`, which most nodes are on.
-    pub fn defect(&mut self, map: Arc<Map>, now: Instant) -> StoreRequest {
+    /// Tries to store a map that is not one step on from this one.
+    pub fn overwrite(&mut self, map: Arc<Map>, now: Instant) -> StoreRequest {
         self.begin(StoreRequest::Swap { expected: self.version(), map, change: None }, now)
     }
 

@@ -43,6 +43,9 @@ use crate::{
 
 /// How often the members are looked over when nothing has happened.
 const TICK: Duration = Duration::from_millis(50);
+/// Lesser news than a crash waits this long for a review, so that under overload, when every beat
+/// is news, beats are still answered.
+const REVIEW_GAP_PER_NODE: Duration = Duration::from_micros(20);
 /// A controller that was not run for this long cannot tell others' silence from its own deafness.
 const STALL: Duration = Duration::from_millis(200);
 
@@ -80,6 +83,7 @@ pub struct Controller {
     now: Instant,
     /// Only beats from this moment on count.
     awake_since: Instant,
+    reviewed_at: Instant,
     review_at: Instant,
     mandate: Mandate,
     /// The latest version that may have dropped a member.
@@ -106,6 +110,7 @@ impl Controller {
             unfit: None,
             now: now.instant,
             awake_since: now.instant,
+            reviewed_at: now.instant,
             review_at: now.instant,
             mandate: Mandate::Sought,
             last_drop: Version(0),
@@ -181,14 +186,15 @@ impl Controller {
     pub fn handle_turn(&mut self, now: Now) {
         self.advance(now);
         if self.review_at <= self.now {
-            self.review_at = self.now + TICK;
+            (self.reviewed_at, self.review_at) = (self.now, self.now + TICK);
             self.review_members();
             self.review_callers();
-            self.review_timeline();
+
             self.refuse_overdue_orders();
         }
         self.ask_for_maps();
         self.grant_leases();
+        self.review_timeline(now);
         self.decide(now);
         self.outputs.extend(self.ledger.poll(self.now).map(Output::Store));
     }
@@ -219,6 +225,11 @@ impl Controller {
         }
     }
 
+    fn review_soon(&mut self) {
+        let gap = REVIEW_GAP_PER_NODE * self.roster.contacts.len() as u32;
+        self.review_at = self.review_at.min(self.reviewed_at + gap);
+    }
+
     fn listen_afresh(&mut self) {
         (self.awake_since, self.review_at) = (self.now, self.now);
         self.detector.restart();
@@ -242,8 +253,10 @@ impl Controller {
             self.timeline.note_claim(node, version, round);
         }
         self.reassure(node);
-        if news.of_health {
+        if news.of_death {
             self.review_at = self.now;
+        } else if news.of_health {
+            self.review_soon();
         }
         if news.of_lanes {
             self.agenda.plan_soon(self.pace());
@@ -327,12 +340,12 @@ impl Controller {
         }
     }
 
-    /// Follows the nodes, if the store has taken a turning that most of them have passed.
-    fn review_timeline(&mut self) {
+    /// Brings back the nodes that have gone a way which the store has lost.
+    fn review_timeline(&mut self, now: Now) {
         let Some(map) = self.ledger.map().filter(|_| self.ledger.can_swap()) else { return };
-        if let Some(rival) = self.timeline.take_prevailing(map, &self.roster) {
-            warn!("most nodes are on a timeline that the store has lost: writing it back");
-            self.outputs.push_back(Output::Store(self.ledger.defect(rival, self.now)));
+        let version_after = |latest| self.ledger.jump_from(latest, now);
+        if let Some(next) = self.timeline.reconcile(map, &self.roster, version_after, self.now) {
+            self.outputs.push_back(Output::Store(self.ledger.overwrite(next, self.now)));
         }
     }
 

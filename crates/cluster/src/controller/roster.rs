@@ -70,6 +70,7 @@ pub(super) struct Contact {
 /// What in a beat calls for a fresh look.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct News {
+    pub of_death: bool,
     pub of_health: bool,
     pub of_lanes: bool,
 }
@@ -120,7 +121,9 @@ impl Contact {
         let was_heard = self.is_heard(awake_since, now);
         let suspicions = self.suspicions_of(&beat, now);
         let gist = |it: &Suspicion| (it.peer, it.is_gone);
+        let gone = |all: &[Suspicion]| all.iter().filter(|it| it.is_gone).count();
         let news = News {
+            of_death: gone(&suspicions) > gone(&self.suspicions),
             of_health: !was_heard
                 || !suspicions.iter().map(gist).eq(self.suspicions.iter().map(gist)),
             of_lanes: !beat.whole.is_empty() && beat.whole != self.whole,

@@ -6,12 +6,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use probes::Rare;
+use tracing::warn;
+
 use super::ledger::Round;
 use super::roster::{Contact, Footing, Roster};
+use crate::plan::merge;
 use crate::{Instant, Map, NodeId, Presence, Version};
 
 /// How long a node has to show its map before another is asked.
 const SHOWING_TIME: Duration = Duration::from_millis(500);
+/// How often a rival map is weighed.
+const RECONCILE_GAP: Duration = Duration::from_millis(100);
 /// How long a claim holds everything up once its node has fallen silent.
 const CLAIM_LIFE: Duration = Duration::from_secs(10);
 
@@ -31,6 +37,8 @@ pub(super) struct Timeline {
     checked: Round,
     /// The last map that a node showed of another timeline.
     rival: Option<Arc<Map>>,
+    /// When to try again to reconcile it with this one.
+    reconcile_at: Instant,
 }
 
 impl Timeline {
@@ -39,7 +47,7 @@ impl Timeline {
     }
 
     pub fn note_rival(&mut self, rival: Arc<Map>) {
-        self.rival = Some(rival);
+        (self.rival, self.reconcile_at) = (Some(rival), Instant::default());
     }
 
     /// Drops the claims that are answered, now that the store has agreed with `map` in `round`.
@@ -85,21 +93,30 @@ impl Timeline {
         Some(node)
     }
 
-    /// The rival map, if most members are on its timeline. They can never take this map, so no
-    /// majority will ever stand behind it. Each timeline has its own members, and so may have its
-    /// own majority: then the one with more nodes prevails, or the store would flip for ever.
-    pub fn take_prevailing(&mut self, map: &Map, roster: &Roster) -> Option<Arc<Map>> {
-        self.rival.take_if(|rival| {
-            let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
-            let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
-            let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
-            let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
-            let is_loyal = |it: &&Contact| {
-                let is_ours = matches!(it.footing(Some(map)), Footing::Ours(_));
-                it.line.is_some() && is_ours && !follows(Some(rival), it)
-            };
-            let loyal = roster.contacts.values().filter(is_loyal).count();
-            rival.cluster == map.cluster && 2 * followers > living().count() && followers > loyal
+    /// A map to store in place of `map`, that the nodes on the rival's timeline can take: one that
+    /// merges the two, or else the rival itself if no majority will ever stand behind `map`.
+    pub fn reconcile(
+        &mut self,
+        map: &Map,
+        roster: &Roster,
+        version_after: impl Fn(Version) -> Version,
+        now: Instant,
+    ) -> Option<Arc<Map>> {
+        self.rival.take_if(|rival| rival.cluster != map.cluster || map.descends_from(rival));
+        let rival = self.rival.as_ref().filter(|_| self.reconcile_at <= now)?;
+        self.reconcile_at = now + RECONCILE_GAP;
+        if let Some(merged) = merge(map, rival, version_after(map.version().max(rival.version()))) {
+            probes::reach(Rare::TimelinesMerged);
+            warn!("some nodes are on a timeline that the store has lost: merging it in");
+            return Some(Arc::new(merged));
+        }
+        let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
+        let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
+        let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
+        let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
+        (2 * followers > living().count()).then(|| {
+            warn!("most nodes are on a timeline that the store has lost: writing it back");
+            rival.clone()
         })
     }
 }

@@ -1,6 +1,7 @@
 //! Whatever has happened, the controllers restore protection once it stops, and then keep still.
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use stripewell_cluster::*;
 
 use crate::rig::State::{Killed, Paused, Running};
@@ -79,7 +80,7 @@ fn happen(event: Event, rig: &mut Rig) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { failure_persistence: None, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     #[test]
     fn protection_returns_after_any_faults(

@@ -81,26 +81,46 @@ fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
     assert!(rig.map().descends_from(&latest));
 }
 
-/// Leaves the `ahead` nodes on a version that the store then loses and moves on from.
-fn fork(ahead: std::ops::Range<usize>) -> Rig {
+/// Leaves the `ahead` nodes on a version that alters stripe 0, which the store then loses for one
+/// that alters stripe `other`.
+fn fork(ahead: std::ops::Range<usize>, other: u16) -> Rig {
     let mut rig = Rig::of(8);
-    let backup = rig.map();
-    rig.seats[0].deaf_to.extend((0..8).filter(|node| !ahead.contains(node)));
-    rig.order(Order::Scrub);
-
-    let mut other = (*backup).clone();
-    let (from, to) = (backup.version(), Version(backup.version().0 + 1000));
-    let change = Change { from, to, ..Change::leading(&backup, &backup) };
-    other.apply(&change).unwrap();
-    rig.store = Some(other.into());
+    let root = rig.map();
+    let branch = |stripe: u16, jump: u64| {
+        let (mut map, to) = ((*root).clone(), Version(root.version().0 + jump));
+        let mut altered = Stripe { epoch: to, ..root.stripe(StripeId(stripe)).clone() };
+        altered.places[5] =
+            altered.places[5].map(|it| Holder { incarnation: to, whole: false, ..it });
+        let stripes = vec![(StripeId(stripe), altered)];
+        map.apply(&Change { to, stripes, ..Change::leading(&root, &root) }).unwrap();
+        std::sync::Arc::new(map)
+    };
+    for node in ahead {
+        rig.nodes[node].hear(ToNode::Update(Update::Whole(branch(0, 1))), rig.now.instant);
+    }
+    rig.store = Some(branch(other, 1000));
     rig.restart_controllers();
     rig
 }
 
 #[test]
-fn a_node_on_a_fork_gets_no_lease_and_is_replaced() {
-    let mut rig = fork(0..1);
+fn timelines_that_altered_different_stripes_are_merged() {
+    let mut rig = fork(0..3, 1);
+    let (lost, kept) = (rig.nodes[0].log.map().unwrap().clone(), rig.map());
+    rig.settle();
+
+    let parity = |map: &Map, stripe| map.stripe(StripeId(stripe)).places[5].unwrap().incarnation;
+    assert_eq!([0, 1].map(|it| parity(&rig.map(), it)), [lost.version(), kept.version()]);
+    assert!(
+        (0..8).all(|node| rig.has_lease(node) && rig.nodes[node].log.map() == Some(&rig.map()))
+    );
+}
+
+#[test]
+fn a_node_on_a_true_fork_gets_no_lease_and_is_replaced() {
+    let mut rig = fork(0..1, 0);
     let stranded = rig.nodes[0].version();
+    rig.run(ms(11_000));
     rig.settle();
     assert_eq!((rig.lanes(0), rig.nodes[0].version()), (0, stranded));
     assert!(!rig.has_lease(0) && rig.has_lease(1));
@@ -108,10 +128,11 @@ fn a_node_on_a_fork_gets_no_lease_and_is_replaced() {
 }
 
 #[test]
-fn the_store_follows_a_fork_that_most_nodes_are_on() {
-    let mut rig = fork(0..8);
+fn the_store_follows_a_true_fork_that_most_nodes_are_on() {
+    let mut rig = fork(0..8, 0);
+    let lost = rig.nodes[0].log.map().unwrap().clone();
     rig.settle();
-    assert_eq!(rig.map().settings.scrub_round, 1);
+    assert!(rig.map().descends_from(&lost));
     assert!((0..8).all(|node| rig.has_lease(node)));
 }
 
