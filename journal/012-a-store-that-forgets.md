@@ -1,0 +1,33 @@
+# A store that forgets
+
+**Problem.** The store may be emptied, or restored from an old copy. A controller that trusts it could then give a
+lease to an owner that was replaced, hand out a version number twice, or form a new cluster over the old one.
+
+| option | verdict |
+|---|---|
+| Refuse to start until an operator repairs the store | Safe only if the controller can tell, and an old copy looks like any other map. |
+| Hear a majority before every lease | Three paused nodes of six would then stop reads on the other three. |
+| **Hear a majority once, and again after any reason for doubt; take the map back from the nodes** | Chosen. |
+
+Doubt comes from a start, a store that went backwards, a map taken from a node, or a second without an answer from
+the store. Members that are proven dead do not count against the majority, so a restarted cluster gets through, and is
+then seen to have lost everything. If most nodes vanish without proof while no controller is sure of its map, nothing
+changes until they return or an operator accepts the loss. A stripe changes only when k of its whole holders are heard;
+halting, which is for when they are not, needs the majority alone.
+
+**Forks.** A restore within milliseconds of a change lets a second controller make a different change, and nodes that
+took the first can never take the second. The first draft left them stranded, to be evicted. The simulator found that
+in about one seed in 2,000, and in the one that was traced the two timelines differed only in who was silent.
+Stripes know nothing of each other, so timelines are now merged unless both altered one stripe. For a true
+conflict the store follows whichever side has most nodes; the rest count as silent, no lease is granted while they hold
+lanes, and the status says to restart them.
+
+**What is left open.** If the store is restored before a second controller has read the latest change, and that
+controller is then cut off from every node that knows of it, it goes on granting leases on the old map.
+`--confirm-reads` does not depend on it.
+
+**Wrong guess.** That "form only if no node reports a map" was enough. After the store was emptied, six new nodes
+reached a new controller before the one old node did. Formation now waits 400 ms, twice the time in which a node calls again.
+
+**History** keeps 256 runs of versions. Beyond that the oldest two are joined, gap and all: wrongly owning a fork that
+old is harmless, since its nodes were evicted long ago, while disowning a node that merely slept is not.
