@@ -18,8 +18,9 @@ halting, which is for when they are not, needs the majority alone.
 **Forks.** A restore within milliseconds of a change lets a second controller make a different change, and nodes that
 took the first can never take the second. The first draft left them stranded, to be evicted. The simulator found that
 in about one seed in 2,000, and in the one that was traced the two timelines differed only in who was silent.
-Stripes know nothing of each other, so timelines are now merged unless both altered one stripe. For a true
-conflict the store follows whichever side has most nodes; the rest count as silent, no lease is granted while they hold
+Stripes know nothing of each other, so timelines are now merged stripe by stripe. Where both altered a stripe, the
+places on which they differ are rebuilt from those on which they agree: picking a winner could call whole a lane that
+its holder had dropped on the other side. If fewer than k whole lanes agree, the store follows whichever side has most nodes; the rest count as silent, no lease is granted while they hold
 lanes, and the status says to restart them.
 
 **What is left open.** If the store is restored before a second controller has read the latest change, and that

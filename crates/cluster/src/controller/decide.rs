@@ -65,6 +65,7 @@ impl Controller {
         let has_mandate = self.mandate == Mandate::Given;
         self.ledger.can_swap()
             && self.timeline.is_unchallenged()
+            && !self.timeline.is_reconciling(self.now)
             && !self.detector.is_overruled()
             && (has_mandate || self.map().is_none() || self.orders.any_accepts_loss())
     }

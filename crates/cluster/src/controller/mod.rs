@@ -270,7 +270,7 @@ impl Controller {
             self.roster.contacts.entry(node).and_modify(|contact| contact.is_forked = true);
             self.review_at = self.now;
             if shown.validate().is_ok() {
-                self.timeline.note_rival(shown);
+                self.timeline.note_rival(shown, self.now);
             }
         }
         self.follow(before.as_deref(), doubts);

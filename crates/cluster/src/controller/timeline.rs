@@ -11,8 +11,8 @@ use tracing::warn;
 
 use super::ledger::Round;
 use super::roster::{Contact, Footing, Roster};
-use crate::plan::merge;
-use crate::{Instant, Map, NodeId, Presence, Version};
+use crate::plan::Merge;
+use crate::{Instant, LEASE, LEASE_MARGIN, Map, NodeId, Presence, Version};
 
 /// How long a node has to show its map before another is asked.
 const SHOWING_TIME: Duration = Duration::from_millis(500);
@@ -37,6 +37,7 @@ pub(super) struct Timeline {
     checked: Round,
     /// The last map that a node showed of another timeline.
     rival: Option<Arc<Map>>,
+    rival_since: Instant,
     /// When to try again to reconcile it with this one.
     reconcile_at: Instant,
 }
@@ -46,8 +47,8 @@ impl Timeline {
         self.claims.entry(node).or_insert(Claim { version, round, asked_at: None });
     }
 
-    pub fn note_rival(&mut self, rival: Arc<Map>) {
-        (self.rival, self.reconcile_at) = (Some(rival), Instant::default());
+    pub fn note_rival(&mut self, rival: Arc<Map>, now: Instant) {
+        (self.rival, self.rival_since, self.reconcile_at) = (Some(rival), now, now);
     }
 
     /// Drops the claims that are answered, now that the store has agreed with `map` in `round`.
@@ -105,20 +106,38 @@ impl Timeline {
         self.rival.take_if(|rival| rival.cluster != map.cluster || map.descends_from(rival));
         let rival = self.rival.as_ref().filter(|_| self.reconcile_at <= now)?;
         self.reconcile_at = now + RECONCILE_GAP;
-        if let Some(merged) = merge(map, rival, version_after(map.version().max(rival.version()))) {
+        let may_change_owners = now - self.rival_since >= LEASE + LEASE_MARGIN;
+        let version = version_after(map.version().max(rival.version()));
+        if let Some(merged) = (Merge { ours: map, theirs: rival, version, may_change_owners }).map()
+        {
             probes::reach(Rare::TimelinesMerged);
             warn!("some nodes are on a timeline that the store has lost: merging it in");
             return Some(Arc::new(merged));
         }
-        let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
-        let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
-        let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
-        let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
-        (2 * followers > living().count()).then(|| {
+        (may_change_owners && prevails(rival, map, roster)).then(|| {
             warn!("most nodes are on a timeline that the store has lost: writing it back");
             rival.clone()
         })
     }
+
+    /// Whether a merge may be at hand, which any other change would only make harder.
+    pub fn is_reconciling(&self, now: Instant) -> bool {
+        self.rival.is_some() && now - self.rival_since < LEASE + LEASE_MARGIN + 2 * RECONCILE_GAP
+    }
+}
+
+/// Each timeline may have most of its own members, so the rival must also outnumber `map`'s nodes.
+fn prevails(rival: &Map, map: &Map, roster: &Roster) -> bool {
+    let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
+    let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
+    let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
+    let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
+    let is_loyal = |it: &&Contact| {
+        let is_ours = matches!(it.footing(Some(map)), Footing::Ours(_));
+        it.line.is_some() && is_ours && !follows(Some(rival), it)
+    };
+    2 * followers > living().count()
+        && followers > roster.contacts.values().filter(is_loyal).count()
 }
 
 fn follows(rival: Option<&Map>, contact: &Contact) -> bool {

@@ -23,7 +23,7 @@ pub use founding::{Founding, Unfit};
 pub(crate) use layout::{Layout, lot};
 pub(crate) use loss::accept_loss;
 pub(crate) use members::{admit, drop_departed, mark_presence};
-pub(crate) use merge::merge;
+pub(crate) use merge::Merge;
 pub(crate) use migration::migrate;
 pub(crate) use moves::{check_drains, start_moves};
 pub(crate) use pods::regroup;

@@ -81,31 +81,50 @@ fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
     assert!(rig.map().descends_from(&latest));
 }
 
-/// Leaves the `ahead` nodes on a version that alters stripe 0, which the store then loses for one
-/// that alters stripe `other`.
-fn fork(ahead: std::ops::Range<usize>, other: u16) -> Rig {
+/// A stripe, and the places of it that begin anew.
+type Renewal = (u16, &'static [usize]);
+
+/// Leaves the `ahead` nodes on a version that the store then loses for another.
+fn fork(ahead: std::ops::Range<usize>, lost: Renewal, kept: Renewal) -> Rig {
     let mut rig = Rig::of(8);
     let root = rig.map();
-    let branch = |stripe: u16, jump: u64| {
+    let branch = |(stripe, places): Renewal, jump: u64| {
         let (mut map, to) = ((*root).clone(), Version(root.version().0 + jump));
         let mut altered = Stripe { epoch: to, ..root.stripe(StripeId(stripe)).clone() };
-        altered.places[5] =
-            altered.places[5].map(|it| Holder { incarnation: to, whole: false, ..it });
+        for &place in places {
+            altered.places[place] =
+                altered.places[place].map(|it| Holder { incarnation: to, whole: false, ..it });
+        }
         let stripes = vec![(StripeId(stripe), altered)];
         map.apply(&Change { to, stripes, ..Change::leading(&root, &root) }).unwrap();
         std::sync::Arc::new(map)
     };
     for node in ahead {
-        rig.nodes[node].hear(ToNode::Update(Update::Whole(branch(0, 1))), rig.now.instant);
+        rig.nodes[node].hear(ToNode::Update(Update::Whole(branch(lost, 1))), rig.now.instant);
     }
-    rig.store = Some(branch(other, 1000));
+    rig.store = Some(branch(kept, 1000));
     rig.restart_controllers();
     rig
 }
 
 #[test]
+fn the_places_on_which_two_timelines_differ_are_rebuilt() {
+    let mut rig = fork(0..4, (0, &[1]), (0, &[5]));
+    let lost = rig.nodes[0].log.map().unwrap().clone();
+    rig.until("they are merged", |rig| rig.map().descends_from(&lost));
+
+    let merged = rig.map();
+    for (place, holder) in merged.stripe(StripeId(0)).placed() {
+        let is_afresh = !holder.whole && holder.incarnation == merged.version();
+        assert_eq!(is_afresh, [1, 5].contains(&place));
+    }
+    rig.settle();
+    assert!((0..8).all(|node| rig.has_lease(node)));
+}
+
+#[test]
 fn timelines_that_altered_different_stripes_are_merged() {
-    let mut rig = fork(0..3, 1);
+    let mut rig = fork(0..3, (0, &[5]), (1, &[5]));
     let (lost, kept) = (rig.nodes[0].log.map().unwrap().clone(), rig.map());
     rig.settle();
 
@@ -118,7 +137,7 @@ fn timelines_that_altered_different_stripes_are_merged() {
 
 #[test]
 fn a_node_on_a_true_fork_gets_no_lease_and_is_replaced() {
-    let mut rig = fork(0..1, 0);
+    let mut rig = fork(0..1, (0, &[4, 5]), (0, &[3]));
     let stranded = rig.nodes[0].version();
     rig.run(ms(11_000));
     rig.settle();
@@ -129,7 +148,7 @@ fn a_node_on_a_true_fork_gets_no_lease_and_is_replaced() {
 
 #[test]
 fn the_store_follows_a_true_fork_that_most_nodes_are_on() {
-    let mut rig = fork(0..8, 0);
+    let mut rig = fork(0..8, (0, &[4, 5]), (0, &[3]));
     let lost = rig.nodes[0].log.map().unwrap().clone();
     rig.settle();
     assert!(rig.map().descends_from(&lost));
