@@ -37,8 +37,9 @@ impl Interpreter {
         let shared = budget.clone();
         native.set("catch", lua.create_function(move |lua, error| catch(lua, &shared, error))?)?;
         let shared = budget.clone();
-        native
-            .set("report", lua.create_function(move |lua, error| report(lua, &shared, error))?)?;
+        // A handler that raises an error is called again for it, two hundred deep.
+        let handler = move |lua: &Lua, error| Ok(report(lua, &shared, error).ok());
+        native.set("report", lua.create_function(handler)?)?;
         let (environment, run) =
             lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(native)?;
         lua.set_globals(environment)?;
