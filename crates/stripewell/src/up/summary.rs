@@ -71,7 +71,8 @@ fn suggestions(layout: &Layout, pids: &[u32], keys: &Keys) -> Vec<String> {
     vec![
         format!("\n{HEADING}Try it{HEADING:#}"),
         format!("  redis-cli -c -p {}{client} set greeting hello", args.port),
-        format!("  kill -9 {}", victims.join(" ")),
+        // redis-cli does not try again, so these lines would fail if pasted at once with no pause.
+        format!("  kill -9 {} && sleep 1", victims.join(" ")),
         format!("  redis-cli -c -p {}{client} get greeting", args.port),
         format!("  {program} status{at}{files}"),
         format!("\n{HEADING}Add a node{HEADING:#}"),
