@@ -51,6 +51,7 @@ pub(crate) struct Examiner<'a> {
     pub retries: Vec<Retry>,
     /// Requests that are neither answered nor given up.
     pub open: usize,
+    pub has_given_up: bool,
     rng: SmallRng,
     name: Vec<u8>,
     value: Vec<u8>,
@@ -63,6 +64,7 @@ impl<'a> Examiner<'a> {
             tally: Tally::default(),
             retries: Vec::new(),
             open: 0,
+            has_given_up: false,
             rng: SmallRng::from_os_rng(),
             name: Vec::new(),
             value: Vec::new(),
@@ -131,6 +133,7 @@ impl<'a> Examiner<'a> {
 
     pub fn give_up(&mut self, request: Request, now: Instant) {
         self.tally.unanswered += 1;
+        self.has_given_up = true;
         self.close(request, now);
     }
 

@@ -111,6 +111,10 @@ impl<'a> Worker<'a> {
     }
 
     fn make_requests(&mut self, source: &mut Source, now: Instant) -> Pause {
+        // The sweep has failed, and to wait out each window of the rest could take hours.
+        if self.plan.pace == Pace::Sweep && self.examiner.has_given_up {
+            return Pause::Done;
+        }
         for _ in self.examiner.open..self.window {
             let request = match source.next(now) {
                 Next::Due(operation, key, due) => self.examiner.open(operation, key, due),

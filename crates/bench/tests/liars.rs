@@ -17,6 +17,8 @@ enum Vice {
     AcknowledgesAndDrops,
     FlipsABit,
     Refuses,
+    /// And to all the others.
+    IsFull,
     AppliesAndHangsUp,
 }
 
@@ -45,14 +47,15 @@ impl Server {
 
     fn set(&mut self, key: Vec<u8>, mut value: Vec<u8>, mut out: Writer) -> Option<()> {
         self.sets += 1;
-        match if self.sets.is_multiple_of(10) { self.vice } else { Vice::None } {
+        let is_due = self.sets.is_multiple_of(10) || matches!(self.vice, Vice::IsFull);
+        match if is_due { self.vice } else { Vice::None } {
             Vice::None => _ = self.values.insert(key, value),
             Vice::AcknowledgesAndDrops => {}
             Vice::FlipsABit => {
                 value[50] ^= 1;
                 self.values.insert(key, value);
             }
-            Vice::Refuses => {
+            Vice::Refuses | Vice::IsFull => {
                 out.error("TRYAGAIN later");
                 return Some(());
             }
@@ -100,7 +103,8 @@ fn bench(vice: Vice, flags: &str) -> Tally {
             thread::spawn(move || serve(socket, &server));
         }
     });
-    let line = format!("bench --at {at} --keys 100 --threads 2 --connections 4 {flags}");
+    let flags = if flags.contains("--keys") { flags.into() } else { format!("--keys 100 {flags}") };
+    let line = format!("bench --at {at} --threads 2 --connections 4 {flags}");
     let report = stripewell_bench::report(&Line::parse_from(line.split(' ')).args).unwrap();
     report.phases.last().unwrap().total.clone()
 }
@@ -146,4 +150,10 @@ fn failed_writes_are_sent_again() {
         let verify = bench(vice, "--phases load,load,verify");
         assert_eq!((verify.found, verify.wrong), (100, 0));
     }
+}
+
+#[test]
+fn a_load_that_is_refused_stops_early() {
+    let load = bench(Vice::IsFull, "--phases load --keys 100000 --patience 50ms");
+    assert!((1..1000).contains(&load.unanswered), "{} were given up", load.unanswered);
 }

@@ -34,7 +34,7 @@ impl Figure {
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::MemoryRatio => ("Resident memory over raw data", "x"),
-            Self::RawBytes => ("Raw data", " B"),
+            Self::RawBytes => ("Bytes of raw data", ""),
             Self::OperationsPerCpuSecond => ("Operations per server CPU second", ""),
             Self::OperationsPerSecond => ("Operations a second", ""),
             Self::BusyCores => ("Cores that the servers kept busy", ""),

@@ -17,6 +17,7 @@ mod servers;
 mod suites;
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::ensure;
 use clap::Parser;
@@ -55,8 +56,13 @@ struct Args {
     out: Option<PathBuf>,
 }
 
-fn main() -> anyhow::Result<()> {
-    let args = Args::parse();
+fn main() -> ExitCode {
+    let Err(error) = run(Args::parse()) else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn run(args: Args) -> anyhow::Result<()> {
     let usual = Path::new(if args.quick { "target/quick-results" } else { "docs/results" });
     let out = args.out.as_deref().unwrap_or(usual);
     if args.what == ["render"] {

@@ -36,16 +36,20 @@ pub fn start(
     replicate(&mut nodes, masters)?;
     for node in &mut nodes {
         wait_to_hear(node, "CLUSTER INFO", "cluster_state:ok", 1)?;
+        call(node, "CONFIG SET cluster-node-timeout 15000")?;
     }
     Ok(processes)
 }
 
 fn spawn(trial: &Trial, [client, bus]: &[Port; 2], dir: &Path) -> anyhow::Result<Process> {
     let (client, bus) = (client.number(), bus.number());
+    // The short timeout hastens gossip while the cluster forms. Replicas must stay where they are
+    // put, or some master would never have the two that WAIT asks for.
     let flags = format!(
         "--bind 127.0.0.1 --port {client} --cluster-port {bus} --cluster-enabled yes \
          --cluster-config-file {client}.conf --dbfilename {client}.rdb \
-         --repl-diskless-sync-delay 0"
+         --repl-diskless-sync-delay 0 --cluster-node-timeout 1000 \
+         --cluster-allow-replica-migration no --cluster-replica-no-failover yes"
     );
     let mut command = trial.server_cores.command("redis-server");
     command.args(flags.split(' ')).args(["--save", ""]).current_dir(dir);

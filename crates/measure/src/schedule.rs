@@ -20,6 +20,9 @@ pub fn measure(
     let mut results = Results::default();
     for round in 0..runs {
         for experiment in &suite.experiments {
+            if !experiment.contenders.iter().any(|&contender| lab.admits(contender)) {
+                continue;
+            }
             eprintln!("{}/{}, run {} of {runs}", suite.name, experiment.name, round + 1);
             let fresh = || Record { setting: lab.setting.clone(), runs: BTreeMap::new() };
             let record = results.0.entry(experiment.name.clone()).or_insert_with(fresh);

@@ -11,9 +11,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use torture::rig::{Cluster, PATIENCE, Part, wait_for};
+use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
 
-use crate::program::{Run, small_plan};
+use crate::program::{BINARY, Run, small_plan};
 
 /// Enough that every node has dozens.
 const KEYS: usize = 200;
@@ -59,7 +59,7 @@ fn the_shop_sells_one_sword() -> Result<()> {
 }
 
 fn carries_on(mut command: Command, fault: fn(&mut Cluster, Part)) -> Result<()> {
-    let mut cluster = Cluster::start(small_plan())?;
+    let mut cluster = Cluster::start(Plan::new(BINARY))?;
     let mut client = StockClient::start(command.args(cluster.addresses()))?;
     for key in 0..KEYS {
         assert_eq!(client.ask(&format!("key{key} old{key}"))?, "OK");
