@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
@@ -65,19 +65,15 @@ fn carries_on(mut command: Command, fault: fn(&mut Cluster, Part)) -> Result<()>
         assert_eq!(client.ask(&format!("key{key} old{key}"))?, "OK");
     }
 
+    let struck = Instant::now();
     fault(&mut cluster, VICTIM);
-    let (struck, mut recovered) = (Instant::now(), Duration::ZERO);
     for key in 0..KEYS {
-        let asked = Instant::now();
         assert_eq!(client.insist(&format!("key{key}"))?, format!("old{key}"));
         assert_eq!(client.insist(&format!("key{key} new{key}"))?, "OK");
         assert_eq!(client.insist(&format!("key{key}"))?, format!("new{key}"));
-        if asked.elapsed() > Duration::from_millis(50) {
-            recovered = struck.elapsed();
-        }
     }
     let test = thread::current().name().unwrap_or_default().to_owned();
-    println!("{test}: back after {recovered:.1?} and {} errors", client.errors);
+    println!("{test}: done after {:.1?} and {} errors", struck.elapsed(), client.errors);
     cluster.check_alive()
 }
 
