@@ -40,7 +40,7 @@ impl Figure {
             Self::BusyCores => ("Cores that the servers kept busy", ""),
             Self::ReadP99Us => ("Read p99", " µs"),
             Self::WriteP99Us => ("Write p99", " µs"),
-            Self::HotWriteOverlap => ("Writes to one key in the time of a lone write", ""),
+            Self::HotWriteOverlap => ("Overlap of writes to one key", "x"),
             Self::HotWritesPerSecond => ("Writes to one key a second", ""),
             Self::P99OverCalm => ("Other keys' p99 over calm", "x"),
             Self::P999Ms => ("p99.9", " ms"),

@@ -40,7 +40,10 @@ impl Load {
         };
         let mut command = trial.load_cores.command(trial.bench);
         command.args(["bench", "--json", "--at", &servers.address()]);
-        command.args(["--threads", &threads.to_string()]).args(flags.split_whitespace());
+        command.args(flags.split_whitespace());
+        if !flags.contains("--threads") {
+            command.args(["--threads", &threads.to_string()]);
+        }
         if trial.contender == Contender::RedisWait {
             command.args(["--wait", "2"]);
         }

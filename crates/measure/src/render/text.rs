@@ -41,8 +41,8 @@ pub fn summary(suite: &Suite, results: &Results) -> String {
             let median =
                 |who| line.samples.get(who).map_or("-".into(), |it| figure.show(it.median()));
             let medians: Vec<_> = contenders.iter().map(median).collect();
-            let verdicts = line.verdicts().join("; ");
-            out.push(format!("  {}: {}  {verdicts}", line.row.case, medians.join(" | ")));
+            let verdicts: String = line.verdicts().iter().map(|it| format!("  [{it}]")).collect();
+            out.push(format!("  {}: {}{verdicts}", line.row.case, medians.join(" | ")));
         }
     }
     out.extend(failures(results));

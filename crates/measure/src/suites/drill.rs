@@ -7,6 +7,7 @@ use anyhow::ensure;
 use bench::{PhaseReport, Tally, unix_ms, until};
 use cluster::Health;
 use rustix::process::Signal;
+use torture::rig::{PATIENCE, wait_for};
 
 use crate::figure::Figure;
 use crate::load::Load;
@@ -16,14 +17,17 @@ use crate::servers::Servers;
 /// For the benchmark to connect, before the load and again before it counts as calm.
 const LEAD_MS: u64 = 1000;
 const REPAIR_LIMIT: Duration = Duration::from_secs(180);
+const INTO_REBUILD: Duration = Duration::from_millis(750);
 const STATUS_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 pub enum Fault {
     Kill,
     Freeze,
-    /// Kills one node, and after this long another of the same stripe.
-    TwoKills(Duration),
+    /// Of two owners in one stripe, at once.
+    TwoKills,
+    /// The same, but the second waits until the first one's lanes are being rebuilt.
+    KillInRebuild,
 }
 
 pub struct Drill {
@@ -88,17 +92,29 @@ impl Drill {
         Ok(match self.fault {
             Fault::Kill => vec![strike("kill", first, Signal::KILL)?],
             Fault::Freeze => vec![strike("freeze", first, Signal::STOP)?],
-            Fault::TwoKills(gap) => {
+            Fault::TwoKills => {
+                vec![strike("kill", first, Signal::KILL)?, strike("kill", second, Signal::KILL)?]
+            }
+            Fault::KillInRebuild => {
                 let opening = strike("kill", first, Signal::KILL)?;
-                if !gap.is_zero() {
-                    thread::sleep(gap);
-                    let health = servers.status()?.health;
-                    ensure!(health == Health::Repairing, "{health} before the second death");
-                }
+                wait_for_mid_rebuild(servers)?;
                 vec![opening, strike("second kill", second, Signal::KILL)?]
             }
         })
     }
+}
+
+fn wait_for_mid_rebuild(servers: &Servers) -> anyhow::Result<()> {
+    let is_repairing = || {
+        let health = servers.status()?.health;
+        ensure!(health == Health::Repairing, "the cluster is {health}, not in mid-rebuild");
+        Ok(())
+    };
+    wait_for("the rebuild to start", PATIENCE, is_repairing)?;
+    if !servers.trial.quick {
+        thread::sleep(INTO_REBUILD);
+    }
+    is_repairing()
 }
 
 /// Returns when the victims hold no lane, and the cluster is protected.

@@ -1,6 +1,6 @@
 //! What clients see when a node fails, and how soon the data is safe again.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustix::process::Signal;
 
@@ -40,7 +40,7 @@ pub fn suite() -> Suite {
                 freeze,
                 &[Goal::under(3.0)],
             ),
-            drill("second-death", Fault::TwoKills(Duration::from_secs(1)), twice, 1000.0).row(
+            drill("second-death", Fault::KillInRebuild, twice, 1000.0).row(
                 Figure::NoSlackSeconds,
                 twice,
                 &[],
@@ -70,10 +70,6 @@ fn fail(trial: &Trial, fault: Fault) -> anyhow::Result<Run> {
     let (servers, keys) =
         (Servers::start(trial, Shape::USUAL)?, trial.keys(nodes as u64 * KEYS_PER_GB));
     servers.bench(&format!("--phases load --keys {keys}"))?;
-    let fault = match fault {
-        Fault::TwoKills(gap) if trial.quick => Fault::TwoKills(gap / 10),
-        fault => fault,
-    };
     let (calm, aftermath) = (trial.seconds(3), trial.seconds(10));
     Drill { fault, keys, rate: nodes * NODE_RATE, calm, aftermath }.run(&servers)
 }

@@ -61,8 +61,7 @@ fn fleet(trial: &Trial, nodes: usize) -> anyhow::Result<Run> {
 
     let keys = trial.keys(KEYS_PER_GB);
     servers.bench(&format!("--phases load --keys {keys}"))?;
-    let (fault, calm, aftermath) =
-        (Fault::TwoKills(Duration::ZERO), trial.seconds(3), trial.seconds(6));
+    let (fault, calm, aftermath) = (Fault::TwoKills, trial.seconds(3), trial.seconds(6));
     let run = Drill { fault, keys, rate: RATE, calm, aftermath }.run(&servers)?;
 
     // An evicted node comes back under a new name, so it is missing here too.

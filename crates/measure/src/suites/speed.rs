@@ -41,7 +41,11 @@ pub fn suite() -> Suite {
                 .row(Figure::ReadP99Us, AT_RATE, &[AtMost(Times(1.25, Redis))])
                 .row(Figure::WriteP99Us, AT_RATE, &write_goals),
             Experiment::new("hot-key", Contender::SINGLE_COPIES, hot_key)
-                .row(Figure::HotWriteOverlap, "64 writers; 1 is a queue", &[AtLeast(Fixed(2.0))])
+                .row(
+                    Figure::HotWriteOverlap,
+                    "64 writers over one; a queue would give 1x",
+                    &[AtLeast(Fixed(2.0))],
+                )
                 .row(Figure::P99OverCalm, "one key takes a third", &[Goal::under(2.0)]),
             pause("index", index_growth, "while the index grows"),
             pause("compaction", compaction, "after half of 2 GB is deleted"),
@@ -104,15 +108,16 @@ fn hot_key(trial: &Trial) -> anyhow::Result<Run> {
     let (servers, keys) = loaded(trial)?;
     let calm = at_rate(&servers, keys, "--loaded")?;
     let hot = at_rate(&servers, keys, "--loaded --hot-share 0.3333")?;
-    let writers = servers.bench(
-        "--phases run --duration 1s --hot-share 1 --read-share 0 --connections 64 --keys 1",
-    )?;
     let p99 = |tally| both(tally).percentiles().p99_us;
-    let lone_write_s = calm.writes.percentiles().p50_us / 1e6;
+    let writes_per_s = |writers: usize| {
+        let flags = "--phases run --duration 1s --keys 1 --read-share 0 --threads 1";
+        servers.bench(&format!("{flags} --connections {writers}")).map(|run| run.throughput)
+    };
+    let (alone, together) = (writes_per_s(1)?, writes_per_s(64)?);
     Ok(Run::default()
         .with(Figure::P99OverCalm, p99(&hot) / p99(&calm))
-        .with(Figure::HotWritesPerSecond, writers.throughput)
-        .with(Figure::HotWriteOverlap, writers.throughput * lone_write_s))
+        .with(Figure::HotWritesPerSecond, together)
+        .with(Figure::HotWriteOverlap, together / alone))
 }
 
 /// The cluster starts empty, and most requests add a key.
