@@ -8,7 +8,7 @@ work on Redis too, and not hide an outage.
 | option | verdict |
 |---|---|
 | Each thread owns some keys, and so knows their order | Not built: there would be a hottest key for each thread, so the workload would change with the thread count. |
-| Record a history and check it afterwards | That is `torture`. It does not keep up with a million requests a second. |
+| Record a history and check it afterwards | That is `torture`. Its memory grows with every request. |
 | **A shared floor for each key, and values that prove themselves** | Chosen: 12 B a key, and a read takes no lock. |
 
 An acknowledged write raises the floor to the oldest write that it overlapped. Raising it only when no write is in
@@ -24,7 +24,7 @@ connections, or a read would be charged for a held write ahead of it.
 
 A closed loop soon has its whole window waiting on a frozen node. Requests for a node that has been silent for 100 ms are
 therefore skipped, and counted. With one of eight Redis masters frozen for 2.5 s, the others went on at 230-310k a second,
-against 250-360k before and after, and the outage read 2.52 s.
+against 270-360k before and after, and the outage read 2.52 s.
 
 **Raw data** is counted by reading every key back, not taken from the server. Each sweep visits the keys in a new order,
 since rewriting in the order of loading frees memory in the order in which it was filled.
