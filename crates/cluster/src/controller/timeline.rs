@@ -54,6 +54,10 @@ impl Timeline {
     /// Drops the claims that are answered, now that the store has agreed with `map` in `round`.
     pub fn check(&mut self, round: Round, map: Option<&Map>, roster: &mut Roster, now: Instant) {
         self.checked = round;
+        // Only one rival is kept, so nodes on a third timeline must show their maps again.
+        if self.rival.take_if(|rival| map.is_some_and(|map| map.descends_from(rival))).is_some() {
+            roster.contacts.values_mut().for_each(|contact| contact.is_forked = false);
+        }
         self.claims.retain(|node, claim| {
             let Some(contact) = roster.contacts.get_mut(node) else { return false };
             let Footing::Ahead(latest) = contact.footing(map) else { return false };

@@ -163,3 +163,18 @@ fn an_order_is_done_once_though_the_store_never_confirms_it() {
     rig.set([0], Killed);
     assert!(rig.until("it is evicted", |rig| rig.lanes(0) == 0) <= ms(20));
 }
+
+#[test]
+fn three_timelines_are_merged_one_after_another() {
+    let mut rig = fork(0..2, (0, &[1]), (0, &[5]));
+    let mut third = (*rig.stored[0].1).clone();
+    let to = Version(third.version().0 + 500);
+    let mut stripe = Stripe { epoch: to, ..third.stripes[0].clone() };
+    stripe.places[1] = stripe.places[1].map(|it| Holder { incarnation: to, whole: false, ..it });
+    let stripes = vec![(StripeId(0), stripe)];
+    third.apply(&Change { to, stripes, ..Change::leading(&third, &third) }).unwrap();
+    rig.nodes[2].hear(ToNode::Update(Update::Whole(third.into())), rig.now.instant);
+
+    rig.settle();
+    assert!((0..8).all(|node| rig.has_lease(node)));
+}
