@@ -23,6 +23,10 @@ places on which they differ are rebuilt from those on which they agree: picking 
 its holder had dropped on the other side. If fewer than k whole lanes agree, the store follows whichever side has most nodes; the rest count as silent, no lease is granted while they hold
 lanes, and the status says to restart them.
 
+To try that hard, the simulator's store was made to lose 60% of the swaps of a run's first 2.5 s, each as soon as it was
+confirmed. Of 5,000 seeds, 469 merged timelines and none gave a wrong answer or lost a write. In 19 a fork was left
+unmerged; once nodes on a third timeline were asked for their maps again, in 12.
+
 **What is left open.** If the store is restored before a second controller has read the latest change, and that
 controller is then cut off from every node that knows of it, it goes on granting leases on the old map.
 `--confirm-reads` does not depend on it.

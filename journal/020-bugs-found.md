@@ -4,3 +4,12 @@
 parities of a stripe among them. Its living owners had every page, but waited for those parities to confirm each
 read, for ever. Now a lease that was asked for after the read confirms it instead, which trusts no clock either.
 Test: `nodes_that_confirm_every_read_still_serve_a_stripe_whose_parities_are_dead`.
+
+**A restored store stranded nodes for good** (simulator). The store went back one version a millisecond after a change,
+a second controller made the same change under another number, and three nodes of seven could never follow it. The two
+timelines are now merged (`journal/012`). Tests: `timelines_that_altered_different_stripes_are_merged`,
+`the_places_on_which_two_timelines_differ_are_rebuilt` and `three_timelines_are_merged_one_after_another`.
+
+**A drained node left stripes without protection** (random faults on the controller alone). It was the only host that
+could relieve some stand-ins, and was passed over; when it no longer was, each move to it was cancelled and begun again.
+Test: `a_drained_node_is_used_again_rather_than_leave_stripes_unprotected`.

@@ -190,6 +190,11 @@ impl Status {
             Health::Degraded if away > 0 => {
                 format!("Waiting for {} to answer or be replaced. {slack}", count(away, "node"))
             }
+            Health::Degraded
+                if self.stripes.iter().any(|it| it.health == Health::Degraded && it.moving) =>
+            {
+                format!("Moving lanes off their stand-ins, which refuse writes meanwhile. {slack}")
+            }
             Health::Degraded => format!(
                 "No host with room is free for {}, where writes are refused: add a node. {slack}",
                 count(self.stripe_counts.degraded, "stripe")
