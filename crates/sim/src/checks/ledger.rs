@@ -59,6 +59,9 @@ impl Ledger {
     ) -> Result<Vec<LaneId>, Violation> {
         let mut forfeits = Vec::new();
         let after = &commit.after;
+        if let Some(former) = self.map.take_if(|known| known.cluster != after.cluster) {
+            forfeits = self.forgotten(&former)?;
+        }
         // A swap that puts a restored store right repeats changes that were judged at the time.
         let before = self.map.replace(after.clone()).filter(|known| after.descends_from(known));
         for (id, old) in before.iter().flat_map(|before| before.each_stripe()) {
@@ -83,6 +86,17 @@ impl Ledger {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The data lanes of a cluster that a new one has replaced. That happens when the store is
+    /// emptied after the nodes have died, for then nothing remembers it.
+    fn forgotten(&mut self, former: &Map) -> Result<Vec<LaneId>, Violation> {
+        let doomed = std::mem::take(&mut self.doomed);
+        let lanes = former.slots.iter().map(|range| range.lane);
+        let judge = |lane: LaneId| {
+            if doomed.contains(&lane.stripe) { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
+        };
+        lanes.map(judge).collect()
     }
 
     /// The data lanes of a stripe that start again empty in `after`.
