@@ -6,7 +6,7 @@
 
 use probes::Rule;
 
-use crate::{Holder, Map, Stripe, Version};
+use crate::{Holder, Map, NodeId, Presence, Stripe, Version};
 
 /// Two timelines, and the version that is to follow both.
 pub(crate) struct Merge<'a> {
@@ -49,6 +49,11 @@ impl Merge<'_> {
         }
     }
 
+    fn is_dead(&self, node: NodeId) -> bool {
+        let mut members = [self.ours, self.theirs].into_iter().flat_map(|it| it.members.get(&node));
+        members.any(|member| member.presence == Presence::Dead)
+    }
+
     /// Both have altered the stripe. Each place on which they differ is rebuilt from those on which
     /// they agree, which to either of them is an eviction like any other.
     fn contested(&self, our: &Stripe, their: &Stripe) -> Option<Stripe> {
@@ -61,7 +66,13 @@ impl Merge<'_> {
         let agreed: Vec<_> = our.places.iter().zip(&their.places).map(agreed).collect();
         let (changes_owner, halted) = (agreed[..k].contains(&None), our.halted || their.halted);
         let whole = agreed.iter().flatten().filter(|holder| holder.whole).count();
-        if whole < k || changes_owner && (halted || !self.may_change_owners) {
+        // A halted owner hides writes that its heir may show, so it must be dead to be replaced.
+        let may_still_read = |stripe: &Stripe| {
+            let mut replaced = stripe.placed().take(k).zip(&agreed).filter(|(_, it)| it.is_none());
+            stripe.halted && replaced.any(|((_, owner), _)| !self.is_dead(owner.node))
+        };
+        let must_wait = !self.may_change_owners || may_still_read(our) || may_still_read(their);
+        if whole < k || changes_owner && must_wait {
             return None;
         }
 
