@@ -8,6 +8,7 @@ use crate::faults::Fault;
 use crate::network::Power;
 use crate::scenario::{Layout, Scenario};
 use crate::site::{Seat, Site};
+use crate::time::millis;
 use crate::world::World;
 
 /// One 2+2 stripe with keys in it, on so many nodes.
@@ -53,4 +54,31 @@ fn a_scrub_ends_though_no_parity_is_left() {
     world.kill(&[2, 3]);
     world.mend().unwrap();
     world.scrub().unwrap();
+}
+
+#[test]
+fn a_stripe_that_halted_on_one_timeline_and_lost_a_dead_owner_on_the_other_mends() {
+    let mut world = cluster(7, |scenario| scenario.controllers = 1);
+    let (controller, backup) = (Site::Controller(0), world.map().version());
+    let few = vec![world.holder(1), world.holder(2)];
+    let nodes = world.scenario.layout.founders().map(Site::Node);
+    let many: Vec<Site> =
+        nodes.filter(|site| !few.contains(site) && *site != world.holder(0)).collect();
+    world.suffer(Fault::Stall(few.clone(), many.clone(), millis(3000)));
+    world.suffer(Fault::Stall(vec![controller], many.clone(), millis(200)));
+    many.iter().for_each(|&node| world.suffer(Fault::Reset(node, controller)));
+    world.kill(&[0]);
+    world.run_until(world.network.now + millis(200)).unwrap();
+    assert!(world.map().version() > backup, "the few have heard of a new owner");
+
+    world.suffer(Fault::End(controller, Power::Stopped));
+    world.suffer(Fault::RestoreStore(Some(backup)));
+    world.suffer(Fault::Stall(few, vec![controller], millis(2800)));
+    world.suffer(Fault::Start(controller));
+    world.run_until(world.network.now + millis(2700)).unwrap();
+    assert!(world.map().stripes[0].halted, "the many have not");
+
+    world.mend().unwrap();
+    assert!(!world.map().stripes[0].halted);
+    world.audit().unwrap();
 }

@@ -125,15 +125,21 @@ impl World {
             if world.network.now > overdue {
                 world.restart_strays(&map);
             }
-            // An operator who had slowed repair down is now in a hurry.
-            if map.settings.repair_bytes_per_s < 1 << 20 {
-                world.order(Order::SetRepairRate { bytes_per_s: 1 << 20 });
-            }
+            world.hurry();
+            world.ledger.fall_back(&map, &world.fleet);
             if map.version() != world.map().version() {
                 return Err("the store keeps an old map".into());
             }
             mended(&map, &world.fleet, &world.ledger)
         })
+    }
+
+    /// An operator who had slowed repair down now wants it done.
+    fn hurry(&mut self) {
+        let bytes_per_s = 1 << 20;
+        if self.map().settings.repair_bytes_per_s < bytes_per_s {
+            self.order(Order::SetRepairRate { bytes_per_s });
+        }
     }
 
     /// A store that forgets can leave a few nodes with a map that nobody else will ever take. The
@@ -173,6 +179,7 @@ impl World {
             return Err(Violation::Stuck("the scrub does not begin".into()));
         };
         self.run_to(TIME_TO_MEND, |world| {
+            world.hurry();
             let status = world.fleet.controllers[&0].controller.status();
             let over = status.scrub.finished_round >= round;
             over.then_some(()).ok_or_else(|| format!("the scrub does not end: {:?}", status.scrub))

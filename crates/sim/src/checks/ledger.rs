@@ -64,6 +64,10 @@ impl Ledger {
         }
         // A swap that puts a restored store right repeats changes that were judged at the time.
         let before = self.map.replace(after.clone()).filter(|known| after.descends_from(known));
+        if before.is_none() {
+            // The map has forked. Stranded nodes are as good as dead, and a merge costs slack.
+            self.slack_kept_until = Time::ZERO;
+        }
         for (id, old) in before.iter().flat_map(|before| before.each_stripe()) {
             let emptied = self.emptied(id, old, after, fleet)?;
             if !emptied.is_empty() {
@@ -75,6 +79,20 @@ impl Ledger {
         }
         self.count_deaths(fleet);
         Ok(forfeits)
+    }
+
+    /// Goes back to the `stored` map, if the store has lost the latest and nobody else has it.
+    pub fn fall_back(&mut self, stored: &Arc<Map>, fleet: &Fleet) {
+        let Some(latest) = self.map.as_ref().filter(|it| it.version() != stored.version()) else {
+            return;
+        };
+        let controllers = fleet.controllers.values().filter_map(|it| it.controller.map());
+        let mut maps =
+            fleet.living().filter_map(|(_, it)| it.map()).chain(controllers.map(Arc::as_ref));
+        if !maps.any(|map| map.descends_from(latest)) {
+            self.map = Some(stored.clone());
+            self.count_deaths(fleet);
+        }
     }
 
     /// Checks that a node's map only ever moves forward.
@@ -128,10 +146,7 @@ fn check_slack(id: StripeId, old: &Stripe, after: &Map, fleet: &Fleet) -> Result
     }
     let stays_whole = |place: u8| new.places[usize::from(place)].is_some_and(|heir| heir.whole);
     let mut evicted = old.placed().filter(|(place, holder)| holder.whole && !stays_whole(*place));
-    // One that a forgetful store has stranded on another timeline is never coming back.
-    let may_return =
-        |seat: &Seat| fleet.nodes[seat].node.map().is_none_or(|own| after.descends_from(own));
-    match evicted.find_map(|(_, holder)| fleet.seat_of(holder.node).filter(may_return)) {
+    match evicted.find_map(|(_, holder)| fleet.seat_of(holder.node)) {
         Some(seat) => Err(Violation::SlackSpent(seat, id)),
         None => Ok(()),
     }

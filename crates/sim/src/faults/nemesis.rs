@@ -50,7 +50,7 @@ impl Nemesis {
             agenda: Agenda::default(),
             storm: Storm::Decay,
             storm_ends: Time::ZERO,
-            all_clear: Time::ZERO,
+            all_clear: Time::MAX,
             strikes_left: 0,
             cast: None,
         }
@@ -85,6 +85,9 @@ impl Nemesis {
                 let cast = Cast::new(busy_lane, map, &mut self.dice);
                 self.stage(map, now, |script| plot.open(&cast, script));
                 self.cast = Some(cast);
+                if self.dice.chance(0.2) {
+                    self.plan_troubles(now);
+                }
             }
         }
     }

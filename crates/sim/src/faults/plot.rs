@@ -11,7 +11,7 @@ use super::Fault;
 use super::script::Script;
 use crate::dice::Dice;
 use crate::network::Power;
-use crate::site::{Seat, Site};
+use crate::site::{Port, Seat, Site};
 use crate::time::millis;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub enum Plot {
     /// An owner is replaced unawares. Then the store forgets that, and a new controller hears the
     /// old owner alone.
     Restoration,
+    /// A few nodes hear of a change that the store then loses, and the rest hear of another.
+    Schism,
     /// A halted owner retracts a write that its parities hold. The store takes no swap until
     /// the halt is over and the owner is due for eviction.
     Limbo,
@@ -72,6 +74,7 @@ impl Plot {
         Self::Usurpation,
         Self::Secession,
         Self::Restoration,
+        Self::Schism,
         Self::Limbo,
         Self::HalfCut,
         Self::HalfCut,
@@ -85,7 +88,7 @@ impl Plot {
     pub fn lengths(self) -> (Duration, Duration) {
         match self {
             Self::Exile => (millis(500), millis(36_000)),
-            Self::Restoration | Self::Limbo => (millis(3500), millis(5000)),
+            Self::Restoration | Self::Schism | Self::Limbo => (millis(3500), millis(5000)),
             _ => (millis(2000), millis(3000)),
         }
     }
@@ -102,6 +105,7 @@ impl Plot {
                 script.sever(vec![owner, Site::Controller(0)], rest, whole_run);
             }
             Self::Restoration => restore(owner, whole_run, script),
+            Self::Schism => fork(cast, script),
             Self::Limbo => halt(cast, whole_run, script),
             Self::HalfCut => {
                 script.rush(Duration::ZERO, 10);
@@ -156,7 +160,7 @@ impl Plot {
                 script.now(Fault::Stall(clients, vec![sibling], millis(800)));
                 die_after_first_writes(heir, script);
             }
-            Self::Secession | Self::Restoration | Self::Ghost | Self::Exile => {}
+            Self::Secession | Self::Restoration | Self::Schism | Self::Ghost | Self::Exile => {}
         }
     }
 }
@@ -166,12 +170,38 @@ fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
     let others: Vec<Site> = script.nodes().into_iter().filter(|site| *site != owner).collect();
     script.sever(vec![owner], others.clone(), whole_run);
     script.sever(vec![owner], controllers.clone(), amnesia);
-    script.at(amnesia, Fault::RestoreStore(Some(script.map.version())));
     script.at(amnesia, Fault::Stall(others, controllers.clone(), millis(1500)));
     for controller in controllers {
         script.now(Fault::Reset(owner, controller));
-        script.at(amnesia, Fault::End(controller, Power::Stopped));
-        script.at(amnesia + millis(10), Fault::Start(controller));
+    }
+    forget(amnesia, script);
+}
+
+fn fork(cast: &Cast, script: &mut Script<'_>) {
+    let (mut many, controllers) = (script.nodes(), script.controllers());
+    script.dice.shuffle(&mut many);
+    let few = many.split_off(many.len() - script.dice.between(1, 3));
+    let (amnesia, apart) = (millis(50) + script.trips(0, 20), script.dice.millis(200, 2500));
+    script.now(Fault::Stall(controllers.clone(), many.clone(), amnesia));
+    script.sever(few.clone(), many.clone(), apart);
+    let victim = script.dice.pick(&[cast.owner, cast.parities[0]]);
+    let drain = Order::Drain { address: victim.address(Port::Client) };
+    let causes =
+        [Fault::End(victim, Power::Stopped), Fault::Order(drain), Fault::Order(Order::Scrub)];
+    for delay in [Duration::ZERO, amnesia + millis(20)] {
+        let cause = causes[script.dice.between(0, causes.len() - 1)].clone();
+        script.at(delay, cause);
+    }
+    script.at(amnesia, Fault::Stall(few, controllers, apart));
+    forget(amnesia, script);
+}
+
+/// Restores the store to its present map after `delay`, and has new controllers find it so.
+fn forget(delay: Duration, script: &mut Script<'_>) {
+    script.at(delay, Fault::RestoreStore(Some(script.map.version())));
+    for controller in script.controllers() {
+        script.at(delay, Fault::End(controller, Power::Stopped));
+        script.at(delay + millis(10), Fault::Start(controller));
     }
 }
 

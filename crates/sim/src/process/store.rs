@@ -140,6 +140,7 @@ impl Store {
             StoreRequest::Swap { map, .. } => {
                 let before = self.map.replace(map.clone());
                 self.backups.extend(before.clone());
+                self.backups.retain(|copy| copy.cluster == map.cluster);
                 commits.push(Commit { before, after: map });
                 StoreReply::Swapped
             }
