@@ -13,3 +13,8 @@ timelines are now merged (`journal/012`). Tests: `timelines_that_altered_differe
 **A drained node left stripes without protection** (random faults on the controller alone). It was the only host that
 could relieve some stand-ins, and was passed over; when it no longer was, each move to it was cancelled and begun again.
 Test: `a_drained_node_is_used_again_rather_than_leave_stripes_unprotected`.
+
+**On a busy machine, ten seconds of silence never ended** (torture, seeds 1, 8, 10 and 11). A stripe with m silent holders
+waits 10 s before it spends its last slack. That wait began again whenever any other holder was 300 ms late with a
+beat, so its keys stayed out: for over 60 s on two crowded cores. The wait now goes on through a lapse of under 2 s.
+Test: `a_bystander_that_is_late_now_and_then_does_not_put_that_off_for_ever`.

@@ -10,6 +10,9 @@ use crate::{Instant, LEASE, LEASE_MARGIN, Map, StripeId};
 pub(crate) const PATIENCE: Duration = Duration::from_millis(500);
 /// How long it lasts before it costs a stripe its last slack.
 const LONG_PATIENCE: Duration = Duration::from_secs(10);
+/// That wait goes on through a spell this short in which the stripe cannot be decoded. On a busy
+/// machine some holder is late every few seconds, and the wait would never end.
+const LAPSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct StripeTimers {
@@ -19,6 +22,10 @@ struct StripeTimers {
     decodable_since: Option<Instant>,
     /// Since when it has had more.
     slack_since: Option<Instant>,
+    /// Since when it has been decodable but for lapses.
+    steady_since: Option<Instant>,
+    /// Since when it has not been decodable.
+    lapsed_since: Option<Instant>,
 }
 
 /// One controller's timers for every stripe.
@@ -59,7 +66,8 @@ impl Timers {
     /// Forgets how long the stripes have been sound, since the controller was not watching.
     pub fn restart(&mut self) {
         for timers in &mut self.stripes {
-            (timers.decodable_since, timers.slack_since) = (None, None);
+            let owners_may_change_at = timers.owners_may_change_at;
+            *timers = StripeTimers { owners_may_change_at, ..StripeTimers::default() };
         }
     }
 
@@ -74,6 +82,10 @@ impl Timers {
         let since = |since: Option<Instant>, holds: bool| holds.then(|| since.unwrap_or(now));
         timers.decodable_since = since(timers.decodable_since, spare.is_some());
         timers.slack_since = since(timers.slack_since, spare > Some(0));
+        let is_lapse_brief = timers.lapsed_since.is_none_or(|lapsed| now - lapsed < LAPSE);
+        timers.steady_since =
+            timers.steady_since.filter(|_| is_lapse_brief).or(timers.decodable_since);
+        timers.lapsed_since = since(timers.lapsed_since, spare.is_none());
     }
 
     /// Whether a data lane may change owner. A halted owner retracts writes that its parities may
@@ -100,7 +112,10 @@ impl Timers {
             (_, None) => return !probes::keeps(Rule::EvictAtMostM),
             (_, Some(decodable)) if !is_whole => decodable + PATIENCE,
             (Some(slack), _) => slack + PATIENCE,
-            (None, Some(decodable)) => decodable.max(since) + LONG_PATIENCE,
+            (None, Some(decodable)) => {
+                let steady = timers.steady_since.unwrap_or(decodable);
+                (steady.max(since) + LONG_PATIENCE).max(decodable + PATIENCE)
+            }
         };
         self.is_due(due, now)
     }

@@ -73,6 +73,19 @@ fn the_last_slack_goes_only_to_long_silence() {
 }
 
 #[test]
+fn a_bystander_that_is_late_now_and_then_does_not_put_that_off_for_ever() {
+    let mut rig = Rig::of(8);
+    rig.set([0, 1], Paused);
+    for _ in 0..4 {
+        rig.run(ms(3000));
+        rig.set([2], Paused);
+        rig.run(ms(450));
+        rig.set([2], Running);
+    }
+    assert_eq!(rig.lanes(0) + rig.lanes(1), 0);
+}
+
+#[test]
 fn a_silent_pod_that_comes_back_over_100_ms_loses_no_lane() {
     let mut rig = Rig::of(72);
     let before = rig.map();
