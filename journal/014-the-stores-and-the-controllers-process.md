@@ -25,7 +25,7 @@ snapshot into pieces, which would need several transactions and a sweep for orph
 | **one favourite; after 40 ms, whichever other answers first** | none | 44, 43 ms, once |
 
 **A slow disk.** The file store answers "failed" after 100 ms, and gives the old map until the new one is
-synced. That is still linearizable, since a failed swap may yet take place. It showed up a flaw: an order to
+synced. That is still linearizable, since a failed swap may yet take place. Reading the controller with that in mind found a flaw: an order to
 scrub raised the round on each retry, so on such a disk it could never be done.
 
 **Wrong guess.** That 10,000 beats a second would need a pause of 5 ms between turns, to gather them. It is in
