@@ -32,7 +32,7 @@ impl Contender {
             Self::StripewellTls => "with TLS",
             Self::Baseline => "baseline",
             Self::Redis => "Redis",
-            Self::RedisWait => "Redis, WAIT 2",
+            Self::RedisWait => "Redis x3, WAIT 2",
         }
     }
 }

@@ -72,6 +72,6 @@ fn run(lab: &Lab, seating: Seating, experiment: &Experiment, contender: Contende
         Some(reason) => format!("FAILED: {reason}"),
         None => shown.collect::<Vec<_>>().join(", "),
     };
-    eprintln!("  {:<14}{:>4} s  {told}", contender.name(), start.elapsed().as_secs());
+    eprintln!("  {:<17}{:>4} s  {told}", contender.name(), start.elapsed().as_secs());
     run
 }

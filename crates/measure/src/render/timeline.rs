@@ -37,11 +37,12 @@ pub fn chart(title: &str, timeline: &Timeline) -> String {
         svg.text((x(*at) + shift, label_y), class, name);
     }
     for (p99s, colour) in [(write_p99_us, AMBER), (read_p99_us, BLUE)] {
-        let answered = p99s.iter().enumerate().filter(|&(_, &micros)| micros > 0.0);
-        let point = |(index, micros): (usize, &f64)| {
-            (x((index as f64 + 0.5) * interval_s), y(micros.log10() - 1.0))
-        };
-        svg.curve(answered.map(point), colour);
+        let middles = (0..).map(|index| (f64::from(index) + 0.5) * interval_s);
+        let samples: Vec<_> = middles.zip(p99s.iter().copied()).collect();
+        // The curve breaks where nothing was answered.
+        for piece in samples.split(|&(_, micros)| micros == 0.0).filter(|it| !it.is_empty()) {
+            svg.curve(piece.iter().map(|&(at, micros)| (x(at), y(micros.log10() - 1.0))), colour);
+        }
     }
     svg.finish(BOTTOM + 34.0)
 }

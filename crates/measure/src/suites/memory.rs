@@ -35,7 +35,7 @@ pub fn suite() -> Suite {
         experiments: vec![
             ratio("loaded", all, |it| loaded(it, Shape::USUAL), "loaded", 1.60),
             ratio("wide", ours, |it| loaded(it, WIDE), "loaded, at 6+2", 1.45),
-            ratio("churn", all, churn, "with expiry, at the peak of rewrites at new sizes", 1.65),
+            ratio("churn", all, churn, "with expiry, peak of rewrites at new sizes", 1.65),
             ratio("small", all, small, "100 B with expiry, at 6+2", 1.65),
             ratio("delete", all, delete, "20 s after half is deleted", 1.70),
             ratio("expire", all, expire, "20 s after half expires", 1.70),
