@@ -1,6 +1,7 @@
 //! A contender's running cluster.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use crate::lab::Trial;
 use crate::machine::Family;
 use crate::redis_cluster;
 
+const PORTS: Range<u16> = 18_000..20_000;
 const START_LIMIT: Duration = Duration::from_secs(180);
 
 /// Redis takes only the number of nodes from this.
@@ -59,7 +61,8 @@ impl<'a> Servers<'a> {
             Contender::RedisWait => Some(3),
             Contender::Stripewell | Contender::StripewellTls | Contender::Baseline => None,
         };
-        let ports = Port::reserve_run((shape.nodes * redis_copies.map_or(1, |n| 2 * n)) as u16)?;
+        let port_count = shape.nodes * redis_copies.map_or(1, |copies| 2 * copies);
+        let ports = Port::reserve_run_within(PORTS, port_count as u16)?;
         let start = Instant::now();
         let processes = match redis_copies {
             Some(_) => redis_cluster::start(trial, shape.nodes, &ports, dir.path())?,

@@ -29,11 +29,16 @@ impl Port {
 
     /// Reserves `count` free ports in a row.
     pub fn reserve_run(count: u16) -> Result<Vec<Self>> {
-        let firsts = std::iter::repeat_with(|| fastrand::u16(RANGE.start..RANGE.end - count));
+        Self::reserve_run_within(RANGE, count)
+    }
+
+    /// The same from another range, for runs too long to find among the tests' scattered ports.
+    pub fn reserve_run_within(range: Range<u16>, count: u16) -> Result<Vec<Self>> {
+        let firsts = std::iter::repeat_with(|| fastrand::u16(range.start..range.end - count));
         firsts
-            .take(RANGE.len())
+            .take(range.len())
             .find_map(|first| (first..first + count).map(Self::claim).collect())
-            .with_context(|| format!("no {count} free ports in a row within {RANGE:?}"))
+            .with_context(|| format!("no {count} free ports in a row within {range:?}"))
     }
 
     fn claim(number: u16) -> Option<Self> {
