@@ -6,15 +6,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use redis::{Value, cmd};
 
-use super::stage::Stage;
-use crate::Slot;
+use super::stage::{PROBE_WAIT, Stage};
 use crate::rig::{Cluster, Status};
+use crate::{Client, Slot};
 
 /// How long the cluster must stay protected before the next episode. An eviction that the last
 /// one caused may still be on its way, and would count as a failure.
 const CALM: Duration = Duration::from_millis(250);
 const SLOW_REPAIR_BYTES_PER_S: u64 = 2 << 20;
 const PROBED_SLOTS: u16 = 128;
+const SLOTS_PER_PROBER: usize = 16;
 
 impl Stage<'_> {
     /// Half the time, slows repair for this episode, so that later blows and much of the load
@@ -36,7 +37,7 @@ impl Stage<'_> {
         }
         let (healed, limit) = (Instant::now(), self.stall_limit());
         let left = || limit.saturating_sub(healed.elapsed());
-        self.await_service(left)?;
+        self.await_service(limit)?;
         loop {
             self.cluster.watch("full protection", left(), at_full_strength)?;
             let took = healed.elapsed();
@@ -53,17 +54,29 @@ impl Stage<'_> {
     }
 
     /// Waits until slots all over the map have each saved a write.
-    fn await_service(&mut self, left: impl Fn() -> Duration) -> Result<()> {
-        for slot in Slot::spread(PROBED_SLOTS) {
-            let write = cmd("INCR").arg(slot.key("torture:probe")).clone();
-            self.cluster.watch(&format!("slot {} to take a write", slot.0), left(), |_| {
-                let reply = self.client.ask(slot, &write)?;
-                ensure!(matches!(reply, Value::Int(_)), "INCR answered {reply:?}");
-                Ok(())
-            })?;
-        }
-        Ok(())
+    fn await_service(&mut self, limit: Duration) -> Result<()> {
+        let slots: Vec<_> = Slot::spread(PROBED_SLOTS).collect();
+        let prober = |slots: &[Slot]| (Client::new(self.load.target(), PROBE_WAIT), slots.to_vec());
+        let mut probers: Vec<_> = slots.chunks(SLOTS_PER_PROBER).map(prober).collect();
+        self.cluster.watch("every slot to take a write", limit, |_| {
+            thread::scope(|scope| {
+                let running: Vec<_> = (probers.iter_mut())
+                    .map(|(client, slots)| scope.spawn(|| probe(client, slots)))
+                    .collect();
+                running.into_iter().try_for_each(|it| it.join().expect("a probe panicked"))
+            })
+        })
     }
+}
+
+/// Strikes off each slot that takes a write, up to the first that does not.
+fn probe(client: &mut Client, slots: &mut Vec<Slot>) -> Result<()> {
+    while let Some(&slot) = slots.last() {
+        let reply = client.ask(slot, cmd("INCR").arg(slot.key("torture:probe")));
+        ensure!(matches!(reply, Ok(Value::Int(_))), "slot {} gives {reply:?}", slot.0);
+        slots.pop();
+    }
+    Ok(())
 }
 
 /// The status, if the cluster is protected and a controller hears every running node.

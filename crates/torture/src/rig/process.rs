@@ -25,6 +25,8 @@ impl Process {
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
+        // Ctrl-C is for this process, which may want a last word with its children.
+        command.process_group(0);
         let program = command.get_program().to_owned();
         let child = spawn_tied(command).with_context(|| format!("cannot run {program:?}"))?;
         Ok(Self { child, log: log.to_owned() })
