@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tracing::info;
 
-use crate::checks::{Fate, Op, Violation, check_parity, lanes_at_rest, linearize, mended};
+use crate::checks::{
+    Fate, Op, Violation, check_parity, check_status, lanes_at_rest, linearize, mended,
+};
 use crate::clients::{Client, Key, KeyId, Kind, Pace};
 use crate::story::TIME_TO_MEND;
 use crate::time::millis;
@@ -33,6 +35,7 @@ impl World {
         self.run_to(TIME_TO_MEND, |world| {
             let map = world.map();
             mended(&map, &world.fleet, &world.ledger)?;
+            check_status(&map, &world.fleet)?;
             Ok(check_parity(&map, &lanes_at_rest(&map, &world.fleet)?))
         })?
     }

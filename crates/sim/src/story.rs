@@ -8,7 +8,7 @@ use cluster::{LEASE, LEASE_MARGIN, Map, Order, Presence, Reply};
 use node::Node;
 use tracing::info;
 
-use crate::checks::{Violation, mended};
+use crate::checks::{Violation, is_short, mended};
 use crate::clients::Pace;
 use crate::faults::Fault;
 use crate::network::Power;
@@ -113,9 +113,7 @@ impl World {
     }
 
     fn is_degraded(&self) -> bool {
-        let mut places =
-            self.ledger.map.iter().flat_map(|map| &map.stripes).flat_map(|s| &s.places);
-        places.any(|place| place.is_none_or(|holder| holder.stand_in))
+        self.map().stripes.iter().any(is_short)
     }
 
     pub fn mend(&mut self) -> Result<(), Violation> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cluster::{Map, Order, Ticket};
 use probes::Rare;
 
-use crate::checks::{Ledger, Violation};
+use crate::checks::{Ledger, Violation, check_spread};
 use crate::clients::{Client, Pace, Temper, Workload};
 use crate::dice::Dice;
 use crate::faults::Nemesis;
@@ -156,6 +156,7 @@ impl World {
     fn handle_commit(&mut self, commit: &Commit) -> Result<(), Violation> {
         trace::commit(commit);
         let now = self.network.now;
+        check_spread(&commit.after)?;
         let forfeits = self.ledger.record(commit, &self.fleet, now)?;
         for key in &mut self.workload.keys {
             if forfeits.contains(&commit.after.lane_of(key.slot)) {

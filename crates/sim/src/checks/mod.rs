@@ -3,13 +3,15 @@
 mod ledger;
 mod linearizable;
 mod model;
+mod placement;
 mod rest;
 
 use cluster::{LaneId, StripeId};
 pub use ledger::Ledger;
 pub use linearizable::{Call, Fate, linearize};
 pub use model::{Answer, ITEM_BYTES, Op, Purse, Value, traded, treasure};
-pub use rest::{check_parity, lanes_at_rest, mended};
+pub use placement::check_spread;
+pub use rest::{check_parity, check_status, is_short, lanes_at_rest, mended};
 
 use crate::site::Seat;
 
@@ -31,6 +33,9 @@ pub enum Violation {
     /// A node that was only briefly silent was evicted from a stripe that could not spare it.
     #[error("last slack spent: {0:?} was evicted from stripe {1}")]
     SlackSpent(Seat, StripeId),
+    /// A stripe has too many lanes in one failure domain.
+    #[error("crowded: stripe {0} has too many lanes on or beside {1}")]
+    Crowded(StripeId, String),
     /// A lane was emptied although it could have been kept or rebuilt.
     #[error("lane given up: {0}")]
     GivenUp(LaneId),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{LaneId, Map, Member, Presence, Stripe, StripeId};
+use cluster::{Health, LaneId, Map, Member, Presence, Stripe, StripeId};
 
 use super::{Ledger, Violation};
 use crate::fleet::Fleet;
@@ -36,7 +36,6 @@ fn stripe_flaw(
     ledger: &Ledger,
 ) -> Option<&'static str> {
     let any = |test: &dyn Fn(cluster::Holder) -> bool| stripe.placed().any(|(_, h)| test(h));
-    let short = stripe.places.contains(&None) || any(&|holder| holder.stand_in);
     let draining = any(&|holder| map.members[&holder.node].draining);
     let spare = map.members.values().any(|member| is_spare(member, stripe, map));
     if stripe.halted {
@@ -47,7 +46,7 @@ fn stripe_flaw(
         Some("has a lane that is not whole")
     } else if stripe.incoming.is_some() {
         Some("is in mid-move")
-    } else if spare && short {
+    } else if spare && is_short(stripe) {
         Some("is degraded, though there is a spare")
     } else {
         (spare && draining).then_some("stays on a draining node, though there is a spare")
@@ -65,6 +64,27 @@ fn is_spare(candidate: &Member, stripe: &Stripe, map: &Map) -> bool {
     candidate.presence == Presence::Up
         && !candidate.draining
         && proper.all(|(_, holder)| apart(&map.members[&holder.node]))
+}
+
+/// Whether every controller tells operators the truth of a cluster that has mended.
+pub fn check_status(map: &Map, fleet: &Fleet) -> Result<(), String> {
+    let truth = if map.stripes.iter().any(|stripe| stripe.halted) {
+        Health::Degraded..=Health::Unavailable
+    } else if map.stripes.iter().any(is_short) {
+        Health::Degraded..=Health::Degraded
+    } else {
+        Health::Protected..=Health::Protected
+    };
+    let mut statuses = fleet.controllers.values().map(|process| process.controller.status());
+    match statuses.find(|status| !truth.contains(&status.health)) {
+        Some(status) => Err(format!("the status is {:?}: {}", status.health, status.summary)),
+        None => Ok(()),
+    }
+}
+
+/// Whether a stripe lacks a proper holder for some lane.
+pub fn is_short(stripe: &Stripe) -> bool {
+    stripe.places.iter().any(|place| place.is_none_or(|holder| holder.stand_in))
 }
 
 /// The bytes of every lane of the stripes that are not halted, if nothing is on its way to any.

@@ -137,7 +137,12 @@ impl Store {
                 Some(map) => StoreReply::Found(map.clone()),
             },
             StoreRequest::Swap { expected, .. } if expected != version => StoreReply::Conflict,
-            StoreRequest::Swap { map, .. } => {
+            StoreRequest::Swap { map, change, .. } => {
+                if let (Some(change), Some(stored)) = (change, &self.map) {
+                    let mut stepped = Map::clone(stored);
+                    stepped.apply(&change).expect("a change applies to the map that it expects");
+                    assert_eq!(stepped, *map, "a store may keep the change in place of the map");
+                }
                 let before = self.map.replace(map.clone());
                 self.backups.extend(before.clone());
                 self.backups.retain(|copy| copy.cluster == map.cluster);
