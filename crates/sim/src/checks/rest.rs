@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{Health, LaneId, Map, Member, Presence, Stripe, StripeId};
+use cluster::{Health, LaneId, Map, Member, NodeId, Presence, Stripe, StripeId};
 
 use super::{Ledger, Violation};
 use crate::fleet::Fleet;
@@ -37,7 +37,10 @@ fn stripe_flaw(
 ) -> Option<&'static str> {
     let any = |test: &dyn Fn(cluster::Holder) -> bool| stripe.placed().any(|(_, h)| test(h));
     let draining = any(&|holder| map.members[&holder.node].draining);
-    let spare = map.members.values().any(|member| is_spare(member, stripe, map));
+    let spare = map
+        .members
+        .iter()
+        .any(|(node, member)| is_spare(member, stripe, map) && has_room(*node, member, id, fleet));
     if stripe.halted {
         (!ledger.is_doomed(id)).then_some("is halted, though it lost at most m lanes")
     } else if any(&|holder| fleet.seat_of(holder.node).is_none()) {
@@ -64,6 +67,20 @@ fn is_spare(candidate: &Member, stripe: &Stripe, map: &Map) -> bool {
     candidate.presence == Presence::Up
         && !candidate.draining
         && proper.all(|(_, holder)| apart(&map.members[&holder.node]))
+}
+
+/// Whether a node's memory has room for one more lane of a stripe.
+fn has_room(node: NodeId, member: &Member, stripe: StripeId, fleet: &Fleet) -> bool {
+    /// More than a miniature lane claims ahead of its length.
+    const CLAIM_BYTES: usize = 1024;
+    let Some(bound) = member.profile.memory_bytes else { return true };
+    let lanes = || fleet.living().flat_map(|(_, it)| it.lanes().into_iter().map(|v| (it.id(), v)));
+    let held = lanes().filter(|(holder, _)| *holder == node);
+    let longest = lanes()
+        .filter(|(_, view)| view.lane.stripe == stripe)
+        .max_by_key(|(_, view)| view.bytes.len());
+    let needed: usize = held.chain(longest).map(|(_, view)| view.bytes.len() + CLAIM_BYTES).sum();
+    needed as u64 <= bound
 }
 
 /// Whether every controller tells operators the truth of a cluster that has mended.
