@@ -32,6 +32,10 @@ impl World {
         Site::Node(Seat::of(holder.node, &map))
     }
 
+    fn wait(&mut self, ms: u64) {
+        self.run_until(self.network.now + millis(ms)).unwrap();
+    }
+
     fn kill(&mut self, places: &[u8]) {
         for site in places.iter().map(|&place| self.holder(place)).collect::<Vec<_>>() {
             self.suffer(Fault::End(site, Power::Stopped));
@@ -56,29 +60,48 @@ fn a_scrub_ends_though_no_parity_is_left() {
     world.scrub().unwrap();
 }
 
-#[test]
-fn a_stripe_that_halted_on_one_timeline_and_lost_a_dead_owner_on_the_other_mends() {
-    let mut world = cluster(7, |scenario| scenario.controllers = 1);
+/// The first owner dies. Only the other owner and one parity hear of its heir before the store forgets
+/// it, and they are cut off for three seconds.
+fn forked(m: u8) -> World {
+    let mut world = cluster(8, |scenario| (scenario.controllers, scenario.layout.code.m) = (1, m));
     let (controller, backup) = (Site::Controller(0), world.map().version());
     let few = vec![world.holder(1), world.holder(2)];
     let nodes = world.scenario.layout.founders().map(Site::Node);
-    let many: Vec<Site> =
-        nodes.filter(|site| !few.contains(site) && *site != world.holder(0)).collect();
+    let many: Vec<Site> = nodes.filter(|it| !few.contains(it) && *it != world.holder(0)).collect();
     world.suffer(Fault::Stall(few.clone(), many.clone(), millis(3000)));
     world.suffer(Fault::Stall(vec![controller], many.clone(), millis(200)));
     many.iter().for_each(|&node| world.suffer(Fault::Reset(node, controller)));
     world.kill(&[0]);
-    world.run_until(world.network.now + millis(200)).unwrap();
-    assert!(world.map().version() > backup, "the few have heard of a new owner");
+    world.wait(200);
+    assert!(!world.map().stripes[0].places[0].unwrap().whole);
 
     world.suffer(Fault::End(controller, Power::Stopped));
     world.suffer(Fault::RestoreStore(Some(backup)));
     world.suffer(Fault::Stall(few, vec![controller], millis(2800)));
     world.suffer(Fault::Start(controller));
-    world.run_until(world.network.now + millis(2700)).unwrap();
-    assert!(world.map().stripes[0].halted, "the many have not");
+    world
+}
 
+fn assert_resumes(mut world: World) {
+    assert!(world.map().stripes[0].halted);
     world.mend().unwrap();
     assert!(!world.map().stripes[0].halted);
     world.audit().unwrap();
+}
+
+#[test]
+fn timelines_merge_though_one_has_halted_with_a_dead_owner() {
+    let mut world = forked(2);
+    world.wait(2700);
+    assert_resumes(world);
+}
+
+#[test]
+fn timelines_merge_though_one_has_halted_with_an_owner_of_its_own() {
+    let mut world = forked(3);
+    world.wait(1500);
+    assert!(!world.map().stripes[0].places[0].unwrap().whole);
+    world.kill(&[3]);
+    world.wait(1200);
+    assert_resumes(world);
 }

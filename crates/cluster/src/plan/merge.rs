@@ -44,6 +44,8 @@ impl Merge<'_> {
             Some(Stripe { epoch: self.version, ..our.clone() })
         } else if self.theirs.history.includes(our.epoch) {
             Some(Stripe { epoch: self.version, ..their.clone() })
+        } else if their.halted && !our.halted {
+            self.contested(their, our)
         } else {
             self.contested(our, their)
         }
@@ -55,7 +57,7 @@ impl Merge<'_> {
     }
 
     /// Both have altered the stripe. Each place on which they differ is rebuilt from those on which
-    /// they agree, which to either of them is an eviction like any other.
+    /// they agree, which to either of them is an eviction like any other. The heirs are `our` holders.
     fn contested(&self, our: &Stripe, their: &Stripe) -> Option<Stripe> {
         let k = usize::from(self.ours.code.k);
         let agreed = |(a, b): (&Option<Holder>, &Option<Holder>)| {
@@ -66,12 +68,13 @@ impl Merge<'_> {
         let agreed: Vec<_> = our.places.iter().zip(&their.places).map(agreed).collect();
         let (changes_owner, halted) = (agreed[..k].contains(&None), our.halted || their.halted);
         let whole = agreed.iter().flatten().filter(|holder| holder.whole).count();
-        // A halted owner hides writes that its heir may show, so it must be dead to be replaced.
-        let may_still_read = |stripe: &Stripe| {
-            let mut replaced = stripe.placed().take(k).zip(&agreed).filter(|(_, it)| it.is_none());
-            stripe.halted && replaced.any(|((_, owner), _)| !self.is_dead(owner.node))
+        // A halted owner hides writes that its heir may show. So it must be dead, or its own heir.
+        let may_still_read = |((place, owner), agreed): ((u8, Holder), &Option<Holder>)| {
+            let heir = our.places[usize::from(place)].map(|heir| heir.node);
+            agreed.is_none() && heir != Some(owner.node) && !self.is_dead(owner.node)
         };
-        let must_wait = !self.may_change_owners || may_still_read(our) || may_still_read(their);
+        let must_wait = !self.may_change_owners
+            || their.halted && their.placed().take(k).zip(&agreed).any(may_still_read);
         if whole < k || changes_owner && must_wait {
             return None;
         }
