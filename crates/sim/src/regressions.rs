@@ -1,7 +1,7 @@
 //! Bugs that seeds have found, as short scripts. A seed would stop showing its bug at the next
 //! change to anything.
 
-use cluster::Code;
+use cluster::{Code, Order};
 
 use crate::dice::Dice;
 use crate::faults::Fault;
@@ -58,6 +58,17 @@ fn a_scrub_ends_though_no_parity_is_left() {
     world.kill(&[2, 3]);
     world.mend().unwrap();
     world.scrub().unwrap();
+}
+
+#[test]
+fn the_slow_scrub_does_not_starve_a_slow_rebuild() {
+    let mut world = cluster(5, |scenario| scenario.layout.code.m = 3);
+    world.suffer(Fault::Start(Site::Node(Seat(5))));
+    world.suffer(Fault::Order(Order::SetRepairRate { bytes_per_s: 1000 }));
+    world.wait(500);
+    world.kill(&[2]);
+    world.wait(30_000);
+    assert!(world.map().stripes[0].places[2].unwrap().whole);
 }
 
 /// The first owner dies. Only the other owner and one parity hear of its heir before the store forgets

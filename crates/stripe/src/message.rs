@@ -66,6 +66,15 @@ pub enum Down<'a> {
     Handover,
 }
 
+/// What some pages are asked for, the most pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    /// A client waits.
+    Urgent,
+    Rebuild,
+    Scrub,
+}
+
 /// From a follower to an owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Up<'a> {
@@ -78,7 +87,7 @@ pub enum Up<'a> {
     /// The reply to [`Down::Confirm`].
     Confirmed { round: u64 },
     /// Show me these pages, within your stream.
-    Ask { scratch: u64, span: Span, urgent: bool },
+    Ask { scratch: u64, span: Span, need: Need },
     /// The reply to [`Down::Decode`]: the parity's pages less every lane that showed its own.
     Residual {
         request: u64,

@@ -2,7 +2,7 @@
 //!
 //! Pages that a client waits for never come here. Of the rest, stripes with the least slack go
 //! first, and among those the lowest: every node keeps to that order, so that they all work on the
-//! same few stripes, and each is whole again as early as it can be.
+//! same few stripes, and each is whole again as early as it can be. Scrubs get what is left.
 
 use cluster::Instant;
 
@@ -31,5 +31,11 @@ impl Lanes {
             }
             data.owner.has_background_work()
         });
+        for (_, id) in &self.repairing {
+            let lane = self.table.get_mut(id).map(|lane| lane.open(peers, &mut self.budget));
+            if let Some((Role::Data(data), mut port)) = lane {
+                data.owner.answer_scrubs(&mut port);
+            }
+        }
     }
 }

@@ -19,7 +19,7 @@ pub use self::transaction::{Care, Draft, Obstacle, Transaction};
 pub use self::write::Ticket;
 use crate::delta::Tail;
 use crate::geometry::Span;
-use crate::message::{Down, Up};
+use crate::message::{Down, Need, Up};
 use crate::page_set::PageSet;
 use crate::pages::Pages;
 use crate::{Geometry, Message, Parity, Port, Position, Roster, Seat};
@@ -79,7 +79,7 @@ struct Ask {
     parity: Seat,
     scratch: u64,
     span: Span,
-    urgent: bool,
+    need: Need,
 }
 
 impl Owner {
@@ -151,8 +151,8 @@ impl Owner {
             Up::Granted { bytes } => self.handle_granted(from, bytes),
             Up::Fenced { epoch, position } => self.handle_fenced(from, epoch, position, port),
             Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, port),
-            Up::Ask { scratch, span, urgent } => {
-                self.handle_ask(Ask { parity: from, scratch, span, urgent }, port);
+            Up::Ask { scratch, span, need } => {
+                self.handle_ask(Ask { parity: from, scratch, span, need }, port);
             }
             Up::Residual { request, epoch, absent, image } => {
                 self.handle_residual(from, request, epoch, absent, image, port);
@@ -181,8 +181,16 @@ impl Owner {
     /// Sends background pages, for as long as the port has bandwidth.
     pub fn send_bulk(&mut self, port: &mut dyn Port) {
         if self.is_serving() {
-            self.answer_asks(port);
+            self.answer_asks(Need::Rebuild, port);
             self.fold_some(port);
+        }
+    }
+
+    /// Shows pages to the parities that are scrubbing. They never stop asking, so this is for the
+    /// bandwidth that every lane's [`Self::send_bulk`] has left over.
+    pub fn answer_scrubs(&mut self, port: &mut dyn Port) {
+        if self.is_serving() {
+            self.answer_asks(Need::Scrub, port);
         }
     }
 
@@ -284,7 +292,7 @@ impl Owner {
     /// A question that cannot be answered yet is set aside: it must not hold up its link.
     fn handle_ask(&mut self, ask: Ask, port: &mut dyn Port) {
         match self.phase {
-            Phase::Serving if ask.urgent => self.answer(&ask, port),
+            Phase::Serving if ask.need == Need::Urgent => self.answer(&ask, port),
             Phase::Serving => self.asks.push_back(ask),
             Phase::TakingOver(_) => {
                 reach(Rare::AskedDuringTakeover);
@@ -294,10 +302,12 @@ impl Owner {
         }
     }
 
-    fn answer_asks(&mut self, port: &mut dyn Port) {
+    /// Answers what is at least as pressing as `least`, as bandwidth allows.
+    fn answer_asks(&mut self, least: Need, port: &mut dyn Port) {
         for _ in 0..self.asks.len() {
             let Some(ask) = self.asks.pop_front() else { break };
-            if ask.urgent || self.follower(ask.parity).is_none() || port.has_bandwidth(ask.parity) {
+            let has_turn = ask.need <= least && port.has_bandwidth(ask.parity);
+            if has_turn || ask.need == Need::Urgent || self.follower(ask.parity).is_none() {
                 self.answer(&ask, port);
             } else {
                 self.asks.push_back(ask);
@@ -314,7 +324,7 @@ impl Owner {
         let absent = lacking.fold(0, |mask, page| mask | ask.span.bit(page));
         let image = self.pages.image(ask.span);
         let answer = Message::Down(Down::Answer { scratch: ask.scratch, absent, image });
-        if ask.urgent {
+        if ask.need == Need::Urgent {
             port.send(ask.parity, &answer)
         } else {
             port.send_bulk(ask.parity, &answer)

@@ -8,7 +8,7 @@ use probes::{Rare, Rule, keeps, reach};
 
 use super::{Owner, Phase};
 use crate::delta::Tail;
-use crate::message::Down;
+use crate::message::{Down, Need};
 use crate::page_set::PageSet;
 use crate::{Epoch, Message, Parity, Port, Position, Seat};
 
@@ -175,6 +175,6 @@ impl Owner {
         self.pages.fit(self.length);
         self.tail = Tail::starting_at(cut);
         self.open_streams(port);
-        self.answer_asks(port);
+        self.answer_asks(Need::Rebuild, port);
     }
 }

@@ -8,7 +8,7 @@ use probes::{Rare, Rule, keeps, reach};
 use super::Parity;
 use crate::delta::Extent;
 use crate::geometry::Span;
-use crate::message::Up;
+use crate::message::{Need, Up};
 use crate::pages::{Image, Sheet};
 use crate::{Message, Port, Seat};
 
@@ -48,15 +48,16 @@ impl Scratch {
 
 impl Parity {
     pub(super) fn start_scratch(&mut self, span: Span, purpose: Purpose, port: &mut dyn Port) {
-        let (requester, urgent) = match purpose {
-            Purpose::Decode { owner, urgent, .. } => (Some(owner.place), urgent),
-            Purpose::Scrub => (None, false),
+        let (requester, need) = match purpose {
+            Purpose::Decode { owner, urgent: true, .. } => (Some(owner.place), Need::Urgent),
+            Purpose::Decode { owner, urgent: false, .. } => (Some(owner.place), Need::Rebuild),
+            Purpose::Scrub => (None, Need::Scrub),
         };
         self.scratches_made += 1;
         let (id, mut awaited) = (self.scratches_made, 0);
         for owner in self.roster.owners.iter().filter(|o| Some(o.seat.place) != requester) {
             awaited |= 1 << owner.seat.place;
-            port.send(owner.seat, &Message::Up(Up::Ask { scratch: id, span, urgent }));
+            port.send(owner.seat, &Message::Up(Up::Ask { scratch: id, span, need }));
         }
         let sheet = Sheet::new(*self.pages.geometry(), span, self.pages.image(span));
         let absent = vec![0; self.roster.k()];

@@ -200,6 +200,7 @@ impl Bench {
                 owner.tick(port);
                 owner.sweep(usize::MAX, port);
                 owner.send_bulk(port);
+                owner.answer_scrubs(port);
             }
             self.deliver();
         }
