@@ -10,13 +10,13 @@ use redis::{Cmd, Value, cmd};
 
 use super::Scene;
 use super::crew::SHORT_WAIT;
-use super::value::encode;
+use super::value::{encode, ordinary};
 use crate::history::Stamp;
 use crate::rig::wait_for;
 use crate::{Client, Miss, Slot, Slots};
 
 const KEYS_PER_BATCH: u64 = 16;
-const MEAN_BATCH_BYTES: u64 = KEYS_PER_BATCH * 1150;
+const MEAN_BATCH_BYTES: u64 = KEYS_PER_BATCH * 1100;
 /// Shares no factor with the number of slots, so that batches spread evenly.
 const SLOT_STRIDE: u64 = 10_125;
 const THREADS: usize = 8;
@@ -34,7 +34,7 @@ impl Batch {
     }
 
     fn stamps(self) -> impl Iterator<Item = Stamp> {
-        (self.0 * KEYS_PER_BATCH..).take(KEYS_PER_BATCH as usize).map(Stamp)
+        (self.0 * KEYS_PER_BATCH..).take(KEYS_PER_BATCH as usize).map(ordinary)
     }
 }
 

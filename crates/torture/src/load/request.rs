@@ -2,8 +2,8 @@
 
 use redis::{Cmd, Value, cmd};
 
-use super::value::{decode, encode};
-use crate::history::{Answer, Item, Means, Op, Stamp};
+use super::value::{decode, encode, ordinary};
+use crate::history::{Answer, Item, Means, Op};
 use crate::{Client, Miss, Slot};
 
 const MINT: &str = "\
@@ -104,7 +104,7 @@ fn trade(
 }
 
 fn body(item: Item) -> Vec<u8> {
-    encode(Stamp(item.0.into()))
+    encode(ordinary(item.0.into()))
 }
 
 fn understand(op: Op, reply: &Value) -> Option<Answer> {

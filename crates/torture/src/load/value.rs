@@ -1,19 +1,28 @@
 //! Values that prove which write they came from, and that no byte of them has changed.
 
+use std::ops::Range;
+
 use crate::history::Stamp;
 
 const SMALLEST_BYTES: f64 = 100.0;
 const LARGEST_BYTES: f64 = 4096.0;
-/// One value in this many is larger by [`GIANT_FACTOR`], to span many pages.
-const GIANT_RARITY: u32 = 500;
-const GIANT_FACTOR: usize = 32;
+/// One stamp in this many has a value that spans many pages, and more than one frame between nodes.
+const GIANT_RARITY: u64 = 32;
+const GIANT_BYTES: Range<usize> = 64 << 10..160 << 10;
+
+/// The `index`th of some stamps whose values are all of the usual sizes.
+pub fn ordinary(index: u64) -> Stamp {
+    Stamp(index * GIANT_RARITY)
+}
 
 /// The stamp, then noise whose length and bytes follow from it.
 pub fn encode(stamp: Stamp) -> Vec<u8> {
     let mut noise = fastrand::Rng::with_seed(stamp.0);
-    let length = (SMALLEST_BYTES * (LARGEST_BYTES / SMALLEST_BYTES).powf(noise.f64())) as usize;
-    let factor = if noise.u32(..GIANT_RARITY) == 0 { GIANT_FACTOR } else { 1 };
-    let mut bytes = vec![0; length * factor];
+    let length = match stamp.0 % GIANT_RARITY {
+        1 => noise.usize(GIANT_BYTES),
+        _ => (SMALLEST_BYTES * (LARGEST_BYTES / SMALLEST_BYTES).powf(noise.f64())) as usize,
+    };
+    let mut bytes = vec![0; length];
     noise.fill(&mut bytes);
     bytes[..8].copy_from_slice(&stamp.0.to_le_bytes());
     bytes
