@@ -18,3 +18,10 @@ Test: `a_drained_node_is_used_again_rather_than_leave_stripes_unprotected`.
 waits 10 s before it spends its last slack. That wait began again whenever any other holder was 300 ms late with a
 beat, so its keys stayed out: for over 60 s on two crowded cores. The wait now goes on through a lapse of under 2 s.
 Test: `a_bystander_that_is_late_now_and_then_does_not_put_that_off_for_ever`.
+
+**A plain drain could corrupt a lane** (an independent reading, then confirmed on real processes with 1 MiB values). The
+pages of unsaved writes are folded into a new follower just ahead of the message that tells it the lane's length. If they
+filled a frame and the follower ticked in between, it trimmed itself to a length of zero. Pages of zeros have a good
+checksum, so a moved lane came out wrong unnoticed. 10,000 seeds had missed it, because frames were the one bound that
+the simulator did not shrink. Now it does, and a follower trims only once it is whole. The `baseline` commit has this bug.
+Test: `a_new_parity_that_ticks_between_its_first_folds_keeps_them`.

@@ -69,11 +69,7 @@ impl Node {
             actions: Actions::default(),
             membership: Membership::default(),
             control: Control::new(&settings.controllers),
-            peers: Peers::new(
-                membership::name_from(settings.seed),
-                limits.window_bytes,
-                now.instant,
-            ),
+            peers: Peers::new(membership::name_from(settings.seed), limits, now.instant),
             lanes: Lanes::new(limits, now.instant),
             callers: Callers::new(&settings, limits),
             settings,

@@ -13,6 +13,8 @@ const SPARE_HOSTS: usize = 2;
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub geometry: Geometry,
+    /// A frame takes no more letters once it is this long.
+    pub frame_bytes: usize,
     /// Background pages wait while a link has more than this unacknowledged.
     pub window_bytes: usize,
     /// Writes wait while the links to listening peers together have more than this unacknowledged.
@@ -33,6 +35,7 @@ impl Limits {
         match settings.scale {
             Scale::Real => Self {
                 geometry: Geometry::REAL,
+                frame_bytes: 64 << 10,
                 window_bytes: 128 << 10,
                 backlog_bytes: share(32 << 20),
                 reply_bytes: 256 << 10,
@@ -43,6 +46,7 @@ impl Limits {
             },
             Scale::Miniature => Self {
                 geometry: Geometry::MINIATURE,
+                frame_bytes: 128,
                 window_bytes: 1 << 10,
                 backlog_bytes: 8 << 10,
                 reply_bytes: 1 << 10,

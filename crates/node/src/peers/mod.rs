@@ -17,12 +17,13 @@ use self::link::Link;
 pub use self::wires::Arrival;
 use self::wires::Wire;
 use crate::io::Actions;
+use crate::limits::Limits;
 use crate::{Action, ConnId};
 
 pub struct Peers {
     id: NodeId,
     now: Instant,
-    window_bytes: usize,
+    limits: Limits,
     links: FxHashMap<NodeId, Link>,
     wires: FxHashMap<ConnId, Wire>,
     /// Letters between two of our own lanes, which happen only with a stand-in.
@@ -39,11 +40,11 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(id: NodeId, window_bytes: usize, now: Instant) -> Self {
+    pub fn new(id: NodeId, limits: Limits, now: Instant) -> Self {
         Self {
             id,
             now,
-            window_bytes,
+            limits,
             links: FxHashMap::default(),
             wires: FxHashMap::default(),
             own_letters: Vec::new(),
@@ -85,7 +86,7 @@ impl Peers {
     /// Closes every connection, and goes on under a new name.
     pub fn reset(&mut self, id: NodeId, actions: &mut Actions) {
         self.wires.keys().for_each(|&conn| actions.push(Action::Close(conn)));
-        *self = Self::new(id, self.window_bytes, self.now);
+        *self = Self::new(id, self.limits, self.now);
     }
 
     /// Queues a letter, and tells its size. One to a peer that the map has dropped goes nowhere.
@@ -95,9 +96,10 @@ impl Peers {
             letter.encode(&mut self.own_letters);
             return self.own_letters.len() - before;
         }
+        let full_bytes = self.limits.frame_bytes;
         let Some(link) = self.open(to) else { return 0 };
         let before = link.stream.unacknowledged_bytes();
-        link.stream.push(letter);
+        link.stream.push(letter, full_bytes);
         let bytes = link.stream.unacknowledged_bytes() - before;
         self.backlog_bytes += bytes;
         bytes
@@ -141,7 +143,7 @@ impl Peers {
     /// Whether background pages to a peer would hold up no write for long.
     pub fn has_window(&self, peer: NodeId) -> bool {
         let link = self.links.get(&peer);
-        link.is_none_or(|link| link.stream.unacknowledged_bytes() < self.window_bytes)
+        link.is_none_or(|link| link.stream.unacknowledged_bytes() < self.limits.window_bytes)
     }
 
     /// Whether listening peers have more than `bytes` to acknowledge.

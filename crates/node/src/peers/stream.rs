@@ -12,9 +12,6 @@ use super::frame::{Frame, HEADER_BYTES};
 use super::letter::Letter;
 use crate::buffer::Buffer;
 
-/// A frame is closed once it is this long, so that the receiver can begin on it.
-const FULL_FRAME_BYTES: usize = 64 << 10;
-
 /// All offsets count from the first byte ever sent in their direction.
 #[derive(Default)]
 pub struct Stream {
@@ -36,11 +33,12 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn push(&mut self, letter: &Letter<'_>) {
+    /// Adds a letter. A frame is closed once it has `full_bytes`, so that the receiver can begin.
+    pub fn push(&mut self, letter: &Letter<'_>, full_bytes: usize) {
         self.open();
         letter.encode(self.frames.end());
         self.awaited = self.end();
-        if self.end() - self.sealed >= FULL_FRAME_BYTES as u64 {
+        if self.end() - self.sealed >= full_bytes as u64 {
             self.seal();
         }
     }
@@ -173,7 +171,7 @@ mod tests {
             for (step, count) in steps {
                 match step % 4 {
                     0 => {
-                        here.push(&Letter::Notice(Version(sent)));
+                        here.push(&Letter::Notice(Version(sent)), 30);
                         sent += 1;
                     }
                     1 => arrived.extend(carry(&mut here, &mut forth, &mut there, count.into())),

@@ -85,7 +85,7 @@ impl Peers {
         let Some(frame) = Frame::decode(input)? else { return Ok(Arrival::Nothing) };
         let link = self.links.get_mut(&peer).ok_or(Malformed)?;
         let fresh = link.stream.receive(&frame, self.now)?;
-        if link.stream.owed_bytes() >= self.window_bytes / 4 {
+        if link.stream.owed_bytes() >= self.limits.window_bytes / 4 {
             self.acknowledge(peer);
         }
         Ok(Arrival::Letters(frame.len(), peer, if fresh { frame.letters } else { &[] }))

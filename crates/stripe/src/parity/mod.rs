@@ -121,7 +121,10 @@ impl Parity {
     /// Gives memory back. Call it now and then.
     pub fn tick(&mut self) {
         // Beyond the longest data lane the sum is zero, and an undo would simply grow it again.
-        self.pages.fit(self.length());
+        // Until it is whole, though, a lane's folds may have come ahead of its length.
+        if self.is_whole() {
+            self.pages.fit(self.length());
+        }
         self.streams.iter_mut().for_each(|stream| stream.tail.tidy());
         self.scrub.wake();
     }

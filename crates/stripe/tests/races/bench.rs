@@ -169,6 +169,23 @@ impl Bench {
         self.deliver();
     }
 
+    /// Lets one message through a stalled link to a parity, which then ticks.
+    pub fn trickle(&mut self, from: u64, to: u64) -> bool {
+        let Some(bytes) = self.links.entry((from, to)).or_default().pop_front() else {
+            return false;
+        };
+        let (parity, port) =
+            (self.parities.get_mut(&to).unwrap(), &mut Outlet { from: to, links: &mut self.links });
+        parity.handle_message(
+            self.seats[from as usize],
+            postcard::from_bytes(&bytes).unwrap(),
+            port,
+        );
+        parity.flush(port);
+        parity.tick();
+        true
+    }
+
     /// Moves messages until only those on stalled links are left.
     pub fn deliver(&mut self) {
         let flows = |link: &(u64, u64), stalled: &BTreeSet<_>| !stalled.contains(link);

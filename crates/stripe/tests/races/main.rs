@@ -153,3 +153,18 @@ fn parities_let_go_of_a_former_owners_deltas_though_the_new_one_never_writes() {
     stripe.repair();
     assert!(stripe.parity(NODE_P).is_at_rest());
 }
+
+#[test]
+fn a_new_parity_that_ticks_between_its_first_folds_keeps_them() {
+    let mut stripe = Bench::new();
+    let newcomer = NODE_Q + 1;
+    stripe.stall(0, NODE_Q);
+    stripe.write(0, 10, &[9]).unwrap();
+    (0..3).for_each(|owner| stripe.stall(owner, newcomer));
+    stripe.replace(&[Q]);
+    while stripe.trickle(0, newcomer) {}
+
+    stripe.heal();
+    stripe.repair();
+    stripe.assert_coded();
+}
