@@ -1,6 +1,6 @@
 # Bugs that the fault tests found
 
-**With `--confirm-reads`, a halted stripe answered no reads** (torture, seed 4). Three nodes were killed, both
+**With `--confirm-reads`, a halted stripe answered no reads** (torture, seed 4, and the simulator). Three nodes were killed, both
 parities of a stripe among them. Its living owners had every page, but waited for those parities to confirm each
 read, for ever. Now a lease that was asked for after the read confirms it instead, which trusts no clock either.
 Test: `nodes_that_confirm_every_read_still_serve_a_stripe_whose_parities_are_dead`.
@@ -25,3 +25,22 @@ filled a frame and the follower ticked in between, it trimmed itself to a length
 checksum, so a moved lane came out wrong unnoticed. 10,000 seeds had missed it, because frames were the one bound that
 the simulator did not shrink. Now it does, and a follower trims only once it is whole. The `baseline` commit has this bug.
 Test: `a_new_parity_that_ticks_between_its_first_folds_keeps_them`.
+
+**Parities kept a dead owner's deltas until the next write** (simulator, 6 of its first 300 seeds). A new owner took its
+parities to know the stable mark already, so an idle lane never told them. Test:
+`parities_let_go_of_a_former_owners_deltas_though_the_new_one_never_writes`.
+
+**A scrub never ended in a cluster with no parity left** (simulator). The round was the lowest among no nodes, taken as
+zero. Test: `a_scrub_ends_though_no_parity_is_left`.
+
+**The store flipped between two timelines for ever** (simulator). Each had a majority of its own members, since one had
+admitted new nodes. The rival must now have more nodes as well. Test: `the_store_stays_with_the_larger_of_two_majorities`.
+
+**A fork and one death lost a stripe** (simulator, 9 of 3,000 forks made on purpose). One timeline had replaced the dead
+owner, the other had halted, and a halt forbade the merge. Allowing it when the replaced owner is dead left 2 seeds in
+90,000, where that owner lived. Now the halted side's owners are the heirs, so none can still be reading when its heir starts.
+Tests: `timelines_merge_though_one_has_halted_with_a_dead_owner` and `..._with_an_owner_of_its_own`.
+
+**The slow scrub starved a slow rebuild** (simulator, 1 seed in 90,000). Owners answered parities' questions before they
+folded, and the scrub never stops asking. With a repair rate below what it asks for, a new parity or a move never got
+a page. Scrubs now get only what repair leaves over. Test: `the_slow_scrub_does_not_starve_a_slow_rebuild`.

@@ -10,8 +10,15 @@ const SHARE: u64 = 1000;
 /// A search that finds nothing in this many seeds has failed.
 const SEARCH: u64 = 20_000;
 
-/// Seeds that once caught a bug. Almost any change to the code moves them, which only costs time.
-const CAUGHT_BY: &[(Rule, u64)] = &[];
+/// Seeds that once caught the shyer bugs. A change to the code may move them, which only costs
+/// time: the test prints the new ones.
+const CAUGHT_BY: &[(Rule, u64)] = &[
+    (Rule::OutwaitLease, 163),
+    (Rule::CutConfirmed, 1930),
+    (Rule::AnswerInStream, 334),
+    (Rule::OneEpoch, 145),
+    (Rule::WholeWhenStable, 626),
+];
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)

@@ -147,6 +147,22 @@ fn a_node_on_a_true_fork_gets_no_lease_and_is_replaced() {
 }
 
 #[test]
+fn the_store_stays_with_the_larger_of_two_majorities() {
+    let mut rig = fork(0..3, (0, &[4, 5]), (0, &[3]));
+    let lost = rig.nodes[0].log.map().unwrap().clone();
+    let dead = |id| (id, Some(Member { presence: Presence::Dead, ..lost.members[&id].clone() }));
+    let members = rig.nodes[3..].iter().map(|node| dead(node.id)).collect();
+    let to = Version(lost.version().0 + 1);
+    let burial = Change { to, members, ..Change::leading(&lost, &lost) };
+    for node in &mut rig.nodes[..3] {
+        node.hear(ToNode::Update(Update::Changes(vec![burial.clone()])), rig.now.instant);
+        assert_eq!(node.version(), Some(to));
+    }
+    rig.run(ms(5000));
+    assert!(rig.stored.iter().all(|(_, map)| !map.history.includes(to)));
+}
+
+#[test]
 fn the_store_follows_a_true_fork_that_most_nodes_are_on() {
     let mut rig = fork(0..8, (0, &[4, 5]), (0, &[3]));
     let lost = rig.nodes[0].log.map().unwrap().clone();
