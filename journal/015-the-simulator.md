@@ -60,3 +60,7 @@ It does not see the binary's sockets, TLS or etcd, real page sizes, or resident 
 At 2d45fb5, `cargo xtask sim --seeds 100000` passed: 92 million checked answers in 242 simulated hours, with all 49 rare
 paths reached. It took 281 s on a busy 32-core machine, and 34 ms of CPU a seed. The bugs that it found on the way are
 in `journal/020`. None was a wrong answer: they were stalls, and stripes that a restored store left halted.
+
+**What it missed.** Those 100,000 seeds passed over a bug that corrupted lanes, which a reader found (the drain in
+`journal/020`). Frames were still 64 KiB, so no miniature message ever filled one. With frames of 128 B and that bug put
+back, 5 of the first 3,138 seeds fail. A bound that is not shrunk is a path that is not tested.
