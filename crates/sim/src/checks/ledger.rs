@@ -81,15 +81,15 @@ impl Ledger {
         Ok(forfeits)
     }
 
-    /// Goes back to the `stored` map, if the store has lost the latest and nobody else has it.
+    /// Goes back to the `stored` map, if the store has lost later ones and nobody else has any.
     pub fn fall_back(&mut self, stored: &Arc<Map>, fleet: &Fleet) {
-        let Some(latest) = self.map.as_ref().filter(|it| it.version() != stored.version()) else {
+        if self.map.as_ref().is_none_or(|latest| latest.version() == stored.version()) {
             return;
-        };
+        }
         let controllers = fleet.controllers.values().filter_map(|it| it.controller.map());
         let mut maps =
             fleet.living().filter_map(|(_, it)| it.map()).chain(controllers.map(Arc::as_ref));
-        if !maps.any(|map| map.descends_from(latest)) {
+        if maps.all(|map| stored.descends_from(map)) {
             self.map = Some(stored.clone());
             self.count_deaths(fleet);
         }
