@@ -61,7 +61,16 @@ fn a_client_that_is_still_sending_learns_that_its_request_is_too_large() -> Resu
 
 #[test]
 fn a_client_that_does_not_read_is_held_back_and_loses_nothing() -> Result<()> {
-    let node_flags = vec!["--memory=256MiB".into()];
+    hold_back(vec!["--memory=256MiB".into()], 32 * MIB)
+}
+
+/// It first takes 64 MiB of requests, for clients that send a whole pipeline before they read.
+#[test]
+fn a_node_with_no_bound_on_its_memory_holds_it_back_too() -> Result<()> {
+    hold_back(Vec::new(), (64 + 32) * MIB)
+}
+
+fn hold_back(node_flags: Vec<String>, most_growth_bytes: usize) -> Result<()> {
     let cluster = Cluster::start(Plan { node_flags, ..small_plan() })?;
     let [mut slow, mut brisk] = [(); 2].map(|()| Client::connect(cluster.address(0)).unwrap());
     let (key, value) = (brisk.own_key()?, "x".repeat(MIB / 2));
@@ -74,7 +83,7 @@ fn a_client_that_does_not_read_is_held_back_and_loses_nothing() -> Result<()> {
     assert!(pushed_back, "the node took 280 MB of requests that it could not answer");
     assert_eq!(brisk.call(&["STRLEN", &key])?, value.len().to_string());
     let growth = node(&cluster).peak_resident_bytes()? - before;
-    assert!(growth < 32 * MIB as u64, "300 MiB of replies took {growth} bytes");
+    assert!(growth < most_growth_bytes as u64, "300 MiB of replies took {growth} bytes");
 
     for _ in 0..600 {
         assert!(slow.reply()? == value);
