@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Instant, LaneId, Latencies, Map, NodeStatus, Vitals};
+use crate::{Code, Instant, LaneId, Latencies, Map, MemoryUse, NodeStatus, Vitals};
 
 /// The promised bound on memory over raw data.
 const PROMISED_RATIO: f64 = 1.7;
 /// What holes and buffers add to records and index, at the least, in a cluster under load.
 const HEADROOM: f64 = 1.02;
+/// Parity beyond this many times its share tells of uneven lanes.
+const UNEVEN: f64 = 1.25;
 /// Below this much raw data a lane, the ratio tells of fixed costs and not of the data.
 const TELLING_BYTES_PER_LANE: u64 = 64 << 10;
 
@@ -187,7 +189,7 @@ impl Scrub {
 }
 
 /// Where the living nodes' memory goes, in bytes. The parts are those of
-/// [`MemoryUse`](crate::MemoryUse).
+/// [`MemoryUse`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memory {
     /// Live keys and values. These lie within the records.
@@ -230,15 +232,35 @@ impl Memory {
         memory.other = parts.into_iter().fold(memory.resident, u64::saturating_sub);
         memory.ratio = (memory.raw > 0).then(|| memory.resident as f64 / memory.raw as f64);
         let data_lanes = map.stripes.len() as u64 * u64::from(map.code.k);
-        memory.telling = memory.raw >= data_lanes * TELLING_BYTES_PER_LANE;
-        memory.warning = memory.telling.then(|| memory.warn(map.code)).flatten();
+        memory.telling = is_telling(memory.raw, data_lanes);
+        let Self { raw, records, index, telling, .. } = memory;
+        let data = MemoryUse { raw, records, index, ..MemoryUse::default() };
+        let skew = || telling.then(|| memory.warn_of_skew(map.code)).flatten();
+        memory.warning = data.warning(map.code, data_lanes).or_else(skew);
         memory
     }
 
-    fn warn(&self, code: Code) -> Option<String> {
+    /// A parity is as long as its longest data lane, so uneven lanes cost more than their share.
+    fn warn_of_skew(&self, code: Code) -> Option<String> {
+        let data = (self.records + self.index + self.holes) as f64;
+        let excess = self.parity as f64 / (data * f64::from(code.m) / f64::from(code.k));
+        let ratio = (data + self.parity as f64) / self.raw as f64;
+        (ratio >= PROMISED_RATIO && excess > UNEVEN).then(|| {
+            format!(
+                "A few slots hold much of the data, so parity takes {excess:.1}x its share and the \
+                 whole {ratio:.2}x, over the {PROMISED_RATIO}x promised: use more hash tags, with \
+                 less under each."
+            )
+        })
+    }
+}
+
+impl MemoryUse {
+    /// Says so, with the remedy, if the data in this many lanes cannot stay under 1.7x at `code`.
+    pub fn warning(&self, code: Code, data_lanes: u64) -> Option<String> {
         let stored = HEADROOM * (self.records as f64 + self.index as f64) / self.raw as f64;
         let least = |code: Code| stored * code.width() as f64 / f64::from(code.k);
-        if least(code) < PROMISED_RATIO {
+        if !is_telling(self.raw, data_lanes) || least(code) < PROMISED_RATIO {
             return None;
         }
         let mut wider = (code.k..=Code::MAX_K).map(|k| Code { k, ..code });
@@ -252,4 +274,8 @@ impl Memory {
             least(code)
         ))
     }
+}
+
+fn is_telling(raw: u64, data_lanes: u64) -> bool {
+    raw >= data_lanes.max(1) * TELLING_BYTES_PER_LANE
 }

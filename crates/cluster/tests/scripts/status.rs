@@ -61,3 +61,16 @@ fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() 
     assert_eq!(warning(1 << 30, 4), None);
     assert_eq!(warning(1 << 20, 300), None);
 }
+
+#[test]
+fn data_under_a_few_hash_tags_gets_a_warning_too() {
+    let warning = |parity| {
+        let mut rig = Rig::of(8);
+        rig.nodes[0].vitals.memory =
+            MemoryUse { raw: 1 << 30, records: 1 << 30, parity, ..MemoryUse::default() };
+        rig.run(BEAT);
+        rig.status().memory.warning
+    };
+    assert!(warning(2 << 30).is_some_and(|it| it.contains("hash tags")));
+    assert_eq!(warning(1 << 29), None);
+}

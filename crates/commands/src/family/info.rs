@@ -15,7 +15,7 @@ use crate::word::Word;
 
 pub const COMMANDS: &[Command] = &[node("info", -1, &[], info, "Describes the node.")
     .tips(&["request_policy:all_shards", "response_policy:special"])
-    .differs("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers.")];
+    .differs("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
 
 type Fill = fn(&mut Report, &Context, &Vitals);
 
@@ -76,7 +76,7 @@ fn clients(report: &mut Report, context: &Context, _: &Vitals) {
     report.field("blocked_clients", 0);
 }
 
-fn memory(report: &mut Report, context: &Context, Vitals { memory, .. }: &Vitals) {
+fn memory(report: &mut Report, context: &Context, Vitals { memory, lane_bytes, .. }: &Vitals) {
     let used = memory.records + memory.index + memory.holes + memory.parity + memory.buffers;
     report.field("used_memory", used);
     report.field("used_memory_human", format_args!("{:.2}M", used as f64 / f64::from(1 << 20)));
@@ -97,6 +97,11 @@ fn memory(report: &mut Report, context: &Context, Vitals { memory, .. }: &Vitals
             "mem_rss_over_raw",
             format_args!("{:.3}", memory.resident as f64 / memory.raw as f64),
         );
+    }
+    let Some(code) = context.host.map().map(|map| map.code) else { return };
+    let data_lanes = lane_bytes.iter().filter(|(lane, _)| lane.place < code.k).count();
+    if let Some(warning) = memory.warning(code, data_lanes as u64) {
+        report.field("mem_warning", warning);
     }
 }
 
