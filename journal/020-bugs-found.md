@@ -44,3 +44,7 @@ Tests: `timelines_merge_though_one_has_halted_with_a_dead_owner` and `..._with_a
 **The slow scrub starved a slow rebuild** (simulator, 1 seed in 90,000). Owners answered parities' questions before they
 folded, and the scrub never stops asking. With a repair rate below what it asks for, a new parity or a move never got
 a page. Scrubs now get only what repair leaves over. Test: `the_slow_scrub_does_not_starve_a_slow_rebuild`.
+
+**A scrub passed over a flipped bit** (simulator). Every key of a stripe expired just as the scrub began, so the parity
+had no length and nothing to check. New keys came before it gave its pages back, flip and all. A scrub now covers the
+pages held. Test: `a_scrub_covers_the_pages_that_a_parity_has_yet_to_give_back`.

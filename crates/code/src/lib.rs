@@ -7,7 +7,7 @@ mod field;
 mod kernel;
 mod matrix;
 
-pub use kernel::mul_add;
+pub use kernel::{mul_add, prefetch};
 pub use matrix::{coefficient, recovery};
 
 /// The most data lanes in a stripe.

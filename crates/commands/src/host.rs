@@ -26,6 +26,10 @@ pub trait Host {
     /// over several offers, and its reply waits for them all.
     fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop>;
 
+    /// Makes this request's transactions see every write that has run here. Otherwise one that
+    /// changes nothing may be ordered before writes that are not yet saved.
+    fn insist_on_latest(&mut self) {}
+
     /// A number that stays the same for as long as only this node's transactions alter the lane's
     /// keys, or `None` if the lane is not here.
     fn tenure(&self, lane: LaneId) -> Option<u64>;

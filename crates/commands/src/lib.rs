@@ -11,6 +11,7 @@ mod family;
 mod fields;
 mod glob;
 mod host;
+mod lap;
 mod long_double;
 mod lua;
 mod random;

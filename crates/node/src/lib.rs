@@ -250,6 +250,7 @@ impl Node {
             seed: map.map_or(0, |map| map.seed),
             care: if settings.verify_reads { Care::Always } else { Care::OnceWriting },
             leased: self.control.is_leased(now.instant) && !settings.confirm_reads,
+            may_look_back: false,
         };
         let (lanes, peers, started) = (&mut self.lanes, &mut self.peers, self.started);
         let premises =

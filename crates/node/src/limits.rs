@@ -1,8 +1,9 @@
 //! How a node divides its memory, and the other bounds that follow from its settings.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use cluster::{Map, NodeId, Presence};
+use cluster::{Map, NodeId, Presence, Stripe};
 use stripe::Geometry;
 
 use crate::{Scale, Settings};
@@ -24,8 +25,23 @@ pub struct Limits {
     /// With more than this in all clients' buffers, those are not let grow. At twice this, the
     /// largest are closed.
     pub client_bytes: usize,
+    /// For how long after a write a read may show what was saved before it.
+    pub look_back: Duration,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
+}
+
+/// How far a node's lanes may grow by writes.
+#[derive(Clone, Copy)]
+pub struct Growth {
+    pub total_bytes: u64,
+    /// A lost lane must fit into what one other node keeps spare, beside others like it. So a
+    /// lane takes a quarter of that, or more only where lanes are so few that an even share is.
+    pub lane_bytes: u64,
+}
+
+impl Growth {
+    pub const UNBOUNDED: Self = Self { total_bytes: u64::MAX, lane_bytes: u64::MAX };
 }
 
 impl Limits {
@@ -34,12 +50,18 @@ impl Limits {
         let share = |most: u64| memory.map_or(most, |memory| most.min(memory / 32)) as usize;
         match settings.scale {
             Scale::Real => Self {
-                geometry: Geometry::REAL,
                 frame_bytes: 64 << 10,
+                geometry: Geometry {
+                    page_shift: std::env::var("X_SHIFT").map_or(10, |s| s.parse().unwrap()),
+                    ..Geometry::REAL
+                },
                 window_bytes: 128 << 10,
                 backlog_bytes: share(32 << 20),
                 reply_bytes: 256 << 10,
                 client_bytes: share(256 << 20),
+                look_back: Duration::from_millis(
+                    std::env::var("X_BACK").map_or(10, |s| s.parse().unwrap()),
+                ),
                 // An eighth for buffers: two shares for clients, and one each for deltas in links
                 // and in tails. The rest, less the program itself and the pages' checksums.
                 lane_bytes: memory.map(|all| (all / 8 * 7).saturating_sub(16 << 20) / 256 * 255),
@@ -51,16 +73,17 @@ impl Limits {
                 backlog_bytes: 8 << 10,
                 reply_bytes: 1 << 10,
                 client_bytes: 1 << 20,
+                look_back: Duration::from_millis(100),
                 lane_bytes: memory,
             },
         }
     }
 
-    /// How far the lanes may grow by writes. The rest is for the lanes of lost hosts, and a
+    /// What the lanes may not grow into is for the lanes of lost hosts, and a
     /// twentieth of slack, since those will not be dealt out evenly.
-    pub fn growth_bytes(&self, map: &Map, node: NodeId) -> u64 {
+    pub fn growth(&self, map: &Map, node: NodeId) -> Growth {
         let (Some(lane_bytes), Some(me)) = (self.lane_bytes, map.members.get(&node)) else {
-            return u64::MAX;
+            return Growth::UNBOUNDED;
         };
         let mut hosts = BTreeMap::<&str, u64>::new();
         for member in map.members.values() {
@@ -71,6 +94,11 @@ impl Limits {
         let mut sizes: Vec<u64> = hosts.into_values().collect();
         sizes.sort_unstable();
         let surviving: u64 = sizes.iter().rev().skip(SPARE_HOSTS).sum();
-        lane_bytes / 20 * 19 * surviving.max(1) / sizes.iter().sum::<u64>().max(1)
+        let total_bytes =
+            lane_bytes / 20 * 19 * surviving.max(1) / sizes.iter().sum::<u64>().max(1);
+        let spare_bytes = lane_bytes - total_bytes;
+        let held = map.stripes.iter().flat_map(Stripe::holders).filter(|(_, it)| it.node == node);
+        let ample_bytes = total_bytes / 4 * 5 / held.count().max(1) as u64;
+        Growth { total_bytes, lane_bytes: ample_bytes.clamp(spare_bytes / 4, spare_bytes) }
     }
 }

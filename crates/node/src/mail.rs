@@ -20,6 +20,8 @@ impl Node {
             outcome = self.read_frames(conn, &mut rest);
             input.len() - rest.len()
         });
+        // Now, while what the deltas prefetched is still at hand.
+        self.flush_lanes();
         match (outcome, self.peers.input(conn)) {
             (Ok(()), Some(place)) => *place = input,
             _ => self.peers.handle_close(conn, Ending::Broken, &mut self.actions),

@@ -28,6 +28,7 @@ named! {
         AnotherNodeAnswered = "another-node-answered",
         LetterAheadOfMap = "letter-ahead-of-map",
         DroppedAndRejoined = "dropped-and-rejoined",
+        LookedBack = "looked-back",
         NodeWoke = "node-woke",
         ReadConfirmed = "read-confirmed",
         ReadVouchedFor = "read-vouched-for",

@@ -44,18 +44,23 @@ pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
     })
 }
 
-/// A delta that may yet be undone.
-pub struct Unsaved {
-    pub extents: Box<[u8]>,
+/// Some unsaved deltas, which together are one delta.
+pub struct Unsaved<'a> {
+    pub extents: &'a [u8],
     pub length_before: u32,
 }
 
-/// A lane's deltas above its stable mark.
+/// A lane's deltas above its stable mark, end to end.
 #[derive(Default)]
 pub struct Tail {
     stable: Position,
-    deltas: VecDeque<Unsaved>,
-    bytes: usize,
+    bytes: Vec<u8>,
+    entries: VecDeque<Entry>,
+}
+
+struct Entry {
+    start: usize,
+    length_before: u32,
 }
 
 impl Tail {
@@ -68,42 +73,50 @@ impl Tail {
     }
 
     pub fn position(&self) -> Position {
-        Position(self.stable.0 + self.deltas.len() as u64)
+        Position(self.stable.0 + self.entries.len() as u64)
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn size_bytes(&self) -> usize {
+        self.entries.front().map_or(0, |first| self.bytes.len() - first.start)
     }
 
     pub fn push(&mut self, extents: &[u8], length_before: u32) {
-        self.bytes += extents.len();
-        self.deltas.push_back(Unsaved { extents: extents.into(), length_before });
+        self.entries.push_back(Entry { start: self.bytes.len(), length_before });
+        self.bytes.extend_from_slice(extents);
     }
 
-    /// Takes the latest delta, if it is above `cut`.
-    pub fn pop_above(&mut self, cut: Position) -> Option<Unsaved> {
-        let delta = (self.position() > cut).then(|| self.deltas.pop_back())??;
-        self.bytes -= delta.extents.len();
-        Some(delta)
+    /// The deltas above `position`, if there are any.
+    pub fn above(&self, position: Position) -> Option<Unsaved<'_>> {
+        let first = self.entries.get(self.count_up_to(position))?;
+        Some(Unsaved { extents: &self.bytes[first.start..], length_before: first.length_before })
     }
 
-    /// The deltas above `position`, earliest first.
-    pub fn above(&self, position: Position) -> impl Iterator<Item = &Unsaved> {
-        self.deltas.iter().skip(position.0.saturating_sub(self.stable.0) as usize)
+    /// Forgets the deltas above `cut`.
+    pub fn truncate(&mut self, cut: Position) {
+        if let Some(first) = self.entries.drain(self.count_up_to(cut)..).next() {
+            self.bytes.truncate(first.start);
+        }
     }
 
-    /// Forgets the deltas up to `stable`.
+    /// Forgets the deltas up to `stable`. The rest move down only once that costs less than they did.
     pub fn settle(&mut self, stable: Position) {
-        while self.stable < stable
-            && let Some(delta) = self.deltas.pop_front()
-        {
-            self.bytes -= delta.extents.len();
-            self.stable.0 += 1;
+        let count = self.count_up_to(stable);
+        self.entries.drain(..count);
+        self.stable.0 += count as u64;
+        let spent = self.bytes.len() - self.size_bytes();
+        if spent >= self.size_bytes() {
+            self.bytes.drain(..spent);
+            self.entries.iter_mut().for_each(|entry| entry.start -= spent);
         }
     }
 
     /// Gives back what a burst left behind.
     pub fn tidy(&mut self) {
-        self.deltas.shrink_to(16);
+        self.bytes.shrink_to(2 * self.bytes.len());
+        self.entries.shrink_to(16);
+    }
+
+    fn count_up_to(&self, position: Position) -> usize {
+        (position.0.saturating_sub(self.stable.0) as usize).min(self.entries.len())
     }
 }

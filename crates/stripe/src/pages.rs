@@ -90,6 +90,14 @@ impl Pages {
         code::mul_add(&mut plane.bytes_mut()[start..end], factor, extent.bytes);
     }
 
+    /// Starts fetching what an extent will be added to.
+    #[inline]
+    pub fn prefetch(&self, extent: Extent<'_>) {
+        let plane = if extent.plane == Plane::Bytes { &self.bytes } else { &self.sums };
+        let start = extent.offset as usize;
+        code::prefetch(plane.bytes().get(start..start + extent.bytes.len()).unwrap_or_default());
+    }
+
     /// Does a delta to a data lane, or undoes it.
     pub fn toggle(&mut self, delta: &[u8]) {
         delta::extents(delta).for_each(|extent| self.add(1, extent));
@@ -108,6 +116,7 @@ impl Pages {
 
     /// Whether an image of one page of the data lane at `place` matches its checksum.
     pub fn is_sound(&self, place: u8, image: Image<'_>) -> bool {
+        code::prefetch(image.sums);
         image.bytes.is_empty() || image.sums == self.checksum(place, image)
     }
 

@@ -17,6 +17,7 @@ pub trait Port {
     /// Whether `to` seems to be listening. Only a hint.
     fn reaches(&self, to: Seat) -> bool;
 
-    /// Sets aside up to `bytes` more of the node's memory, and tells how much it could.
-    fn reserve(&mut self, bytes: u32) -> u32;
+    /// Sets memory aside for a lane that has room for `held` bytes to grow to `wanted`. Tells the
+    /// length that it then has room for, which lies between the two.
+    fn reserve(&mut self, held: u32, wanted: u32) -> u32;
 }

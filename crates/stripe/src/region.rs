@@ -5,6 +5,9 @@ use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 /// Anything this small is not worth a mapping of its own.
 const HEAP_BYTES: usize = 1 << 20;
 
+/// Mappings of a round size would put every lane's hot first page in the same few sets of the TLB.
+const STAGGER_BYTES: usize = 17 << 12;
+
 /// A range of bytes with a fixed capacity.
 pub enum Region {
     /// Address space for the whole capacity. Only what has been written is resident, and all
@@ -21,11 +24,15 @@ impl Region {
         if bytes <= HEAP_BYTES {
             return Self::Heap(Vec::new());
         }
-        let map = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
+        let map = MmapOptions::new().len(bytes + STAGGER_BYTES).no_reserve_swap().map_anon();
         let map = map.expect("address space for a lane: lift `ulimit -v` and strict overcommit");
         // A huge page at the end of each of many small lanes would outweigh the lanes.
         #[cfg(target_os = "linux")]
-        let _ = map.advise(memmap2::Advice::NoHugePage);
+        let _ = map.advise(if std::env::var("X_HUGE").is_ok() {
+            memmap2::Advice::HugePage
+        } else {
+            memmap2::Advice::NoHugePage
+        });
         Self::Mapped { map, length: 0 }
     }
 

@@ -9,6 +9,10 @@ mod x86;
 
 use std::sync::LazyLock;
 
+/// Runs shorter than this are done a byte at a time. A vector would reach into the next cache line,
+/// and wait for it even under a mask.
+const TINY_BYTES: usize = 16;
+
 /// A way to do [`mul_add`] on slices of equal length.
 struct Kernel {
     is_supported: fn() -> bool,
@@ -38,10 +42,22 @@ pub fn mul_add(target: &mut [u8], factor: u8, source: &[u8]) {
         LazyLock::new(|| supported().next().expect("the scalar kernel runs anywhere"));
 
     assert_eq!(target.len(), source.len());
-    if factor != 0 {
+    if target.len() < TINY_BYTES {
+        scalar::mul_add(target, factor, source);
+    } else if factor != 0 {
         // SAFETY: the processor supports this kernel.
         unsafe { (BEST.mul_add)(target, factor, source) }
     }
+}
+
+/// Starts fetching the first kilobyte that [`mul_add`] would touch of `target`. The processor's own
+/// prefetcher takes up the rest.
+#[inline]
+pub fn prefetch(target: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    x86::prefetch(target);
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = target;
 }
 
 #[cfg(test)]

@@ -7,14 +7,19 @@ use resp::{Args, OwnedArgs};
 
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, fail};
+use crate::lap::Lap;
 use crate::session::Queue;
 use crate::table::Flag::{Fast, NoMulti, Unqueued};
 use crate::table::{self, Command, KeyWords, NodeFn, Run, node, same_slot};
 use crate::txn::{Txn, check_handled};
 use crate::{MAX_REQUEST_BYTES, slot_of};
 
+/// Half a second of silence gets a node evicted.
+const MAX_TIME_US: u64 = 200_000;
+const OUT_OF_TIME: &str = "ERR the transaction ran for over 200 ms, and was rolled back";
+
 pub const COMMANDS: &[Command] = &[
-    node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").differs("The queue may take 16 MiB."),
+    node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").differs("The queue may take 16 MiB, and 200 ms to run."),
     node("exec", 1, &[Unqueued], exec, "Runs the queue, all or nothing.").differs(
         "Watched keys must be in the transaction's slot too. `CROSSSLOT` outranks a broken watch. A watch also breaks when its lane moves.",
     ),
@@ -59,6 +64,8 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
     if session.watches.len() + keys.len() > MAX_WATCHES {
         return fail(format!("ERR a connection may watch at most {MAX_WATCHES} keys"));
     }
+    // A write that has run is not one that the watch will notice, so later reads must show it.
+    context.host.insist_on_latest();
     let mut existed = Vec::new();
     context.transact(slot, |txn| {
         existed = keys.iter().map(|key| txn.keys.exists(key)).collect::<Outcome<_>>()?;
@@ -145,14 +152,14 @@ fn run_queue(context: &mut Context, queue: &Queue) -> Outcome {
         slot = same_slot(slot, Some(slot_of(key)))?;
     }
     let expected = expected_keys(context, slot)?;
-    let mut gaps = Vec::new();
+    let (mut gaps, stopwatch_us) = (Vec::new(), context.shared.settings.stopwatch_us);
     context.transact(slot, |txn| {
         gaps.clear();
         if !still_there(txn, expected.as_deref())? {
             txn.reply.null_array();
             return Ok(());
         }
-        run_data_commands(txn, queue, &mut gaps)
+        run_data_commands(txn, queue, &mut gaps, Lap::start(stopwatch_us))
     })?;
     fill_gaps(context, &gaps);
     Ok(())
@@ -183,7 +190,12 @@ fn still_there(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bool> {
     Ok(expected.is_some())
 }
 
-fn run_data_commands<'q>(txn: &mut Txn, queue: &'q Queue, gaps: &mut Vec<Gap<'q>>) -> Outcome {
+fn run_data_commands<'q>(
+    txn: &mut Txn,
+    queue: &'q Queue,
+    gaps: &mut Vec<Gap<'q>>,
+    mut lap: Lap,
+) -> Outcome {
     let first = txn.reply.mark();
     txn.reply.array(queue.commands.len());
     for (command, args) in &queue.commands {
@@ -199,6 +211,9 @@ fn run_data_commands<'q>(txn: &mut Txn, queue: &'q Queue, gaps: &mut Vec<Gap<'q>
             },
         }
         check_handled(txn.reply.mark() - first)?;
+        if lap.taken_us() > MAX_TIME_US {
+            return Err(Failure::Excess(OUT_OF_TIME));
+        }
     }
     Ok(())
 }

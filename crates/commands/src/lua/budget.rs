@@ -6,6 +6,7 @@
 use std::cell::Cell;
 
 use crate::failure::Failure;
+use crate::lap::Lap;
 
 pub const MAX_MEMORY_BYTES: usize = 32 << 20;
 const MAX_STEPS: usize = 5_000_000;
@@ -21,26 +22,21 @@ pub struct Budget {
     doom: Cell<Option<Failure>>,
     doomed: Cell<bool>,
     lap: Cell<Lap>,
-    stopwatch_us: fn() -> u64,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Lap {
-    started_us: u64,
-    latest_us: u64,
-    /// Not held against the script, since the whole process may have been paused.
-    longest_gap_us: u64,
 }
 
 impl Budget {
     pub fn new(stopwatch_us: fn() -> u64) -> Self {
-        let (doom, doomed, lap) = Default::default();
-        Self { steps_left: Cell::new(MAX_STEPS), doom, doomed, lap, stopwatch_us }
+        let (doom, doomed) = Default::default();
+        Self {
+            steps_left: Cell::new(MAX_STEPS),
+            doom,
+            doomed,
+            lap: Lap::start(stopwatch_us).into(),
+        }
     }
 
     pub fn begin(&self) {
-        let now_us = (self.stopwatch_us)();
-        self.lap.set(Lap { started_us: now_us, latest_us: now_us, longest_gap_us: 0 });
+        self.lap.update(Lap::restart);
         self.steps_left.set(MAX_STEPS);
         self.doomed.set(false);
     }
@@ -65,11 +61,10 @@ impl Budget {
     }
 
     pub fn check_time(&self) -> mlua::Result<()> {
-        let (mut lap, now_us) = (self.lap.get(), (self.stopwatch_us)());
-        lap.longest_gap_us = lap.longest_gap_us.max(now_us.saturating_sub(lap.latest_us));
-        lap.latest_us = now_us;
+        let mut lap = self.lap.get();
+        let taken_us = lap.taken_us();
         self.lap.set(lap);
-        if now_us > lap.started_us + lap.longest_gap_us + MAX_TIME_US {
+        if taken_us > MAX_TIME_US {
             return Err(self.stop(Failure::Excess(OUT_OF_TIME)));
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! One client's connection: its requests run in order, even when one has to wait.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use cluster::{Instant, LaneId};
@@ -9,6 +10,7 @@ use probes::{Rare, reach};
 use super::host::{Attempt, Premises};
 use super::replies::Replies;
 use super::{Counter, Wait};
+use crate::ConnId;
 use crate::buffer::Buffer;
 
 /// How long a request waits to run. The least patient stock client gives up at two seconds.
@@ -35,6 +37,8 @@ pub struct Caller {
     pub counted_bytes: usize,
     /// Whether it is being read from.
     pub is_read: bool,
+    /// Whether it is in line to be looked at again.
+    pub is_woken: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +49,8 @@ enum State {
     Waiting { since: Instant, wait: Wait },
     /// Too many replies have yet to go.
     Choked,
+    /// The clients have had their share of this turn.
+    Yielded,
     /// No more requests will run.
     Closing,
 }
@@ -61,11 +67,19 @@ impl Caller {
             watched: Vec::new(),
             counted_bytes: 0,
             is_read: true,
+            is_woken: false,
         }
     }
 
     pub fn client(&self) -> ClientId {
         self.client
+    }
+
+    #[inline]
+    pub fn wake(&mut self, conn: ConnId, woken: &mut VecDeque<ConnId>) {
+        if !std::mem::replace(&mut self.is_woken, true) {
+            woken.push_back(conn);
+        }
     }
 
     /// Says why, and runs nothing.
@@ -84,14 +98,16 @@ impl Caller {
     ) {
         match self.state {
             State::Idle => self.run(bytes, counter, premises),
-            State::Waiting { .. } | State::Choked => self.input.end().extend(bytes),
+            State::Waiting { .. } | State::Choked | State::Yielded => {
+                self.input.end().extend(bytes)
+            }
             State::Closing => {}
         }
     }
 
     /// Tries the requests that had to wait.
     pub fn resume(&mut self, counter: &mut Counter, premises: &mut Premises<'_>) {
-        if matches!(self.state, State::Waiting { .. } | State::Choked) {
+        if matches!(self.state, State::Waiting { .. } | State::Choked | State::Yielded) {
             self.run(&[], counter, premises);
         }
     }
@@ -107,6 +123,10 @@ impl Caller {
         self.state == State::Choked
     }
 
+    pub fn has_yielded(&self) -> bool {
+        self.state == State::Yielded
+    }
+
     /// Whether all that will be said has been sent.
     pub fn is_done(&self) -> bool {
         let ended = self.state == State::Closing || self.has_finished && self.state == State::Idle;
@@ -120,7 +140,9 @@ impl Caller {
             State::Choked if !self.replies.output().is_empty() => {
                 self.input.len() < UNREAD_INPUT_BYTES
             }
-            State::Waiting { .. } | State::Choked => self.input.len() < WAITING_INPUT_BYTES,
+            State::Waiting { .. } | State::Choked | State::Yielded => {
+                self.input.len() < WAITING_INPUT_BYTES
+            }
         }
     }
 
@@ -165,6 +187,10 @@ impl Caller {
             self.state = State::Choked;
             return None;
         }
+        if self.wait().is_none() && counter.is_out_of_time() {
+            self.state = State::Yielded;
+            return None;
+        }
         if now - since >= PATIENCE {
             reach(Rare::RequestOverdue);
             self.overdue_bytes = input.len();
@@ -176,6 +202,7 @@ impl Caller {
             conditions: &mut counter.conditions,
             is_overdue: self.overdue_bytes > 0,
             dazed_until: counter.dazed_until,
+            may_look_back: self.replies.held_count() == 0,
             wait: None,
             ran: false,
         };

@@ -43,6 +43,8 @@ pub struct Attempt<'a, 'p> {
     pub is_overdue: bool,
     /// Until when requests wait for news, because this node has just woken.
     pub dazed_until: Instant,
+    /// Whether it may be ordered before unsaved writes. Not if one of those could be its own.
+    pub may_look_back: bool,
     /// What it waits for, if it does.
     pub wait: Option<Wait>,
     /// Whether it ran a transaction.
@@ -67,8 +69,8 @@ impl Attempt<'_, '_> {
             Denial::Full => return Stop::Refused(FULL),
             Denial::Unprotected => return Stop::Refused(UNPROTECTED),
             Denial::Pending if is_stranded() => return Stop::Refused(LOST),
-            Denial::Pending => None,
-            Denial::Congested => self.premises.lanes.outwaits_until(lane, now),
+            Denial::Pending | Denial::Congested => None,
+            Denial::TooSoon(until) => Some(until),
             Denial::Backlogged => Some(now + BACKOFF),
         };
         self.hold(Wait { lane, until }, Stop::Refused(TOO_SLOW))
@@ -98,7 +100,12 @@ impl Host for Attempt<'_, '_> {
         if terms.now < self.dazed_until && !self.is_overdue {
             return Err(self.hold(Wait { lane, until: Some(self.dazed_until) }, Stop::Wait));
         }
-        match lanes.transact(lane, *terms, peers, work) {
+        match lanes.transact(
+            lane,
+            Terms { may_look_back: self.may_look_back, ..*terms },
+            peers,
+            work,
+        ) {
             Ok(condition) => {
                 self.ran = true;
                 self.conditions.extend(condition);
@@ -110,6 +117,10 @@ impl Host for Attempt<'_, '_> {
                 Err(stop)
             }
         }
+    }
+
+    fn insist_on_latest(&mut self) {
+        self.may_look_back = false;
     }
 
     fn tenure(&self, lane: LaneId) -> Option<u64> {

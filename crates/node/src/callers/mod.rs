@@ -4,6 +4,7 @@ mod caller;
 mod host;
 mod replies;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use cluster::{Instant, LaneId, Latencies};
@@ -19,16 +20,21 @@ use crate::{Action, ConnId, Ending, Settings};
 
 /// How long a node that has woken waits for a lease or a map, rather than act on old news.
 const DAZE: Duration = Duration::from_millis(200);
+/// How long new requests may run in one turn, and again those that were waiting. However slow they
+/// are, acknowledgements and beats go out on time.
+const SLICE_US: u64 = 4_000;
 const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";
 
+static GATHER: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("X_NOGATHER").is_err());
 pub struct Callers {
     table: FxHashMap<ConnId, Caller>,
     counter: Counter,
     max_clients: usize,
     /// Who to wake when something happens in a lane.
     watchers: FxHashMap<LaneId, Vec<ConnId>>,
-    /// Who to look at again in this turn, perhaps with repeats.
-    woken: Vec<ConnId>,
+    /// Who to look at again, in order.
+    woken: VecDeque<ConnId>,
     /// When to wake all who wait.
     alarm: Option<Instant>,
 }
@@ -40,6 +46,9 @@ pub struct Counter {
     tally: Tally,
     conditions: Vec<Condition>,
     dazed_until: Instant,
+    stopwatch_us: fn() -> u64,
+    /// When the present slice ends, by the stopwatch.
+    slice_ends_us: Option<u64>,
 }
 
 /// What a request waits for: news of a lane, or else a time.
@@ -74,6 +83,13 @@ impl Tally {
 }
 
 impl Counter {
+    /// The first request of a slice always runs.
+    #[inline]
+    fn is_out_of_time(&mut self) -> bool {
+        let now_us = (self.stopwatch_us)();
+        now_us > *self.slice_ends_us.get_or_insert(now_us + SLICE_US)
+    }
+
     fn memory_is_short(&self) -> bool {
         self.tally.buffer_bytes > self.limits.client_bytes
     }
@@ -93,13 +109,15 @@ impl Callers {
             tally: Tally::default(),
             conditions: Vec::new(),
             dazed_until: Instant(0),
+            stopwatch_us: settings.commands.stopwatch_us,
+            slice_ends_us: None,
         };
         Self {
             table: FxHashMap::default(),
             counter,
             max_clients: settings.max_clients,
             watchers: FxHashMap::default(),
-            woken: Vec::new(),
+            woken: VecDeque::new(),
             alarm: None,
         }
     }
@@ -112,7 +130,7 @@ impl Callers {
         let mut caller = Caller::new(self.counter.clients.open(address, premises.unix_us));
         if self.table.len() >= self.max_clients {
             caller.turn_away(TOO_MANY, premises.terms.now);
-            self.woken.push(conn);
+            caller.wake(conn, &mut self.woken);
         }
         self.table.insert(conn, caller);
         self.counter.tally.clients = self.table.len();
@@ -135,7 +153,7 @@ impl Callers {
         match self.table.get_mut(&conn) {
             Some(caller) if ending == Ending::Finished => {
                 caller.has_finished = true;
-                self.woken.push(conn);
+                caller.wake(conn, &mut self.woken);
             }
             _ => self.close(conn, actions),
         }
@@ -151,7 +169,7 @@ impl Callers {
         let Some(caller) = self.table.get_mut(&conn) else { return };
         caller.replies.handle_written(bytes);
         if caller.is_choked() || caller.is_done() || self.counter.memory_is_short() {
-            self.woken.push(conn);
+            caller.wake(conn, &mut self.woken);
         }
     }
 
@@ -177,13 +195,17 @@ impl Callers {
         for conn in self.watchers.get_mut(&lane).into_iter().flat_map(|conns| conns.drain(..)) {
             if let Some(caller) = self.table.get_mut(&conn) {
                 caller.watched.retain(|&watched| watched != lane);
-                self.woken.push(conn);
+                caller.wake(conn, &mut self.woken);
             }
         }
     }
 
     pub fn wake_all(&mut self) {
-        self.woken.extend(self.watchers.values().flatten());
+        for &conn in self.watchers.values().flatten() {
+            if let Some(caller) = self.table.get_mut(&conn) {
+                caller.wake(conn, &mut self.woken);
+            }
+        }
     }
 
     /// Goes on with the connections that have been woken.
@@ -191,15 +213,19 @@ impl Callers {
         if self.alarm.take_if(|alarm| *alarm <= premises.terms.now).is_some() {
             self.wake_all();
         }
-        let mut woken = std::mem::take(&mut self.woken);
-        for conn in woken.drain(..) {
+        self.counter.slice_ends_us = None;
+        for _ in 0..self.woken.len() {
+            let Some(conn) = self.woken.pop_front() else { break };
             let Some(caller) = self.table.get_mut(&conn) else { continue };
+            caller.is_woken = false;
             caller.replies.release(premises.lanes, premises.terms.now, &mut self.counter.tally);
             caller.resume(&mut self.counter, premises);
             self.review(conn, premises, actions);
+            if self.counter.is_out_of_time() {
+                break;
+            }
         }
-        woken.append(&mut self.woken);
-        self.woken = woken;
+        self.counter.slice_ends_us = None;
     }
 
     /// Counts this turn's prompt reads as having taken all of it.
@@ -216,10 +242,13 @@ impl Callers {
     /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
     pub fn tidy(&mut self, actions: &mut Actions) {
         self.watchers.retain(|_, conns| !conns.is_empty());
+        self.table.shrink_to(2 * self.table.len());
         for (&conn, caller) in &mut self.table {
             caller.tidy();
             caller.counted_bytes = caller.buffer_bytes();
-            self.woken.extend((!caller.is_read).then_some(conn));
+            if !caller.is_read {
+                caller.wake(conn, &mut self.woken);
+            }
         }
         self.counter.tally.buffer_bytes =
             self.table.values().map(|caller| caller.counted_bytes).sum();
@@ -249,17 +278,26 @@ impl Callers {
         if caller.is_done() {
             return self.close(conn, actions);
         }
-        if !caller.replies.output().is_empty() {
-            actions.push(Action::Write(conn));
+        if caller.has_yielded() {
+            caller.wake(conn, &mut self.woken);
         }
         let wait = caller.wait();
+        let mut alarm = wait.and_then(|wait| wait.until);
+        if !caller.replies.output().is_empty() {
+            let is_ahead =
+                |&until: &Instant| premises.terms.now < until && !caller.is_choked() && *GATHER;
+            match caller.replies.gathers_until().filter(is_ahead) {
+                Some(until) => alarm = alarm.into_iter().chain([until]).min(),
+                None => actions.push(Action::Write(conn)),
+            }
+        }
         for lane in held_on.into_iter().chain(wait.map(|wait| wait.lane)) {
             if !caller.watched.contains(&lane) {
                 caller.watched.push(lane);
                 self.watchers.entry(lane).or_default().push(conn);
             }
         }
-        self.alarm = self.alarm.into_iter().chain(wait.and_then(|wait| wait.until)).min();
+        self.alarm = self.alarm.into_iter().chain(alarm).min();
 
         if self.counter.memory_is_short() {
             caller.tidy();

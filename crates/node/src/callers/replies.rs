@@ -14,6 +14,9 @@ use crate::lanes::{Condition, Lanes, Verdict};
 /// How long a reply waits for the parities.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long replies wait for the rest of their pipeline.
+const GATHERING: Duration = Duration::from_millis(5);
+
 /// Unlike every other error, this one does not mean that nothing happened.
 const UNCERTAIN: &[u8] =
     b"-UNCERTAIN a node failed while this write was being saved: it may or may not take effect\r\n";
@@ -24,6 +27,8 @@ pub struct Replies {
     bytes: Buffer,
     /// How many of the bytes may be sent.
     released: usize,
+    /// When the request came whose reply is the first of those.
+    released_since: Instant,
     holds: VecDeque<Hold>,
     /// The conditions of the holds, in order, and then those of the request under way.
     conditions: VecDeque<Condition>,
@@ -76,7 +81,7 @@ impl Replies {
                 self.holds.push_back(Hold { length, following_bytes: 0, conditions, since });
             }
             Some(last) => last.following_bytes += length,
-            None => self.released += length,
+            None => self.let_go(length, since),
         }
         conditions > 0
     }
@@ -102,11 +107,20 @@ impl Replies {
                     hold.length
                 }
             };
-            self.released += length + hold.following_bytes;
-            self.conditions.drain(..hold.conditions);
+            let Hold { following_bytes, conditions, since, .. } = *hold;
+            self.let_go(length + following_bytes, since);
+            self.conditions.drain(..conditions);
             self.holds.pop_front();
         }
         None
+    }
+
+    /// Until when the released replies had better wait for the next, which came in with them and
+    /// will soon be saved: one write for a pipeline costs both ends less than several.
+    #[inline]
+    pub fn gathers_until(&self) -> Option<Instant> {
+        let next = self.holds.front().filter(|next| next.since <= self.released_since)?;
+        Some(next.since + GATHERING)
     }
 
     #[inline]
@@ -118,6 +132,14 @@ impl Replies {
     pub fn handle_written(&mut self, bytes: usize) {
         self.released -= bytes;
         self.bytes.consume(bytes);
+    }
+
+    #[inline]
+    fn let_go(&mut self, bytes: usize, since: Instant) {
+        if self.released == 0 {
+            self.released_since = since;
+        }
+        self.released += bytes;
     }
 
     pub fn tidy(&mut self) {

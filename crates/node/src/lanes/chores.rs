@@ -63,7 +63,7 @@ impl Lanes {
         let Some(data) = self.data_mut(id) else { return false };
         let (mut chores, before) = (data.chores.clone(), data.owner.position());
         let mut backlog = Backlog::Clear;
-        let outcome = self.transact(id, terms, peers, |keys| {
+        let outcome = self.transact(id, terms, peers, &mut |keys| {
             backlog = keys.tend(&mut chores)?;
             Ok(())
         });

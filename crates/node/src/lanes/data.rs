@@ -1,11 +1,19 @@
 //! A data lane with keys in it: when it may be written, and what its answers wait for.
 
-use cluster::{Instant, LEASE, LEASE_MARGIN};
-use keyspace::{Chores, Halt, Keyspace, Memory, Touch, Usage};
-use probes::{Rare, Rule, keeps, reach};
-use stripe::{Care, Draft, Obstacle, Owner, Port, Ticket, Transaction};
+use std::time::Duration;
 
+use cluster::{Instant, LEASE, LEASE_MARGIN};
+use commands::Work;
+use keyspace::{Chores, Touch, Usage};
+use probes::{Rare, Rule, keeps, reach};
+use stripe::{Care, Draft, Owner, Port, Ticket};
+
+use super::memory::LaneMemory;
+use super::port::LanePort;
 use super::unsaved::UnsavedKeys;
+
+/// Looking back undoes and redoes all that is unsaved. Beyond this much, waiting is cheaper.
+const LOOK_BACK_BYTES: usize = 32 << 10;
 
 /// What the map allows a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +34,9 @@ pub enum Denial {
     NotServing,
     /// Pages or room are on their way.
     Pending,
-    /// It is a write, and those must wait for the lane's followers or for a lease to end.
+    /// An earlier owner may be answering reads until then.
+    TooSoon(Instant),
+    /// It is a write, and those must wait for the lane's followers.
     Congested,
     /// It is a write, and the node's links are full.
     Backlogged,
@@ -52,6 +62,8 @@ pub struct Terms {
     pub care: Care,
     /// Whether a read needs no confirming.
     pub leased: bool,
+    /// Whether a read may show what is saved, rather than wait for a later write to be.
+    pub may_look_back: bool,
 }
 
 /// Working space for transactions, shared by all lanes.
@@ -74,12 +86,16 @@ pub struct DataLane {
     pub since: Instant,
     /// When every earlier owner's lease will have run out.
     leases_end: Instant,
+    /// For how long after a write a read may look back past it.
+    look_back: Duration,
+    /// When no earlier owner can be looking back any more. Known once the lane serves.
+    reads_from: Option<Instant>,
     access: Access,
     unsaved: UnsavedKeys,
 }
 
 impl DataLane {
-    pub fn new(owner: Owner, tenure: u64, now: Instant) -> Self {
+    pub fn new(owner: Owner, tenure: u64, look_back: Duration, now: Instant) -> Self {
         Self {
             owner,
             tenure,
@@ -88,17 +104,15 @@ impl DataLane {
             usage: Usage::default(),
             since: now,
             leases_end: now + LEASE + LEASE_MARGIN,
+            look_back,
+            reads_from: None,
             access: Access::Open,
             unsaved: UnsavedKeys::default(),
         }
     }
 
     /// An earlier owner may answer reads until its lease ends, and would miss a write made before
-    /// then. Tells when that is, unless it is past. [outwait-lease]
-    pub fn outwaits_until(&self, now: Instant) -> Option<Instant> {
-        (!self.leases_are_over(now) && keeps(Rule::OutwaitLease)).then_some(self.leases_end)
-    }
-
+    /// then. [outwait-lease]
     pub fn leases_are_over(&self, now: Instant) -> bool {
         self.leases_end <= now || self.owner.was_handed_over()
     }
@@ -107,9 +121,9 @@ impl DataLane {
         matches!(self.access, Access::Halting | Access::Halted)
     }
 
-    /// Whether it is halted and still ours, with every unsaved write retracted.
-    pub fn shows_only_saved(&self) -> bool {
-        self.access == Access::Halted && self.owner.is_serving()
+    /// Whether it is still ours, and all that an answer saw is saved.
+    pub fn shows_saved(&self, ticket: Ticket) -> bool {
+        self.owner.is_serving() && ticket.position <= self.owner.stable()
     }
 
     /// Takes what the map now allows, and tells whether answers that are waiting must fail: they
@@ -129,7 +143,7 @@ impl DataLane {
             self.access == Access::Halting && self.owner.is_serving() && self.owner.retract(port);
         if done {
             self.access = Access::Halted;
-            self.unsaved.record(&[Touch::ChangedAll], self.owner.position());
+            self.unsaved.record_all(self.owner.position());
         }
         done
     }
@@ -142,46 +156,90 @@ impl DataLane {
         self.unsaved.tidy();
     }
 
+    /// An earlier owner may look back past a write that the cut has kept, but only just after it
+    /// was sent, which was before the cut. Tells when that is over. [outwait-look-back]
+    pub fn reads_from(&mut self, now: Instant) -> Option<Instant> {
+        if self.reads_from.is_none() && self.owner.is_serving() {
+            let waits = !self.leases_are_over(now);
+            self.reads_from = Some(if waits { now + self.look_back * 6 / 5 } else { now });
+        }
+        self.reads_from
+    }
+
     /// Runs `work` on the lane's keys, all or nothing.
     #[inline]
     pub fn transact(
         &mut self,
         terms: Terms,
-        backlogged: bool,
         desk: &mut Desk,
-        port: &mut dyn Port,
-        work: impl FnOnce(&mut Keyspace<'_>) -> Result<(), Halt>,
+        port: &mut LanePort<'_>,
+        work: Work<'_>,
     ) -> Result<Outcome, Denial> {
-        if !self.owner.is_serving() {
-            return Err(Denial::NotServing);
+        match self.reads_from(terms.now).filter(|_| self.owner.is_serving()) {
+            None => return Err(Denial::NotServing),
+            Some(from) if terms.now < from => return Err(Denial::TooSoon(from)),
+            Some(_) => {}
         }
-        let outwaits = self.outwaits_until(terms.now).is_some();
-        desk.touches.clear();
-        let transaction = self.owner.begin(terms.care, &mut desk.draft, port);
-        let mut memory = LaneMemory { transaction, touches: &mut desk.touches };
-        match work(&mut Keyspace::new(&mut memory, terms.seed, terms.unix_ms)) {
-            Ok(()) => {}
-            Err(Halt::Absent) => return Err(Denial::Pending),
-            Err(Halt::Full) => return Err(Denial::Full),
+        let position = self.owner.position();
+        let outcome = self.run(terms, desk, port, work)?;
+        let waits_for_others =
+            (self.owner.stable().0 + 1..=position.0).contains(&outcome.ticket.position.0);
+        if !waits_for_others || !self.may_look_back(terms, desk) {
+            return Ok(outcome);
         }
+        let mut memory = LaneMemory::begin(&mut self.owner, terms, desk, port);
+        memory.transaction.look_back();
+        if memory.run(terms, work).is_ok() && !memory.transaction.has_changes() {
+            reach(Rare::LookedBack);
+            return Ok(Outcome { ticket: Ticket::default(), wrote: false });
+        }
+        drop(memory);
+        self.run(terms, desk, port, work)
+    }
+
+    /// Whether the transaction that has just run was a read that could be ordered before the
+    /// unsaved writes instead. Nobody has been told of those, so it may be, as long as no later
+    /// owner is showing them.
+    fn may_look_back(&self, terms: Terms, desk: &Desk) -> bool {
+        let is_fresh = |since| terms.now - since < self.look_back;
+        terms.may_look_back
+            && terms.leased
+            && desk.touches.iter().all(|touch| matches!(touch, Touch::Read(_)))
+            && self.owner.is_whole()
+            && self.owner.unsaved_bytes() <= LOOK_BACK_BYTES
+            && self.unsaved.unsaved_since(self.owner.stable()).is_some_and(is_fresh)
+    }
+
+    #[inline]
+    fn run(
+        &mut self,
+        terms: Terms,
+        desk: &mut Desk,
+        port: &mut LanePort<'_>,
+        work: Work<'_>,
+    ) -> Result<Outcome, Denial> {
+        let outwaits = !self.leases_are_over(terms.now) && keeps(Rule::OutwaitLease);
+        let backlogged = port.peers.is_backlogged();
+        let mut memory = LaneMemory::begin(&mut self.owner, terms, desk, port);
+        memory.run(terms, work)?;
         if !memory.transaction.has_changes() {
             drop(memory);
             let ticket = self.read_ticket(&desk.touches, terms.leased);
             return Ok(Outcome { ticket, wrote: false });
         }
+
         let LaneMemory { transaction, touches } = memory;
-        let wrote =
-            touches.iter().any(|touch| matches!(touch, Touch::Changed(_) | Touch::ChangedAll));
+        let wrote = touches.iter().any(|it| matches!(it, Touch::Changed(_) | Touch::ChangedAll));
         match self.access {
             Access::Halting | Access::Halted => return Err(Denial::Unprotected),
             Access::ReadOnly if wrote => return Err(Denial::Unprotected),
-            _ if outwaits || transaction.is_congested() => return Err(Denial::Congested),
+            _ if outwaits => return Err(Denial::TooSoon(self.leases_end)),
+            _ if transaction.is_congested() => return Err(Denial::Congested),
             _ if backlogged => return Err(Denial::Backlogged),
-
             Access::Open | Access::ReadOnly => {}
         }
         let position = transaction.commit();
-        self.unsaved.record(touches, position);
+        self.unsaved.record(touches, position, terms.now);
         Ok(Outcome { ticket: Ticket { position, round: 0 }, wrote })
     }
 
@@ -200,40 +258,5 @@ impl DataLane {
             ticket.round = self.owner.confirm();
         }
         ticket
-    }
-}
-
-/// A transaction on coded bytes, as the keyspace sees it.
-struct LaneMemory<'t> {
-    transaction: Transaction<'t>,
-    touches: &'t mut Vec<Touch>,
-}
-
-impl Memory for LaneMemory<'_> {
-    fn length(&self) -> u32 {
-        self.transaction.length()
-    }
-
-    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
-        self.transaction.read(offset, length).map_err(halt)
-    }
-
-    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
-        self.transaction.write(offset, bytes).map_err(halt)
-    }
-
-    fn resize(&mut self, length: u32) -> Result<(), Halt> {
-        self.transaction.resize(length).map_err(halt)
-    }
-
-    fn touch(&mut self, touch: Touch) {
-        self.touches.push(touch);
-    }
-}
-
-fn halt(obstacle: Obstacle) -> Halt {
-    match obstacle {
-        Obstacle::Pending => Halt::Absent,
-        Obstacle::Full => Halt::Full,
     }
 }

@@ -109,8 +109,9 @@ impl Lanes {
         let terms = Terms { care: Care::Always, leased: true, ..terms };
         for id in self.table.keys().copied().collect::<Vec<_>>() {
             let mut usage = None;
-            let _ =
-                self.transact(id, terms, peers, |keys| keys.usage().map(|read| usage = Some(read)));
+            let _ = self.transact(id, terms, peers, &mut |keys| {
+                keys.usage().map(|read| usage = Some(read))
+            });
             if let (Some(data), Some(usage)) = (self.data_mut(id), usage) {
                 data.usage = usage;
             }

@@ -3,6 +3,7 @@
 mod chores;
 mod data;
 mod figures;
+mod memory;
 mod port;
 mod reconcile;
 mod repair;
@@ -12,7 +13,7 @@ mod unsaved;
 use std::time::Duration;
 
 use cluster::{Instant, LaneId, NodeId, Version};
-use keyspace::{Halt, Keyspace};
+use commands::Work;
 use probes::{Rare, reach};
 use rustc_hash::FxHashMap;
 use stripe::{Message, Parity, Ticket};
@@ -194,14 +195,13 @@ impl Lanes {
         id: LaneId,
         terms: Terms,
         peers: &mut Peers,
-        work: impl FnOnce(&mut Keyspace<'_>) -> Result<(), Halt>,
+        work: Work<'_>,
     ) -> Result<Option<Condition>, Denial> {
         let lane = self.table.get_mut(&id).ok_or(Denial::NotServing)?;
         let (Role::Data(data), mut port) = lane.open(peers, &mut self.budget) else {
             return Err(Denial::NotServing);
         };
-        let backlogged = port.peers.is_backlogged(self.limits.backlog_bytes);
-        let outcome = data.transact(terms, backlogged, &mut self.desk, &mut port, work)?;
+        let outcome = data.transact(terms, &mut self.desk, &mut port, work)?;
         if !outcome.wrote && data.owner.honours(outcome.ticket) {
             return Ok(None);
         }
@@ -223,7 +223,9 @@ impl Lanes {
         match self.data(condition.lane) {
             Some(data) if data.tenure != condition.tenure => Verdict::Failed,
             Some(data) if data.owner.honours(condition.ticket) => Verdict::Met,
-            Some(data) if data.shows_only_saved() && condition.ran_at < self.vouched_after => {
+            Some(data)
+                if data.shows_saved(condition.ticket) && condition.ran_at < self.vouched_after =>
+            {
                 reach(Rare::ReadVouchedFor);
                 Verdict::Met
             }
@@ -234,18 +236,13 @@ impl Lanes {
 
     /// A lease has come that was `asked` for then. However late, it proves that the lanes were
     /// still ours after every earlier read. That trusts no clock, and so can confirm the reads of a
-    /// halted stripe, whose parities may never answer.
+    /// stripe whose parities are gone.
     pub fn handle_lease(&mut self, asked: Instant) {
         self.vouched_after = self.vouched_after.max(asked);
     }
 
     pub fn tenure(&self, id: LaneId) -> Option<u64> {
         self.data(id).filter(|data| data.owner.is_serving()).map(|data| data.tenure)
-    }
-
-    /// When a lane will take its first write, if it is outwaiting a lease.
-    pub fn outwaits_until(&self, id: LaneId, now: Instant) -> Option<Instant> {
-        self.data(id)?.outwaits_until(now)
     }
 
     /// Whether a lane is about to move here, so that its owner may already be sending clients.
@@ -274,6 +271,7 @@ impl Lanes {
                 (Role::Data(data), mut port) => {
                     data.owner.flush(&mut port);
                     data.forget_saved();
+                    data.reads_from(now);
                     if standing == Standing::Retiring && data.leases_are_over(now) {
                         data.owner.hand_over(&mut port);
                     }

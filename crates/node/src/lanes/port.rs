@@ -5,6 +5,7 @@ use std::time::Duration;
 use cluster::{Instant, NodeId};
 use stripe::{Message, Port, Seat};
 
+use crate::limits::Growth;
 use crate::peers::{Envelope, Letter, Peers, Tenure};
 
 /// How much unused bandwidth is saved up.
@@ -12,7 +13,7 @@ const BURST: Duration = Duration::from_millis(4);
 
 /// The memory and the background bandwidth that are left.
 pub struct Budget {
-    pub growth_bytes: u64,
+    pub growth: Growth,
     /// At least what the lanes have set aside. It is counted afresh at each tick.
     pub reserved_bytes: u64,
     pub bytes_per_s: u64,
@@ -26,7 +27,7 @@ pub struct Budget {
 impl Budget {
     pub fn new(now: Instant) -> Self {
         Self {
-            growth_bytes: u64::MAX,
+            growth: Growth::UNBOUNDED,
             reserved_bytes: 0,
             bytes_per_s: 1,
             allowance_bytes: 0,
@@ -89,10 +90,11 @@ impl Port for LanePort<'_> {
         self.peers.reaches(NodeId(to.node))
     }
 
-    fn reserve(&mut self, bytes: u32) -> u32 {
-        let free = self.budget.growth_bytes.saturating_sub(self.budget.reserved_bytes);
-        let bytes = free.min(bytes.into());
-        self.budget.reserved_bytes += bytes;
-        bytes as u32
+    fn reserve(&mut self, held: u32, wanted: u32) -> u32 {
+        let Budget { growth, reserved_bytes, .. } = self.budget;
+        let wanted = growth.lane_bytes.min(wanted.into()).saturating_sub(held.into());
+        let granted = growth.total_bytes.saturating_sub(*reserved_bytes).min(wanted);
+        *reserved_bytes += granted;
+        held + granted as u32
     }
 }

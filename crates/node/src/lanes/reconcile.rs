@@ -25,7 +25,7 @@ impl Lanes {
         now: Instant,
         peers: &mut Peers,
     ) {
-        self.budget.growth_bytes = self.limits.growth_bytes(map, peers.id());
+        self.budget.growth = self.limits.growth(map, peers.id());
         self.budget.bytes_per_s = map.settings.repair_bytes_per_s;
         for (id, stripe) in map.each_stripe().filter(|(_, stripe)| Some(stripe.epoch) > known) {
             let view = View { id, stripe, k: map.code.k, me: peers.id() };
@@ -62,7 +62,8 @@ impl Lanes {
             self.tenures_made += 1;
             self.tenures_made
         };
-        let mut own = |owner| Role::Data(DataLane::new(owner, tenure(), now));
+        let mut own =
+            |owner| Role::Data(DataLane::new(owner, tenure(), self.limits.look_back, now));
         let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
             (None, true) if holder.whole => own(Owner::empty(geometry, place, roster, &mut port)),
             (None, true) => own(Owner::take_over(geometry, place, roster, &mut port)),

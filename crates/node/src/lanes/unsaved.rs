@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use cluster::Instant;
 use keyspace::Touch;
 use rustc_hash::FxHashMap;
 use stripe::Position;
@@ -10,23 +11,39 @@ use stripe::Position;
 pub struct UnsavedKeys {
     /// The latest change of each key, by its hash.
     latest: FxHashMap<u64, Position>,
-    in_order: VecDeque<(Position, u64)>,
+    in_order: VecDeque<Change>,
     /// The latest change of every key at once.
     barrier: Position,
 }
 
+struct Change {
+    position: Position,
+    key: u64,
+    made: Instant,
+}
+
 impl UnsavedKeys {
-    pub fn record(&mut self, touches: &[Touch], position: Position) {
+    pub fn record(&mut self, touches: &[Touch], position: Position, made: Instant) {
         for touch in touches {
             match *touch {
                 Touch::Changed(key) | Touch::Expired(key) => {
                     self.latest.insert(key, position);
-                    self.in_order.push_back((position, key));
+                    self.in_order.push_back(Change { position, key, made });
                 }
-                Touch::ChangedAll => self.barrier = position,
+                Touch::ChangedAll => self.record_all(position),
                 Touch::Read(_) | Touch::ReadAll => {}
             }
         }
+    }
+
+    pub fn record_all(&mut self, position: Position) {
+        self.barrier = position;
+    }
+
+    /// When the earliest change above `stable` was made, unless one of those was to every key.
+    pub fn unsaved_since(&self, stable: Position) -> Option<Instant> {
+        let earliest = self.in_order.iter().find(|change| change.position > stable)?;
+        (self.barrier <= stable).then_some(earliest.made)
     }
 
     /// The latest change that a transaction could have seen.
@@ -36,14 +53,16 @@ impl UnsavedKeys {
                 self.latest.get(&key).copied()
             }
             Touch::ReadAll | Touch::ChangedAll => {
-                self.in_order.back().map(|&(position, _)| position)
+                self.in_order.back().map(|change| change.position)
             }
         };
         touches.iter().filter_map(latest).fold(self.barrier, Position::max)
     }
 
     pub fn forget_up_to(&mut self, stable: Position) {
-        while let Some((position, key)) = self.in_order.pop_front_if(|(at, _)| *at <= stable) {
+        while let Some(Change { position, key, .. }) =
+            self.in_order.pop_front_if(|it| it.position <= stable)
+        {
             if self.latest.get(&key) == Some(&position) {
                 self.latest.remove(&key);
             }

@@ -20,6 +20,9 @@ use crate::io::Actions;
 use crate::limits::Limits;
 use crate::{Action, ConnId};
 
+static LAZY: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| {
+    std::time::Duration::from_micros(std::env::var("X_LAZY").map_or(0, |s| s.parse().unwrap()))
+});
 pub struct Peers {
     id: NodeId,
     now: Instant,
@@ -35,6 +38,7 @@ pub struct Peers {
     /// When some link may need a dial, or become a suspect.
     review_at: Instant,
     stalled_count: usize,
+    flushed: Instant,
     /// Whether the controllers should hear of our suspects at once.
     has_news: bool,
 }
@@ -52,6 +56,7 @@ impl Peers {
             backlog_bytes: 0,
             review_at: now,
             stalled_count: 0,
+            flushed: now,
             has_news: false,
         }
     }
@@ -146,8 +151,10 @@ impl Peers {
         link.is_none_or(|link| link.stream.unacknowledged_bytes() < self.limits.window_bytes)
     }
 
-    /// Whether listening peers have more than `bytes` to acknowledge.
-    pub fn is_backlogged(&mut self, bytes: usize) -> bool {
+    /// Whether listening peers have so much to acknowledge that writes should wait.
+    #[inline]
+    pub fn is_backlogged(&mut self) -> bool {
+        let bytes = self.limits.backlog_bytes;
         if self.backlog_bytes > bytes {
             let listening = self.links.values().filter(|link| link.sign(self.now).is_none());
             self.backlog_bytes = listening.map(|link| link.stream.unacknowledged_bytes()).sum();
@@ -185,7 +192,11 @@ impl Peers {
 
     /// Closes this turn's frames, and dials where that is due.
     pub fn flush(&mut self, map: &Map, actions: &mut Actions) {
-        for peer in self.unflushed.drain(..) {
+        let due = self.flushed + *LAZY <= self.now && !self.unflushed.is_empty();
+        if due {
+            self.flushed = self.now;
+        }
+        for peer in self.unflushed.drain(..if due { self.unflushed.len() } else { 0 }) {
             let Some(link) = self.links.get_mut(&peer) else { continue };
             link.is_listed = false;
             link.stream.flush(self.now);
@@ -200,7 +211,10 @@ impl Peers {
     }
 
     pub fn deadline(&self) -> Instant {
-        let busy = !self.own_letters.is_empty() || !self.unflushed.is_empty();
+        if self.own_letters.is_empty() && !self.unflushed.is_empty() {
+            return self.flushed + *LAZY;
+        }
+        let busy = !self.own_letters.is_empty();
         if busy { self.now } else { self.review_at }
     }
 

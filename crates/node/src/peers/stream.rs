@@ -106,7 +106,7 @@ impl Stream {
         self.waiting_since
     }
 
-    /// It was we who stalled: the peer is not to blame for the time that has passed.
+    /// The peer is not to blame for the time that has passed.
     pub fn forgive(&mut self, now: Instant) {
         self.waiting_since = self.waiting_since.map(|_| now);
     }

@@ -82,8 +82,14 @@ impl Peers {
                 return Ok(Arrival::Handled(GREETING_BYTES));
             }
         };
-        let Some(frame) = Frame::decode(input)? else { return Ok(Arrival::Nothing) };
         let link = self.links.get_mut(&peer).ok_or(Malformed)?;
+        let Some(frame) = Frame::decode(input)? else {
+            if input.len() > self.limits.window_bytes {
+                // Its acknowledgements are behind a long frame, which is on its way.
+                link.stream.forgive(self.now);
+            }
+            return Ok(Arrival::Nothing);
+        };
         let fresh = link.stream.receive(&frame, self.now)?;
         if link.stream.owed_bytes() >= self.limits.window_bytes / 4 {
             self.acknowledge(peer);
@@ -118,6 +124,10 @@ impl Peers {
         match wire.peer().and_then(|peer| self.links.get_mut(&peer)) {
             Some(link) if link.conn == Some(conn) && wire.greeting.is_empty() => {
                 link.stream.handle_written(bytes);
+                if link.stream.output().len() > self.limits.window_bytes {
+                    // A slow link is taking a long frame, which cannot be acknowledged yet.
+                    link.stream.forgive(self.now);
+                }
             }
             _ => wire.greeting.consume(bytes),
         }

@@ -41,7 +41,9 @@ impl Owner {
             return Err(Obstacle::Full);
         }
         if self.limit() < length.saturating_add(slack / 2).min(wanted) && !self.room_refused {
-            self.claim_room(wanted, port);
+            // A transaction runs again for each claim, so one that grows far doubles its reach.
+            let ample = wanted.saturating_add(length.saturating_sub(self.length));
+            self.claim_room(ample.min(self.pages.geometry().capacity_bytes), port);
         }
         if length <= self.limit() {
             Ok(())
@@ -49,6 +51,7 @@ impl Owner {
             reach(Rare::RoomRefused);
             Err(Obstacle::Full)
         } else {
+            self.awaited_room = true;
             Err(Obstacle::Pending)
         }
     }
@@ -63,6 +66,9 @@ impl Owner {
     /// Gives up the room that a lane which has shrunk no longer needs.
     pub(super) fn release_room(&mut self, port: &mut dyn Port) {
         self.room_refused = false;
+        if std::mem::take(&mut self.awaited_room) {
+            return;
+        }
         let (slack, wanted) = self.slack_and_claim(self.length);
         let excessive = |bytes| bytes > wanted.saturating_add(slack);
         if excessive(self.reserved_bytes) {
@@ -76,7 +82,7 @@ impl Owner {
 
     fn claim_room(&mut self, bytes: u32, port: &mut dyn Port) {
         let reserved = self.reserved_bytes();
-        self.reserved_bytes = reserved + port.reserve(bytes.saturating_sub(reserved));
+        self.reserved_bytes = port.reserve(reserved, bytes.max(reserved));
         self.room_refused = self.reserved_bytes < bytes;
         let bytes = bytes.min(self.reserved_bytes);
         for follower in self.followers.iter_mut().filter(|f| f.credit.granted_bytes < bytes) {

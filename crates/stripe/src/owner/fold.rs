@@ -60,9 +60,9 @@ impl Owner {
             return;
         }
         let mut pages = Vec::new();
-        for unsaved in self.tail.above(self.stable()) {
+        if let Some(unsaved) = self.tail.above(self.stable()) {
             reach(Rare::JoinedWithUnsavedWrites);
-            self.list_pages(&unsaved.extents, &mut pages);
+            self.list_pages(unsaved.extents, &mut pages);
         }
         pages.retain(|&page| self.verify(page, port));
         self.fold_ahead(&pages, port);

@@ -46,6 +46,8 @@ pub struct Owner {
     reserved_bytes: u32,
     /// Whether the last attempt to get more room, here or at a follower, fell short.
     room_refused: bool,
+    /// Whether a transaction has had to wait for room since the last tick, and may yet use it.
+    awaited_room: bool,
     decodes: Decodes,
     /// Questions that wait for the takeover to end, or for bandwidth.
     asks: VecDeque<Ask>,
@@ -119,6 +121,7 @@ impl Owner {
             round_wanted: 0,
             reserved_bytes: 0,
             room_refused: false,
+            awaited_room: false,
             decodes: Decodes::default(),
             asks: VecDeque::new(),
             repaired_pages: 0,
@@ -236,7 +239,7 @@ impl Owner {
 
     /// The memory that its unsaved deltas and residuals take.
     pub fn buffer_bytes(&self) -> usize {
-        self.tail.bytes() + self.decodes.size_bytes()
+        self.tail.size_bytes() + self.decodes.size_bytes()
     }
 
     /// How much it has yet to decode and to fold.

@@ -98,6 +98,8 @@ pub struct Transaction<'t> {
     port: &'t mut dyn Port,
     care: Care,
     length: u32,
+    /// The lane's length and the draft's size before this transaction's own changes.
+    base: (u32, usize),
     miss: Cell<Option<Miss>>,
 }
 
@@ -111,11 +113,25 @@ impl Owner {
         port: &'t mut dyn Port,
     ) -> Transaction<'t> {
         assert!(self.is_serving(), "only a serving owner takes transactions");
-        Transaction { length: self.length, owner: self, draft, port, care, miss: Cell::new(None) }
+        let (length, miss) = (self.length, Cell::new(None));
+        Transaction { length, base: (length, 0), owner: self, draft, port, care, miss }
     }
 }
 
 impl Transaction<'_> {
+    /// Shows the lane as it was at the stable mark. Such a transaction cannot commit, and the lane
+    /// must be whole. The unsaved deltas are undone as if by its own changes, so they come back
+    /// when it is rolled back.
+    pub fn look_back(&mut self) {
+        assert!(self.owner.absent.is_empty() && self.draft.delta.is_empty());
+        let Some(unsaved) = self.owner.tail.above(self.owner.stable()) else { return };
+        self.length = unsaved.length_before;
+        self.draft.delta.extend_from_slice(unsaved.extents);
+        self.owner.pages.cover(self.length);
+        self.owner.pages.toggle(&self.draft.delta);
+        self.base = (self.length, self.draft.delta.len());
+    }
+
     /// The lane's length.
     #[inline]
     pub fn length(&self) -> u32 {
@@ -170,7 +186,7 @@ impl Transaction<'_> {
     /// Whether anything has changed. If not, the transaction is a read.
     #[inline]
     pub fn has_changes(&self) -> bool {
-        !self.draft.delta.is_empty() || self.length != self.owner.length
+        (self.length, self.draft.delta.len()) != self.base
     }
 
     /// Whether writes should wait. See [`Owner::is_congested`].
@@ -180,6 +196,7 @@ impl Transaction<'_> {
 
     /// Streams the changes as one delta, and tells its position.
     pub fn commit(self) -> Position {
+        assert_eq!(self.base, (self.owner.length, 0), "the past cannot be changed");
         let Draft { delta, written, .. } = self.draft;
         written.clear();
         self.owner.list_pages(delta, written);

@@ -27,14 +27,20 @@ impl Owner {
         self.tail.stable()
     }
 
+    /// The size of the deltas above the stable mark.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.tail.size_bytes()
+    }
+
     /// Whether further writes should wait: too much is unsaved, or none would be saved soon.
     pub fn is_congested(&self, port: &dyn Port) -> bool {
-        self.tail.bytes() > self.pages.geometry().unsaved_bytes
+        self.tail.size_bytes() > self.pages.geometry().unsaved_bytes
             || !self.followers.iter().all(|follower| port.reaches(follower.seat))
     }
 
     /// A round of confirmation that begins after this call. Once it is over, no later owner was
-    /// serving at the time of the call: it would have fenced a follower first.
+    /// serving at the time of the call: it would have fenced a follower first. With no follower,
+    /// it is never over.
     pub fn confirm(&mut self) -> u64 {
         self.round_wanted = self.round_sent + 1;
         self.round_wanted
@@ -43,17 +49,15 @@ impl Owner {
     /// Whether an answer with this ticket may be shown.
     #[inline]
     pub fn honours(&self, ticket: Ticket) -> bool {
-        let confirmed = || self.followers.iter().all(|f| f.confirmed_round >= ticket.round);
-        ticket.position <= self.stable() && (ticket.round == 0 || confirmed())
+        let confirmed = || self.followers.iter().map(|it| it.confirmed_round).min().unwrap_or(0);
+        ticket.position <= self.stable() && (ticket.round == 0 || ticket.round <= confirmed())
     }
 
     /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
     /// Fails while one of their pages is absent.
     pub fn retract(&mut self, port: &mut dyn Port) -> bool {
-        let Some(first) = self.tail.above(self.retracted).next() else { return true };
-        let length = first.length_before;
-        let unsaved = self.tail.above(self.retracted);
-        let delta: Vec<u8> = unsaved.flat_map(|delta| &delta.extents).copied().collect();
+        let Some(unsaved) = self.tail.above(self.retracted) else { return true };
+        let (delta, length) = (unsaved.extents.to_vec(), unsaved.length_before);
         let mut pages = Vec::new();
         self.list_pages(&delta, &mut pages);
         if !pages.iter().all(|&page| self.verify(page, port)) {

@@ -28,15 +28,33 @@ pub struct Parity {
 /// What is known of one data lane.
 #[derive(Default)]
 struct Stream {
+    lane: usize,
     factor: u8,
     /// The latest owner to be heard from. All earlier ones are refused.
     owner: Option<Seat>,
     tail: Tail,
+    /// The deltas above this have yet to be added to the pages. They wait for the next flush, so
+    /// that the cache misses of all that came together overlap.
+    added: Position,
     length: u32,
     claimed_bytes: u32,
     /// Whether all of the lane is in the sum.
     folded: bool,
     owes_held: bool,
+}
+
+impl Stream {
+    /// Adds a change of this lane to the sum, and to the scratches that follow this lane.
+    fn add(&self, extent: Extent<'_>, pages: &mut Pages, scratches: &mut [Scratch]) {
+        pages.add(self.factor, extent);
+        scratches.iter_mut().for_each(|scratch| scratch.follow(self.lane, self.factor, extent));
+    }
+
+    fn add_above(&self, position: Position, pages: &mut Pages, scratches: &mut [Scratch]) {
+        if let Some(unsaved) = self.tail.above(position) {
+            delta::extents(unsaved.extents).for_each(|extent| self.add(extent, pages, scratches));
+        }
+    }
 }
 
 impl Parity {
@@ -47,7 +65,7 @@ impl Parity {
                 Some(row) => code::coefficient(row, lane),
                 None => u8::from(lane == usize::from(place)),
             };
-            Stream { factor, folded: whole || factor == 0, ..Stream::default() }
+            Stream { lane, factor, folded: whole || factor == 0, ..Stream::default() }
         };
         Self {
             streams: (0..roster.k()).map(stream).collect(),
@@ -71,16 +89,19 @@ impl Parity {
         if !self.heeds(from) {
             return reach(Rare::FormerOwnerRefused);
         }
+        if !matches!(message, Down::Delta { .. }) {
+            self.catch_up();
+        }
         let lane = usize::from(from.place);
         let stream = &mut self.streams[lane];
         let mut reply = |message| port.send(from, &Message::Up(message));
         match message {
             Down::Delta { position, stable, length, extents } => {
                 assert_eq!(position.0, stream.tail.position().0 + 1, "a stream has no gaps");
-                stream.tail.settle(stable);
+                delta::extents(extents).for_each(|extent| self.pages.prefetch(extent));
+                stream.tail.settle(stable.min(stream.added));
                 stream.tail.push(extents, stream.length);
                 (stream.length, stream.owes_held) = (length, true);
-                delta::extents(extents).for_each(|extent| self.add(lane, extent));
             }
             Down::Mark { stable } => stream.tail.settle(stable),
             Down::Fence { epoch } => reply(Up::Fenced { epoch, position: stream.tail.position() }),
@@ -89,12 +110,14 @@ impl Parity {
                 reply(Up::CutDone { epoch, length: self.streams[lane].length });
             }
             Down::Join { position, length } => {
-                stream.tail = Tail::starting_at(position);
+                (stream.tail, stream.added) = (Tail::starting_at(position), position);
                 (stream.length, stream.owes_held) = (length, true);
             }
             Down::Fold(image) => {
                 let extents = image.extents(self.pages.geometry());
-                extents.into_iter().for_each(|extent| self.add(lane, extent));
+                extents
+                    .into_iter()
+                    .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
             }
             Down::Folded => stream.folded = true,
             Down::Confirm { round } => reply(Up::Confirmed { round }),
@@ -111,6 +134,7 @@ impl Parity {
 
     /// Acknowledges all that has come since the last call, with one message for each owner.
     pub fn flush(&mut self, port: &mut dyn Port) {
+        self.catch_up();
         for stream in &mut self.streams {
             if let (true, Some(owner)) = (std::mem::take(&mut stream.owes_held), stream.owner) {
                 port.send(owner, &Message::Up(Up::Held { position: stream.tail.position() }));
@@ -120,6 +144,7 @@ impl Parity {
 
     /// Gives memory back. Call it now and then.
     pub fn tick(&mut self) {
+        self.catch_up();
         // Beyond the longest data lane the sum is zero, and an undo would simply grow it again.
         // Until it is whole, though, a lane's folds may have come ahead of its length.
         if self.is_whole() {
@@ -156,7 +181,7 @@ impl Parity {
 
     /// The memory that its tails and scratches take.
     pub fn buffer_bytes(&self) -> usize {
-        let tails = self.streams.iter().map(|stream| stream.tail.bytes());
+        let tails = self.streams.iter().map(|stream| stream.tail.size_bytes());
         tails.chain(self.scratches.iter().map(Scratch::size_bytes)).sum()
     }
 
@@ -194,32 +219,34 @@ impl Parity {
         true
     }
 
-    /// Adds a change of one data lane to the sum, and to the scratches that follow that lane.
-    fn add(&mut self, lane: usize, extent: Extent<'_>) {
-        let factor = self.streams[lane].factor;
-        self.pages.add(factor, extent);
-        self.scratches.iter_mut().for_each(|scratch| scratch.follow(lane, factor, extent));
+    /// Adds the deltas that have been waiting. All that looks at the pages must do this first.
+    fn catch_up(&mut self) {
+        for stream in &mut self.streams {
+            let added = std::mem::replace(&mut stream.added, stream.tail.position());
+            stream.add_above(added, &mut self.pages, &mut self.scratches);
+        }
     }
 
     /// Undoes what a former owner sent but never saved. [cut]
     fn cut(&mut self, lane: usize, cut: Position) {
-        let tail = &self.streams[lane].tail;
-        assert!(tail.stable() <= cut, "a cut never drops a saved write");
-        assert!(cut <= tail.position(), "a cut is the lowest position");
+        self.catch_up();
+        let stream = &mut self.streams[lane];
+        assert!(stream.tail.stable() <= cut, "a cut never drops a saved write");
+        assert!(cut <= stream.tail.position(), "a cut is the lowest position");
 
-        while let Some(delta) = self.streams[lane].tail.pop_above(cut) {
-            reach(Rare::CutUndidDeltas);
-            self.streams[lane].length = delta.length_before;
-            if keeps(Rule::Cut) {
-                delta::extents(&delta.extents).for_each(|extent| self.add(lane, extent));
-            }
+        let Some(unsaved) = stream.tail.above(cut) else { return };
+        reach(Rare::CutUndidDeltas);
+        stream.length = unsaved.length_before;
+        if keeps(Rule::Cut) {
+            stream.add_above(cut, &mut self.pages, &mut self.scratches);
         }
+        stream.tail.truncate(cut);
+        stream.added = cut;
     }
 
     /// Only the longest claim costs memory.
     fn handle_claim(&mut self, owner: Seat, bytes: u32, port: &mut dyn Port) {
-        let free = bytes.min(self.reserved_bytes());
-        let bytes = free + port.reserve(bytes - free);
+        let bytes = port.reserve(bytes.min(self.reserved_bytes()), bytes);
         self.streams[usize::from(owner.place)].claimed_bytes = bytes;
         port.send(owner, &Message::Up(Up::Granted { bytes }));
     }

@@ -38,14 +38,15 @@ impl Parity {
         if self.streams.iter().any(|stream| stream.factor == 0) {
             return 0;
         }
-        let geometry = self.pages.geometry();
-        geometry.bytes_of(geometry.page_count(self.length()).saturating_sub(self.scrub.cursor))
+        // By the pages held, not by the length: a lane may shrink and grow again between two ticks.
+        self.pages.geometry().bytes_of(self.pages.count().saturating_sub(self.scrub.cursor))
     }
 
     /// Starts checking the next span, unless one is being checked. Only for a whole parity.
     pub fn scrub(&mut self, port: &mut dyn Port) {
         let busy = self.scratches.iter().any(|scratch| scratch.purpose == Purpose::Scrub);
         if self.is_whole() && !busy && !self.scrub.resting && self.unscrubbed_bytes() > 0 {
+            self.catch_up();
             let span = Span::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
             self.start_scratch(span, Purpose::Scrub, port);
         }

@@ -51,8 +51,8 @@ impl Port for Outlet<'_> {
         true
     }
 
-    fn reserve(&mut self, bytes: u32) -> u32 {
-        bytes
+    fn reserve(&mut self, _: u32, wanted: u32) -> u32 {
+        wanted
     }
 }
 
@@ -109,6 +109,25 @@ impl Bench {
         transaction.resize(LENGTH)?;
         transaction.write(offset, bytes)?;
         Ok(transaction.commit())
+    }
+
+    pub fn empty(&mut self, node: u64) {
+        let (mut draft, port) =
+            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let mut transaction =
+            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
+        transaction.resize(0).unwrap();
+        transaction.commit();
+    }
+
+    /// Reads a byte as it was at the stable mark.
+    pub fn look_back(&mut self, node: u64, offset: u32) -> u8 {
+        let (mut draft, port) =
+            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let mut transaction =
+            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
+        transaction.look_back();
+        transaction.read(offset, 1).unwrap()[0]
     }
 
     pub fn try_read(&mut self, node: u64, offset: u32) -> Result<u8, Obstacle> {

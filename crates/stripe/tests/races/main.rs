@@ -168,3 +168,27 @@ fn a_new_parity_that_ticks_between_its_first_folds_keeps_them() {
     stripe.repair();
     stripe.assert_coded();
 }
+
+#[test]
+fn a_scrub_covers_the_pages_that_a_parity_has_yet_to_give_back() {
+    let mut stripe = Bench::new();
+    assert!(stripe.parity(NODE_Q).flip_bit(700 * 8));
+    (0..3).for_each(|owner| stripe.empty(owner));
+    stripe.deliver();
+
+    stripe.parity(NODE_Q).restart_scrub();
+    assert!(stripe.parity(NODE_Q).unscrubbed_bytes() > 700);
+}
+
+#[test]
+fn looking_back_shows_what_is_saved_and_changes_nothing() {
+    let mut stripe = Bench::new();
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.empty(0);
+    assert_eq!(stripe.look_back(0, 10), 1);
+
+    stripe.write(0, 10, &[8]).unwrap();
+    stripe.repair();
+    assert_eq!(stripe.look_back(0, 10), 8);
+    stripe.assert_coded();
+}

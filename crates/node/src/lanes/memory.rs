@@ -1,0 +1,66 @@
+//! Where the keyspace meets the stripe.
+
+use commands::Work;
+use keyspace::{Halt, Keyspace, Memory, Touch};
+use stripe::{Obstacle, Owner, Port, Transaction};
+
+use super::data::{Denial, Desk, Terms};
+
+/// A transaction on coded bytes, as the keyspace sees it.
+pub struct LaneMemory<'t> {
+    pub transaction: Transaction<'t>,
+    pub touches: &'t mut Vec<Touch>,
+}
+
+impl<'t> LaneMemory<'t> {
+    #[inline]
+    pub fn begin(
+        owner: &'t mut Owner,
+        terms: Terms,
+        desk: &'t mut Desk,
+        port: &'t mut dyn Port,
+    ) -> Self {
+        desk.touches.clear();
+        Self {
+            transaction: owner.begin(terms.care, &mut desk.draft, port),
+            touches: &mut desk.touches,
+        }
+    }
+
+    #[inline]
+    pub fn run(&mut self, terms: Terms, work: Work<'_>) -> Result<(), Denial> {
+        work(&mut Keyspace::new(self, terms.seed, terms.unix_ms)).map_err(|halt| match halt {
+            Halt::Absent => Denial::Pending,
+            Halt::Full => Denial::Full,
+        })
+    }
+}
+
+impl Memory for LaneMemory<'_> {
+    fn length(&self) -> u32 {
+        self.transaction.length()
+    }
+
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+        self.transaction.read(offset, length).map_err(halt)
+    }
+
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+        self.transaction.write(offset, bytes).map_err(halt)
+    }
+
+    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+        self.transaction.resize(length).map_err(halt)
+    }
+
+    fn touch(&mut self, touch: Touch) {
+        self.touches.push(touch);
+    }
+}
+
+fn halt(obstacle: Obstacle) -> Halt {
+    match obstacle {
+        Obstacle::Pending => Halt::Absent,
+        Obstacle::Full => Halt::Full,
+    }
+}
