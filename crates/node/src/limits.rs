@@ -51,17 +51,12 @@ impl Limits {
         match settings.scale {
             Scale::Real => Self {
                 frame_bytes: 64 << 10,
-                geometry: Geometry {
-                    page_shift: std::env::var("X_SHIFT").map_or(10, |s| s.parse().unwrap()),
-                    ..Geometry::REAL
-                },
+                geometry: Geometry::REAL,
                 window_bytes: 128 << 10,
                 backlog_bytes: share(32 << 20),
                 reply_bytes: 256 << 10,
                 client_bytes: share(256 << 20),
-                look_back: Duration::from_millis(
-                    std::env::var("X_BACK").map_or(10, |s| s.parse().unwrap()),
-                ),
+                look_back: Duration::from_millis(10),
                 // An eighth for buffers: two shares for clients, and one each for deltas in links
                 // and in tails. The rest, less the program itself and the pages' checksums.
                 lane_bytes: memory.map(|all| (all / 8 * 7).saturating_sub(16 << 20) / 256 * 255),

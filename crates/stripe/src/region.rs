@@ -28,11 +28,7 @@ impl Region {
         let map = map.expect("address space for a lane: lift `ulimit -v` and strict overcommit");
         // A huge page at the end of each of many small lanes would outweigh the lanes.
         #[cfg(target_os = "linux")]
-        let _ = map.advise(if std::env::var("X_HUGE").is_ok() {
-            memmap2::Advice::HugePage
-        } else {
-            memmap2::Advice::NoHugePage
-        });
+        let _ = map.advise(memmap2::Advice::NoHugePage);
         Self::Mapped { map, length: 0 }
     }
 

@@ -25,8 +25,6 @@ const DAZE: Duration = Duration::from_millis(200);
 const SLICE_US: u64 = 4_000;
 const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";
 
-static GATHER: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("X_NOGATHER").is_err());
 pub struct Callers {
     table: FxHashMap<ConnId, Caller>,
     counter: Counter,
@@ -284,8 +282,7 @@ impl Callers {
         let wait = caller.wait();
         let mut alarm = wait.and_then(|wait| wait.until);
         if !caller.replies.output().is_empty() {
-            let is_ahead =
-                |&until: &Instant| premises.terms.now < until && !caller.is_choked() && *GATHER;
+            let is_ahead = |&until: &Instant| premises.terms.now < until && !caller.is_choked();
             match caller.replies.gathers_until().filter(is_ahead) {
                 Some(until) => alarm = alarm.into_iter().chain([until]).min(),
                 None => actions.push(Action::Write(conn)),

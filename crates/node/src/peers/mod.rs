@@ -20,9 +20,6 @@ use crate::io::Actions;
 use crate::limits::Limits;
 use crate::{Action, ConnId};
 
-static LAZY: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| {
-    std::time::Duration::from_micros(std::env::var("X_LAZY").map_or(0, |s| s.parse().unwrap()))
-});
 pub struct Peers {
     id: NodeId,
     now: Instant,
@@ -38,7 +35,6 @@ pub struct Peers {
     /// When some link may need a dial, or become a suspect.
     review_at: Instant,
     stalled_count: usize,
-    flushed: Instant,
     /// Whether the controllers should hear of our suspects at once.
     has_news: bool,
 }
@@ -56,7 +52,6 @@ impl Peers {
             backlog_bytes: 0,
             review_at: now,
             stalled_count: 0,
-            flushed: now,
             has_news: false,
         }
     }
@@ -192,11 +187,7 @@ impl Peers {
 
     /// Closes this turn's frames, and dials where that is due.
     pub fn flush(&mut self, map: &Map, actions: &mut Actions) {
-        let due = self.flushed + *LAZY <= self.now && !self.unflushed.is_empty();
-        if due {
-            self.flushed = self.now;
-        }
-        for peer in self.unflushed.drain(..if due { self.unflushed.len() } else { 0 }) {
+        for peer in self.unflushed.drain(..) {
             let Some(link) = self.links.get_mut(&peer) else { continue };
             link.is_listed = false;
             link.stream.flush(self.now);
@@ -211,10 +202,7 @@ impl Peers {
     }
 
     pub fn deadline(&self) -> Instant {
-        if self.own_letters.is_empty() && !self.unflushed.is_empty() {
-            return self.flushed + *LAZY;
-        }
-        let busy = !self.own_letters.is_empty();
+        let busy = !self.own_letters.is_empty() || !self.unflushed.is_empty();
         if busy { self.now } else { self.review_at }
     }
 
