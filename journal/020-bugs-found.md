@@ -48,3 +48,9 @@ a page. Scrubs now get only what repair leaves over. Test: `the_slow_scrub_does_
 **A scrub passed over a flipped bit** (simulator). Every key of a stripe expired just as the scrub began, so the parity
 had no length and nothing to check. New keys came before it gave its pages back, flip and all. A scrub now covers the
 pages held. Test: `a_scrub_covers_the_pages_that_a_parity_has_yet_to_give_back`.
+
+**The checker could not judge expiry between clocks far apart** (torture on separate machines, `--clock-error 2500ms`). Each
+expiry was an event as long as its window, so Porcupine tried every order of those that had been overtaken, and checked no
+key in three minutes. An expiry could also be placed before the write that set it, which excused a key from ever expiring.
+Now only a window's two ends are events. Tests: `clocks_that_are_far_apart_neither_excuse_a_key_nor_stall_the_search`, and
+`ticks_agree_with_trying_every_moment_for_each_expiry` against the old rule.

@@ -1,9 +1,11 @@
 //! One key's history, and whether it is linearizable. Porcupine decides.
 
+mod clock;
 mod model;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +13,7 @@ use std::time::Duration;
 use porcupine_rs::{CheckResult, Operation};
 
 use crate::Miss;
-use model::State;
+use clock::{Event, Expiry, Moment};
 pub use model::{Answer, Item, Means, Op, Stamp};
 
 /// How long Porcupine may search one history. Most take under a millisecond.
@@ -84,8 +86,10 @@ impl History {
 
     /// Searches the history as it was known at `now`.
     fn search(&self, now: Duration) -> CheckResult {
+        let wipe = Event::Request { op: Op::Wipe, answer: None, expiry: None };
         let mut steps: Vec<_> =
-            self.wipes.iter().map(|span| step(span.clone(), Op::Wipe, None)).collect();
+            self.wipes.iter().map(|span| step(span.clone(), wipe.clone())).collect();
+        let mut ticks = BTreeSet::new();
         for entry in self.entries.iter().filter(|entry| entry.span.start <= now) {
             let (span, answer) = match &entry.outcome {
                 // A write that was not applied is left out, so any sign of it is illegal.
@@ -94,44 +98,31 @@ impl History {
                 _ if entry.op.is_read() => continue,
                 _ => (entry.span.start..NEVER, None),
             };
-            if let Op::LogIn(stamp, life) | Op::Renew(stamp, life) = entry.op
-                && answer != Some(Answer::Done(false))
-            {
-                let earliest = (span.start + life).saturating_sub(self.clock_error);
-                steps.push(step(
-                    earliest..span.end + life + self.clock_error,
-                    Op::Expire(stamp),
-                    None,
-                ));
+            let expiry =
+                self.expiry(entry.op, &span).filter(|_| answer != Some(Answer::Done(false)));
+            if let Some(Expiry { window, .. }) = &expiry {
+                ticks.extend([window.start, window.end]);
             }
-            steps.push(step(span, entry.op, answer));
+            steps.push(step(span, Event::Request { op: entry.op, answer, expiry }));
         }
+        steps.extend(ticks.into_iter().map(|at| step(at..at, Event::Tick(at))));
         porcupine_rs::check_operations_timeout(&steps, SEARCH_LIMIT)
+    }
+
+    /// The expiry that `op` sets, if it takes effect within `span`.
+    fn expiry(&self, op: Op, span: &Range<Duration>) -> Option<Expiry> {
+        let (Op::LogIn(stamp, life) | Op::Renew(stamp, life)) = op else { return None };
+        let earliest = (span.start + life).saturating_sub(self.clock_error);
+        Some(Expiry { stamp, window: earliest..span.end + life + self.clock_error })
     }
 }
 
-fn step(span: Range<Duration>, op: Op, answer: Option<Answer>) -> Operation<State> {
+fn step(span: Range<Duration>, event: Event) -> Operation<Moment> {
     Operation {
         client_id: None,
         call_time: span.start.as_nanos() as i64,
         return_time: span.end.as_nanos() as i64,
-        op: (op, answer),
+        op: event,
         metadata: None,
-    }
-}
-
-impl porcupine_rs::Model for State {
-    type State = Self;
-    /// Without an answer, any will do.
-    type Op = (Op, Option<Answer>);
-    type Metadata = ();
-
-    fn init() -> Self {
-        Self::default()
-    }
-
-    fn step(state: &Self, (op, answer): &Self::Op) -> (bool, Self) {
-        let (due, next) = state.apply(*op);
-        (answer.as_ref().is_none_or(|answer| *answer == due), next)
     }
 }

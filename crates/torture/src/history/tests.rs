@@ -1,4 +1,5 @@
 use super::Verdict::{Linearizable, Wrong};
+use super::model::State;
 use super::*;
 
 const A: Stamp = Stamp(1);
@@ -51,6 +52,17 @@ fn a_key_expires_on_time_and_stays_gone() {
 }
 
 #[test]
+fn clocks_that_are_far_apart_neither_excuse_a_key_nor_stall_the_search() {
+    let renewal = |n: u64| entry(2 * n..2 * n + 1, Op::Renew(Stamp(n + 1), ms(50)), DONE);
+    let seen_at = |at| {
+        let mut entries = vec![entry(0..1, Op::LogIn(A, ms(50)), DONE)];
+        entries.extend((1..100).map(renewal).chain([saw(at, Some(A))]));
+        History { entries, clock_error: ms(2500), ..History::default() }.check()
+    };
+    assert_eq!([2700, 2800].map(seen_at), [Linearizable, Wrong(100)]);
+}
+
+#[test]
 fn an_item_is_never_in_both_bags_or_in_neither() {
     let after_open_move = |bags| {
         let moving = Op::Move { item: Item(0), from: 0, by: Means::Script };
@@ -79,7 +91,7 @@ fn has_an_order(state: State, left: &[&Entry]) -> bool {
         let (mut rest, (due, next)) = (left.to_vec(), state.apply(left[index].op));
         let first = rest.remove(index);
         rest.iter().all(|other| other.is_open() || other.span.end >= first.span.start)
-            && (first.is_open() || first.outcome == Ok(due))
+            && (first.is_open() || matches!(first.op, Op::Expire(_)) || first.outcome == Ok(due))
             && has_an_order(next, &rest)
     };
     left.is_empty() || (0..left.len()).any(goes_next)
@@ -108,4 +120,38 @@ fn porcupine_agrees_with_trying_every_order() {
         legal += usize::from(expected);
     }
     assert!((1000..4000).contains(&legal), "both verdicts must be common: {legal}");
+}
+
+#[test]
+fn ticks_agree_with_trying_every_moment_for_each_expiry() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut legal = 0;
+    for _ in 0..5000 {
+        let random_entry = |n| {
+            let (start, life) = (rng.u64(..24), ms(rng.u64(6..12)));
+            let done = if rng.u8(..4) == 0 { Err(Miss::TimedOut) } else { Ok(rng.u8(..3) > 0) };
+            let done = done.map(Answer::Done);
+            let (op, outcome) = match rng.u8(..6) {
+                0..3 => (Op::LogIn(Stamp(n), life), done),
+                3 => (Op::Renew(Stamp(n), life), done),
+                4 => (Op::Persist, done),
+                _ => (Op::Get, Ok(Answer::Value(rng.bool().then(|| Stamp(rng.u64(..4)))))),
+            };
+            entry(start..start + rng.u64(1..6), op, outcome)
+        };
+        let entries: Vec<_> = (0..4).map(random_entry).collect();
+        let expiries: Vec<_> = entries.iter().filter_map(expiry_of).collect();
+        let all: Vec<_> = entries.iter().chain(&expiries).collect();
+        let expected = has_an_order(State::default(), &all);
+        assert_eq!(check(&entries) == Linearizable, expected, "{entries:#?}");
+        legal += usize::from(expected);
+    }
+    assert!((500..4500).contains(&legal), "both verdicts must be common: {legal}");
+}
+
+fn expiry_of(write: &Entry) -> Option<Entry> {
+    let (Op::LogIn(stamp, life) | Op::Renew(stamp, life)) = write.op else { return None };
+    let end = if write.is_open() { NEVER } else { write.span.end + life };
+    let span = write.span.start + life..end;
+    Some(Entry { span, node: String::new(), op: Op::Expire(stamp), outcome: DONE })
 }

@@ -1,0 +1,81 @@
+//! The model as Porcupine searches it: one key, and the passing of time.
+//!
+//! An expiry is known only to fall within a window. Were it an event as long as its window, those
+//! that were overtaken could come in any order, and the search would try them all. So only the
+//! window's two ends are events, which leave no choice, and the answers tell when the key went.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::model::{Answer, Op, Stamp, State};
+
+/// When the life that one `LogIn` or `Renew` gave may run out.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Expiry {
+    pub stamp: Stamp,
+    pub window: Range<Duration>,
+}
+
+/// One step of a history.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// This time has come.
+    Tick(Duration),
+    /// Without an answer, any will do.
+    Request { op: Op, answer: Option<Answer>, expiry: Option<Expiry> },
+}
+
+/// A key at some time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Moment {
+    key: State,
+    now: Duration,
+    /// The last that was set.
+    expiry: Option<Expiry>,
+}
+
+impl Moment {
+    /// The key once it has expired, if the time has reached that `edge` of its window.
+    fn expired(&self, edge: fn(&Range<Duration>) -> Duration) -> Option<State> {
+        let due = self.expiry.as_ref().filter(|expiry| edge(&expiry.window) <= self.now)?;
+        Some(self.key.apply(Op::Expire(due.stamp)).1)
+    }
+
+    fn tick(&self, now: Duration) -> Self {
+        let later = Self { now, ..self.clone() };
+        Self { key: later.expired(|window| window.end).unwrap_or(self.key), ..later }
+    }
+
+    /// The key is taken to have expired only if nothing else explains the answer. An open write is
+    /// made to take effect if it can, since the search also tries it last, where it has none.
+    fn serve(&self, op: Op, answer: Option<&Answer>, expiry: Option<&Expiry>) -> Option<Self> {
+        let keys = [Some(self.key), self.expired(|window| window.start)];
+        let mut outcomes = keys.into_iter().flatten().map(|key| key.apply(op));
+        let (due, key) = match answer {
+            Some(answer) => outcomes.find(|(due, _)| due == answer)?,
+            None => outcomes.min_by_key(|(due, _)| *due == Answer::Done(false))?,
+        };
+        let expiry = expiry.filter(|_| due == Answer::Done(true)).or(self.expiry.as_ref());
+        Some(Self { key, now: self.now, expiry: expiry.cloned() })
+    }
+}
+
+impl porcupine_rs::Model for Moment {
+    type State = Self;
+    type Op = Event;
+    type Metadata = ();
+
+    fn init() -> Self {
+        Self::default()
+    }
+
+    fn step(moment: &Self, event: &Event) -> (bool, Self) {
+        let next = match event {
+            Event::Tick(now) => Some(moment.tick(*now)),
+            Event::Request { op, answer, expiry } => {
+                moment.serve(*op, answer.as_ref(), expiry.as_ref())
+            }
+        };
+        (next.is_some(), next.unwrap_or_default())
+    }
+}
