@@ -1,5 +1,6 @@
 //! `stripewell node`: one [`Node`] on real sockets, in one thread.
 
+mod batch;
 mod channel;
 mod complaints;
 mod connection;

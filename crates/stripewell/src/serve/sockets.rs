@@ -12,6 +12,7 @@ use mio::{Interest, Registry, Token};
 use node::{Action, ConnId, Ending, Node, Party};
 use rustc_hash::FxHashMap;
 
+use super::batch::{BATCH, Batcher, Transfer};
 use super::channel::{Fault, Landing};
 use super::complaints::Complaints;
 use super::connection::{Connection, Dial, Stage};
@@ -50,6 +51,8 @@ pub struct Sockets {
     /// Those that have become able to take output.
     writable: Vec<Token>,
     landing: Landing,
+    batcher: Batcher,
+    slots: Box<[u8]>,
     lobby: Lobby,
     resolver: Resolver,
     /// What has gone wrong at the doors.
@@ -70,6 +73,8 @@ impl Sockets {
             lines: Default::default(),
             writable: Vec::new(),
             landing: Landing::new(PEER_READ_BYTES),
+            batcher: Batcher::new(),
+            slots: vec![0; BATCH * CLIENT_READ_BYTES].into(),
             lobby: Lobby::new(),
             resolver,
             complaints,
@@ -122,23 +127,20 @@ impl Sockets {
 
     /// Does what the node wants done.
     pub fn carry_out(&mut self, node: &mut Node) {
-        while let Some(token) = self.writable.pop() {
-            self.write(token, node);
-        }
         while let Some(action) = node.poll_action() {
             match action {
                 Action::Dial { conn: id, party, address } => {
                     self.dial(Dial { id, party, address }, node);
                 }
-                Action::Write(id) => {
-                    if let Some(&token) = self.tokens.get(&id) {
-                        self.write(token, node);
-                    }
-                }
+                Action::Write(id) => self.writable.extend(self.tokens.get(&id)),
                 Action::Read(id) => self.resume(id),
-                Action::Close(id) => self.close(id),
+                Action::Close(id) => {
+                    self.write_all(node);
+                    self.close(id);
+                }
             }
         }
+        self.write_all(node);
     }
 
     /// Gives back the memory that a crowd has left behind.
@@ -153,15 +155,88 @@ impl Sockets {
     fn read_line(&mut self, line: Line, node: &mut Node) {
         let waiting = self.lines[line as usize].len();
         let until = (waiting > 1 && line != Line::Cluster).then(|| clock::instant() + SLICE);
-        for _ in 0..waiting {
-            let token = self.lines[line as usize].pop_front().expect("they were counted");
-            if let Err(fault) = self.read(token, node) {
-                self.fail(token, fault, node);
-            }
+        for done in (0..waiting).step_by(BATCH) {
+            let tokens = self.lines[line as usize].drain(..BATCH.min(waiting - done)).collect();
+            self.read_batch(tokens, node);
             if until.is_some_and(|until| clock::instant() >= until) {
                 break;
             }
         }
+    }
+
+    /// Reads the open connections without TLS together, and the rest one by one.
+    fn read_batch(&mut self, tokens: Vec<Token>, node: &mut Node) {
+        let source = |token: &Token| {
+            let connection = self.connections.get(token)?;
+            connection.open().filter(|&id| node.wants_input(id)).and(connection.channel.source())
+        };
+        let (plain, others): (Vec<_>, Vec<_>) = tokens.iter().partition(|t| source(t).is_some());
+        let slots = self.slots.chunks_mut(CLIENT_READ_BYTES);
+        let reads = plain.iter().filter_map(source).zip(slots);
+        let reads = self.batcher.run(reads.map(|(from, to)| Transfer::Receive(from, to)).collect());
+        // Only now: a lease must be seen to hold after the request has arrived.
+        let now = clock::now();
+        for (slot, (token, read)) in plain.into_iter().zip(reads).enumerate() {
+            let connection = self.connections.get_mut(&token).expect("it was just read");
+            let id = connection.open().expect("it was open");
+            connection.queued = false;
+            match connection.channel.handle_read(read, CLIENT_READ_BYTES) {
+                Ok(0) => {}
+                Ok(n) => node.handle_bytes(id, &self.slots[slot * CLIENT_READ_BYTES..][..n], now),
+                Err(error) => {
+                    self.fail(token, error.into(), node);
+                    continue;
+                }
+            }
+            if connection.channel.has_ended() {
+                node.handle_close(id, Ending::Finished, now);
+            }
+            if connection.channel.is_readable() {
+                enqueue(&mut self.lines, connection, token);
+            }
+        }
+        for token in others {
+            if let Err(fault) = self.read(token, node) {
+                self.fail(token, fault, node);
+            }
+        }
+    }
+
+    /// Writes to the connections without TLS together, and to the rest one by one.
+    fn write_all(&mut self, node: &mut Node) {
+        let mut tokens = std::mem::take(&mut self.writable);
+        let peers_first = |token: &Token| {
+            (self.connections.get(token).is_none_or(|it| it.party == Party::Client), *token)
+        };
+        tokens.sort_by_cached_key(peers_first);
+        tokens.dedup();
+        for batch in tokens.chunks(BATCH) {
+            let (mut sent, mut sends) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
+            let mut others = Vec::new();
+            for &token in batch {
+                let Some(connection) = self.connections.get(&token) else { continue };
+                let Some(id) = connection.open() else { continue };
+                match (connection.channel.sink(), node.output(id)) {
+                    (None, _) => others.push(token),
+                    (Some(_), []) => {}
+                    (Some(socket), bytes) => {
+                        sent.push((token, id, bytes.len()));
+                        sends.push(Transfer::Send(socket, bytes));
+                    }
+                }
+            }
+            for ((token, id, offered), outcome) in sent.into_iter().zip(self.batcher.run(sends)) {
+                let connection = self.connections.get_mut(&token).expect("it was just written");
+                match connection.channel.handle_sent(outcome, offered) {
+                    Ok(taken) => node.handle_written(id, taken),
+                    Err(error) => self.fail(token, error.into(), node),
+                }
+                others.extend((!node.output(id).is_empty()).then_some(token));
+            }
+            others.into_iter().for_each(|token| self.write(token, node));
+        }
+        tokens.clear();
+        self.writable = tokens;
     }
 
     fn read(&mut self, token: Token, node: &mut Node) -> Result<(), Fault> {
@@ -280,6 +355,9 @@ impl Sockets {
     }
 
     fn add(&mut self, mut connection: Connection, room: Room) -> io::Result<()> {
+        if let Ok(name) = std::env::var("TRIAL_CC") {
+            socket2::SockRef::from(&*connection.channel.socket()).set_tcp_congestion(name.as_bytes())?;
+        }
         let token = self.next_token;
         self.next_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
