@@ -162,9 +162,7 @@ impl Channel {
     pub fn handle_read(&mut self, read: io::Result<usize>, room: usize) -> io::Result<usize> {
         let (length, intake) = match read {
             Ok(0) => (0, Intake::Ended),
-            Ok(length) if length < room && self.intake == Intake::Flowing => {
-                (length, Intake::Dry)
-            }
+            Ok(length) if length < room && self.intake == Intake::Flowing => (length, Intake::Dry),
             Ok(length) => (length, self.intake),
             Err(error) if error.kind() == ErrorKind::WouldBlock => (0, Intake::Dry),
             Err(error) => return Err(error),

@@ -100,6 +100,14 @@ impl EventLoop {
     fn wait(&mut self) -> io::Result<()> {
         let others = [self.sockets.deadline(), self.clients.deadline(), self.peers.deadline()];
         let deadline = others.into_iter().flatten().fold(self.node.deadline(), Instant::min);
+        let deadline = match self.sockets.turn_ring(deadline - clock::instant(), &mut self.node) {
+            Some(false) => {
+                self.events.clear();
+                return Ok(());
+            }
+            Some(true) => Instant::default(),
+            None => deadline,
+        };
         loop {
             match self.poll.poll(&mut self.events, Some(deadline - clock::instant())) {
                 // After a pause, the node must hear what has arrived before it looks at its timers.

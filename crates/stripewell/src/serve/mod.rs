@@ -8,6 +8,7 @@ mod entrance;
 mod event_loop;
 mod lobby;
 mod resolver;
+mod ring;
 mod sockets;
 
 use std::net::SocketAddr;

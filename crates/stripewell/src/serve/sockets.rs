@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use cluster::Instant;
@@ -18,6 +19,7 @@ use super::complaints::Complaints;
 use super::connection::{Connection, Dial, Stage};
 use super::lobby::{Lobby, Room};
 use super::resolver::Resolver;
+use super::ring::{Done, Ring};
 use crate::clock;
 use crate::door::Keys;
 
@@ -52,6 +54,7 @@ pub struct Sockets {
     writable: Vec<Token>,
     landing: Landing,
     batcher: Batcher,
+    ring: Option<Ring>,
     slots: Box<[u8]>,
     lobby: Lobby,
     resolver: Resolver,
@@ -64,7 +67,9 @@ pub struct Sockets {
 impl Sockets {
     /// No connections yet.
     pub fn new(registry: Registry, keys: Keys, resolver: Resolver, complaints: Complaints) -> Self {
+        let wanted = std::env::var("TRIAL_IO").is_ok_and(|io| io == "ring");
         Self {
+            ring: wanted.then(|| Ring::new(registry.as_raw_fd()).expect("io_uring works")),
             registry,
             keys,
             connections: FxHashMap::default(),
@@ -88,6 +93,39 @@ impl Sockets {
         if busy { Some(Instant::default()) } else { self.lobby.deadline() }
     }
 
+    /// Sends, waits and receives by the ring, if there is one. Returns whether to poll.
+    pub fn turn_ring(&mut self, timeout: Duration, node: &mut Node) -> Option<bool> {
+        let all_done = self.ring.as_mut()?.wait(timeout);
+        let (now, mut poll) = (clock::now(), false);
+        for done in all_done {
+            let open = |token| self.connections.get(&token).and_then(Connection::open);
+            match done {
+                Done::Poller => poll = true,
+                Done::Sent(token, sent) => {
+                    let Some(id) = open(token) else { continue };
+                    let channel = &mut self.connections.get_mut(&token)?.channel;
+                    match channel.handle_sent(sent, node.output(id).len()) {
+                        Ok(taken) => node.handle_written(id, taken),
+                        Err(error) => self.fail(token, error.into(), node),
+                    }
+                    self.writable.extend((!node.output(id).is_empty()).then_some(token));
+                }
+                Done::Received(token, buffer, length) => {
+                    let ring = self.ring.as_mut()?;
+                    if let Some(id) = open(token) {
+                        node.handle_bytes(id, ring.bytes(buffer, length), now);
+                    }
+                    ring.offer(buffer);
+                }
+                Done::Ended(token) if self.connections.contains_key(&token) => {
+                    self.fail(token, io::Error::from(ErrorKind::UnexpectedEof).into(), node);
+                }
+                Done::Ended(_) => {}
+            }
+        }
+        Some(poll)
+    }
+
     /// Takes a connection that has come to one of the node's ports.
     pub fn handle_arrival(&mut self, socket: TcpStream, from: SocketAddr, party: Party) {
         let room = if party == Party::Client { Room::Clients } else { Room::Strangers };
@@ -105,7 +143,7 @@ impl Sockets {
         if freed && open {
             self.writable.push(token);
         }
-        if connection.channel.is_readable() || !open {
+        if !connection.adopted && (connection.channel.is_readable() || !open) {
             enqueue(&mut self.lines, connection, token);
         }
     }
@@ -134,10 +172,7 @@ impl Sockets {
                 }
                 Action::Write(id) => self.writable.extend(self.tokens.get(&id)),
                 Action::Read(id) => self.resume(id),
-                Action::Close(id) => {
-                    self.write_all(node);
-                    self.close(id);
-                }
+                Action::Close(id) => self.close(id),
             }
         }
         self.write_all(node);
@@ -219,6 +254,9 @@ impl Sockets {
                 match (connection.channel.sink(), node.output(id)) {
                     (None, _) => others.push(token),
                     (Some(_), []) => {}
+                    (Some(_), bytes) if connection.adopted => {
+                        self.ring.as_mut().expect("it adopted").send(token, bytes);
+                    }
                     (Some(socket), bytes) => {
                         sent.push((token, id, bytes.len()));
                         sends.push(Transfer::Send(socket, bytes));
@@ -267,6 +305,12 @@ impl Sockets {
                     self.lobby.leave(connection.ticket.take().expect("it was not open"), token);
                     self.complaints.handle_open(connection.party, &connection.address);
                     self.writable.push(token);
+                    if let Some(ring) = &mut self.ring {
+                        let socket = connection.channel.socket();
+                        self.registry.reregister(socket, token, Interest::WRITABLE)?;
+                        ring.adopt(token, socket.as_raw_fd());
+                        connection.adopted = true;
+                    }
                 }
             }
         }
@@ -278,7 +322,7 @@ impl Sockets {
                 node.handle_close(id, Ending::Finished, now);
             }
         }
-        if connection.channel.is_readable() {
+        if !connection.adopted && connection.channel.is_readable() {
             enqueue(&mut self.lines, connection, token);
         }
         Ok(())
@@ -287,6 +331,7 @@ impl Sockets {
     fn resume(&mut self, id: ConnId) {
         if let Some(&token) = self.tokens.get(&id)
             && let Some(connection) = self.connections.get_mut(&token)
+            && !connection.adopted
             && connection.channel.is_readable()
         {
             enqueue(&mut self.lines, connection, token);
@@ -356,7 +401,8 @@ impl Sockets {
 
     fn add(&mut self, mut connection: Connection, room: Room) -> io::Result<()> {
         if let Ok(name) = std::env::var("TRIAL_CC") {
-            socket2::SockRef::from(&*connection.channel.socket()).set_tcp_congestion(name.as_bytes())?;
+            socket2::SockRef::from(&*connection.channel.socket())
+                .set_tcp_congestion(name.as_bytes())?;
         }
         let token = self.next_token;
         self.next_token.0 += 1;
@@ -371,6 +417,9 @@ impl Sockets {
     /// Dropping the connection closes its socket, which also takes it off the poller.
     fn remove(&mut self, token: Token) -> Connection {
         let connection = self.connections.remove(&token).expect("it is removed once");
+        if let Some(ring) = self.ring.as_mut().filter(|_| connection.adopted) {
+            ring.release(token);
+        }
         if let Some(ticket) = connection.ticket {
             self.lobby.leave(ticket, token);
         }
