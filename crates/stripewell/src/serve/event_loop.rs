@@ -75,8 +75,21 @@ impl EventLoop {
 
     /// Runs until a signal ends it, or the cluster will not have the node.
     pub fn run(mut self) -> anyhow::Result<()> {
+        let var = |n| std::env::var(n).ok().and_then(|v| v.parse().ok()).unwrap_or(0u64);
+        let (pace, crowd) = (Duration::from_micros(var("TRIAL_NAP")), var("TRIAL_K") as usize);
+        if !pace.is_zero() {
+            std::fs::write("/proc/self/timerslack_ns", "1000")?;
+        }
+        let mut began = clock::instant();
         loop {
+            if !pace.is_zero() && self.events.iter().count() >= crowd {
+                let left = (began + pace) - clock::instant();
+                if left > Duration::from_micros(15) {
+                    std::thread::sleep(left);
+                }
+            }
             self.wait()?;
+            began = clock::instant();
             if self.sort_events() {
                 tracing::info!("node stopped by a signal");
                 return Ok(());

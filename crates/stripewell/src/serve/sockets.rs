@@ -54,6 +54,7 @@ pub struct Sockets {
     writable: Vec<Token>,
     landing: Landing,
     batcher: Batcher,
+    peers_first: bool,
     ring: Option<Ring>,
     slots: Box<[u8]>,
     lobby: Lobby,
@@ -79,6 +80,7 @@ impl Sockets {
             writable: Vec::new(),
             landing: Landing::new(PEER_READ_BYTES),
             batcher: Batcher::new(),
+            peers_first: std::env::var("TRIAL_ORDER").is_err(),
             slots: vec![0; BATCH * CLIENT_READ_BYTES].into(),
             lobby: Lobby::new(),
             resolver,
@@ -243,7 +245,12 @@ impl Sockets {
         let peers_first = |token: &Token| {
             (self.connections.get(token).is_none_or(|it| it.party == Party::Client), *token)
         };
-        tokens.sort_by_cached_key(peers_first);
+        if self.peers_first {
+            tokens.sort_by_cached_key(peers_first);
+        } else {
+            let mut seen = rustc_hash::FxHashSet::default();
+            tokens.retain(|&token| seen.insert(token));
+        }
         tokens.dedup();
         for batch in tokens.chunks(BATCH) {
             let (mut sent, mut sends) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
