@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Epoch;
 use crate::geometry::Span;
 use crate::pages::Image;
-use crate::{Epoch, Seat};
 
 /// How many deltas a data lane has had, under all its owners.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,8 +17,6 @@ pub enum Message<'a> {
     Down(#[serde(borrow)] Down<'a>),
     /// The other way.
     Up(#[serde(borrow)] Up<'a>),
-    /// From an owner to the second parity, by way of the first. Right only while nothing fails.
-    Chained(Seat, #[serde(borrow)] Down<'a>),
 }
 
 impl Message<'_> {

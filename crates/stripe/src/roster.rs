@@ -11,7 +11,7 @@ pub struct Epoch(pub u64);
 pub struct Incarnation(pub u64);
 
 /// One tenure of one lane: what messages come from and go to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seat {
     /// Where the [`Port`](crate::Port) finds it.
     pub node: u64,
@@ -46,14 +46,6 @@ pub struct Roster {
 impl Roster {
     pub(crate) fn k(&self) -> usize {
         self.owners.len()
-    }
-
-    /// The two parities in the order in which deltas reach them, if the stripe is at rest.
-    pub(crate) fn chain(&self) -> Option<[Seat; 2]> {
-        match (&self.parities[..], self.incoming) {
-            ([p, q], None) if p.whole && q.whole => Some([p.seat, q.seat]),
-            _ => None,
-        }
     }
 
     /// The parities that can be fenced and decoded from.

@@ -146,7 +146,6 @@ impl Owner {
     pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
         let message = match message {
             Message::Up(message) => message,
-            Message::Chained(..) => return,
             Message::Down(message) => return self.handle_predecessor(from, message, port),
         };
         match message {
@@ -265,10 +264,6 @@ impl Owner {
         self.is_whole() && self.pages.flip_bit(self.length, bit).is_some()
     }
 
-    fn seat(&self) -> Seat {
-        self.roster.owners[usize::from(self.place)].seat
-    }
-
     fn follower(&mut self, seat: Seat) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.seat == seat)
     }
@@ -331,12 +326,7 @@ impl Owner {
         let lacking = ask.span.pages().filter(|&page| !self.verify(page, port));
         let absent = lacking.fold(0, |mask, page| mask | ask.span.bit(page));
         let image = self.pages.image(ask.span);
-        let answer = Down::Answer { scratch: ask.scratch, absent, image };
-        // An answer must not overtake the deltas that are still on their way along the chain.
-        if let Some([first, _]) = self.roster.chain().filter(|[_, last]| *last == ask.parity) {
-            return port.send_bulk(first, &Message::Chained(self.seat(), answer));
-        }
-        let answer = Message::Down(answer);
+        let answer = Message::Down(Down::Answer { scratch: ask.scratch, absent, image });
         if ask.need == Need::Urgent {
             port.send(ask.parity, &answer)
         } else {

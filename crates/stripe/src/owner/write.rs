@@ -85,13 +85,7 @@ impl Owner {
         self.tail.push(extents, self.length);
         self.length = length;
         let (position, stable) = (self.position(), self.stable());
-        let delta = Down::Delta { position, stable, length, extents };
-        if let Some([first, _]) = self.roster.chain() {
-            self.followers.iter_mut().for_each(|follower| follower.marked = stable);
-            port.send(first, &Message::Chained(self.seat(), delta));
-            return position;
-        }
-        let delta = Message::Down(delta);
+        let delta = Message::Down(Down::Delta { position, stable, length, extents });
         for follower in &mut self.followers {
             follower.marked = stable;
             port.send(follower.seat, &delta);
@@ -103,9 +97,6 @@ impl Owner {
     pub(super) fn handle_held(&mut self, from: Seat, position: Position) {
         let Some(follower) = self.follower(from) else { return };
         follower.held = position;
-        if self.roster.chain().is_some() {
-            self.followers.iter_mut().for_each(|follower| follower.held = position);
-        }
         assert!(position <= self.position(), "nobody holds what was never sent");
         self.settle();
     }

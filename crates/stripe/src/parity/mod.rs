@@ -85,11 +85,7 @@ impl Parity {
 
     /// Takes the next message of an owner's stream.
     pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
-        let message = match message {
-            Message::Down(message) => message,
-            Message::Chained(owner, message) => return self.relay(from, owner, message, port),
-            Message::Up(_) => return,
-        };
+        let Message::Down(message) = message else { return };
         if !self.heeds(from) {
             return reach(Rare::FormerOwnerRefused);
         }
@@ -133,18 +129,6 @@ impl Parity {
             }
             Down::Claim { bytes } => self.handle_claim(from, bytes, port),
             Down::Decode { .. } | Down::Handover => {}
-        }
-    }
-
-    /// The first parity passes a message on, and leaves it to the last to acknowledge.
-    fn relay(&mut self, from: Seat, owner: Seat, message: Down<'_>, port: &mut dyn Port) {
-        let Some([_, last]) = self.roster.chain().filter(|_| from == owner) else {
-            return self.handle_message(owner, Message::Down(message), port);
-        };
-        port.send(last, &Message::Chained(owner, message.clone()));
-        if matches!(message, Down::Delta { .. }) {
-            self.handle_message(owner, Message::Down(message), port);
-            self.streams[usize::from(owner.place)].owes_held = false;
         }
     }
 
