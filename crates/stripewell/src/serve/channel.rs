@@ -115,23 +115,6 @@ impl Channel {
         })
     }
 
-    /// The socket, if it is without TLS and a read may yield something.
-    pub fn source(&self) -> Option<&TcpStream> {
-        (self.tls.is_none() && self.is_readable()).then_some(&self.socket)
-    }
-
-    /// The socket, if it is without TLS and may take output.
-    pub fn sink(&self) -> Option<&TcpStream> {
-        (self.tls.is_none() && self.writable).then_some(&self.socket)
-    }
-
-    /// Notes what came of offering it `offered` bytes.
-    pub fn handle_sent(&mut self, sent: io::Result<usize>, offered: usize) -> io::Result<usize> {
-        let taken = unless_full(sent)?;
-        self.writable = taken == offered;
-        Ok(taken)
-    }
-
     /// Reads once, up to `limit` bytes.
     pub fn receive<'a>(
         &mut self,
@@ -154,15 +137,11 @@ impl Channel {
         if !self.is_readable() {
             return Ok(0);
         }
-        let read = self.socket.read(buffer);
-        self.handle_read(read, buffer.len())
-    }
-
-    /// Notes what came of a read into `room` bytes.
-    pub fn handle_read(&mut self, read: io::Result<usize>, room: usize) -> io::Result<usize> {
-        let (length, intake) = match read {
+        let (length, intake) = match self.socket.read(buffer) {
             Ok(0) => (0, Intake::Ended),
-            Ok(length) if length < room && self.intake == Intake::Flowing => (length, Intake::Dry),
+            Ok(length) if length < buffer.len() && self.intake == Intake::Flowing => {
+                (length, Intake::Dry)
+            }
             Ok(length) => (length, self.intake),
             Err(error) if error.kind() == ErrorKind::WouldBlock => (0, Intake::Dry),
             Err(error) => return Err(error),
@@ -180,8 +159,9 @@ impl Channel {
             let taken = tls.writer().write(bytes)?;
             return self.flush().map(|_| taken);
         }
-        let sent = self.socket.write(bytes);
-        self.handle_sent(sent, bytes.len())
+        let taken = unless_full(self.socket.write(bytes))?;
+        self.writable = taken == bytes.len();
+        Ok(taken)
     }
 
     /// Sends what TLS holds. Returns whether all has gone.

@@ -44,8 +44,6 @@ pub struct Connection {
     pub ticket: Option<Ticket>,
     /// Whether it is in line to be read.
     pub queued: bool,
-    /// Whether the ring has it.
-    pub adopted: bool,
 }
 
 impl Connection {
@@ -55,16 +53,7 @@ impl Connection {
         let tls = tls.transpose().expect("the configuration is sound");
         let channel = Channel::new(socket, tls.map(Into::into));
         let (address, stage) = (from.to_string(), Stage::Securing);
-        Self {
-            channel,
-            party,
-            address,
-            id: None,
-            stage,
-            ticket: None,
-            queued: false,
-            adopted: false,
-        }
+        Self { channel, party, address, id: None, stage, ticket: None, queued: false }
     }
 
     /// Starts to connect to `target`, for which `dial.address` stands.
@@ -75,16 +64,7 @@ impl Connection {
         let socket = TcpStream::connect(target).map_err(Fault::of_dial)?;
         socket.set_nodelay(true)?;
         let (channel, stage) = (Channel::new(socket, tls.map(Into::into)), Stage::Connecting);
-        Ok(Self {
-            channel,
-            party,
-            address,
-            id: Some(id),
-            stage,
-            ticket: None,
-            queued: false,
-            adopted: false,
-        })
+        Ok(Self { channel, party, address, id: Some(id), stage, ticket: None, queued: false })
     }
 
     /// The node's name for it, if it is open.

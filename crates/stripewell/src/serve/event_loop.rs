@@ -75,21 +75,8 @@ impl EventLoop {
 
     /// Runs until a signal ends it, or the cluster will not have the node.
     pub fn run(mut self) -> anyhow::Result<()> {
-        let var = |n| std::env::var(n).ok().and_then(|v| v.parse().ok()).unwrap_or(0u64);
-        let (pace, crowd) = (Duration::from_micros(var("TRIAL_NAP")), var("TRIAL_K") as usize);
-        if !pace.is_zero() {
-            std::fs::write("/proc/self/timerslack_ns", "1000")?;
-        }
-        let mut began = clock::instant();
         loop {
-            if !pace.is_zero() && self.events.iter().count() >= crowd {
-                let left = (began + pace) - clock::instant();
-                if left > Duration::from_micros(15) {
-                    std::thread::sleep(left);
-                }
-            }
             self.wait()?;
-            began = clock::instant();
             if self.sort_events() {
                 tracing::info!("node stopped by a signal");
                 return Ok(());
@@ -113,14 +100,6 @@ impl EventLoop {
     fn wait(&mut self) -> io::Result<()> {
         let others = [self.sockets.deadline(), self.clients.deadline(), self.peers.deadline()];
         let deadline = others.into_iter().flatten().fold(self.node.deadline(), Instant::min);
-        let deadline = match self.sockets.turn_ring(deadline - clock::instant(), &mut self.node) {
-            Some(false) => {
-                self.events.clear();
-                return Ok(());
-            }
-            Some(true) => Instant::default(),
-            None => deadline,
-        };
         loop {
             match self.poll.poll(&mut self.events, Some(deadline - clock::instant())) {
                 // After a pause, the node must hear what has arrived before it looks at its timers.

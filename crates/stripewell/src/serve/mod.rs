@@ -1,6 +1,5 @@
 //! `stripewell node`: one [`Node`] on real sockets, in one thread.
 
-mod batch;
 mod channel;
 mod complaints;
 mod connection;
@@ -8,7 +7,6 @@ mod entrance;
 mod event_loop;
 mod lobby;
 mod resolver;
-mod ring;
 mod sockets;
 
 use std::net::SocketAddr;

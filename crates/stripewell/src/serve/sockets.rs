@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use cluster::Instant;
@@ -13,13 +12,11 @@ use mio::{Interest, Registry, Token};
 use node::{Action, ConnId, Ending, Node, Party};
 use rustc_hash::FxHashMap;
 
-use super::batch::{BATCH, Batcher, Transfer};
 use super::channel::{Fault, Landing};
 use super::complaints::Complaints;
 use super::connection::{Connection, Dial, Stage};
 use super::lobby::{Lobby, Room};
 use super::resolver::Resolver;
-use super::ring::{Done, Ring};
 use crate::clock;
 use crate::door::Keys;
 
@@ -53,10 +50,6 @@ pub struct Sockets {
     /// Those that have become able to take output.
     writable: Vec<Token>,
     landing: Landing,
-    batcher: Batcher,
-    peers_first: bool,
-    ring: Option<Ring>,
-    slots: Box<[u8]>,
     lobby: Lobby,
     resolver: Resolver,
     /// What has gone wrong at the doors.
@@ -68,9 +61,7 @@ pub struct Sockets {
 impl Sockets {
     /// No connections yet.
     pub fn new(registry: Registry, keys: Keys, resolver: Resolver, complaints: Complaints) -> Self {
-        let wanted = std::env::var("TRIAL_IO").is_ok_and(|io| io == "ring");
         Self {
-            ring: wanted.then(|| Ring::new(registry.as_raw_fd()).expect("io_uring works")),
             registry,
             keys,
             connections: FxHashMap::default(),
@@ -79,9 +70,6 @@ impl Sockets {
             lines: Default::default(),
             writable: Vec::new(),
             landing: Landing::new(PEER_READ_BYTES),
-            batcher: Batcher::new(),
-            peers_first: std::env::var("TRIAL_ORDER").is_err(),
-            slots: vec![0; BATCH * CLIENT_READ_BYTES].into(),
             lobby: Lobby::new(),
             resolver,
             complaints,
@@ -93,39 +81,6 @@ impl Sockets {
     pub fn deadline(&self) -> Option<Instant> {
         let busy = self.owes_turn || self.lines.iter().any(|line| !line.is_empty());
         if busy { Some(Instant::default()) } else { self.lobby.deadline() }
-    }
-
-    /// Sends, waits and receives by the ring, if there is one. Returns whether to poll.
-    pub fn turn_ring(&mut self, timeout: Duration, node: &mut Node) -> Option<bool> {
-        let all_done = self.ring.as_mut()?.wait(timeout);
-        let (now, mut poll) = (clock::now(), false);
-        for done in all_done {
-            let open = |token| self.connections.get(&token).and_then(Connection::open);
-            match done {
-                Done::Poller => poll = true,
-                Done::Sent(token, sent) => {
-                    let Some(id) = open(token) else { continue };
-                    let channel = &mut self.connections.get_mut(&token)?.channel;
-                    match channel.handle_sent(sent, node.output(id).len()) {
-                        Ok(taken) => node.handle_written(id, taken),
-                        Err(error) => self.fail(token, error.into(), node),
-                    }
-                    self.writable.extend((!node.output(id).is_empty()).then_some(token));
-                }
-                Done::Received(token, buffer, length) => {
-                    let ring = self.ring.as_mut()?;
-                    if let Some(id) = open(token) {
-                        node.handle_bytes(id, ring.bytes(buffer, length), now);
-                    }
-                    ring.offer(buffer);
-                }
-                Done::Ended(token) if self.connections.contains_key(&token) => {
-                    self.fail(token, io::Error::from(ErrorKind::UnexpectedEof).into(), node);
-                }
-                Done::Ended(_) => {}
-            }
-        }
-        Some(poll)
     }
 
     /// Takes a connection that has come to one of the node's ports.
@@ -145,7 +100,7 @@ impl Sockets {
         if freed && open {
             self.writable.push(token);
         }
-        if !connection.adopted && (connection.channel.is_readable() || !open) {
+        if connection.channel.is_readable() || !open {
             enqueue(&mut self.lines, connection, token);
         }
     }
@@ -167,17 +122,23 @@ impl Sockets {
 
     /// Does what the node wants done.
     pub fn carry_out(&mut self, node: &mut Node) {
+        while let Some(token) = self.writable.pop() {
+            self.write(token, node);
+        }
         while let Some(action) = node.poll_action() {
             match action {
                 Action::Dial { conn: id, party, address } => {
                     self.dial(Dial { id, party, address }, node);
                 }
-                Action::Write(id) => self.writable.extend(self.tokens.get(&id)),
+                Action::Write(id) => {
+                    if let Some(&token) = self.tokens.get(&id) {
+                        self.write(token, node);
+                    }
+                }
                 Action::Read(id) => self.resume(id),
                 Action::Close(id) => self.close(id),
             }
         }
-        self.write_all(node);
     }
 
     /// Gives back the memory that a crowd has left behind.
@@ -192,96 +153,15 @@ impl Sockets {
     fn read_line(&mut self, line: Line, node: &mut Node) {
         let waiting = self.lines[line as usize].len();
         let until = (waiting > 1 && line != Line::Cluster).then(|| clock::instant() + SLICE);
-        for done in (0..waiting).step_by(BATCH) {
-            let tokens = self.lines[line as usize].drain(..BATCH.min(waiting - done)).collect();
-            self.read_batch(tokens, node);
+        for _ in 0..waiting {
+            let token = self.lines[line as usize].pop_front().expect("they were counted");
+            if let Err(fault) = self.read(token, node) {
+                self.fail(token, fault, node);
+            }
             if until.is_some_and(|until| clock::instant() >= until) {
                 break;
             }
         }
-    }
-
-    /// Reads the open connections without TLS together, and the rest one by one.
-    fn read_batch(&mut self, tokens: Vec<Token>, node: &mut Node) {
-        let source = |token: &Token| {
-            let connection = self.connections.get(token)?;
-            connection.open().filter(|&id| node.wants_input(id)).and(connection.channel.source())
-        };
-        let (plain, others): (Vec<_>, Vec<_>) = tokens.iter().partition(|t| source(t).is_some());
-        let slots = self.slots.chunks_mut(CLIENT_READ_BYTES);
-        let reads = plain.iter().filter_map(source).zip(slots);
-        let reads = self.batcher.run(reads.map(|(from, to)| Transfer::Receive(from, to)).collect());
-        // Only now: a lease must be seen to hold after the request has arrived.
-        let now = clock::now();
-        for (slot, (token, read)) in plain.into_iter().zip(reads).enumerate() {
-            let connection = self.connections.get_mut(&token).expect("it was just read");
-            let id = connection.open().expect("it was open");
-            connection.queued = false;
-            match connection.channel.handle_read(read, CLIENT_READ_BYTES) {
-                Ok(0) => {}
-                Ok(n) => node.handle_bytes(id, &self.slots[slot * CLIENT_READ_BYTES..][..n], now),
-                Err(error) => {
-                    self.fail(token, error.into(), node);
-                    continue;
-                }
-            }
-            if connection.channel.has_ended() {
-                node.handle_close(id, Ending::Finished, now);
-            }
-            if connection.channel.is_readable() {
-                enqueue(&mut self.lines, connection, token);
-            }
-        }
-        for token in others {
-            if let Err(fault) = self.read(token, node) {
-                self.fail(token, fault, node);
-            }
-        }
-    }
-
-    /// Writes to the connections without TLS together, and to the rest one by one.
-    fn write_all(&mut self, node: &mut Node) {
-        let mut tokens = std::mem::take(&mut self.writable);
-        let peers_first = |token: &Token| {
-            (self.connections.get(token).is_none_or(|it| it.party == Party::Client), *token)
-        };
-        if self.peers_first {
-            tokens.sort_by_cached_key(peers_first);
-        } else {
-            let mut seen = rustc_hash::FxHashSet::default();
-            tokens.retain(|&token| seen.insert(token));
-        }
-        tokens.dedup();
-        for batch in tokens.chunks(BATCH) {
-            let (mut sent, mut sends) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
-            let mut others = Vec::new();
-            for &token in batch {
-                let Some(connection) = self.connections.get(&token) else { continue };
-                let Some(id) = connection.open() else { continue };
-                match (connection.channel.sink(), node.output(id)) {
-                    (None, _) => others.push(token),
-                    (Some(_), []) => {}
-                    (Some(_), bytes) if connection.adopted => {
-                        self.ring.as_mut().expect("it adopted").send(token, bytes);
-                    }
-                    (Some(socket), bytes) => {
-                        sent.push((token, id, bytes.len()));
-                        sends.push(Transfer::Send(socket, bytes));
-                    }
-                }
-            }
-            for ((token, id, offered), outcome) in sent.into_iter().zip(self.batcher.run(sends)) {
-                let connection = self.connections.get_mut(&token).expect("it was just written");
-                match connection.channel.handle_sent(outcome, offered) {
-                    Ok(taken) => node.handle_written(id, taken),
-                    Err(error) => self.fail(token, error.into(), node),
-                }
-                others.extend((!node.output(id).is_empty()).then_some(token));
-            }
-            others.into_iter().for_each(|token| self.write(token, node));
-        }
-        tokens.clear();
-        self.writable = tokens;
     }
 
     fn read(&mut self, token: Token, node: &mut Node) -> Result<(), Fault> {
@@ -312,12 +192,6 @@ impl Sockets {
                     self.lobby.leave(connection.ticket.take().expect("it was not open"), token);
                     self.complaints.handle_open(connection.party, &connection.address);
                     self.writable.push(token);
-                    if let Some(ring) = &mut self.ring {
-                        let socket = connection.channel.socket();
-                        self.registry.reregister(socket, token, Interest::WRITABLE)?;
-                        ring.adopt(token, socket.as_raw_fd());
-                        connection.adopted = true;
-                    }
                 }
             }
         }
@@ -329,7 +203,7 @@ impl Sockets {
                 node.handle_close(id, Ending::Finished, now);
             }
         }
-        if !connection.adopted && connection.channel.is_readable() {
+        if connection.channel.is_readable() {
             enqueue(&mut self.lines, connection, token);
         }
         Ok(())
@@ -338,7 +212,6 @@ impl Sockets {
     fn resume(&mut self, id: ConnId) {
         if let Some(&token) = self.tokens.get(&id)
             && let Some(connection) = self.connections.get_mut(&token)
-            && !connection.adopted
             && connection.channel.is_readable()
         {
             enqueue(&mut self.lines, connection, token);
@@ -407,10 +280,6 @@ impl Sockets {
     }
 
     fn add(&mut self, mut connection: Connection, room: Room) -> io::Result<()> {
-        if let Ok(name) = std::env::var("TRIAL_CC") {
-            socket2::SockRef::from(&*connection.channel.socket())
-                .set_tcp_congestion(name.as_bytes())?;
-        }
         let token = self.next_token;
         self.next_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
@@ -424,9 +293,6 @@ impl Sockets {
     /// Dropping the connection closes its socket, which also takes it off the poller.
     fn remove(&mut self, token: Token) -> Connection {
         let connection = self.connections.remove(&token).expect("it is removed once");
-        if let Some(ring) = self.ring.as_mut().filter(|_| connection.adopted) {
-            ring.release(token);
-        }
         if let Some(ticket) = connection.ticket {
             self.lobby.leave(ticket, token);
         }
