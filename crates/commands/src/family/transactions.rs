@@ -152,6 +152,8 @@ fn run_queue(context: &mut Context, queue: &Queue) -> Outcome {
         slot = same_slot(slot, Some(slot_of(key)))?;
     }
     let expected = expected_keys(context, slot)?;
+    // Looking back would run the queue again, and once is all the time that a node can spare.
+    context.host.insist_on_latest();
     let (mut gaps, stopwatch_us) = (Vec::new(), context.shared.settings.stopwatch_us);
     context.transact(slot, |txn| {
         gaps.clear();

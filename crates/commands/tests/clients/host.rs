@@ -24,6 +24,8 @@ pub struct TestHost {
     /// What the latest transaction would have sent to each parity.
     pub changed_bytes: u64,
     pub measures_changes: bool,
+    /// Whether a request has refused to look back.
+    pub insisted: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +90,7 @@ impl Default for TestHost {
             upsets: Vec::new(),
             changed_bytes: 0,
             measures_changes: false,
+            insisted: false,
         }
     }
 }
@@ -130,6 +133,10 @@ impl Host for TestHost {
         };
         memory.roll_back();
         Err(stop)
+    }
+
+    fn insist_on_latest(&mut self) {
+        self.insisted = true;
     }
 
     fn tenure(&self, lane: LaneId) -> Option<u64> {

@@ -23,6 +23,15 @@ fn compare_and_set_and_delete_need_the_old_value() {
 }
 
 #[test]
+fn watches_and_transactions_never_look_back() {
+    for (requests, insists) in [("get k", false), ("watch k", true), ("multi; get k; exec", true)] {
+        let mut desk = Desk::new();
+        desk.ask(requests);
+        assert_eq!(desk.host.insisted, insists, "{requests}");
+    }
+}
+
+#[test]
 fn a_watch_breaks_when_the_tenure_ends() {
     let mut desk = Desk::new();
     desk.ask("watch k");

@@ -187,7 +187,7 @@ impl Caller {
             self.state = State::Choked;
             return None;
         }
-        if self.wait().is_none() && counter.is_out_of_time() {
+        if counter.is_out_of_time() && self.wait().is_none() {
             self.state = State::Yielded;
             return None;
         }

@@ -23,6 +23,8 @@ const DAZE: Duration = Duration::from_millis(200);
 /// How long new requests may run in one turn, and again those that were waiting. However slow they
 /// are, acknowledgements and beats go out on time.
 const SLICE_US: u64 = 4_000;
+/// After a slice that ran this far over, the node catches up with its peers before it runs another.
+const OVERRUN_US: u64 = 50_000;
 const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";
 
 pub struct Callers {
@@ -35,6 +37,17 @@ pub struct Callers {
     woken: VecDeque<ConnId>,
     /// When to wake all who wait.
     alarm: Option<Instant>,
+    pace: Pace,
+}
+
+/// Two slow requests in a row would keep a peer's acknowledgement back for the time of both.
+#[derive(Clone, Copy)]
+enum Pace {
+    Steady,
+    /// A slice has overrun. It stays spent, so that the next turn runs no request.
+    Winded,
+    /// That turn is over. In the next, new requests get in line behind those that waited.
+    Rested,
 }
 
 /// What all connections' requests go through.
@@ -88,6 +101,10 @@ impl Counter {
         now_us > *self.slice_ends_us.get_or_insert(now_us + SLICE_US)
     }
 
+    fn has_overrun(&self) -> bool {
+        self.slice_ends_us.is_some_and(|ends_us| (self.stopwatch_us)() > ends_us + OVERRUN_US)
+    }
+
     fn memory_is_short(&self) -> bool {
         self.tally.buffer_bytes > self.limits.client_bytes
     }
@@ -117,6 +134,7 @@ impl Callers {
             watchers: FxHashMap::default(),
             woken: VecDeque::new(),
             alarm: None,
+            pace: Pace::Steady,
         }
     }
 
@@ -211,6 +229,14 @@ impl Callers {
         if self.alarm.take_if(|alarm| *alarm <= premises.terms.now).is_some() {
             self.wake_all();
         }
+        self.pace = match self.pace {
+            Pace::Steady if self.counter.has_overrun() => Pace::Winded,
+            Pace::Winded => Pace::Rested,
+            Pace::Steady | Pace::Rested => self.run_woken(premises, actions),
+        };
+    }
+
+    fn run_woken(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Pace {
         self.counter.slice_ends_us = None;
         for _ in 0..self.woken.len() {
             let Some(conn) = self.woken.pop_front() else { break };
@@ -223,7 +249,11 @@ impl Callers {
                 break;
             }
         }
+        if self.counter.has_overrun() {
+            return Pace::Winded;
+        }
         self.counter.slice_ends_us = None;
+        Pace::Steady
     }
 
     /// Counts this turn's prompt reads as having taken all of it.
