@@ -36,6 +36,9 @@ Seeds that catch each bug, of the first 2,000 (`cargo xtask sim --plant RULE --s
   low that an owner answers one parity and then none for a second: 49 of 300 such runs.
 - That every rule is needed. In the node as built, `answer-in-stream` is enforced twice: an answer bears its sender's
   epoch, so an evicted parity sets it aside until the map that evicts it has come. The planted bug drops both guards.
+- That an owner cut off from all but its parities would be replaced, and so show `outwait-look-back`, the twentieth rule.
+  That plot caught nothing. The owner must be blamed and yet take writes, so now the store is frozen until its silence
+  has ended: 15 of the first 2,000 seeds.
 - The first plots began while the founders were still holding their first writes for a lease, so there was nothing to tear.
 
 ## Checking histories
@@ -51,7 +54,8 @@ The ledger knows which processes live. A stripe may stay halted only if deaths l
 map still had k, and only its lanes may vanish, at `accept-loss` and not before. In such a stripe a living owner may
 refuse a key with an expiry, and all keys if it had not finished taking over. Three things are asked of an operator:
 to bring machines back when no majority of members lives, to restart a node that a restored store left on a fork (which
-must cost no stripe), and to raise a repair rate that was set to a crawl.
+must cost no stripe), and to raise a repair rate that was set to a crawl. A spare's lack of memory is an excuse only
+when more than two hosts are missing.
 
 It does not see the binary's sockets, TLS or etcd, real page sizes, or resident memory. Those are for `torture`.
 

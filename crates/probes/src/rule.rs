@@ -9,6 +9,8 @@ named! {
         ReadConfirmed = "read-confirmed",
         /// A new owner writes only when the former owner's lease has run out.
         OutwaitLease = "outwait-lease",
+        /// A new owner reads only when the former owner can no longer look back past the cut.
+        OutwaitLookBack = "outwait-look-back",
         /// A parity refuses a lane's former owner.
         Fence = "fence",
         /// A new owner brings all parities to one position.

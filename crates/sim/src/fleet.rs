@@ -18,7 +18,7 @@ pub struct Fleet {
     pub controllers: BTreeMap<usize, ControllerProcess>,
     /// The seats where a node has ever run.
     pub used_seats: BTreeSet<Seat>,
-    scenario: Rc<Scenario>,
+    pub scenario: Rc<Scenario>,
     dice: Dice,
 }
 

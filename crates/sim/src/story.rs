@@ -143,7 +143,8 @@ impl World {
     /// A store that forgets can leave a few nodes with a map that nobody else will ever take. The
     /// status tells the operator to restart them, which must cost no stripe that is still there.
     fn restart_strays(&mut self, map: &Map) {
-        let is_stray = |node: &Node| node.map().is_some_and(|own| !map.descends_from(own));
+        let has_forked = |own: &Map| !map.descends_from(own) && !own.descends_from(map);
+        let is_stray = |node: &Node| node.map().is_some_and(has_forked);
         let strays =
             self.fleet.living().filter(|(_, node)| self.store.has_forgotten && is_stray(node));
         for seat in strays.map(|(seat, _)| seat).collect::<Vec<_>>() {

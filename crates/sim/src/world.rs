@@ -157,6 +157,9 @@ impl World {
         trace::commit(commit);
         let now = self.network.now;
         check_spread(&commit.after)?;
+        let follows = self.ledger.map.as_ref().is_none_or(|it| commit.after.descends_from(it));
+        // The ledger excuses much after a fork, which only a store that forgets may cause.
+        assert!(follows || self.store.has_forgotten, "the map has forked by itself");
         let forfeits = self.ledger.record(commit, &self.fleet, now)?;
         for key in &mut self.workload.keys {
             if forfeits.contains(&commit.after.lane_of(key.slot)) {

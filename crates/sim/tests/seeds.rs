@@ -13,11 +13,13 @@ const SEARCH: u64 = 20_000;
 /// Seeds that once caught the shyer bugs. A change to the code may move them, which only costs
 /// time: the test prints the new ones.
 const CAUGHT_BY: &[(Rule, u64)] = &[
-    (Rule::OutwaitLease, 163),
-    (Rule::CutConfirmed, 1930),
+    (Rule::OutwaitLease, 1206),
+    (Rule::OutwaitLookBack, 44),
+    (Rule::CutConfirmed, 325),
     (Rule::AnswerInStream, 334),
     (Rule::OneEpoch, 145),
-    (Rule::WholeWhenStable, 626),
+    (Rule::WholeWhenStable, 101),
+    (Rule::OutwaitHalt, 435),
 ];
 
 fn threads() -> usize {

@@ -160,7 +160,7 @@ impl DataLane {
     /// was sent, which was before the cut. Tells when that is over. [outwait-look-back]
     pub fn reads_from(&mut self, now: Instant) -> Option<Instant> {
         if self.reads_from.is_none() && self.owner.is_serving() {
-            let waits = !self.leases_are_over(now);
+            let waits = !self.leases_are_over(now) && keeps(Rule::OutwaitLookBack);
             self.reads_from = Some(if waits { now + self.look_back * 6 / 5 } else { now });
         }
         self.reads_from
@@ -189,7 +189,8 @@ impl DataLane {
         }
         let mut memory = LaneMemory::begin(&mut self.owner, terms, desk, port);
         memory.transaction.look_back();
-        if memory.run(terms, work).is_ok() && !memory.transaction.has_changes() {
+        let ran = memory.run(terms, work).is_ok();
+        if ran && !memory.transaction.has_changes() && only_reads(memory.touches) {
             reach(Rare::LookedBack);
             return Ok(Outcome { ticket: Ticket::default(), wrote: false });
         }
@@ -204,7 +205,7 @@ impl DataLane {
         let is_fresh = |since| terms.now - since < self.look_back;
         terms.may_look_back
             && terms.leased
-            && desk.touches.iter().all(|touch| matches!(touch, Touch::Read(_)))
+            && only_reads(&desk.touches)
             && self.owner.is_whole()
             && self.owner.unsaved_bytes() <= LOOK_BACK_BYTES
             && self.unsaved.unsaved_since(self.owner.stable()).is_some_and(is_fresh)
@@ -259,4 +260,9 @@ impl DataLane {
         }
         ticket
     }
+}
+
+/// A write that leaves the same bytes is still a write: it breaks a watch.
+fn only_reads(touches: &[Touch]) -> bool {
+    touches.iter().all(|touch| matches!(touch, Touch::Read(_)))
 }

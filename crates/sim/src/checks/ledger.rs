@@ -60,7 +60,7 @@ impl Ledger {
         let mut forfeits = Vec::new();
         let after = &commit.after;
         if let Some(former) = self.map.take_if(|known| known.cluster != after.cluster) {
-            forfeits = self.forgotten(&former)?;
+            forfeits = self.forgotten(&former, fleet)?;
         }
         // A swap that puts a restored store right repeats changes that were judged at the time.
         let before = self.map.replace(after.clone()).filter(|known| after.descends_from(known));
@@ -108,11 +108,12 @@ impl Ledger {
 
     /// The data lanes of a cluster that a new one has replaced. That happens when the store is
     /// emptied after the nodes have died, for then nothing remembers it.
-    fn forgotten(&mut self, former: &Map) -> Result<Vec<LaneId>, Violation> {
+    fn forgotten(&mut self, former: &Map, fleet: &Fleet) -> Result<Vec<LaneId>, Violation> {
         let doomed = std::mem::take(&mut self.doomed);
         let lanes = former.slots.iter().map(|range| range.lane);
         let judge = |lane: LaneId| {
-            if doomed.contains(&lane.stripe) { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
+            let is_lost = doomed.contains(&lane.stripe) && !is_intact(former.owner(lane), fleet);
+            if is_lost { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
         };
         lanes.map(judge).collect()
     }
@@ -132,8 +133,8 @@ impl Ledger {
                 heir != former && heir.whole && heir.incarnation == after.version()
             })
             .map(|(lane, former)| {
-                let intact = former.whole && fleet.seat_of(former.node).is_some();
-                if self.is_doomed(id) && !intact { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
+                let is_lost = self.is_doomed(id) && !is_intact(former, fleet);
+                if is_lost { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
             })
             .collect()
     }
@@ -150,6 +151,10 @@ fn check_slack(id: StripeId, old: &Stripe, after: &Map, fleet: &Fleet) -> Result
         Some(seat) => Err(Violation::SlackSpent(seat, id)),
         None => Ok(()),
     }
+}
+
+fn is_intact(holder: Holder, fleet: &Fleet) -> bool {
+    holder.whole && fleet.seat_of(holder.node).is_some()
 }
 
 fn whole(stripe: &Stripe) -> impl Iterator<Item = Holder> {

@@ -1,11 +1,12 @@
 //! What a cluster must look like once it has been left in peace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{Health, LaneId, Map, Member, NodeId, Presence, Stripe, StripeId};
 
 use super::{Ledger, Violation};
 use crate::fleet::Fleet;
+use crate::site::Seat;
 
 /// Whether repair has gone as far as it can. If not, says what is left.
 pub fn mended(map: &Map, fleet: &Fleet, ledger: &Ledger) -> Result<(), String> {
@@ -37,10 +38,10 @@ fn stripe_flaw(
 ) -> Option<&'static str> {
     let any = |test: &dyn Fn(cluster::Holder) -> bool| stripe.placed().any(|(_, h)| test(h));
     let draining = any(&|holder| map.members[&holder.node].draining);
-    let spare = map
-        .members
-        .iter()
-        .any(|(node, member)| is_spare(member, stripe, map) && has_room(*node, member, id, fleet));
+    let spare = map.members.iter().any(|(node, member)| {
+        is_spare(member, stripe, map)
+            && (is_owed_room(map, fleet) || has_room(*node, member, id, fleet))
+    });
     if stripe.halted {
         (!ledger.is_doomed(id)).then_some("is halted, though it lost at most m lanes")
     } else if any(&|holder| fleet.seat_of(holder.node).is_none()) {
@@ -67,6 +68,16 @@ fn is_spare(candidate: &Member, stripe: &Stripe, map: &Map) -> bool {
     candidate.presence == Presence::Up
         && !candidate.draining
         && proper.all(|(_, holder)| apart(&map.members[&holder.node]))
+}
+
+/// Whether so few hosts are missing that the others must have kept room for their lanes.
+fn is_owed_room(map: &Map, fleet: &Fleet) -> bool {
+    let serves = |seat: Seat| {
+        let member = fleet.nodes.get(&seat).and_then(|it| map.members.get(&it.node.id()));
+        member.is_some_and(|member| !member.draining)
+    };
+    let missing = fleet.used_seats.iter().filter(|seat| !serves(**seat));
+    missing.map(|&seat| fleet.scenario.layout.host(seat)).collect::<BTreeSet<_>>().len() <= 2
 }
 
 /// Whether a node's memory has room for one more lane of a stripe.

@@ -18,6 +18,9 @@ use crate::time::millis;
 pub enum Plot {
     /// An owner that its peers cannot reach is replaced, with its lease freshly renewed.
     Usurpation,
+    /// An owner is replaced for a silence that has just ended, so it is taking writes again. The
+    /// last of those reach its parities, and their acknowledgements do not come back.
+    Hindsight,
     /// An owner is cut off together with a controller, which cannot reach the store.
     Secession,
     /// An owner is replaced unawares. Then the store forgets that, and a new controller hears the
@@ -72,6 +75,7 @@ impl Plot {
     /// Some are listed twice, because they succeed less often.
     pub const ALL: &[Self] = &[
         Self::Usurpation,
+        Self::Hindsight,
         Self::Secession,
         Self::Restoration,
         Self::Schism,
@@ -99,6 +103,7 @@ impl Plot {
         let (owner, whole_run) = (cast.owner, self.lengths().1);
         match self {
             Self::Usurpation => script.sever(vec![owner], script.nodes(), whole_run),
+            Self::Hindsight => blame_late(owner, script),
             Self::Secession => {
                 let rest = [script.nodes(), script.controllers()[1..].to_vec(), vec![Site::Store]];
                 let rest = rest.concat().into_iter().filter(|site| *site != owner).collect();
@@ -145,6 +150,11 @@ impl Plot {
                 script.now(Fault::Stall(script.controllers(), vec![cast.owner], millis(500)));
                 script.rush(Duration::ZERO, 60);
             }
+            Self::Hindsight => {
+                let informers = [script.controllers(), script.nodes()].concat();
+                script.now(Fault::Stall(informers, vec![cast.owner], millis(500)));
+                script.rush(Duration::ZERO, 40);
+            }
             Self::HalfCut => {
                 // Held up in its fence, the heir has no time to find the other parity silent.
                 let held_up = millis(150) + script.dice.within(millis(200));
@@ -163,6 +173,16 @@ impl Plot {
             Self::Secession | Self::Restoration | Self::Schism | Self::Ghost | Self::Exile => {}
         }
     }
+}
+
+/// The store takes no swap until the owner is back, and its peers' word of that is held up.
+fn blame_late(owner: Site, script: &mut Script<'_>) {
+    let back = millis(800) + script.dice.within(millis(100));
+    let peers: Vec<Site> = script.nodes().into_iter().filter(|site| *site != owner).collect();
+    script.sever(vec![owner], peers.clone(), back);
+    script.now(Fault::FreezeStore(back + millis(20)));
+    script.at(back, Fault::Stall(peers, script.controllers(), millis(250)));
+    script.rush(back, 60);
 }
 
 fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
