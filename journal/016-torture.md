@@ -46,4 +46,4 @@ of a stripe that lacks a parity; the other lanes of a stripe with a stand-in sti
 **What failed.** Some episodes slow repair to 2 MiB/s, so that the load meets unfinished lanes. At first the rate was
 restored only once every probe had written. Two runs then reported stalls of their own making: a stand-in takes no
 writes until a planned move replaces it, and moves go at the rate of repair. Slowed repair is a fault, and is now
-healed with the others.
+healed with the others, once every probe has been read: no read may wait for repair.

@@ -32,12 +32,14 @@ impl Stage<'_> {
     pub fn recover(&mut self) -> Result<Duration> {
         self.heal()?;
         if let Some(rate) = self.usual_repair_rate.take() {
+            // A write may have to wait for a stand-in to be moved. No read waits for repair.
+            self.await_service("GET", self.stall_limit())?;
             self.let_run(300..1000);
             self.set_repair_rate(rate)?;
         }
         let (healed, limit) = (Instant::now(), self.stall_limit());
         let left = || limit.saturating_sub(healed.elapsed());
-        self.await_service(limit)?;
+        self.await_service("INCR", limit)?;
         loop {
             self.cluster.watch("full protection", left(), at_full_strength)?;
             let took = healed.elapsed();
@@ -53,15 +55,15 @@ impl Stage<'_> {
         }
     }
 
-    /// Waits until slots all over the map have each saved a write.
-    fn await_service(&mut self, limit: Duration) -> Result<()> {
+    /// Waits until slots all over the map have each served `command`.
+    fn await_service(&mut self, command: &str, limit: Duration) -> Result<()> {
         let slots: Vec<_> = Slot::spread(PROBED_SLOTS).collect();
         let prober = |slots: &[Slot]| (Client::new(self.load.target(), PROBE_WAIT), slots.to_vec());
         let mut probers: Vec<_> = slots.chunks(SLOTS_PER_PROBER).map(prober).collect();
-        self.cluster.watch("every slot to take a write", limit, |_| {
+        self.cluster.watch(&format!("every slot to serve {command}"), limit, |_| {
             thread::scope(|scope| {
                 let running: Vec<_> = (probers.iter_mut())
-                    .map(|(client, slots)| scope.spawn(|| probe(client, slots)))
+                    .map(|(client, slots)| scope.spawn(|| probe(client, command, slots)))
                     .collect();
                 running.into_iter().try_for_each(|it| it.join().expect("a probe panicked"))
             })
@@ -69,11 +71,12 @@ impl Stage<'_> {
     }
 }
 
-/// Strikes off each slot that takes a write, up to the first that does not.
-fn probe(client: &mut Client, slots: &mut Vec<Slot>) -> Result<()> {
+/// Strikes off each slot that serves `command`, up to the first that does not.
+fn probe(client: &mut Client, command: &str, slots: &mut Vec<Slot>) -> Result<()> {
     while let Some(&slot) = slots.last() {
-        let reply = client.ask(slot, cmd("INCR").arg(slot.key("torture:probe")));
-        ensure!(matches!(reply, Ok(Value::Int(_))), "slot {} gives {reply:?}", slot.0);
+        let reply = client.ask(slot, cmd(command).arg(slot.key("torture:probe")));
+        let is_served = matches!(reply, Ok(Value::Int(_) | Value::BulkString(_) | Value::Nil));
+        ensure!(is_served, "slot {} gives {reply:?}", slot.0);
         slots.pop();
     }
     Ok(())
