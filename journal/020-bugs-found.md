@@ -54,3 +54,25 @@ expiry was an event as long as its window, so Porcupine tried every order of tho
 key in three minutes. An expiry could also be placed before the write that set it, which excused a key from ever expiring.
 Now only a window's two ends are events. Tests: `clocks_that_are_far_apart_neither_excuse_a_key_nor_stall_the_search`, and
 `ticks_agree_with_trying_every_moment_for_each_expiry` against the old rule.
+
+**Slow scripts got a healthy node evicted** (an independent check). One client's pipeline of 400 legal scripts held its node
+for 14 s, and a `MULTI` of 200 for 4.6 s. Requests now run in slices of 4 ms, and a `MULTI` has 200 ms. Tests:
+`a_pipeline_of_slow_scripts_evicts_nobody` and `a_transaction_of_slow_scripts_is_rolled_back_and_evicts_nobody`.
+
+**Slow transactions from a few clients still did** (an independent review of that fix). A turn had two slices, so two such
+requests, and looking back could run one of them again. One a turn was still too many: an acknowledgement waits for the
+turn under way and then for its own. Now a turn with no request follows each slow one, and `EXEC` never looks back.
+Tests: `a_turn_with_no_request_follows_each_slow_one_and_clients_take_turns` and `watches_and_transactions_never_look_back`.
+
+**A large `MSET` never succeeded** (an independent check, 2,000 values of 4 KiB). Each attempt claimed 64 KiB more room and
+began again, and each tick gave it all back. Claims now double, and are kept while a request waits for them. Test:
+`a_write_that_grows_its_lane_by_megabytes_succeeds`.
+
+**A lost lane fitted on no node** (an independent check, with `--memory` filled through a few hash tags). Spare room was
+summed over the pod, but a lane needs it on one node, so after two deaths keys stayed unreadable. Lanes now have a
+longest length. With only k+m nodes left, some stripes of such a cluster can still find no room, and refuse writes.
+Test: `a_cluster_filled_through_a_few_hash_tags_survives_two_deaths`.
+
+**A stale read after `accept-loss`** (an independent check). An owner with no parity left had its reads confirmed by all of
+no followers, so it went on answering when it was cut off and replaced. Now only a later lease confirms them. Test:
+`a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepted`.

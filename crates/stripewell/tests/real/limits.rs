@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Value, cmd};
 use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
 use torture::{Client, Miss, Slot};
@@ -19,19 +19,28 @@ const WRITERS: u64 = 4;
 
 /// Some keys in one slot.
 #[derive(Clone, Copy)]
-struct Batch(u64);
+struct Batch {
+    index: u64,
+    slot: Slot,
+}
 
 impl Batch {
-    fn slot(self) -> Slot {
-        Slot((self.0 * 10_125 % u64::from(Slot::COUNT)) as u16)
+    /// One of a series that is spread over all slots.
+    fn spread(index: u64) -> Self {
+        Self { index, slot: Slot((index * 10_125 % u64::from(Slot::COUNT)) as u16) }
+    }
+
+    /// One of a series that has one slot, and no key of any other series.
+    fn tagged(tag: u64, index: u64) -> Self {
+        Self { index: ((tag + 1) << 32) + index, ..Self::spread(tag) }
     }
 
     fn numbers(self) -> Range<u64> {
-        self.0 * KEYS_PER_BATCH..(self.0 + 1) * KEYS_PER_BATCH
+        self.index * KEYS_PER_BATCH..(self.index + 1) * KEYS_PER_BATCH
     }
 
     fn on_keys(self, name: &str) -> Cmd {
-        let keys: Vec<_> = self.numbers().map(|it| self.slot().key(&it.to_string())).collect();
+        let keys: Vec<_> = self.numbers().map(|it| self.slot.key(&it.to_string())).collect();
         cmd(name).arg(keys).clone()
     }
 
@@ -43,9 +52,9 @@ impl Batch {
     fn write(self, client: &mut Client) -> Result<bool> {
         let mut write = cmd("MSET");
         for (number, value) in self.numbers().zip(self.values()) {
-            write.arg(self.slot().key(&number.to_string())).arg(value);
+            write.arg(self.slot.key(&number.to_string())).arg(value);
         }
-        wait_for("a write or OOM", PATIENCE, || match client.ask(self.slot(), &write) {
+        wait_for("a write or OOM", PATIENCE, || match client.ask(self.slot, &write) {
             Ok(Value::Okay) => Ok(true),
             Err(Miss::Refused(why)) if why.starts_with("OOM") => Ok(false),
             other => bail!("MSET gave {other:?}"),
@@ -53,22 +62,25 @@ impl Batch {
     }
 
     fn ask(self, client: &mut Client, name: &str) -> Result<Value> {
-        wait_for(name, PATIENCE, || Ok(client.ask(self.slot(), &self.on_keys(name))?))
+        wait_for(name, PATIENCE, || Ok(client.ask(self.slot, &self.on_keys(name))?))
     }
 
     fn check(self, client: &mut Client) -> Result<()> {
         let values = self.values().into_iter().map(Value::BulkString).collect();
-        ensure!(self.ask(client, "MGET")? == Value::Array(values), "batch {} is wrong", self.0);
+        ensure!(self.ask(client, "MGET")? == Value::Array(values), "batch {} is wrong", self.index);
         Ok(())
     }
 }
 
-/// Writes until nothing more fits anywhere, and returns what did.
-fn fill(cluster: &Cluster) -> Result<Vec<Batch>> {
+/// Writes a series of batches until no more fit, and returns those that did.
+fn fill(
+    cluster: &Cluster,
+    series: impl Fn(u64) -> Batch + Copy + Send + Sync,
+) -> Result<Vec<Batch>> {
     let target = cluster.target();
     let write = |writer| -> Result<_> {
         let (mut client, mut saved, mut refusals) = (Client::new(&target, PATIENCE), Vec::new(), 0);
-        for batch in (0..).map(|index| Batch(index * WRITERS + writer)) {
+        for batch in (0..).map(|index| series(index * WRITERS + writer)) {
             if batch.write(&mut client)? {
                 saved.push(batch);
                 refusals = 0;
@@ -91,6 +103,15 @@ fn fill(cluster: &Cluster) -> Result<Vec<Batch>> {
     })
 }
 
+fn raw_bytes(batches: &[Batch]) -> u64 {
+    batches.len() as u64 * KEYS_PER_BATCH * VALUE_BYTES as u64
+}
+
+fn bounded_cluster(nodes: usize) -> Cluster {
+    let node_flags = vec!["--memory".into(), format!("{}MiB", MEMORY_BYTES >> 20)];
+    Cluster::start(Plan { nodes, node_flags, ..Plan::new(BINARY) }).unwrap()
+}
+
 fn check_memory(cluster: &Cluster) -> Result<()> {
     for node in cluster.running_nodes() {
         let peak = cluster.seat(Part::Node(node)).process().peak_resident_bytes()?;
@@ -101,14 +122,12 @@ fn check_memory(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_full_cluster_keeps_within_its_memory_serves_reads_and_deletes_and_survives_two_deaths() {
-    let node_flags = vec!["--memory".into(), format!("{}MiB", MEMORY_BYTES >> 20)];
-    let mut cluster = Cluster::start(Plan { nodes: 9, node_flags, ..Plan::new(BINARY) }).unwrap();
-    stay_full(&mut cluster).unwrap();
+    stay_full(&mut bounded_cluster(9)).unwrap();
 }
 
 fn stay_full(cluster: &mut Cluster) -> Result<()> {
-    let saved = fill(cluster)?;
-    let raw_bytes = saved.len() as u64 * KEYS_PER_BATCH * VALUE_BYTES as u64;
+    let saved = fill(cluster, Batch::spread)?;
+    let raw_bytes = raw_bytes(&saved);
     println!("full at {} MiB raw", raw_bytes >> 20);
     ensure!(raw_bytes > 9 * MEMORY_BYTES / 5, "it is full at only {} MiB", raw_bytes >> 20);
     let mut client = Client::new(&cluster.target(), PATIENCE);
@@ -132,6 +151,34 @@ fn stay_full(cluster: &mut Cluster) -> Result<()> {
         })?;
     }
     kept.iter().try_for_each(|batch| batch.check(&mut client))?;
+    check_memory(cluster)
+}
+
+#[test]
+fn a_cluster_filled_through_a_few_hash_tags_survives_two_deaths() {
+    lose_the_fullest(&mut bounded_cluster(8)).unwrap();
+}
+
+fn lose_the_fullest(cluster: &mut Cluster) -> Result<()> {
+    let mut saved = Vec::new();
+    for tag in 0..40 {
+        let batches = fill(cluster, |index| Batch::tagged(tag, index))?;
+        // Whether a longer lane finds a home is luck. Two hosts in eight is what a node keeps spare.
+        ensure!(raw_bytes(&batches) < MEMORY_BYTES / 4, "tag {tag} fills more than is spare");
+        saved.extend(batches);
+    }
+    saved.extend(fill(cluster, Batch::spread)?);
+    let mut client = Client::new(&cluster.target(), PATIENCE);
+    for slot in [0, 1].map(|tag| Batch::tagged(tag, 0).slot) {
+        wait_for("a living owner", PATIENCE, || {
+            client.refresh();
+            let owner = cluster.node_at(&client.route(slot));
+            let living = owner.filter(|node| cluster.running_nodes().contains(node));
+            cluster.kill(Part::Node(living.context("it is dead")?));
+            Ok(())
+        })?;
+    }
+    saved.iter().try_for_each(|batch| batch.check(&mut client))?;
     check_memory(cluster)
 }
 

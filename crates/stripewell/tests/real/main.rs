@@ -5,6 +5,7 @@ mod control_plane;
 mod crowds;
 mod doors;
 mod failover;
+mod hogs;
 mod ledger;
 mod limits;
 mod loaded;

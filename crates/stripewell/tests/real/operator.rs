@@ -5,7 +5,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use cluster::{Health, SlotRange, Status};
 use serde_json::Value;
-use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+use torture::rig::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
 
 use crate::client::Client;
 use crate::ledger::{KEYS, Ledger, name};
@@ -93,6 +93,46 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
             lost == 16384 && status.nodes.iter().filter(|node| node.living).count() == 4
         })?;
         accept_loss(cluster, ledger, &status.lost_slots)
+    });
+}
+
+#[test]
+fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepted() {
+    let controller_flags = vec!["--stripes".into(), "1".into()];
+    let plan = Plan { nodes: 6, breakable_links: true, controller_flags, ..Plan::new(BINARY) };
+    play(plan, |cluster, ledger| {
+        let places = cluster.survey()?.stripes.remove(0).places;
+        let holders: Vec<_> =
+            places.iter().flatten().filter_map(|it| cluster.node_at(&it.address)).collect();
+        // Not the first node, through which the operator works.
+        let (owner, parities) = (holders[0].max(holders[1]), &holders[4..]);
+        let mut former = Client::connect(cluster.address(owner))?;
+        let key = former.own_key()?;
+        ensure!(former.call(&["SET", &key, "old"])? == "OK");
+
+        parities.iter().for_each(|&node| cluster.kill(Part::Node(node)));
+        wait_for("the owner to know that it has no parity", PATIENCE, || {
+            let is_bare = cluster.survey()?.stripes[0].places[4..].iter().all(Option::is_none);
+            ensure!(is_bare && former.call(&["DEL", &key])?.starts_with("-NOREPLICAS"));
+            Ok(())
+        })?;
+        let newcomer = Part::Node(cluster.nodes().end);
+        for other in cluster.parts().into_iter().chain([newcomer]) {
+            cluster.network().set(Part::Node(owner), other, Passage::Cut);
+            cluster.network().set(other, Part::Node(owner), Passage::Cut);
+        }
+        has_health(cluster, Health::Unavailable)?;
+        parities.iter().try_for_each(|&node| cluster.restart(Part::Node(node)))?;
+        cluster.add_node(&[])?;
+        ledger.hang_up();
+        wait_for("the loss to be accepted, and a write at the heir", PATIENCE, || {
+            cluster.run(&["accept-loss", "--yes"])?;
+            ensure!(ledger.call(&["SET", &key, "new"])? == "OK");
+            Ok(())
+        })?;
+        let reply = former.call(&["GET", &key])?;
+        ensure!(reply.starts_with('-'), "the former owner gave {reply}");
+        Ok(())
     });
 }
 
