@@ -1,6 +1,6 @@
 //! From a client's bytes to a command, and from its outcome to a reply.
 
-use resp::{Args, Limits, Writer};
+use resp::{Args, Limits, Parser, Progress, Writer};
 
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, fail};
@@ -56,6 +56,25 @@ pub fn step(
         Err(failure) => reject(&mut context, args, failure),
     };
     conclude(&mut context, outcome, start, consumed)
+}
+
+pub fn keys_ahead(
+    parser: &mut Parser,
+    mut input: &[u8],
+    requests: usize,
+    mut visit: impl FnMut(&[u8]),
+) {
+    for _ in 0..requests {
+        let Ok(Some(request)) = parser.parse(input, &mut Progress::default(), MEMBER) else {
+            return;
+        };
+        if !request.args.is_empty()
+            && let Ok(command) = table::resolve(request.args)
+        {
+            command.keys_in(request.args).take(requests).for_each(&mut visit);
+        }
+        input = &input[request.length..];
+    }
 }
 
 #[inline]

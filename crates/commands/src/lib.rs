@@ -108,6 +108,11 @@ impl Clients {
         dispatch::step(self, client, input, host, reply)
     }
 
+    /// Shows the keys of the first few `requests` in `input`, and runs nothing.
+    pub fn keys_ahead(&mut self, input: &[u8], requests: usize, visit: impl FnMut(&[u8])) {
+        dispatch::keys_ahead(&mut self.parser, input, requests, visit);
+    }
+
     /// The bytes held for clients between requests: queued transactions, watches and scripts.
     pub fn held_bytes(&self) -> usize {
         let Shared { queued_bytes, watches, scripts, .. } = &self.shared;

@@ -126,6 +126,7 @@ impl Node {
     /// Ends a turn of the loop: runs timers and background work, and gathers the output.
     pub fn handle_turn(&mut self, now: Now) {
         self.set_time(now);
+        let busy = now.instant - self.turn_began.take().unwrap_or(now.instant);
         let is_tick = self.next_tick <= now.instant;
         if is_tick {
             self.tick();
@@ -135,7 +136,7 @@ impl Node {
         self.flush_lanes();
         let (callers, mut premises, actions) = self.front();
         callers.resume(&mut premises, actions);
-        premises.lanes.work(premises.terms, premises.peers);
+        premises.lanes.work(premises.terms, busy, premises.peers);
         self.flush_lanes();
 
         if let Some(map) = self.membership.map() {
@@ -144,7 +145,7 @@ impl Node {
         if is_tick | self.lanes.take_news() | self.peers.take_news() {
             self.beat();
         }
-        self.callers.end_turn(now.instant - self.turn_began.take().unwrap_or(now.instant));
+        self.callers.end_turn(busy);
     }
 
     /// The next thing to do.

@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 use crate::Position;
 
 const HEADER_BYTES: usize = 8;
+/// The most room that an empty tail keeps.
+const IDLE_TAIL_BYTES: usize = 2 << 10;
 
 /// A lane is two ranges of bytes, coded alike: its pages, and a checksum for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +109,10 @@ impl Tail {
         if spent >= self.size_bytes() {
             self.bytes.drain(..spent);
             self.entries.iter_mut().for_each(|entry| entry.start -= spent);
+            // A node has hundreds of tails. Each would keep room for its own busiest moment.
+            if self.bytes.is_empty() && self.bytes.capacity() > IDLE_TAIL_BYTES {
+                self.bytes = Vec::new();
+            }
         }
     }
 

@@ -12,9 +12,9 @@ use crate::index::{Level, Piece};
 use crate::table::Table;
 
 /// With more than one byte in this many free, the topmost block moves if a hole fits it.
-const LOOSE: u32 = 40;
+const LOOSE: u32 = 60;
 /// With more than one byte in this many free, holes are widened too, which costs several times more.
-const WASTEFUL: u32 = 25;
+const WASTEFUL: u32 = 36;
 /// Less than a page is not worth winning.
 const NEGLIGIBLE_BYTES: u32 = 1024;
 

@@ -17,6 +17,9 @@ use crate::buffer::Buffer;
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The most replies that one connection has waiting for the parities.
 const MOST_HOLDS: usize = 1024;
+/// While a request waits for a decode, so many of those behind it send for their pages too. Else
+/// a connection would get one cold key for every few round trips, however many it asked for.
+const REQUESTS_AHEAD: usize = 256;
 /// A connection whose first request waits is read no further than this.
 const WAITING_INPUT_BYTES: usize = 256 << 10;
 /// Some clients send a whole pipeline before they read, and would deadlock if we stopped reading.
@@ -164,6 +167,9 @@ impl Caller {
             }
             used
         });
+        if self.wait().is_some_and(|wait| premises.lanes.lacks_pages(wait.lane)) {
+            counter.clients.keys_ahead(input.bytes(), REQUESTS_AHEAD, |key| premises.send_for(key));
+        }
         self.input = input;
     }
 

@@ -1,6 +1,7 @@
 //! Giving each data lane its turns at expiry and compaction, between clients' requests.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cluster::LaneId;
 use keyspace::Backlog;
@@ -9,10 +10,12 @@ use stripe::Care;
 use super::{Condition, Lanes, Role, Terms, Verdict};
 use crate::peers::Peers;
 
-/// How many lanes a turn looks at, unless one of them has something to do.
+/// The most lanes that a turn looks at. Most have nothing to do.
 const LOOKS_A_TURN: usize = 16;
-/// How many steps may be unsaved at once. Clients' writes queue behind them.
-const UNSAVED_STEPS: usize = 2;
+/// A turn has one step, and another for each of these that clients have taken of it. So chores add
+/// little to a short turn, and keep up with a node that is flat out.
+const BUSY_A_STEP: Duration = Duration::from_micros(400);
+const MOST_STEPS: usize = 8;
 
 #[derive(Default)]
 pub struct ChoreQueue {
@@ -22,7 +25,12 @@ pub struct ChoreQueue {
 
 impl ChoreQueue {
     pub fn is_ready(&self) -> bool {
-        !self.due.is_empty() && self.unsaved.len() < UNSAVED_STEPS
+        self.is_ready_for(1)
+    }
+
+    /// Two turns' steps may be unsaved at once. Clients' writes queue behind them.
+    fn is_ready_for(&self, steps: usize) -> bool {
+        !self.due.is_empty() && self.unsaved.len() < 2 * steps
     }
 }
 
@@ -41,20 +49,20 @@ impl Lanes {
         }
     }
 
-    pub(super) fn do_chores(&mut self, terms: Terms, peers: &mut Peers) {
+    pub(super) fn do_chores(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
         let mut unsaved = std::mem::take(&mut self.chores.unsaved);
         unsaved.retain(|step| self.judge(step) == Verdict::Pending);
         self.chores.unsaved = unsaved;
 
         let terms = Terms { care: Care::Always, leased: true, ..terms };
+        let steps = MOST_STEPS.min(1 + busy.div_duration_f32(BUSY_A_STEP) as usize);
+        let mut done = 0;
         for _ in 0..LOOKS_A_TURN {
-            if !self.chores.is_ready() {
+            if done == steps || !self.chores.is_ready_for(steps) {
                 return;
             }
             let Some(id) = self.chores.due.pop_front() else { return };
-            if self.tend(id, terms, peers) {
-                return;
-            }
+            done += usize::from(self.tend(id, terms, peers));
         }
     }
 

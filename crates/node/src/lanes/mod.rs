@@ -245,6 +245,11 @@ impl Lanes {
         self.data(id).filter(|data| data.owner.is_serving()).map(|data| data.tenure)
     }
 
+    /// Whether a lane serves here while it is still being rebuilt.
+    pub fn lacks_pages(&self, id: LaneId) -> bool {
+        self.data(id).is_some_and(|data| data.owner.is_serving() && !data.owner.is_whole())
+    }
+
     /// Whether a lane is about to move here, so that its owner may already be sending clients.
     pub fn expects(&self, id: LaneId) -> bool {
         self.table.get(&id).is_some_and(|lane| lane.data().is_none() && lane.is_whole())
@@ -316,11 +321,11 @@ impl Lanes {
         self.tick_scrub(peers);
     }
 
-    /// Does a turn's share of repair, scrubbing and chores.
-    pub fn work(&mut self, terms: Terms, peers: &mut Peers) {
+    /// Does a turn's share of repair, scrubbing and chores. The turn has been `busy` so far.
+    pub fn work(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
         self.repair(terms.now, peers);
         self.scrub(peers);
-        self.do_chores(terms, peers);
+        self.do_chores(terms, busy, peers);
     }
 
     /// When there is more to do, if no message comes first.

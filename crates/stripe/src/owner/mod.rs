@@ -24,6 +24,9 @@ use crate::page_set::PageSet;
 use crate::pages::Pages;
 use crate::{Geometry, Message, Parity, Port, Position, Roster, Seat};
 
+/// Once followers keep this much that is saved, they are told so without waiting for a tick.
+const MARK_BYTES: usize = 8 << 10;
+
 /// A data lane: its bytes, and the streams that keep its followers up with them.
 pub struct Owner {
     place: u8,
@@ -36,6 +39,8 @@ pub struct Owner {
     /// Pages that have yet to be decoded. They read as zeros here, and nothing may touch them.
     absent: PageSet,
     tail: Tail,
+    /// How much the followers keep that they would let go of, if they were told the stable mark.
+    unmarked_bytes: usize,
     /// No delta up to here is to be retracted again.
     retracted: Position,
     followers: Vec<Follower>,
@@ -115,6 +120,7 @@ impl Owner {
             length: 0,
             absent: PageSet::default(),
             tail: Tail::default(),
+            unmarked_bytes: 0,
             retracted: Position::default(),
             followers: Vec::new(),
             round_sent: 0,
@@ -166,6 +172,9 @@ impl Owner {
     /// Sends what is best gathered over a turn of the loop.
     pub fn flush(&mut self, port: &mut dyn Port) {
         self.send_confirm(port);
+        if self.unmarked_bytes > MARK_BYTES {
+            self.send_marks(port);
+        }
         self.finish_folds(port);
     }
 

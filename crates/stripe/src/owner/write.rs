@@ -83,7 +83,7 @@ impl Owner {
     /// Gives a delta that is done to the pages the next position, and streams it.
     pub(super) fn publish(&mut self, extents: &[u8], length: u32, port: &mut dyn Port) -> Position {
         self.tail.push(extents, self.length);
-        self.length = length;
+        (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
         let delta = Message::Down(Down::Delta { position, stable, length, extents });
         for follower in &mut self.followers {
@@ -111,7 +111,9 @@ impl Owner {
     pub(super) fn settle(&mut self) {
         let held = self.followers.iter().map(|follower| follower.held);
         let stable = if keeps(Rule::AckAll) { held.min() } else { held.max() };
+        let before = self.tail.size_bytes();
         self.tail.settle(stable.unwrap_or(self.position()));
+        self.unmarked_bytes += before - self.tail.size_bytes();
     }
 
     pub(super) fn send_confirm(&mut self, port: &mut dyn Port) {
@@ -122,9 +124,10 @@ impl Owner {
         }
     }
 
-    /// The mark rides on deltas. This is for a lane that has gone quiet.
+    /// The mark rides on deltas. This is for when the next may be long in coming.
     pub(super) fn send_marks(&mut self, port: &mut dyn Port) {
         let stable = self.stable();
+        self.unmarked_bytes = 0;
         for follower in self.followers.iter_mut().filter(|follower| follower.marked < stable) {
             follower.marked = stable;
             port.send(follower.seat, &Message::Down(Down::Mark { stable }));
