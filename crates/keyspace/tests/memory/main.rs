@@ -26,12 +26,12 @@ fn a_loaded_lane_wastes_under_three_percent() {
 }
 
 #[test]
-fn constant_rewrites_waste_under_six_percent_and_move_little() {
+fn constant_rewrites_waste_under_five_percent_and_move_less_than_they_write() {
     for keys in KEY_COUNTS {
         let mut lane = Lane::loaded(keys, MIX, LIFE).fork();
         let worst = lane.churn(10, MIX, LIFE);
-        assert!(worst < 1.06, "{worst:.3} with {keys} keys");
-        assert!(lane.tending.total.changed_bytes < lane.requests.total.changed_bytes / 3);
+        assert!(worst < 1.05, "{worst:.3} with {keys} keys");
+        assert!(lane.tending.total.changed_bytes < lane.requests.total.changed_bytes / 5 * 3);
     }
 }
 

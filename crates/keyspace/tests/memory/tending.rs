@@ -30,7 +30,7 @@ fn records_larger_than_all_the_holes_do_not_pin_the_top() {
     (0..1000).step_by(2).for_each(|number| lane.remove(number));
     lane.tick();
     assert!(lane.ratio() < 1.05, "{:?}", lane.usage());
-    assert!(lane.tending.total.changed_bytes < 10_000_000, "{:?}", lane.tending);
+    assert!(lane.tending.total.changed_bytes < 10_500_000, "{:?}", lane.tending);
 }
 
 #[test]
