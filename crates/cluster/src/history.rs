@@ -30,6 +30,11 @@ impl History {
         Self { runs: vec![(version, version)] }
     }
 
+    /// The version with which the cluster was formed.
+    pub fn first(&self) -> Version {
+        self.runs[0].0
+    }
+
     /// The map's own version.
     pub fn latest(&self) -> Version {
         self.runs.last().expect("a history is never empty").1

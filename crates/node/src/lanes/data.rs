@@ -111,6 +111,11 @@ impl DataLane {
         }
     }
 
+    /// The lane has had no earlier owner, so there is no lease to outwait.
+    pub fn founding(self) -> Self {
+        Self { leases_end: self.since, ..self }
+    }
+
     /// An earlier owner may answer reads until its lease ends, and would miss a write made before
     /// then. [outwait-lease]
     pub fn leases_are_over(&self, now: Instant) -> bool {
