@@ -76,3 +76,7 @@ Test: `a_cluster_filled_through_a_few_hash_tags_survives_two_deaths`.
 **A stale read after `accept-loss`** (an independent check). An owner with no parity left had its reads confirmed by all of
 no followers, so it went on answering when it was cut off and replaced. Now only a later lease confirms them. Test:
 `a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepted`.
+
+**One request could take a node beyond `--memory`** (an independent check). A reply of 60 MiB, which was legal, took a node
+bounded at 128 MiB to 141. What a request may handle is now a share of the node's memory.
+Test: `a_small_node_allows_a_request_less_but_still_the_longest_value`.

@@ -97,7 +97,7 @@ impl Context<'_> {
             reply.rewind(start);
             shared.watches.roll_back();
             outcome = body(&mut Txn {
-                keys: Keys::new(space, &mut shared.watches),
+                keys: Keys::new(space, &mut shared.watches, shared.settings.allowance),
                 reply: reply.reborrow(),
                 slot,
                 now_us: *now_us,

@@ -28,6 +28,7 @@ pub use dispatch::MAX_REQUEST_BYTES;
 pub use host::{Host, Stop, Work};
 pub use slot::slot_of;
 pub use table::manual;
+pub use txn::Allowance;
 
 use context::Shared;
 use session::Session;
@@ -37,6 +38,8 @@ use session::Session;
 pub struct Settings {
     /// What clients must give to `AUTH`, if anything.
     pub password: Option<String>,
+    /// How much one request may handle.
+    pub allowance: Allowance,
     /// For `INFO`.
     pub process_id: u32,
     /// For `RANDOMKEY` and the like.

@@ -11,11 +11,30 @@ use crate::lua::Scripts;
 use crate::random::Random;
 use crate::watch::Watches;
 
+pub const TOO_MUCH: &str = "ERR a request may read, write or return at most 64 MiB, and less on a \
+                            node with under 4 GiB; nothing was changed";
+
 /// The most that one request may read and write of values, and the longest reply. Without it, a
 /// short `MGET` of one large key, many times over, would take all of a node's memory.
-const MAX_HANDLED_BYTES: usize = 64 << 20;
-pub const TOO_MUCH: &str =
-    "ERR a request may read, write or return at most 64 MiB; nothing was changed";
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance(usize);
+
+impl Allowance {
+    /// For a node with no bound on its memory.
+    pub const FULL: Self = Self(64 << 20);
+
+    /// For a node with this much memory. A write takes several times its size while it is being
+    /// saved, and there must always be enough to rewrite the longest value.
+    pub fn within(memory_bytes: u64) -> Self {
+        Self(((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::FULL.0))
+    }
+
+    /// Fails if a request has come to handle this many bytes.
+    #[inline]
+    pub(crate) fn check(self, bytes: usize) -> Outcome {
+        if bytes > self.0 { Err(Failure::Excess(TOO_MUCH)) } else { Ok(()) }
+    }
+}
 
 /// One transaction. It may be rolled back at any point, so it must affect nothing outside this.
 pub struct Txn<'t, 'm> {
@@ -40,6 +59,7 @@ impl Txn<'_, '_> {
 pub struct Keys<'t, 'm> {
     space: &'t mut Keyspace<'m>,
     watches: &'t mut Watches,
+    pub allowance: Allowance,
     handled_bytes: usize,
 }
 
@@ -54,15 +74,13 @@ pub fn check_value_length(length: usize) -> Outcome {
     Ok(())
 }
 
-/// Fails if a request has come to handle this many bytes.
-#[inline]
-pub fn check_handled(bytes: usize) -> Outcome {
-    if bytes > MAX_HANDLED_BYTES { Err(Failure::Excess(TOO_MUCH)) } else { Ok(()) }
-}
-
 impl<'t, 'm> Keys<'t, 'm> {
-    pub fn new(space: &'t mut Keyspace<'m>, watches: &'t mut Watches) -> Self {
-        Self { space, watches, handled_bytes: 0 }
+    pub fn new(
+        space: &'t mut Keyspace<'m>,
+        watches: &'t mut Watches,
+        allowance: Allowance,
+    ) -> Self {
+        Self { space, watches, allowance, handled_bytes: 0 }
     }
 
     /// What `key` holds, of whatever kind.
@@ -70,7 +88,7 @@ impl<'t, 'm> Keys<'t, 'm> {
     pub fn get(&mut self, key: &[u8]) -> Outcome<Option<Entry<'_>>> {
         let entry = self.space.get(key)?;
         self.handled_bytes += entry.map_or(0, |entry| entry.value.len());
-        check_handled(self.handled_bytes)?;
+        self.allowance.check(self.handled_bytes)?;
         Ok(entry)
     }
 
@@ -135,6 +153,6 @@ impl<'t, 'm> Keys<'t, 'm> {
     #[inline]
     pub fn charge(&mut self, bytes: usize) -> Outcome {
         self.handled_bytes = self.handled_bytes.saturating_add(bytes);
-        check_handled(self.handled_bytes)
+        self.allowance.check(self.handled_bytes)
     }
 }

@@ -23,7 +23,13 @@ fn node() -> Node {
         confirm_reads: false,
         verify_reads: false,
         max_clients: 10,
-        commands: commands::Settings { password: None, process_id: 0, seed: 0, stopwatch_us },
+        commands: commands::Settings {
+            password: None,
+            allowance: commands::Allowance::FULL,
+            process_id: 0,
+            seed: 0,
+            stopwatch_us,
+        },
         resident_bytes: || 0,
         scale: Scale::Real,
     };

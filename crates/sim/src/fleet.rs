@@ -107,6 +107,7 @@ impl Fleet {
                 process_id: seat.0 as u32,
                 seed,
                 stopwatch_us: || 0,
+                allowance: commands::Allowance::FULL,
             },
             resident_bytes: || 0,
             scale: Scale::Miniature,

@@ -9,7 +9,7 @@ use crate::fields::{Fields, find, unpack, with_field};
 use crate::long_double::LongDouble;
 use crate::table::Flag::{Fast, Grows, Read, Write};
 use crate::table::{Command, data};
-use crate::txn::{Keys, Txn, check_handled};
+use crate::txn::{Keys, Txn};
 use crate::word::Word;
 
 pub const COMMANDS: &[Command] = &[
@@ -135,11 +135,12 @@ fn hget(txn: &mut Txn, args: Args) -> Outcome {
 
 fn hmget(txn: &mut Txn, args: Args) -> Outcome {
     let (wanted, start) = (args.skip(2), txn.reply.mark());
+    let allowance = txn.keys.allowance;
     let fields = Fields::open(packed(&mut txn.keys, &args[1])?, wanted.len());
     txn.reply.array(wanted.len());
     for field in wanted.iter() {
         txn.reply.optional_bulk(fields.get(field));
-        check_handled(txn.reply.mark() - start)?;
+        allowance.check(txn.reply.mark() - start)?;
     }
     Ok(())
 }
@@ -197,6 +198,7 @@ fn hscan(txn: &mut Txn, args: Args) -> Outcome {
 
 fn hrandfield(txn: &mut Txn, args: Args) -> Outcome {
     let sample = args.get(2).map(|count| Sample::parse(count, args.skip(3))).transpose()?;
+    let allowance = txn.keys.allowance;
     let mut pairs: Vec<_> = unpack(packed(&mut txn.keys, &args[1])?).collect();
     let Some(Sample { count, repeats, with_values }) = sample else {
         txn.reply.optional_bulk(pairs.get(txn.random.below(pairs.len())).map(|pair| pair.0));
@@ -218,7 +220,7 @@ fn hrandfield(txn: &mut Txn, args: Args) -> Outcome {
             (true, false) => [field, value].iter().for_each(|item| txn.reply.bulk(item)),
             (true, true) => txn.reply.bulks(&[field, value]),
         }
-        check_handled(txn.reply.mark() - start)?;
+        allowance.check(txn.reply.mark() - start)?;
     }
     Ok(())
 }

@@ -7,7 +7,6 @@ use crate::context::Context;
 use crate::failure::{Outcome, SYNTAX, fail};
 use crate::glob::Glob;
 use crate::table::{self, Command, Flag, KeyWords, node};
-use crate::txn::check_handled;
 use crate::word::Word;
 
 pub const COMMANDS: &[Command] =
@@ -88,9 +87,10 @@ fn getkeys(context: &mut Context, args: Args) -> Outcome {
 }
 
 /// The commands that `names` asks for, or all of them.
-fn named(names: Args) -> Outcome<Vec<Option<&'static Command>>> {
+fn named(context: &Context, names: Args) -> Outcome<Vec<Option<&'static Command>>> {
     // The longest description takes a few KiB.
-    check_handled(names.len() * 8192).or(fail("ERR too many command names"))?;
+    let allowance = context.shared.settings.allowance;
+    allowance.check(names.len() * 8192).or(fail("ERR too many command names"))?;
     let find = |name: &[u8]| match name.iter().position(|byte| *byte == b'|') {
         Some(bar) => table::find_subcommand(table::find(&name[..bar])?, &name[bar + 1..]),
         None => table::find(name),
@@ -103,7 +103,7 @@ fn named(names: Args) -> Outcome<Vec<Option<&'static Command>>> {
 }
 
 fn info(context: &mut Context, args: Args) -> Outcome {
-    let commands = named(args.skip(2))?;
+    let commands = named(context, args.skip(2))?;
     context.reply.array(commands.len());
     for command in commands {
         match command {
@@ -192,7 +192,7 @@ fn write_search(reply: &mut Writer, kind: &str, spec: &[(&str, i64)]) {
 }
 
 fn docs(context: &mut Context, args: Args) -> Outcome {
-    let commands: Vec<_> = named(args.skip(2))?.into_iter().flatten().collect();
+    let commands: Vec<_> = named(context, args.skip(2))?.into_iter().flatten().collect();
     context.reply.map(commands.len());
     commands.into_iter().for_each(|command| write_docs(command, &mut context.reply));
     Ok(())

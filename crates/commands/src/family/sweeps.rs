@@ -16,7 +16,6 @@ use crate::glob::Glob;
 use crate::random::Random;
 use crate::table::Flag::{Fast, NoMulti, Read, Write};
 use crate::table::{Command, node};
-use crate::txn::check_handled;
 use crate::word::Word;
 use crate::{Stop, slot_of};
 
@@ -175,7 +174,7 @@ fn gather(
             ));
         }
         sweep.key_bytes += batch.keys.iter().map(Vec::len).sum::<usize>();
-        check_handled(sweep.key_bytes)?;
+        context.shared.settings.allowance.check(sweep.key_bytes)?;
         sweep.keys.extend(batch.keys);
         Ok(batch.next)
     })?;

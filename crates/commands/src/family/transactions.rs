@@ -11,7 +11,7 @@ use crate::lap::Lap;
 use crate::session::Queue;
 use crate::table::Flag::{Fast, NoMulti, Unqueued};
 use crate::table::{self, Command, KeyWords, NodeFn, Run, node, same_slot};
-use crate::txn::{Txn, check_handled};
+use crate::txn::Txn;
 use crate::{MAX_REQUEST_BYTES, slot_of};
 
 /// Half a second of silence gets a node evicted.
@@ -212,7 +212,7 @@ fn run_data_commands<'q>(
                 outcome => outcome?,
             },
         }
-        check_handled(txn.reply.mark() - first)?;
+        txn.keys.allowance.check(txn.reply.mark() - first)?;
         if lap.taken_us() > MAX_TIME_US {
             return Err(Failure::Excess(OUT_OF_TIME));
         }
@@ -231,7 +231,7 @@ fn fill_gaps(context: &mut Context, gaps: &[Gap]) {
         context.reply.raw(&later[copied..mark - first]);
         copied = mark - first;
         let start = context.reply.mark();
-        let outcome = match check_handled(start - first) {
+        let outcome = match context.shared.settings.allowance.check(start - first) {
             Ok(()) => run(context, args),
             Err(_) => fail("ERR the reply is too long; this command was skipped"),
         };

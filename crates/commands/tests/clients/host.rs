@@ -11,8 +11,13 @@ use keyspace::{Halt, Keyspace, Memory, PlainMemory, Touch};
 use stripewell_commands::{Host, Settings, Stop, Work};
 
 pub const ME: NodeId = NodeId(1);
-pub const SETTINGS: Settings =
-    Settings { password: None, process_id: 42, seed: 7, stopwatch_us: || 0 };
+pub const SETTINGS: Settings = Settings {
+    password: None,
+    allowance: stripewell_commands::Allowance::FULL,
+    process_id: 42,
+    seed: 7,
+    stopwatch_us: || 0,
+};
 
 pub struct TestHost {
     pub map: Option<Map>,

@@ -117,7 +117,13 @@ fn settings() -> Settings {
         confirm_reads: false,
         verify_reads: false,
         max_clients: 10,
-        commands: commands::Settings { password: None, process_id: 0, seed: 0, stopwatch_us: || 0 },
+        commands: commands::Settings {
+            password: None,
+            allowance: commands::Allowance::FULL,
+            process_id: 0,
+            seed: 0,
+            stopwatch_us: || 0,
+        },
         resident_bytes: || 0,
         scale: Scale::Miniature,
     }

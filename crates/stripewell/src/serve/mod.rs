@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
 use cluster::Profile;
+use commands::Allowance;
 use node::{Node, Scale};
 
 use self::event_loop::EventLoop;
@@ -118,6 +119,7 @@ impl Args {
             max_clients: self.clients_that_fit(),
             commands: commands::Settings {
                 password: keys.password().map(str::to_owned),
+                allowance: self.memory.map_or(Allowance::FULL, Allowance::within),
                 process_id: std::process::id(),
                 seed: process::seed(),
                 stopwatch_us: || clock::instant().0,
