@@ -80,3 +80,8 @@ no followers, so it went on answering when it was cut off and replaced. Now only
 **One request could take a node beyond `--memory`** (an independent check). A reply of 60 MiB, which was legal, took a node
 bounded at 128 MiB to 141. What a request may handle is now a share of the node's memory.
 Test: `a_small_node_allows_a_request_less_but_still_the_longest_value`.
+
+**`accept-loss` gave up a living node's lane** (simulator, one seed in 100,000). It was the last node with lanes, and the
+controller had not heard it for 2 s. With no other *holder* to ask, that counted as gone, though newer members reached it
+and clients were reading from it. Now any member is a witness.
+Test: `accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for`.

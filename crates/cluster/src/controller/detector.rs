@@ -171,7 +171,7 @@ impl Detector {
 
     /// The members that only an operator can give up: none is heard who could speak for them.
     pub fn unwitnessed(&self, evidence: &Evidence) -> Vec<NodeId> {
-        if evidence.heard.keys().any(|&node| self.holds_lanes(node)) {
+        if !evidence.heard.is_empty() {
             return Vec::new();
         }
         let members = self.watches.keys().copied();

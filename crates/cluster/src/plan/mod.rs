@@ -74,7 +74,7 @@ pub(crate) struct Outlook<'a> {
     /// The controller hears too few to trust silence.
     pub braked: bool,
     pub reports: BTreeMap<NodeId, Report<'a>>,
-    /// The members that are long unheard, with no holder left to say whether it reaches them.
+    /// The members that are long unheard, with no other left to say whether it reaches them.
     pub unwitnessed: Vec<NodeId>,
 }
 

@@ -147,6 +147,20 @@ fn a_cluster_that_vanished_can_be_given_up_only_when_other_nodes_stand_ready() {
 }
 
 #[test]
+fn accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for() {
+    let mut rig = Rig::of(6);
+    rig.set(0..5, Killed);
+    (0..6).for_each(|_| rig.join());
+    rig.run(ms(3000));
+    let held = rig.lanes(5);
+    rig.seats[0].deaf_to.insert(5);
+    rig.run(ms(3000));
+
+    rig.order(Order::AcceptLoss);
+    assert_eq!(rig.lanes(5), held);
+}
+
+#[test]
 fn a_lane_that_cannot_be_decoded_is_a_loss_too() {
     let mut rig = Rig::of(8);
     let range = rig.map().slots[0];
