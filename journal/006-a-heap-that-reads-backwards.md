@@ -23,7 +23,7 @@ were measured before that one was made, which adds a point to "moved".
 | **and holes are widened above 4% free** | 1.058 | 22% | 1.04 | 1.07 |
 | and holes are widened above 3.1% free | 1.048 | 29% | 1.04 | 1.06 |
 
-4% is the laziest of these that stays under 1.06. Half the keys' going costs 1.7 B of deltas for each byte won,
+4% is the laziest of these that stays under 1.06 (`025` later made it 2.8%). Half the keys' going costs 1.7 B of deltas for each byte won,
 of which 1 B is zeroing the top; the drift case costs 2.9 B.
 
 **Wrong guess.** That best fit alone holds 1.04 under rewrites, as the model said. It does in a large lane (1.044

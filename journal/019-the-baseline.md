@@ -28,6 +28,9 @@ generator is the same in both commits. Every run is shown, in order, beside the 
 **Memory** over raw data, with 2 GB loaded, was 1.59x, against 1.24x for Redis and 3.73x for three copies of Redis. That
 was one run, on a commit just before the tag.
 
+**Failover.** With 1 GB and 22,000 requests a second a node, a killed node's keys could all be read again after 0.55, 0.33
+and 0.35 s, and written after 0.82, 0.64 and 0.67 s. The rebuild took over 3 s. That was on the first machine.
+
 **What it shows.** Both commits miss all four goals for speed, in every run. The later one's median read p99 is a third
 lower, and is its only median outside the baseline's range, though one of its three runs is inside. These runs show no gain
 in operations per CPU second or in write p99: the baseline alone varies by 29% when pipelined, and twofold in p99.

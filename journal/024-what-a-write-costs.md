@@ -32,6 +32,8 @@ Huge pages for just the full 2 MB chunks of a large lane would waste nothing. Th
 - That a p99 of 10 ms at moderate load was a pause of our own. A trace of every turn over 0.6 ms showed only ordinary
   work, catching up after the whole virtual machine had stalled. The same run gave a read p99 of 47 ms, 2.4 ms and 0.28 ms
   in its three rounds. But a write needs three processes to be running where Redis needs one, so it meets more stalls.
+- That a p99.9 of 220 ms "while the index grows" was the index. That run begins on a new cluster, whose owners outwaited the
+  lease of a former owner that they never had. Founding lanes now write at once, and it is 1.5 ms.
 
 **Looking back.** Under Zipf traffic the hottest keys nearly always have a write in flight, so by read-waits their reads
 cost a round trip to the parities. Such a read may just as well be ordered *before* the write, which nobody has been told

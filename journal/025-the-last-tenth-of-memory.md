@@ -1,7 +1,7 @@
 # The last tenth of memory
 
 **Problem.** The keyspace alone predicted 1.59x at 4+2 under constant rewrites (`006`). Measured from outside, with 2 GB
-raw on eight nodes and every key rewritten as fast as they would take it, the peak was 1.73x: over the promise.
+raw on eight nodes and every key rewritten as fast as they would take it, the peak at `2e2e35f` was 1.73x: over the promise.
 
 **Where it went**, over raw data: the lanes and their parities 1.61, the processes' heaps 0.065, and the program itself
 0.04, since its pages are resident in each of nine processes.
@@ -14,7 +14,8 @@ raw on eight nodes and every key rewritten as fast as they would take it, the pe
 | Building the control plane's libraries for size | The program shrank by 4%. Not kept. |
 | Unmapping the program's pages after it starts | Not built: they are shared and clean, so it would lower the figure and save nothing. |
 
-Together they brought the steady state under that load to 1.65x. The second is paid for in speed, and the keyspace's tests
+Together they brought the steady state under that load to 1.65x, and the peak to 1.68x. But `baseline`, measured
+afterwards in the same way, peaks at 1.67x: this mostly won back what the work on speed had cost. The second is paid for in speed, and the keyspace's tests
 were moved with it, to a tighter bound on waste and a looser one on bytes moved. Memory is the promise, and speed a goal.
 
 **Wrong guess.** That keeping a tail's deltas end to end, to save an allocation each, was free. It was the larger part of
