@@ -1,12 +1,12 @@
 # What a write costs
 
-**Problem.** At `baseline`, reads alone were cheaper than Redis's, but the 77/23 mix took 1.6 times its CPU without
+**Problem.** At `baseline`, the 77/23 mix took 1.6 times Redis's CPU without
 pipelining and 2.4 times 16 deep. The kernel's side is in `022` and `023`. This is the rest.
 
 **The profile** of a node, 16 deep, has no peak: 60% in the program, 31% in the kernel, and no function above 11%.
 The leaders all wait for memory. A rewrite at a new size touches seven pages. The owner reads each whole, to check it,
 and each parity takes a miss for every extent and every checksum: about a hundred misses on three nodes, where Redis
-has a handful on one. With only reads we took 2.3 µs an operation and Redis 3.6; with only writes we took 22.
+has a handful on one. In single runs, with only reads we took 2.3 µs an operation and Redis 3.6; with only writes we took 22.
 
 **Tried**, on six nodes pinned to six cores of a noisy virtual machine, in three alternating rounds. Figures are
 microseconds of server CPU an operation. `3209a7a` has each option behind an environment variable.
