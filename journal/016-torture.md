@@ -47,3 +47,12 @@ of a stripe that lacks a parity; the other lanes of a stripe with a stand-in sti
 restored only once every probe had written. Two runs then reported stalls of their own making: a stand-in takes no
 writes until a planned move replaces it, and moves go at the rate of repair. Slowed repair is a fault, and is now
 healed with the others, once every probe has been read: no read may wait for repair.
+
+**The long runs**, on twelve nodes at 4+2. Both passed, with no lost write, wrong answer or stall.
+
+| commit | command | faults | requests answered | keys checked |
+|---|---|---|---|---|
+| `3a66706` | `torture --duration 1h --seed 2027` | 3,284 | 25.1M | 71,013 |
+| `e5731b2` | `torture --duration 10m --seed 2028` | 543 | 4.2M | 11,784 |
+
+100,000 simulator seeds also pass at `e5731b2`, with 93M answers checked.
