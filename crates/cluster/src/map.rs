@@ -1,6 +1,6 @@
 //! The map: slots to lanes, and lanes to nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -211,6 +211,12 @@ impl Map {
     /// One stripe.
     pub fn stripe(&self, id: StripeId) -> &Stripe {
         &self.stripes[usize::from(id.0)]
+    }
+
+    /// The nodes that share a stripe with `node`, which is among them if it holds a lane.
+    pub fn mates(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let shared = self.stripes.iter().filter(|it| it.holders().any(|(_, h)| h.node == node));
+        shared.flat_map(Stripe::holders).map(|(_, holder)| holder.node).collect()
     }
 
     /// The data lane that holds `slot`.

@@ -87,7 +87,7 @@ impl Node {
         };
         let (now, is_member) = (self.now.instant, map.members.contains_key(&self.peers.id()));
         if is_member {
-            let mates = self.lanes.mates(map, self.peers.id());
+            let mates = map.mates(self.peers.id());
             self.peers.handle_map(map, &mates, &mut self.actions);
             self.lanes.handle_map(map, known, now, &mut self.peers);
         }

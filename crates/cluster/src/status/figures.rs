@@ -217,6 +217,18 @@ pub struct Memory {
 }
 
 impl Memory {
+    /// Where the memory goes, by name.
+    pub fn parts(&self) -> [(&'static str, u64); 6] {
+        [
+            ("records", self.records),
+            ("index", self.index),
+            ("holes", self.holes),
+            ("parity", self.parity),
+            ("buffers", self.buffers),
+            ("other", self.other),
+        ]
+    }
+
     pub(super) fn of(map: &Map, pulses: &[&Pulse]) -> Self {
         let mut memory = Self {
             raw: sum(pulses, |it| it.vitals.memory.raw),

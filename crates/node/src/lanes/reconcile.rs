@@ -1,7 +1,5 @@
 //! Making the lanes that a node holds those that the map gives it.
 
-use std::collections::BTreeSet;
-
 use cluster::{Holder, Instant, LaneId, Map, NodeId, Stripe, StripeId, Version};
 use stripe::{Epoch, Incarnation, Member, Owner, Parity, Roster, Seat};
 
@@ -11,12 +9,6 @@ use super::{Lane, Lanes, Role, Standing};
 use crate::peers::{Envelope, Letter, Peers, Tenure};
 
 impl Lanes {
-    /// The nodes that share a stripe with `me`.
-    pub fn mates(&self, map: &Map, me: NodeId) -> BTreeSet<NodeId> {
-        let ours = map.stripes.iter().filter(|stripe| stripe.holders().any(|(_, h)| h.node == me));
-        ours.flat_map(Stripe::holders).map(|(_, holder)| holder.node).collect()
-    }
-
     /// Follows the stripes that have changed since version `known`.
     pub fn handle_map(
         &mut self,

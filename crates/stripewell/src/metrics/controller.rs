@@ -80,14 +80,7 @@ fn add_work(sheet: &mut Sheet, Status { repair, traffic, .. }: &Status) {
 }
 
 fn add_memory(sheet: &mut Sheet, memory: &Memory) {
-    let parts = [
-        ("records", memory.records),
-        ("index", memory.index),
-        ("holes", memory.holes),
-        ("parity", memory.parity),
-        ("buffers", memory.buffers),
-        ("other", memory.other),
-    ];
+    let parts = memory.parts();
     sheet.gauges("memory_bytes", "Where the living nodes' memory goes", "part", parts);
     sheet.gauge("raw_bytes", "Live keys and values", memory.raw as f64);
     sheet.gauge("resident_bytes", "The living nodes' resident memory", memory.resident as f64);

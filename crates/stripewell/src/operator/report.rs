@@ -128,15 +128,7 @@ impl Report<'_> {
         row(out, "Memory", format!("{}  {sizes}", style(format!("{ratio:.2}x")).bold()))?;
         let share =
             |(name, size): (&str, u64)| format!("{name} {:.2}", size as f64 / memory.raw as f64);
-        let parts = [
-            ("records", memory.records),
-            ("index", memory.index),
-            ("holes", memory.holes),
-            ("parity", memory.parity),
-            ("buffers", memory.buffers),
-            ("other", memory.other),
-        ];
-        let shares = parts.map(share);
+        let shares = memory.parts().map(share);
         row(out, "", style(format!("= {}", shares[..3].join(" + "))).dim())?;
         row(out, "", style(format!("+ {}", shares[3..].join(" + "))).dim())
     }
