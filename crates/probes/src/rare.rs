@@ -25,6 +25,7 @@ named! {
 
         // The node.
         FrameRepeated = "frame-repeated",
+        LinkUncrossed = "link-uncrossed",
         AnotherNodeAnswered = "another-node-answered",
         LetterAheadOfMap = "letter-ahead-of-map",
         DroppedAndRejoined = "dropped-and-rejoined",

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cluster::{Instant, Sign, Version};
+use probes::{Rare, reach};
 
 use super::stream::Stream;
 use crate::ConnId;
@@ -36,6 +37,8 @@ pub struct Link {
     pub is_gone: bool,
     /// Whether it is in the list of links to flush.
     pub is_listed: bool,
+    /// Whether the peer's latest frame came on the spare.
+    is_crossed: bool,
     courtesy: Duration,
     redial: Duration,
     /// When the connection was made, or else when the next may be.
@@ -55,6 +58,7 @@ impl Link {
             spare: None,
             is_gone: false,
             is_listed: false,
+            is_crossed: false,
             courtesy,
             redial: Duration::ZERO,
             dialled: now + courtesy,
@@ -64,6 +68,9 @@ impl Link {
     /// Sends on `conn` from now on, and gives up the connection that is now one too many.
     pub fn adopt(&mut self, conn: ConnId, now: Instant) -> Option<ConnId> {
         self.stream.rewind();
+        if std::mem::take(&mut self.is_crossed) {
+            reach(Rare::LinkUncrossed);
+        }
         self.dialled = now;
         let surplus = self.spare.take();
         self.spare = self.conn.replace(conn);
@@ -73,6 +80,12 @@ impl Link {
     /// The peer has greeted us.
     pub fn handle_greeted(&mut self) {
         (self.is_gone, self.redial) = (false, Duration::ZERO);
+    }
+
+    /// A frame has come on `conn`.
+    #[inline]
+    pub fn handle_frame(&mut self, conn: ConnId) {
+        self.is_crossed = self.spare == Some(conn);
     }
 
     /// A connection has ended. Gives up the other, if that is no longer to be trusted.
@@ -90,6 +103,11 @@ impl Link {
     pub fn dial_at(&self) -> Option<Instant> {
         self.address.as_ref()?;
         match (self.conn, self.stream.waiting_since()) {
+            // With a connection for each direction, TCP spends a packet on every acknowledgement.
+            // One end dials a third, and both take to that.
+            (Some(_), _) if self.is_crossed && self.courtesy.is_zero() => {
+                Some(self.dialled + STUCK)
+            }
             (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + STUCK),
             (None, waiting) => (self.is_mate || waiting.is_some()).then_some(self.dialled),
         }
@@ -106,5 +124,49 @@ impl Link {
         }
         let waited = now - self.stream.waiting_since()?;
         (waited >= STALL).then_some(Sign::Stalled(waited))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant(0);
+
+    fn ends() -> [Link; 2] {
+        [true, false].map(|dials_first| Link {
+            address: Some("host:1".to_owned()),
+            ..Link::new(Version(1), dials_first, START)
+        })
+    }
+
+    fn talk([first, second]: &mut [Link; 2]) {
+        first.handle_frame(second.conn.unwrap());
+        second.handle_frame(first.conn.unwrap());
+    }
+
+    #[test]
+    fn ends_that_dialled_at_once_settle_on_one_connection() {
+        let mut ends = ends();
+        for (end, conns) in ends.iter_mut().zip([[1, 2], [2, 1]]) {
+            conns.into_iter().for_each(|conn| _ = end.adopt(ConnId(conn), START));
+        }
+        talk(&mut ends);
+        assert_eq!(ends.each_ref().map(Link::dial_at), [Some(START + STUCK), None]);
+
+        ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(3), START + STUCK));
+        talk(&mut ends);
+        assert_eq!(ends.each_ref().map(Link::dial_at), [None, None]);
+    }
+
+    #[test]
+    fn a_last_frame_on_a_replaced_connection_causes_no_dial() {
+        let mut ends = ends();
+        for conn in [1, 2] {
+            ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(conn), START));
+        }
+        ends[0].handle_frame(ConnId(1));
+        talk(&mut ends);
+        assert_eq!(ends.each_ref().map(Link::dial_at), [None, None]);
     }
 }

@@ -91,6 +91,7 @@ impl Peers {
             return Ok(Arrival::Nothing);
         };
         let fresh = link.stream.receive(&frame, self.now)?;
+        link.handle_frame(conn);
         if link.stream.owed_bytes() >= self.limits.window_bytes / 4 {
             self.acknowledge(peer);
         }
