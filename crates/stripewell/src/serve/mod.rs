@@ -6,6 +6,7 @@ mod connection;
 mod entrance;
 mod event_loop;
 mod lobby;
+mod pallbearers;
 mod resolver;
 mod sockets;
 
@@ -86,6 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         host = %profile.host,
         "node started"
     );
+    pallbearers::appoint();
     let node = Node::new(args.settings(profile, &keys), clock::now());
     EventLoop::new(node, clients, peers, keys, &args.controller, board)?.run()
 }
