@@ -1,6 +1,6 @@
 //! From a client's bytes to a command, and from its outcome to a reply.
 
-use resp::{Args, Limits, Parser, Progress, Writer};
+use resp::{Args, Limits, Writer};
 
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, fail};
@@ -12,7 +12,7 @@ use crate::{ClientId, Clients, Host, Step, family};
 /// a value gets an error and keeps its connection.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 
-const MEMBER: Limits = Limits { bytes: MAX_REQUEST_BYTES as u32, words: 1 << 20 };
+pub const MEMBER: Limits = Limits { bytes: MAX_REQUEST_BYTES as u32, words: 1 << 20 };
 const STRANGER: Limits = Limits { bytes: 16 << 10, words: 16 };
 
 #[inline]
@@ -56,25 +56,6 @@ pub fn step(
         Err(failure) => reject(&mut context, args, failure),
     };
     conclude(&mut context, outcome, start, consumed)
-}
-
-pub fn keys_ahead(
-    parser: &mut Parser,
-    mut input: &[u8],
-    requests: usize,
-    mut visit: impl FnMut(&[u8]),
-) {
-    for _ in 0..requests {
-        let Ok(Some(request)) = parser.parse(input, &mut Progress::default(), MEMBER) else {
-            return;
-        };
-        if !request.args.is_empty()
-            && let Ok(command) = table::resolve(request.args)
-        {
-            command.keys_in(request.args).take(requests).for_each(&mut visit);
-        }
-        input = &input[request.length..];
-    }
 }
 
 #[inline]

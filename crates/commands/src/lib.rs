@@ -15,6 +15,7 @@ mod lap;
 mod long_double;
 mod lua;
 mod random;
+mod rehearsal;
 mod session;
 mod slot;
 mod slowlog;
@@ -26,6 +27,7 @@ mod word;
 
 pub use dispatch::MAX_REQUEST_BYTES;
 pub use host::{Host, Stop, Work};
+pub use rehearsal::Stage;
 pub use slot::slot_of;
 pub use table::manual;
 pub use txn::Allowance;
@@ -109,11 +111,6 @@ impl Clients {
         reply: &mut Vec<u8>,
     ) -> Step {
         dispatch::step(self, client, input, host, reply)
-    }
-
-    /// Shows the keys of the first few `requests` in `input`, and runs nothing.
-    pub fn keys_ahead(&mut self, input: &[u8], requests: usize, visit: impl FnMut(&[u8])) {
-        dispatch::keys_ahead(&mut self.parser, input, requests, visit);
     }
 
     /// The bytes held for clients between requests: queued transactions, watches and scripts.

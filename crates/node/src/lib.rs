@@ -12,6 +12,7 @@
 mod buffer;
 mod callers;
 mod control;
+mod flow;
 mod io;
 mod lanes;
 mod limits;

@@ -90,6 +90,10 @@ impl Span {
         self.first..self.end()
     }
 
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        self.first < other.end() && other.first < self.end()
+    }
+
     /// The bit that stands for `page` in a mask of this span, or none if it lies outside.
     pub(crate) fn bit(self, page: u32) -> u64 {
         if self.pages().contains(&page) { 1 << (page - self.first) } else { 0 }

@@ -18,7 +18,7 @@ mod roster;
 
 pub use geometry::Geometry;
 pub use message::{Message, Position};
-pub use owner::{Care, Draft, Obstacle, Owner, Ticket, Transaction};
+pub use owner::{Care, Draft, Obstacle, Owner, Scope, Ticket, Transaction};
 pub use parity::Parity;
 pub use port::Port;
 pub use roster::{Epoch, Incarnation, Member, Roster, Seat};

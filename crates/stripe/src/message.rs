@@ -52,7 +52,7 @@ pub enum Down<'a> {
     /// Say so, if I am still the owner.
     Confirm { round: u64 },
     /// Send me the residual of these pages.
-    Decode { request: u64, epoch: Epoch, span: Span, urgent: bool },
+    Decode { request: u64, epoch: Epoch, span: Span, need: Need },
     /// The pages that were asked for. Those that are absent show as zeros.
     Answer {
         scratch: u64,
@@ -72,6 +72,7 @@ pub enum Need {
     /// A client waits.
     Urgent,
     Rebuild,
+    /// Or a decode that keeps failing.
     Scrub,
 }
 

@@ -71,6 +71,12 @@ impl Pages {
         }
     }
 
+    /// Readies pages that are about to be written for the first time.
+    pub fn populate(&mut self, span: Span) {
+        let shift = self.geometry.page_shift;
+        self.bytes.populate((span.first as usize) << shift..(span.end() as usize) << shift);
+    }
+
     /// Adds `factor` times an extent.
     pub fn add(&mut self, factor: u8, extent: Extent<'_>) {
         if extent.bytes.is_empty() {
@@ -171,6 +177,10 @@ impl<'a> Image<'a> {
             offset: self.first * unit(geometry, plane) as u32,
             bytes,
         })
+    }
+
+    pub(crate) fn span(self) -> Span {
+        Span { first: self.first, count: (self.sums.len() / SUM_BYTES) as u32 }
     }
 
     pub(crate) fn is_zero(self) -> bool {

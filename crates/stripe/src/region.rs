@@ -1,9 +1,14 @@
 //! Zeroed memory that grows without moving, and gives what it drops back to the system.
 
+use std::ops::Range;
+
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
 /// Anything this small is not worth a mapping of its own.
 const HEAP_BYTES: usize = 1 << 20;
+
+/// Fewer faults than this many bytes take are not worth a system call.
+const POPULATE_BYTES: usize = 16 << 10;
 
 /// Mappings of a round size would put every lane's hot first page in the same few sets of the TLB.
 const STAGGER_BYTES: usize = 17 << 12;
@@ -45,6 +50,18 @@ impl Region {
         match self {
             Self::Mapped { map, length } => &mut map[..*length],
             Self::Heap(bytes) => bytes,
+        }
+    }
+
+    /// Has the system's pages of a range made all at once. One by one, each would cost a fault, and
+    /// another if it is read before it is written.
+    pub fn populate(&self, range: Range<usize>) {
+        #[cfg(target_os = "linux")]
+        if let Self::Mapped { map, length } = self {
+            let bytes = range.end.min(*length).saturating_sub(range.start);
+            if bytes >= POPULATE_BYTES {
+                let _ = map.advise_range(memmap2::Advice::PopulateWrite, range.start, bytes);
+            }
         }
     }
 

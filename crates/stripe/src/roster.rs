@@ -53,6 +53,15 @@ impl Roster {
         self.parities.iter().filter(|parity| parity.whole).map(|parity| parity.seat)
     }
 
+    /// Of the lanes that are not whole, the one that has the least left to do. A parity cannot be
+    /// whole before the data lanes are, and of two alike the elder has had a start.
+    pub(crate) fn next_to_be_whole(&self) -> Option<Seat> {
+        let eldest = |members: &[Member]| {
+            members.iter().filter(|it| !it.whole).map(|it| it.seat).min_by_key(|it| it.incarnation)
+        };
+        eldest(&self.owners).or_else(|| eldest(&self.parities))
+    }
+
     /// All who get the deltas of the data lane at `place`.
     pub(crate) fn followers(&self, place: u8) -> impl Iterator<Item = Member> + '_ {
         let follows = |seat: &Seat| seat.place == place || usize::from(seat.place) >= self.k();

@@ -6,6 +6,7 @@ mod differential;
 mod garbage;
 mod host;
 mod limits;
+mod rehearsals;
 mod requests;
 mod scripts;
 mod sessions;

@@ -8,6 +8,7 @@ use commands::{ClientId, Step};
 use probes::{Rare, reach};
 
 use super::host::{Attempt, Premises};
+use super::rehearsal::rehearse;
 use super::replies::Replies;
 use super::{Counter, Wait};
 use crate::ConnId;
@@ -17,9 +18,6 @@ use crate::buffer::Buffer;
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The most replies that one connection has waiting for the parities.
 const MOST_HOLDS: usize = 1024;
-/// While a request waits for a decode, so many of those behind it send for their pages too. Else
-/// a connection would get one cold key for every few round trips, however many it asked for.
-const REQUESTS_AHEAD: usize = 256;
 /// A connection whose first request waits is read no further than this.
 const WAITING_INPUT_BYTES: usize = 256 << 10;
 /// Some clients send a whole pipeline before they read, and would deadlock if we stopped reading.
@@ -34,6 +32,8 @@ pub struct Caller {
     pub has_finished: bool,
     /// The requests in this much of the input have waited behind one that gave up.
     overdue_bytes: usize,
+    /// When the requests behind a waiting one may next send for their pages.
+    next_rehearsal: Instant,
     /// The lanes that will wake it.
     pub watched: Vec<LaneId>,
     /// Its buffers' size, as last added to the total.
@@ -67,6 +67,7 @@ impl Caller {
             state: State::Idle,
             has_finished: false,
             overdue_bytes: 0,
+            next_rehearsal: Instant(0),
             watched: Vec::new(),
             counted_bytes: 0,
             is_read: true,
@@ -167,8 +168,10 @@ impl Caller {
             }
             used
         });
-        if self.wait().is_some_and(|wait| premises.lanes.lacks_pages(wait.lane)) {
-            counter.clients.keys_ahead(input.bytes(), REQUESTS_AHEAD, |key| premises.send_for(key));
+        if self.wait().is_some_and(|wait| premises.lanes.lacks_pages(wait.lane))
+            && self.next_rehearsal <= premises.terms.now
+        {
+            self.next_rehearsal = rehearse(input.bytes(), counter, premises);
         }
         self.input = input;
     }

@@ -33,18 +33,6 @@ pub struct Premises<'a> {
     pub started: Instant,
 }
 
-impl Premises<'_> {
-    /// Begins to decode the next page that a request for `key` would wait for.
-    pub fn send_for(&mut self, key: &[u8]) {
-        let lane = self.map.map(|map| map.lane_of(commands::slot_of(key)));
-        if let Some(lane) = lane.filter(|&lane| self.lanes.lacks_pages(lane)) {
-            let terms = Terms { leased: true, ..self.terms };
-            let _ =
-                self.lanes.transact(lane, terms, self.peers, &mut |keys| keys.get(key).map(drop));
-        }
-    }
-}
-
 /// One attempt at one request.
 pub struct Attempt<'a, 'p> {
     pub premises: &'a mut Premises<'p>,

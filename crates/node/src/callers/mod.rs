@@ -2,6 +2,7 @@
 
 mod caller;
 mod host;
+mod rehearsal;
 mod replies;
 
 use std::collections::VecDeque;

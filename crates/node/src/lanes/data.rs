@@ -122,6 +122,10 @@ impl DataLane {
         self.leases_end <= now || self.owner.was_handed_over()
     }
 
+    pub fn lacks_pages(&self) -> bool {
+        self.owner.is_serving() && !self.owner.is_whole()
+    }
+
     pub fn is_halted(&self) -> bool {
         matches!(self.access, Access::Halting | Access::Halted)
     }

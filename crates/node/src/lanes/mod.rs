@@ -23,7 +23,9 @@ use self::data::{DataLane, Desk};
 pub use self::data::{Denial, Terms};
 use self::figures::Counts;
 pub use self::figures::LaneView;
+use self::memory::LaneMemory;
 use self::port::{Budget, LanePort};
+use self::repair::Repairs;
 use self::scrub::Scrub;
 use crate::limits::Limits;
 use crate::peers::{Envelope, Peers};
@@ -40,8 +42,7 @@ pub struct Lanes {
     desk: Desk,
     /// The lanes that something has happened to in this turn.
     stirred: Vec<LaneId>,
-    /// The data lanes with pages to decode, fold or show, as (slack, lane): the most urgent first.
-    repairing: Vec<(u8, LaneId)>,
+    repairs: Repairs,
     chores: ChoreQueue,
     scrub: Scrub,
     counts: Counts,
@@ -152,7 +153,7 @@ impl Lanes {
             budget: Budget::new(now),
             desk: Desk::default(),
             stirred: Vec::new(),
-            repairing: Vec::new(),
+            repairs: Repairs::default(),
             chores: ChoreQueue::default(),
             scrub: Scrub::default(),
             counts: Counts::default(),
@@ -218,6 +219,24 @@ impl Lanes {
         Ok(Some(condition))
     }
 
+    /// Runs `work` only to begin decoding the next page that it lacks, and tells if there is one.
+    pub fn send_for(
+        &mut self,
+        id: LaneId,
+        terms: Terms,
+        peers: &mut Peers,
+        work: Work<'_>,
+    ) -> bool {
+        match self.table.get_mut(&id).map(|lane| lane.open(peers, &mut self.budget)) {
+            Some((Role::Data(data), mut port)) if data.lacks_pages() => {
+                let mut memory =
+                    LaneMemory::begin(&mut data.owner, terms, &mut self.desk, &mut port);
+                memory.run(terms, work) == Err(Denial::Pending)
+            }
+            _ => false,
+        }
+    }
+
     #[inline]
     pub fn judge(&self, condition: &Condition) -> Verdict {
         match self.data(condition.lane) {
@@ -247,7 +266,7 @@ impl Lanes {
 
     /// Whether a lane serves here while it is still being rebuilt.
     pub fn lacks_pages(&self, id: LaneId) -> bool {
-        self.data(id).is_some_and(|data| data.owner.is_serving() && !data.owner.is_whole())
+        self.data(id).is_some_and(DataLane::lacks_pages)
     }
 
     /// Whether a lane is about to move here, so that its owner may already be sending clients.
@@ -270,7 +289,7 @@ impl Lanes {
         for id in self.stirred.drain(..) {
             stirred(id);
             let Some(lane) = self.table.get_mut(&id) else { continue };
-            let (standing, rank) = (lane.standing, (lane.slack, id));
+            let (standing, slack) = (lane.standing, lane.slack);
             match lane.open(peers, &mut self.budget) {
                 (Role::Parity(parity), mut port) => parity.flush(&mut port),
                 (Role::Data(data), mut port) => {
@@ -280,10 +299,8 @@ impl Lanes {
                     if standing == Standing::Retiring && data.leases_are_over(now) {
                         data.owner.hand_over(&mut port);
                     }
-                    if data.owner.has_background_work()
-                        && let Err(place) = self.repairing.binary_search(&rank)
-                    {
-                        self.repairing.insert(place, rank);
+                    if data.owner.has_background_work() {
+                        self.repairs.enlist(id, slack);
                     }
                 }
             }
@@ -333,7 +350,7 @@ impl Lanes {
         if !self.stirred.is_empty() || self.chores.is_ready() {
             return Some(now);
         }
-        self.budget.spent_until().filter(|_| !self.repairing.is_empty())
+        self.repairs.deadline(self.budget.spent_until(), now)
     }
 
     pub fn tidy(&mut self) {

@@ -26,7 +26,7 @@ impl Lanes {
                 self.reconcile(view, place, now, peers);
             }
         }
-        self.repairing.clear();
+        self.repairs.clear();
         self.table.iter_mut().for_each(|(&id, lane)| lane.stir(id, &mut self.stirred));
         self.begin_scrub_round(map.settings.scrub_round);
     }

@@ -1,40 +1,111 @@
 //! Sharing the background bandwidth among the lanes that are being repaired.
 //!
-//! Pages that a client waits for never come here. Of the rest, stripes with the least slack go
-//! first, and among those the lowest: every node keeps to that order, so that they all work on the
-//! same few stripes, and each is whole again as early as it can be. Scrubs get what is left.
+//! Pages that a client waits for never come here. Of the rest, answers go first, since a sweep waits
+//! for each. Next comes the one lane that will give a stripe with no slack some back, and for as
+//! long as a node has a part in that, it starts nothing else. Among equals the lowest stripe goes
+//! first: every node keeps to that order, so that they all work on the same few stripes, and each
+//! is whole again as early as it can be. Scrubs get what is left.
 
-use cluster::Instant;
+use std::time::Duration;
 
+use cluster::{Instant, LaneId};
+use stripe::{Owner, Scope};
+
+use super::port::LanePort;
 use super::{Lanes, Role};
+use crate::flow::Flow;
 use crate::peers::Peers;
 
-/// The most background decodes that a node has under way.
-const SWEEP_DECODES: usize = 8;
+/// How many background decodes a node keeps waiting in queues, beside those in transit.
+const QUEUED_DECODES: usize = 8;
+/// Each takes a scratch at a parity, which has no say in it.
+const MOST_DECODES: usize = 128;
+/// Other repairs wait this long after the last pages for a stripe with no slack. So one that is
+/// stuck holds up nothing.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(20);
+/// The least time over which the pace of the sweeps is taken.
+const PERIOD: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Repairs {
+    /// The data lanes with pages to decode, fold or show, as (slack, lane): the most urgent first.
+    lanes: Vec<(u8, LaneId)>,
+    /// Until when only stripes with no slack are worked on.
+    yields_until: Instant,
+    decodes: Flow,
+    /// When the present period began, and how many decodes it has started.
+    period: (Instant, usize),
+}
+
+impl Repairs {
+    pub fn enlist(&mut self, lane: LaneId, slack: u8) {
+        if let Err(place) = self.lanes.binary_search(&(slack, lane)) {
+            self.lanes.insert(place, (slack, lane));
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.lanes.clear();
+    }
+
+    /// When to go on, given when there will be `bandwidth` again.
+    pub fn deadline(&self, bandwidth: Option<Instant>, now: Instant) -> Option<Instant> {
+        let way = Some(self.yields_until).filter(|&until| now < until);
+        bandwidth.into_iter().chain(way).min().filter(|_| !self.lanes.is_empty())
+    }
+
+    /// How many decodes may be under way. Each takes two round trips.
+    fn window(&mut self, peers: &Peers, now: Instant) -> usize {
+        let ((since, started), decode) = (self.period, 2 * peers.round_trip());
+        if now - since >= decode.max(PERIOD) {
+            self.decodes.note(started, now - since, decode);
+            self.period = (now, 0);
+        }
+        MOST_DECODES.min(QUEUED_DECODES + self.decodes.in_transit())
+    }
+}
 
 impl Lanes {
     pub(super) fn repair(&mut self, now: Instant, peers: &mut Peers) {
-        if self.repairing.is_empty() {
+        if self.repairs.lanes.is_empty() {
             return;
         }
         self.budget.begin_turn(self.limits.window_bytes, now);
-        let mut decodes = SWEEP_DECODES;
-        self.repairing.retain(|(_, id)| {
-            let Some(lane) = self.table.get_mut(id) else { return false };
-            let (Role::Data(data), mut port) = lane.open(peers, &mut self.budget) else {
-                return false;
-            };
-            data.owner.send_bulk(&mut port);
-            if !data.owner.awaits_the_silent(&port) {
-                data.owner.sweep(decodes, &mut port);
-                decodes = decodes.saturating_sub(data.owner.sweeps_under_way());
-            }
-            data.owner.has_background_work()
+        let window = self.repairs.window(peers, now);
+        let (mut under_way, mut started, mut is_pressed) = (0, 0, false);
+        self.each_repair(peers, |owner, slack, port| {
+            is_pressed |= owner.answer_sweeps(port) && slack == 0;
+            under_way += owner.sweeps_under_way();
         });
-        for (_, id) in &self.repairing {
+        let mut advance = |owner: &mut Owner, scope, port: &mut LanePort<'_>| {
+            let decodes = owner.sweep(scope, window.saturating_sub(under_way + started), port);
+            started += decodes;
+            owner.fold(scope, port) || decodes > 0
+        };
+        self.each_repair(peers, |owner, slack, port| {
+            is_pressed |= slack == 0 && advance(owner, Scope::NextToBeWhole, port);
+        });
+        if is_pressed {
+            self.repairs.yields_until = now + RIGHT_OF_WAY;
+        } else if self.repairs.yields_until <= now {
+            self.each_repair(peers, |owner, _, port| _ = advance(owner, Scope::All, port));
+        }
+        self.each_repair(peers, |owner, _, port| owner.answer_scrubs(port));
+
+        self.repairs.period.1 += started;
+        let has_work = |id| self.table.get(&id)?.data().filter(|it| it.owner.has_background_work());
+        self.repairs.lanes.retain(|&(_, id)| has_work(id).is_some());
+    }
+
+    fn each_repair(
+        &mut self,
+        peers: &mut Peers,
+        mut visit: impl FnMut(&mut Owner, u8, &mut LanePort<'_>),
+    ) {
+        for (slack, id) in &self.repairs.lanes {
             let lane = self.table.get_mut(id).map(|lane| lane.open(peers, &mut self.budget));
             if let Some((Role::Data(data), mut port)) = lane {
-                data.owner.answer_scrubs(&mut port);
+                visit(&mut data.owner, *slack, &mut port);
             }
         }
     }

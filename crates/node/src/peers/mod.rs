@@ -2,12 +2,14 @@
 //! a turn in one write.
 
 mod frame;
+mod gauge;
 mod letter;
 mod link;
 mod stream;
 mod wires;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use cluster::{Instant, Map, NodeId, Sign, Version};
 use rustc_hash::FxHashMap;
@@ -35,6 +37,7 @@ pub struct Peers {
     /// When some link may need a dial, or become a suspect.
     review_at: Instant,
     stalled_count: usize,
+    round_trip: Duration,
     /// Whether the controllers should hear of our suspects at once.
     has_news: bool,
 }
@@ -52,6 +55,7 @@ impl Peers {
             backlog_bytes: 0,
             review_at: now,
             stalled_count: 0,
+            round_trip: Duration::ZERO,
             has_news: false,
         }
     }
@@ -142,8 +146,16 @@ impl Peers {
 
     /// Whether background pages to a peer would hold up no write for long.
     pub fn has_window(&self, peer: NodeId) -> bool {
-        let link = self.links.get(&peer);
-        link.is_none_or(|link| link.stream.unacknowledged_bytes() < self.limits.window_bytes)
+        let Some(Link { stream, .. }) = self.links.get(&peer) else { return true };
+        // However long the paths, they must not between them look like a backlog.
+        let most_bytes = self.limits.backlog_bytes / 2 / self.links.len();
+        let in_transit = stream.gauge.bytes_in_transit().min(most_bytes);
+        stream.unacknowledged_bytes() < self.limits.window_bytes + in_transit
+    }
+
+    /// To the median peer, when nothing is queued.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// Whether listening peers have so much to acknowledge that writes should wait.
@@ -177,6 +189,10 @@ impl Peers {
             self.acknowledge(peer);
         }
         self.close_strangers(actions);
+        let mut round_trips: Vec<_> =
+            self.links.values().filter_map(|link| link.stream.gauge.round_trip()).collect();
+        round_trips.sort_unstable();
+        self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
         self.review_at = self.now;
     }
 

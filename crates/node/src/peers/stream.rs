@@ -9,6 +9,7 @@ use cluster::wire::Malformed;
 use probes::{Rare, Rule, keeps, reach};
 
 use super::frame::{Frame, HEADER_BYTES};
+use super::gauge::Gauge;
 use super::letter::Letter;
 use crate::buffer::Buffer;
 
@@ -30,6 +31,7 @@ pub struct Stream {
     received: u64,
     /// Bytes of letters that we have received, and not yet acknowledged.
     owed_bytes: usize,
+    pub gauge: Gauge,
 }
 
 impl Stream {
@@ -56,6 +58,7 @@ impl Stream {
             self.seal();
         }
         if self.acknowledged < self.awaited {
+            self.gauge.handle_flush(self.awaited, self.acknowledged, now);
             self.waiting_since.get_or_insert(now);
         }
     }
@@ -67,6 +70,7 @@ impl Stream {
         }
         if frame.received > self.acknowledged {
             self.acknowledged = frame.received;
+            self.gauge.handle_acknowledged(frame.received, now);
             self.waiting_since = (self.acknowledged < self.awaited).then_some(now);
             self.forget();
         }

@@ -1,22 +1,20 @@
 //! Getting absent pages back from the stripe: at once for a client, else in a background sweep.
-//!
-//! A residual is a weighted sum of just those lanes that lack a page. If that is this lane alone,
-//! one residual gives the page. If n lanes lack it, it takes n residuals of those same lanes.
 
 use std::ops::Range;
 
 use probes::{Rare, Rule, keeps, reach};
 
-use super::Owner;
+use super::solve::Residual;
+use super::{Owner, Scope};
 use crate::geometry::Span;
-use crate::message::Down;
+use crate::message::{Down, Need};
 use crate::pages::{Image, Sheet};
 use crate::{Epoch, Message, Port, Seat};
 
 /// The most decodes that clients may have under way in one lane.
 const MOST_DECODES: usize = 64;
-/// The most that the sweep of one lane has under way.
-const SWEEP_DECODES: usize = 2;
+/// The most that the sweep of one lane has under way, or is stuck on.
+const MOST_SWEEPS: usize = 32;
 /// After this many tries in a row with every parity, a page is reported as undecodable.
 const HOPELESS_TRIES: u32 = 10;
 
@@ -26,6 +24,8 @@ pub struct Decodes {
     requests_made: u64,
     /// The sweep goes on from this page.
     cursor: u32,
+    /// The ticks since the last residual, for as long as the sweep has awaited one.
+    vain_ticks: u32,
 }
 
 /// One span's decode. It lasts until all that it wants is present.
@@ -41,55 +41,64 @@ struct Decode {
     failed_tries: u32,
 }
 
-struct Residual {
-    row: usize,
-    /// For each data lane, the pages that it could not show.
-    absent: Vec<u64>,
-    sheet: Sheet,
-}
-
 impl Decodes {
+    fn awaited_sweeps(&self) -> usize {
+        self.pending.iter().filter(|it| it.need() == Need::Rebuild && !it.asked.is_empty()).count()
+    }
+
+    /// Whether a whole tick has gone by in vain.
+    fn is_stalled(&self) -> bool {
+        self.vain_ticks > 1
+    }
+
+    fn count(&self, urgent: bool) -> usize {
+        self.pending.iter().filter(|decode| decode.urgent == urgent).count()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.pending.iter().flat_map(|decode| &decode.residuals).map(|r| r.sheet.size_bytes()).sum()
     }
 }
 
-impl Residual {
-    /// The lanes that are still in this residual of `page`, in order.
-    fn lanes(&self, page: u32, requester: usize) -> Vec<usize> {
-        let lacks = |lane: usize| self.absent[lane] & self.sheet.span().bit(page) != 0;
-        (0..self.absent.len()).filter(|&lane| lane == requester || lacks(lane)).collect()
+impl Decode {
+    /// One that keeps failing is tried for ever, and must not hold up those that can succeed.
+    fn need(&self) -> Need {
+        match self.failed_tries {
+            _ if self.urgent => Need::Urgent,
+            ..HOPELESS_TRIES => Need::Rebuild,
+            _ => Need::Scrub,
+        }
     }
 }
 
 impl Owner {
-    /// Goes on with the background sweep, until it has `most` decodes under way.
-    pub fn sweep(&mut self, most: usize, port: &mut dyn Port) {
-        if !self.is_serving() || self.decodes.pending.len() >= MOST_DECODES {
-            return;
+    /// Starts up to `most` more decodes of the background sweep, and tells how many. It starts none
+    /// that would wait for a data lane that is not listening.
+    pub fn sweep(&mut self, scope: Scope, most: usize, port: &mut dyn Port) -> usize {
+        let is_due =
+            self.is_serving() && !self.absent.is_empty() && self.is_within(scope, self.place);
+        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_the_silent(port) {
+            return 0;
         }
-        for _ in 0..most.min(SWEEP_DECODES).saturating_sub(self.sweeps_under_way()) {
-            let Some(page) = self.absent.next(self.decodes.cursor) else {
-                // A page that failed its checksum may lie behind the sweep.
-                if self.decodes.pending.is_empty() {
-                    self.decodes.cursor = 0;
-                }
-                return;
-            };
+        // A page that failed its checksum may lie behind the sweep.
+        if self.decodes.pending.is_empty() && self.absent.next(self.decodes.cursor).is_none() {
+            self.decodes.cursor = 0;
+        }
+        let before = self.decodes.pending.len();
+        let most = most.min(MOST_SWEEPS.saturating_sub(self.decodes.count(false)));
+        for _ in 0..most {
+            let Some(page) = self.absent.next(self.decodes.cursor) else { break };
             let span = Span::around(page, self.pages.geometry().bulk_pages);
             self.decodes.cursor = span.end();
             self.start_decode(span, false, port);
         }
+        self.decodes.pending.len() - before
     }
 
-    /// How many background decodes await an answer.
+    /// How many background decodes await an answer that can be expected soon. Those of a stripe that
+    /// is stuck must not take up the places of all others.
     pub fn sweeps_under_way(&self) -> usize {
-        self.decodes.pending.iter().filter(|d| !d.urgent && !d.asked.is_empty()).count()
-    }
-
-    /// Whether a decode would wait for another data lane that is not listening.
-    pub fn awaits_the_silent(&self, port: &dyn Port) -> bool {
-        !self.roster.owners.iter().all(|owner| port.reaches(owner.seat))
+        if self.decodes.is_stalled() { 0 } else { self.decodes.awaited_sweeps() }
     }
 
     /// Whether some page comes out wrong whichever parities are used.
@@ -106,7 +115,10 @@ impl Owner {
             let pending = &self.decodes.pending;
             let on_its_way =
                 || pending.iter().any(|d| d.urgent && d.wanted & d.span.bit(page) != 0);
-            if self.absent.contains(page) && pending.len() < MOST_DECODES && !on_its_way() {
+            if self.absent.contains(page)
+                && !on_its_way()
+                && self.decodes.count(true) < MOST_DECODES
+            {
                 self.start_decode(Span::around(page, count), true, port);
             }
         }
@@ -128,6 +140,8 @@ impl Owner {
 
     /// Tries again those that rest, and turns to the other parities where one has gone quiet.
     pub(super) fn revive_decodes(&mut self, port: &mut dyn Port) {
+        let awaits = self.decodes.awaited_sweeps() > 0;
+        self.decodes.vain_ticks = if awaits { self.decodes.vain_ticks + 1 } else { 0 };
         for index in 0..self.decodes.pending.len() {
             let asked = &self.decodes.pending[index].asked;
             if asked.is_empty() {
@@ -156,10 +170,11 @@ impl Owner {
         decode.residuals.retain(|residual| residual.row != row);
         decode.residuals.push(Residual { row, absent, sheet });
 
-        for page in span.pages_in(decode.wanted) {
-            if let Some(solved) = self.solve(page, &self.decodes.pending[index].residuals) {
-                self.install(page, &solved);
-            }
+        let (residuals, wanted) = (std::mem::take(&mut decode.residuals), decode.wanted);
+        let solved = self.solve(&residuals, wanted);
+        (self.decodes.pending[index].residuals, self.decodes.vain_ticks) = (residuals, 0);
+        for decode in self.decodes.pending.iter_mut().filter(|it| it.span.overlaps(span)) {
+            span.pages_in(solved).for_each(|page| decode.wanted &= !decode.span.bit(page));
         }
         let decode = &mut self.decodes.pending[index];
         if decode.wanted != 0 && decode.residuals.len() >= decode.asked.len() {
@@ -171,6 +186,11 @@ impl Owner {
             }
         }
         self.decodes.pending.retain(|decode| decode.wanted != 0);
+    }
+
+    /// Whether a decode would wait for another data lane that is not listening.
+    fn awaits_the_silent(&self, port: &dyn Port) -> bool {
+        !self.roster.owners.iter().all(|owner| port.reaches(owner.seat))
     }
 
     fn start_decode(&mut self, span: Span, urgent: bool, port: &mut dyn Port) {
@@ -200,55 +220,17 @@ impl Owner {
 
     /// Asks up to `count` more parities, by turns, and those that are listening first.
     fn ask_parities(&mut self, index: usize, count: usize, port: &mut dyn Port) {
-        let Decode { request, span, urgent, ref mut asked, .. } = self.decodes.pending[index];
+        let need = self.decodes.pending[index].need();
+        let Decode { request, span, ref mut asked, .. } = self.decodes.pending[index];
         let mut parities: Vec<Seat> =
             self.roster.whole_parities().filter(|parity| !asked.contains(parity)).collect();
         let turn = request as usize % parities.len().max(1);
         parities.rotate_left(turn);
         parities.sort_by_key(|&parity| !port.reaches(parity));
-        let decode =
-            Message::Down(Down::Decode { request, epoch: self.roster.epoch, span, urgent });
+        let decode = Message::Down(Down::Decode { request, epoch: self.roster.epoch, span, need });
         for parity in parities.into_iter().take(count) {
             asked.push(parity);
             port.send(parity, &decode);
         }
-    }
-
-    /// Tries each choice of residuals that has the latest among them.
-    fn solve(&self, page: u32, residuals: &[Residual]) -> Option<Sheet> {
-        let (place, span) = (usize::from(self.place), Span::page(page));
-        let latest = residuals.len() - 1;
-        let lanes = residuals[latest].lanes(page, place);
-        let choices =
-            (1_u32 << latest..2 << latest).filter(|c| c.count_ones() as usize == lanes.len());
-        choices.into_iter().find_map(|choice| {
-            let chosen =
-                || residuals.iter().zip(0..).filter(|(_, i)| choice >> i & 1 != 0).map(|r| r.0);
-            if lanes.len() > 1 && chosen().any(|residual| residual.lanes(page, place) != lanes) {
-                return None;
-            }
-            let rows: Vec<usize> = chosen().map(|residual| residual.row).collect();
-            let mut solved = Sheet::zeros(*self.pages.geometry(), span);
-            for (residual, factor) in chosen().zip(code::recovery(&rows, &lanes, place)) {
-                solved.add_image(factor, residual.sheet.image(span));
-            }
-            if !self.pages.is_sound(self.place, solved.image(span)) && keeps(Rule::CheckPages) {
-                reach(Rare::DecodedPageUnsound);
-                return None;
-            }
-            if lanes.len() > 1 {
-                reach(Rare::SeveralLanesSolved);
-            }
-            Some(solved)
-        })
-    }
-
-    fn install(&mut self, page: u32, solved: &Sheet) {
-        let extents = solved.image(solved.span()).extents(self.pages.geometry());
-        self.pages.clear(page);
-        extents.into_iter().for_each(|extent| self.pages.add(1, extent));
-        self.absent.remove(page);
-        self.repaired_pages += 1;
-        self.decodes.pending.iter_mut().for_each(|d| d.wanted &= !d.span.bit(page));
     }
 }

@@ -5,7 +5,7 @@
 
 use probes::{Rare, Rule, keeps, reach};
 
-use super::{Credit, Follower, Owner};
+use super::{Credit, Follower, Owner, Scope};
 use crate::geometry::Span;
 use crate::message::Down;
 use crate::page_set::PageSet;
@@ -91,13 +91,20 @@ impl Owner {
         }
     }
 
-    pub(super) fn fold_some(&mut self, port: &mut dyn Port) {
-        for follower in 0..self.followers.len() {
-            while port.has_bandwidth(self.followers[follower].seat) && self.fold_run(follower, port)
-            {
+    /// Folds in the background, for as long as the port has bandwidth. Tells whether it did.
+    pub fn fold(&mut self, scope: Scope, port: &mut dyn Port) -> bool {
+        let before = self.repaired_pages;
+        if self.is_serving() && self.is_folding() {
+            for follower in 0..self.followers.len() {
+                let seat = self.followers[follower].seat;
+                while self.is_within(scope, seat.place)
+                    && port.has_bandwidth(seat)
+                    && self.fold_run(follower, port)
+                {}
             }
+            self.finish_folds(port);
         }
-        self.finish_folds(port);
+        self.repaired_pages > before
     }
 
     /// Folds the next run of pages, unless it has yet to be decoded.

@@ -3,6 +3,7 @@
 mod credit;
 mod decode;
 mod fold;
+mod solve;
 mod takeover;
 mod transaction;
 mod write;
@@ -58,6 +59,15 @@ pub struct Owner {
     asks: VecDeque<Ask>,
     repaired_pages: u32,
     damaged_pages: u64,
+}
+
+/// Which of a stripe's unfinished lanes background work is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    /// Just the one that can be whole soonest, which is all that it takes to win back some slack.
+    NextToBeWhole,
+    /// Any of them.
+    All,
 }
 
 enum Phase {
@@ -190,16 +200,18 @@ impl Owner {
         }
     }
 
-    /// Sends background pages, for as long as the port has bandwidth.
-    pub fn send_bulk(&mut self, port: &mut dyn Port) {
+    /// Shows pages for other lanes' sweeps, for as long as the port has bandwidth. Tells whether it
+    /// showed any.
+    pub fn answer_sweeps(&mut self, port: &mut dyn Port) -> bool {
+        let before = self.asks.len();
         if self.is_serving() {
             self.answer_asks(Need::Rebuild, port);
-            self.fold_some(port);
         }
+        self.asks.len() < before
     }
 
     /// Shows pages to the parities that are scrubbing. They never stop asking, so this is for the
-    /// bandwidth that every lane's [`Self::send_bulk`] has left over.
+    /// bandwidth that every lane's repairs have left over.
     pub fn answer_scrubs(&mut self, port: &mut dyn Port) {
         if self.is_serving() {
             self.answer_asks(Need::Scrub, port);
@@ -273,6 +285,10 @@ impl Owner {
         self.is_whole() && self.pages.flip_bit(self.length, bit).is_some()
     }
 
+    fn is_within(&self, scope: Scope, place: u8) -> bool {
+        scope == Scope::All || self.roster.next_to_be_whole().is_some_and(|it| it.place == place)
+    }
+
     fn follower(&mut self, seat: Seat) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.seat == seat)
     }
@@ -334,7 +350,9 @@ impl Owner {
         }
         let lacking = ask.span.pages().filter(|&page| !self.verify(page, port));
         let absent = lacking.fold(0, |mask, page| mask | ask.span.bit(page));
-        let image = self.pages.image(ask.span);
+        // There is no need to send the zeros that absent pages at the end would show as.
+        let shown = ask.span.pages_in(!absent).last().map_or(0, |last| last + 1 - ask.span.first);
+        let image = self.pages.image(Span { count: shown, ..ask.span });
         let answer = Message::Down(Down::Answer { scratch: ask.scratch, absent, image });
         if ask.need == Need::Urgent {
             port.send(ask.parity, &answer)

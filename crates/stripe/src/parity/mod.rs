@@ -114,6 +114,8 @@ impl Parity {
                 (stream.length, stream.owes_held) = (length, true);
             }
             Down::Fold(image) => {
+                self.pages.cover(stream.length);
+                self.pages.populate(image.span());
                 let extents = image.extents(self.pages.geometry());
                 extents
                     .into_iter()
@@ -121,8 +123,8 @@ impl Parity {
             }
             Down::Folded => stream.folded = true,
             Down::Confirm { round } => reply(Up::Confirmed { round }),
-            Down::Decode { request, epoch, span, urgent } if epoch == self.roster.epoch => {
-                self.start_scratch(span, Purpose::Decode { owner: from, request, urgent }, port);
+            Down::Decode { request, epoch, span, need } if epoch == self.roster.epoch => {
+                self.start_scratch(span, Purpose::Decode { owner: from, request, need }, port);
             }
             Down::Answer { scratch, absent, image } => {
                 self.handle_answer(lane, scratch, absent, image, port);

@@ -16,7 +16,7 @@ use crate::{Message, Port, Seat};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     /// What remains goes to an owner, which is not asked for its own pages.
-    Decode { owner: Seat, request: u64, urgent: bool },
+    Decode { owner: Seat, request: u64, need: Need },
     /// Every lane is asked, so nothing should remain.
     Scrub,
 }
@@ -49,8 +49,7 @@ impl Scratch {
 impl Parity {
     pub(super) fn start_scratch(&mut self, span: Span, purpose: Purpose, port: &mut dyn Port) {
         let (requester, need) = match purpose {
-            Purpose::Decode { owner, urgent: true, .. } => (Some(owner.place), Need::Urgent),
-            Purpose::Decode { owner, urgent: false, .. } => (Some(owner.place), Need::Rebuild),
+            Purpose::Decode { owner, need, .. } => (Some(owner.place), need),
             Purpose::Scrub => (None, Need::Scrub),
         };
         self.scratches_made += 1;
@@ -87,11 +86,15 @@ impl Parity {
     }
 
     fn finish(&mut self, Scratch { purpose, sheet, absent, .. }: Scratch, port: &mut dyn Port) {
-        let Purpose::Decode { owner, request, urgent } = purpose else {
+        let Purpose::Decode { owner, request, need } = purpose else {
             return self.correct(&sheet, absent.iter().fold(0, |any, mask| any | mask));
         };
         let (epoch, image) = (self.roster.epoch, sheet.image(sheet.span()));
         let residual = Message::Up(Up::Residual { request, epoch, absent, image });
-        if urgent { port.send(owner, &residual) } else { port.send_bulk(owner, &residual) }
+        if need == Need::Urgent {
+            port.send(owner, &residual)
+        } else {
+            port.send_bulk(owner, &residual)
+        }
     }
 }

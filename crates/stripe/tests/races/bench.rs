@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stripewell_stripe::{
     Care, Draft, Epoch, Geometry, Incarnation, Member, Message, Obstacle, Owner, Parity, Port,
-    Position, Roster, Seat,
+    Position, Roster, Scope, Seat,
 };
 
 pub const K: u8 = 3;
@@ -234,8 +234,9 @@ impl Bench {
                 let port = &mut Outlet { from: node, links: &mut self.links };
                 let owner = self.owners.get_mut(&node).unwrap();
                 owner.tick(port);
-                owner.sweep(usize::MAX, port);
-                owner.send_bulk(port);
+                owner.sweep(Scope::All, 2, port);
+                owner.answer_sweeps(port);
+                owner.fold(Scope::All, port);
                 owner.answer_scrubs(port);
             }
             self.deliver();

@@ -1,0 +1,62 @@
+//! Trying out requests ahead of their turn, so that the node learns which pages they will need.
+
+use std::ops::ControlFlow;
+
+use cluster::Slot;
+use keyspace::{Halt, Keyspace};
+use resp::{Args, Progress, Protocol, Writer};
+
+use crate::context::Shared;
+use crate::dispatch::MEMBER;
+use crate::failure::Failure;
+use crate::table::{self, Command, Flag, KeyWords, Run};
+use crate::txn::{Keys, Txn};
+use crate::watch::Watches;
+use crate::{Clients, Work, slot_of};
+
+/// Runs some work on the lane of a slot, rolls it back, and tells whether to go on to the next.
+pub type Stage<'a> = &'a mut dyn FnMut(Slot, Work<'_>) -> ControlFlow<()>;
+
+impl Clients {
+    /// Offers the requests in `input` to `stage`, each on its own. Nothing is answered or counted.
+    pub fn rehearse(&mut self, mut input: &[u8], now_us: u64, stage: Stage<'_>) {
+        while let Ok(Some(request)) = self.parser.parse(input, &mut Progress::default(), MEMBER) {
+            if !request.args.is_empty()
+                && let Ok(command) = table::resolve(request.args)
+                && rehearse(&mut self.shared, command, request.args, now_us, stage).is_break()
+            {
+                return;
+            }
+            input = &input[request.length..];
+        }
+    }
+}
+
+/// A write needs more than its keys' pages: those of the room that it takes and leaves. Only running
+/// it can tell which. A script may run for long, so like a read it only has its keys looked up.
+fn rehearse(
+    shared: &mut Shared,
+    command: &Command,
+    args: Args<'_>,
+    now_us: u64,
+    stage: Stage<'_>,
+) -> ControlFlow<()> {
+    let is_plain_write = command.is(Flag::Write) && command.keys != KeyWords::Counted;
+    let (Run::Data(run), Ok(Some(slot)), true) = (command.run, command.slot(args), is_plain_write)
+    else {
+        let mut keys = command.keys_in(args);
+        return keys.try_for_each(|key| stage(slot_of(key), &mut |keys| keys.get(key).map(drop)));
+    };
+    stage(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), Halt> {
+        let (mut watches, mut reply) = (Watches::default(), Vec::new());
+        let mut txn = Txn {
+            keys: Keys::new(space, &mut watches, shared.settings.allowance),
+            reply: Writer::new(&mut reply, Protocol::default()),
+            slot: Some(slot),
+            now_us,
+            random: &mut shared.random,
+            scripts: &shared.scripts,
+        };
+        if let Err(Failure::Halt(halt)) = run(&mut txn, args) { Err(halt) } else { Ok(()) }
+    })
+}

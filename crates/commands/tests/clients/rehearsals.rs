@@ -1,0 +1,33 @@
+//! Requests that are tried out ahead of their turn.
+
+use std::ops::ControlFlow;
+
+use keyspace::{Keyspace, PlainMemory};
+use stripewell_commands::slot_of;
+
+use crate::desk::Desk;
+
+#[test]
+fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
+    let input = b"SET a 1\r\nPING\r\nGET b\r\nEVAL \"redis.call('SET','c',1)\" 1 c\r\nSET d";
+    let mut tried = Vec::new();
+    Desk::new().clients.rehearse(input, 0, &mut |slot, work| {
+        let mut memory = PlainMemory::default();
+        let mut keys = Keyspace::new(&mut memory, 0, 0);
+        work(&mut keys).unwrap();
+        tried.push((slot, keys.usage().unwrap().keys));
+        ControlFlow::Continue(())
+    });
+    assert_eq!(tried, [(slot_of(b"a"), 1), (slot_of(b"b"), 0), (slot_of(b"c"), 0)]);
+}
+
+#[test]
+fn a_rehearsal_breaks_no_watch() {
+    let mut desk = Desk::new();
+    desk.ask("WATCH a");
+    desk.clients.rehearse(b"SET a 1\r\n", 0, &mut |_, work| {
+        work(&mut Keyspace::new(&mut PlainMemory::default(), 0, 0)).unwrap();
+        ControlFlow::Continue(())
+    });
+    assert_eq!(desk.ask("MULTI;SET a 2;EXEC"), "[OK]");
+}
