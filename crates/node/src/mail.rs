@@ -83,7 +83,7 @@ impl Node {
         early.push_back(bytes.into());
         if early.len() == 1 {
             reach(Rare::LetterAheadOfMap);
-            self.peers.send(peer, &Letter::WantMap(map.version()));
+            self.peers.want_map(peer);
         }
         true
     }

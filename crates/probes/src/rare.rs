@@ -44,6 +44,7 @@ named! {
         TimelinesMerged = "timelines-merged",
         ControllerStalled = "controller-stalled",
         NodeBlamed = "node-blamed",
+        PodCongested = "pod-congested",
         BrakeApplied = "brake-applied",
         ParityRestarted = "parity-restarted",
         UnfinishedLaneReassigned = "unfinished-lane-reassigned",

@@ -176,7 +176,9 @@ fn outlook<'a>(evidence: &Evidence, detector: &Detector, roster: &'a Roster) -> 
         (node, Report { heard: evidence.heard.contains_key(&node), ..report })
     };
     let reports = evidence.map.members.keys().map(describe).collect();
-    Outlook { now: evidence.now, braked, reports, unwitnessed: detector.unwitnessed(evidence) }
+    let (congested, unwitnessed) =
+        (detector.congestion.pods().collect(), detector.unwitnessed(evidence));
+    Outlook { now: evidence.now, braked, congested, reports, unwitnessed }
 }
 
 fn report(standing: Standing, contact: Option<&Contact>) -> Report<'_> {

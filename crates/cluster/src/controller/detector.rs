@@ -6,12 +6,15 @@ use std::time::Duration;
 use probes::Rare;
 use rustc_hash::FxHashSet;
 
+use super::congestion::Congestion;
 use super::evidence::Evidence;
 use crate::plan::{Absence, PATIENCE, Standing};
 use crate::{Instant, Map, NodeId, Presence};
 
 /// Under overload patience grows with each node that was merely late, up to this many times.
 const MAX_PATIENCE_FACTOR: usize = 6;
+/// How long silence or a stall lasts before it counts, in a pod whose network is congested.
+const CONGESTED_PATIENCE: Duration = Duration::from_secs(10);
 /// How long the links of a node that lost its lanes must hold before it is given more.
 const PROBATION: Duration = Duration::from_secs(1);
 /// Probation doubles with each relapse, up to this many times.
@@ -82,6 +85,7 @@ struct Findings {
 
 #[derive(Debug, Default)]
 pub(super) struct Detector {
+    pub congestion: Congestion,
     watches: BTreeMap<NodeId, Watch>,
     /// How many lanes each member holds, if any.
     lanes: BTreeMap<NodeId, usize>,
@@ -146,6 +150,7 @@ impl Detector {
 
     /// Judges every member afresh, and tells what has changed.
     pub fn assess(&mut self, evidence: &Evidence) -> Shift {
+        self.congestion.forget_past(evidence.now);
         let dead = evidence.proven_dead();
         let census = self.count(evidence, &dead);
         let was = (std::mem::replace(&mut self.census, census), self.overruled_at);
@@ -193,7 +198,11 @@ impl Detector {
     fn weigh(&self, evidence: &Evidence, dead: BTreeSet<NodeId>) -> Findings {
         // Evicting a node that is merely slow adds a rebuild to the load that slowed it.
         let (late, is_minority) = (evidence.late_neighbours(), self.census.is_minority());
-        let patience = |node| stretched(late(node) + 2 * usize::from(is_minority));
+        let is_congested = |node| self.congestion.affects(evidence.pod(node));
+        let patience = |node| match is_congested(node) {
+            true => CONGESTED_PATIENCE,
+            false => stretched(late(node) + 2 * usize::from(is_minority)),
+        };
 
         let is_unreachable = evidence.witnesses();
         let is_silent =
@@ -206,14 +215,18 @@ impl Detector {
         let in_play: FxHashSet<NodeId> =
             members.map(|(node, _)| node).filter(|it| !is_out(it)).copied().collect();
 
-        // Stalls that take many hosts to explain are more likely congestion than broken links.
         let culprits = evidence.culprits(|node| in_play.contains(&node), &self.lanes);
-        let hosts = evidence.hosts_in_pod(culprits.keys().copied());
-        let blamed =
-            culprits.iter().filter(|&(&it, &age)| age >= patience(it).max(stretched(hosts(it))));
+        let ages = evidence.ages_by_host(&culprits);
+        let tolerance = |node| {
+            let ages = ages.get(&evidence.pod(node)).map_or(&[][..], Vec::as_slice);
+            patience(node).max(tolerance(ages, is_congested(node)))
+        };
+        let blamed = culprits.iter().filter(|&(&node, &age)| age >= tolerance(node));
         let blamed = blamed.map(|(&node, _)| node).collect();
 
-        let lingering = evidence.lingering(|node| in_play.contains(&node));
+        // Under congestion some link is always stalled, and a node that is away would never return.
+        let mut lingering = evidence.lingering(|node| in_play.contains(&node));
+        lingering.retain(|&node, age| !is_congested(node) || *age >= CONGESTED_PATIENCE);
         Findings { dead, silent, blamed, lingering }
     }
 }
@@ -221,6 +234,17 @@ impl Detector {
 /// The patience that is due with this many signs that the trouble is not one node's.
 fn stretched(signs: usize) -> Duration {
     PATIENCE * signs.clamp(1, MAX_PATIENCE_FACTOR) as u32
+}
+
+/// How old a stall must be to count, beside the `ages` of the oldest at each host of its pod.
+///
+/// Stalls that take many hosts to explain are more likely congestion than broken links. Where that
+/// is known, only those count that stand out, and two hosts' at most can.
+fn tolerance(ages: &[Duration], is_congested: bool) -> Duration {
+    match ages.get(2) {
+        Some(&usual) if is_congested => 2 * usual,
+        _ => stretched(ages.len()),
+    }
 }
 
 impl Watch {

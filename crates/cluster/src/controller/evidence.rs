@@ -128,13 +128,20 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Tells on how many hosts of a node's pod these nodes are.
-    pub fn hosts_in_pod(&self, nodes: impl Iterator<Item = NodeId>) -> impl Fn(NodeId) -> usize {
-        let mut hosts: BTreeMap<PodId, BTreeSet<&str>> = BTreeMap::new();
-        for member in nodes.map(|node| &self.map.members[&node]) {
-            hosts.entry(member.pod).or_default().insert(&member.profile.host);
+    /// For each pod, the oldest stall of each host that has some of these `culprits`, oldest first.
+    pub fn ages_by_host(
+        &self,
+        culprits: &BTreeMap<NodeId, Duration>,
+    ) -> BTreeMap<PodId, Vec<Duration>> {
+        let mut hosts: BTreeMap<(PodId, &str), Duration> = BTreeMap::new();
+        for (member, &age) in culprits.iter().map(|(node, age)| (&self.map.members[node], age)) {
+            let oldest = hosts.entry((member.pod, &member.profile.host)).or_default();
+            *oldest = age.max(*oldest);
         }
-        move |node| hosts.get(&self.pod(node)).map_or(0, BTreeSet::len)
+        let mut pods: BTreeMap<PodId, Vec<Duration>> = BTreeMap::new();
+        hosts.into_iter().for_each(|((pod, _), age)| pods.entry(pod).or_default().push(age));
+        pods.values_mut().for_each(|ages| ages.sort_by_key(|&age| Reverse(age)));
+        pods
     }
 
     /// Few nodes that between them explain the stalls among those `in_play`, each with the age of
@@ -186,7 +193,7 @@ impl<'a> Evidence<'a> {
         lingering
     }
 
-    fn pod(&self, node: NodeId) -> PodId {
+    pub fn pod(&self, node: NodeId) -> PodId {
         self.map.members[&node].pod
     }
 

@@ -6,6 +6,7 @@
 
 mod admission;
 mod announce;
+mod congestion;
 mod decide;
 mod detector;
 mod evidence;
@@ -29,7 +30,7 @@ use inquiry::{Inquiry, Probe};
 use ledger::{Finding, Ledger};
 use orders::Orders;
 use probes::{Rare, Rule};
-use roster::{Footing, Roster};
+use roster::{EARSHOT, Footing, Roster, Suspicion};
 use story::Story;
 use timeline::Timeline;
 use tracing::warn;
@@ -253,6 +254,7 @@ impl Controller {
             self.timeline.note_claim(node, version, round);
         }
         self.reassure(node);
+        self.note_recoveries(node, &news.withdrawn);
         if news.of_death {
             self.review_at = self.now;
         } else if news.of_health {
@@ -260,6 +262,23 @@ impl Controller {
         }
         if news.of_lanes {
             self.agenda.plan_soon(self.pace());
+        }
+    }
+
+    /// A stall that has ended speaks of the network if neither end has missed a beat since it began.
+    /// Once a pod is congested its beats are late too, and any recovery will do.
+    fn note_recoveries(&mut self, reporter: NodeId, withdrawn: &[Suspicion]) {
+        let Some(map) = self.ledger.map() else { return };
+        for stall in withdrawn {
+            let witness = |node| {
+                let (member, contact) = (map.members.get(&node)?, self.roster.contacts.get(&node)?);
+                let is_steady = contact.is_heard(self.awake_since, self.now)
+                    && stall.since - contact.steady_since >= EARSHOT;
+                (is_steady || self.detector.congestion.affects(member.pod)).then_some(member)
+            };
+            if let (Some(one), Some(other)) = (witness(reporter), witness(stall.peer)) {
+                self.detector.congestion.note_recovery([one, other], self.now);
+            }
         }
     }
 

@@ -68,11 +68,13 @@ pub(super) struct Contact {
 }
 
 /// What in a beat calls for a fresh look.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug)]
 pub(super) struct News {
     pub of_death: bool,
     pub of_health: bool,
     pub of_lanes: bool,
+    /// The complaints of the last beat that this one no longer makes.
+    pub withdrawn: Vec<Suspicion>,
 }
 
 impl Contact {
@@ -122,11 +124,14 @@ impl Contact {
         let suspicions = self.suspicions_of(&beat, now);
         let gist = |it: &Suspicion| (it.peer, it.is_gone);
         let gone = |all: &[Suspicion]| all.iter().filter(|it| it.is_gone).count();
+        let is_withdrawn =
+            |old: &Suspicion| suspicions.binary_search_by_key(&old.peer, |it| it.peer).is_err();
         let news = News {
             of_death: gone(&suspicions) > gone(&self.suspicions),
             of_health: !was_heard
                 || !suspicions.iter().map(gist).eq(self.suspicions.iter().map(gist)),
             of_lanes: !beat.whole.is_empty() && beat.whole != self.whole,
+            withdrawn: self.suspicions.iter().copied().filter(is_withdrawn).collect(),
         };
         if let Some(line) = &mut self.line {
             if !was_heard && line.beat_at.is_some_and(|at| at >= awake_since) {

@@ -56,7 +56,7 @@ pub(crate) fn migrate(draft: &mut Draft, outlook: &Outlook) {
             migration.send(id, to, draft);
         }
     }
-    migration.leave_out_unsettled(&draft.map);
+    migration.leave_out_unsettled(&draft.map, outlook);
     while let Some((id, to)) = migration.next(&draft.map, outlook) {
         migration.send(id, to, draft);
     }
@@ -90,12 +90,13 @@ impl Migration {
         self.burdens.entry(to).and_modify(|burden| burden.weight += weight);
     }
 
-    /// A pod that is rebuilding has better things to do, and one with a silent node does not yet
-    /// know its size.
-    fn leave_out_unsettled(&mut self, map: &Map) {
+    /// A pod that is rebuilding or congested has better things to do, and one with a silent node
+    /// does not yet know its size.
+    fn leave_out_unsettled(&mut self, map: &Map, outlook: &Outlook) {
         let silent = map.members.values().filter(|it| it.presence == Presence::Silent);
         let rebuilding = map.stripes.iter().filter(|it| it.placed().any(|(_, it)| !it.whole));
-        for pod in silent.map(|it| it.pod).chain(rebuilding.map(|it| it.pod)) {
+        let busy = rebuilding.map(|it| it.pod).chain(outlook.congested.iter().copied());
+        for pod in silent.map(|it| it.pod).chain(busy) {
             self.burdens.remove(&pod);
         }
     }

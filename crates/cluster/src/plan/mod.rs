@@ -16,7 +16,7 @@ mod pods;
 mod repair;
 mod timers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use draft::Draft;
 pub use founding::{Founding, Unfit};
@@ -30,7 +30,7 @@ pub(crate) use pods::regroup;
 pub(crate) use repair::repair;
 pub(crate) use timers::{PATIENCE, Timers};
 
-use crate::{Instant, LaneId, NodeId, Version, Vitals};
+use crate::{Instant, LaneId, NodeId, PodId, Version, Vitals};
 
 /// What one controller makes of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +73,8 @@ pub(crate) struct Outlook<'a> {
     pub now: Instant,
     /// The controller hears too few to trust silence.
     pub braked: bool,
+    /// The pods whose network has no room for moves that can wait.
+    pub congested: BTreeSet<PodId>,
     pub reports: BTreeMap<NodeId, Report<'a>>,
     /// The members that are long unheard, with no other left to say whether it reaches them.
     pub unwitnessed: Vec<NodeId>,

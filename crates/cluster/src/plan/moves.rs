@@ -1,7 +1,7 @@
 //! Which planned moves to start: off stand-ins and draining nodes, into place, and towards even.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::layout::{Kind, Site};
 use super::{Draft, Layout, Outlook};
@@ -22,7 +22,7 @@ pub(super) fn is_calm(stripe: &Stripe, outlook: &Outlook) -> bool {
 pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
     let mut mover = Mover { layout: Layout::of(&draft.map, outlook), draft };
     let mut movable: BTreeMap<NodeId, Vec<LaneId>> = BTreeMap::new();
-    let mut repairing = BTreeSet::new();
+    let mut troubled = outlook.congested.clone();
     for id in mover.draft.stripe_ids() {
         let stripe = mover.draft.map.stripe(id);
         if is_calm(stripe, outlook) {
@@ -30,15 +30,15 @@ pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
                 movable.entry(holder.node).or_default().push(LaneId { stripe: id, place });
             }
         } else if stripe.incoming.is_none() && !stripe.halted {
-            repairing.insert(stripe.pod);
+            troubled.insert(stripe.pod);
         }
     }
 
     for (&node, lanes) in &movable {
         lanes.iter().for_each(|&lane| mover.correct(node, lane));
     }
-    // Evenness can wait until a pod has its protection back.
-    let pods = mover.layout.pods.keys().filter(|pod| !repairing.contains(pod));
+    // Evenness can wait until a pod has its protection back, and a calm network.
+    let pods = mover.layout.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
         let is_quiet = mover.layout.pod_sites(pod).all(|site| site.moves == 0);
         for kind in [Kind::Data, Kind::Parity] {

@@ -1,5 +1,6 @@
 //! The controller's decisions, as short scripts on a pretend cluster.
 
+mod congestion;
 mod detection;
 mod growth;
 mod leases;

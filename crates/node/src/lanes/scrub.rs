@@ -1,6 +1,7 @@
 //! When parity lanes check themselves: slowly all the time, and quickly when an operator asks.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cluster::LaneId;
 
@@ -11,6 +12,8 @@ use crate::peers::Peers;
 const LANES_AT_ONCE: usize = 4;
 /// The slow scrub checks one span in this many ticks.
 const TICKS_A_SPAN: u32 = 2;
+/// It rests for this long after a link has stalled: it may be the network that is short of room.
+const RESPITE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Scrub {
@@ -70,7 +73,7 @@ impl Lanes {
         if let Some(lane) = self.scrub.pending.pop_front() {
             return self.scrub.pending.push_back(lane);
         }
-        if !self.scrub.ticks.is_multiple_of(TICKS_A_SPAN) {
+        if !self.scrub.ticks.is_multiple_of(TICKS_A_SPAN) || peers.calm() < RESPITE {
             return;
         }
         let has_pages =

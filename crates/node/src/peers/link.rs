@@ -14,6 +14,10 @@ const STALL: Duration = Duration::from_millis(250);
 /// A connection that has moved nothing for this long is replaced, rather than left to TCP's
 /// ever longer pauses.
 const STUCK: Duration = Duration::from_secs(1);
+/// When many are stuck the fault is in none of them, and each new one would send its backlog again
+/// as fast as it could. So a node waits this long for each link that is stalled.
+const STUCK_PER_LINK: Duration = Duration::from_millis(250);
+const LONGEST_STUCK: Duration = Duration::from_secs(8);
 const FIRST_REDIAL: Duration = Duration::from_millis(10);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(200);
 /// Either end may dial. The one with the higher name lets the other go first.
@@ -99,16 +103,17 @@ impl Link {
         self.spare.take()
     }
 
-    /// When to dial next, if at all.
-    pub fn dial_at(&self) -> Option<Instant> {
+    /// When to dial next, if at all, on a node that has this many `stalled` links.
+    pub fn dial_at(&self, stalled: usize) -> Option<Instant> {
         self.address.as_ref()?;
+        let patience = (STUCK_PER_LINK * stalled as u32).clamp(STUCK, LONGEST_STUCK);
         match (self.conn, self.stream.waiting_since()) {
             // With a connection for each direction, TCP spends a packet on every acknowledgement.
             // One end dials a third, and both take to that.
             (Some(_), _) if self.is_crossed && self.courtesy.is_zero() => {
                 Some(self.dialled + STUCK)
             }
-            (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + STUCK),
+            (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + patience),
             (None, waiting) => (self.is_mate || waiting.is_some()).then_some(self.dialled),
         }
     }

@@ -38,6 +38,12 @@ pub struct Peers {
     review_at: Instant,
     stalled_count: usize,
     round_trip: Duration,
+    /// When a link last stalled.
+    stalled_at: Option<Instant>,
+    /// The peers that are ahead of our map, and have yet to be asked for theirs.
+    unasked: VecDeque<NodeId>,
+    /// Whether one has been asked since the last tick.
+    has_asked: bool,
     /// Whether the controllers should hear of our suspects at once.
     has_news: bool,
 }
@@ -56,6 +62,9 @@ impl Peers {
             review_at: now,
             stalled_count: 0,
             round_trip: Duration::ZERO,
+            stalled_at: None,
+            unasked: VecDeque::new(),
+            has_asked: false,
             has_news: false,
         }
     }
@@ -130,6 +139,25 @@ impl Peers {
         self.links.get_mut(&peer).map(|link| &mut link.early)
     }
 
+    /// Notes that a peer is ahead of our map.
+    pub fn want_map(&mut self, peer: NodeId) {
+        if !self.unasked.contains(&peer) {
+            self.unasked.push_back(peer);
+        }
+    }
+
+    /// Asks one peer a tick. After a large change all are ahead, and each would send the whole map.
+    fn ask_for_map(&mut self, known: Version) {
+        while !self.has_asked
+            && let Some(peer) = self.unasked.pop_front()
+        {
+            if self.links.get(&peer).is_some_and(|link| !link.early.is_empty()) {
+                self.send(peer, &Letter::WantMap(known));
+                self.has_asked = true;
+            }
+        }
+    }
+
     pub fn ahead_of_us(&self) -> Vec<NodeId> {
         self.links
             .iter()
@@ -142,6 +170,11 @@ impl Peers {
     #[inline]
     pub fn reaches(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_none_or(|link| link.sign(self.now).is_none())
+    }
+
+    /// For how long no link has stalled.
+    pub fn calm(&self) -> Duration {
+        self.stalled_at.map_or(Duration::MAX, |at| self.now - at)
     }
 
     /// Whether background pages to a peer would hold up no write for long.
@@ -193,6 +226,7 @@ impl Peers {
             self.links.values().filter_map(|link| link.stream.gauge.round_trip()).collect();
         round_trips.sort_unstable();
         self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        self.has_asked = false;
         self.review_at = self.now;
     }
 
@@ -203,6 +237,7 @@ impl Peers {
 
     /// Closes this turn's frames, and dials where that is due.
     pub fn flush(&mut self, map: &Map, actions: &mut Actions) {
+        self.ask_for_map(map.version());
         for peer in self.unflushed.drain(..) {
             let Some(link) = self.links.get_mut(&peer) else { continue };
             link.is_listed = false;
@@ -229,14 +264,17 @@ impl Peers {
 
     fn review(&mut self, map: &Map, actions: &mut Actions) {
         let now = self.now;
-        let due = self.links.iter().filter(|(_, link)| link.dial_at().is_some_and(|at| at <= now));
+        let stalled_count = self.links.keys().filter(|&&peer| !self.reaches(peer)).count();
+        let dial_at = |link: &Link| link.dial_at(stalled_count);
+        let due = self.links.iter().filter(|(_, link)| dial_at(link).is_some_and(|at| at <= now));
         for peer in due.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.dial(peer, map, actions);
         }
-        let stalled_count = self.links.keys().filter(|&&peer| !self.reaches(peer)).count();
-        self.has_news |= stalled_count > self.stalled_count;
+        if stalled_count > self.stalled_count {
+            (self.has_news, self.stalled_at) = (true, Some(now));
+        }
         self.stalled_count = stalled_count;
-        let times = self.links.values().flat_map(|link| [link.dial_at(), link.stalls_at()]);
+        let times = self.links.values().flat_map(|link| [dial_at(link), link.stalls_at()]);
         self.review_at = times.flatten().filter(|&at| at > now).min().unwrap_or(Instant(u64::MAX));
     }
 

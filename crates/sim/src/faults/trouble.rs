@@ -29,6 +29,8 @@ pub enum Trouble {
     Split,
     /// Some paths around it stall.
     Lag,
+    /// Paths all over the cluster stall for a moment, again and again.
+    Congestion,
     /// Its connections break.
     Resets,
     /// It does not hear from the controllers.
@@ -57,6 +59,7 @@ impl Trouble {
         Self::Blackout,
         Self::Split,
         Self::Lag,
+        Self::Congestion,
         Self::Resets,
         Self::LateMap,
         Self::ClockStep,
@@ -111,6 +114,7 @@ impl Strike<'_, '_> {
             Trouble::Blackout => self.blackout(span),
             Trouble::Split => self.split(span),
             Trouble::Lag => (0..self.script.dice.between(1, 4)).for_each(|_| self.lag()),
+            Trouble::Congestion => self.congest(span),
             Trouble::Resets => (0..self.script.dice.between(1, 6)).for_each(|_| self.reset()),
             Trouble::LateMap => {
                 let controllers = self.script.controllers();
@@ -260,6 +264,16 @@ impl Strike<'_, '_> {
             self.span()
         };
         self.script.now(Fault::Stall(vec![ends[0]], vec![ends[1]], span));
+    }
+
+    fn congest(&mut self, span: Duration) {
+        let nodes = self.script.nodes();
+        for _ in 0..4 * nodes.len() {
+            let [from, to] = [(); 2].map(|()| vec![self.script.dice.pick(&nodes)]);
+            let (delay, stall) =
+                (self.script.dice.within(span), self.script.dice.millis(200, 1500));
+            self.script.at(delay, Fault::Stall(from, to, stall));
+        }
     }
 
     fn reset(&mut self) {

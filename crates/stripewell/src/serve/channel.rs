@@ -6,9 +6,11 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
+use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::TcpStream;
+use socket2::SockRef;
 
 use crate::door::{self, Refusal};
 
@@ -71,6 +73,12 @@ impl Channel {
     /// The socket, to register it.
     pub fn socket(&mut self) -> &mut TcpStream {
         &mut self.socket
+    }
+
+    /// Has the system drop what is unsent when the socket closes. A link sends that again by its
+    /// next connection, and the copy would only crowd a network that may be why this one failed.
+    pub fn abandon_output(&self) {
+        let _ = SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
     }
 
     /// Notes an event. Returns whether it is now writable, and was not.

@@ -253,6 +253,9 @@ impl Sockets {
         let Some(token) = self.tokens.remove(&id) else { return self.resolver.cancel(id) };
         let connection = self.connections.get_mut(&token).expect("a name has its connection");
         if connection.party != Party::Client {
+            if connection.party == Party::Peer {
+                connection.channel.abandon_output();
+            }
             self.remove(token);
             return;
         }

@@ -131,6 +131,10 @@ impl Rig {
         }
     }
 
+    pub fn mend(&mut self, a: usize, b: usize) {
+        self.cuts.retain(|&link| link != (a, b) && link != (b, a));
+    }
+
     pub fn heal(&mut self) {
         self.cuts.clear();
     }
