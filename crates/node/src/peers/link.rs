@@ -157,11 +157,11 @@ mod tests {
             conns.into_iter().for_each(|conn| _ = end.adopt(ConnId(conn), START));
         }
         talk(&mut ends);
-        assert_eq!(ends.each_ref().map(Link::dial_at), [Some(START + STUCK), None]);
+        assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [Some(START + STUCK), None]);
 
         ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(3), START + STUCK));
         talk(&mut ends);
-        assert_eq!(ends.each_ref().map(Link::dial_at), [None, None]);
+        assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [None, None]);
     }
 
     #[test]
@@ -172,6 +172,6 @@ mod tests {
         }
         ends[0].handle_frame(ConnId(1));
         talk(&mut ends);
-        assert_eq!(ends.each_ref().map(Link::dial_at), [None, None]);
+        assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [None, None]);
     }
 }
