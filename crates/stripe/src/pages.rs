@@ -9,6 +9,8 @@ use crate::geometry::Span;
 use crate::region::Region;
 
 const SUM_BYTES: usize = size_of::<u32>();
+/// How many pages beyond a lane's end may wait for the next tick.
+const SPARE_PAGES: usize = 16;
 
 /// A page's checksum.
 pub type Sum = [u8; SUM_BYTES];
@@ -61,6 +63,15 @@ impl Pages {
         let count = self.geometry.page_count(length) as usize;
         self.bytes.resize(count << self.geometry.page_shift);
         self.sums.resize(count * SUM_BYTES);
+    }
+
+    /// Fits a lane that has shrunk by more than a little. The system can take milliseconds over
+    /// a few megabytes, so they must not all be left for the next tick.
+    #[inline]
+    pub fn shed(&mut self, length: u32) {
+        if self.bytes().len() > length as usize + (SPARE_PAGES << self.geometry.page_shift) {
+            self.fit(length);
+        }
     }
 
     /// Holds at least the pages of a lane of `length` bytes.

@@ -186,6 +186,9 @@ impl Owner {
             self.send_marks(port);
         }
         self.finish_folds(port);
+        if self.is_serving() {
+            self.pages.shed(self.length);
+        }
     }
 
     /// Passes the stable mark on, tries again what failed, and gives memory back. Call it now

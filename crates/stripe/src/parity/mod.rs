@@ -137,6 +137,9 @@ impl Parity {
     /// Acknowledges all that has come since the last call, with one message for each owner.
     pub fn flush(&mut self, port: &mut dyn Port) {
         self.catch_up();
+        if self.is_whole() {
+            self.pages.shed(self.length());
+        }
         for stream in &mut self.streams {
             if let (true, Some(owner)) = (std::mem::take(&mut stream.owes_held), stream.owner) {
                 port.send(owner, &Message::Up(Up::Held { position: stream.tail.position() }));

@@ -106,7 +106,7 @@ impl Bench {
             (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
         let owner = self.owners.get_mut(&node).unwrap();
         let mut transaction = owner.begin(Care::OnceWriting, &mut draft, port);
-        transaction.resize(LENGTH)?;
+        transaction.resize(LENGTH.max(offset + bytes.len() as u32))?;
         transaction.write(offset, bytes)?;
         Ok(transaction.commit())
     }

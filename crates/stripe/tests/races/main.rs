@@ -36,6 +36,22 @@ fn a_delta_at_only_one_parity_does_not_spoil_another_lanes_rebuild() {
 }
 
 #[test]
+fn a_lane_that_shrinks_gives_its_pages_back_before_the_next_tick() {
+    let mut stripe = Bench::new();
+    while stripe.write(0, 10_000, &[9]).is_err() {
+        stripe.deliver();
+    }
+    stripe.deliver();
+    let held =
+        |stripe: &mut Bench| [stripe.owner(0).page_bytes(), stripe.parity(NODE_P).page_bytes()];
+    assert!(held(&mut stripe).iter().all(|&bytes| bytes > 10_000));
+
+    stripe.empty(0);
+    stripe.deliver();
+    assert!(held(&mut stripe).iter().all(|&bytes| bytes < 2_000));
+}
+
+#[test]
 fn an_owner_that_was_taken_for_dead_saves_nothing() {
     let mut stripe = Bench::new();
     stripe.replace(&[0]);
