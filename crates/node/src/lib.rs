@@ -71,7 +71,7 @@ impl Node {
             membership: Membership::default(),
             control: Control::new(&settings.controllers),
             peers: Peers::new(membership::name_from(settings.seed), limits, now.instant),
-            lanes: Lanes::new(limits, now.instant),
+            lanes: Lanes::new(limits, settings.commands.stopwatch_us, now.instant),
             callers: Callers::new(&settings, limits),
             settings,
         }
@@ -97,6 +97,7 @@ impl Node {
         self.set_time(now);
         match conn.party() {
             Party::Client => {
+                self.lanes.handle_request(now.instant);
                 let (callers, mut premises, actions) = self.front();
                 callers.handle_bytes(conn, bytes, &mut premises, actions);
             }

@@ -8,7 +8,7 @@ use crate::header::Header;
 use crate::table::Table;
 
 /// The most that one step takes off the length.
-const SHRINK_BYTES: u32 = 32 * 1024;
+const SHRINK_BYTES: u32 = 8 * 1024;
 
 /// Where background work had got to. Losing it costs only time.
 #[derive(Clone, Debug, Default)]
@@ -31,7 +31,7 @@ pub enum Backlog {
 struct Budget(u32);
 
 impl Budget {
-    const STEP: Self = Self(32 * 1024);
+    const STEP: Self = Self(6 * 1024);
     /// Reading a block that is not in the cache.
     const LOOK: u32 = 64;
     /// The handful of small writes that free a block or find it a place.

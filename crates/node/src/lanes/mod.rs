@@ -4,6 +4,7 @@ mod chores;
 mod data;
 mod figures;
 mod memory;
+mod pace;
 mod port;
 mod reconcile;
 mod repair;
@@ -146,7 +147,7 @@ impl Lane {
 }
 
 impl Lanes {
-    pub fn new(limits: Limits, now: Instant) -> Self {
+    pub fn new(limits: Limits, stopwatch_us: fn() -> u64, now: Instant) -> Self {
         Self {
             table: FxHashMap::default(),
             limits,
@@ -154,7 +155,7 @@ impl Lanes {
             desk: Desk::default(),
             stirred: Vec::new(),
             repairs: Repairs::default(),
-            chores: ChoreQueue::default(),
+            chores: ChoreQueue::new(stopwatch_us),
             scrub: Scrub::default(),
             counts: Counts::default(),
             tenures_made: 0,
@@ -347,10 +348,11 @@ impl Lanes {
 
     /// When there is more to do, if no message comes first.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if !self.stirred.is_empty() || self.chores.is_ready() {
+        if !self.stirred.is_empty() {
             return Some(now);
         }
-        self.repairs.deadline(self.budget.spent_until(), now)
+        let repairs = self.repairs.deadline(self.budget.spent_until(), now);
+        repairs.into_iter().chain(self.chores.deadline(now)).min()
     }
 
     pub fn tidy(&mut self) {

@@ -1,0 +1,135 @@
+//! How much of a node's time goes to chores, and when.
+//!
+//! A node that has clients does chores in the gaps between requests, and rests after each. One that
+//! did them back to back would fill its own core and its parities', and every request would queue.
+
+use std::time::Duration;
+
+use cluster::Instant;
+
+/// A node with no request for this long has nobody to keep waiting.
+const LULL: Duration = Duration::from_millis(20);
+/// A node whose turns take this long is flat out, and would soon be behind.
+const FLAT_OUT: Duration = Duration::from_millis(1);
+const UNATTENDED_SLICE: Duration = Duration::from_micros(400);
+const LONGEST_SLICE: Duration = Duration::from_millis(4);
+/// How long chores wait for a gap. Timers have this grain too, so that much rest can be saved up.
+const LEEWAY: Duration = Duration::from_millis(1);
+
+/// Slices of about this length, which take one part in `share` of the time. The parities spend
+/// nearly as much again.
+struct Gait {
+    slice: Duration,
+    share: u32,
+}
+
+/// One step at a time, spread over the tick: enough for what ordinary writes leave behind.
+const STROLL: Gait = Gait { slice: Duration::from_micros(15), share: 16 };
+/// Several steps share their packets, which otherwise cost as much as they do.
+const HURRY: Gait = Gait { slice: Duration::from_micros(250), share: 4 };
+
+#[derive(Default)]
+pub struct Pace {
+    /// Whether the last tick found chores left over from the one before.
+    pub is_behind: bool,
+    attended_until: Instant,
+    rested_at: Instant,
+    /// How long the last turn was busy.
+    busy: Duration,
+    /// The less of that and the one before: a single long turn may be a stall of the machine.
+    steadily_busy: Duration,
+}
+
+impl Pace {
+    #[inline]
+    pub fn handle_request(&mut self, now: Instant) {
+        self.attended_until = now + LULL;
+    }
+
+    /// Tells how long chores may take of a turn that has been `busy` so far, if they may run.
+    #[inline]
+    pub fn begin_turn(&mut self, now: Instant, busy: Duration) -> Option<Duration> {
+        self.steadily_busy = busy.min(std::mem::replace(&mut self.busy, busy));
+        // What a busy turn has to send would wait for the chores.
+        let due = if busy.is_zero() { self.rested_at } else { self.rested_at + LEEWAY };
+        let Some(gait) = self.gait(now) else { return Some(UNATTENDED_SLICE) };
+        (due <= now)
+            .then(|| (self.steadily_busy / (gait.share - 1)).clamp(gait.slice, LONGEST_SLICE))
+    }
+
+    /// Chores that began `now` took this long.
+    pub fn handle_slice(&mut self, now: Instant, took: Duration) {
+        let Some(gait) = self.gait(now) else { return };
+        let saved_us = (LEEWAY + self.steadily_busy).as_micros() as u64;
+        let since = self.rested_at.max(Instant(now.0.saturating_sub(saved_us)));
+        self.rested_at = since + took.min(LONGEST_SLICE) * gait.share;
+    }
+
+    /// When chores may next run.
+    pub fn deadline(&self, now: Instant) -> Instant {
+        self.gait(now).map_or(now, |_| self.rested_at)
+    }
+
+    /// An unattended node has none, and never rests.
+    #[inline]
+    fn gait(&self, now: Instant) -> Option<Gait> {
+        let hurries = self.is_behind || self.steadily_busy >= FLAT_OUT;
+        (now < self.attended_until).then_some(if hurries { HURRY } else { STROLL })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_micros(50);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn attended(is_behind: bool) -> Pace {
+        Pace { is_behind, attended_until: Instant(u64::MAX), ..Pace::default() }
+    }
+
+    /// The share of a second that endless chores get, among turns that are busy for these times.
+    fn share(mut pace: Pace, turns_us: &[u64]) -> f64 {
+        let (mut now, mut total) = (Instant(0), Duration::ZERO);
+        let mut turns = turns_us.iter().copied().map(Duration::from_micros).cycle();
+        while now < Instant(0) + SECOND {
+            let busy = turns.next().unwrap();
+            now = now + busy + Duration::from_micros(5);
+            if let Some(slice) = pace.begin_turn(now, busy) {
+                let took = STEP * slice.div_duration_f32(STEP).ceil() as u32;
+                pace.handle_slice(now, took);
+                (now, total) = (now + took, total + took);
+            }
+        }
+        total.div_duration_f64(SECOND)
+    }
+
+    #[test]
+    fn chores_get_their_share_and_no_more_whether_or_not_there_are_gaps() {
+        for (is_behind, gait) in [(false, STROLL), (true, HURRY)] {
+            for turns_us in [&[30, 0][..], &[30], &[700]] {
+                let share = share(attended(is_behind), turns_us) * f64::from(gait.share);
+                assert!((0.9..1.1).contains(&share), "{is_behind}, {turns_us:?}: {share}");
+            }
+        }
+    }
+
+    #[test]
+    fn chores_keep_up_with_a_node_that_is_flat_out() {
+        assert!(share(attended(false), &[4_000]) > 0.24);
+    }
+
+    #[test]
+    fn a_node_with_no_clients_does_not_rest() {
+        assert!(share(Pace::default(), &[0]) > 0.9);
+    }
+
+    #[test]
+    fn chores_wait_for_a_gap_and_one_long_turn_does_not_hurry_them() {
+        let (mut pace, now) = (attended(false), Instant(10));
+        assert_eq!(pace.begin_turn(now, STEP), None);
+        assert_eq!(pace.begin_turn(now, Duration::ZERO), Some(STROLL.slice));
+        assert_eq!(pace.begin_turn(now + SECOND, SECOND), Some(STROLL.slice));
+    }
+}
