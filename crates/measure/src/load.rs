@@ -31,9 +31,13 @@ impl Load {
     pub fn start(servers: &Servers, flags: &str) -> anyhow::Result<Self> {
         let trial = servers.trial;
         let cores = trial.load_cores.count();
+        let is_open_loop = flags.contains("--rate");
+        if is_open_loop {
+            servers.spread_out()?;
+        }
         let threads = match trial.seating {
             // Threads that spin on a schedule need only be enough to keep it.
-            _ if flags.contains("--rate") => cores.div_ceil(4).min(4),
+            _ if is_open_loop => cores.div_ceil(4).min(4),
             Seating::Pinned => cores,
             Seating::WholeMachine => cores.div_ceil(4),
             Seating::SideBySide { .. } => cores.div_ceil(8),

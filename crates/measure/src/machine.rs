@@ -5,8 +5,8 @@ use std::process::Command;
 
 use procfs::process::{Process, Stat};
 use procfs::{CpuInfo, Current, Meminfo};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Some of the machine's cores.
 #[derive(Clone, Debug)]
@@ -58,6 +58,18 @@ impl Family {
 
     pub fn resident_bytes(&self) -> u64 {
         self.0.iter().flat_map(Process::statm).map(|it| it.resident * procfs::page_size()).sum()
+    }
+
+    /// Deals the members that serve requests to `cores`, one each and then round again.
+    pub fn deal_to(&self, cores: &Cores) -> anyhow::Result<()> {
+        let is_idler = |words: Vec<String>| words.iter().any(|it| it == "up" || it == "controller");
+        let servers = self.0.iter().filter(|it| it.cmdline().is_ok_and(|words| !is_idler(words)));
+        for (server, &core) in servers.zip(cores.0.iter().cycle()) {
+            let mut set = CpuSet::new();
+            set.set(core);
+            sched_setaffinity(Pid::from_raw(server.pid), &set)?;
+        }
+        Ok(())
     }
 
     /// The member that was started with this flag and value.

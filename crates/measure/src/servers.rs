@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use torture::rig::{Operator, Port, Process, wait_for};
 
-use crate::experiment::Contender;
+use crate::experiment::{Contender, Seating};
 use crate::lab::Trial;
 use crate::machine::Family;
 use crate::redis_cluster;
@@ -39,6 +39,7 @@ pub struct Servers<'a> {
     pub took_to_start: Duration,
     /// What clients must trust, if they need TLS.
     pub certificate: Option<PathBuf>,
+    shape: Shape,
     operator: Operator,
     processes: Vec<Process>,
     /// The first is always a living master's, since it is never a victim.
@@ -78,10 +79,21 @@ impl<'a> Servers<'a> {
             processes,
             trial,
             certificate,
+            shape,
             operator,
             ports,
             dir,
         })
+    }
+
+    /// Gives each node or master a core of its own, if there are enough. A scheduler that packs
+    /// light loads onto few cores adds milliseconds to the tail, whoever is being measured.
+    pub fn spread_out(&self) -> anyhow::Result<()> {
+        let cores = self.trial.server_cores;
+        if self.trial.seating == Seating::Pinned && self.shape.nodes <= cores.count() {
+            self.family.deal_to(cores)?;
+        }
+        Ok(())
     }
 
     pub fn address(&self) -> String {

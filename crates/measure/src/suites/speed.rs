@@ -32,7 +32,8 @@ pub fn suite() -> Suite {
         title: "Speed",
         note: "Eight nodes at 4+2 beside eight Redis masters, on the same cores. Zipf keys, 77% \
                reads, values of 100 B to 4 KB, every answer checked. The CPU of every server \
-               process counts. Latencies are in open loop, from each request's scheduled start.",
+               process counts. Latencies are in open loop, from each request's scheduled start, and \
+               with each server held to one core.",
         seating: Seating::Pinned,
         experiments: vec![
             saturating("unpipelined", Contender::ALL, 1, &as_redis),
