@@ -1,130 +1,80 @@
 //! An audit of every invariant of the layout. It reads the whole lane, so it is for tests.
 
-use std::collections::BTreeMap;
-
 use crate::Halt;
-use crate::block::{Block, Content, Hole, Record, Used};
-use crate::header::FLOOR;
-use crate::heap::{CLASSES, Heap};
-use crate::index::{BUCKETS_PER_SEGMENT, Level, Piece, overflows_for};
+use crate::block::{Content, Record, Span};
+use crate::header::{FLOOR, Header};
+use crate::index::{Level, Piece, overflows_for};
 use crate::table::Table;
 
-/// The blocks that a walk of the heap found, by their ends. Each must be claimed once.
-#[derive(Default)]
-struct Census {
-    used: BTreeMap<u32, Used>,
-    listed: BTreeMap<u32, Hole>,
-}
-
 impl Table<'_> {
-    pub fn check(&self) -> Result<(), Halt> {
-        let (header, length) = (self.heap.header, self.heap.memory.length());
-        assert!(header.top <= length || length == 0, "the top is within the length");
+    pub fn check(&mut self) -> Result<(), Halt> {
+        let header = self.heap.header;
         assert_eq!(header.keys == 0, header.buckets == 0, "only keys have an index");
 
-        let mut census = self.walk()?;
-        self.check_counts(&census);
-        self.claim_holes(&mut census)?;
-        self.claim_directory(&mut census)?;
-        for bucket in 0..header.buckets {
-            self.claim_bucket(bucket, &mut census)?;
+        let Header { buckets, soonest_expiry_ms, .. } = header;
+        let mut counted = Header { buckets, soonest_expiry_ms, ..Header::EMPTY };
+        let mut blocks = Vec::new();
+        for bucket in 0..buckets {
+            let contents = self.heap.contents(bucket)?;
+            let overflows = overflows_for(contents.slots.len());
+            assert_eq!(contents.overflows.len(), overflows, "a chain is dense");
+            for span in self.blocks_of(bucket)? {
+                self.check_block(span, bucket, &mut counted)?;
+                blocks.push(span);
+            }
         }
-        assert!(census.listed.is_empty(), "in no list: {:?}", census.listed);
-        assert!(census.used.is_empty(), "not in the index: {:?}", census.used);
+        assert_eq!(counted, header);
+        self.check_chart(blocks);
         Ok(())
     }
 
-    fn walk(&self) -> Result<Census, Halt> {
-        let header = self.heap.header;
-        let mut census = Census::default();
-        let (mut end, mut hole_above, mut hole_bytes) = (header.top, false, 0);
-        while end > FLOOR {
-            let block = self.heap.block(end)?;
-            let span = match block {
-                Block::Used(used) => {
-                    assert_eq!(used.place.hole_above, hole_above, "{used:?} knows what is above");
-                    census.used.insert(end, used);
-                    used.place.span
-                }
-                Block::Hole(hole) => {
-                    assert!(!hole_above && end != header.top, "{hole:?} is under a used block");
-                    assert_eq!(self.heap.hole_starting(hole.span.start)?.span, hole.span);
-                    census.listed.extend(hole.links.map(|_| (end, hole)));
-                    hole_bytes += hole.span.size();
-                    hole.span
-                }
-            };
-            assert!(header.broom <= span.start || header.broom >= end, "the broom is in {block:?}");
-            (end, hole_above) = (span.start, matches!(block, Block::Hole(_)));
-        }
-        assert_eq!(end, FLOOR, "the blocks tile the heap");
-        assert!((FLOOR..=header.top).contains(&header.broom), "the broom is in the heap");
-        assert_eq!(hole_bytes, header.hole_bytes);
-        Ok(census)
-    }
-
-    fn check_counts(&self, census: &Census) {
-        let mut counted = self.heap.header;
-        (counted.keys, counted.expiring_keys, counted.raw_bytes, counted.record_bytes) =
-            (0, 0, 0, 0);
-        for used in census.used.values() {
-            if let Content::Record(shape) = used.content {
+    fn check_block(&self, span: Span, bucket: u32, counted: &mut Header) -> Result<(), Halt> {
+        let block = self.heap.block(span.end)?;
+        assert_eq!(block.span, span, "a block tells its own size");
+        match block.content {
+            Content::Record(shape) => {
+                let record = Record { span, shape };
+                let found =
+                    self.heap.find(self.heap.bytes(record.key())?, self.hash_of(record)?)?;
+                assert_eq!(found.map(|found| found.record.span), Some(span), "its key finds it");
                 counted.keys += 1;
                 counted.expiring_keys += u32::from(shape.expires_at_ms.is_some());
                 counted.raw_bytes += shape.raw_bytes();
-                counted.record_bytes += used.place.span.size();
+                counted.record_bytes += span.size();
+                return Ok(());
             }
+            Content::Piece(Piece { level: Level::Overflow, number }) => assert_eq!(number, bucket),
+            Content::Piece(piece) => assert_eq!(self.heap.start_of(piece)?, span.start),
         }
-        assert_eq!(counted, self.heap.header);
-    }
-
-    fn claim_holes(&self, census: &mut Census) -> Result<(), Halt> {
-        for class in 0..CLASSES {
-            let (mut previous, mut end) = (None, self.heap.first_hole(class)?);
-            while end != 0 {
-                let hole = census.listed.remove(&end).expect("a list leads to a listed hole, once");
-                let links = hole.links.expect("it is listed");
-                assert_eq!(Heap::class(hole), class, "{hole:?} is in the list for its size");
-                assert!(previous.is_none_or(|end| end == links.previous), "{hole:?} links back");
-                (previous, end) = (Some(end), links.next);
-            }
-        }
+        counted.piece_bytes += span.size();
         Ok(())
     }
 
-    fn claim_directory(&self, census: &mut Census) -> Result<(), Halt> {
-        for bucket in (0..self.heap.header.buckets).step_by(BUCKETS_PER_SEGMENT as usize) {
-            let segment = Piece::segment_of(bucket);
-            for piece in std::iter::successors(Some(segment), |piece| piece.parent_if_eldest()) {
-                census.claim_piece(piece, self.heap.start_of(piece)?);
-            }
+    /// Every byte under the top is in one block, or in one hole, or is uncharted and free.
+    fn check_chart(&mut self, mut blocks: Vec<Span>) {
+        let length = self.heap.memory.length();
+        let chart = self.heap.chart();
+        let (top, holes) = (chart.top(), chart.holes());
+        assert!(top <= length || length == 0, "the top is within the length");
+        assert_eq!(holes.iter().map(Span::size).sum::<u32>(), holes.bytes());
+        assert_eq!(chart.uncharted().map(Span::size).sum::<u32>(), chart.uncharted_bytes());
+        for hole in holes.iter() {
+            assert!(hole.end < top && holes.starting_at(hole.end).is_none(), "{hole:?} is merged");
+            assert_eq!(holes.ending_at(hole.end), Some(hole));
         }
-        Ok(())
-    }
+        assert!(holes.fitting(0).all(|hole| holes.starting_at(hole.start) == Some(hole)));
 
-    fn claim_bucket(&self, bucket: u32, census: &mut Census) -> Result<(), Halt> {
-        let contents = self.heap.contents(bucket)?;
-        assert_eq!(contents.overflows.len(), overflows_for(contents.slots.len()), "a dense chain");
-        for start in contents.overflows {
-            census.claim_piece(Piece { level: Level::Overflow, number: bucket }, start);
+        blocks.extend(holes.iter().chain([Span::starting(top, 0)]));
+        blocks.sort_unstable_by_key(|span| span.start);
+        let (mut reached, mut uncharted) = (FLOOR, chart.uncharted().peekable());
+        for span in blocks {
+            assert!(reached <= span.start, "{span:?} overlaps nothing");
+            while uncharted.next_if(|run| run.end <= reached).is_some() {}
+            let run = uncharted.peek();
+            let is_uncharted = run.is_some_and(|run| run.start <= reached && span.start <= run.end);
+            assert!(reached == span.start || is_uncharted, "the bytes below {span:?} are lost");
+            reached = span.end;
         }
-        for slot in contents.slots {
-            let Some(Used { place, content: Content::Record(shape) }) =
-                census.used.remove(&slot.record_end)
-            else {
-                panic!("{slot:?} does not lead to a record of its own");
-            };
-            let record = Record { place, shape };
-            let found = self.heap.find(self.heap.bytes(record.key())?, self.hash_of(record)?)?;
-            assert_eq!(found.map(|found| found.record.place), Some(place), "its key finds it");
-        }
-        Ok(())
-    }
-}
-
-impl Census {
-    fn claim_piece(&mut self, piece: Piece, start: u32) {
-        let used = self.used.remove(&(start + piece.level.size()));
-        assert_eq!(used.map(|used| used.content), Some(Content::Piece(piece)), "at {start}");
+        assert_eq!(reached, top, "nothing lies above the top");
     }
 }

@@ -1,10 +1,12 @@
-//! A hash table that lives in a flat range of bytes: records, keys, index and free space.
+//! A hash table that lives in a flat range of bytes: records, keys and index.
 //!
 //! Nothing that is needed to serve is kept anywhere else, so whoever has the bytes has the table.
-//! From the bottom up: `header` and `block` are the layout, `heap` divides the bytes, `index` finds
-//! keys, `table` keeps the two in step, and `tend` wins back what is no longer used.
+//! From the bottom up: `header` and `block` are the layout, `heap` divides the bytes and notes the
+//! free ones on a `chart`, `index` finds keys, `table` keeps heap and index in step, and `tend` wins
+//! back what is no longer used.
 
 mod block;
+mod chart;
 mod check;
 mod header;
 mod heap;
@@ -15,12 +17,13 @@ mod scan;
 mod table;
 mod tend;
 
+pub use chart::Chart;
 pub use memory::{Halt, Memory, Touch};
 pub use plain::{Cost, PlainMemory};
 pub use tend::{Backlog, Chores};
 
 use crate::block::Shape;
-use crate::header::{FLOOR, Header};
+use crate::header::FLOOR;
 use crate::index::Found;
 use crate::table::Table;
 
@@ -135,7 +138,7 @@ impl<'m> Keyspace<'m> {
         self.memory.touch(Touch::ReadAll);
         self.memory.touch(Touch::ChangedAll);
         self.operate(|table| {
-            table.heap.header = Header::EMPTY;
+            table.heap.empty();
             Ok(())
         })
     }
@@ -148,13 +151,13 @@ impl<'m> Keyspace<'m> {
         count: usize,
         visit: &mut dyn FnMut(&[u8], Kind),
     ) -> Result<u32, Halt> {
-        self.survey()?.scan(cursor, count, visit)
+        self.overview()?.scan(cursor, count, visit)
     }
 
     /// Some key, chosen by `random`. The search is bounded, so it may miss the last few keys of a
     /// large lane until [`Self::tend`] has cleared up after the rest.
     pub fn random_key(&mut self, random: u64) -> Result<Option<Vec<u8>>, Halt> {
-        self.survey()?.random_key(random)
+        self.overview()?.random_key(random)
     }
 
     /// The bytes that `key` takes, with its share of the index.
@@ -162,16 +165,15 @@ impl<'m> Keyspace<'m> {
         self.operate(|table| {
             let Some((_, found)) = table.look_up_live(key)? else { return Ok(None) };
             let header = table.heap.header;
-            let share =
-                (header.top - FLOOR - header.record_bytes - header.hole_bytes) / header.keys;
+            let share = header.piece_bytes / header.keys;
             Ok(Some((found.record.shape.size() + share).into()))
         })
     }
 
     /// Where the bytes go. Reads only the header.
     pub fn usage(&mut self) -> Result<Usage, Halt> {
-        let (header, length) = (self.survey()?.heap.header, self.memory.length());
-        let hole_bytes = header.hole_bytes + length.saturating_sub(header.top);
+        let (header, length) = (self.overview()?.heap.header, self.memory.length());
+        let hole_bytes = length.saturating_sub(FLOOR + header.used_bytes());
         Ok(Usage {
             keys: header.keys.into(),
             expiring_keys: header.expiring_keys.into(),
@@ -204,7 +206,7 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Opens the table for an answer that depends on every key.
-    fn survey(&mut self) -> Result<Table<'_>, Halt> {
+    fn overview(&mut self) -> Result<Table<'_>, Halt> {
         self.memory.touch(Touch::ReadAll);
         self.open()
     }

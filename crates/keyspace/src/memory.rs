@@ -1,5 +1,7 @@
 //! What the keyspace needs of the bytes that it lives in.
 
+use crate::Chart;
+
 /// Why a transaction cannot go on. Whoever owns the memory rolls it back, so pass this up with `?`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Halt {
@@ -42,6 +44,10 @@ pub trait Memory {
 
     /// Grows by zeros, or shrinks. Shrinking costs as much as writing the bytes that go.
     fn resize(&mut self, length: u32) -> Result<(), Halt>;
+
+    /// What is known of the free bytes. It is rolled back with the rest, and must be forgotten if
+    /// the bytes change in any other way.
+    fn chart(&mut self) -> &mut Chart;
 
     /// Notes what the transaction meant by its reads and writes.
     fn touch(&mut self, touch: Touch);

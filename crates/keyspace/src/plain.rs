@@ -1,6 +1,6 @@
 //! A memory with no stripe behind it.
 
-use crate::{Halt, Memory, Touch};
+use crate::{Chart, Halt, Memory, Touch};
 
 const PAGE_BYTES: u32 = 1024;
 
@@ -13,6 +13,7 @@ pub struct PlainMemory {
     /// The length beyond which it refuses to grow.
     pub limit: Option<u32>,
     bytes: Vec<u8>,
+    chart: Chart,
     undo: Vec<Undo>,
     /// The bytes that `undo` restores, in its order.
     former_bytes: Vec<u8>,
@@ -76,6 +77,7 @@ impl PlainMemory {
 
     /// Keeps the transaction's changes.
     pub fn commit(&mut self) {
+        self.chart.commit();
         self.undo.clear();
         self.former_bytes.clear();
         self.touches.clear();
@@ -83,6 +85,7 @@ impl PlainMemory {
 
     /// Undoes the transaction's changes.
     pub fn roll_back(&mut self) {
+        self.chart.roll_back();
         while let Some(undo) = self.undo.pop() {
             match undo {
                 Undo::Resize { length } => self.bytes.resize(length as usize, 0),
@@ -133,6 +136,10 @@ impl Memory for PlainMemory {
         self.undo.push(Undo::Resize { length: former });
         self.bytes.resize(length as usize, 0);
         Ok(())
+    }
+
+    fn chart(&mut self) -> &mut Chart {
+        &mut self.chart
     }
 
     fn touch(&mut self, touch: Touch) {

@@ -1,7 +1,6 @@
 //! Adding, replacing and deleting records, with the index and the counts kept in step.
 
 use crate::block::{Record, Shape};
-use crate::header::Header;
 use crate::heap::Heap;
 use crate::index::{Found, Hash};
 use crate::{Entry, Halt, Memory, Touch};
@@ -42,10 +41,10 @@ impl<'t> Table<'t> {
     pub fn insert(&mut self, hash: Hash, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
         self.heap.found_index()?;
         let shape = Shape::of(key, entry);
-        let place = self.heap.allocate(shape.size())?.ok_or(Halt::Full)?;
-        self.write_record(Record { place, shape }, key, entry.value)?;
+        let span = self.heap.allocate(shape.size())?.ok_or(Halt::Full)?;
+        self.write_record(Record { span, shape }, key, entry.value)?;
         self.count_change(hash, None, Some(shape));
-        self.heap.enter(hash, place.span.end, self.seed)
+        self.heap.enter(hash, span.end, self.seed)
     }
 
     pub fn replace(
@@ -60,10 +59,10 @@ impl<'t> Table<'t> {
             self.heap.memory.write(old.value().start, entry.value)?;
             return self.reshape(hash, old, key, shape);
         }
-        let place = self.heap.reallocate(old.place, shape.size())?;
-        self.write_record(Record { place, shape }, key, entry.value)?;
-        if place.span.end != old.place.span.end {
-            self.heap.repoint(seat, place.span.end)?;
+        let span = self.heap.reallocate(old.span, shape.size())?;
+        self.write_record(Record { span, shape }, key, entry.value)?;
+        if span.end != old.span.end {
+            self.heap.repoint(seat, span.end)?;
         }
         self.count_change(hash, Some(old.shape), Some(shape));
         Ok(())
@@ -72,7 +71,7 @@ impl<'t> Table<'t> {
     /// Gives a record another shape of the same lengths. Only its last bytes change.
     pub fn reshape(&mut self, hash: Hash, old: Record, key: &[u8], new: Shape) -> Result<(), Halt> {
         if new != old.shape {
-            self.heap.memory.write(old.key().end, &new.encode(key, old.place)[key.len()..])?;
+            self.heap.memory.write(old.key().end, &new.encode(key)[key.len()..])?;
         }
         self.count_change(hash, Some(old.shape), Some(new));
         Ok(())
@@ -81,16 +80,16 @@ impl<'t> Table<'t> {
     pub fn delete(&mut self, hash: Hash, Found { seat, record }: Found) -> Result<(), Halt> {
         self.count_change(hash, Some(record.shape), None);
         if self.heap.header.keys == 0 {
-            self.heap.header = Header::EMPTY;
+            self.heap.empty();
             return Ok(());
         }
-        self.heap.release(record.place)?;
+        self.heap.release(record.span);
         self.heap.strike(hash, seat)
     }
 
     fn write_record(&mut self, record: Record, key: &[u8], value: &[u8]) -> Result<(), Halt> {
         self.heap.memory.write(record.value().start, value)?;
-        self.heap.memory.write(record.key().start, &record.shape.encode(key, record.place))
+        self.heap.memory.write(record.key().start, &record.shape.encode(key))
     }
 
     fn count_change(&mut self, hash: Hash, old: Option<Shape>, new: Option<Shape>) {

@@ -202,6 +202,10 @@ impl Memory for Patchy<'_> {
         self.memory.resize(length)
     }
 
+    fn chart(&mut self) -> &mut keyspace::Chart {
+        self.memory.chart()
+    }
+
     fn touch(&mut self, touch: Touch) {
         self.memory.touch(touch);
     }

@@ -146,7 +146,8 @@ impl Heap<'_> {
             return self.memory.write(last_seat.0, &Slot::default().encode());
         }
         self.set_word(self.pointer_to_overflow(bucket, start)?, 0)?;
-        self.release_piece(Level::Overflow, start)
+        self.release_piece(Level::Overflow, start);
+        Ok(())
     }
 
     /// Makes `bucket` hold just `slots`, taking the overflow pieces that it needs from `spares`.
@@ -161,8 +162,7 @@ impl Heap<'_> {
         for slots in rest.chunks(OVERFLOW_SLOTS as usize).rev() {
             let start = spares.pop().expect("the caller has enough spares");
             self.write_link(start, OVERFLOW_SLOTS, slots, next)?;
-            let place = self.used(start + Level::Overflow.size())?.place;
-            self.label(Piece { level: Level::Overflow, number: bucket }, place)?;
+            self.label(Piece { level: Level::Overflow, number: bucket }, start)?;
             next = start;
         }
         self.write_link(self.home_start(bucket)?, HOME_SLOTS, at_home, next)

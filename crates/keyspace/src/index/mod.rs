@@ -135,7 +135,8 @@ impl Heap<'_> {
         }
         self.fill_bucket(origin(new), &staying, &mut overflows)?;
         self.fill_bucket(new, &leaving, &mut overflows)?;
-        self.release_overflows(&overflows)
+        self.release_overflows(&overflows);
+        Ok(())
     }
 
     pub fn is_sparse(&self) -> bool {
@@ -154,11 +155,14 @@ impl Heap<'_> {
         while overflows.len() < overflows_for(slots.len()) {
             match self.allocate_piece(Piece { level: Level::Overflow, number: origin(last) })? {
                 Some(start) => overflows.push(start),
-                None => return self.release_overflows(&overflows[inherited..]).map(|()| false),
+                None => {
+                    self.release_overflows(&overflows[inherited..]);
+                    return Ok(false);
+                }
             }
         }
         self.fill_bucket(origin(last), &slots, &mut overflows)?;
-        self.release_overflows(&overflows)?;
+        self.release_overflows(&overflows);
         self.header.buckets = last;
         if last.is_multiple_of(BUCKETS_PER_SEGMENT) {
             self.remove_piece(Piece::segment_of(last))?;
@@ -166,7 +170,7 @@ impl Heap<'_> {
         Ok(true)
     }
 
-    fn release_overflows(&mut self, starts: &[u32]) -> Result<(), Halt> {
-        starts.iter().try_for_each(|&start| self.release_piece(Level::Overflow, start))
+    fn release_overflows(&mut self, starts: &[u32]) {
+        starts.iter().for_each(|&start| self.release_piece(Level::Overflow, start));
     }
 }

@@ -6,7 +6,7 @@
 
 use super::bucket::{HOME_SLOTS, OVERFLOW_SLOTS, link_bytes};
 use crate::Halt;
-use crate::block::{PIECE_TRAILER_BYTES, Place, piece_trailer};
+use crate::block::{PIECE_TRAILER_BYTES, Span, piece_trailer};
 use crate::header::ROOTS;
 use crate::heap::Heap;
 
@@ -42,6 +42,10 @@ impl Level {
                 Self::Twig | Self::Branch => 4 * FAN_OUT,
                 Self::Overflow => link_bytes(OVERFLOW_SLOTS),
             }
+    }
+
+    fn span(self, start: u32) -> Span {
+        Span::starting(start, self.size())
     }
 }
 
@@ -94,7 +98,7 @@ impl Heap<'_> {
         if let Some(parent) = piece.parent_if_eldest()
             && !self.add_piece(parent)?
         {
-            self.release_piece(piece.level, start)?;
+            self.release_piece(piece.level, start);
             return Ok(false);
         }
         self.set_word(self.pointer_to(piece)?, start)?;
@@ -103,21 +107,31 @@ impl Heap<'_> {
 
     /// Removes the last piece of a level from the directory.
     pub(super) fn remove_piece(&mut self, piece: Piece) -> Result<(), Halt> {
-        self.release_piece(piece.level, self.start_of(piece)?)?;
+        self.release_piece(piece.level, self.start_of(piece)?);
         piece.parent_if_eldest().map_or(Ok(()), |parent| self.remove_piece(parent))
     }
 
+    /// The pieces that belong to `bucket`: its `overflows`, and what came into the directory with it.
+    pub fn pieces_of(&self, bucket: u32, overflows: &[u32]) -> Result<Vec<Span>, Halt> {
+        let segment = bucket.is_multiple_of(BUCKETS_PER_SEGMENT).then(|| Piece::segment_of(bucket));
+        let directory = std::iter::successors(segment, |piece| piece.parent_if_eldest())
+            .map(|piece| Ok(piece.level.span(self.start_of(piece)?)));
+        overflows.iter().map(|&start| Ok(Level::Overflow.span(start))).chain(directory).collect()
+    }
+
     pub(super) fn allocate_piece(&mut self, piece: Piece) -> Result<Option<u32>, Halt> {
-        let Some(place) = self.allocate(piece.level.size())? else { return Ok(None) };
-        self.label(piece, place)?;
-        Ok(Some(place.span.start))
+        let Some(span) = self.allocate(piece.level.size())? else { return Ok(None) };
+        self.header.piece_bytes += span.size();
+        self.label(piece, span.start)?;
+        Ok(Some(span.start))
     }
 
-    pub(super) fn release_piece(&mut self, level: Level, start: u32) -> Result<(), Halt> {
-        self.release(self.used(start + level.size())?.place)
+    pub(super) fn release_piece(&mut self, level: Level, start: u32) {
+        self.header.piece_bytes -= level.size();
+        self.release(level.span(start));
     }
 
-    pub(super) fn label(&mut self, piece: Piece, place: Place) -> Result<(), Halt> {
-        self.memory.write(place.span.end - PIECE_TRAILER_BYTES, &piece_trailer(piece, place))
+    pub(super) fn label(&mut self, piece: Piece, start: u32) -> Result<(), Halt> {
+        self.memory.write(piece.level.span(start).end - PIECE_TRAILER_BYTES, &piece_trailer(piece))
     }
 }

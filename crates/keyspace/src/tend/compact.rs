@@ -5,7 +5,7 @@
 
 use super::Budget;
 use crate::Halt;
-use crate::block::{Block, Content, Hole, Record, Span, Used};
+use crate::block::{Block, Content, Record, Span};
 use crate::header::FLOOR;
 use crate::heap::Side;
 use crate::index::{Level, Piece};
@@ -18,21 +18,25 @@ const WASTEFUL: u32 = 36;
 /// Less than a page is not worth winning.
 const NEGLIGIBLE_BYTES: u32 = 1024;
 
+/// How many holes that fit a search turns down before it gives up.
+const PROBES: usize = 8;
+
 /// What stands between the free bytes and the top.
 enum Obstacle {
     /// A block for which the holes below it have room, if they are gathered.
-    Movable(Used),
+    Movable(Block),
     /// A block too large for that, above a hole that is worth sliding it into.
-    Giant(Used, Hole),
+    Giant(Block, Span),
 }
 
 impl Table<'_> {
     /// Does a little towards a lower top, unless nothing is worth doing.
-    pub(super) fn compact(&mut self, budget: &mut Budget) -> Result<bool, Halt> {
+    pub(super) fn compact(&mut self, broom: &mut u32, budget: &mut Budget) -> Result<bool, Halt> {
         if !self.is_more_free_than_one_in(LOOSE) {
             return Ok(false);
         }
-        if self.move_down(self.heap.used(self.heap.header.top)?, budget)? {
+        let topmost = self.topmost()?;
+        if self.move_down(topmost, budget)? {
             return Ok(true);
         }
         if !self.is_more_free_than_one_in(WASTEFUL) {
@@ -42,103 +46,110 @@ impl Table<'_> {
             Obstacle::Giant(block, hole) => self.move_block(block, hole, Side::Low, budget)?,
             Obstacle::Movable(block) => {
                 if !self.move_down(block, budget)? {
-                    self.make_room(block, budget)?;
+                    self.make_room(block, broom, budget)?;
                 }
             }
         }
         Ok(true)
     }
 
-    fn is_more_free_than_one_in(&self, share: u32) -> bool {
-        self.heap.header.hole_bytes > NEGLIGIBLE_BYTES.max(self.heap.header.top / share)
+    fn is_more_free_than_one_in(&mut self, share: u32) -> bool {
+        let chart = self.heap.chart();
+        chart.holes().bytes() > NEGLIGIBLE_BYTES.max(chart.top() / share)
+    }
+
+    fn topmost(&mut self) -> Result<Block, Halt> {
+        let top = self.heap.chart().top();
+        self.heap.block(top)
     }
 
     /// Looks down from the top, past blocks of more than half the free bytes. So much is free that
     /// there are at most `2 * WASTEFUL` of those.
-    fn obstacle(&self) -> Result<Obstacle, Halt> {
-        let half = self.heap.header.hole_bytes / 2;
-        let (mut block, mut passed_bytes) = (self.heap.used(self.heap.header.top)?, 0);
-        while block.place.span.size() > half {
-            let mut end = block.place.span.start;
-            if let Block::Hole(hole) = self.heap.block(end)? {
-                passed_bytes += hole.span.size();
+    fn obstacle(&mut self) -> Result<Obstacle, Halt> {
+        let half = self.heap.chart().holes().bytes() / 2;
+        let (mut block, mut passed_bytes) = (self.topmost()?, 0);
+        while block.span.size() > half {
+            let mut end = block.span.start;
+            if let Some(hole) = self.heap.chart().holes().ending_at(end) {
+                passed_bytes += hole.size();
                 if passed_bytes >= half {
                     return Ok(Obstacle::Giant(block, hole));
                 }
-                end = hole.span.start;
+                end = hole.start;
             }
-            block = self.heap.used(end)?;
+            block = self.heap.block(end)?;
         }
         Ok(Obstacle::Movable(block))
     }
 
+    /// The smallest hole that has `size` bytes and `suits`, if it is among the first few.
+    fn find_hole(&mut self, size: u32, suits: impl Fn(&Span) -> bool) -> Option<Span> {
+        self.heap.chart().holes().fitting(size).take(PROBES).find(suits)
+    }
+
     /// Moves `block` into a lower hole, if one fits.
-    fn move_down(&mut self, block: Used, budget: &mut Budget) -> Result<bool, Halt> {
-        let span = block.place.span;
-        let Some(hole) = self.heap.find_hole(span.size(), |hole| hole.end <= span.start)? else {
-            return Ok(false);
-        };
-        self.move_block(block, hole, Side::Low, budget)?;
-        Ok(true)
+    fn move_down(&mut self, block: Block, budget: &mut Budget) -> Result<bool, Halt> {
+        let hole = self.find_hole(block.span.size(), |hole| hole.end <= block.span.start);
+        let Some(hole) = hole else { return Ok(false) };
+        self.move_block(block, hole, Side::Low, budget).map(|()| true)
     }
 
     /// Works the broom until `block` has moved down or the budget is spent.
-    fn make_room(&mut self, block: Used, budget: &mut Budget) -> Result<(), Halt> {
-        let span = block.place.span;
+    fn make_room(
+        &mut self,
+        block: Block,
+        broom: &mut u32,
+        budget: &mut Budget,
+    ) -> Result<(), Halt> {
+        let ceiling = block.span.start;
         while !budget.is_spent() {
             budget.spend(Budget::LOOK);
-            if !(FLOOR + 1..=span.start).contains(&self.heap.header.broom) {
-                self.heap.header.broom = span.start;
-            }
-            match self.heap.block(self.heap.header.broom)? {
-                Block::Used(used) => self.heap.header.broom = used.place.span.start,
-                Block::Hole(hole) if hole.span.size() >= span.size() => {
+            match self.heap.chart().holes().below(ceiling.min(*broom)) {
+                Some(hole) if hole.size() >= block.span.size() => {
                     return self.move_block(block, hole, Side::Low, budget);
                 }
-                Block::Hole(hole) if hole.span.start == FLOOR => self.heap.header.broom = FLOOR,
-                Block::Hole(hole) => self.widen(hole, span.start, budget)?,
+                Some(hole) if hole.start > FLOOR => *broom = self.widen(hole, ceiling, budget)?,
+                _ => *broom = ceiling,
             }
         }
         Ok(())
     }
 
-    /// Takes the block below the broom's hole out of its way: into another hole under `ceiling` if
-    /// one fits, which wins its bytes as well, and else across.
-    fn widen(&mut self, hole: Hole, ceiling: u32, budget: &mut Budget) -> Result<(), Halt> {
-        let below = self.heap.used(hole.span.start)?;
-        let span = below.place.span;
+    /// Takes the block below `hole` out of its way: into another hole under `ceiling` if one fits,
+    /// which wins its bytes as well, and else across. Tells where the hole then ends.
+    fn widen(&mut self, hole: Span, ceiling: u32, budget: &mut Budget) -> Result<u32, Halt> {
+        let below = self.heap.block(hole.start)?;
         let is_elsewhere =
-            |other: Span| other.end <= ceiling && other != hole.span && other.end != span.start;
-        if let Some(other) = self.heap.find_hole(span.size(), is_elsewhere)? {
-            return self.move_block(below, other, Side::Low, budget);
+            |other: &Span| other.end <= ceiling && *other != hole && other.end != below.span.start;
+        if let Some(other) = self.find_hole(below.span.size(), is_elsewhere) {
+            return self.move_block(below, other, Side::Low, budget).map(|()| hole.end);
         }
         self.move_block(below, hole, Side::High, budget)?;
-        self.heap.header.broom = hole.span.end - span.size();
-        Ok(())
+        Ok(hole.end - below.span.size())
     }
 
     /// Moves a block and mends the one pointer to it.
     fn move_block(
         &mut self,
-        Used { place, content }: Used,
-        hole: Hole,
+        Block { span, content }: Block,
+        hole: Span,
         side: Side,
         budget: &mut Budget,
     ) -> Result<(), Halt> {
-        budget.spend(place.span.size() + Budget::CHANGE);
+        budget.spend(span.size() + Budget::CHANGE);
         let pointer = match content {
             Content::Record(shape) => {
-                let hash = self.hash_of(Record { place, shape })?;
-                let seat = self.heap.seat_of(hash, place.span.end)?;
-                let moved = self.heap.relocate(place, hole, side)?;
+                let hash = self.hash_of(Record { span, shape })?;
+                let seat = self.heap.seat_of(hash, span.end)?;
+                let moved = self.heap.relocate(span, hole, side)?;
                 return self.heap.repoint(seat, moved.end);
             }
             Content::Piece(Piece { level: Level::Overflow, number }) => {
-                self.heap.pointer_to_overflow(number, place.span.start)?
+                self.heap.pointer_to_overflow(number, span.start)?
             }
             Content::Piece(piece) => self.heap.pointer_to(piece)?,
         };
-        let moved = self.heap.relocate(place, hole, side)?;
+        let moved = self.heap.relocate(span, hole, side)?;
         self.heap.set_word(pointer, moved.start)
     }
 }

@@ -88,10 +88,10 @@ impl Table<'_> {
         *looks = looks.saturating_sub(records.len().max(1) as u32);
         budget.spend((1 + records.len() as u32) * Budget::LOOK);
 
-        for Record { place, shape } in records.into_iter().rev() {
+        for Record { span, shape } in records.into_iter().rev() {
             lap.soonest_ms = lap.soonest_ms.min(shape.expires_at_ms.unwrap_or(u64::MAX));
             if shape.has_expired(self.now_ms) {
-                self.reclaim(place.span.end)?;
+                self.reclaim(Record { span, shape })?;
                 budget.spend(Budget::CHANGE);
                 *looks += REWARD_LOOKS.min(MAX_REWARD_LOOKS.saturating_sub(*looks));
             }
@@ -99,10 +99,8 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// Reads the record afresh: reclaiming another may have made a hole above it.
-    fn reclaim(&mut self, record_end: u32) -> Result<(), Halt> {
-        let record = self.heap.record(record_end)?;
+    fn reclaim(&mut self, record: Record) -> Result<(), Halt> {
         let hash = self.hash_of(record)?;
-        self.delete(hash, Found { seat: self.heap.seat_of(hash, record_end)?, record })
+        self.delete(hash, Found { seat: self.heap.seat_of(hash, record.span.end)?, record })
     }
 }

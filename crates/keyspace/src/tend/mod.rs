@@ -2,9 +2,9 @@
 
 mod compact;
 mod expire;
+mod survey;
 
 use crate::Halt;
-use crate::header::Header;
 use crate::table::Table;
 
 /// The most that one step takes off the length.
@@ -14,8 +14,10 @@ const SHRINK_BYTES: u32 = 8 * 1024;
 #[derive(Clone, Debug, Default)]
 pub struct Chores {
     sweep: expire::Sweep,
-    /// The lane as it was when nothing more could be merged or moved.
-    settled: Option<Header>,
+    /// Where the survey goes on in the index.
+    survey_cursor: u32,
+    /// Where compaction next looks for a hole to widen, going down.
+    broom: u32,
 }
 
 /// How soon [`Keyspace::tend`](crate::Keyspace::tend) should be called again.
@@ -47,17 +49,16 @@ impl Budget {
 }
 
 impl Table<'_> {
-    /// Expiry goes first and the index next, so that nothing is moved that is about to go.
+    /// Expiry goes first and the index next, so that nothing is moved that is about to go. The
+    /// survey leaves no budget until it is over, so compaction knows every hole.
     pub fn tend(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
         let mut budget = Budget::STEP;
         self.expire(&mut chores.sweep, &mut budget)?;
-        if chores.settled != Some(self.heap.header) {
-            while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge()? {
-                budget.spend(2 * Budget::CHANGE);
-            }
-            while !budget.is_spent() && self.compact(&mut budget)? {}
-            chores.settled = (!budget.is_spent()).then_some(self.heap.header);
+        self.survey(&mut chores.survey_cursor, &mut budget)?;
+        while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge()? {
+            budget.spend(2 * Budget::CHANGE);
         }
+        while !budget.is_spent() && self.compact(&mut chores.broom, &mut budget)? {}
         self.heap.close()?;
 
         let has_slack = self.shrink()?;
@@ -66,14 +67,14 @@ impl Table<'_> {
 
     /// Gives back some of the bytes above the top, and tells whether more remain.
     fn shrink(&mut self) -> Result<bool, Halt> {
-        let (header, length) = (self.heap.header, self.heap.memory.length());
-        let mut shorter = length.saturating_sub(SHRINK_BYTES).max(header.top);
-        if header.keys == 0 && shorter == header.top {
+        let (top, length) = (self.heap.chart().top(), self.heap.memory.length());
+        let mut shorter = length.saturating_sub(SHRINK_BYTES).max(top);
+        if self.heap.header.keys == 0 && shorter == top {
             shorter = 0;
         }
         if shorter < length {
             self.heap.memory.resize(shorter)?;
         }
-        Ok(shorter > header.top)
+        Ok(shorter > top)
     }
 }

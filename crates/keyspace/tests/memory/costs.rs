@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use stripewell_keyspace::{
-    Backlog, Chores, Entry, Halt, Keyspace, Kind, Memory, PlainMemory, Touch,
+    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, Memory, PlainMemory, Touch,
 };
 use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
@@ -16,7 +16,7 @@ fn string(value: &[u8]) -> Entry<'_> {
 }
 
 /// Notes the pages that are read, and allows no change.
-struct ReadOnly<'m>(&'m PlainMemory, RefCell<BTreeSet<u32>>);
+struct ReadOnly<'m>(&'m PlainMemory, RefCell<BTreeSet<u32>>, Chart);
 
 impl Memory for ReadOnly<'_> {
     fn length(&self) -> u32 {
@@ -36,11 +36,16 @@ impl Memory for ReadOnly<'_> {
         panic!("resized to {length}")
     }
 
+    fn chart(&mut self) -> &mut Chart {
+        &mut self.2
+    }
+
     fn touch(&mut self, _: Touch) {}
 }
 
 fn pages_read(lane: &Lane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32> {
-    let mut memory = ReadOnly(&lane.memory, RefCell::default());
+    let mut memory =
+        ReadOnly(&lane.memory, RefCell::default(), lane.memory.clone().chart().clone());
     work(&mut Keyspace::new(&mut memory, 7, lane.now_ms));
     memory.1.into_inner().into_iter().collect()
 }

@@ -49,6 +49,7 @@ fn mishap() -> impl Strategy<Value = Mishap> {
         3 => prop_oneof![Just(0), any::<u8>()].prop_map(|room| Mishap::Full { room }),
         1 => Just(Mishap::Retracted),
         1 => Just(Mishap::ChoresLost),
+        1 => Just(Mishap::ChartLost),
     ]
 }
 

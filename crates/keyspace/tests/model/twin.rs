@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arbitrary::Arbitrary;
 use stripewell_keyspace::{
-    Backlog, Chores, Entry, Halt, Keyspace, Kind, MAX_KEY_BYTES, Memory, PlainMemory, Touch,
+    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, MAX_KEY_BYTES, Memory, PlainMemory, Touch,
 };
 
 #[derive(Arbitrary, Clone, Debug)]
@@ -64,6 +64,8 @@ pub enum Mishap {
     /// The transaction ends well, but is rolled back all the same.
     Retracted,
     ChoresLost,
+    /// As when the lane has a new owner.
+    ChartLost,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -121,6 +123,7 @@ impl Twins {
                 self.memory.plain.limit = Some(self.memory.length() + u32::from(room));
             }
             Mishap::ChoresLost => self.chores = Chores::default(),
+            Mishap::ChartLost => *self.memory.chart() = Chart::default(),
             Mishap::None | Mishap::Retracted => {}
         }
         let outcome = operations.iter().try_for_each(|&operation| {
@@ -311,6 +314,10 @@ impl Memory for Faulty {
 
     fn resize(&mut self, length: u32) -> Result<(), Halt> {
         self.access().and_then(|()| self.plain.resize(length))
+    }
+
+    fn chart(&mut self) -> &mut Chart {
+        self.plain.chart()
     }
 
     fn touch(&mut self, touch: Touch) {

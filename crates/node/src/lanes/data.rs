@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::{Instant, LEASE, LEASE_MARGIN};
 use commands::Work;
-use keyspace::{Chores, Touch, Usage};
+use keyspace::{Chart, Chores, Touch, Usage};
 use probes::{Rare, Rule, keeps, reach};
 use stripe::{Care, Draft, Owner, Port, Ticket};
 
@@ -91,6 +91,7 @@ pub struct DataLane {
     /// When no earlier owner can be looking back any more. Known once the lane serves.
     reads_from: Option<Instant>,
     access: Access,
+    chart: Chart,
     unsaved: UnsavedKeys,
 }
 
@@ -107,6 +108,7 @@ impl DataLane {
             look_back,
             reads_from: None,
             access: Access::Open,
+            chart: Chart::default(),
             unsaved: UnsavedKeys::default(),
         }
     }
@@ -151,7 +153,7 @@ impl DataLane {
         let done =
             self.access == Access::Halting && self.owner.is_serving() && self.owner.retract(port);
         if done {
-            self.access = Access::Halted;
+            (self.access, self.chart) = (Access::Halted, Chart::default());
             self.unsaved.record_all(self.owner.position());
         }
         done
@@ -196,7 +198,8 @@ impl DataLane {
         if !waits_for_others || !self.may_look_back(terms, desk) {
             return Ok(outcome);
         }
-        let mut memory = LaneMemory::begin(&mut self.owner, terms, desk, port);
+        let mut past = Chart::default();
+        let mut memory = LaneMemory::begin(&mut self.owner, &mut past, terms, desk, port);
         memory.transaction.look_back();
         let ran = memory.run(terms, work).is_ok();
         if ran && !memory.transaction.has_changes() && only_reads(memory.touches) {
@@ -230,15 +233,16 @@ impl DataLane {
     ) -> Result<Outcome, Denial> {
         let outwaits = !self.leases_are_over(terms.now) && keeps(Rule::OutwaitLease);
         let backlogged = port.peers.is_backlogged();
-        let mut memory = LaneMemory::begin(&mut self.owner, terms, desk, port);
+        let mut memory = LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port);
         memory.run(terms, work)?;
         if !memory.transaction.has_changes() {
             drop(memory);
+            self.chart.commit();
             let ticket = self.read_ticket(&desk.touches, terms.leased);
             return Ok(Outcome { ticket, wrote: false });
         }
 
-        let LaneMemory { transaction, touches } = memory;
+        let LaneMemory { transaction, chart, touches } = memory;
         let wrote = touches.iter().any(|it| matches!(it, Touch::Changed(_) | Touch::ChangedAll));
         match self.access {
             Access::Halting | Access::Halted => return Err(Denial::Unprotected),
@@ -248,6 +252,7 @@ impl DataLane {
             _ if backlogged => return Err(Denial::Backlogged),
             Access::Open | Access::ReadOnly => {}
         }
+        chart.commit();
         let position = transaction.commit();
         self.unsaved.record(touches, position, terms.now);
         Ok(Outcome { ticket: Ticket { position, round: 0 }, wrote })

@@ -1,7 +1,7 @@
 //! Where the keyspace meets the stripe.
 
 use commands::Work;
-use keyspace::{Halt, Keyspace, Memory, Touch};
+use keyspace::{Chart, Halt, Keyspace, Memory, Touch};
 use stripe::{Obstacle, Owner, Port, Transaction};
 
 use super::data::{Denial, Desk, Terms};
@@ -9,6 +9,7 @@ use super::data::{Denial, Desk, Terms};
 /// A transaction on coded bytes, as the keyspace sees it.
 pub struct LaneMemory<'t> {
     pub transaction: Transaction<'t>,
+    pub chart: &'t mut Chart,
     pub touches: &'t mut Vec<Touch>,
 }
 
@@ -16,13 +17,17 @@ impl<'t> LaneMemory<'t> {
     #[inline]
     pub fn begin(
         owner: &'t mut Owner,
+        chart: &'t mut Chart,
         terms: Terms,
         desk: &'t mut Desk,
         port: &'t mut dyn Port,
     ) -> Self {
+        // What an earlier transaction did not commit, it has rolled back in the bytes already.
+        chart.roll_back();
         desk.touches.clear();
         Self {
             transaction: owner.begin(terms.care, &mut desk.draft, port),
+            chart,
             touches: &mut desk.touches,
         }
     }
@@ -51,6 +56,10 @@ impl Memory for LaneMemory<'_> {
 
     fn resize(&mut self, length: u32) -> Result<(), Halt> {
         self.transaction.resize(length).map_err(halt)
+    }
+
+    fn chart(&mut self) -> &mut Chart {
+        self.chart
     }
 
     fn touch(&mut self, touch: Touch) {

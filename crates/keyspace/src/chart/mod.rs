@@ -1,0 +1,127 @@
+//! Which of a lane's bytes are free. This alone is kept outside the lane.
+//!
+//! Free bytes bear no marks, so taking and freeing room changes no page and sends no delta. The
+//! chart is never needed to serve, and may be forgotten between any two transactions. The whole
+//! lane is then *uncharted*: new blocks go on top or where others have since been freed, while a
+//! survey strikes off every block that the index leads to. What it leaves is free.
+
+mod holes;
+
+use std::collections::BTreeMap;
+
+pub(crate) use self::holes::{Holes, LEAST_LISTED_BYTES};
+use crate::block::Span;
+use crate::header::FLOOR;
+
+/// What the holder of a memory knows of its free bytes. The default knows nothing.
+///
+/// It is part of each transaction: commit it or roll it back along with the bytes.
+#[derive(Clone, Debug, Default)]
+pub struct Chart {
+    /// No block or hole ends above this. Zero until the chart is begun.
+    top: u32,
+    holes: Holes,
+    /// The start and end of each run of bytes that may or may not be free.
+    uncharted: BTreeMap<u32, u32>,
+    uncharted_bytes: u32,
+    undo: Vec<Undo>,
+}
+
+/// A change that the transaction has made.
+#[derive(Clone, Debug)]
+enum Undo {
+    MovedTop { from: u32 },
+    Added(Span),
+    Removed { hole: Span, was_listed: bool },
+    Struck { block: Span, from: Span },
+    Begun { former: Box<Chart> },
+}
+
+impl Chart {
+    /// Keeps the transaction's changes.
+    #[inline]
+    pub fn commit(&mut self) {
+        if !self.undo.is_empty() {
+            self.undo.clear();
+            self.undo.shrink_to(8);
+        }
+    }
+
+    /// Undoes the changes since the last commit.
+    #[inline]
+    pub fn roll_back(&mut self) {
+        while let Some(undo) = self.undo.pop() {
+            self.undo(undo);
+        }
+    }
+
+    pub(crate) fn is_begun(&self) -> bool {
+        self.top != 0
+    }
+
+    /// Starts afresh, with all below `top` uncharted.
+    pub(crate) fn begin(&mut self, top: u32) {
+        let uncharted = (top > FLOOR).then_some((FLOOR, top)).into_iter().collect();
+        let fresh = Self { top, uncharted, uncharted_bytes: top - FLOOR, ..Self::default() };
+        let former = Box::new(std::mem::replace(self, fresh));
+        self.undo.push(Undo::Begun { former });
+    }
+
+    pub(crate) fn top(&self) -> u32 {
+        self.top
+    }
+
+    pub(crate) fn holes(&self) -> &Holes {
+        &self.holes
+    }
+
+    pub(crate) fn uncharted_bytes(&self) -> u32 {
+        self.uncharted_bytes
+    }
+
+    pub(crate) fn uncharted(&self) -> impl Iterator<Item = Span> {
+        self.uncharted.iter().map(|(&start, &end)| Span { start, end })
+    }
+
+    pub(crate) fn set_top(&mut self, top: u32) {
+        self.undo.push(Undo::MovedTop { from: std::mem::replace(&mut self.top, top) });
+    }
+
+    pub(crate) fn add_hole(&mut self, hole: Span, is_listed: bool) {
+        self.holes.insert(hole, is_listed);
+        self.undo.push(Undo::Added(hole));
+    }
+
+    pub(crate) fn remove_hole(&mut self, hole: Span) {
+        let was_listed = self.holes.remove(hole);
+        self.undo.push(Undo::Removed { hole, was_listed });
+    }
+
+    /// Accounts for `block`, if it is uncharted.
+    #[inline]
+    pub(crate) fn strike_off(&mut self, block: Span) {
+        let run = self.uncharted.range(..=block.start).next_back();
+        let Some((&start, &end)) = run.filter(|&(_, &end)| block.end <= end) else { return };
+        self.uncharted.remove(&start);
+        let rest = [(start, block.start), (block.end, end)];
+        self.uncharted.extend(rest.into_iter().filter(|(start, end)| start < end));
+        self.uncharted_bytes -= block.size();
+        self.undo.push(Undo::Struck { block, from: Span { start, end } });
+    }
+
+    fn undo(&mut self, undo: Undo) {
+        match undo {
+            Undo::MovedTop { from } => self.top = from,
+            Undo::Added(hole) => _ = self.holes.remove(hole),
+            Undo::Removed { hole, was_listed } => self.holes.insert(hole, was_listed),
+            Undo::Struck { block, from } => {
+                if block.end < from.end {
+                    self.uncharted.remove(&block.end);
+                }
+                self.uncharted.insert(from.start, from.end);
+                self.uncharted_bytes += block.size();
+            }
+            Undo::Begun { former } => *self = *former,
+        }
+    }
+}
