@@ -1,10 +1,10 @@
-//! Trying out requests ahead of their turn, so that the node learns which pages they will need.
+//! Looking at requests ahead of their turn, so that the node learns which pages they will need.
 
 use std::ops::ControlFlow;
 
 use cluster::Slot;
 use keyspace::{Halt, Keyspace};
-use resp::{Args, Progress, Protocol, Writer};
+use resp::{Args, Parser, Progress, Protocol, Writer};
 
 use crate::context::Shared;
 use crate::dispatch::MEMBER;
@@ -19,17 +19,43 @@ pub type Stage<'a> = &'a mut dyn FnMut(Slot, Work<'_>) -> ControlFlow<()>;
 
 impl Clients {
     /// Offers the requests in `input` to `stage`, each on its own. Nothing is answered or counted.
-    pub fn rehearse(&mut self, mut input: &[u8], now_us: u64, stage: Stage<'_>) {
-        while let Ok(Some(request)) = self.parser.parse(input, &mut Progress::default(), MEMBER) {
-            if !request.args.is_empty()
-                && let Ok(command) = table::resolve(request.args)
-                && rehearse(&mut self.shared, command, request.args, now_us, stage).is_break()
-            {
-                return;
-            }
-            input = &input[request.length..];
+    pub fn rehearse(&mut self, input: &[u8], now_us: u64, stage: Stage<'_>) {
+        let Self { parser, shared } = self;
+        skim(parser, input, |command, args| rehearse(shared, command, args, now_us, stage));
+    }
+
+    /// Shows the keys of the requests in `input`, and whether each may be written, until `visit`
+    /// has had enough. Tells the length of the requests that it has been through.
+    #[inline]
+    pub fn preview(
+        &mut self,
+        input: &[u8],
+        mut visit: impl FnMut(&[u8], bool) -> ControlFlow<()>,
+    ) -> usize {
+        skim(&mut self.parser, input, |command, args| {
+            command.keys_in(args).try_for_each(|key| visit(key, command.is(Flag::Write)))
+        })
+    }
+}
+
+#[inline]
+fn skim(
+    parser: &mut Parser,
+    input: &[u8],
+    mut visit: impl FnMut(&Command, Args<'_>) -> ControlFlow<()>,
+) -> usize {
+    let mut skimmed = 0;
+    while let Ok(Some(request)) = parser.parse(&input[skimmed..], &mut Progress::default(), MEMBER)
+    {
+        skimmed += request.length;
+        if !request.args.is_empty()
+            && let Ok(command) = table::resolve(request.args)
+            && visit(command, request.args).is_break()
+        {
+            break;
         }
     }
+    skimmed
 }
 
 /// A write needs more than its keys' pages: those of the room that it takes and leaves. Only running

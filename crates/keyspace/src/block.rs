@@ -58,20 +58,33 @@ pub enum Content {
     Piece(Piece),
 }
 
+impl Content {
+    #[inline]
+    pub fn size(self) -> u32 {
+        match self {
+            Self::Record(shape) => shape.size(),
+            Self::Piece(piece) => piece.level.size(),
+        }
+    }
+}
+
 impl Block {
     /// The block that ends at `end` with `trailer`.
     #[inline]
     pub fn decode(end: u32, trailer: [u8; TRAILER_BYTES]) -> Self {
+        let content = Self::content(trailer);
+        Self { span: Span::ending(end, content.size()), content }
+    }
+
+    #[inline]
+    pub fn content(trailer: [u8; TRAILER_BYTES]) -> Content {
         let tag = trailer[TRAILER_BYTES - 1];
         let mut bits = Backwards(u128::from_le_bytes(trailer));
-        let (content, size) = if tag & RECORD != 0 {
-            let shape = Shape::decode(tag, bits);
-            (Content::Record(shape), shape.size())
-        } else {
-            let level = Level::ALL[bits.take(8) as usize % Level::ALL.len()];
-            (Content::Piece(Piece { level, number: bits.take(32) as u32 }), level.size())
-        };
-        Self { span: Span::ending(end, size), content }
+        if tag & RECORD != 0 {
+            return Content::Record(Shape::decode(tag, bits));
+        }
+        let level = Level::ALL[bits.take(8) as usize % Level::ALL.len()];
+        Content::Piece(Piece { level, number: bits.take(32) as u32 })
     }
 
     /// This block, which a slot of the index led to.

@@ -10,7 +10,7 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::index::ROOT_COUNT;
+use crate::index::{MAX_BUCKETS, ROOT_COUNT};
 use crate::{Halt, Memory};
 
 /// Where the first pieces of each level of the index are named.
@@ -50,6 +50,17 @@ impl Header {
     /// The bytes of all blocks.
     pub fn used_bytes(&self) -> u32 {
         self.record_bytes + self.piece_bytes
+    }
+
+    #[inline]
+    pub fn has_index(&self) -> bool {
+        (1..=MAX_BUCKETS).contains(&self.buckets)
+    }
+
+    /// The header of some bytes that nothing has vouched for.
+    #[inline]
+    pub fn peek(lane: &[u8]) -> Option<Self> {
+        Self::read_from_prefix(lane).ok().map(|(header, _)| header)
     }
 
     #[inline]

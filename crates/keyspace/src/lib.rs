@@ -18,6 +18,7 @@ mod table;
 mod tend;
 
 pub use chart::Chart;
+pub use index::Trail;
 pub use memory::{Halt, Memory, Touch};
 pub use plain::{Cost, PlainMemory};
 pub use tend::{Backlog, Chores};

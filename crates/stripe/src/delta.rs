@@ -6,11 +6,9 @@
 
 use std::collections::VecDeque;
 
-use crate::Position;
+use crate::{Position, Spares};
 
 const HEADER_BYTES: usize = 8;
-/// The most room that an empty tail keeps.
-const IDLE_TAIL_BYTES: usize = 2 << 10;
 
 /// A lane is two ranges of bytes, coded alike: its pages, and a checksum for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,11 +25,36 @@ pub struct Extent<'a> {
     pub bytes: &'a [u8],
 }
 
-/// Appends the extent that turns `old` into `new`.
-pub fn push_difference(delta: &mut Vec<u8>, plane: Plane, offset: u32, old: &[u8], new: &[u8]) {
-    delta.extend(offset.to_le_bytes());
-    delta.extend(((new.len() as u32) << 1 | plane as u32).to_le_bytes());
-    delta.extend(old.iter().zip(new).map(|(old, new)| old ^ new));
+/// A delta in the making.
+#[derive(Default)]
+pub struct Delta {
+    pub bytes: Vec<u8>,
+    /// Where the header of the last extent is, and where in its plane that extent ends.
+    last: Option<(usize, Plane, u32)>,
+}
+
+impl Delta {
+    /// Appends the bytes that turn `old` into `new`: to the last extent, if they follow on from it.
+    #[inline]
+    pub fn push_difference(&mut self, plane: Plane, offset: u32, old: &[u8], new: &[u8]) {
+        let header = match self.last {
+            Some((header, last_plane, end)) if (last_plane, end) == (plane, offset) => header,
+            _ => {
+                self.bytes.extend_from_slice(&u64::from(offset).to_le_bytes());
+                self.bytes.len() - HEADER_BYTES
+            }
+        };
+        self.bytes.extend(old.iter().zip(new).map(|(old, new)| old ^ new));
+        let length = (self.bytes.len() - header - HEADER_BYTES) as u32;
+        self.bytes[header + 4..][..4].copy_from_slice(&(length << 1 | plane as u32).to_le_bytes());
+        self.last = Some((header, plane, offset + new.len() as u32));
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.last = None;
+    }
 }
 
 /// The extents of a delta.
@@ -46,22 +69,16 @@ pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
     })
 }
 
-/// Some unsaved deltas, which together are one delta.
-pub struct Unsaved<'a> {
-    pub extents: &'a [u8],
-    pub length_before: u32,
-}
-
-/// A lane's deltas above its stable mark, end to end.
+/// A lane's deltas above its stable mark.
 #[derive(Default)]
 pub struct Tail {
     stable: Position,
-    bytes: Vec<u8>,
     entries: VecDeque<Entry>,
+    size_bytes: usize,
 }
 
 struct Entry {
-    start: usize,
+    delta: Vec<u8>,
     length_before: u32,
 }
 
@@ -79,46 +96,43 @@ impl Tail {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.entries.front().map_or(0, |first| self.bytes.len() - first.start)
+        self.size_bytes
     }
 
-    pub fn push(&mut self, extents: &[u8], length_before: u32) {
-        self.entries.push_back(Entry { start: self.bytes.len(), length_before });
-        self.bytes.extend_from_slice(extents);
+    pub fn push(&mut self, delta: &[u8], length_before: u32, spares: &mut Spares) {
+        self.entries.push_back(Entry { delta: spares.copy(delta), length_before });
+        self.size_bytes += delta.len();
     }
 
-    /// The deltas above `position`, if there are any.
-    pub fn above(&self, position: Position) -> Option<Unsaved<'_>> {
-        let first = self.entries.get(self.count_up_to(position))?;
-        Some(Unsaved { extents: &self.bytes[first.start..], length_before: first.length_before })
+    /// The deltas above `position`. End to end, they are one delta.
+    pub fn above(&self, position: Position) -> impl Iterator<Item = &[u8]> {
+        self.entries.range(self.count_up_to(position)..).map(|entry| &*entry.delta)
+    }
+
+    /// The lane's length at `position`, if there are deltas above that.
+    pub fn length_at(&self, position: Position) -> Option<u32> {
+        self.entries.get(self.count_up_to(position)).map(|entry| entry.length_before)
     }
 
     /// Forgets the deltas above `cut`.
     pub fn truncate(&mut self, cut: Position) {
-        if let Some(first) = self.entries.drain(self.count_up_to(cut)..).next() {
-            self.bytes.truncate(first.start);
-        }
+        let undone = self.entries.drain(self.count_up_to(cut)..);
+        self.size_bytes -= undone.map(|entry| entry.delta.len()).sum::<usize>();
     }
 
-    /// Forgets the deltas up to `stable`. The rest move down only once that costs less than they did.
-    pub fn settle(&mut self, stable: Position) {
-        let count = self.count_up_to(stable);
-        self.entries.drain(..count);
-        self.stable.0 += count as u64;
-        let spent = self.bytes.len() - self.size_bytes();
-        if spent >= self.size_bytes() {
-            self.bytes.drain(..spent);
-            self.entries.iter_mut().for_each(|entry| entry.start -= spent);
-            // A node has hundreds of tails. Each would keep room for its own busiest moment.
-            if self.bytes.is_empty() && self.bytes.capacity() > IDLE_TAIL_BYTES {
-                self.bytes = Vec::new();
-            }
+    /// Forgets the deltas up to `stable`.
+    pub fn settle(&mut self, stable: Position, spares: &mut Spares) {
+        while self.stable < stable
+            && let Some(entry) = self.entries.pop_front()
+        {
+            self.size_bytes -= entry.delta.len();
+            self.stable.0 += 1;
+            spares.put_back(entry.delta);
         }
     }
 
     /// Gives back what a burst left behind.
     pub fn tidy(&mut self) {
-        self.bytes.shrink_to(2 * self.bytes.len());
         self.entries.shrink_to(16);
     }
 

@@ -15,10 +15,13 @@ mod parity;
 mod port;
 mod region;
 mod roster;
+mod spares;
 
+pub use code::Prefetches;
 pub use geometry::Geometry;
 pub use message::{Message, Position};
 pub use owner::{Care, Draft, Obstacle, Owner, Scope, Ticket, Transaction};
 pub use parity::Parity;
-pub use port::Port;
+pub use port::{Port, Supplies};
 pub use roster::{Epoch, Incarnation, Member, Roster, Seat};
+pub use spares::Spares;

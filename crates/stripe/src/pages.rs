@@ -1,12 +1,14 @@
 //! A lane's pages with their checksums, and copies of a few of them.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::Geometry;
-use crate::delta::{self, Extent, Plane};
+use crate::delta::{self, Delta, Extent, Plane};
 use crate::geometry::Span;
 use crate::region::Region;
+use crate::{Geometry, Prefetches};
 
 const SUM_BYTES: usize = size_of::<u32>();
 /// How many pages beyond a lane's end may wait for the next tick.
@@ -107,12 +109,20 @@ impl Pages {
         code::mul_add(&mut plane.bytes_mut()[start..end], factor, extent.bytes);
     }
 
-    /// Starts fetching what an extent will be added to.
+    /// Notes what an extent will be added to.
     #[inline]
-    pub fn prefetch(&self, extent: Extent<'_>) {
+    pub fn foresee(&self, extent: Extent<'_>, prefetches: &mut Prefetches) {
         let plane = if extent.plane == Plane::Bytes { &self.bytes } else { &self.sums };
         let start = extent.offset as usize;
-        code::prefetch(plane.bytes().get(start..start + extent.bytes.len()).unwrap_or_default());
+        prefetches.note(plane.bytes().get(start..start + extent.bytes.len()).unwrap_or_default());
+    }
+
+    /// Notes some pages, with their checksums.
+    #[inline]
+    pub fn foresee_pages(&self, pages: Range<u32>, prefetches: &mut Prefetches) {
+        let image = self.image(Span { first: pages.start, count: pages.end - pages.start });
+        prefetches.note(image.sums);
+        prefetches.note(image.bytes);
     }
 
     /// Does a delta to a data lane, or undoes it.
@@ -121,6 +131,7 @@ impl Pages {
     }
 
     /// As much of `span` as is held.
+    #[inline]
     pub fn image(&self, span: Span) -> Image<'_> {
         let held = self.count().min(span.first) as usize..self.count().min(span.end()) as usize;
         let shift = self.geometry.page_shift;
@@ -133,16 +144,15 @@ impl Pages {
 
     /// Whether an image of one page of the data lane at `place` matches its checksum.
     pub fn is_sound(&self, place: u8, image: Image<'_>) -> bool {
-        code::prefetch(image.sums);
         image.bytes.is_empty() || image.sums == self.checksum(place, image)
     }
 
     /// Brings a data page's checksum up to date, and appends that change to `delta`.
-    pub fn seal(&mut self, place: u8, page: u32, delta: &mut Vec<u8>) {
+    pub fn seal(&mut self, place: u8, page: u32, delta: &mut Delta) {
         let sum = self.checksum(place, self.image(Span::page(page)));
         let offset = page as usize * SUM_BYTES;
         let stored = &mut self.sums.bytes_mut()[offset..offset + SUM_BYTES];
-        delta::push_difference(delta, Plane::Sums, offset as u32, stored, &sum);
+        delta.push_difference(Plane::Sums, offset as u32, stored, &sum);
         stored.copy_from_slice(&sum);
     }
 
@@ -277,7 +287,7 @@ mod tests {
         let mut pages = Pages::new(GEOMETRY);
         pages.fit(128);
         pages.bytes_mut().fill(fill);
-        (0..2).for_each(|page| pages.seal(0, page, &mut Vec::new()));
+        (0..2).for_each(|page| pages.seal(0, page, &mut Delta::default()));
         pages
     }
 

@@ -1,6 +1,15 @@
 //! What a lane needs of the node that it lives on.
 
-use crate::{Message, Seat};
+use crate::{Message, Prefetches, Seat, Spares};
+
+/// What makes a node's lanes quicker for being shared. Nothing is lost with it.
+#[derive(Default)]
+pub struct Supplies {
+    /// What they will soon read. Issue these before flushing the lanes.
+    pub prefetches: Prefetches,
+    /// Room for their tails.
+    pub spares: Spares,
+}
 
 /// A lane's way out. All that is sent to one seat arrives once and in order, or from some point
 /// on not at all.
@@ -16,6 +25,9 @@ pub trait Port {
 
     /// Whether `to` seems to be listening. Only a hint.
     fn reaches(&self, to: Seat) -> bool;
+
+    /// What the node's lanes share.
+    fn supplies(&mut self) -> &mut Supplies;
 
     /// Sets memory aside for a lane that has room for `held` bytes to grow to `wanted`. Tells the
     /// length that it then has room for, which lies between the two.

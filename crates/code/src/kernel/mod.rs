@@ -50,16 +50,6 @@ pub fn mul_add(target: &mut [u8], factor: u8, source: &[u8]) {
     }
 }
 
-/// Starts fetching the first kilobyte that [`mul_add`] would touch of `target`. The processor's own
-/// prefetcher takes up the rest.
-#[inline]
-pub fn prefetch(target: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    x86::prefetch(target);
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = target;
-}
-
 #[cfg(test)]
 mod tests {
     use reed_solomon_erasure::galois_8;

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{Kernel, TINY_BYTES, scalar};
+use super::{Kernel, scalar};
 use crate::field;
 
 pub const GFNI: Kernel = Kernel {
@@ -12,17 +12,6 @@ pub const GFNI: Kernel = Kernel {
 
 pub const AVX2: Kernel =
     Kernel { is_supported: || is_x86_feature_detected!("avx2"), mul_add: avx2 };
-
-#[inline]
-pub fn prefetch(target: &[u8]) {
-    let Some(last) = target.len().min(1024).checked_sub(1) else { return };
-    let reach = if target.len() < TINY_BYTES { last } else { last | 63 };
-    let (start, skew) = (target.as_ptr(), target.as_ptr().addr() % 64);
-    for line in (0..=skew + reach).step_by(64) {
-        // SAFETY: every x86-64 processor has SSE, and a prefetch of any address does nothing wrong.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(line).cast()) };
-    }
-}
 
 /// Multiplying by a factor is linear in the bits of a byte. These are the 8x8 bit matrices, laid
 /// out for GF2P8AFFINEQB: byte 7 - i says which bits of the input make bit i of the output.

@@ -48,13 +48,40 @@ impl Slot {
 pub struct Seat(u32);
 
 #[derive(Clone, Copy)]
-struct Link<'h> {
+pub struct Link<'h> {
     start: u32,
-    next: u32,
+    pub next: u32,
     slots: &'h [[u8; SLOT_BYTES]],
 }
 
-impl Link<'_> {
+/// Where the home of `bucket` starts, by way of a reader of words.
+#[inline]
+pub fn home_start(bucket: u32, word: &impl Fn(u32) -> Result<u32, Halt>) -> Result<u32, Halt> {
+    let segment = word(Piece::segment_of(bucket).pointer(word)?)?;
+    Ok(segment.wrapping_add(bucket % BUCKETS_PER_SEGMENT * link_bytes(HOME_SLOTS)))
+}
+
+impl<'h> Link<'h> {
+    #[inline]
+    pub fn decode(start: u32, bytes: &'h [u8]) -> Self {
+        let (next, slots) = bytes.split_first_chunk().expect("a link starts with a word");
+        Self { start, next: u32::from_le_bytes(*next), slots: slots.as_chunks().0 }
+    }
+
+    /// The seats that bear `tag`, with the ends of their records. The tags are compared without a
+    /// branch, since nothing could predict one.
+    #[inline]
+    pub fn tagged(self, tag: u8) -> impl Iterator<Item = (Seat, u32)> {
+        let mut ranks =
+            self.slots.iter().rfold(0u32, |ranks, slot| ranks << 1 | u32::from(slot[0] == tag));
+        std::iter::from_fn(move || {
+            let rank = ranks.trailing_zeros() as usize;
+            let end = Slot::decode(self.slots.get(rank)?).record_end;
+            ranks &= ranks - 1;
+            (end != 0).then(|| (self.seat(rank), end))
+        })
+    }
+
     fn seat(self, rank: usize) -> Seat {
         Seat(self.start + link_bytes(rank as u32))
     }
@@ -81,12 +108,9 @@ impl Heap<'_> {
     ) -> Result<Option<(Seat, T)>, Halt> {
         let mut link = self.home(bucket)?;
         loop {
-            for (rank, slot) in link.slots.iter().map(Slot::decode).enumerate() {
-                if slot.tag == tag
-                    && slot.record_end != 0
-                    && let Some(found) = accept(slot.record_end)?
-                {
-                    return Ok(Some((link.seat(rank), found)));
+            for (seat, record_end) in link.tagged(tag) {
+                if let Some(found) = accept(record_end)? {
+                    return Ok(Some((seat, found)));
                 }
             }
             let Some(next) = self.follow(link)? else { return Ok(None) };
@@ -178,8 +202,7 @@ impl Heap<'_> {
     }
 
     fn home_start(&self, bucket: u32) -> Result<u32, Halt> {
-        let segment = self.start_of(Piece::segment_of(bucket))?;
-        Ok(segment + bucket % BUCKETS_PER_SEGMENT * link_bytes(HOME_SLOTS))
+        home_start(bucket, &|at| self.word(at))
     }
 
     fn home(&self, bucket: u32) -> Result<Link<'_>, Halt> {
@@ -199,8 +222,6 @@ impl Heap<'_> {
     }
 
     fn link(&self, start: u32, room: u32) -> Result<Link<'_>, Halt> {
-        let bytes = self.memory.read(start, link_bytes(room))?;
-        let (next, slots) = bytes.split_first_chunk().expect("a read is as long as was asked");
-        Ok(Link { start, next: u32::from_le_bytes(*next), slots: slots.as_chunks().0 })
+        Ok(Link::decode(start, self.memory.read(start, link_bytes(room))?))
     }
 }

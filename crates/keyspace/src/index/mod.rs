@@ -2,10 +2,12 @@
 
 mod bucket;
 mod pieces;
+mod trail;
 
 pub use bucket::{Contents, Seat, Slot, overflows_for};
-pub use pieces::{BUCKETS_PER_SEGMENT, Level, Piece, ROOT_COUNT};
+pub use pieces::{BUCKETS_PER_SEGMENT, Level, MAX_BUCKETS, Piece, ROOT_COUNT};
 use siphasher::sip::SipHasher13;
+pub use trail::Trail;
 
 use crate::Halt;
 use crate::block::{Block, Record, TRAILER_BYTES};
@@ -22,6 +24,7 @@ pub struct Hash(pub u64);
 
 impl Hash {
     /// Clients choose the keys, so it must be hard to make them collide without the seed.
+    #[inline]
     pub fn of(key: &[u8], seed: u64) -> Self {
         Self(SipHasher13::new_with_keys(seed, !seed).hash(key))
     }
@@ -39,6 +42,7 @@ pub struct Found {
 }
 
 /// The bucket for `hash`, and how many of its low bits all the keys there share.
+#[inline]
 fn address(hash: u32, buckets: u32) -> (u32, u32) {
     let bits = buckets.ilog2();
     let (unsplit, split) = (hash % (1 << bits), hash % (2 << bits));
@@ -109,7 +113,7 @@ impl Heap<'_> {
     pub fn enter(&mut self, hash: Hash, record_end: u32, seed: u64) -> Result<(), Halt> {
         self.push_slot(self.bucket_of(hash), Slot { tag: hash.tag(), record_end })?;
         let buckets = self.header.buckets;
-        if self.header.keys > CROWDED * buckets && buckets < pieces::MAX_BUCKETS {
+        if self.header.keys > CROWDED * buckets && buckets < MAX_BUCKETS {
             self.split(seed)?;
         }
         Ok(())

@@ -72,6 +72,15 @@ impl Piece {
         Some((Self { level, number: rank / FAN_OUT }, rank % FAN_OUT))
     }
 
+    /// Where the directory keeps its start, by way of a reader of words.
+    #[inline]
+    pub(super) fn pointer(self, word: &impl Fn(u32) -> Result<u32, Halt>) -> Result<u32, Halt> {
+        match self.parent() {
+            None => Ok(ROOTS + 4 * (self.level as u32 * ROOTS_PER_LEVEL + self.number)),
+            Some((parent, rank)) => Ok(word(parent.pointer(word)?)?.wrapping_add(4 * rank)),
+        }
+    }
+
     /// The parent, if it comes and goes with this piece.
     pub fn parent_if_eldest(self) -> Option<Self> {
         self.parent().and_then(|(parent, pointer)| (pointer == 0).then_some(parent))
@@ -81,10 +90,7 @@ impl Piece {
 impl Heap<'_> {
     /// Where the directory keeps the start of `piece`.
     pub fn pointer_to(&self, piece: Piece) -> Result<u32, Halt> {
-        match piece.parent() {
-            None => Ok(ROOTS + 4 * (piece.level as u32 * ROOTS_PER_LEVEL + piece.number)),
-            Some((parent, pointer)) => Ok(self.start_of(parent)? + 4 * pointer),
-        }
+        piece.pointer(&|at| self.word(at))
     }
 
     pub fn start_of(&self, piece: Piece) -> Result<u32, Halt> {

@@ -7,6 +7,7 @@ use cluster::{Instant, LaneId};
 use commands::{ClientId, Step};
 use probes::{Rare, reach};
 
+use super::foresight::foresee;
 use super::host::{Attempt, Premises};
 use super::rehearsal::rehearse;
 use super::replies::Replies;
@@ -18,6 +19,9 @@ use crate::buffer::Buffer;
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The most replies that one connection has waiting for the parities.
 const MOST_HOLDS: usize = 1024;
+/// Requests for fewer keys than this run at the end of the turn, and share their waits for memory with
+/// those of other connections.
+const BATCH_KEYS: usize = 4;
 /// A connection whose first request waits is read no further than this.
 const WAITING_INPUT_BYTES: usize = 256 << 10;
 /// Some clients send a whole pipeline before they read, and would deadlock if we stopped reading.
@@ -34,6 +38,8 @@ pub struct Caller {
     overdue_bytes: usize,
     /// When the requests behind a waiting one may next send for their pages.
     next_rehearsal: Instant,
+    /// The requests in this much of the input have been foreseen.
+    foreseen_bytes: usize,
     /// The lanes that will wake it.
     pub watched: Vec<LaneId>,
     /// Its buffers' size, as last added to the total.
@@ -52,7 +58,7 @@ enum State {
     Waiting { since: Instant, wait: Wait },
     /// Too many replies have yet to go.
     Choked,
-    /// The clients have had their share of this turn.
+    /// Its requests are in line: they are few, or the clients have had their share of this turn.
     Yielded,
     /// No more requests will run.
     Closing,
@@ -68,6 +74,7 @@ impl Caller {
             has_finished: false,
             overdue_bytes: 0,
             next_rehearsal: Instant(0),
+            foreseen_bytes: 0,
             watched: Vec::new(),
             counted_bytes: 0,
             is_read: true,
@@ -100,6 +107,15 @@ impl Caller {
         counter: &mut Counter,
         premises: &mut Premises<'_>,
     ) {
+        if self.state == State::Idle && self.input.is_empty() {
+            let horizon = foresee(bytes, counter, premises);
+            self.foreseen_bytes = horizon.bytes;
+            match horizon.keys {
+                0 => {}
+                1..BATCH_KEYS => self.state = State::Yielded,
+                BATCH_KEYS.. => premises.lanes.prefetch(),
+            }
+        }
         match self.state {
             State::Idle => self.run(bytes, counter, premises),
             State::Waiting { .. } | State::Choked | State::Yielded => {
@@ -163,7 +179,13 @@ impl Caller {
         let mut input = std::mem::take(&mut self.input);
         input.feed(fresh, |input| {
             let mut used = 0;
-            while let Some(length) = self.step(&input[used..], counter, premises) {
+            loop {
+                if self.foreseen_bytes == 0 && used < input.len() {
+                    self.foreseen_bytes = foresee(&input[used..], counter, premises).bytes;
+                    premises.lanes.prefetch();
+                }
+                let Some(length) = self.step(&input[used..], counter, premises) else { break };
+                self.foreseen_bytes = self.foreseen_bytes.saturating_sub(length);
                 used += length;
             }
             used

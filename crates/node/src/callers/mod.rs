@@ -1,6 +1,7 @@
 //! A node's clients: running their requests, waking those that wait, and bounding their buffers.
 
 mod caller;
+mod foresight;
 mod host;
 mod rehearsal;
 mod replies;
@@ -239,6 +240,7 @@ impl Callers {
 
     fn run_woken(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Pace {
         self.counter.slice_ends_us = None;
+        premises.lanes.prefetch();
         for _ in 0..self.woken.len() {
             let Some(conn) = self.woken.pop_front() else { break };
             let Some(caller) = self.table.get_mut(&conn) else { continue };

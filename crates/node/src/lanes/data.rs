@@ -210,6 +210,17 @@ impl DataLane {
         self.run(terms, desk, port, work)
     }
 
+    /// Runs `work` and rolls it back, so that the pages that it lacks are sent for.
+    pub fn rehearse(
+        &mut self,
+        terms: Terms,
+        desk: &mut Desk,
+        port: &mut LanePort<'_>,
+        work: Work<'_>,
+    ) -> Result<(), Denial> {
+        LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port).run(terms, work)
+    }
+
     /// Whether the transaction that has just run was a read that could be ordered before the
     /// unsaved writes instead. Nobody has been told of those, so it may be, as long as no later
     /// owner is showing them.

@@ -3,6 +3,7 @@
 mod chores;
 mod data;
 mod figures;
+mod foresight;
 mod memory;
 mod pace;
 mod port;
@@ -24,7 +25,7 @@ use self::data::{DataLane, Desk};
 pub use self::data::{Denial, Terms};
 use self::figures::Counts;
 pub use self::figures::LaneView;
-use self::memory::LaneMemory;
+use self::foresight::Foreseen;
 use self::port::{Budget, LanePort};
 use self::repair::Repairs;
 use self::scrub::Scrub;
@@ -41,6 +42,7 @@ pub struct Lanes {
     limits: Limits,
     budget: Budget,
     desk: Desk,
+    foreseen: Vec<Foreseen>,
     /// The lanes that something has happened to in this turn.
     stirred: Vec<LaneId>,
     repairs: Repairs,
@@ -153,6 +155,7 @@ impl Lanes {
             limits,
             budget: Budget::new(now),
             desk: Desk::default(),
+            foreseen: Vec::new(),
             stirred: Vec::new(),
             repairs: Repairs::default(),
             chores: ChoreQueue::new(stopwatch_us),
@@ -230,9 +233,7 @@ impl Lanes {
     ) -> bool {
         match self.table.get_mut(&id).map(|lane| lane.open(peers, &mut self.budget)) {
             Some((Role::Data(data), mut port)) if data.lacks_pages() => {
-                let mut memory =
-                    LaneMemory::begin(&mut data.owner, terms, &mut self.desk, &mut port);
-                memory.run(terms, work) == Err(Denial::Pending)
+                data.rehearse(terms, &mut self.desk, &mut port, work) == Err(Denial::Pending)
             }
             _ => false,
         }
@@ -287,6 +288,7 @@ impl Lanes {
 
     /// Sends what the lanes have gathered, and names those that anything has happened to.
     pub fn flush(&mut self, now: Instant, peers: &mut Peers, mut stirred: impl FnMut(LaneId)) {
+        self.budget.supplies.prefetches.issue();
         for id in self.stirred.drain(..) {
             stirred(id);
             let Some(lane) = self.table.get_mut(&id) else { continue };

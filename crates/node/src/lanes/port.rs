@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cluster::{Instant, NodeId};
-use stripe::{Message, Port, Seat};
+use stripe::{Message, Port, Seat, Supplies};
 
 use crate::limits::Growth;
 use crate::peers::{Envelope, Letter, Peers, Tenure};
@@ -14,6 +14,7 @@ const BURST: Duration = Duration::from_millis(4);
 /// The memory and the background bandwidth that are left.
 pub struct Budget {
     pub growth: Growth,
+    pub supplies: Supplies,
     /// At least what the lanes have set aside. It is counted afresh at each tick.
     pub reserved_bytes: u64,
     pub bytes_per_s: u64,
@@ -28,6 +29,7 @@ impl Budget {
     pub fn new(now: Instant) -> Self {
         Self {
             growth: Growth::UNBOUNDED,
+            supplies: Supplies::default(),
             reserved_bytes: 0,
             bytes_per_s: 1,
             allowance_bytes: 0,
@@ -88,6 +90,10 @@ impl Port for LanePort<'_> {
 
     fn reaches(&self, to: Seat) -> bool {
         self.peers.reaches(NodeId(to.node))
+    }
+
+    fn supplies(&mut self) -> &mut Supplies {
+        &mut self.budget.supplies
     }
 
     fn reserve(&mut self, held: u32, wanted: u32) -> u32 {

@@ -2,6 +2,7 @@
 
 use cluster::wire::Malformed;
 use cluster::{StripeId, Update, Version};
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use stripe::{Incarnation, Message, Seat};
 
@@ -46,9 +47,32 @@ impl Tenure {
     }
 }
 
+/// Writes to the end of a vector, at less cost for each byte than `io::Write` has.
+struct Appender<'v>(&'v mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 impl<'a> Letter<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        postcard::to_io(self, out).expect("a vector takes any letter");
+        postcard::serialize_with_flavor(self, Appender(out)).expect("a vector takes any letter");
     }
 
     /// Takes the first letter off `input`, and gives its bytes too.

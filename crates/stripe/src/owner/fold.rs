@@ -35,7 +35,7 @@ impl Owner {
                 self.open_stream(member, port);
             }
         }
-        self.settle();
+        self.settle(port);
     }
 
     /// No parity becomes whole without this lane's folds. So one that is whole and new to this
@@ -60,9 +60,9 @@ impl Owner {
             return;
         }
         let mut pages = Vec::new();
-        if let Some(unsaved) = self.tail.above(self.stable()) {
+        for delta in self.tail.above(self.stable()) {
             reach(Rare::JoinedWithUnsavedWrites);
-            self.list_pages(unsaved.extents, &mut pages);
+            self.list_pages(delta, &mut pages);
         }
         pages.retain(|&page| self.verify(page, port));
         self.fold_ahead(&pages, port);

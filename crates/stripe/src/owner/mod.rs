@@ -9,6 +9,7 @@ mod transaction;
 mod write;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use probes::{Rare, Rule, keeps, reach};
 
@@ -23,7 +24,7 @@ use crate::geometry::Span;
 use crate::message::{Down, Need, Up};
 use crate::page_set::PageSet;
 use crate::pages::Pages;
-use crate::{Geometry, Message, Parity, Port, Position, Roster, Seat};
+use crate::{Geometry, Message, Parity, Port, Position, Prefetches, Roster, Seat};
 
 /// Once followers keep this much that is saved, they are told so without waiting for a tick.
 const MARK_BYTES: usize = 8 << 10;
@@ -165,7 +166,7 @@ impl Owner {
             Message::Down(message) => return self.handle_predecessor(from, message, port),
         };
         match message {
-            Up::Held { position } => self.handle_held(from, position),
+            Up::Held { position } => self.handle_held(from, position, port),
             Up::Confirmed { round } => self.handle_confirmed(from, round),
             Up::Granted { bytes } => self.handle_granted(from, bytes),
             Up::Fenced { epoch, position } => self.handle_fenced(from, epoch, position, port),
@@ -252,8 +253,21 @@ impl Owner {
     }
 
     /// Its bytes. Absent pages show as zeros.
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.pages.bytes()[..self.length as usize]
+    }
+
+    /// Notes that some of its bytes will soon be read.
+    #[inline]
+    pub fn foresee_bytes(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
+        prefetches.note(self.bytes().get(start as usize..end as usize).unwrap_or_default());
+    }
+
+    /// Notes all that it takes to check the pages that some bytes lie on.
+    #[inline]
+    pub fn foresee_pages(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
+        self.pages.foresee_pages(self.pages.geometry().pages_of(start, end - start), prefetches);
     }
 
     /// The memory that its pages take, once all are present.

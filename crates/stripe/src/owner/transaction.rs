@@ -10,7 +10,7 @@ use std::ops::Range;
 use probes::{Rare, reach};
 
 use super::Owner;
-use crate::delta::{self, Plane};
+use crate::delta::{Delta, Plane};
 use crate::{Port, Position};
 
 /// Runs of this many bytes that a write leaves as they were stay out of the delta.
@@ -37,7 +37,7 @@ pub enum Care {
 /// A transaction's working space. One serves for all of a node's lanes.
 #[derive(Default)]
 pub struct Draft {
-    delta: Vec<u8>,
+    delta: Delta,
     written: Vec<u32>,
     touched: RefCell<Touched>,
 }
@@ -45,7 +45,7 @@ pub struct Draft {
 impl Draft {
     /// Gives back what a large transaction left behind.
     pub fn tidy(&mut self) {
-        self.delta.shrink_to(64 << 10);
+        self.delta.bytes.shrink_to(64 << 10);
         self.written.shrink_to(1 << 10);
         self.touched.get_mut().pages.shrink_to(1 << 10);
     }
@@ -123,13 +123,13 @@ impl Transaction<'_> {
     /// must be whole. The unsaved deltas are undone as if by its own changes, so they come back
     /// when it is rolled back.
     pub fn look_back(&mut self) {
-        assert!(self.owner.absent.is_empty() && self.draft.delta.is_empty());
-        let Some(unsaved) = self.owner.tail.above(self.owner.stable()) else { return };
-        self.length = unsaved.length_before;
-        self.draft.delta.extend_from_slice(unsaved.extents);
+        assert!(self.owner.absent.is_empty() && self.draft.delta.bytes.is_empty());
+        let (tail, stable) = (&self.owner.tail, self.owner.stable());
+        self.length = tail.length_at(stable).unwrap_or(self.length);
+        tail.above(stable).for_each(|delta| self.draft.delta.bytes.extend_from_slice(delta));
         self.owner.pages.cover(self.length);
-        self.owner.pages.toggle(&self.draft.delta);
-        self.base = (self.length, self.draft.delta.len());
+        self.owner.pages.toggle(&self.draft.delta.bytes);
+        self.base = (self.length, self.draft.delta.bytes.len());
     }
 
     /// The lane's length.
@@ -148,8 +148,13 @@ impl Transaction<'_> {
     /// Replaces some of its bytes.
     pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), Obstacle> {
         self.care = Care::Always;
+        if new.len() > CHUNK_BYTES {
+            let prefetches = &mut self.port.supplies().prefetches;
+            self.owner.foresee_pages(offset..offset + new.len() as u32, prefetches);
+            prefetches.issue();
+        }
         self.touch(offset, new.len() as u32)?;
-        if self.draft.delta.len() + new.len() > self.owner.pages.geometry().delta_bytes {
+        if self.draft.delta.bytes.len() + new.len() > self.owner.pages.geometry().delta_bytes {
             return Err(Obstacle::Full);
         }
         let old = &mut self.owner.pages.bytes_mut()[offset as usize..][..new.len()];
@@ -159,7 +164,7 @@ impl Transaction<'_> {
             done = start + run_bytes(&old[start..], &new[start..], false);
             if start < done {
                 let (old, new, at) = (&mut old[start..done], &new[start..done], start as u32);
-                delta::push_difference(&mut self.draft.delta, Plane::Bytes, offset + at, old, new);
+                self.draft.delta.push_difference(Plane::Bytes, offset + at, old, new);
                 old.copy_from_slice(new);
             }
         }
@@ -186,7 +191,7 @@ impl Transaction<'_> {
     /// Whether anything has changed. If not, the transaction is a read.
     #[inline]
     pub fn has_changes(&self) -> bool {
-        (self.length, self.draft.delta.len()) != self.base
+        (self.length, self.draft.delta.bytes.len()) != self.base
     }
 
     /// Whether writes should wait. See [`Owner::is_congested`].
@@ -199,14 +204,14 @@ impl Transaction<'_> {
         assert_eq!(self.base, (self.owner.length, 0), "the past cannot be changed");
         let Draft { delta, written, .. } = self.draft;
         written.clear();
-        self.owner.list_pages(delta, written);
+        self.owner.list_pages(&delta.bytes, written);
         if self.owner.is_folding() {
-            self.owner.pages.toggle(delta);
+            self.owner.pages.toggle(&delta.bytes);
             self.owner.fold_ahead(written, self.port);
-            self.owner.pages.toggle(delta);
+            self.owner.pages.toggle(&delta.bytes);
         }
         written.iter().for_each(|&page| self.owner.pages.seal(self.owner.place, page, delta));
-        let position = self.owner.publish(delta, self.length, self.port);
+        let position = self.owner.publish(&delta.bytes, self.length, self.port);
         delta.clear();
         position
     }
@@ -243,9 +248,9 @@ impl Drop for Transaction<'_> {
     #[inline]
     fn drop(&mut self) {
         self.draft.touched.get_mut().clear();
-        if !self.draft.delta.is_empty() {
+        if !self.draft.delta.bytes.is_empty() {
             reach(Rare::RolledBack);
-            self.owner.pages.toggle(&self.draft.delta);
+            self.owner.pages.toggle(&self.draft.delta.bytes);
             self.draft.delta.clear();
         }
         match self.miss.take() {

@@ -56,8 +56,8 @@ impl Owner {
     /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
     /// Fails while one of their pages is absent.
     pub fn retract(&mut self, port: &mut dyn Port) -> bool {
-        let Some(unsaved) = self.tail.above(self.retracted) else { return true };
-        let (delta, length) = (unsaved.extents.to_vec(), unsaved.length_before);
+        let Some(length) = self.tail.length_at(self.retracted) else { return true };
+        let delta = self.tail.above(self.retracted).collect::<Vec<_>>().concat();
         let mut pages = Vec::new();
         self.list_pages(&delta, &mut pages);
         if !pages.iter().all(|&page| self.verify(page, port)) {
@@ -82,7 +82,7 @@ impl Owner {
 
     /// Gives a delta that is done to the pages the next position, and streams it.
     pub(super) fn publish(&mut self, extents: &[u8], length: u32, port: &mut dyn Port) -> Position {
-        self.tail.push(extents, self.length);
+        self.tail.push(extents, self.length, &mut port.supplies().spares);
         (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
         let delta = Message::Down(Down::Delta { position, stable, length, extents });
@@ -90,15 +90,15 @@ impl Owner {
             follower.marked = stable;
             port.send(follower.seat, &delta);
         }
-        self.settle();
+        self.settle(port);
         position
     }
 
-    pub(super) fn handle_held(&mut self, from: Seat, position: Position) {
+    pub(super) fn handle_held(&mut self, from: Seat, position: Position, port: &mut dyn Port) {
         let Some(follower) = self.follower(from) else { return };
         follower.held = position;
         assert!(position <= self.position(), "nobody holds what was never sent");
-        self.settle();
+        self.settle(port);
     }
 
     pub(super) fn handle_confirmed(&mut self, from: Seat, round: u64) {
@@ -108,11 +108,11 @@ impl Owner {
     }
 
     /// Raises the stable mark to what every follower holds. [ack-all]
-    pub(super) fn settle(&mut self) {
+    pub(super) fn settle(&mut self, port: &mut dyn Port) {
         let held = self.followers.iter().map(|follower| follower.held);
         let stable = if keeps(Rule::AckAll) { held.min() } else { held.max() };
         let before = self.tail.size_bytes();
-        self.tail.settle(stable.unwrap_or(self.position()));
+        self.tail.settle(stable.unwrap_or(self.position()), &mut port.supplies().spares);
         self.unmarked_bytes += before - self.tail.size_bytes();
     }
 

@@ -12,7 +12,7 @@ use self::scrub::Scrub;
 use crate::delta::{self, Extent, Tail};
 use crate::message::{Down, Up};
 use crate::pages::Pages;
-use crate::{Geometry, Message, Port, Position, Roster, Seat};
+use crate::{Geometry, Message, Port, Position, Roster, Seat, Supplies};
 
 /// A weighted sum of data lanes, kept up by their deltas.
 pub struct Parity {
@@ -51,9 +51,8 @@ impl Stream {
     }
 
     fn add_above(&self, position: Position, pages: &mut Pages, scratches: &mut [Scratch]) {
-        if let Some(unsaved) = self.tail.above(position) {
-            delta::extents(unsaved.extents).for_each(|extent| self.add(extent, pages, scratches));
-        }
+        let extents = self.tail.above(position).flat_map(delta::extents);
+        extents.for_each(|extent| self.add(extent, pages, scratches));
     }
 }
 
@@ -98,12 +97,13 @@ impl Parity {
         match message {
             Down::Delta { position, stable, length, extents } => {
                 assert_eq!(position.0, stream.tail.position().0 + 1, "a stream has no gaps");
-                delta::extents(extents).for_each(|extent| self.pages.prefetch(extent));
-                stream.tail.settle(stable.min(stream.added));
-                stream.tail.push(extents, stream.length);
+                let Supplies { prefetches, spares } = port.supplies();
+                delta::extents(extents).for_each(|extent| self.pages.foresee(extent, prefetches));
+                stream.tail.settle(stable.min(stream.added), spares);
+                stream.tail.push(extents, stream.length, spares);
                 (stream.length, stream.owes_held) = (length, true);
             }
-            Down::Mark { stable } => stream.tail.settle(stable),
+            Down::Mark { stable } => stream.tail.settle(stable, &mut port.supplies().spares),
             Down::Fence { epoch } => reply(Up::Fenced { epoch, position: stream.tail.position() }),
             Down::Cut { epoch, cut } => {
                 self.cut(lane, cut);
@@ -226,7 +226,7 @@ impl Parity {
 
     /// Adds the deltas that have been waiting. All that looks at the pages must do this first.
     fn catch_up(&mut self) {
-        for stream in &mut self.streams {
+        for stream in self.streams.iter_mut().filter(|it| it.added != it.tail.position()) {
             let added = std::mem::replace(&mut stream.added, stream.tail.position());
             stream.add_above(added, &mut self.pages, &mut self.scratches);
         }
@@ -239,9 +239,9 @@ impl Parity {
         assert!(stream.tail.stable() <= cut, "a cut never drops a saved write");
         assert!(cut <= stream.tail.position(), "a cut is the lowest position");
 
-        let Some(unsaved) = stream.tail.above(cut) else { return };
+        let Some(length) = stream.tail.length_at(cut) else { return };
         reach(Rare::CutUndidDeltas);
-        stream.length = unsaved.length_before;
+        stream.length = length;
         if keeps(Rule::Cut) {
             stream.add_above(cut, &mut self.pages, &mut self.scratches);
         }

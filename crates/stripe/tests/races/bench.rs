@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stripewell_stripe::{
     Care, Draft, Epoch, Geometry, Incarnation, Member, Message, Obstacle, Owner, Parity, Port,
-    Position, Roster, Scope, Seat,
+    Position, Roster, Scope, Seat, Supplies,
 };
 
 pub const K: u8 = 3;
@@ -31,6 +31,7 @@ pub struct Bench {
 struct Outlet<'a> {
     from: u64,
     links: &'a mut Links,
+    supplies: Supplies,
 }
 
 impl Port for Outlet<'_> {
@@ -51,6 +52,10 @@ impl Port for Outlet<'_> {
         true
     }
 
+    fn supplies(&mut self) -> &mut Supplies {
+        &mut self.supplies
+    }
+
     fn reserve(&mut self, _: u32, wanted: u32) -> u32 {
         wanted
     }
@@ -65,7 +70,11 @@ impl Bench {
         let roster = Roster { epoch: Epoch(0), owners, parities, incoming: None };
         let mut links = Links::new();
         let owner = |place: u8| {
-            let port = &mut Outlet { from: place.into(), links: &mut links };
+            let port = &mut Outlet {
+                from: place.into(),
+                links: &mut links,
+                supplies: Supplies::default(),
+            };
             (place.into(), Owner::empty(GEOMETRY, place, roster.clone(), port))
         };
         let parity = |place: u8| (place.into(), Parity::new(GEOMETRY, place, true, roster.clone()));
@@ -102,8 +111,10 @@ impl Bench {
     }
 
     pub fn write(&mut self, node: u64, offset: u32, bytes: &[u8]) -> Result<Position, Obstacle> {
-        let (mut draft, port) =
-            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let (mut draft, port) = (
+            Draft::default(),
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+        );
         let owner = self.owners.get_mut(&node).unwrap();
         let mut transaction = owner.begin(Care::OnceWriting, &mut draft, port);
         transaction.resize(LENGTH.max(offset + bytes.len() as u32))?;
@@ -112,8 +123,10 @@ impl Bench {
     }
 
     pub fn empty(&mut self, node: u64) {
-        let (mut draft, port) =
-            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let (mut draft, port) = (
+            Draft::default(),
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+        );
         let mut transaction =
             self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
         transaction.resize(0).unwrap();
@@ -122,8 +135,10 @@ impl Bench {
 
     /// Reads a byte as it was at the stable mark.
     pub fn look_back(&mut self, node: u64, offset: u32) -> u8 {
-        let (mut draft, port) =
-            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let (mut draft, port) = (
+            Draft::default(),
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+        );
         let mut transaction =
             self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
         transaction.look_back();
@@ -131,8 +146,10 @@ impl Bench {
     }
 
     pub fn try_read(&mut self, node: u64, offset: u32) -> Result<u8, Obstacle> {
-        let (mut draft, port) =
-            (Draft::default(), &mut Outlet { from: node, links: &mut self.links });
+        let (mut draft, port) = (
+            Draft::default(),
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+        );
         let transaction = self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
         transaction.read(offset, 1).map(|bytes| bytes[0])
     }
@@ -146,10 +163,11 @@ impl Bench {
     }
 
     pub fn retract(&mut self, node: u64) -> bool {
-        self.owners
-            .get_mut(&node)
-            .unwrap()
-            .retract(&mut Outlet { from: node, links: &mut self.links })
+        self.owners.get_mut(&node).unwrap().retract(&mut Outlet {
+            from: node,
+            links: &mut self.links,
+            supplies: Supplies::default(),
+        })
     }
 
     pub fn stall(&mut self, from: u64, to: u64) {
@@ -174,8 +192,10 @@ impl Bench {
         }
         let members = self.roster.owners.iter().chain(&self.roster.parities);
         for Seat { node, place, .. } in members.map(|member| member.seat) {
-            let (roster, port) =
-                (self.roster.clone(), &mut Outlet { from: node, links: &mut self.links });
+            let (roster, port) = (
+                self.roster.clone(),
+                &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+            );
             match (self.owners.get_mut(&node), self.parities.get_mut(&node)) {
                 (Some(owner), _) => owner.handle_roster(roster, port),
                 (_, Some(parity)) => parity.handle_roster(roster),
@@ -193,8 +213,10 @@ impl Bench {
         let Some(bytes) = self.links.entry((from, to)).or_default().pop_front() else {
             return false;
         };
-        let (parity, port) =
-            (self.parities.get_mut(&to).unwrap(), &mut Outlet { from: to, links: &mut self.links });
+        let (parity, port) = (
+            self.parities.get_mut(&to).unwrap(),
+            &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() },
+        );
         parity.handle_message(
             self.seats[from as usize],
             postcard::from_bytes(&bytes).unwrap(),
@@ -216,7 +238,8 @@ impl Bench {
             let bytes = queue.pop_front().unwrap();
             let (from, message) =
                 (self.seats[from as usize], postcard::from_bytes(&bytes).unwrap());
-            let port = &mut Outlet { from: to, links: &mut self.links };
+            let port =
+                &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() };
             if let Some(owner) = self.owners.get_mut(&to) {
                 owner.handle_message(from, message, port);
                 owner.flush(port);
@@ -231,7 +254,11 @@ impl Bench {
     pub fn repair(&mut self) {
         for _ in 0..ROUNDS {
             for node in (0..K).map(|place| self.at(place)).collect::<Vec<_>>() {
-                let port = &mut Outlet { from: node, links: &mut self.links };
+                let port = &mut Outlet {
+                    from: node,
+                    links: &mut self.links,
+                    supplies: Supplies::default(),
+                };
                 let owner = self.owners.get_mut(&node).unwrap();
                 owner.tick(port);
                 owner.sweep(Scope::All, 2, port);
@@ -250,7 +277,11 @@ impl Bench {
         while self.parity(node).unscrubbed_bytes() > 0 {
             let parity = self.parities.get_mut(&node).unwrap();
             parity.tick();
-            parity.scrub(&mut Outlet { from: node, links: &mut self.links });
+            parity.scrub(&mut Outlet {
+                from: node,
+                links: &mut self.links,
+                supplies: Supplies::default(),
+            });
             self.repair();
         }
         self.parity(node).take_corrected_pages()

@@ -1,0 +1,27 @@
+//! Telling the lanes which keys are about to be asked for.
+
+use std::ops::ControlFlow;
+
+use super::{Counter, Premises};
+
+/// So many keys are foreseen at a time, among so much of the input.
+const MOST_KEYS: usize = 32;
+const MOST_BYTES: usize = 64 << 10;
+
+/// How far ahead a connection's input has been foreseen.
+pub struct Horizon {
+    pub keys: usize,
+    pub bytes: usize,
+}
+
+#[inline]
+pub fn foresee(input: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) -> Horizon {
+    let mut keys = 0;
+    let bytes = counter.clients.preview(&input[..input.len().min(MOST_BYTES)], |key, is_write| {
+        let Some(map) = premises.map else { return ControlFlow::Break(()) };
+        premises.lanes.foresee(map.lane_of(commands::slot_of(key)), key, is_write, map.seed);
+        keys += 1;
+        if keys < MOST_KEYS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    Horizon { keys, bytes }
+}

@@ -1,0 +1,44 @@
+//! Fetching what requests will need into the processor's cache, before they run.
+//!
+//! A cache miss costs about as much as all the rest of a `GET`, and a dozen that overlap cost
+//! little more than one. No answer depends on anything here.
+
+use cluster::LaneId;
+use keyspace::Trail;
+
+use super::Lanes;
+
+/// A header, a bucket, an overflow piece and a trailer.
+const MOST_STEPS: usize = 4;
+
+/// A key that is about to be asked for.
+pub struct Foreseen {
+    lane: LaneId,
+    trail: Trail,
+    /// A write checks the whole of each page that it touches.
+    is_write: bool,
+}
+
+impl Lanes {
+    #[inline]
+    pub fn foresee(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
+        self.foreseen.push(Foreseen { lane, trail: Trail::to(key, seed, !is_write), is_write });
+    }
+
+    /// Follows the trails of the foreseen keys, in step with each other.
+    pub fn prefetch(&mut self) {
+        let Self { foreseen, table, budget, .. } = self;
+        let prefetches = &mut budget.supplies.prefetches;
+        for _ in 0..MOST_STEPS {
+            foreseen.retain_mut(|Foreseen { lane, trail, is_write }| {
+                let Some(data) = table.get(lane).and_then(|lane| lane.data()) else { return false };
+                trail.step(data.owner.bytes(), |bytes| match is_write {
+                    true => data.owner.foresee_pages(bytes, prefetches),
+                    false => data.owner.foresee_bytes(bytes, prefetches),
+                })
+            });
+            prefetches.issue();
+        }
+        foreseen.clear();
+    }
+}

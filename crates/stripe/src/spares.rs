@@ -1,0 +1,42 @@
+//! Buffers for unsaved deltas, kept for the next.
+//!
+//! Each delta is held for a moment on three nodes. The system's allocator would visit cold
+//! neighbours to take and to free it; the last buffer to be given back is still in the cache.
+
+/// Capacities are multiples of this.
+const GRAIN_BYTES: usize = 256;
+/// A buffer of more grains is not worth keeping.
+const MOST_GRAINS: usize = 32;
+/// What a burst may leave behind.
+const MOST_BYTES: usize = 512 << 10;
+
+/// Empty buffers, by capacity.
+#[derive(Default)]
+pub struct Spares {
+    shelves: [Vec<Vec<u8>>; MOST_GRAINS],
+    bytes: usize,
+}
+
+impl Spares {
+    /// A copy of `bytes`.
+    #[inline]
+    pub(crate) fn copy(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let grains = bytes.len().div_ceil(GRAIN_BYTES).max(1);
+        let spare = self.shelves.get_mut(grains - 1).and_then(Vec::pop);
+        self.bytes -= spare.as_ref().map_or(0, Vec::capacity);
+        let mut buffer = spare.unwrap_or_else(|| Vec::with_capacity(grains * GRAIN_BYTES));
+        buffer.extend_from_slice(bytes);
+        buffer
+    }
+
+    #[inline]
+    pub(crate) fn put_back(&mut self, mut buffer: Vec<u8>) {
+        if let Some(shelf) = self.shelves.get_mut(buffer.capacity() / GRAIN_BYTES - 1)
+            && self.bytes < MOST_BYTES
+        {
+            buffer.clear();
+            self.bytes += buffer.capacity();
+            shelf.push(buffer);
+        }
+    }
+}
