@@ -82,7 +82,8 @@ fn checksum(frame: &[u8]) -> u32 {
     XxHash3_64::oneshot(&frame[4..]) as u32
 }
 
-fn words<const N: usize>(bytes: &[u8]) -> [u64; N] {
+#[inline]
+pub fn words<const N: usize>(bytes: &[u8]) -> [u64; N] {
     let (words, _) = bytes.as_chunks();
     std::array::from_fn(|i| u64::from_le_bytes(words[i]))
 }

@@ -20,21 +20,53 @@ pub enum Letter<'a> {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "Packed", into = "Packed")]
 pub struct Envelope {
     pub stripe: StripeId,
     /// The stripe's epoch at the sender.
-    #[serde(with = "postcard::fixint::le")]
     pub epoch: u64,
     pub from: Tenure,
     pub to: Tenure,
 }
 
 /// A seat, less the node, which the link tells.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Tenure {
     pub place: u8,
-    #[serde(with = "postcard::fixint::le")]
     pub incarnation: u64,
+}
+
+/// An envelope is most of an acknowledgement, so it is copied whole rather than field by field.
+///
+/// ```text
+/// | epoch: 8 | incarnation from: 8 | incarnation to: 8 | stripe: 2 | place from: 1 | place to: 1 |
+/// ```
+type Packed = serde_bytes::ByteArray<28>;
+
+impl From<Envelope> for Packed {
+    #[inline]
+    fn from(Envelope { stripe, epoch, from, to }: Envelope) -> Self {
+        let mut bytes = [0; 28];
+        let words = [epoch, from.incarnation, to.incarnation].map(u64::to_le_bytes);
+        let [low, high] = stripe.0.to_le_bytes();
+        bytes[..24].copy_from_slice(words.as_flattened());
+        bytes[24..].copy_from_slice(&[low, high, from.place, to.place]);
+        Self::new(bytes)
+    }
+}
+
+impl From<Packed> for Envelope {
+    #[inline]
+    fn from(packed: Packed) -> Self {
+        let [words @ .., low, high, from_place, to_place] = packed.into_array();
+        let [epoch, from, to] = super::frame::words(&words);
+        Self {
+            stripe: StripeId(u16::from_le_bytes([low, high])),
+            epoch,
+            from: Tenure { place: from_place, incarnation: from },
+            to: Tenure { place: to_place, incarnation: to },
+        }
+    }
 }
 
 impl Tenure {
