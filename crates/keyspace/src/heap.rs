@@ -56,6 +56,11 @@ impl<'t> Heap<'t> {
         chart
     }
 
+    /// The bytes of the memory that are in no block.
+    pub fn free_bytes(&self) -> u32 {
+        self.memory.length().saturating_sub(FLOOR + self.header.used_bytes())
+    }
+
     /// Frees every block at once.
     pub fn empty(&mut self) {
         self.header = Header::EMPTY;

@@ -24,7 +24,6 @@ pub use plain::{Cost, PlainMemory};
 pub use tend::{Backlog, Chores};
 
 use crate::block::Shape;
-use crate::header::FLOOR;
 use crate::index::Found;
 use crate::table::Table;
 
@@ -173,8 +172,8 @@ impl<'m> Keyspace<'m> {
 
     /// Where the bytes go. Reads only the header.
     pub fn usage(&mut self) -> Result<Usage, Halt> {
-        let (header, length) = (self.overview()?.heap.header, self.memory.length());
-        let hole_bytes = length.saturating_sub(FLOOR + header.used_bytes());
+        let heap = self.overview()?.heap;
+        let (header, length, hole_bytes) = (heap.header, heap.memory.length(), heap.free_bytes());
         Ok(Usage {
             keys: header.keys.into(),
             expiring_keys: header.expiring_keys.into(),

@@ -22,6 +22,8 @@ mod peers;
 mod settings;
 mod vitals;
 
+use std::time::Duration;
+
 use cluster::{BEAT, Instant, LEASE, Map, NodeId, Now, Vitals};
 use probes::{Rare, reach};
 use stripe::Care;
@@ -148,6 +150,11 @@ impl Node {
             self.beat();
         }
         self.callers.end_turn(busy);
+    }
+
+    /// The loop has spent so long on its last round, apart from waiting. This is only for speed.
+    pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
+        self.peers.handle_busy(busy, now);
     }
 
     /// The next thing to do.

@@ -25,6 +25,9 @@ pub struct Limits {
     /// With more than this in all clients' buffers, those are not let grow. At twice this, the
     /// largest are closed.
     pub client_bytes: usize,
+    /// So much in all the data lanes' holes is not worth the deltas that would win it back. It
+    /// counts only where lanes are so small that their lengths never settle.
+    pub tolerated_bytes: usize,
     /// For how long after a write a read may show what was saved before it.
     pub look_back: Duration,
     /// What all lanes together may take, if memory is bounded.
@@ -56,6 +59,7 @@ impl Limits {
                 backlog_bytes: share(32 << 20),
                 reply_bytes: 256 << 10,
                 client_bytes: share(256 << 20),
+                tolerated_bytes: share(4 << 20),
                 look_back: Duration::from_millis(10),
                 // An eighth for buffers: two shares for clients, and one each for deltas in links
                 // and in tails. The rest, less the program itself and the pages' checksums.
@@ -68,6 +72,7 @@ impl Limits {
                 backlog_bytes: 8 << 10,
                 reply_bytes: 1 << 10,
                 client_bytes: 1 << 20,
+                tolerated_bytes: 0,
                 look_back: Duration::from_millis(100),
                 lane_bytes: memory,
             },

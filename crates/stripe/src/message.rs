@@ -20,6 +20,14 @@ pub enum Message<'a> {
 }
 
 impl Message<'_> {
+    /// Whether it is one of those that every write brings.
+    pub fn is_routine(&self) -> bool {
+        matches!(
+            self,
+            Self::Down(Down::Delta { .. } | Down::Mark { .. }) | Self::Up(Up::Held { .. })
+        )
+    }
+
     /// Whether it shows pages that a parity asked for.
     pub fn is_answer(&self) -> bool {
         matches!(self, Self::Down(Down::Answer { .. }))

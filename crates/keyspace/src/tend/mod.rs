@@ -13,6 +13,8 @@ const SHRINK_BYTES: u32 = 8 * 1024;
 /// Where background work had got to. Losing it costs only time.
 #[derive(Clone, Debug, Default)]
 pub struct Chores {
+    /// So many free bytes are not worth winning back, however small the lane.
+    pub tolerated_bytes: u32,
     sweep: expire::Sweep,
     /// Where the survey goes on in the index.
     survey_cursor: u32,
@@ -58,10 +60,12 @@ impl Table<'_> {
         while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge()? {
             budget.spend(2 * Budget::CHANGE);
         }
-        while !budget.is_spent() && self.compact(&mut chores.broom, &mut budget)? {}
+        let is_untidy =
+            self.heap.header.keys == 0 || self.heap.free_bytes() > chores.tolerated_bytes;
+        while is_untidy && !budget.is_spent() && self.compact(&mut chores.broom, &mut budget)? {}
         self.heap.close()?;
 
-        let has_slack = self.shrink()?;
+        let has_slack = is_untidy && self.shrink()?;
         Ok(if budget.is_spent() || has_slack { Backlog::Pressing } else { Backlog::Clear })
     }
 

@@ -80,7 +80,7 @@ fn what_changes_nothing_writes_nothing() {
 }
 
 #[test]
-fn an_idle_lane_is_tended_by_reading_its_header() {
+fn an_idle_lane_is_tended_by_reading_its_header_and_at_most_its_topmost_trailer() {
     let mut lane = Lane::loaded(3500, MIX, LIFE);
     lane.churn(3, MIX, LIFE);
     let mut chores = Chores::default();
@@ -92,7 +92,8 @@ fn an_idle_lane_is_tended_by_reading_its_header() {
         let tend = |keyspace: &mut Keyspace<'_>| {
             assert_eq!(keyspace.tend(&mut chores), Ok(Backlog::Clear));
         };
-        assert_eq!(pages_read(&lane, tend), [0]);
+        let top_page = (lane.memory.length() - 1) / 1024;
+        assert!(pages_read(&lane, tend).iter().all(|page| [0, top_page].contains(page)));
     }
 }
 

@@ -59,12 +59,14 @@ impl Lanes {
     pub(super) fn queue_chores(&mut self) {
         self.chores.unsaved.clear();
         self.chores.pace.is_behind = !self.chores.due.is_empty();
+        let data_lanes = self.table.values().filter_map(|lane| lane.data()).count();
         for (&id, lane) in &mut self.table {
             if let Role::Data(data) = &mut lane.role
                 && data.owner.is_whole()
                 && !data.is_halted()
                 && !std::mem::replace(&mut data.has_chores_due, true)
             {
+                data.chores.tolerated_bytes = (self.limits.tolerated_bytes / data_lanes) as u32;
                 self.chores.due.push_back(id);
             }
         }

@@ -115,6 +115,11 @@ impl<'a> Letter<'a> {
         Ok((letter, bytes))
     }
 
+    /// Whether it may wait a moment for others. Takeovers and decodes take many hops, and may not.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Self::Lane(_, message) if message.is_routine())
+    }
+
     /// The version that the receiver's map must include before it acts on this.
     pub fn presumes(&self) -> Option<Version> {
         match self {

@@ -41,6 +41,8 @@ pub struct Link {
     pub is_gone: bool,
     /// Whether it is in the list of links to flush.
     pub is_listed: bool,
+    /// Whether its open frame has something that may not wait for the cadence.
+    pub is_pressed: bool,
     /// Whether the peer's latest frame came on the spare.
     is_crossed: bool,
     courtesy: Duration,
@@ -62,6 +64,7 @@ impl Link {
             spare: None,
             is_gone: false,
             is_listed: false,
+            is_pressed: false,
             is_crossed: false,
             courtesy,
             redial: Duration::ZERO,

@@ -1,6 +1,7 @@
 //! A node's links to other nodes. All that its lanes send one peer goes in one stream, and all of
-//! a turn in one write.
+//! a turn, or of several, in one write.
 
+mod cadence;
 mod frame;
 mod gauge;
 mod letter;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use cluster::{Instant, Map, NodeId, Sign, Version};
 use rustc_hash::FxHashMap;
 
+use self::cadence::Cadence;
 pub use self::letter::{Envelope, Letter, Tenure};
 use self::link::Link;
 pub use self::wires::Arrival;
@@ -32,6 +34,9 @@ pub struct Peers {
     own_letters: Vec<u8>,
     /// The links that have an open frame.
     unflushed: Vec<NodeId>,
+    /// Whether one of those is pressed.
+    is_pressed: bool,
+    cadence: Cadence,
     /// At least what listening peers have yet to acknowledge.
     backlog_bytes: usize,
     /// When some link may need a dial, or become a suspect.
@@ -58,6 +63,8 @@ impl Peers {
             wires: FxHashMap::default(),
             own_letters: Vec::new(),
             unflushed: Vec::new(),
+            is_pressed: false,
+            cadence: Cadence::new(now),
             backlog_bytes: 0,
             review_at: now,
             stalled_count: 0,
@@ -110,7 +117,7 @@ impl Peers {
             return self.own_letters.len() - before;
         }
         let full_bytes = self.limits.frame_bytes;
-        let Some(link) = self.open(to) else { return 0 };
+        let Some(link) = self.open(to, !letter.is_routine()) else { return 0 };
         let before = link.stream.unacknowledged_bytes();
         link.stream.push(letter, full_bytes);
         let bytes = link.stream.unacknowledged_bytes() - before;
@@ -120,7 +127,7 @@ impl Peers {
 
     /// Acknowledges what a peer has sent in this turn, rather than with the next letter.
     pub fn acknowledge(&mut self, peer: NodeId) {
-        self.open(peer);
+        self.open(peer, true);
     }
 
     /// Finds out whether a member is there.
@@ -235,17 +242,32 @@ impl Peers {
         self.wires.values_mut().for_each(|wire| wire.input.tidy());
     }
 
-    /// Closes this turn's frames, and dials where that is due.
+    /// The node has worked for so long since it last said so.
+    pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
+        self.cadence.handle_busy(busy, now);
+    }
+
+    /// Closes frames and dials, where that is due.
     pub fn flush(&mut self, map: &Map, actions: &mut Actions) {
         self.ask_for_map(map.version());
-        for peer in self.unflushed.drain(..) {
-            let Some(link) = self.links.get_mut(&peer) else { continue };
-            link.is_listed = false;
-            link.stream.flush(self.now);
-            match link.conn {
-                Some(conn) => actions.push(Action::Write(conn)),
-                None => self.review_at = self.now,
-            }
+        let is_due = !self.unflushed.is_empty() && self.cadence.due() <= self.now;
+        if is_due {
+            self.cadence.handle_sent(self.now);
+        }
+        if is_due | std::mem::take(&mut self.is_pressed) {
+            self.unflushed.retain(|peer| {
+                let Some(link) = self.links.get_mut(peer) else { return false };
+                if !is_due && !link.is_pressed {
+                    return true;
+                }
+                (link.is_listed, link.is_pressed) = (false, false);
+                link.stream.flush(self.now);
+                match link.conn {
+                    Some(conn) => actions.push(Action::Write(conn)),
+                    None => self.review_at = self.now,
+                }
+                false
+            });
         }
         if self.review_at <= self.now {
             self.review(map, actions);
@@ -253,8 +275,13 @@ impl Peers {
     }
 
     pub fn deadline(&self) -> Instant {
-        let busy = !self.own_letters.is_empty() || !self.unflushed.is_empty();
-        if busy { self.now } else { self.review_at }
+        if self.is_pressed || !self.own_letters.is_empty() {
+            self.now
+        } else if self.unflushed.is_empty() {
+            self.review_at
+        } else {
+            self.review_at.min(self.cadence.due())
+        }
     }
 
     pub fn buffer_bytes(&self) -> usize {
@@ -278,9 +305,11 @@ impl Peers {
         self.review_at = times.flatten().filter(|&at| at > now).min().unwrap_or(Instant(u64::MAX));
     }
 
-    /// The link to a peer, with an open frame that this turn will send.
-    fn open(&mut self, peer: NodeId) -> Option<&mut Link> {
+    /// The link to a peer, with an open frame. If it is `pressed`, this turn will send that.
+    fn open(&mut self, peer: NodeId, pressed: bool) -> Option<&mut Link> {
         let link = self.links.get_mut(&peer)?;
+        link.is_pressed |= pressed;
+        self.is_pressed |= pressed;
         link.stream.open();
         if !std::mem::replace(&mut link.is_listed, true) {
             self.unflushed.push(peer);

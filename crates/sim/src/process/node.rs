@@ -1,6 +1,6 @@
 //! A node, joined to the simulated network.
 
-use cluster::Now;
+use cluster::{Instant, Now};
 use node::{Action, ConnId, Ending, Node, Party, Settings};
 use rustc_hash::FxHashMap;
 
@@ -12,6 +12,8 @@ pub struct NodeProcess {
     pub node: Node,
     pub clock: Clock,
     site: Site,
+    /// When its last turn was, if it is one of those that claim to have no time to spare.
+    busy_since: Option<Instant>,
     conns: FxHashMap<Socket, Conn>,
     sockets: FxHashMap<ConnId, Socket>,
     /// Sockets to look at in the next turn, though nothing new may have happened to them.
@@ -28,6 +30,7 @@ struct Conn {
 impl NodeProcess {
     pub fn new(site: Site, settings: Settings, clock: Clock, network: &Network) -> Self {
         Self {
+            busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
             node: Node::new(settings, clock.read(network.now)),
             clock,
             site,
@@ -58,6 +61,9 @@ impl NodeProcess {
         self.node.handle_turn(now);
         while let Some(action) = self.node.poll_action() {
             self.act(action, network);
+        }
+        if let Some(since) = &mut self.busy_since {
+            self.node.handle_busy(now.instant - std::mem::replace(since, now.instant), now.instant);
         }
         let idle = self.backlog.is_empty();
         let next = if idle { self.clock.reaches(self.node.deadline()) } else { network.now };

@@ -28,7 +28,7 @@ const DENIED: u8 = 0;
 
 /// The versions that this release speaks, of peer, control and operator messages alike. A release
 /// that changes any of them raises `newest` and keeps the version before, so that it can be rolled out.
-const SPOKEN: Versions = Versions { oldest: 1, newest: 1 };
+const SPOKEN: Versions = Versions { oldest: 2, newest: 2 };
 
 /// A range of protocol versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -43,6 +43,8 @@ pub struct EventLoop {
     sockets: Sockets,
     board: Option<NodeBoard>,
     chores_due: Instant,
+    /// When the last wait ended.
+    woke: Instant,
 }
 
 impl EventLoop {
@@ -70,6 +72,7 @@ impl EventLoop {
             sockets: Sockets::new(registry, keys, resolver, Complaints::new(controllers)),
             board,
             chores_due: Instant::default(),
+            woke: clock::instant(),
         })
     }
 
@@ -77,6 +80,7 @@ impl EventLoop {
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
             self.wait()?;
+            self.woke = clock::instant();
             if self.sort_events() {
                 tracing::info!("node stopped by a signal");
                 return Ok(());
@@ -98,12 +102,14 @@ impl EventLoop {
     }
 
     fn wait(&mut self) -> io::Result<()> {
+        let mut now = clock::instant();
+        self.node.handle_busy(now - self.woke, now);
         let others = [self.sockets.deadline(), self.clients.deadline(), self.peers.deadline()];
         let deadline = others.into_iter().flatten().fold(self.node.deadline(), Instant::min);
         loop {
-            match self.poll.poll(&mut self.events, Some(deadline - clock::instant())) {
+            match self.poll.poll(&mut self.events, Some(deadline - now)) {
                 // After a pause, the node must hear what has arrived before it looks at its timers.
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::Interrupted => now = clock::instant(),
                 result => return result,
             }
         }
