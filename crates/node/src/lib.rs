@@ -139,7 +139,7 @@ impl Node {
 
         self.flush_lanes();
         let (callers, mut premises, actions) = self.front();
-        callers.resume(&mut premises, actions);
+        let busy = busy + callers.resume(&mut premises, actions);
         premises.lanes.work(premises.terms, busy, premises.peers);
         self.flush_lanes();
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use stripewell_keyspace::{
     Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, Memory, PlainMemory, Touch,
 };
-use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Trail};
 
 use crate::LIFE;
 use crate::workload::{Lane, MIX, key};
@@ -63,6 +63,43 @@ fn a_get_reads_little_more_than_the_header_a_bucket_and_the_record() {
     let get = |number| pages_read(&lane, |keyspace| _ = keyspace.get(&key(number)).unwrap()).len();
     let pages: usize = (0..3500).map(get).sum();
     assert!(pages < 3500 * 7 / 2, "{pages}");
+}
+
+#[test]
+fn a_write_at_a_new_size_changes_only_the_record_its_slot_and_the_counts() {
+    let mut lane = Lane::loaded(3500, MIX, None).fork();
+    lane.churn(3, MIX, None);
+    assert!(
+        lane.requests.total.extents < lane.requests.transactions * 33 / 10,
+        "{:?}",
+        lane.requests
+    );
+}
+
+#[test]
+fn a_trail_fetches_the_value_of_nearly_every_key() {
+    let lane = Lane::loaded(20_000, 100..=100, None);
+    let bytes = lane.memory.bytes();
+    let leads_to_key = |&number: &u32| {
+        let (mut trail, mut last) = (Trail::to(&key(number), 7, true), 0..0);
+        while trail.step(bytes, |fetched| last = fetched) {}
+        bytes[last.start as usize..last.end as usize].get(100..124) == Some(&key(number))
+    };
+    assert!((0..20_000).filter(leads_to_key).count() > 19_000);
+}
+
+#[test]
+fn a_trail_through_any_bytes_does_no_harm() {
+    let sound = Lane::loaded(8000, 1..=1, None).memory;
+    for noise in 0..2000u32 {
+        let mut bytes = sound.bytes().to_vec();
+        let spoilt = bytes.iter_mut().skip(noise as usize % 64).step_by(3 + noise as usize % 11);
+        spoilt.for_each(|byte| *byte ^= (noise.wrapping_mul(0x9e37_79b9) >> 24) as u8);
+        bytes.truncate(bytes.len() >> (noise % 16));
+        let mut trail = Trail::to(&key(noise), 7, true);
+        (0..8)
+            .for_each(|_| _ = trail.step(&bytes, |fetched| assert!(fetched.start <= fetched.end)));
+    }
 }
 
 #[test]

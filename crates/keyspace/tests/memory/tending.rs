@@ -1,6 +1,6 @@
 //! Background work in the awkward cases.
 
-use stripewell_keyspace::{Backlog, Chores, Entry, Keyspace, Kind, Memory};
+use stripewell_keyspace::{Backlog, Chart, Chores, Entry, Keyspace, Kind, Memory};
 
 use crate::workload::{HOUR_MS, Lane, MIX, key};
 use crate::{LIFE, assert_settles_under};
@@ -31,6 +31,34 @@ fn records_larger_than_all_the_holes_do_not_pin_the_top() {
     lane.tick();
     assert!(lane.ratio() < 1.05, "{:?}", lane.usage());
     assert!(lane.tending.total.changed_bytes < 10_500_000, "{:?}", lane.tending);
+}
+
+#[test]
+fn a_new_owner_finds_the_holes_again_while_the_lane_is_written_and_its_index_changes() {
+    let mut lane = Lane::loaded(6000, MIX, LIFE);
+    lane.delete_half();
+    *lane.memory.chart() = Chart::default();
+    let mut steps = 0;
+    while lane.tend() == Backlog::Pressing {
+        steps += 1;
+        lane.put(steps * 7 % 9000, &MIX, LIFE);
+        lane.remove(steps * 11 % 6000);
+        if steps.is_multiple_of(16) {
+            lane.request(|keyspace| keyspace.check());
+        }
+    }
+    assert_settles_under(lane, 1.06);
+}
+
+#[test]
+fn small_lanes_keep_the_holes_that_are_tolerated() {
+    let mut lane = Lane::loaded(100, MIX, None);
+    lane.delete_half();
+    let mut chores = Chores::default();
+    chores.tolerated_bytes = lane.memory.length();
+    let length = lane.memory.length();
+    while lane.request(|keyspace| keyspace.tend(&mut chores)) == Backlog::Pressing {}
+    assert_eq!(lane.memory.length(), length);
 }
 
 #[test]

@@ -226,16 +226,20 @@ impl Callers {
         }
     }
 
-    /// Goes on with the connections that have been woken.
-    pub fn resume(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) {
+    /// Goes on with the connections that have been woken, and tells how long that took.
+    pub fn resume(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Duration {
         if self.alarm.take_if(|alarm| *alarm <= premises.terms.now).is_some() {
             self.wake_all();
         }
+        let began_us = (!self.woken.is_empty()).then(self.counter.stopwatch_us);
         self.pace = match self.pace {
             Pace::Steady if self.counter.has_overrun() => Pace::Winded,
             Pace::Winded => Pace::Rested,
             Pace::Steady | Pace::Rested => self.run_woken(premises, actions),
         };
+        Duration::from_micros(
+            began_us.map_or(0, |began_us| (self.counter.stopwatch_us)() - began_us),
+        )
     }
 
     fn run_woken(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Pace {
