@@ -41,10 +41,19 @@ pub struct Growth {
     /// A lost lane must fit into what one other node keeps spare, beside others like it. So a
     /// lane takes a quarter of that, or more only where lanes are so few that an even share is.
     pub lane_bytes: u64,
+    /// Of the total, what its parity lanes may take. See [`parity_share`].
+    pub parity_bytes: u64,
+    /// The places of a stripe from this one on are parities.
+    pub first_parity: u8,
 }
 
 impl Growth {
-    pub const UNBOUNDED: Self = Self { total_bytes: u64::MAX, lane_bytes: u64::MAX };
+    pub const UNBOUNDED: Self = Self {
+        total_bytes: u64::MAX,
+        lane_bytes: u64::MAX,
+        parity_bytes: u64::MAX,
+        first_parity: 0,
+    };
 }
 
 impl Limits {
@@ -93,12 +102,35 @@ impl Limits {
         }
         let mut sizes: Vec<u64> = hosts.into_values().collect();
         sizes.sort_unstable();
-        let surviving: u64 = sizes.iter().rev().skip(SPARE_HOSTS).sum();
+        let survivors = &sizes[..sizes.len().saturating_sub(SPARE_HOSTS)];
+        let surviving: u64 = survivors.iter().sum();
         let total_bytes =
             lane_bytes / 20 * 19 * surviving.max(1) / sizes.iter().sum::<u64>().max(1);
         let spare_bytes = lane_bytes - total_bytes;
         let held = map.stripes.iter().flat_map(Stripe::holders).filter(|(_, it)| it.node == node);
         let ample_bytes = total_bytes / 4 * 5 / held.count().max(1) as u64;
-        Growth { total_bytes, lane_bytes: ample_bytes.clamp(spare_bytes / 4, spare_bytes) }
+        Growth {
+            total_bytes,
+            lane_bytes: ample_bytes.clamp(spare_bytes / 4, spare_bytes),
+            parity_bytes: (lane_bytes as f64 * parity_share(map, node, survivors)) as u64,
+            first_parity: map.code.k,
+        }
     }
+}
+
+/// How much of a node's room its parity lanes may take, given the nodes on each of the hosts that
+/// its pod would be left with.
+///
+/// With just k+m hosts left there is no choice of place: each must hold a lane of every stripe, and
+/// it may be the longest of each, however much room the others have. A parity is that long. So if
+/// no node's parities take more than their stripes' share of one host, every lost lane fits. Each
+/// further host is another choice, and a wide pod never meets this bound.
+fn parity_share(map: &Map, node: NodeId, survivors: &[u64]) -> f64 {
+    let pod = map.members[&node].pod;
+    let stripes = map.stripes.iter().filter(|stripe| stripe.pod == pod).count().max(1);
+    let holders = map.stripes.iter().flat_map(Stripe::holders);
+    let parities = holders.filter(|&(place, it)| it.node == node && place >= map.code.k).count();
+    let nodes_a_host = survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
+    let choices = 1 + survivors.len().saturating_sub(map.code.width());
+    (parities * choices) as f64 / stripes as f64 * nodes_a_host
 }

@@ -336,7 +336,7 @@ impl Lanes {
                 }
             }
         }
-        self.budget.reserved_bytes = self.table.values().map(|lane| lane.reserved_bytes()).sum();
+        self.budget.recount(self.table.iter().map(|(&id, lane)| (id, lane.reserved_bytes())));
         self.queue_chores();
         self.tick_scrub(peers);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, NodeId};
+use cluster::{Instant, LaneId, NodeId};
 use stripe::{Message, Port, Seat, Supplies};
 
 use crate::limits::Growth;
@@ -17,6 +17,8 @@ pub struct Budget {
     pub supplies: Supplies,
     /// At least what the lanes have set aside. It is counted afresh at each tick.
     pub reserved_bytes: u64,
+    /// The parity lanes' part of that.
+    pub reserved_parity_bytes: u64,
     pub bytes_per_s: u64,
     /// What may be sent in the background. It goes below zero by the last message.
     allowance_bytes: i64,
@@ -31,10 +33,22 @@ impl Budget {
             growth: Growth::UNBOUNDED,
             supplies: Supplies::default(),
             reserved_bytes: 0,
+            reserved_parity_bytes: 0,
             bytes_per_s: 1,
             allowance_bytes: 0,
             refilled: now,
             turn_bytes: 0,
+        }
+    }
+
+    /// Counts afresh what the lanes have set aside.
+    pub fn recount(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
+        (self.reserved_bytes, self.reserved_parity_bytes) = (0, 0);
+        for (lane, bytes) in lanes {
+            self.reserved_bytes += bytes;
+            if lane.place >= self.growth.first_parity {
+                self.reserved_parity_bytes += bytes;
+            }
         }
     }
 
@@ -97,9 +111,13 @@ impl Port for LanePort<'_> {
     }
 
     fn reserve(&mut self, held: u32, wanted: u32) -> u32 {
-        let Budget { growth, reserved_bytes, .. } = self.budget;
+        let Budget { growth, reserved_bytes, reserved_parity_bytes, .. } = self.budget;
         let wanted = growth.lane_bytes.min(wanted.into()).saturating_sub(held.into());
-        let granted = growth.total_bytes.saturating_sub(*reserved_bytes).min(wanted);
+        let mut granted = growth.total_bytes.saturating_sub(*reserved_bytes).min(wanted);
+        if self.envelope.from.place >= growth.first_parity {
+            granted = granted.min(growth.parity_bytes.saturating_sub(*reserved_parity_bytes));
+            *reserved_parity_bytes += granted;
+        }
         *reserved_bytes += granted;
         held + granted as u32
     }

@@ -179,6 +179,7 @@ fn lose_the_fullest(cluster: &mut Cluster) -> Result<()> {
         })?;
     }
     saved.iter().try_for_each(|batch| batch.check(&mut client))?;
+    cluster.wait_until("protected")?;
     check_memory(cluster)
 }
 
