@@ -15,8 +15,9 @@ const MAX_ENTRIES: usize = 1024;
 /// What brings a map up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Update {
-    /// The steps, in order. Those already taken are passed over.
-    Changes(Vec<Change>),
+    /// The steps, in order. Those already taken are passed over. They are shared, since every node
+    /// is sent the same.
+    Changes(Vec<Arc<Change>>),
     /// The whole map, for one who is too far behind.
     Whole(Arc<Map>),
 }
@@ -26,7 +27,7 @@ pub enum Update {
 pub struct MapLog {
     map: Option<Arc<Map>>,
     /// Each leads to the next, and the last to `map`.
-    changes: VecDeque<Change>,
+    changes: VecDeque<Arc<Change>>,
 }
 
 impl MapLog {
@@ -65,7 +66,7 @@ impl MapLog {
         })
     }
 
-    fn step(&mut self, change: Change) -> Result<bool, Rejection> {
+    fn step(&mut self, change: Arc<Change>) -> Result<bool, Rejection> {
         let map = self.map.as_mut().ok_or(Rejection::Unrelated)?;
         if change.cluster == map.cluster && map.history.includes(change.to) {
             return Ok(false);
@@ -94,7 +95,7 @@ impl MapLog {
         let Some(old) = self.map.replace(new.clone()) else { return Ok(true) };
         let change = Change::leading(&old, &new);
         if old.history.continued(&change.between, change.to).as_ref() == Ok(&new.history) {
-            self.record(change);
+            self.record(Arc::new(change));
         } else {
             // Two timelines were merged, and only the whole map tells of both.
             self.changes.clear();
@@ -102,8 +103,8 @@ impl MapLog {
         Ok(true)
     }
 
-    fn record(&mut self, change: Change) {
-        let size = |change: &Change| change.stripes.len() + change.members.len();
+    fn record(&mut self, change: Arc<Change>) {
+        let size = |change: &Arc<Change>| change.stripes.len() + change.members.len();
         let mut entries: usize = self.changes.iter().map(size).sum();
         while entries > MAX_ENTRIES || self.changes.len() >= MAX_CHANGES {
             entries -= self.changes.pop_front().as_ref().map_or(0, size);

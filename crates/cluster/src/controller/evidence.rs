@@ -1,9 +1,12 @@
 //! What the nodes' latest beats say of one another, at one moment.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
+use super::blame;
 use super::roster::{Contact, EARSHOT, Footing, Roster};
 use crate::{Instant, Map, NodeId, PodId, Presence};
 
@@ -56,17 +59,19 @@ impl<'a> Evidence<'a> {
             }
         }
 
-        let mut stalls = Vec::new();
+        // A wide pod can have every link stalled, so nothing here is searched for.
+        let steady_since = |node| heard.get(node).map_or(awake_since, |it| it.steady_since);
+        let mut towards: FxHashMap<NodeId, (Instant, Vec<Stall>)> =
+            map.members.keys().map(|node| (*node, (steady_since(node), Vec::new()))).collect();
         for (&reporter, contact) in &heard {
-            for it in &contact.suspicions {
-                if it.peer != reporter && map.members.contains_key(&it.peer) {
-                    let peer_since = heard.get(&it.peer).map_or(awake_since, |it| it.steady_since);
-                    let age = now - it.since.max(contact.steady_since).max(peer_since);
+            for it in contact.suspicions.iter().filter(|it| it.peer != reporter) {
+                if let Some((peer_since, stalls)) = towards.get_mut(&it.peer) {
+                    let age = now - it.since.max(contact.steady_since).max(*peer_since);
                     stalls.push(Stall { reporter, peer: it.peer, is_gone: it.is_gone, age });
                 }
             }
         }
-        stalls.sort_by_key(|stall| stall.peer);
+        let stalls = map.members.keys().flat_map(|node| &towards[node].1).copied().collect();
         Self { map, now, roster, awake_since, heard, forked, stalls }
     }
 
@@ -151,28 +156,9 @@ impl<'a> Evidence<'a> {
         in_play: impl Fn(NodeId) -> bool,
         lanes: &BTreeMap<NodeId, usize>,
     ) -> BTreeMap<NodeId, Duration> {
-        let mut links: BTreeMap<NodeId, BTreeMap<NodeId, Duration>> = BTreeMap::new();
-        for stall in self.stalls.iter().filter(|stall| stall.ends().into_iter().all(&in_play)) {
-            for (end, other) in [(stall.reporter, stall.peer), (stall.peer, stall.reporter)] {
-                let age = links.entry(end).or_default().entry(other).or_default();
-                *age = stall.age.max(*age);
-            }
-        }
-        let cheapness = |node| (!self.heard.contains_key(node), Reverse(lanes.get(node)));
-        let mut queue: BinaryHeap<_> =
-            links.iter().map(|(node, others)| (others.len(), cheapness(node), *node)).collect();
-
-        let mut culprits = BTreeMap::new();
-        while let Some((count, cheapness, node)) = queue.pop() {
-            let unexplained =
-                || links[&node].iter().filter(|(other, _)| !culprits.contains_key(*other));
-            match (unexplained().count(), unexplained().map(|(_, &age)| age).max()) {
-                (left, Some(oldest)) if left == count => drop(culprits.insert(node, oldest)),
-                (left, Some(_)) => queue.push((left, cheapness, node)),
-                (_, None) => {}
-            }
-        }
-        culprits
+        let stalls = self.stalls.iter().filter(|stall| stall.ends().into_iter().all(&in_play));
+        let cheapness = |node| (!self.heard.contains_key(&node), Reverse(lanes.get(&node)));
+        blame::culprits(stalls.copied(), cheapness)
     }
 
     /// For members that the map calls away, the oldest stall between them and one `in_play`.

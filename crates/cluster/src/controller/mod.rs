@@ -6,6 +6,7 @@
 
 mod admission;
 mod announce;
+mod blame;
 mod congestion;
 mod decide;
 mod detector;

@@ -9,8 +9,9 @@ use crate::{
     Settings, Slot, SlotRange, Stripe, StripeId, Version,
 };
 
-/// Leaves each node eight data lanes once the cluster has grown eightfold.
-const DATA_LANES_PER_NODE: usize = 64;
+/// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, one lane is
+/// more than the tenth by which a node may differ from the mean.
+const DATA_LANES_PER_NODE: usize = 80;
 const REPAIR_BYTES_PER_S: u64 = 300 << 20;
 /// Dealing leaves a few nodes a lane or two from even. This many rounds of moves settle that.
 const POLISHING_ROUNDS: usize = 16;

@@ -76,6 +76,11 @@ impl Site {
         self.loads[kind as usize]
     }
 
+    /// Of two sites in a pod, the one where this is less is given the next lane of this kind.
+    pub fn burden(&self, kind: Kind) -> (u32, usize, u32) {
+        (self.load(kind), self.moves, self.total())
+    }
+
     pub fn total(&self) -> u32 {
         self.loads[0] + self.loads[1] + self.guests
     }
@@ -164,7 +169,19 @@ impl Layout {
         let wanted = self.lanes_per_rack(stripe);
         self.pod_sites(stripe.pod)
             .filter(|site| self.can_take(site, lane, stripe) && neighbours.admit(site, wanted))
-            .min_by_key(|site| self.rank(site, lane, stripe))
+            .min_by_key(|site| (site.burden(self.kind(lane.place)), self.lot(site, lane)))
+    }
+
+    /// The first of these sites of its pod where `lane` would be well placed.
+    pub(super) fn first_fit<'a>(
+        &self,
+        mut sites: impl Iterator<Item = &'a Site>,
+        lane: LaneId,
+        stripe: &Stripe,
+    ) -> Option<&'a Site> {
+        let (neighbours, wanted) =
+            (self.neighbours(lane, stripe, true), self.lanes_per_rack(stripe));
+        sites.find(|site| neighbours.admit(site, wanted) && self.can_take(site, lane, stripe))
     }
 
     /// Whether `node` is in the stripe's pod, and in a rack that is not crowded.
@@ -208,10 +225,17 @@ impl Layout {
     }
 
     /// Lightest first. Ties fall as if by lot, which spreads a node's stripe-mates over its pod.
+    /// Loads count in whole lanes, or a slot more or less would settle every tie the same way.
     fn rank(&self, site: &Site, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
         let is_guest = site.pod != stripe.pod;
         let load = if is_guest { site.total() } else { site.load(self.kind(lane.place)) };
-        (is_guest, load, site.moves, site.total(), lot((self.seed, lane, site.node)), site.node)
+        let weight = self.weight(lane.stripe);
+        let [load, total] = [load, site.total()].map(|slots| (slots + weight / 2) / weight);
+        (is_guest, load, site.moves, total, self.lot(site, lane))
+    }
+
+    fn lot(&self, site: &Site, lane: LaneId) -> (u64, NodeId) {
+        (lot((self.seed, lane, site.node)), site.node)
     }
 
     fn site_mut(&mut self, node: NodeId) -> &mut Site {

@@ -9,6 +9,8 @@ use crate::{Holder, Incoming, LaneId, NodeId, PodId, Stripe};
 
 /// The most moves that a node takes part in at once. Each costs a copy of a lane.
 const MOVES_PER_NODE: usize = 4;
+/// The most that one change starts, so that planning it holds up no lease.
+const MOVES_PER_CHANGE: usize = 512;
 /// A node this near to its pod's mean is left alone.
 const TOLERANCE: f64 = 0.03;
 
@@ -20,7 +22,7 @@ pub(super) fn is_calm(stripe: &Stripe, outlook: &Outlook) -> bool {
 
 /// Starts as many moves as are called for and allowed.
 pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
-    let mut mover = Mover { layout: Layout::of(&draft.map, outlook), draft };
+    let mut mover = Mover { layout: Layout::of(&draft.map, outlook), draft, started: 0 };
     let mut movable: BTreeMap<NodeId, Vec<LaneId>> = BTreeMap::new();
     let mut troubled = outlook.congested.clone();
     for id in mover.draft.stripe_ids() {
@@ -40,9 +42,14 @@ pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
     // Evenness can wait until a pod has its protection back, and a calm network.
     let pods = mover.layout.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
-        let is_quiet = mover.layout.pod_sites(pod).all(|site| site.moves == 0);
         for kind in [Kind::Data, Kind::Parity] {
-            while mover.even_out(pod, kind, is_quiet, &movable) {}
+            let is_quiet = mover.layout.pod_sites(pod).all(|site| site.moves == 0);
+            let mut untried = mover.lanes_of(pod, kind, &movable);
+            while mover.may_start()
+                && let Some(next) = mover.evening_move(pod, kind, is_quiet, &mut untried)
+            {
+                mover.start(next);
+            }
         }
     }
 }
@@ -65,16 +72,27 @@ pub(crate) fn check_drains(draft: &Draft, outlook: &Outlook) -> Result<(), LaneI
     Ok(())
 }
 
+/// Each node's lanes that have yet to be considered. One that has nowhere to go is not considered
+/// again before the next change, or a wide pod would be searched once for every move.
+type Untried = BTreeMap<NodeId, std::vec::IntoIter<LaneId>>;
+
+struct Move {
+    lane: LaneId,
+    from: NodeId,
+    to: NodeId,
+}
+
 struct Mover<'a> {
     draft: &'a mut Draft,
     layout: Layout,
+    started: usize,
 }
 
 impl Mover<'_> {
     /// Moves a lane that is where it should not be.
     fn correct(&mut self, from: NodeId, lane: LaneId) {
         let (stripe, site) = (self.draft.map.stripe(lane.stripe), self.layout.site(from));
-        if stripe.incoming.is_some() || !is_free(site) {
+        if stripe.incoming.is_some() || !is_free(site) || !self.may_start() {
             return;
         }
         let is_stand_in = stripe.places[usize::from(lane.place)].is_some_and(|it| it.stand_in);
@@ -86,24 +104,33 @@ impl Mover<'_> {
             None
         };
         if let Some(to) = to.filter(|to| is_free(to) && (is_stand_in || !to.draining)) {
-            self.start(lane, from, to.node);
+            self.start(Move { lane, from, to: to.node });
         }
     }
 
-    /// Moves one lane from a heavy node to a light one, and tells whether it found one to move.
+    fn lanes_of(&self, pod: PodId, kind: Kind, movable: &BTreeMap<NodeId, Vec<LaneId>>) -> Untried {
+        let lanes = |site: &Site| {
+            let mut lanes = movable.get(&site.node)?.clone();
+            lanes.retain(|lane| self.layout.kind(lane.place) == kind);
+            Some((site.node, lanes.into_iter()))
+        };
+        self.layout.pod_sites(pod).filter_map(lanes).collect()
+    }
+
+    /// A move from a heavy node to a light one.
     ///
     /// Each such move lowers the sum of the squares of this kind's loads, or keeps that and lowers
     /// the same of the totals, so they come to an end. While others are under way only nodes above
     /// the mean give, or a light node would give in place of a busy one and later have to take.
-    fn even_out(
-        &mut self,
+    fn evening_move(
+        &self,
         pod: PodId,
         kind: Kind,
         is_quiet: bool,
-        movable: &BTreeMap<NodeId, Vec<LaneId>>,
-    ) -> bool {
+        untried: &mut Untried,
+    ) -> Option<Move> {
         let mut sites: Vec<_> = self.layout.pod_sites(pod).collect();
-        sites.sort_by_key(|site| Reverse((site.load(kind), site.total())));
+        sites.sort_by_key(|site| site.burden(kind));
         let load = |site: &Site| f64::from(site.load(kind));
         let mean = sites.iter().map(|site| load(site)).sum::<f64>() / sites.len() as f64;
         let is_worth = |from: &Site, to: &Site, lane: LaneId| {
@@ -111,26 +138,32 @@ impl Mover<'_> {
             (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
                 && (load(from) - mean).max(mean - load(to)) > mean * TOLERANCE
         };
-        let Some(lightest) = sites.iter().rev().find(|site| is_free(site)) else { return false };
+        let may_take = |site: &Site| is_free(site) && (is_quiet || load(site) < mean);
+        let may_give = |site: &&Site| is_free(site) && (is_quiet || load(site) > mean);
+        sites.iter().find(|site| may_take(site))?;
+        let mut givers: Vec<_> = sites.iter().copied().filter(may_give).collect();
+        givers.sort_by_key(|site| Reverse((site.load(kind), site.total())));
 
-        let mut givers = sites.iter().filter(|it| is_free(it) && (is_quiet || load(it) > mean));
-        let found = givers.find_map(|from| {
-            let lanes = movable.get(&from.node)?.iter().copied();
-            let mut lanes = lanes.filter(|lane| self.layout.kind(lane.place) == kind);
-            lanes.find_map(|lane| {
+        givers.into_iter().find_map(|from| {
+            untried.get_mut(&from.node)?.find_map(|lane| {
                 let stripe = self.draft.map.stripe(lane.stripe);
                 let is_open = stripe.incoming.is_none() && stripe.pod == pod;
-                let hopeful = is_open && is_worth(from, lightest, lane);
-                let to = hopeful.then(|| self.layout.destination(lane, stripe))??;
-                let is_due = is_quiet || load(to) < mean;
-                (is_free(to) && is_due && is_worth(from, to, lane))
-                    .then_some((lane, from.node, to.node))
+                let lighter = sites.iter().copied().take_while(|to| load(to) < load(from));
+                // The first that fits is as good as the destination, which is dearer to find.
+                let best = is_open.then(|| self.layout.first_fit(lighter, lane, stripe))??;
+                let is_due = may_take(best) && is_worth(from, best, lane);
+                let to = is_due.then(|| self.layout.destination(lane, stripe))??;
+                Some(Move { lane, from: from.node, to: to.node })
             })
-        });
-        found.map(|(lane, from, to)| self.start(lane, from, to)).is_some()
+        })
     }
 
-    fn start(&mut self, lane: LaneId, from: NodeId, to: NodeId) {
+    fn may_start(&self) -> bool {
+        self.started < MOVES_PER_CHANGE
+    }
+
+    fn start(&mut self, Move { lane, from, to }: Move) {
+        self.started += 1;
         let incoming = Incoming { place: lane.place, holder: self.draft.tenure(to) };
         let stripe = self.draft.alter(lane.stripe);
         stripe.incoming = Some(incoming);

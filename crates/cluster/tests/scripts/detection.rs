@@ -17,6 +17,16 @@ fn two_crashes_are_evicted_at_once() {
 }
 
 #[test]
+fn any_two_crashes_leave_the_rest_even_though_no_lane_can_then_move() {
+    for (a, b) in (0..8).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        let mut rig = Rig::of(8);
+        rig.set([a, b], Killed);
+        rig.settle();
+        assert_within_a_tenth(&rig.map());
+    }
+}
+
+#[test]
 fn a_new_process_at_an_address_proves_the_old_one_dead_and_takes_its_lanes() {
     let mut rig = Rig::of(6);
     rig.set([0], Paused);

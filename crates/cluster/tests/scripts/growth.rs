@@ -46,6 +46,7 @@ fn a_cluster_grows_eightfold_a_node_at_a_time() {
         rig.join();
         rig.settle();
         assert_even(&rig.map());
+        assert_within_a_tenth(&rig.map());
         assert_spread(&rig.map(), 1);
     }
     println!("{} moves for {} lanes", moves(&rig), holders_where(&rig.map(), |_| true));

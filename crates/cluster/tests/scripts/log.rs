@@ -62,7 +62,7 @@ fn one_who_is_far_behind_gets_the_whole_map() {
     for _ in 0..200 {
         let map = log.map().unwrap();
         let change = Change { to: Version(map.version().0 + 1), ..Change::leading(map, map) };
-        assert_eq!(log.apply(Update::Changes(vec![change])), Ok(true));
+        assert_eq!(log.apply(Update::Changes(vec![change.into()])), Ok(true));
     }
     assert!(matches!(log.update_from(Some(maps[0].version())), Some(Update::Whole(_))));
 }
@@ -74,7 +74,7 @@ fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
     let config = ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(20_000) };
     proptest!(config, |(step in 1..maps.len(), whole: bool, damage in damage)| {
         let change = Change::leading(&maps[step - 1], &maps[step]);
-        let update = if whole { Update::Whole(maps[step].clone()) } else { Update::Changes(vec![change]) };
+        let update = if whole { Update::Whole(maps[step].clone()) } else { Update::Changes(vec![change.into()]) };
         let mut bytes = Vec::new();
         wire::encode(&update, &mut bytes);
         damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes[4..]) = byte);

@@ -2,6 +2,7 @@
 
 mod congestion;
 mod detection;
+mod figures;
 mod growth;
 mod leases;
 mod log;

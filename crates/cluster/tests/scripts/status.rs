@@ -8,6 +8,7 @@ use crate::rig::*;
 #[test]
 fn a_crash_is_never_called_protected_before_it_is_repaired() {
     let mut rig = Rig::of(8);
+    let (lost, stripes) = (rig.lanes(0), rig.map().stripes.len());
     rig.hold_rebuilds(true);
     rig.set([0], Killed);
     rig.run(ms(5));
@@ -15,8 +16,8 @@ fn a_crash_is_never_called_protected_before_it_is_repaired() {
 
     rig.run(ms(100));
     let status = rig.status();
-    assert_eq!((status.health, status.slack, status.repair.lanes), (Health::Repairing, 1, 96));
-    assert_eq!(status.stripe_counts.by_slack, [0, 96, 32]);
+    assert_eq!((status.health, status.slack, status.repair.lanes), (Health::Repairing, 1, lost));
+    assert_eq!(status.stripe_counts.by_slack, [0, lost, stripes - lost]);
 }
 
 #[test]

@@ -155,7 +155,7 @@ fn the_store_stays_with_the_larger_of_two_majorities() {
     let to = Version(lost.version().0 + 1);
     let burial = Change { to, members, ..Change::leading(&lost, &lost) };
     for node in &mut rig.nodes[..3] {
-        node.hear(ToNode::Update(Update::Changes(vec![burial.clone()])), rig.now.instant);
+        node.hear(ToNode::Update(Update::Changes(vec![burial.clone().into()])), rig.now.instant);
         assert_eq!(node.version(), Some(to));
     }
     rig.run(ms(5000));

@@ -142,6 +142,9 @@ fn is_same(one: &ToNode, other: &ToNode) -> bool {
         (ToNode::Update(Update::Whole(one)), ToNode::Update(Update::Whole(other))) => {
             Arc::ptr_eq(one, other)
         }
-        _ => one == other,
+        (ToNode::Update(Update::Changes(one)), ToNode::Update(Update::Changes(other))) => {
+            one.iter().map(Arc::as_ptr).eq(other.iter().map(Arc::as_ptr))
+        }
+        _ => false,
     }
 }

@@ -51,7 +51,7 @@ struct FoundingArgs {
     /// How many nodes to wait for [default: K+M]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
-    /// How many stripes to make, which bounds growth [default: about 64 data lanes a node]
+    /// How many stripes to make, which bounds growth [default: about 80 data lanes a node]
     #[arg(long, value_name = "N")]
     stripes: Option<u16>,
     /// About how many hosts share stripes, and so share a rebuild

@@ -45,6 +45,37 @@ pub fn assert_spread(map: &Map, per_rack: usize) {
     }
 }
 
+/// How far the worst node is from the mean, as a share of it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Unevenness {
+    pub slots: f64,
+    /// With every slot as full as any other, and a parity as long as its longest data lane.
+    pub memory: f64,
+}
+
+impl Unevenness {
+    pub fn of(map: &Map) -> Self {
+        let willing = map.members.iter().filter(|(_, member)| member.is_willing());
+        let mut loads: BTreeMap<_, _> = willing.map(|(&node, _)| (node, [0, 0])).collect();
+        let mut longest = vec![0; map.stripes.len()];
+        for range in &map.slots {
+            let longest = &mut longest[usize::from(range.lane.stripe.0)];
+            *longest = range.count().max(*longest);
+            loads.entry(map.owner(range.lane).node).and_modify(|load| load[0] += range.count());
+        }
+        for (stripe, longest) in map.stripes.iter().zip(longest) {
+            for (_, parity) in stripe.placed().skip(usize::from(map.code.k)) {
+                loads.entry(parity.node).and_modify(|load| load[1] += longest);
+            }
+        }
+        let worst = |measure: fn(&[usize; 2]) -> usize| {
+            let mean = loads.values().map(measure).sum::<usize>() as f64 / loads.len() as f64;
+            loads.values().map(|it| (measure(it) as f64 / mean - 1.0).abs()).fold(0.0, f64::max)
+        };
+        Self { slots: worst(|load| load[0]), memory: worst(|load| load[0] + load[1]) }
+    }
+}
+
 /// Checks that each node is within 10% of even, or within one lane where that is more.
 #[track_caller]
 pub fn assert_even(map: &Map) {
@@ -65,4 +96,12 @@ pub fn assert_even(map: &Map) {
     check("data lanes", 1, |node| node.data_lanes);
     check("parity lanes", 1, |node| node.parity_lanes);
     check("slots", slots_per_lane, |node| node.slots);
+}
+
+/// Checks that each node's slots and memory are within 10% of even, however few its lanes.
+#[track_caller]
+pub fn assert_within_a_tenth(map: &Map) {
+    let unevenness = Unevenness::of(map);
+    let nodes = map.members.len();
+    assert!(unevenness.slots.max(unevenness.memory) <= 0.1, "{unevenness:?} at {nodes} nodes");
 }

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use measures::{assert_even, assert_spread, check_step, holders_where};
+pub use measures::{
+    Unevenness, assert_even, assert_spread, assert_within_a_tenth, check_step, holders_where,
+};
 use node::Echo;
 pub use node::{Node, State};
 use stripewell_cluster::*;
@@ -54,6 +56,8 @@ pub struct Rig {
     /// Every version that was stored, and when.
     pub stored: Vec<(Instant, Arc<Map>)>,
     pub conflicts: usize,
+    /// The most real time that a controller has taken over one step.
+    pub longest_turn: Duration,
     founding: Founding,
     cuts: BTreeSet<(usize, usize)>,
     replies: Vec<Reply>,
@@ -83,6 +87,7 @@ impl Rig {
             store_is_slow: false,
             stored: Vec::new(),
             conflicts: 0,
+            longest_turn: Duration::ZERO,
             founding,
             cuts: BTreeSet::new(),
             replies: Vec::new(),
@@ -203,9 +208,15 @@ impl Rig {
         self.now.unix_us += STEP.as_micros() as u64;
         let beats = self.beats();
         for seat in (0..self.seats.len()).filter(|&it| !self.seats[it].paused).collect::<Vec<_>>() {
-            self.serve_store(seat);
+            let reply = self.serve_store(seat);
+            #[allow(clippy::disallowed_methods, reason = "only figures are made of it")]
+            let began = std::time::Instant::now();
+            if let Some(reply) = reply {
+                self.seats[seat].controller.handle_store(reply, self.now);
+            }
             self.deliver(seat, &beats);
             self.seats[seat].controller.handle_turn(self.now);
+            self.longest_turn = self.longest_turn.max(began.elapsed());
             while let Some(output) = self.seats[seat].controller.poll_output() {
                 self.carry_out(seat, output);
             }
@@ -253,10 +264,10 @@ impl Rig {
         }
     }
 
-    fn serve_store(&mut self, seat: usize) {
-        let Some(request) = self.seats[seat].request.take() else { return };
+    fn serve_store(&mut self, seat: usize) -> Option<StoreReply> {
+        let request = self.seats[seat].request.take()?;
         let held = self.store.as_ref().map(|map| map.version());
-        let reply = match request {
+        Some(match request {
             _ if self.store_is_down => StoreReply::Failed,
             StoreRequest::Read { known } => match &self.store {
                 None => StoreReply::Empty,
@@ -275,8 +286,7 @@ impl Rig {
                 self.store = Some(map);
                 if self.store_is_slow { StoreReply::Failed } else { StoreReply::Swapped }
             }
-        };
-        self.seats[seat].controller.handle_store(reply, self.now);
+        })
     }
 
     fn carry_out(&mut self, seat: usize, output: Output) {
