@@ -42,14 +42,9 @@ pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
     // Evenness can wait until a pod has its protection back, and a calm network.
     let pods = mover.layout.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
-        for kind in [Kind::Data, Kind::Parity] {
-            let is_quiet = mover.layout.pod_sites(pod).all(|site| site.moves == 0);
-            let mut untried = mover.lanes_of(pod, kind, &movable);
-            while mover.may_start()
-                && let Some(next) = mover.evening_move(pod, kind, is_quiet, &mut untried)
-            {
-                mover.start(next);
-            }
+        mover.even_out(pod, Reach::AcrossMean, &movable);
+        if mover.layout.pod_sites(pod).all(|site| site.moves == 0) {
+            mover.even_out(pod, Reach::Anywhere, &movable);
         }
     }
 }
@@ -75,6 +70,16 @@ pub(crate) fn check_drains(draft: &Draft, outlook: &Outlook) -> Result<(), LaneI
 /// Each node's lanes that have yet to be considered. One that has nowhere to go is not considered
 /// again before the next change, or a wide pod would be searched once for every move.
 type Untried = BTreeMap<NodeId, std::vec::IntoIter<LaneId>>;
+
+/// Between which nodes lanes are moved for evenness.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    /// From above their pod's mean to below it.
+    AcrossMean,
+    /// From any to a lighter one. This is for when no other move is left, or a light node would
+    /// give in place of a busy one and later have to take.
+    Anywhere,
+}
 
 struct Move {
     lane: LaneId,
@@ -108,6 +113,17 @@ impl Mover<'_> {
         }
     }
 
+    fn even_out(&mut self, pod: PodId, reach: Reach, movable: &BTreeMap<NodeId, Vec<LaneId>>) {
+        for kind in [Kind::Data, Kind::Parity] {
+            let mut untried = self.lanes_of(pod, kind, movable);
+            while self.may_start()
+                && let Some(next) = self.evening_move(pod, kind, reach, &mut untried)
+            {
+                self.start(next);
+            }
+        }
+    }
+
     fn lanes_of(&self, pod: PodId, kind: Kind, movable: &BTreeMap<NodeId, Vec<LaneId>>) -> Untried {
         let lanes = |site: &Site| {
             let mut lanes = movable.get(&site.node)?.clone();
@@ -120,13 +136,12 @@ impl Mover<'_> {
     /// A move from a heavy node to a light one.
     ///
     /// Each such move lowers the sum of the squares of this kind's loads, or keeps that and lowers
-    /// the same of the totals, so they come to an end. While others are under way only nodes above
-    /// the mean give, or a light node would give in place of a busy one and later have to take.
+    /// the same of the totals, so they come to an end.
     fn evening_move(
         &self,
         pod: PodId,
         kind: Kind,
-        is_quiet: bool,
+        reach: Reach,
         untried: &mut Untried,
     ) -> Option<Move> {
         let mut sites: Vec<_> = self.layout.pod_sites(pod).collect();
@@ -138,8 +153,9 @@ impl Mover<'_> {
             (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
                 && (load(from) - mean).max(mean - load(to)) > mean * TOLERANCE
         };
-        let may_take = |site: &Site| is_free(site) && (is_quiet || load(site) < mean);
-        let may_give = |site: &&Site| is_free(site) && (is_quiet || load(site) > mean);
+        let is_anywhere = reach == Reach::Anywhere;
+        let may_take = |site: &Site| is_free(site) && (is_anywhere || load(site) < mean);
+        let may_give = |site: &&Site| is_free(site) && (is_anywhere || load(site) > mean);
         sites.iter().find(|site| may_take(site))?;
         let mut givers: Vec<_> = sites.iter().copied().filter(may_give).collect();
         givers.sort_by_key(|site| Reverse((site.load(kind), site.total())));
