@@ -30,11 +30,26 @@ const DENIED: u8 = 0;
 /// that changes any of them raises `newest` and keeps the version before, so that it can be rolled out.
 const SPOKEN: Versions = Versions { oldest: 2, newest: 2 };
 
+/// In builds with debug assertions, this environment variable has a process announce other
+/// versions, such as `1-2`, and so stand for another release.
+const PRETENCE: &str = "STRIPEWELL_PRETEND_VERSIONS";
+
 /// A range of protocol versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
     oldest: u16,
     newest: u16,
+}
+
+impl Versions {
+    fn announced() -> Self {
+        let pretended = || {
+            let range = std::env::var(PRETENCE).ok()?;
+            let (oldest, newest) = range.split_once('-')?;
+            Some(Self { oldest: oldest.parse().ok()?, newest: newest.parse().ok()? })
+        };
+        probes::ENABLED.then(pretended).flatten().unwrap_or(SPOKEN)
+    }
 }
 
 impl fmt::Display for Versions {
@@ -147,7 +162,7 @@ impl Handshake {
         tls: &[u8],
     ) -> Self {
         let (transcript, partial) = (tls.to_vec(), Vec::new());
-        let (versions, awaiting) = (SPOKEN, Awaiting::Hello);
+        let (versions, awaiting) = (Versions::announced(), Awaiting::Hello);
         Self { side, role, welcome, versions, secret, transcript, awaiting, partial }
     }
 

@@ -19,3 +19,4 @@ mod stock_tools;
 mod tls;
 mod torture_runs;
 mod up;
+mod upgrade;

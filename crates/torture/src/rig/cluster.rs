@@ -59,6 +59,12 @@ impl Cluster {
         &self.plan
     }
 
+    /// Sets an environment variable for the processes and commands that start from now on.
+    pub fn set_env(&mut self, name: &str, value: &str) {
+        self.plan.env.retain(|(known, _)| known != name);
+        self.plan.env.push((name.to_owned(), value.to_owned()));
+    }
+
     /// Where the logs are, with the file store in `map` and etcd's data in `etcd0` and so on.
     pub fn dir(&self) -> &Path {
         self.dir.path()

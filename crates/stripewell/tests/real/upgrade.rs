@@ -1,0 +1,56 @@
+//! Rolling upgrades, as docs/operations.md tells them. There is one release, which stands for
+//! others by announcing their protocol versions.
+
+use anyhow::{Result, ensure};
+use cluster::{Health, NodeStatus, Status};
+use torture::Load;
+use torture::rig::{Cluster, Part, Plan, Store};
+
+use crate::loaded::{await_writes, under_load};
+use crate::program::{BINARY, expect_failure, wait_to_print};
+use crate::scene::{await_status, member};
+
+const VERSIONS: &str = "STRIPEWELL_PRETEND_VERSIONS";
+
+#[test]
+fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away() {
+    let env = vec![(VERSIONS.to_owned(), "1-1".to_owned())];
+    let plan = Plan { nodes: 7, store: Store::Etcd { controllers: 2 }, env, ..Plan::new(BINARY) };
+    under_load(plan, |cluster, load| {
+        roll_out("1-2", cluster, load)?;
+        roll_out("2-3", cluster, load)?;
+        for controller in [0, 1].map(Part::Controller) {
+            let log = cluster.seat(controller).process().log();
+            ensure!(!log.contains("rebuilding"), "protection dropped:\n{log}");
+        }
+
+        let controller = cluster.seat(Part::Controller(0));
+        let mut old = cluster.operator().command(&["node", "--listen", "0", "--controller"]);
+        old.arg(controller.advertised().to_string()).env(VERSIONS, "1-1");
+        expect_failure(old, "protocol versions 2 to 3 and this end 1 to 1: upgrade the older")?;
+        wait_to_print(controller.process(), "protocol versions 1 to 1").map(drop)
+    });
+}
+
+fn roll_out(versions: &str, cluster: &mut Cluster, load: &Load) -> Result<()> {
+    cluster.set_env(VERSIONS, versions);
+    for controller in 0..cluster.plan().controllers() {
+        cluster.restart(Part::Controller(controller))?;
+        wait_to_print(cluster.seat(Part::Controller(controller)).process(), "loaded the map")?;
+        await_writes(load)?;
+    }
+    for node in cluster.nodes() {
+        let address = cluster.address(node);
+        cluster.run(&["drain", &address])?;
+        cluster.restart(Part::Node(node))?;
+        await_status(cluster, &format!("node{node} to have its share"), |status| {
+            member(status, &address).map_or(0, NodeStatus::lanes) > 0 && is_at_rest(status)
+        })?;
+        await_writes(load)?;
+    }
+    Ok(())
+}
+
+fn is_at_rest(status: &Status) -> bool {
+    status.health == Health::Protected && status.stripes.iter().all(|stripe| !stripe.moving)
+}
