@@ -24,7 +24,7 @@ mod vitals;
 
 use std::time::Duration;
 
-use cluster::{BEAT, Instant, LEASE, Map, NodeId, Now, Vitals};
+use cluster::{BEAT, Instant, Map, NodeId, Now, Vitals};
 use probes::{Rare, reach};
 use stripe::Care;
 
@@ -39,6 +39,8 @@ use self::membership::Membership;
 use self::peers::Peers;
 pub use self::settings::{Scale, Settings};
 
+/// A node that has not run for this long may have been given up.
+const STALL: Duration = Duration::from_millis(300);
 /// Figures are sent, and buffers tidied, once in this many ticks.
 const TICKS_A_REPORT: u64 = 10;
 
@@ -217,10 +219,10 @@ impl Node {
         self.lanes.flip_bit(bit, |held| held == lane);
     }
 
-    /// Notices if the node has been stalled: it ticks far more often than a lease lasts.
+    /// Notices if the node has been stalled: it ticks far more often than that.
     #[inline]
     fn set_time(&mut self, now: Now) {
-        let stalled = now.instant - self.now.instant > LEASE;
+        let stalled = now.instant - self.now.instant > STALL;
         self.now = now;
         self.turn_began.get_or_insert(now.instant);
         self.peers.set_time(now.instant);

@@ -81,7 +81,7 @@ fn no_owner_changes_until_the_leases_of_a_halt_have_run_out() {
     };
     let before = owned(&rig);
     let waited = rig.until("the dead owner is replaced", |rig| owned(rig) < before);
-    assert!((LEASE + LEASE_MARGIN..ms(400)).contains(&waited), "{waited:?}");
+    assert!((LEASE + LEASE_MARGIN..LEASE + LEASE_MARGIN + ms(50)).contains(&waited), "{waited:?}");
 }
 
 #[test]
