@@ -229,7 +229,6 @@ impl DataLane {
         terms.may_look_back
             && terms.leased
             && only_reads(&desk.touches)
-            && self.owner.is_whole()
             && self.owner.unsaved_bytes() <= LOOK_BACK_BYTES
             && self.unsaved.unsaved_since(self.owner.stable()).is_some_and(is_fresh)
     }

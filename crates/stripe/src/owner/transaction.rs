@@ -119,11 +119,12 @@ impl Owner {
 }
 
 impl Transaction<'_> {
-    /// Shows the lane as it was at the stable mark. Such a transaction cannot commit, and the lane
-    /// must be whole. The unsaved deltas are undone as if by its own changes, so they come back
-    /// when it is rolled back.
+    /// Shows the lane as it was at the stable mark. Such a transaction cannot commit. The unsaved
+    /// deltas are undone as if by its own changes, so they come back
+    /// when it is rolled back. That holds
+    /// even for a page that has since been given up, which it can no more read than any other can.
     pub fn look_back(&mut self) {
-        assert!(self.owner.absent.is_empty() && self.draft.delta.bytes.is_empty());
+        assert!(self.draft.delta.bytes.is_empty());
         let (tail, stable) = (&self.owner.tail, self.owner.stable());
         self.length = tail.length_at(stable).unwrap_or(self.length);
         tail.above(stable).for_each(|delta| self.draft.delta.bytes.extend_from_slice(delta));
