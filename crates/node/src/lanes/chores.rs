@@ -23,7 +23,7 @@ const SLICE_A_STEP: Duration = Duration::from_micros(25);
 pub struct ChoreQueue {
     due: VecDeque<LaneId>,
     unsaved: Vec<Condition>,
-    pace: Pace,
+    pub pace: Pace,
     stopwatch_us: fn() -> u64,
 }
 

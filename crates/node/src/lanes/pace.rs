@@ -65,6 +65,10 @@ impl Pace {
         self.rested_at = since + took.min(LONGEST_SLICE) * gait.share;
     }
 
+    pub fn is_attended(&self, now: Instant) -> bool {
+        now < self.attended_until
+    }
+
     /// When chores may next run.
     pub fn deadline(&self, now: Instant) -> Instant {
         self.gait(now).map_or(now, |_| self.rested_at)
@@ -74,7 +78,7 @@ impl Pace {
     #[inline]
     fn gait(&self, now: Instant) -> Option<Gait> {
         let hurries = self.is_behind || self.steadily_busy >= FLAT_OUT;
-        (now < self.attended_until).then_some(if hurries { HURRY } else { STROLL })
+        self.is_attended(now).then_some(if hurries { HURRY } else { STROLL })
     }
 }
 

@@ -19,7 +19,9 @@ pub struct Budget {
     pub reserved_bytes: u64,
     /// The parity lanes' part of that.
     pub reserved_parity_bytes: u64,
-    pub bytes_per_s: u64,
+    pub limit_bytes_per_s: u64,
+    /// The share of that which is used at present.
+    bytes_per_s: u64,
     /// What may be sent in the background. It goes below zero by the last message.
     allowance_bytes: i64,
     refilled: Instant,
@@ -34,6 +36,7 @@ impl Budget {
             supplies: Supplies::default(),
             reserved_bytes: 0,
             reserved_parity_bytes: 0,
+            limit_bytes_per_s: 1,
             bytes_per_s: 1,
             allowance_bytes: 0,
             refilled: now,
@@ -52,13 +55,14 @@ impl Budget {
         }
     }
 
-    pub fn begin_turn(&mut self, turn_bytes: usize, now: Instant) {
+    pub fn begin_turn(&mut self, effort: f32, turn_bytes: usize, now: Instant) {
+        self.bytes_per_s = (self.limit_bytes_per_s as f64 * f64::from(effort)).ceil() as u64;
         let earned = |span: Duration| (span.as_secs_f64() * self.bytes_per_s as f64) as i64;
         if earned(now - self.refilled) > 0 {
             let allowance = self.allowance_bytes.saturating_add(earned(now - self.refilled));
             (self.allowance_bytes, self.refilled) = (allowance.min(earned(BURST).max(1)), now);
         }
-        self.turn_bytes = turn_bytes as i64;
+        self.turn_bytes = (turn_bytes as f32 * effort) as i64;
     }
 
     /// When there will be bandwidth again, if there is none now.

@@ -18,7 +18,7 @@ impl Lanes {
         peers: &mut Peers,
     ) {
         self.budget.growth = self.limits.growth(map, peers.id());
-        self.budget.bytes_per_s = map.settings.repair_bytes_per_s;
+        self.budget.limit_bytes_per_s = map.settings.repair_bytes_per_s;
         for (id, stripe) in map.each_stripe().filter(|(_, stripe)| Some(stripe.epoch) > known) {
             let view =
                 View { id, stripe, k: map.code.k, founded: map.history.first(), me: peers.id() };

@@ -23,6 +23,11 @@ const MOST_DECODES: usize = 128;
 /// Other repairs wait this long after the last pages for a stripe with no slack. So one that is
 /// stuck holds up nothing.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(20);
+/// Between these shares of a node's time at work, its clients' requests begin to queue. So repairs
+/// ease off, unless a stripe has no slack; but however busy it is, they go on.
+const AT_EASE: f32 = 0.4;
+const STRAINED: f32 = 0.7;
+const LEAST_EFFORT: f32 = 0.5;
 /// The least time over which the pace of the sweeps is taken.
 const PERIOD: Duration = Duration::from_millis(5);
 
@@ -55,14 +60,21 @@ impl Repairs {
     }
 
     /// How many decodes may be under way. Each takes two round trips.
-    fn window(&mut self, peers: &Peers, now: Instant) -> usize {
+    fn window(&mut self, effort: f32, peers: &Peers, now: Instant) -> usize {
         let ((since, started), decode) = (self.period, 2 * peers.round_trip());
         if now - since >= decode.max(PERIOD) {
             self.decodes.note(started, now - since, decode);
             self.period = (now, 0);
         }
-        MOST_DECODES.min(QUEUED_DECODES + self.decodes.in_transit())
+        MOST_DECODES
+            .min((QUEUED_DECODES as f32 * effort).ceil() as usize + self.decodes.in_transit())
     }
+}
+
+/// The share of its limits that a repair uses, on a node with clients that is this busy.
+fn effort_at(busy_share: f32) -> f32 {
+    let strain = (busy_share - AT_EASE) / (STRAINED - AT_EASE);
+    1.0 - (1.0 - LEAST_EFFORT) * strain.clamp(0.0, 1.0)
 }
 
 impl Lanes {
@@ -70,8 +82,10 @@ impl Lanes {
         if self.repairs.lanes.is_empty() {
             return;
         }
-        self.budget.begin_turn(self.limits.window_bytes, now);
-        let window = self.repairs.window(peers, now);
+        let defers = self.chores.pace.is_attended(now) && self.repairs.yields_until <= now;
+        let effort = if defers { effort_at(peers.busy_share()) } else { 1.0 };
+        self.budget.begin_turn(effort, self.limits.window_bytes, now);
+        let window = self.repairs.window(effort, peers, now);
         let (mut under_way, mut started, mut is_pressed) = (0, 0, false);
         self.each_repair(peers, |owner, slack, port| {
             is_pressed |= owner.answer_sweeps(port) && slack == 0;

@@ -35,6 +35,10 @@ impl Cadence {
         self.busy_share = self.busy_share * kept + counted.div_duration_f32(MEMORY);
     }
 
+    pub fn busy_share(&self) -> f32 {
+        self.busy_share
+    }
+
     /// When routine letters may next be sent.
     pub fn due(&self) -> Instant {
         self.due

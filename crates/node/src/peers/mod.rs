@@ -193,6 +193,11 @@ impl Peers {
         stream.unacknowledged_bytes() < self.limits.window_bytes + in_transit
     }
 
+    /// The share of its time that this node has lately been at work.
+    pub fn busy_share(&self) -> f32 {
+        self.cadence.busy_share()
+    }
+
     /// To the median peer, when nothing is queued.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
