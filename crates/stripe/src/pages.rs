@@ -76,6 +76,11 @@ impl Pages {
         }
     }
 
+    /// Says that every page has been written. See [`Region::consolidate`].
+    pub fn consolidate(&mut self) {
+        self.bytes.consolidate();
+    }
+
     /// Holds at least the pages of a lane of `length` bytes.
     #[inline]
     pub fn cover(&mut self, length: u32) {

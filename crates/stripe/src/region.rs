@@ -13,6 +13,9 @@ const POPULATE_BYTES: usize = 16 << 10;
 /// Mappings of a round size would put every lane's hot first page in the same few sets of the TLB.
 const STAGGER_BYTES: usize = 17 << 12;
 
+/// The size of the system's huge pages, on most machines.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
 /// A range of bytes with a fixed capacity.
 pub enum Region {
     /// Address space for the whole capacity. Only what has been written is resident, and all
@@ -20,6 +23,8 @@ pub enum Region {
     Mapped {
         map: MmapMut,
         length: usize,
+        /// The system may gather this much of it into huge pages.
+        huge_bytes: usize,
     },
     Heap(Vec<u8>),
 }
@@ -32,15 +37,14 @@ impl Region {
         let map = MmapOptions::new().len(bytes + STAGGER_BYTES).no_reserve_swap().map_anon();
         let map = map.expect("address space for a lane: lift `ulimit -v` and strict overcommit");
         // A huge page at the end of each of many small lanes would outweigh the lanes.
-        #[cfg(target_os = "linux")]
-        let _ = map.advise(memmap2::Advice::NoHugePage);
-        Self::Mapped { map, length: 0 }
+        allow_huge_pages(&map, 0..map.len(), false);
+        Self::Mapped { map, length: 0, huge_bytes: 0 }
     }
 
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         match self {
-            Self::Mapped { map, length } => &map[..*length],
+            Self::Mapped { map, length, .. } => &map[..*length],
             Self::Heap(bytes) => bytes,
         }
     }
@@ -48,7 +52,7 @@ impl Region {
     #[inline]
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         match self {
-            Self::Mapped { map, length } => &mut map[..*length],
+            Self::Mapped { map, length, .. } => &mut map[..*length],
             Self::Heap(bytes) => bytes,
         }
     }
@@ -57,7 +61,7 @@ impl Region {
     /// another if it is read before it is written.
     pub fn populate(&self, range: Range<usize>) {
         #[cfg(target_os = "linux")]
-        if let Self::Mapped { map, length } = self {
+        if let Self::Mapped { map, length, .. } = self {
             let bytes = range.end.min(*length).saturating_sub(range.start);
             if bytes >= POPULATE_BYTES {
                 let _ = map.advise_range(memmap2::Advice::PopulateWrite, range.start, bytes);
@@ -65,18 +69,49 @@ impl Region {
         }
     }
 
+    /// Says that all of it has been written. The system then gathers it into huge pages in the
+    /// background, which costs no memory and no pause, and makes a cache miss far shorter.
+    pub fn consolidate(&mut self) {
+        if let Self::Mapped { map, length, huge_bytes } = self
+            && *huge_bytes < settled_bytes(*length)
+        {
+            *huge_bytes = settled_bytes(*length);
+            allow_huge_pages(map, 0..*huge_bytes, true);
+        }
+    }
+
     /// Grows by zeros, or drops the end.
     pub fn resize(&mut self, to: usize) {
         match self {
             Self::Heap(bytes) => bytes.resize(to, 0),
-            Self::Mapped { map, length } => {
+            Self::Mapped { map, length, huge_bytes } => {
                 assert!(to <= map.len(), "a region never outgrows its capacity");
+                if to < *huge_bytes {
+                    let settled = settled_bytes(to);
+                    allow_huge_pages(map, settled..std::mem::replace(huge_bytes, settled), false);
+                }
                 if to < *length {
                     release(map, to, *length);
                 }
                 *length = to;
             }
         }
+    }
+}
+
+/// How much of a region of `length` its end is unlikely to wander into.
+fn settled_bytes(length: usize) -> usize {
+    (length - length / 16) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
+}
+
+/// It is only advice, and other systems take none.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn allow_huge_pages(map: &MmapMut, range: Range<usize>, allowed: bool) {
+    #[cfg(target_os = "linux")]
+    {
+        use memmap2::Advice::{HugePage, NoHugePage};
+        let _ =
+            map.advise_range(if allowed { HugePage } else { NoHugePage }, range.start, range.len());
     }
 }
 
@@ -96,6 +131,17 @@ fn release(map: &mut MmapMut, from: usize, to: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn huge_pages_never_reach_beyond_the_length() {
+        let mut region = Region::with_capacity(64 * HUGE_PAGE_BYTES);
+        for to in [40, 39, 12, 13, 1, 30, 0].map(|pages| pages * HUGE_PAGE_BYTES + 5_000) {
+            region.resize(to);
+            region.consolidate();
+            let Region::Mapped { huge_bytes, .. } = region else { panic!("it is large") };
+            assert!((settled_bytes(to)..=to).contains(&huge_bytes), "{huge_bytes} of {to}");
+        }
+    }
 
     #[test]
     fn what_was_dropped_comes_back_as_zeros() {

@@ -202,6 +202,9 @@ impl Owner {
             self.pages.fit(self.length);
             self.tail.tidy();
         }
+        if self.is_whole() {
+            self.pages.consolidate();
+        }
     }
 
     /// Shows pages for other lanes' sweeps, for as long as the port has bandwidth. Tells whether it

@@ -154,6 +154,7 @@ impl Parity {
         // Until it is whole, though, a lane's folds may have come ahead of its length.
         if self.is_whole() {
             self.pages.fit(self.length());
+            self.pages.consolidate();
         }
         self.streams.iter_mut().for_each(|stream| stream.tail.tidy());
         self.scrub.wake();
