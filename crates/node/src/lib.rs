@@ -131,9 +131,6 @@ impl Node {
 
     /// Ends a turn of the loop: runs timers and background work, and gathers the output.
     pub fn handle_turn(&mut self, now: Now) {
-        if self.turn_began.is_none() {
-            self.peers.handle_empty_turn();
-        }
         self.set_time(now);
         let busy = now.instant - self.turn_began.take().unwrap_or(now.instant);
         let is_tick = self.next_tick <= now.instant;

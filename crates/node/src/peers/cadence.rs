@@ -15,28 +15,6 @@ const LONGEST_GAP: Duration = Duration::from_millis(1);
 /// How far back the share looks.
 const MEMORY: Duration = Duration::from_millis(20);
 
-/// The ways of gathering that are being compared, chosen by `STRIPEWELL_CADENCE`.
-#[derive(Clone, Copy, PartialEq)]
-enum Way {
-    /// Every turn sends.
-    Never,
-    /// Always the longest gap.
-    Always,
-    /// The longest gap, but a turn in which nothing arrived sends at once.
-    UntilIdle,
-    /// A gap that grows with the share of time that is busy.
-    WhenBusy,
-}
-
-#[allow(clippy::disallowed_methods, reason = "an experiment")]
-static WAY: std::sync::LazyLock<Way> =
-    std::sync::LazyLock::new(|| match std::env::var("STRIPEWELL_CADENCE").as_deref() {
-        Ok("never") => Way::Never,
-        Ok("always") => Way::Always,
-        Ok("idle") => Way::UntilIdle,
-        _ => Way::WhenBusy,
-    });
-
 pub struct Cadence {
     busy_share: f32,
     measured: Instant,
@@ -66,23 +44,8 @@ impl Cadence {
         self.due
     }
 
-    /// When the loop must next turn for their sake.
-    pub fn deadline(&self, now: Instant) -> Instant {
-        if *WAY == Way::UntilIdle { now } else { self.due }
-    }
-
-    pub fn handle_empty_turn(&mut self, now: Instant) {
-        if *WAY == Way::UntilIdle {
-            self.due = now;
-        }
-    }
-
     pub fn handle_sent(&mut self, now: Instant) {
-        let strain = match *WAY {
-            Way::Never => 0.0,
-            Way::Always | Way::UntilIdle => 1.0,
-            Way::WhenBusy => (self.busy_share - BUSY) / (SATURATED - BUSY),
-        };
+        let strain = (self.busy_share - BUSY) / (SATURATED - BUSY);
         self.due = now + LONGEST_GAP.mul_f32(strain.clamp(0.0, 1.0));
     }
 }

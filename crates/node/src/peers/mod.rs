@@ -252,10 +252,6 @@ impl Peers {
         self.cadence.handle_busy(busy, now);
     }
 
-    pub fn handle_empty_turn(&mut self) {
-        self.cadence.handle_empty_turn(self.now);
-    }
-
     /// Closes frames and dials, where that is due.
     pub fn flush(&mut self, map: &Map, actions: &mut Actions) {
         self.ask_for_map(map.version());
@@ -289,7 +285,7 @@ impl Peers {
         } else if self.unflushed.is_empty() {
             self.review_at
         } else {
-            self.review_at.min(self.cadence.deadline(self.now))
+            self.review_at.min(self.cadence.due())
         }
     }
 
