@@ -104,15 +104,15 @@ impl Limits {
         sizes.sort_unstable();
         let survivors = &sizes[..sizes.len().saturating_sub(SPARE_HOSTS)];
         let surviving: u64 = survivors.iter().sum();
-        let total_bytes =
-            lane_bytes / 20 * 19 * surviving.max(1) / sizes.iter().sum::<u64>().max(1);
+        let usable_bytes = lane_bytes / 20 * 19;
+        let total_bytes = usable_bytes * surviving.max(1) / sizes.iter().sum::<u64>().max(1);
         let spare_bytes = lane_bytes - total_bytes;
         let held = map.stripes.iter().flat_map(Stripe::holders).filter(|(_, it)| it.node == node);
         let ample_bytes = total_bytes / 4 * 5 / held.count().max(1) as u64;
         Growth {
             total_bytes,
             lane_bytes: ample_bytes.clamp(spare_bytes / 4, spare_bytes),
-            parity_bytes: (lane_bytes as f64 * parity_share(map, node, survivors)) as u64,
+            parity_bytes: (usable_bytes as f64 * parity_share(map, node, survivors)) as u64,
             first_parity: map.code.k,
         }
     }

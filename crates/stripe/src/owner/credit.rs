@@ -63,13 +63,15 @@ impl Owner {
         self.room_refused |= bytes < claimed;
     }
 
-    /// Gives up the room that a lane which has shrunk no longer needs.
+    /// Gives up the room that a lane which has shrunk no longer needs, or that it cannot use since
+    /// another holder has refused as much. No lane then keeps more than its stripe's parities do.
     pub(super) fn release_room(&mut self, port: &mut dyn Port) {
-        self.room_refused = false;
-        if std::mem::take(&mut self.awaited_room) {
-            return;
-        }
-        let (slack, wanted) = self.slack_and_claim(self.length);
+        let was_awaited = std::mem::take(&mut self.awaited_room);
+        let (slack, wanted) = match std::mem::take(&mut self.room_refused) {
+            true => (0, self.limit()),
+            false if was_awaited => return,
+            false => self.slack_and_claim(self.length),
+        };
         let excessive = |bytes| bytes > wanted.saturating_add(slack);
         if excessive(self.reserved_bytes) {
             self.reserved_bytes = wanted;
