@@ -15,6 +15,8 @@ const SECRET: &str = "the secret of the cluster";
 const PASSWORD: &str = "the password of its clients";
 const WRONG_SECRETS: [Option<&str>; 3] = [None, Some("the secret of another"), Some(PASSWORD)];
 const HELLO_BYTES: usize = 45;
+/// The oldest protocol version that this release speaks.
+const VERSION: u16 = 2;
 
 fn locked_cluster() -> Result<Cluster> {
     let env = [
@@ -44,7 +46,7 @@ fn hello(version: u16, role: u8) -> Vec<u8> {
 
 /// Goes through the handshake as a node, and returns the verdict.
 fn knock(door: SocketAddr, secret: &str) -> Result<u8> {
-    let (mut socket, ours, mut theirs) = (connect(door)?, hello(1, 1), [0; HELLO_BYTES]);
+    let (mut socket, ours, mut theirs) = (connect(door)?, hello(VERSION, 1), [0; HELLO_BYTES]);
     socket.write_all(&ours)?;
     socket.read_exact(&mut theirs)?;
     let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
@@ -129,9 +131,9 @@ fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
     let mut bystander = Client::connect(cluster.address(0))?;
     let key = bystander.own_key()?;
     let noise: Vec<u8> = (0..100_000_u32).map(|at| (at.wrapping_mul(at) >> 7) as u8).collect();
-    let after_hello = [&hello(1, 1), &noise[..]].concat();
+    let after_hello = [&hello(VERSION, 1), &noise[..]].concat();
     for (_, door) in inner_doors(&cluster) {
-        for garbage in [&noise, &after_hello, &hello(1, 9), &b"GET / HTTP/1.1\r\n\r\n"[..]] {
+        for garbage in [&noise, &after_hello, &hello(VERSION, 9), &b"GET / HTTP/1.1\r\n\r\n"[..]] {
             let mut socket = connect(door)?;
             // It may hang up before all is sent.
             let _ = socket.write_all(garbage);
@@ -162,7 +164,7 @@ fn an_incompatible_caller_is_told_the_versions_and_logged() -> Result<()> {
         let mut socket = connect(door)?;
         socket.write_all(&hello(999, 1))?;
         let answer = read_until_closed(socket)?;
-        assert!(answer.len() == HELLO_BYTES && answer.starts_with(b"STRIPEWL\x01\x00"));
+        assert!(answer.len() == HELLO_BYTES && answer.starts_with(&hello(VERSION, 1)[..10]));
         wait_to_print(cluster.seat(part).process(), "protocol versions 999 to 999")?;
     }
     Ok(())
