@@ -92,6 +92,8 @@ impl Region {
                 }
                 if to < *length {
                     release(map, to, *length);
+                } else if to - *length < POPULATE_BYTES {
+                    touch(map, *length, to);
                 }
                 *length = to;
             }
@@ -113,6 +115,13 @@ fn allow_huge_pages(map: &MmapMut, range: Range<usize>, allowed: bool) {
         let _ =
             map.advise_range(if allowed { HugePage } else { NoHugePage }, range.start, range.len());
     }
+}
+
+/// Makes the system's pages that begin in `map[from..to]`, which is zero. They are about to be read
+/// and then written, which would take two faults for each.
+fn touch(map: &mut MmapMut, from: usize, to: usize) {
+    let page_bytes = rustix::param::page_size();
+    (from.next_multiple_of(page_bytes)..to).step_by(page_bytes).for_each(|start| map[start] = 0);
 }
 
 /// Zeroes `map[from..to]`, and hands the system's pages in it back. All beyond `to` is zero.
