@@ -14,6 +14,7 @@ mod pages;
 mod parity;
 mod port;
 mod region;
+mod remains;
 mod roster;
 mod spares;
 
@@ -23,5 +24,6 @@ pub use message::{Message, Position};
 pub use owner::{Care, Draft, Obstacle, Owner, Scope, Ticket, Transaction};
 pub use parity::Parity;
 pub use port::{Port, Supplies};
+pub use remains::Remains;
 pub use roster::{Epoch, Incarnation, Member, Roster, Seat};
 pub use spares::Spares;

@@ -63,6 +63,7 @@ impl Lanes {
                 }
             }
         }
+        memory.buffers += self.remains.size_bytes();
         memory.room =
             self.limits.lane_bytes.map(|all| all.saturating_sub(self.budget.reserved_bytes));
         let unscrubbed = |id| match &self.table.get(&id)?.role {

@@ -2,6 +2,7 @@
 
 mod chores;
 mod data;
+mod discard;
 mod figures;
 mod foresight;
 mod memory;
@@ -18,7 +19,7 @@ use cluster::{Instant, LaneId, NodeId, Version};
 use commands::Work;
 use probes::{Rare, reach};
 use rustc_hash::FxHashMap;
-use stripe::{Message, Parity, Ticket};
+use stripe::{Message, Parity, Remains, Ticket};
 
 use self::chores::ChoreQueue;
 use self::data::{DataLane, Desk};
@@ -34,8 +35,6 @@ use crate::peers::{Envelope, Peers};
 
 /// How long an heir waits for the former owner to hand over.
 const HANDOVER: Duration = Duration::from_millis(500);
-/// How long a former owner stays, for the sake of the answers that still wait on it.
-const RETIREMENT: Duration = Duration::from_secs(1);
 
 pub struct Lanes {
     table: FxHashMap<LaneId, Box<Lane>>,
@@ -48,6 +47,7 @@ pub struct Lanes {
     repairs: Repairs,
     chores: ChoreQueue,
     scrub: Scrub,
+    remains: Remains,
     counts: Counts,
     tenures_made: u64,
     /// The store has held this node's map, or one before it, at some moment after this.
@@ -160,6 +160,7 @@ impl Lanes {
             repairs: Repairs::default(),
             chores: ChoreQueue::new(stopwatch_us),
             scrub: Scrub::default(),
+            remains: Remains::default(),
             counts: Counts::default(),
             tenures_made: 0,
             vouched_after: Instant(0),
@@ -316,10 +317,7 @@ impl Lanes {
 
     /// Runs every lane's timers.
     pub fn tick(&mut self, now: Instant, peers: &mut Peers) {
-        let retired = |lane: &Lane, data: &DataLane| {
-            lane.standing == Standing::Retiring && now - data.since > RETIREMENT
-        };
-        self.table.retain(|_, lane| !lane.data().is_some_and(|data| retired(lane, data)));
+        self.discard_retired(now);
         for (&id, lane) in &mut self.table {
             match lane.open(peers, &mut self.budget) {
                 (Role::Parity(parity), _) => parity.tick(),
@@ -346,11 +344,12 @@ impl Lanes {
         self.repair(terms.now, peers);
         self.scrub(peers);
         self.do_chores(terms, busy, peers);
+        self.release_remains(busy);
     }
 
     /// When there is more to do, if no message comes first.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if !self.stirred.is_empty() {
+        if !self.stirred.is_empty() || !self.remains.is_empty() {
             return Some(now);
         }
         let repairs = self.repairs.deadline(self.budget.spent_until(), now);

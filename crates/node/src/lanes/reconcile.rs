@@ -33,10 +33,13 @@ impl Lanes {
 
     fn reconcile(&mut self, view: View<'_>, place: u8, now: Instant, peers: &mut Peers) {
         let id = LaneId { stripe: view.id, place };
-        let held = self.table.remove(&id);
+        let mut held = self.table.remove(&id);
         let Some(holder) = view.ours(place) else {
-            if let Some(lane) = held.and_then(|lane| view.retire(lane, now)) {
+            let Some(mut lane) = held else { return };
+            if view.retire(&mut lane, now) {
                 self.table.insert(id, lane);
+            } else {
+                lane.discard(&mut self.remains);
             }
             return;
         };
@@ -49,7 +52,9 @@ impl Lanes {
         let from = Tenure::of(seat(place, holder));
         let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
         let mut port = LanePort { envelope, peers, budget: &mut self.budget };
-        let held = held.filter(|lane| lane.incarnation() == holder.incarnation);
+        if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
+            former.discard(&mut self.remains);
+        }
         let (geometry, roster) = (self.limits.geometry, view.roster());
         let mut tenure = || {
             self.tenures_made += 1;
@@ -135,19 +140,20 @@ impl View<'_> {
         (whole as u8).saturating_sub(self.k)
     }
 
-    /// Keeps a lane that is no longer ours, if it moved by plan and may yet save its last writes.
-    fn retire(self, mut lane: Box<Lane>, now: Instant) -> Option<Box<Lane>> {
+    /// Whether to keep a lane that is no longer ours: it moved by plan, and may yet save its last
+    /// writes.
+    fn retire(self, lane: &mut Lane, now: Instant) -> bool {
         let place = lane.envelope.from.place;
-        let Role::Data(data) = &mut lane.role else { return None };
+        let Role::Data(data) = &mut lane.role else { return false };
         if lane.standing != Standing::Retiring {
-            if !data.owner.retire(seat(place, self.holder(place)?)) {
+            if !self.holder(place).is_some_and(|heir| data.owner.retire(seat(place, heir))) {
                 tracing::debug!(stripe = %self.id, place, "lost a data lane");
-                return None;
+                return false;
             }
             (lane.standing, data.since) = (Standing::Retiring, now);
             lane.envelope.epoch = self.stripe.epoch.0;
         }
-        Some(lane)
+        true
     }
 }
 

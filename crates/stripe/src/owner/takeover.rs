@@ -10,7 +10,7 @@ use super::{Owner, Phase};
 use crate::delta::Tail;
 use crate::message::{Down, Need};
 use crate::page_set::PageSet;
-use crate::{Epoch, Message, Parity, Port, Position, Seat};
+use crate::{Epoch, Message, Parity, Port, Position, Remains, Seat};
 
 pub struct Takeover {
     step: Step,
@@ -56,6 +56,11 @@ impl Owner {
             self.asks.clear();
         }
         planned
+    }
+
+    /// Ends its life.
+    pub fn discard(self, remains: &mut Remains) {
+        remains.add(self.pages);
     }
 
     /// Lets the heir write at once, if all is saved and confirmed. Call it only once the leases of

@@ -12,7 +12,7 @@ use self::scrub::Scrub;
 use crate::delta::{self, Extent, Tail};
 use crate::message::{Down, Up};
 use crate::pages::Pages;
-use crate::{Geometry, Message, Port, Position, Roster, Seat, Supplies};
+use crate::{Geometry, Message, Port, Position, Remains, Roster, Seat, Supplies};
 
 /// A weighted sum of data lanes, kept up by their deltas.
 pub struct Parity {
@@ -158,6 +158,11 @@ impl Parity {
         }
         self.streams.iter_mut().for_each(|stream| stream.tail.tidy());
         self.scrub.wake();
+    }
+
+    /// Ends its life.
+    pub fn discard(self, remains: &mut Remains) {
+        remains.add(self.pages);
     }
 
     /// Whether every data lane is folded in.

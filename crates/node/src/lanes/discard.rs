@@ -1,0 +1,42 @@
+//! Letting go of lanes, and then of their memory.
+
+use std::time::Duration;
+
+use cluster::Instant;
+use stripe::Remains;
+
+use super::{Lane, Lanes, Role, Standing};
+
+/// How long a former owner stays, for the sake of the answers that still wait on it.
+const RETIREMENT: Duration = Duration::from_secs(1);
+/// A turn gives back this much, and as much again for each millisecond that it has been busy. So
+/// memory goes at least as fast as other lanes can come to fill it.
+const RELEASE_BYTES: usize = 256 << 10;
+
+impl Lane {
+    pub(super) fn discard(self, remains: &mut Remains) {
+        match self.role {
+            Role::Data(data) => data.owner.discard(remains),
+            Role::Parity(parity) => parity.discard(remains),
+        }
+    }
+
+    fn has_retired(&self, now: Instant) -> bool {
+        self.standing == Standing::Retiring
+            && self.data().is_some_and(|data| now - data.since > RETIREMENT)
+    }
+}
+
+impl Lanes {
+    pub(super) fn discard_retired(&mut self, now: Instant) {
+        let retired = self.table.extract_if(|_, lane| lane.has_retired(now));
+        retired.for_each(|(_, lane)| lane.discard(&mut self.remains));
+    }
+
+    #[inline]
+    pub(super) fn release_remains(&mut self, busy: Duration) {
+        if !self.remains.is_empty() {
+            self.remains.release(RELEASE_BYTES * (1 + busy.as_millis() as usize));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The memory of lanes that are no longer held.
+//!
+//! The system takes a fifth of a second to free a gigabyte. A node that let go of a large lane in one
+//! turn would keep all its clients waiting for that long.
+
+use crate::pages::Pages;
+
+/// Pages that nothing will read again, on their way back to the system.
+#[derive(Default)]
+pub struct Remains(Vec<Pages>);
+
+impl Remains {
+    pub(crate) fn add(&mut self, pages: Pages) {
+        self.0.push(pages);
+    }
+
+    /// Whether all has gone back.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The most memory that they take.
+    pub fn size_bytes(&self) -> u64 {
+        self.0.iter().map(Pages::size_bytes).sum()
+    }
+
+    /// Gives back about `bytes` of one lane.
+    pub fn release(&mut self, bytes: usize) {
+        let Some(pages) = self.0.last_mut() else { return };
+        match pages.bytes().len().saturating_sub(bytes) {
+            0 => _ = self.0.pop(),
+            left => pages.fit(left as u32),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Geometry;
+
+    #[test]
+    fn all_goes_back_but_never_much_at_once() {
+        let mut remains = Remains::default();
+        for length in [10_000, 0, 3_000] {
+            let mut pages = Pages::new(Geometry::MINIATURE);
+            pages.fit(length);
+            remains.add(pages);
+        }
+        for _ in 0..14 {
+            let before = remains.size_bytes();
+            remains.release(1024);
+            assert!(before - remains.size_bytes() < 1200);
+        }
+        assert!(remains.is_empty());
+    }
+}
