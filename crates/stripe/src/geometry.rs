@@ -11,8 +11,9 @@ pub struct Geometry {
     pub page_shift: u32,
     /// The most that a lane holds.
     pub capacity_bytes: u32,
-    /// How many pages are decoded at once for a client that waits.
-    pub urgent_pages: u32,
+    /// How many pages are decoded along with one that a client waits for. They are those below it,
+    /// since what is read is found by its end.
+    pub trailing_pages: u32,
     /// How many pages are decoded, folded or scrubbed at once in the background: 64 at most.
     pub bulk_pages: u32,
     /// The least room that a lane claims ahead of its length.
@@ -28,7 +29,7 @@ impl Geometry {
     pub const REAL: Self = Self {
         page_shift: 10,
         capacity_bytes: u32::MAX - (1 << 20) + 1,
-        urgent_pages: 4,
+        trailing_pages: 4,
         bulk_pages: 64,
         claim_bytes: 64 << 10,
         unsaved_bytes: 512 << 10,
@@ -39,7 +40,7 @@ impl Geometry {
     pub const MINIATURE: Self = Self {
         page_shift: 6,
         capacity_bytes: 1 << 20,
-        urgent_pages: 2,
+        trailing_pages: 1,
         bulk_pages: 4,
         claim_bytes: 256,
         unsaved_bytes: 2 << 10,

@@ -12,13 +12,13 @@ use super::{Counter, Premises};
 
 /// The most keys that one rehearsal tries.
 const MOST_KEYS: usize = 256;
-/// A decode takes two round trips, and about this much of three nodes' turns.
-const DECODE_TURNS: Duration = Duration::from_millis(2);
-/// A rehearsal that lacked nothing is repeated only after the time of this many decodes.
+/// Rehearsals are this far apart, and a quarter of a decode's two round trips more.
+const LEAST_GAP: Duration = Duration::from_millis(2);
+/// One that lacked nothing is followed by a gap this many times as long.
 const REST: u32 = 8;
 
 /// Sends for the next page that each request in `input` would wait for, and tells when to do so
-/// again: any sooner, the same pages would still be on their way.
+/// again: much sooner, and it would only find the same pages still on their way.
 pub fn rehearse(input: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) -> Instant {
     let (stopwatch_us, mut keys, mut lacked) = (counter.stopwatch_us, 0, false);
     let ends_us = stopwatch_us() + super::SLICE_US;
@@ -30,6 +30,6 @@ pub fn rehearse(input: &[u8], counter: &mut Counter, premises: &mut Premises<'_>
         let goes_on = keys < MOST_KEYS && stopwatch_us() <= ends_us;
         if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    let decode = 2 * premises.peers.round_trip() + DECODE_TURNS;
-    premises.terms.now + if lacked { decode } else { REST * decode }
+    let gap = LEAST_GAP + premises.peers.round_trip() / 2;
+    premises.terms.now + if lacked { gap } else { REST * gap }
 }

@@ -9,7 +9,7 @@ use super::{Owner, Scope};
 use crate::geometry::Span;
 use crate::message::{Down, Need};
 use crate::pages::{Image, Sheet};
-use crate::{Epoch, Message, Port, Seat};
+use crate::{Epoch, Geometry, Message, Port, Seat};
 
 /// The most decodes that clients may have under way in one lane.
 const MOST_DECODES: usize = 64;
@@ -106,20 +106,19 @@ impl Owner {
         self.decodes.pending.iter().any(|decode| decode.failed_tries >= HOPELESS_TRIES)
     }
 
-    /// Sends for those of `pages` that are absent, ahead of all background work.
+    /// Sends for those of `pages` that are absent, and those just below, ahead of all background work.
     pub(super) fn demand(&mut self, pages: Range<u32>, port: &mut dyn Port) {
-        let geometry = *self.pages.geometry();
-        let wide = pages.len() > geometry.bulk_pages as usize;
-        let count = if wide { geometry.bulk_pages } else { geometry.urgent_pages };
-        for page in pages {
-            let pending = &self.decodes.pending;
-            let on_its_way =
-                || pending.iter().any(|d| d.urgent && d.wanted & d.span.bit(page) != 0);
+        let Geometry { bulk_pages, trailing_pages, .. } = *self.pages.geometry();
+        let lowest = pages.start.saturating_sub(trailing_pages);
+        for page in pages.rev() {
+            let mut urgent = self.decodes.pending.iter().filter(|decode| decode.urgent);
             if self.absent.contains(page)
-                && !on_its_way()
+                && !urgent.any(|decode| decode.wanted & decode.span.bit(page) != 0)
                 && self.decodes.count(true) < MOST_DECODES
             {
-                self.start_decode(Span::around(page, count), true, port);
+                let from = lowest.max((page + 1).saturating_sub(bulk_pages));
+                let first = self.absent.next(from).unwrap_or(page);
+                self.start_decode(Span { first, count: page + 1 - first }, true, port);
             }
         }
     }
