@@ -1,7 +1,7 @@
 //! How much of a transfer is on its way, rather than waiting in some queue.
 //!
 //! A fixed window is either too small for a long path, or lets a long queue build on a slow one.
-//! So a window here is a fixed queue, plus what has lately been arriving in the time of one empty
+//! So a window here is a fixed queue, plus what has lately been arriving in the time of one usual
 //! round trip. While the path has room to spare, that grows by the queue's size with each round
 //! trip. Once it is full, the rate stops rising, and so does the window.
 
@@ -12,7 +12,7 @@ use std::time::Duration;
 pub struct Flow(usize);
 
 impl Flow {
-    /// Notes that `count` arrived within `span`, on a path that takes `round_trip` when empty. A lull
+    /// Notes that `count` arrived within `span`, on a path that takes `round_trip` without it. A lull
     /// is believed only slowly, since transfers come in bursts.
     pub fn note(&mut self, count: usize, span: Duration, round_trip: Duration) {
         let share = if round_trip < span { round_trip.div_duration_f64(span) } else { 1.0 };

@@ -109,6 +109,9 @@ impl Lanes {
         self.repairs.period.1 += started;
         let has_work = |id| self.table.get(&id)?.data().filter(|it| it.owner.has_background_work());
         self.repairs.lanes.retain(|&(_, id)| has_work(id).is_some());
+        if !self.repairs.lanes.is_empty() {
+            peers.note_bulk();
+        }
     }
 
     fn each_repair(

@@ -6,12 +6,20 @@ use cluster::Instant;
 
 use crate::flow::Flow;
 
+/// The usual round trip is taken for at most this many times the shortest. An idle peer acknowledges
+/// late, which says nothing of the path.
+const MOST_SPREAD: u32 = 8;
+
 #[derive(Default)]
 pub struct Gauge {
     flushed: u64,
     timing: Option<Timing>,
-    /// The shortest so far. Queues and late acknowledgements only ever add to it.
-    round_trip: Option<Duration>,
+    shortest: Option<Duration>,
+    /// The sum and the number of the round trips since the last tick.
+    lately: (Duration, u32),
+    /// What a round trip takes with no background pages in the way. On a busy network that is
+    /// several times the shortest.
+    usual: Duration,
     bytes: Flow,
 }
 
@@ -34,15 +42,51 @@ impl Gauge {
     pub fn handle_acknowledged(&mut self, acknowledged: u64, now: Instant) {
         let Some(timing) = self.timing.take_if(|timing| timing.end <= acknowledged) else { return };
         let took = now - timing.sent;
-        let round_trip = *self.round_trip.insert(self.round_trip.unwrap_or(took).min(took));
+        self.shortest = Some(self.shortest.map_or(took, |shortest| shortest.min(took)));
+        self.lately = (self.lately.0 + took, self.lately.1 + 1);
+        let round_trip = self.round_trip().unwrap_or_default();
         self.bytes.note((acknowledged - timing.acknowledged) as usize, took, round_trip);
     }
 
+    /// The estimate rises only in a calm, or a transfer would take its own queue for the path.
+    pub fn tick(&mut self, is_calm: bool) {
+        let (sum, count) = std::mem::take(&mut self.lately);
+        if let Some(mean) = sum.checked_div(count) {
+            self.usual = if is_calm { (self.usual * 3 + mean) / 4 } else { self.usual.min(mean) };
+        }
+    }
+
     pub fn round_trip(&self) -> Option<Duration> {
-        self.round_trip
+        self.shortest.map(|shortest| self.usual.clamp(shortest, MOST_SPREAD * shortest))
     }
 
     pub fn bytes_in_transit(&self) -> usize {
         self.bytes.in_transit()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has each round trip take this many milliseconds, for many ticks, and tells the estimate.
+    fn after(gauge: &mut Gauge, took_ms: u64, is_calm: bool) -> u128 {
+        for _ in 0..100 {
+            let (start, end) = (gauge.flushed, gauge.flushed + 1);
+            gauge.handle_flush(end, start, Instant(0));
+            gauge.handle_acknowledged(end, Instant(took_ms * 1000 + 1));
+            gauge.tick(is_calm);
+        }
+        gauge.round_trip().unwrap().as_millis()
+    }
+
+    #[test]
+    fn a_busy_path_counts_as_long_but_not_for_a_transfers_own_queue_or_a_late_acknowledgement() {
+        let mut gauge = Gauge::default();
+        assert_eq!(after(&mut gauge, 2, true), 2);
+        assert_eq!(after(&mut gauge, 10, true), 10);
+        assert_eq!(after(&mut gauge, 15, false), 10);
+        assert_eq!(after(&mut gauge, 4, false), 4);
+        assert_eq!(after(&mut gauge, 100, true), 16);
     }
 }

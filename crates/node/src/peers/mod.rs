@@ -43,6 +43,8 @@ pub struct Peers {
     review_at: Instant,
     stalled_count: usize,
     round_trip: Duration,
+    /// Whether background pages have had to wait for their turn since the last tick.
+    has_bulk: bool,
     /// When a link last stalled.
     stalled_at: Option<Instant>,
     /// The peers that are ahead of our map, and have yet to be asked for theirs.
@@ -69,6 +71,7 @@ impl Peers {
             review_at: now,
             stalled_count: 0,
             round_trip: Duration::ZERO,
+            has_bulk: false,
             stalled_at: None,
             unasked: VecDeque::new(),
             has_asked: false,
@@ -198,7 +201,11 @@ impl Peers {
         self.cadence.busy_share()
     }
 
-    /// To the median peer, when nothing is queued.
+    pub fn note_bulk(&mut self) {
+        self.has_bulk = true;
+    }
+
+    /// To the median peer, with no background pages in the way.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
@@ -234,11 +241,7 @@ impl Peers {
             self.acknowledge(peer);
         }
         self.close_strangers(actions);
-        let mut round_trips: Vec<_> =
-            self.links.values().filter_map(|link| link.stream.gauge.round_trip()).collect();
-        round_trips.sort_unstable();
-        self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        self.has_asked = false;
+        self.read_gauges();
         self.review_at = self.now;
     }
 
@@ -292,6 +295,15 @@ impl Peers {
     pub fn buffer_bytes(&self) -> usize {
         let inputs = self.wires.values().map(|wire| wire.input.capacity());
         self.links.values().map(|link| link.stream.buffer_bytes()).chain(inputs).sum()
+    }
+
+    fn read_gauges(&mut self) {
+        let is_calm = !std::mem::take(&mut self.has_bulk);
+        self.links.values_mut().for_each(|link| link.stream.gauge.tick(is_calm));
+        let mut round_trips: Vec<_> =
+            self.links.values().filter_map(|link| link.stream.gauge.round_trip()).collect();
+        round_trips.sort_unstable();
+        self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
     }
 
     fn review(&mut self, map: &Map, actions: &mut Actions) {
