@@ -85,3 +85,9 @@ Test: `a_small_node_allows_a_request_less_but_still_the_longest_value`.
 controller had not heard it for 2 s. With no other *holder* to ask, that counted as gone, though newer members reached it
 and clients were reading from it. Now any member is a witness.
 Test: `accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for`.
+
+**Overload evicted living nodes, and each eviction added to it** (separate machines). See `journal/030`.
+Test: `congestion_costs_no_lane_and_halts_no_stripe`.
+
+**A full cluster with k+m hosts left had stripes with no room** (an independent check). See `journal/032`.
+Test: `a_cluster_filled_through_a_few_hash_tags_survives_two_deaths`, which now waits for full protection.

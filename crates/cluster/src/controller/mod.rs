@@ -1,8 +1,9 @@
 //! The controller, as a state machine.
 //!
-//! Beats fill the [`roster`]. The [`detector`] weighs their [`evidence`], and [`inquiry`] asks for
-//! more. [`decide`] has a plan made and the [`ledger`] store it, once the [`timeline`] is sure that
-//! the map is the latest. [`announce`] passes maps and leases to the nodes.
+//! Beats fill the [`roster`]. The [`detector`] weighs their [`evidence`], allowing for
+//! [`congestion`], and [`inquiry`] asks for more. [`decide`] has a plan made and the [`ledger`]
+//! store it, once the [`timeline`] is sure that the map is the latest. [`announce`] passes maps and
+//! leases to the nodes.
 
 mod admission;
 mod announce;
