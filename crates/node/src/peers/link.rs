@@ -138,6 +138,7 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peers::Letter;
 
     const START: Instant = Instant(0);
 
@@ -176,5 +177,15 @@ mod tests {
         ends[0].handle_frame(ConnId(1));
         talk(&mut ends);
         assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [None, None]);
+    }
+
+    #[test]
+    fn a_stuck_connection_is_replaced_later_the_more_links_are_stalled() {
+        let [mut link, _] = ends();
+        link.adopt(ConnId(1), START);
+        link.stream.push(&Letter::Ping, usize::MAX);
+        link.stream.flush(START);
+        let waits = [1, 4, 12, 200].map(|stalled| link.dial_at(stalled).unwrap() - START);
+        assert_eq!(waits, [1, 1, 3, 8].map(Duration::from_secs));
     }
 }
