@@ -131,6 +131,7 @@ impl Node {
 
     /// Ends a turn of the loop: runs timers and background work, and gathers the output.
     pub fn handle_turn(&mut self, now: Now) {
+        let is_lull = self.turn_began.is_none();
         self.set_time(now);
         let busy = now.instant - self.turn_began.take().unwrap_or(now.instant);
         let is_tick = self.next_tick <= now.instant;
@@ -146,7 +147,7 @@ impl Node {
         self.flush_lanes();
 
         if let Some(map) = self.membership.map() {
-            self.peers.flush(map, &mut self.actions);
+            self.peers.flush(map, is_lull, &mut self.actions);
         }
         if is_tick | self.lanes.take_news() | self.peers.take_news() {
             self.beat();

@@ -1,16 +1,15 @@
 //! How often deltas and their acknowledgements are sent.
 //!
 //! A segment costs each end several times what a delta in it does. A node with time to spare sends
-//! at once all the same. One that is short of time sends less often, and so gets more done: what
-//! its writes wait here, they would otherwise wait in line.
+//! at once all the same. One that is short of time first takes the requests that are waiting, and
+//! sends the deltas of them all together. It never sits idle on a delta.
 
 use std::time::Duration;
 
 use cluster::Instant;
 
-/// The share of its time above which a node begins to gather, and at which it gathers longest.
-const BUSY: f32 = 0.7;
-const SATURATED: f32 = 0.85;
+/// The share of its time above which a node gathers.
+const BUSY: f32 = 0.65;
 const LONGEST_GAP: Duration = Duration::from_millis(1);
 /// How far back the share looks.
 const MEMORY: Duration = Duration::from_millis(20);
@@ -18,12 +17,12 @@ const MEMORY: Duration = Duration::from_millis(20);
 pub struct Cadence {
     busy_share: f32,
     measured: Instant,
-    due: Instant,
+    sent: Instant,
 }
 
 impl Cadence {
     pub fn new(now: Instant) -> Self {
-        Self { busy_share: 0.0, measured: now, due: now }
+        Self { busy_share: 0.0, measured: now, sent: now }
     }
 
     /// The node has worked for `busy` since it last said so. A long turn counts as no more than a
@@ -39,14 +38,13 @@ impl Cadence {
         self.busy_share
     }
 
-    /// When routine letters may next be sent.
-    pub fn due(&self) -> Instant {
-        self.due
-    }
-
-    pub fn handle_sent(&mut self, now: Instant) {
-        let strain = (self.busy_share - BUSY) / (SATURATED - BUSY);
-        self.due = now + LONGEST_GAP.mul_f32(strain.clamp(0.0, 1.0));
+    /// Whether routine letters should go at the end of this turn. If so, they are taken to.
+    pub fn is_due(&mut self, is_lull: bool, now: Instant) -> bool {
+        let is_due = is_lull || self.busy_share < BUSY || now - self.sent >= LONGEST_GAP;
+        if is_due {
+            self.sent = now;
+        }
+        is_due
     }
 }
 
@@ -54,8 +52,9 @@ impl Cadence {
 mod tests {
     use super::*;
 
-    /// The gap after some turns, each of so many microseconds of work and then of rest.
-    fn gap_after(turns: &[(usize, u64, u64)]) -> Duration {
+    /// Whether a turn with input sends, just after another has. Those before it each had so many
+    /// microseconds of work and then of rest.
+    fn sends_after(turns: &[(usize, u64, u64)]) -> bool {
         let (mut cadence, mut now) = (Cadence::new(Instant(0)), Instant(0));
         for &(count, busy_us, idle_us) in turns {
             for _ in 0..count {
@@ -63,19 +62,19 @@ mod tests {
                 cadence.handle_busy(Duration::from_micros(busy_us), now);
             }
         }
-        cadence.handle_sent(now);
-        cadence.due() - now
+        assert!(cadence.is_due(false, now) && cadence.is_due(true, now));
+        cadence.is_due(false, now)
     }
 
     #[test]
     fn only_a_node_that_has_been_short_of_time_gathers() {
-        assert_eq!(gap_after(&[(10_000, 30, 20)]), Duration::ZERO);
-        assert_eq!(gap_after(&[(10_000, 95, 5)]), LONGEST_GAP);
-        assert_eq!(gap_after(&[(10_000, 95, 5), (1, 10, 10_000)]), Duration::ZERO);
+        assert!(sends_after(&[(10_000, 30, 20)]));
+        assert!(!sends_after(&[(10_000, 95, 5)]));
+        assert!(sends_after(&[(10_000, 95, 5), (1, 10, 10_000)]));
     }
 
     #[test]
     fn a_stall_is_not_taken_for_load() {
-        assert_eq!(gap_after(&[(10_000, 25, 25), (1, 50_000, 0)]), Duration::ZERO);
+        assert!(sends_after(&[(10_000, 25, 25), (1, 50_000, 0)]));
     }
 }

@@ -34,8 +34,6 @@ pub struct Peers {
     own_letters: Vec<u8>,
     /// The links that have an open frame.
     unflushed: Vec<NodeId>,
-    /// Whether one of those is pressed.
-    is_pressed: bool,
     cadence: Cadence,
     /// At least what listening peers have yet to acknowledge.
     backlog_bytes: usize,
@@ -65,7 +63,6 @@ impl Peers {
             wires: FxHashMap::default(),
             own_letters: Vec::new(),
             unflushed: Vec::new(),
-            is_pressed: false,
             cadence: Cadence::new(now),
             backlog_bytes: 0,
             review_at: now,
@@ -255,41 +252,32 @@ impl Peers {
         self.cadence.handle_busy(busy, now);
     }
 
-    /// Closes frames and dials, where that is due.
-    pub fn flush(&mut self, map: &Map, actions: &mut Actions) {
+    /// Closes frames and dials, where that is due. In a lull, nothing has arrived since the last call.
+    pub fn flush(&mut self, map: &Map, is_lull: bool, actions: &mut Actions) {
         self.ask_for_map(map.version());
-        let is_due = !self.unflushed.is_empty() && self.cadence.due() <= self.now;
-        if is_due {
-            self.cadence.handle_sent(self.now);
-        }
-        if is_due | std::mem::take(&mut self.is_pressed) {
-            self.unflushed.retain(|peer| {
-                let Some(link) = self.links.get_mut(peer) else { return false };
-                if !is_due && !link.is_pressed {
-                    return true;
-                }
-                (link.is_listed, link.is_pressed) = (false, false);
-                link.stream.flush(self.now);
-                match link.conn {
-                    Some(conn) => actions.push(Action::Write(conn)),
-                    None => self.review_at = self.now,
-                }
-                false
-            });
-        }
+        let is_due = !self.unflushed.is_empty() && self.cadence.is_due(is_lull, self.now);
+
+        self.unflushed.retain(|peer| {
+            let Some(link) = self.links.get_mut(peer) else { return false };
+            if !is_due && !link.is_pressed {
+                return true;
+            }
+            (link.is_listed, link.is_pressed) = (false, false);
+            link.stream.flush(self.now);
+            match link.conn {
+                Some(conn) => actions.push(Action::Write(conn)),
+                None => self.review_at = self.now,
+            }
+            false
+        });
         if self.review_at <= self.now {
             self.review(map, actions);
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        if self.is_pressed || !self.own_letters.is_empty() {
-            self.now
-        } else if self.unflushed.is_empty() {
-            self.review_at
-        } else {
-            self.review_at.min(self.cadence.due())
-        }
+        let busy = !self.own_letters.is_empty() || !self.unflushed.is_empty();
+        if busy { self.now } else { self.review_at }
     }
 
     pub fn buffer_bytes(&self) -> usize {
@@ -326,7 +314,6 @@ impl Peers {
     fn open(&mut self, peer: NodeId, pressed: bool) -> Option<&mut Link> {
         let link = self.links.get_mut(&peer)?;
         link.is_pressed |= pressed;
-        self.is_pressed |= pressed;
         link.stream.open();
         if !std::mem::replace(&mut link.is_listed, true) {
             self.unflushed.push(peer);
