@@ -4,6 +4,8 @@
 under constant rewrites, and come back there after deletes. Every page that a write touches is checksummed and sent
 to each parity, so the heap must also be quiet. And all of it, free lists included, must be in the lane's bytes.
 
+(The free lists have since left the lane: see [027](027-a-chart-outside-the-lane.md). The rest stands.)
+
 **Layout.** Compaction needs the *topmost* block, and a header cannot be found from a block's end. A footer as
 well would cost bytes that a 124 B pair does not have. So a block has only a trailer, and the index points at its
 end: value, key, expiry (6 B), lengths and tag (3 B). There is no padding. A 100 B value with a 24 B key and an

@@ -22,7 +22,7 @@ microseconds of server CPU an operation. `3209a7a` has each option behind an env
 | after, with pages of 4 KiB | 23.7, 20.6, 23.2 | 8.5, 8.1, 8.1 | 14% dearer, 16 deep. Pages stay at 1 KiB. |
 | after, with huge pages | 23.5, 19.5, 14.2 | 6.2, 6.9, 8.1 | Perhaps 5%, for **twice the memory** in lanes of 3 MB. |
 
-Huge pages for just the full 2 MB chunks of a large lane would waste nothing. That was not built.
+Huge pages for just the full 2 MB chunks of a large lane would waste nothing. That came later ([028](028-waiting-for-memory.md)).
 
 **Wrong guesses.**
 
@@ -49,5 +49,4 @@ With a third of the traffic on one key, that key's median read was 95, 82 and 88
 keys. Looking back, it was 60, 60 and 38, against 63, 66 and 41.
 
 **What is left.** The goal of a plain cache's speed is missed; [performance.md](../docs/performance.md) has the figures.
-Nothing above changes how many pages a write touches, and that is the cost. The next things to try are an allocator that
-touches fewer (size classes, at a price in memory), fewer and larger lanes, and prefetching a pipeline's keys ahead of it.
+Nothing above changes how many pages a write touches, and that is the cost. [027](027-a-chart-outside-the-lane.md) takes that up.

@@ -14,6 +14,8 @@ use crate::results::Run;
 use crate::servers::{Servers, Shape};
 
 const KEYS: u64 = 500_000;
+/// Too many for the hot ones to stay in the processor's caches, though still far short of Kestrel's.
+const MANY_KEYS: u64 = 8 * KEYS_PER_GB;
 const RATE: usize = NODE_RATE * Shape::USUAL.nodes;
 const AT_RATE: &str = "22,000 a second a node";
 /// Long enough to load a million keys before they expire.
@@ -31,13 +33,16 @@ pub fn suite() -> Suite {
         name: "speed",
         title: "Speed",
         note: "Eight nodes at 4+2 beside eight Redis masters, on the same cores. Zipf keys, 77% \
-               reads, values of 100 B to 4 KB, every answer checked. The CPU of every server \
+               reads, values of 100 B to 4 KB, 0.5 GB unless said, every answer checked. \
+               The CPU of every server \
                process counts. Latencies are in open loop, from each request's scheduled start, and \
                with each server held to one core.",
         seating: Seating::Pinned,
         experiments: vec![
-            saturating("unpipelined", Contender::ALL, 1, &as_redis),
-            saturating("pipelined", Contender::ALL, 16, &as_redis),
+            saturating("unpipelined", Contender::ALL, KEYS, 1, &as_redis),
+            saturating("pipelined", Contender::ALL, KEYS, 16, &as_redis),
+            saturating("unpipelined-large", Contender::SINGLE_COPIES, MANY_KEYS, 1, &as_redis),
+            saturating("pipelined-large", Contender::SINGLE_COPIES, MANY_KEYS, 16, &as_redis),
             Experiment::new("latency", Contender::ALL, latency)
                 .row(Figure::ReadP99Us, AT_RATE, &[AtMost(Times(1.25, Redis))])
                 .row(Figure::WriteP99Us, AT_RATE, &write_goals),
@@ -63,8 +68,8 @@ pub fn tls_suite() -> Suite {
         note: "As for speed, without TLS and with it on client, peer and controller connections.",
         seating: Seating::Pinned,
         experiments: vec![
-            saturating("unpipelined", both, 1, &[]),
-            saturating("pipelined", both, 16, &[]),
+            saturating("unpipelined", both, KEYS, 1, &[]),
+            saturating("pipelined", both, KEYS, 16, &[]),
             Experiment::new("latency", both, latency).row(Figure::ReadP99Us, AT_RATE, &[]).row(
                 Figure::WriteP99Us,
                 AT_RATE,
@@ -74,12 +79,19 @@ pub fn tls_suite() -> Suite {
     }
 }
 
-fn saturating(name: &str, who: &'static [Contender], depth: usize, goals: &[Goal]) -> Experiment {
+fn saturating(
+    name: &str,
+    who: &'static [Contender],
+    keys: u64,
+    depth: usize,
+    goals: &[Goal],
+) -> Experiment {
     let procedure = move |trial: &Trial| {
-        let (servers, keys) = loaded(trial)?;
+        let (servers, keys) = loaded_with(trial, keys)?;
         saturate(&servers, keys, depth)
     };
     let case = if depth == 1 { "no pipelining".to_owned() } else { format!("{depth} deep") };
+    let case = if keys == KEYS { case } else { format!("{case}, {} GB", keys / KEYS_PER_GB) };
     Experiment::new(name, who, procedure).row(Figure::OperationsPerCpuSecond, &case, goals).row(
         Figure::OperationsPerSecond,
         &case,
@@ -144,7 +156,11 @@ fn mass_expiry(trial: &Trial) -> anyhow::Result<Run> {
 }
 
 fn loaded<'a>(trial: &'a Trial) -> anyhow::Result<(Servers<'a>, u64)> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
+    loaded_with(trial, KEYS)
+}
+
+fn loaded_with<'a>(trial: &'a Trial, keys: u64) -> anyhow::Result<(Servers<'a>, u64)> {
+    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(keys));
     servers.bench(&format!("--phases load --keys {keys}"))?;
     Ok((servers, keys))
 }
