@@ -91,3 +91,7 @@ Test: `congestion_costs_no_lane_and_halts_no_stripe`.
 
 **A full cluster with k+m hosts left had stripes with no room** (an independent check). See `journal/032`.
 Test: `a_cluster_filled_through_a_few_hash_tags_survives_two_deaths`, which now waits for full protection.
+
+**A stripe that was stuck kept others from being rebuilt** (simulator, four seeds in 20,000, before the change landed). Once a
+node's sweeps shared one window, the decodes of a halted stripe could fill it for good. A sweep that has had no answer for a tick now
+gives up its places. Test: `a_sweep_that_gets_no_answer_leaves_its_place_to_others`.

@@ -28,4 +28,4 @@ explained. Wider pods also cost throughput (`023`). Pods stay at 24.
   ended (`020`). They now go last.
 
 **Left open.** A new owner outwaits a whole lease before it writes, even when the old one is proven dead, because a refused
-port is no proof that leases can rest on. That is 350 ms of every write outage.
+port is no proof that leases can rest on. That is 350 ms of every write outage. (`033` to `035` take up what this entry left.)

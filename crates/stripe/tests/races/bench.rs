@@ -170,6 +170,15 @@ impl Bench {
         })
     }
 
+    /// Has an owner tick and start one more background decode, and tells whether it did.
+    pub fn sweep(&mut self, node: u64, scope: Scope) -> bool {
+        let port =
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        let owner = self.owners.get_mut(&node).unwrap();
+        owner.tick(port);
+        owner.sweep(scope, 1, port) == 1
+    }
+
     pub fn stall(&mut self, from: u64, to: u64) {
         self.stalled.insert((from, to));
     }

@@ -3,7 +3,7 @@
 mod bench;
 
 use bench::{Bench, P, Q};
-use stripewell_stripe::Obstacle;
+use stripewell_stripe::{Obstacle, Scope};
 
 const NODE_P: u64 = P as u64;
 const NODE_Q: u64 = Q as u64;
@@ -194,6 +194,44 @@ fn a_scrub_covers_the_pages_that_a_parity_has_yet_to_give_back() {
 
     stripe.parity(NODE_Q).restart_scrub();
     assert!(stripe.parity(NODE_Q).unscrubbed_bytes() > 700);
+}
+
+#[test]
+fn of_two_lost_lanes_the_elder_heir_is_the_next_to_be_whole() {
+    let mut stripe = Bench::new();
+    stripe.replace(&[1]);
+    stripe.replace(&[0]);
+    let heirs = [0, 1].map(|place| stripe.at(place));
+    assert_eq!(heirs.map(|heir| stripe.sweep(heir, Scope::NextToBeWhole)), [false, true]);
+    assert!(stripe.sweep(heirs[0], Scope::All));
+}
+
+#[test]
+fn a_sweep_that_gets_no_answer_leaves_its_place_to_others() {
+    let mut stripe = Bench::new();
+    stripe.replace(&[0]);
+    let heir = stripe.at(0);
+    assert!(stripe.sweep(heir, Scope::All) && stripe.sweep(heir, Scope::All));
+    assert_eq!(stripe.owner(heir).sweeps_under_way(), 2);
+
+    assert!(!stripe.sweep(heir, Scope::All));
+    assert_eq!(stripe.owner(heir).sweeps_under_way(), 0);
+    stripe.repair();
+    stripe.assert_coded();
+}
+
+#[test]
+fn a_lane_that_lacks_pages_can_look_back() {
+    let mut stripe = Bench::new();
+    stripe.replace(&[0]);
+    let heir = stripe.at(0);
+    stripe.read(0, 10);
+    stripe.write(heir, 10, &[9]).unwrap();
+    assert_eq!((stripe.look_back(heir, 10), stripe.owner(heir).is_whole()), (1, false));
+
+    stripe.repair();
+    assert_eq!(stripe.read(0, 10), 9);
+    stripe.assert_coded();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! Linux ends a thread by letting go of its memory first and of its files second, and whichever
 //! thread lets go of the memory last has to free it. Alone, the event loop would keep every socket
-//! open for that long, a fifth of a second for each gigabyte, and a crash would pass for silence.
+//! open for that long, about a quarter of a second for each gigabyte, and a crash would pass for silence.
 //!
 //! A pallbearer shares the memory but none of the files. It is signalled after the event loop, and
 //! has to be woken, so nearly always one of them is the last, and frees the memory while the event
@@ -41,4 +41,32 @@ fn withdraw() -> io::Result<()> {
         libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
     };
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn a_pallbearer_neither_closes_the_nodes_files_nor_keeps_them_open() {
+        let (mut reader, mut writer) = io::pipe().unwrap();
+        let (withdrawn, has_withdrawn) = mpsc::channel();
+        thread::spawn(move || {
+            withdrawn.send(withdraw()).unwrap();
+            loop {
+                thread::park();
+            }
+        });
+        // Old kernels and some sandboxes refuse, and then there are none.
+        let _ = has_withdrawn.recv().unwrap();
+
+        writer.write_all(b"alive").unwrap();
+        drop(writer);
+        let mut heard = String::new();
+        reader.read_to_string(&mut heard).unwrap();
+        assert_eq!(heard, "alive");
+    }
 }
