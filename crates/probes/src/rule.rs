@@ -31,6 +31,8 @@ named! {
         DeliverOnce = "deliver-once",
         /// A page that fails its checksum is never used.
         CheckPages = "check-pages",
+        /// An owner that retracts writes forgets which bytes they left free.
+        ForgetChart = "forget-chart",
 
         /// An unfinished parity starts over when a data lane changes owner.
         RestartParity = "restart-parity",

@@ -153,7 +153,11 @@ impl DataLane {
         let done =
             self.access == Access::Halting && self.owner.is_serving() && self.owner.retract(port);
         if done {
-            (self.access, self.chart) = (Access::Halted, Chart::default());
+            self.access = Access::Halted;
+            // It shows the room that the retracted writes took and left. [forget-chart]
+            if keeps(Rule::ForgetChart) {
+                self.chart = Chart::default();
+            }
             self.unsaved.record_all(self.owner.position());
         }
         done
