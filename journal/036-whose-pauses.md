@@ -33,9 +33,10 @@ At 22,000 requests a second a node, in two rounds. The rows for compaction and e
 | after half is deleted | 9.2, 9.8 ms | 2.6, 1.9 ms | 0.9, 0.4 ms |
 | while half a million keys expire | 88, 19 ms | 13, 11 ms | 28, 27 ms |
 
-"After" also has the work on the write path. In both of its expiry runs the nodes stood runnable for a sixth of the time,
-and a profile of a third found a compiler on their cores. Of the runs in which they did not, three gave 2.0, 3.1 and 8.0 ms. Two gave 22 and 31 ms,
-each from one stall that no trace has caught.
+"After" also has the work on the write path. In both of its expiry runs the nodes stood runnable for a sixth of the time, and
+a profile of a later one found a compiler on their cores. So that row was run fifteen more times. In the twelve in which nodes
+stood runnable for 2% of the time or less, the median was 3.3 ms: eight were under 5 ms, two gave 6 and 8, and two gave 22 and
+31, each from one stall that no trace has caught.
 
 **What failed.**
 
