@@ -21,6 +21,7 @@ that swings between 1 and 24 ms, under load, that took a rebuild from 10.7 s to 
 A stripe that has lost two lanes has slack again as soon as one is whole. Both heirs used to sweep at once, each from two residuals, while
 stripes with slack took whatever bandwidth was left. Now the elder heir goes alone, other repairs wait, and absent pages are no longer sent as
 zeros. After a second death on eight nodes at 4+2, the time with no slack fell from 5.8 s to 3.3 s, which is about what the rate limit allows.
+Full protection comes later than it did, after 11.6 s against 9.7, because of the easing off below.
 
 ## Read p99
 
