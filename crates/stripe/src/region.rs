@@ -16,6 +16,9 @@ const STAGGER_BYTES: usize = 17 << 12;
 /// The size of the system's huge pages, on most machines.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+/// A smaller region gains too little from them to be worth the moment that each takes to gather.
+const LARGE_BYTES: usize = 64 << 20;
+
 /// A range of bytes with a fixed capacity.
 pub enum Region {
     /// Address space for the whole capacity. Only what has been written is resident, and all
@@ -70,9 +73,10 @@ impl Region {
     }
 
     /// Says that all of it has been written. The system then gathers it into huge pages in the
-    /// background, which costs no memory and no pause, and makes a cache miss far shorter.
+    /// background, which costs no memory, and makes a cache miss far shorter.
     pub fn consolidate(&mut self) {
         if let Self::Mapped { map, length, huge_bytes } = self
+            && *length >= LARGE_BYTES
             && *huge_bytes < settled_bytes(*length)
         {
             *huge_bytes = settled_bytes(*length);
@@ -144,11 +148,12 @@ mod tests {
     #[test]
     fn huge_pages_never_reach_beyond_the_length() {
         let mut region = Region::with_capacity(64 * HUGE_PAGE_BYTES);
-        for to in [40, 39, 12, 13, 1, 30, 0].map(|pages| pages * HUGE_PAGE_BYTES + 5_000) {
+        for to in [40, 39, 12, 13, 1, 60, 0].map(|pages| pages * HUGE_PAGE_BYTES + 5_000) {
             region.resize(to);
             region.consolidate();
             let Region::Mapped { huge_bytes, .. } = region else { panic!("it is large") };
-            assert!((settled_bytes(to)..=to).contains(&huge_bytes), "{huge_bytes} of {to}");
+            let least = if to < LARGE_BYTES { 0 } else { settled_bytes(to) };
+            assert!((least..=to).contains(&huge_bytes), "{huge_bytes} of {to}");
         }
     }
 
