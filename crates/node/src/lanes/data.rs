@@ -263,7 +263,7 @@ impl DataLane {
             Access::ReadOnly if wrote => return Err(Denial::Unprotected),
             _ if outwaits => return Err(Denial::TooSoon(self.leases_end)),
             _ if transaction.is_congested() => return Err(Denial::Congested),
-            _ if backlogged => return Err(Denial::Backlogged),
+            _ if backlogged && wrote => return Err(Denial::Backlogged),
             Access::Open | Access::ReadOnly => {}
         }
         chart.commit();
