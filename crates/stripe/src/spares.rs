@@ -8,7 +8,7 @@ const GRAIN_BYTES: usize = 256;
 /// A buffer of more grains is not worth keeping.
 const MOST_GRAINS: usize = 32;
 /// What a burst may leave behind.
-const MOST_BYTES: usize = 512 << 10;
+const MOST_BYTES: usize = 256 << 10;
 
 /// Empty buffers, by capacity.
 #[derive(Default)]

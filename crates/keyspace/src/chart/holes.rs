@@ -4,29 +4,45 @@ use std::collections::BTreeSet;
 
 use crate::block::Span;
 
-/// A district is a few dozen records wide, so that its holes fill a cache line or two.
-const DISTRICT_BYTES: u32 = 32 * 1024;
+/// A district is a few dozen records wide, so that the edges of its holes fill about a cache line.
+const DISTRICT_BYTES: u32 = 1 << 15;
+/// A district's list grows by so many edges at a time.
+const ROOM_EDGES: usize = 16;
 /// No record is smaller than this, or none that is worth a search.
 pub const LEAST_LISTED_BYTES: u32 = 18;
 
-/// Holes that neither overlap nor touch.
+/// Holes that neither overlap nor touch. Most are crumbs, and cost four bytes here.
 #[derive(Clone, Debug, Default)]
 pub struct Holes {
-    /// For each district of the lane, the holes that start or end in it, in no order.
-    districts: Vec<Vec<Span>>,
+    /// For each district of the lane, the edges in it, in order.
+    districts: Vec<Vec<Edge>>,
     /// The size and then the start of each hole that is offered for use.
     listed: BTreeSet<u64>,
     bytes: u32,
 }
 
-fn district(at: u32) -> usize {
-    (at / DISTRICT_BYTES) as usize
-}
+/// Where a hole starts or ends: an offset in a district, and then a bit that is set for a start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Edge(u16);
 
-/// Where `hole` is filed: once if it lies within a district, and else twice.
-fn districts_of(hole: Span) -> impl Iterator<Item = usize> {
-    let (first, last) = (district(hole.start), district(hole.end));
-    std::iter::once(first).chain((last != first).then_some(last))
+impl Edge {
+    /// The district of `at`, and an edge there.
+    fn at(at: u32, is_start: bool) -> (usize, Self) {
+        let offset = (at % DISTRICT_BYTES) as u16;
+        ((at / DISTRICT_BYTES) as usize, Self(offset << 1 | u16::from(is_start)))
+    }
+
+    fn both_of(hole: Span) -> [(usize, Self); 2] {
+        [Self::at(hole.start, true), Self::at(hole.end, false)]
+    }
+
+    fn is_start(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    fn position(self, district: usize) -> u32 {
+        district as u32 * DISTRICT_BYTES + u32::from(self.0 >> 1)
+    }
 }
 
 fn listing(hole: Span) -> u64 {
@@ -40,18 +56,27 @@ impl Holes {
     }
 
     pub fn starting_at(&self, start: u32) -> Option<Span> {
-        self.near(start).iter().copied().find(|hole| hole.start == start)
+        let (district, rank) = self.find(start, true)?;
+        let within = self.districts[district].get(rank + 1).map(|edge| edge.position(district));
+        let beyond = || {
+            let mut later = self.districts.iter().enumerate().skip(district + 1);
+            later.find_map(|(district, edges)| Some(edges.first()?.position(district)))
+        };
+        Some(Span { start, end: within.or_else(beyond)? })
     }
 
     pub fn ending_at(&self, end: u32) -> Option<Span> {
-        self.near(end).iter().copied().find(|hole| hole.end == end)
+        let (district, rank) = self.find(end, false)?;
+        let (start, _) = self.down_from(district, rank).next()?;
+        Some(Span { start, end })
     }
 
     /// The highest hole that ends at or below `ceiling`.
     pub fn below(&self, ceiling: u32) -> Option<Span> {
-        self.districts.iter().take(district(ceiling) + 1).rev().find_map(|holes| {
-            holes.iter().copied().filter(|hole| hole.end <= ceiling).max_by_key(|hole| hole.end)
-        })
+        let (district, edge) = Edge::at(ceiling, true);
+        let rank = self.districts.get(district).map_or(0, |it| it.partition_point(|&it| it < edge));
+        let mut edges = self.down_from(district, rank).skip_while(|(_, edge)| edge.is_start());
+        Some(Span { end: edges.next()?.0, start: edges.next()?.0 })
     }
 
     /// The listed holes of at least `size`: the smallest first, and of equals the lowest.
@@ -61,10 +86,16 @@ impl Holes {
     }
 
     pub fn insert(&mut self, hole: Span, is_listed: bool) {
-        if self.districts.len() <= district(hole.end) {
-            self.districts.resize_with(district(hole.end) + 1, Vec::new);
+        for (district, edge) in Edge::both_of(hole) {
+            if self.districts.len() <= district {
+                self.districts.resize_with(district + 1, Vec::new);
+            }
+            let edges = &mut self.districts[district];
+            if edges.len() == edges.capacity() {
+                edges.reserve_exact(ROOM_EDGES);
+            }
+            edges.insert(edges.partition_point(|&other| other < edge), edge);
         }
-        districts_of(hole).for_each(|district| self.districts[district].push(hole));
         if is_listed {
             self.listed.insert(listing(hole));
         }
@@ -73,25 +104,65 @@ impl Holes {
 
     /// Tells whether it was listed.
     pub fn remove(&mut self, hole: Span) -> bool {
-        for district in districts_of(hole) {
-            let holes = &mut self.districts[district];
-            holes.swap_remove(holes.iter().position(|&it| it == hole).expect("it is a hole"));
-            if holes.capacity() > 4 * holes.len() + 4 {
-                holes.shrink_to(2 * holes.len());
+        for (district, edge) in Edge::both_of(hole) {
+            let edges = &mut self.districts[district];
+            edges.remove(edges.binary_search(&edge).expect("it is a hole"));
+            if edges.capacity() > edges.len() + 3 * ROOM_EDGES {
+                edges.shrink_to(edges.len() + ROOM_EDGES);
             }
         }
         self.bytes -= hole.size();
         hole.size() >= LEAST_LISTED_BYTES && self.listed.remove(&listing(hole))
     }
 
-    /// Every hole, in no order.
+    /// Every hole, from the top down.
     pub fn iter(&self) -> impl Iterator<Item = Span> {
-        self.districts.iter().enumerate().flat_map(|(number, holes)| {
-            holes.iter().copied().filter(move |hole| district(hole.start) == number)
-        })
+        std::iter::successors(self.below(u32::MAX), |hole| self.below(hole.start))
     }
 
-    fn near(&self, at: u32) -> &[Span] {
-        self.districts.get(district(at)).map_or(&[], Vec::as_slice)
+    /// The district of an edge and its rank there, if there is such an edge.
+    fn find(&self, at: u32, is_start: bool) -> Option<(usize, usize)> {
+        let (district, edge) = Edge::at(at, is_start);
+        Some((district, self.districts.get(district)?.binary_search(&edge).ok()?))
+    }
+
+    /// The edges below the one at `rank` in `district`, going down, with their positions.
+    fn down_from(&self, district: usize, rank: usize) -> impl Iterator<Item = (u32, Edge)> {
+        let districts = self.districts.iter().enumerate().take(district + 1).rev();
+        districts.flat_map(move |(number, edges)| {
+            let below = if number == district { &edges[..rank] } else { edges };
+            below.iter().rev().map(move |&edge| (edge.position(number), edge))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn holes_are_found_as_a_plain_search_finds_them(
+            mut edges in prop::collection::vec((0..6u32, -2..3i32), 0..24),
+            doomed: u16,
+        ) {
+            let position = |(district, offset): (u32, i32)| ((district + 1) * DISTRICT_BYTES).wrapping_add_signed(offset);
+            edges.sort_unstable();
+            edges.dedup();
+            let all = edges.chunks_exact(2).map(|pair| Span { start: position(pair[0]), end: position(pair[1]) });
+            let (mut holes, mut plain) = (Holes::default(), Vec::new());
+            all.clone().rev().for_each(|hole| holes.insert(hole, false));
+            for (rank, hole) in all.enumerate() {
+                if doomed >> rank & 1 == 1 { _ = holes.remove(hole) } else { plain.push(hole) }
+            }
+            for at in (0..7).flat_map(|district| (-3..4).map(move |offset| position((district, offset)))) {
+                let find = |test: &dyn Fn(Span) -> bool| plain.iter().copied().rfind(|&it| test(it));
+                prop_assert_eq!(holes.starting_at(at), find(&|hole| hole.start == at));
+                prop_assert_eq!(holes.ending_at(at), find(&|hole| hole.end == at));
+                prop_assert_eq!(holes.below(at), find(&|hole| hole.end <= at));
+            }
+        }
     }
 }
