@@ -9,7 +9,7 @@ use super::drill;
 use crate::experiment::{Contender, Experiment, Goal, Seating, Suite};
 use crate::figure::Figure;
 use crate::lab::Trial;
-use crate::load::{KEYS_PER_GB, Load};
+use crate::load::{KEYS_PER_GB, Load, NODE_RATE};
 use crate::results::Run;
 use crate::servers::{Servers, Shape};
 
@@ -29,13 +29,21 @@ pub fn suite() -> Suite {
         name: "memory",
         title: "Memory",
         note: "Eight nodes hold at least 2 GB raw: 24 B keys, and incompressible values of 100 B to \
-               4 KB at 4+2 unless said. Every process counts. Redis does not defragment, which \
+               4 KB at 4+2 unless said. A rewrite is at a new size. \
+               Every process counts. Redis does not defragment, which \
                Debian's build cannot do; one that can does better after churn.",
         seating: Seating::SideBySide { bytes: 20 << 30 },
         experiments: vec![
             ratio("loaded", all, |it| loaded(it, Shape::USUAL), "loaded", 1.60),
             ratio("wide", ours, |it| loaded(it, WIDE), "loaded, at 6+2", 1.45),
-            ratio("churn", all, churn, "with expiry, peak of rewrites at new sizes", 1.65),
+            ratio(
+                "steady",
+                ours,
+                steady,
+                "with expiry, peak of 22,000 rewrites a second a node",
+                1.65,
+            ),
+            ratio("churn", all, churn, "with expiry, peak of rewrites flat out", 1.65),
             ratio("small", all, small, "100 B with expiry, at 6+2", 1.65),
             ratio("delete", all, delete, "20 s after half is deleted", 1.70),
             ratio("expire", all, expire, "20 s after half expires", 1.70),
@@ -63,10 +71,22 @@ fn churn(trial: &Trial) -> anyhow::Result<Run> {
     let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
     // Each load rewrites every key, in a new order, so all contenders suffer the same churn.
     let flags = format!("--phases load,load,load,load,load,load --keys {keys} --expiry 1h");
-    let mut load = Load::start(&servers, &flags)?;
-    let peak = peak_until(&servers, || load.has_ended());
+    peak_under(&servers, &flags, keys)
+}
+
+/// All of Kestrel's load, but nothing in it except writes, for about four to each key.
+fn steady(trial: &Trial) -> anyhow::Result<Run> {
+    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
+    let (rate, duration_ms) = (NODE_RATE * Shape::USUAL.nodes, trial.seconds(40).as_millis());
+    let traffic = format!("--rate {rate} --duration {duration_ms}ms --read-share 0 --zipf 0");
+    peak_under(&servers, &format!("--phases load,run --keys {keys} --expiry 1h {traffic}"), keys)
+}
+
+fn peak_under(servers: &Servers, flags: &str, keys: u64) -> anyhow::Result<Run> {
+    let mut load = Load::start(servers, flags)?;
+    let peak = peak_until(servers, || load.has_ended());
     load.finish()?;
-    over_raw(&servers, peak, &format!("--keys {keys} --loaded"))
+    over_raw(servers, peak, &format!("--keys {keys} --loaded"))
 }
 
 fn delete(trial: &Trial) -> anyhow::Result<Run> {
