@@ -36,3 +36,15 @@ Four or five per cent is not worth a fifth of somebody else's speed.
 
 **What is left.** Without pipelining the kernel takes 73% of a node's time, which alone is about what Redis takes in all. A read and a write for
 each request are the floor, and Redis stands on it.
+
+**A wrong suspect.** With one key taking a third of the traffic, other keys' p99 had risen to 2.3-3.7 times calm, against the baseline's
+1.6-1.8, and we blamed the gathering. Without it the figures were the same. It was looking back ([024](024-what-a-write-costs.md)): each read of
+the hot key undid and redid all that was unsaved, which slowed the node, which left more unsaved. Three runs each:
+
+| looking back | calm read p99, µs | other keys' p99 over calm |
+|---|---|---|
+| past up to 32 KiB | 242-283 | 2.8-3.3 |
+| past up to 6 KB | 285-348 | 0.9-2.1 |
+| never | 399-457 | 1.6-1.9 |
+
+So the bound is now on the work, not on each look: 32 KiB for a lane in a millisecond.

@@ -100,6 +100,7 @@ impl Node {
                 }
             }
             Letter::Map(update) => self.handle_update(update),
+            Letter::Arriving => self.peers.handle_arriving(peer),
             Letter::Ping => self.peers.acknowledge(peer),
         }
     }

@@ -12,8 +12,10 @@ use super::memory::LaneMemory;
 use super::port::LanePort;
 use super::unsaved::UnsavedKeys;
 
-/// Looking back undoes and redoes all that is unsaved. Beyond this much, waiting is cheaper.
+/// Looking back undoes and redoes all that is unsaved. A lane does so much of that in a period, and
+/// then its reads wait. Else a hot key's reads would slow its writes, and so have ever more to undo.
 const LOOK_BACK_BYTES: usize = 32 << 10;
+const LOOK_BACK_PERIOD: Duration = Duration::from_millis(1);
 
 /// What the map allows a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,8 @@ pub struct DataLane {
     leases_end: Instant,
     /// For how long after a write a read may look back past it.
     look_back: Duration,
+    /// When the present period of looking back ends, and how much it has undone.
+    looked_back: (Instant, usize),
     /// When no earlier owner can be looking back any more. Known once the lane serves.
     reads_from: Option<Instant>,
     access: Access,
@@ -106,6 +110,7 @@ impl DataLane {
             since: now,
             leases_end: now + LEASE + LEASE_MARGIN,
             look_back,
+            looked_back: (now, 0),
             reads_from: None,
             access: Access::Open,
             chart: Chart::default(),
@@ -199,7 +204,10 @@ impl DataLane {
         let outcome = self.run(terms, desk, port, work)?;
         let waits_for_others =
             (self.owner.stable().0 + 1..=position.0).contains(&outcome.ticket.position.0);
-        if !waits_for_others || !self.may_look_back(terms, desk) {
+        if !waits_for_others
+            || !self.may_look_back(terms, desk)
+            || !self.affords_look_back(terms.now)
+        {
             return Ok(outcome);
         }
         let mut past = Chart::default();
@@ -233,8 +241,16 @@ impl DataLane {
         terms.may_look_back
             && terms.leased
             && only_reads(&desk.touches)
-            && self.owner.unsaved_bytes() <= LOOK_BACK_BYTES
             && self.unsaved.unsaved_since(self.owner.stable()).is_some_and(is_fresh)
+    }
+
+    /// Counts one more look back, if this period has room for it.
+    fn affords_look_back(&mut self, now: Instant) -> bool {
+        if self.looked_back.0 <= now {
+            self.looked_back = (now + LOOK_BACK_PERIOD, 0);
+        }
+        self.looked_back.1 += self.owner.unsaved_bytes();
+        self.looked_back.1 <= LOOK_BACK_BYTES
     }
 
     #[inline]

@@ -17,6 +17,8 @@ pub enum Letter<'a> {
     Map(Update),
     /// Acknowledge this at once.
     Ping,
+    /// A long frame of yours is coming in. Its sender cannot tell, once it lies in buffers on the way.
+    Arriving,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -125,7 +127,7 @@ impl<'a> Letter<'a> {
         match self {
             Self::Lane(envelope, _) => Some(Version(envelope.epoch)),
             Self::Notice(version) => Some(*version),
-            Self::WantMap(_) | Self::Map(_) | Self::Ping => None,
+            Self::WantMap(_) | Self::Map(_) | Self::Ping | Self::Arriving => None,
         }
     }
 }

@@ -39,6 +39,8 @@ pub struct Link {
     pub spare: Option<ConnId>,
     /// Whether the last dial proved it dead.
     pub is_gone: bool,
+    /// Whether more of a long frame has come since the last tick.
+    pub has_long_arrival: bool,
     /// Whether it is in the list of links to flush.
     pub is_listed: bool,
     /// Whether its open frame has something that may not wait for the cadence.
@@ -63,6 +65,7 @@ impl Link {
             conn: None,
             spare: None,
             is_gone: false,
+            has_long_arrival: false,
             is_listed: false,
             is_pressed: false,
             is_crossed: false,

@@ -226,6 +226,13 @@ impl Peers {
         std::mem::take(&mut self.has_news)
     }
 
+    /// A peer is taking what it cannot yet acknowledge.
+    pub fn handle_arriving(&mut self, peer: NodeId) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.stream.forgive(self.now);
+        }
+    }
+
     /// This node has been stalled.
     pub fn forgive(&mut self) {
         self.links.values_mut().for_each(|link| link.stream.forgive(self.now));
@@ -236,6 +243,13 @@ impl Peers {
         let owed = self.links.iter().filter(|(_, link)| link.stream.owed_bytes() > 0);
         for peer in owed.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.acknowledge(peer);
+        }
+        let arriving = self
+            .links
+            .iter_mut()
+            .filter_map(|(&peer, link)| std::mem::take(&mut link.has_long_arrival).then_some(peer));
+        for peer in arriving.collect::<Vec<_>>() {
+            self.send(peer, &Letter::Arriving);
         }
         self.close_strangers(actions);
         self.read_gauges();

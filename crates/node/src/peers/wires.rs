@@ -87,6 +87,7 @@ impl Peers {
             if input.len() > self.limits.window_bytes {
                 // Its acknowledgements are behind a long frame, which is on its way.
                 link.stream.forgive(self.now);
+                link.has_long_arrival = true;
             }
             return Ok(Arrival::Nothing);
         };
