@@ -30,4 +30,4 @@ cluster, and flatter the larger one. So each server machine has 240 client conne
 default stays at 64 data lanes a node, which did grow eightfold and stay even.
 
 **Left open.** In one pod of 240 nodes, the controller stalled for up to a second at a time while it moved lanes, and overload
-set off a cascade of evictions. Neither was profiled. (`038` has the later runs, on 96 machines.)
+set off a cascade of evictions. Neither was profiled. (`038` has the later runs, on 48 and 96 machines.)
