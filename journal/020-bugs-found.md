@@ -99,3 +99,11 @@ gives up its places. Test: `a_sweep_that_gets_no_answer_leaves_its_place_to_othe
 **One long `MSET` could still get a healthy node evicted** (the independent check, through a slow relay with deep buffers). A sender
 counted only its own writes to the socket as progress, so the end of a long frame, still draining through the buffers, looked like a
 stall. No data was lost. The receiver now says at each tick that the frame is arriving.
+
+**`accept-loss` gave up a node that had just come back** (simulator, one seed in 100,000). One controller had heard it return. Another,
+which it had yet to call, still took it for silent, and carried out the order 20 ms later. A controller now gives such a node the usual
+half second. Test: `a_node_that_another_controller_has_just_brought_back_is_not_given_up`.
+
+**A node was evicted on the word of its own predecessor** (simulator, one seed in 100,000). Another process at a member's address counted as
+proof of death, even one that had gone dark before the member began. So a reset connection in a node's first moments cost it its lanes. The
+other must now have spoken later. Test: `a_process_that_spoke_from_its_address_earlier_is_no_proof_of_a_members_death`.

@@ -13,13 +13,12 @@ const SEARCH: u64 = 20_000;
 /// Seeds that once caught the shyer bugs. A change to the code may move them, which only costs
 /// time: the test prints the new ones.
 const CAUGHT_BY: &[(Rule, u64)] = &[
-    (Rule::OutwaitLease, 928),
-    (Rule::OutwaitLookBack, 44),
-    (Rule::CutConfirmed, 143),
-    (Rule::AnswerInStream, 334),
-    (Rule::OneEpoch, 77),
-    (Rule::WholeWhenStable, 146),
-    (Rule::OutwaitHalt, 435),
+    (Rule::CutConfirmed, 126),
+    (Rule::OneEpoch, 68),
+    (Rule::WholeWhenStable, 215),
+    (Rule::OutwaitHalt, 3229),
+    (Rule::LeaseAfterRead, 138),
+    (Rule::HearMajority, 75),
 ];
 
 fn threads() -> usize {

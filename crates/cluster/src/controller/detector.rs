@@ -35,11 +35,19 @@ struct Watch {
     clean_since: Option<Instant>,
     /// When the map last said that it had gone, and how often it did shortly before.
     relapses: Option<(Instant, u32)>,
+    /// When another controller last brought it back. It may have yet to call this one.
+    vouched_at: Option<Instant>,
 }
 
 impl Default for Watch {
     fn default() -> Self {
-        Self { standing: Standing::Unsure, out_since: None, clean_since: None, relapses: None }
+        Self {
+            standing: Standing::Unsure,
+            out_since: None,
+            clean_since: None,
+            relapses: None,
+            vouched_at: None,
+        }
     }
 }
 
@@ -138,6 +146,7 @@ impl Detector {
                     watch.standing == Standing::Living
                 }
                 (Presence::Silent, Presence::Up) => {
+                    watch.vouched_at = (!is_own).then_some(now);
                     matches!(watch.standing, Standing::Absent { cause: Absence::Silent, .. })
                 }
                 _ => false,
@@ -264,6 +273,8 @@ impl Watch {
             Standing::Dead { since: *self.out_since.get_or_insert(now) }
         } else if evidence.forked.contains(&node) {
             self.absent(Absence::Forked, now)
+        } else if !is_heard && self.vouched_at.is_some_and(|at| now - at < PATIENCE) {
+            Standing::Unsure
         } else if findings.silent.contains(&node) {
             self.absent(Absence::Silent, now)
         } else if findings.blamed.contains(&node) || is_heard && lingering >= Some(&PATIENCE) {

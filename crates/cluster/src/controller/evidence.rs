@@ -98,11 +98,18 @@ impl<'a> Evidence<'a> {
             return BTreeSet::new();
         }
         let callers = self.roster.heard(self.awake_since, self.now);
-        let taken: BTreeSet<_> =
-            callers.map(|(_, contact)| &contact.profile.peer_address).collect();
+        let mut latest = BTreeMap::new();
+        for (_, contact) in callers {
+            let spoke_at = latest.entry(&contact.profile.peer_address).or_insert(contact.spoke_at);
+            *spoke_at = contact.spoke_at.max(*spoke_at);
+        }
+        // One that spoke from there only before the member did may be its late predecessor.
+        let is_taken = |node, address| {
+            latest.get(address).is_some_and(|&at| self.now - at <= self.silence(node))
+        };
         let proven = stopped.filter(|&(&node, member)| {
             member.presence == Presence::Dead
-                || taken.contains(&member.profile.peer_address)
+                || is_taken(node, &member.profile.peer_address)
                 || self.stalls_towards(node).iter().any(|stall| stall.is_gone)
         });
         proven.map(|(&node, _)| node).collect()

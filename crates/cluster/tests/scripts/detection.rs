@@ -276,3 +276,18 @@ fn a_spell_of_stalls_on_every_link_costs_nothing() {
     rig.settle();
     assert_eq!(rig.map(), before);
 }
+
+#[test]
+fn a_process_that_spoke_from_its_address_earlier_is_no_proof_of_a_members_death() {
+    let mut rig = Rig::of(8);
+    let before = rig.lanes(0);
+    rig.restart(0);
+    rig.run(BEAT + ms(10));
+    rig.set([8], Paused);
+    rig.run(BEAT + ms(10));
+    rig.seats[0].deaf_to.insert(0);
+    rig.run(ms(50));
+    rig.seats[0].deaf_to.clear();
+    rig.run(ms(1000));
+    assert_eq!((rig.presence(0), rig.lanes(0)), (Some(Presence::Up), before));
+}

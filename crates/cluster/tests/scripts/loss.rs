@@ -171,3 +171,23 @@ fn a_lane_that_cannot_be_decoded_is_a_loss_too() {
     assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(vec![range]));
     assert_eq!(rig.status().lost_slots, []);
 }
+
+#[test]
+fn a_node_that_another_controller_has_just_brought_back_is_not_given_up() {
+    let mut rig = Rig::of(7);
+    rig.add_controller();
+    rig.run(ms(500));
+    rig.set(0..3, Paused);
+    rig.until("stripes halt", |rig| halted(rig) > 0);
+    rig.run(ms(3000));
+    // Only the second controller gets the beats that tell of its return.
+    rig.seats[0].paused = true;
+    rig.set([0], Running);
+    rig.nodes.iter_mut().for_each(|node| node.beat_at = rig.now.instant);
+    rig.until("it is back", |rig| rig.presence(0) == Some(Presence::Up));
+    rig.seats[0].paused = false;
+    rig.nodes.iter_mut().for_each(|node| node.beat_at = rig.now.instant + BEAT);
+    rig.seats[1].paused = true;
+    assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(Vec::new()));
+    assert_eq!(rig.presence(0), Some(Presence::Up));
+}
