@@ -23,6 +23,7 @@ know where the holes are in order to serve: there is always the top.
 The first four are from `cargo run --release -p stripewell-keyspace --example workloads`, and the last from six nodes in three
 alternating runs. Outside the lane an exact best fit is cheap, which is what tightens the large lane. A degraded write has
 fewer pages to decode, too. The price is the chart itself, which is not coded but is resident, and a survey after each takeover.
+Most holes are crumbs, so the chart keeps each as two 16-bit edges.
 
 **The survey.** A new owner calls its whole lane *uncharted*. Every block that it frees, or that a background pass finds by way
 of the index, is struck off. What is left must be free, and a mistake here would overwrite a live record.
@@ -48,6 +49,6 @@ each byte written, under uniform rewrites of 3,500 keys:
 | 2.5% and 4%, and no fit that leaves 40 to 140 B | 1.055 | 38% |
 
 Neither trick beat the plain curve on the mix, though the second did on values of 100 to 300 B. On a real cluster, in one run each, 2.8% and 3.6%
-saved 4% of a write's CPU and cost 0.008x at the peak; 3.6% and 4.5% saved 14% and cost 0.017x. Memory has no such slack, so the
+saved 4% of a write's CPU and cost 0.008x at the peak; 3.6% and 4.5% saved 14% and cost 0.017x. Going the other way, to 2.2% with more steps in flight, won 0.004x for a quarter more CPU. Memory has no slack, so the
 thresholds stay. One thing did change: a node no longer compacts while its holes come to under 4 MB in all. That matters only to lanes of under 3 MB, whose
 length never settles, and where the process outweighs the holes.

@@ -47,4 +47,4 @@ the hot key undid and redid all that was unsaved, which slowed the node, which l
 | past up to 6 KB | 285-348 | 0.9-2.1 |
 | never | 399-457 | 1.6-1.9 |
 
-So the bound is now on the work, not on each look: 32 KiB for a lane in a millisecond.
+So the bound is now on the work, not on each look: 32 KiB for a lane in a millisecond. That gave 1.6, 2.1 and 2.1, with a calm read p99 of 202-252 µs.
