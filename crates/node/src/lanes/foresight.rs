@@ -30,6 +30,9 @@ impl Lanes {
         let Self { foreseen, table, budget, .. } = self;
         let prefetches = &mut budget.supplies.prefetches;
         for _ in 0..MOST_STEPS {
+            if foreseen.is_empty() {
+                return;
+            }
             foreseen.retain_mut(|Foreseen { lane, trail, is_write }| {
                 let Some(data) = table.get(lane).and_then(|lane| lane.data()) else { return false };
                 trail.step(data.owner.bytes(), |bytes| match is_write {

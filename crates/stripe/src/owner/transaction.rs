@@ -120,9 +120,8 @@ impl Owner {
 
 impl Transaction<'_> {
     /// Shows the lane as it was at the stable mark. Such a transaction cannot commit. The unsaved
-    /// deltas are undone as if by its own changes, so they come back
-    /// when it is rolled back. That holds
-    /// even for a page that has since been given up, which it can no more read than any other can.
+    /// deltas are undone as if by its own changes, so they come back when it is rolled back. That
+    /// holds even for a page that has since been given up, which no transaction can read.
     pub fn look_back(&mut self) {
         assert!(self.draft.delta.bytes.is_empty());
         let (tail, stable) = (&self.owner.tail, self.owner.stable());
