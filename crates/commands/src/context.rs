@@ -1,6 +1,7 @@
 //! What a node command sees: its session, what sessions share, and the host.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 
 use cluster::{LaneId, Slot};
 use keyspace::{Halt, Keyspace, PlainMemory};
@@ -9,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::failure::{Failure, NOT_FORMED, Outcome};
 use crate::lua::Scripts;
+use crate::meter::RequestMeter;
 use crate::random::Random;
 use crate::session::Session;
 use crate::slowlog::Slowlog;
@@ -35,6 +37,7 @@ pub struct Shared {
 /// One request.
 pub struct Context<'c> {
     pub shared: &'c mut Shared,
+    pub meter: &'c RequestMeter,
     pub host: &'c mut dyn Host,
     pub client: ClientId,
     pub reply: Writer<'c>,
@@ -44,11 +47,11 @@ pub struct Context<'c> {
 }
 
 impl Shared {
-    pub fn new(settings: Settings) -> Self {
+    pub fn new(settings: Settings, meter: Rc<RequestMeter>) -> Self {
         Self {
             sessions: FxHashMap::default(),
             watches: Watches::default(),
-            scripts: RefCell::new(Scripts::new(settings.stopwatch_us)),
+            scripts: RefCell::new(Scripts::new(meter)),
             topology: Topology::default(),
             slowlog: Slowlog::default(),
             random: Random(settings.seed),
@@ -90,14 +93,16 @@ impl Context<'_> {
         mut body: impl FnMut(&mut Txn<'_, '_>) -> Outcome,
     ) -> Outcome {
         let place = slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
-        let Self { shared, host, reply, now_us, .. } = self;
+        let Self { shared, meter, host, reply, now_us, .. } = self;
         let start = reply.mark();
         let mut outcome = Ok(());
         let mut work = |space: &mut Keyspace<'_>| {
             reply.rewind(start);
+            meter.release_bytes();
             shared.watches.roll_back();
             outcome = body(&mut Txn {
-                keys: Keys::new(space, &mut shared.watches, shared.settings.allowance),
+                keys: Keys::new(space, &mut shared.watches, meter),
+                meter,
                 reply: reply.reborrow(),
                 slot,
                 now_us: *now_us,

@@ -4,6 +4,7 @@ use resp::{Args, Limits, Writer};
 
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, fail};
+use crate::meter::RequestMeter;
 use crate::table::{self, Command, Flag, Run};
 use crate::word::Word;
 use crate::{ClientId, Clients, Host, Step, family};
@@ -23,9 +24,10 @@ pub fn step(
     host: &mut dyn Host,
     out: &mut Vec<u8>,
 ) -> Step {
-    let Clients { parser, shared } = clients;
+    let Clients { parser, meter, shared } = clients;
+    meter.start();
     let session = shared.sessions.get_mut(&client).expect("requests come from open sessions");
-    let mut reply = Writer::new(out, session.protocol);
+    let mut reply = Writer::new(out, session.protocol).limited_to(meter.max_bytes());
     let limits = if session.authenticated { MEMBER } else { STRANGER };
     let (args, consumed) = match parser.parse(input, &mut session.progress, limits) {
         Ok(None) => return Step::Incomplete,
@@ -41,12 +43,12 @@ pub fn step(
     };
 
     let now_us = host.unix_us();
-    let command = admit(args, session.authenticated);
+    let command = admit(args, consumed, session.authenticated, meter);
     let (queueing, start) = (session.queue.is_some(), reply.mark());
     session.latest_us = now_us;
     session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
 
-    let mut context = Context { shared, host, client, reply, now_us, closing: false };
+    let mut context = Context { shared, meter, host, client, reply, now_us, closing: false };
     let outcome = match command {
         Ok(command) if queueing && !command.is(Flag::Unqueued) => {
             family::enqueue(&mut context, command, args)
@@ -59,7 +61,14 @@ pub fn step(
 }
 
 #[inline]
-fn admit(args: Args<'_>, authenticated: bool) -> Outcome<&'static Command> {
+fn admit(
+    args: Args<'_>,
+    length: usize,
+    authenticated: bool,
+    meter: &RequestMeter,
+) -> Outcome<&'static Command> {
+    meter.check_words(args.len())?;
+    meter.charge(length)?;
     let command = table::resolve(args)?;
     if !authenticated && !command.is(Flag::NoAuth) {
         return fail("NOAUTH Authentication required.");
@@ -70,17 +79,16 @@ fn admit(args: Args<'_>, authenticated: bool) -> Outcome<&'static Command> {
 #[inline]
 fn run(context: &mut Context<'_>, command: &Command, args: Args<'_>) -> Outcome {
     match command.run {
-        Run::Data(run) => context.transact(command.slot(args)?, |txn| run(txn, args)),
-        Run::Node(run) => run(context, args),
+        Run::Data(handler) => context.transact(command.slot(args)?, |txn| handler.run(txn, args)),
+        Run::Node(handler) => handler.run(context, args),
     }
 }
 
 /// Two readings of a clock cost as much as the rest of a `GET`, so fast commands go without.
 fn run_timed(context: &mut Context<'_>, command: &Command, args: Args<'_>) -> Outcome {
-    let stopwatch_us = context.shared.settings.stopwatch_us;
-    let started_us = stopwatch_us();
+    context.meter.check_time()?;
     let outcome = run(context, command, args);
-    let took_us = stopwatch_us().saturating_sub(started_us);
+    let took_us = context.meter.elapsed_us();
     let shared = &mut *context.shared;
     shared.slowlog.consider(args, took_us, context.now_us, &shared.sessions[&context.client]);
     outcome

@@ -11,9 +11,9 @@ mod family;
 mod fields;
 mod glob;
 mod host;
-mod lap;
 mod long_double;
 mod lua;
+mod meter;
 mod random;
 mod rehearsal;
 mod session;
@@ -27,12 +27,15 @@ mod word;
 
 pub use dispatch::MAX_REQUEST_BYTES;
 pub use host::{Host, Stop, Work};
+pub use meter::RequestLimits;
 pub use rehearsal::Stage;
 pub use slot::slot_of;
 pub use table::manual;
-pub use txn::Allowance;
+
+use std::rc::Rc;
 
 use context::Shared;
+use meter::RequestMeter;
 use session::Session;
 
 /// What the commands need to know of their process.
@@ -41,14 +44,16 @@ pub struct Settings {
     /// What clients must give to `AUTH`, if anything.
     pub password: Option<String>,
     /// How much one request may handle.
-    pub allowance: Allowance,
+    pub limits: RequestLimits,
     /// For `INFO`.
     pub process_id: u32,
     /// For `RANDOMKEY` and the like.
     pub seed: u64,
-    /// Microseconds from any start, for `SLOWLOG` and to stop a runaway script. No other answer
-    /// may depend on it.
+    /// Microseconds from any start, for `SLOWLOG` and to share the thread fairly. It must be cheap
+    /// to read.
     pub stopwatch_us: fn() -> u64,
+    /// The microseconds for which this thread has run, to stop a request that takes too many.
+    pub cpu_time_us: fn() -> u64,
 }
 
 /// Names a client's connection, for as long as the process lives.
@@ -75,13 +80,19 @@ pub enum Step {
 /// Every client of one node, and what they share: scripts, watches and cached replies.
 pub struct Clients {
     parser: resp::Parser,
+    meter: Rc<RequestMeter>,
     shared: Shared,
 }
 
 impl Clients {
     /// No clients yet.
     pub fn new(settings: Settings) -> Self {
-        Self { parser: resp::Parser::default(), shared: Shared::new(settings) }
+        let meter = Rc::new(RequestMeter::new(&settings));
+        Self {
+            parser: resp::Parser::default(),
+            shared: Shared::new(settings, meter.clone()),
+            meter,
+        }
     }
 
     /// Admits a client that connected from `address`.

@@ -9,6 +9,7 @@ use resp::{Args, Parser, Progress, Protocol, Writer};
 use crate::context::Shared;
 use crate::dispatch::MEMBER;
 use crate::failure::Failure;
+use crate::meter::RequestMeter;
 use crate::table::{self, Command, Flag, KeyWords, Run};
 use crate::txn::{Keys, Txn};
 use crate::watch::Watches;
@@ -20,8 +21,9 @@ pub type Stage<'a> = &'a mut dyn FnMut(Slot, Work<'_>) -> ControlFlow<()>;
 impl Clients {
     /// Offers the requests in `input` to `stage`, each on its own. Nothing is answered or counted.
     pub fn rehearse(&mut self, input: &[u8], now_us: u64, stage: Stage<'_>) {
-        let Self { parser, shared } = self;
-        skim(parser, input, |command, args| rehearse(shared, command, args, now_us, stage));
+        let Self { parser, meter, shared } = self;
+        meter.start();
+        skim(parser, input, |command, args| rehearse(shared, meter, command, args, now_us, stage));
     }
 
     /// Shows the keys of the requests in `input`, and whether each may be written, until `visit`
@@ -62,27 +64,31 @@ fn skim(
 /// it can tell which. A script may run for long, so like a read it only has its keys looked up.
 fn rehearse(
     shared: &mut Shared,
+    meter: &RequestMeter,
     command: &Command,
     args: Args<'_>,
     now_us: u64,
     stage: Stage<'_>,
 ) -> ControlFlow<()> {
     let is_plain_write = command.is(Flag::Write) && command.keys != KeyWords::Counted;
-    let (Run::Data(run), Ok(Some(slot)), true) = (command.run, command.slot(args), is_plain_write)
+    let (Run::Data(handler), Ok(Some(slot)), true) =
+        (command.run, command.slot(args), is_plain_write)
     else {
         let mut keys = command.keys_in(args);
         return keys.try_for_each(|key| stage(slot_of(key), &mut |keys| keys.get(key).map(drop)));
     };
     stage(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), Halt> {
         let (mut watches, mut reply) = (Watches::default(), Vec::new());
+        meter.release_bytes();
         let mut txn = Txn {
-            keys: Keys::new(space, &mut watches, shared.settings.allowance),
-            reply: Writer::new(&mut reply, Protocol::default()),
+            keys: Keys::new(space, &mut watches, meter),
+            meter,
+            reply: Writer::new(&mut reply, Protocol::default()).limited_to(meter.max_bytes()),
             slot: Some(slot),
             now_us,
             random: &mut shared.random,
             scripts: &shared.scripts,
         };
-        if let Err(Failure::Halt(halt)) = run(&mut txn, args) { Err(halt) } else { Ok(()) }
+        if let Err(Failure::Halt(halt)) = handler.run(&mut txn, args) { Err(halt) } else { Ok(()) }
     })
 }

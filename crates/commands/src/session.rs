@@ -16,7 +16,7 @@ pub struct Session {
     pub authenticated: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<Queue>,
-    pub watches: BTreeMap<Rc<[u8]>, Watch>,
+    pub watches: SessionWatches,
     /// How far a request over many lanes had got when it had to wait.
     pub sweep: Option<Box<Sweep>>,
     pub latest_command: &'static str,
@@ -27,6 +27,9 @@ pub struct Session {
     pub library: String,
     pub library_version: String,
 }
+
+/// One client's watches, by key.
+pub type SessionWatches = BTreeMap<Rc<[u8]>, Watch>;
 
 /// The commands that await `EXEC`.
 #[derive(Default)]

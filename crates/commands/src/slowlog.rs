@@ -1,6 +1,7 @@
 //! The latest commands that kept the node busy for long.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use resp::{Args, Writer};
 
@@ -11,10 +12,10 @@ pub const MAX_ENTRIES: usize = 128;
 const MAX_WORDS: usize = 32;
 const MAX_WORD_BYTES: usize = 128;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Slowlog {
     /// The newest first.
-    pub entries: VecDeque<SlowCommand>,
+    pub entries: VecDeque<Rc<SlowCommand>>,
     next_id: u64,
 }
 
@@ -33,14 +34,14 @@ impl Slowlog {
             return;
         }
         self.entries.truncate(MAX_ENTRIES - 1);
-        self.entries.push_front(SlowCommand {
+        self.entries.push_front(Rc::new(SlowCommand {
             id: self.next_id,
             unix_s: unix_us / 1_000_000,
             took_us,
             words: abridge(args),
             address: session.address.clone(),
             name: session.name.clone(),
-        });
+        }));
         self.next_id += 1;
     }
 }

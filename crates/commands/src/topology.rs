@@ -38,18 +38,19 @@ impl Topology {
             *self = Self { basis, replies: Vec::new() };
         }
         let protocol = reply.protocol;
-        if let Some((.., bytes)) =
-            self.replies.iter().find(|known| (known.0, known.1) == (view, protocol))
-        {
-            return reply.raw(bytes);
-        }
-        let (start, masters) = (reply.mark(), map.map(masters).unwrap_or_default());
-        match view {
-            View::Slots => write_slots(&masters, reply),
-            View::Shards => write_shards(&masters, reply),
-            View::Nodes => reply.verbatim(&nodes(&masters, myself)),
-        }
-        self.replies.push((view, protocol, reply.since(start).to_vec()));
+        let known = self.replies.iter().position(|known| (known.0, known.1) == (view, protocol));
+        let index = known.unwrap_or_else(|| {
+            let (mut bytes, masters) = (Vec::new(), map.map(masters).unwrap_or_default());
+            let writer = &mut Writer::new(&mut bytes, protocol);
+            match view {
+                View::Slots => write_slots(&masters, writer),
+                View::Shards => write_shards(&masters, writer),
+                View::Nodes => writer.verbatim(&nodes(&masters, myself)),
+            }
+            self.replies.push((view, protocol, bytes));
+            self.replies.len() - 1
+        });
+        reply.raw(&self.replies[index].2);
     }
 }
 

@@ -6,40 +6,22 @@ use cluster::Slot;
 use keyspace::{Entry, Keyspace, Kind, MAX_VALUE_BYTES};
 use resp::Writer;
 
-use crate::failure::{Failure, Outcome, WRONG_TYPE, fail};
+use crate::failure::{Outcome, WRONG_TYPE, fail};
 use crate::lua::Scripts;
+use crate::meter::RequestMeter;
 use crate::random::Random;
 use crate::watch::Watches;
 
-pub const TOO_MUCH: &str = "ERR a request may read, write or return at most 64 MiB, and less on a \
-                            node with under 4 GiB; nothing was changed";
-
-/// The most that one request may read and write of values, and the longest reply. Without it, a
-/// short `MGET` of one large key, many times over, would take all of a node's memory.
-#[derive(Clone, Copy, Debug)]
-pub struct Allowance(usize);
-
-impl Allowance {
-    /// For a node with no bound on its memory.
-    pub const FULL: Self = Self(64 << 20);
-
-    /// For a node with this much memory. A write takes several times its size while it is being
-    /// saved, and there must always be enough to rewrite the longest value.
-    pub fn within(memory_bytes: u64) -> Self {
-        Self(((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::FULL.0))
-    }
-
-    /// Fails if a request has come to handle this many bytes.
-    #[inline]
-    pub(crate) fn check(self, bytes: usize) -> Outcome {
-        if bytes > self.0 { Err(Failure::Excess(TOO_MUCH)) } else { Ok(()) }
-    }
-}
+/// About what a look-up takes when it misses the processor's caches.
+const KEY_ACCESS_NS: usize = 1_000;
+/// About what a transaction remembers of each key that it has looked up or changed.
+const KEY_ACCESS_BYTES: usize = 32;
 
 /// One transaction. It may be rolled back at any point, so it must affect nothing outside this.
 pub struct Txn<'t, 'm> {
     pub keys: Keys<'t, 'm>,
     pub reply: Writer<'t>,
+    pub meter: &'t RequestMeter,
     /// The slot that the request named, if any. No key of another may be touched.
     pub slot: Option<Slot>,
     pub now_us: u64,
@@ -59,8 +41,7 @@ impl Txn<'_, '_> {
 pub struct Keys<'t, 'm> {
     space: &'t mut Keyspace<'m>,
     watches: &'t mut Watches,
-    pub allowance: Allowance,
-    handled_bytes: usize,
+    meter: &'t RequestMeter,
 }
 
 /// Fails if a value of this length cannot be stored.
@@ -78,17 +59,17 @@ impl<'t, 'm> Keys<'t, 'm> {
     pub fn new(
         space: &'t mut Keyspace<'m>,
         watches: &'t mut Watches,
-        allowance: Allowance,
+        meter: &'t RequestMeter,
     ) -> Self {
-        Self { space, watches, allowance, handled_bytes: 0 }
+        Self { space, watches, meter }
     }
 
     /// What `key` holds, of whatever kind.
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Outcome<Option<Entry<'_>>> {
-        let entry = self.space.get(key)?;
-        self.handled_bytes += entry.map_or(0, |entry| entry.value.len());
-        self.allowance.check(self.handled_bytes)?;
+        let meter = self.meter;
+        let entry = self.access(key)?.get(key)?;
+        meter.charge_bytes(entry.map_or(0, |entry| entry.value.len()))?;
         Ok(entry)
     }
 
@@ -108,24 +89,24 @@ impl<'t, 'm> Keys<'t, 'm> {
     }
 
     pub fn exists(&mut self, key: &[u8]) -> Outcome<bool> {
-        Ok(self.space.get(key)?.is_some())
+        Ok(self.access(key)?.get(key)?.is_some())
     }
 
     /// When `key` expires, if it exists.
     pub fn expiry(&mut self, key: &[u8]) -> Outcome<Option<Option<u64>>> {
-        Ok(self.space.get(key)?.map(|entry| entry.expires_at_ms))
+        Ok(self.access(key)?.get(key)?.map(|entry| entry.expires_at_ms))
     }
 
     pub fn footprint(&mut self, key: &[u8]) -> Outcome<Option<u64>> {
-        Ok(self.space.footprint(key)?)
+        Ok(self.access(key)?.footprint(key)?)
     }
 
     #[inline]
     pub fn put(&mut self, key: &[u8], entry: Entry<'_>) -> Outcome {
         check_value_length(entry.value.len())?;
-        self.charge(entry.value.len())?;
+        self.meter.charge_bytes(key.len() + entry.value.len())?;
         self.watches.note_write(key);
-        Ok(self.space.put(key, entry)?)
+        Ok(self.access(key)?.put(key, entry)?)
     }
 
     #[inline]
@@ -134,7 +115,7 @@ impl<'t, 'm> Keys<'t, 'm> {
     }
 
     pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Outcome {
-        if self.space.set_expiry(key, expires_at_ms)? {
+        if self.access(key)?.set_expiry(key, expires_at_ms)? {
             self.watches.note_write(key);
         }
         Ok(())
@@ -142,17 +123,18 @@ impl<'t, 'm> Keys<'t, 'm> {
 
     /// Tells whether the key existed.
     pub fn remove(&mut self, key: &[u8]) -> Outcome<bool> {
-        let existed = self.space.remove(key)?;
+        let existed = self.access(key)?.remove(key)?;
         if existed {
             self.watches.note_write(key);
         }
         Ok(existed)
     }
 
-    /// Counts work that is like handling this many bytes, before it is done.
+    /// The only way to the keyspace, so that no access goes uncharged.
     #[inline]
-    pub fn charge(&mut self, bytes: usize) -> Outcome {
-        self.handled_bytes = self.handled_bytes.saturating_add(bytes);
-        self.allowance.check(self.handled_bytes)
+    fn access(&mut self, key: &[u8]) -> Outcome<&mut Keyspace<'m>> {
+        self.meter.charge(KEY_ACCESS_NS + key.len())?;
+        self.meter.charge_bytes(KEY_ACCESS_BYTES)?;
+        Ok(self.space)
     }
 }

@@ -14,6 +14,8 @@ pub enum Protocol {
 #[derive(Debug)]
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
+    /// Nothing more is written once `out` is longer than this.
+    limit: usize,
     /// The protocol of what is written next.
     pub protocol: Protocol,
 }
@@ -27,13 +29,26 @@ impl<'a> Writer<'a> {
     /// Writes after what `out` already holds.
     #[inline]
     pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
-        Self { out, protocol }
+        Self { out, protocol, limit: usize::MAX }
+    }
+
+    /// Makes it drop whatever is written once it has taken over `bytes`, so that a loop that
+    /// writes without end takes no more memory. The reply is then not well formed.
+    #[inline]
+    pub fn limited_to(self, bytes: usize) -> Self {
+        Self { limit: self.out.len() + bytes, ..self }
+    }
+
+    /// Whether it has passed its limit. Rewinding mends that.
+    #[inline]
+    pub fn has_overflowed(&self) -> bool {
+        self.out.len() > self.limit
     }
 
     /// The same writer, for a shorter while.
     #[inline]
     pub fn reborrow(&mut self) -> Writer<'_> {
-        Writer { out: self.out, protocol: self.protocol }
+        Writer { out: self.out, protocol: self.protocol, limit: self.limit }
     }
 
     /// Where the next reply will start.
@@ -57,7 +72,9 @@ impl<'a> Writer<'a> {
     /// Bytes that are already encoded.
     #[inline]
     pub fn raw(&mut self, bytes: &[u8]) {
-        self.out.extend_from_slice(bytes);
+        if !self.has_overflowed() {
+            self.out.extend_from_slice(bytes);
+        }
     }
 
     /// `OK`.
@@ -181,13 +198,16 @@ impl<'a> Writer<'a> {
 
     #[inline]
     fn number(&mut self, marker: u8, value: impl itoa::Integer) {
-        self.out.push(marker);
+        self.raw(&[marker]);
         self.raw(itoa::Buffer::new().format(value).as_bytes());
         self.raw(b"\r\n");
     }
 
     /// Line ends become spaces, so that quoted input cannot forge a reply.
     fn line(&mut self, marker: u8, text: &[u8]) {
+        if self.has_overflowed() {
+            return;
+        }
         self.out.push(marker);
         self.out.extend(text.iter().map(|&b| if matches!(b, b'\r' | b'\n') { b' ' } else { b }));
         self.raw(b"\r\n");

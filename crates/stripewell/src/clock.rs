@@ -1,4 +1,4 @@
-//! The real clocks. Both are read without entering the kernel.
+//! The real clocks. All but the CPU clock are read without entering the kernel.
 
 use cluster::{Instant, Now};
 use rustix::time::{ClockId, clock_gettime};
@@ -12,6 +12,11 @@ pub fn now() -> Now {
 /// suspended, and a lease would outlive the sleep.
 pub fn instant() -> Instant {
     Instant(micros(ClockId::Boottime))
+}
+
+/// The microseconds for which this thread has run.
+pub fn cpu_time_us() -> u64 {
+    micros(ClockId::ThreadCPUTime)
 }
 
 fn micros(clock: ClockId) -> u64 {

@@ -134,13 +134,12 @@ fn hget(txn: &mut Txn, args: Args) -> Outcome {
 }
 
 fn hmget(txn: &mut Txn, args: Args) -> Outcome {
-    let (wanted, start) = (args.skip(2), txn.reply.mark());
-    let allowance = txn.keys.allowance;
+    let wanted = args.skip(2);
     let fields = Fields::open(packed(&mut txn.keys, &args[1])?, wanted.len());
     txn.reply.array(wanted.len());
     for field in wanted.iter() {
         txn.reply.optional_bulk(fields.get(field));
-        allowance.check(txn.reply.mark() - start)?;
+        txn.meter.charge_reply_item(&txn.reply)?;
     }
     Ok(())
 }
@@ -198,14 +197,13 @@ fn hscan(txn: &mut Txn, args: Args) -> Outcome {
 
 fn hrandfield(txn: &mut Txn, args: Args) -> Outcome {
     let sample = args.get(2).map(|count| Sample::parse(count, args.skip(3))).transpose()?;
-    let allowance = txn.keys.allowance;
     let mut pairs: Vec<_> = unpack(packed(&mut txn.keys, &args[1])?).collect();
     let Some(Sample { count, repeats, with_values }) = sample else {
         txn.reply.optional_bulk(pairs.get(txn.random.below(pairs.len())).map(|pair| pair.0));
         return Ok(());
     };
     let count = if repeats && !pairs.is_empty() { count } else { count.min(pairs.len()) };
-    let (start, nested) = (txn.reply.mark(), txn.reply.protocol == Protocol::Resp3);
+    let nested = txn.reply.protocol == Protocol::Resp3;
     txn.reply.array(if with_values && !nested { count * 2 } else { count });
     for drawn in 0..count {
         let (field, value) = if repeats {
@@ -220,7 +218,7 @@ fn hrandfield(txn: &mut Txn, args: Args) -> Outcome {
             (true, false) => [field, value].iter().for_each(|item| txn.reply.bulk(item)),
             (true, true) => txn.reply.bulks(&[field, value]),
         }
-        allowance.check(txn.reply.mark() - start)?;
+        txn.meter.charge_reply_item(&txn.reply)?;
     }
     Ok(())
 }

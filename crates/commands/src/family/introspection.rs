@@ -87,29 +87,27 @@ fn getkeys(context: &mut Context, args: Args) -> Outcome {
 }
 
 /// The commands that `names` asks for, or all of them.
-fn named(context: &Context, names: Args) -> Outcome<Vec<Option<&'static Command>>> {
-    // The longest description takes a few KiB.
-    let allowance = context.shared.settings.allowance;
-    allowance.check(names.len() * 8192).or(fail("ERR too many command names"))?;
+fn named(names: Args) -> Vec<Option<&'static Command>> {
     let find = |name: &[u8]| match name.iter().position(|byte| *byte == b'|') {
         Some(bar) => table::find_subcommand(table::find(&name[..bar])?, &name[bar + 1..]),
         None => table::find(name),
     };
-    Ok(if names.is_empty() {
+    if names.is_empty() {
         table::all().map(Some).collect()
     } else {
         names.iter().map(find).collect()
-    })
+    }
 }
 
 fn info(context: &mut Context, args: Args) -> Outcome {
-    let commands = named(context, args.skip(2))?;
+    let commands = named(args.skip(2));
     context.reply.array(commands.len());
     for command in commands {
         match command {
             Some(command) => write_info(command, &mut context.reply),
             None => context.reply.null(),
         }
+        context.meter.charge_reply_item(&context.reply)?;
     }
     Ok(())
 }
@@ -192,9 +190,12 @@ fn write_search(reply: &mut Writer, kind: &str, spec: &[(&str, i64)]) {
 }
 
 fn docs(context: &mut Context, args: Args) -> Outcome {
-    let commands: Vec<_> = named(context, args.skip(2))?.into_iter().flatten().collect();
+    let commands: Vec<_> = named(args.skip(2)).into_iter().flatten().collect();
     context.reply.map(commands.len());
-    commands.into_iter().for_each(|command| write_docs(command, &mut context.reply));
+    for command in commands {
+        write_docs(command, &mut context.reply);
+        context.meter.charge_reply_item(&context.reply)?;
+    }
     Ok(())
 }
 

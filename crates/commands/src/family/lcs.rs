@@ -4,6 +4,7 @@ use keyspace::Kind;
 use resp::{Args, Writer};
 
 use crate::failure::{Outcome, SYNTAX, fail};
+use crate::meter::RequestMeter;
 use crate::table::Flag::Read;
 use crate::table::{Command, KeyWords, data};
 use crate::txn::Txn;
@@ -12,9 +13,10 @@ use crate::word::Word;
 pub const COMMANDS: &[Command] =
     &[data("lcs", -3, &[Read], lcs, "Finds what two strings have in common.")
         .keys(KeyWords::Two)
-        .differs(
-            "Its table counts towards the 64 MiB, which allows two strings of about 5,700 bytes.",
-        )];
+        .differs("The limit on a request's time allows two strings of about 2,000 bytes.")];
+
+/// What one cell of the table takes to fill.
+const CELL_NS: usize = 4;
 
 #[derive(Default)]
 struct Options {
@@ -30,8 +32,8 @@ type Match = (usize, usize);
 fn lcs(txn: &mut Txn, args: Args) -> Outcome {
     let (one, other) = (operand(txn, &args[1])?, operand(txn, &args[2])?);
     let options = parse_options(args.skip(3))?;
-    txn.keys.charge((one.len() + 1) * (other.len() + 1) * size_of::<u16>())?;
-    let matches = align(&one, &other);
+    txn.meter.charge_bytes((one.len() + 1) * (other.len() + 1) * size_of::<u16>())?;
+    let matches = align(&one, &other, txn.meter)?;
     if options.positions {
         write_runs(&matches, &options, &mut txn.reply);
     } else if options.length_only {
@@ -70,10 +72,11 @@ fn parse_options(args: Args) -> Outcome<Options> {
 
 /// The bytes of a longest common subsequence, the last first. The bound on the table keeps the
 /// shorter string, and so every length, within 16 bits.
-fn align(one: &[u8], other: &[u8]) -> Vec<Match> {
+fn align(one: &[u8], other: &[u8], meter: &RequestMeter) -> Outcome<Vec<Match>> {
     let at = |i: usize, j: usize| i * (other.len() + 1) + j;
     let mut lengths = vec![0u16; at(one.len(), other.len()) + 1];
     for (i, a) in one.iter().enumerate() {
+        meter.charge((other.len() + 1) * CELL_NS)?;
         for (j, b) in other.iter().enumerate() {
             let skipping = lengths[at(i, j + 1)].max(lengths[at(i + 1, j)]);
             lengths[at(i + 1, j + 1)] = if a == b { lengths[at(i, j)] + 1 } else { skipping };
@@ -90,7 +93,7 @@ fn align(one: &[u8], other: &[u8]) -> Vec<Match> {
             j -= 1;
         }
     }
-    matches
+    Ok(matches)
 }
 
 fn write_runs(matches: &[Match], options: &Options, reply: &mut Writer) {

@@ -14,7 +14,13 @@ pub const COMMANDS: &[Command] = &[
     #[cfg(debug_assertions)]
     container(
         "debug",
-        &[node("debug|flip", 3, &[], flip, "Flips a bit of a data or parity lane.")],
+        &[node(
+            "debug|flip",
+            3,
+            &[crate::table::Flag::NoMulti],
+            flip,
+            "Flips a bit of a data or parity lane.",
+        )],
         "For tests.",
     ),
 ];

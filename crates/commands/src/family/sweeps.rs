@@ -174,7 +174,7 @@ fn gather(
             ));
         }
         sweep.key_bytes += batch.keys.iter().map(Vec::len).sum::<usize>();
-        context.shared.settings.allowance.check(sweep.key_bytes)?;
+        context.meter.check_size(sweep.key_bytes)?;
         sweep.keys.extend(batch.keys);
         Ok(batch.next)
     })?;

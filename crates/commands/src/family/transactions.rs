@@ -3,23 +3,19 @@
 use std::rc::Rc;
 
 use cluster::Slot;
-use resp::{Args, OwnedArgs};
+use resp::{Args, OwnedArgs, Writer};
 
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, fail};
-use crate::lap::Lap;
-use crate::session::Queue;
+use crate::session::{Queue, Session, SessionWatches};
+use crate::slowlog::Slowlog;
 use crate::table::Flag::{Fast, NoMulti, Unqueued};
-use crate::table::{self, Command, KeyWords, NodeFn, Run, node, same_slot};
+use crate::table::{self, Command, KeyWords, Run, node, same_slot};
 use crate::txn::Txn;
 use crate::{MAX_REQUEST_BYTES, slot_of};
 
-/// Half a second of silence gets a node evicted.
-const MAX_TIME_US: u64 = 200_000;
-const OUT_OF_TIME: &str = "ERR the transaction ran for over 200 ms, and was rolled back";
-
 pub const COMMANDS: &[Command] = &[
-    node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").differs("The queue may take 16 MiB, and 200 ms to run."),
+    node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").differs("The queue may take 16 MiB. `EXEC` is one request, with one request's limits."),
     node("exec", 1, &[Unqueued], exec, "Runs the queue, all or nothing.").differs(
         "Watched keys must be in the transaction's slot too. `CROSSSLOT` outranks a broken watch. A watch also breaks when its lane moves.",
     ),
@@ -48,7 +44,8 @@ fn discard(context: &mut Context, args: Args) -> Outcome {
     unwatch(context, args)
 }
 
-/// There is no queue by now: after `MULTI`, this is queued itself.
+/// There is no queue by now: after `MULTI`, this is queued itself. `EXEC` has then put the watches
+/// out of its reach.
 fn unwatch(context: &mut Context, _: Args) -> Outcome {
     context.shared.end_transaction(context.client);
     context.reply.ok();
@@ -129,52 +126,81 @@ pub fn spoil(context: &mut Context) {
 
 fn exec(context: &mut Context, _: Args) -> Outcome {
     let queue = context.session().queue.take().ok_or("ERR EXEC without MULTI")?;
-    let outcome = run_queue(context, &queue);
-    context.session().queue = Some(queue);
+    let watches = std::mem::take(&mut context.session().watches);
+    let outcome = run_queue(context, &queue, &watches);
+    (context.session().queue, context.session().watches) = (Some(queue), watches);
     if !matches!(outcome, Err(Failure::Wait)) {
         context.shared.end_transaction(context.client);
     }
     outcome
 }
 
-/// A node command, and where its reply belongs among those of the data commands.
-type Gap<'q> = (usize, NodeFn, Args<'q>);
-
-fn run_queue(context: &mut Context, queue: &Queue) -> Outcome {
+fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> Outcome {
     let mut slot = None;
     for (command, args) in &queue.commands {
+        context.meter.charge(args.held_bytes())?;
         slot = same_slot(slot, command.slot(args.as_args())?)?;
     }
     if queue.spoiled {
         return fail("EXECABORT Transaction discarded because of previous errors.");
     }
-    for key in context.session().watches.keys() {
+    for key in watches.keys() {
         slot = same_slot(slot, Some(slot_of(key)))?;
     }
-    let expected = expected_keys(context, slot)?;
-    // Looking back would run the queue again, and once is all the time that a node can spare.
+    let expected = expected_keys(context, watches, slot)?;
+    // A write that has run is not one that a watch will notice, so the queue must see it.
     context.host.insist_on_latest();
-    let (mut gaps, stopwatch_us) = (Vec::new(), context.shared.settings.stopwatch_us);
-    context.transact(slot, |txn| {
-        gaps.clear();
-        if !still_there(txn, expected.as_deref())? {
-            txn.reply.null_array();
-            return Ok(());
-        }
-        run_data_commands(txn, queue, &mut gaps, Lap::start(stopwatch_us))
-    })?;
-    fill_gaps(context, &gaps);
-    Ok(())
+
+    let has_node_commands = queue.commands.iter().any(|(it, _)| matches!(it.run, Run::Node(_)));
+    let checkpoint = has_node_commands.then(|| Checkpoint::take(context));
+    let mut ran = false;
+    let outcome = run_node_commands(context, queue).and_then(|node_replies| {
+        context.transact(slot, |txn| {
+            ran = still_there(txn, expected.as_deref())?;
+            if !ran {
+                txn.reply.null_array();
+                return Ok(());
+            }
+            run_data_commands(txn, queue, node_replies.as_args())
+        })
+    });
+    if let Some(checkpoint) = checkpoint.filter(|_| !ran || outcome.is_err()) {
+        checkpoint.restore(context);
+    }
+    outcome
+}
+
+/// All that a queued node command can change. One that changes anything else must be `NoMulti`.
+struct Checkpoint {
+    labels: [String; 3],
+    slowlog: Slowlog,
+}
+
+impl Checkpoint {
+    fn take(context: &mut Context) -> Self {
+        let Session { name, library, library_version, .. } = context.session();
+        let labels = [name.clone(), library.clone(), library_version.clone()];
+        Self { labels, slowlog: context.shared.slowlog.clone() }
+    }
+
+    fn restore(self, context: &mut Context) {
+        let session = context.session();
+        [session.name, session.library, session.library_version] = self.labels;
+        context.shared.slowlog = self.slowlog;
+    }
 }
 
 /// A watched key, and whether it must exist.
 type Expected = (Rc<[u8]>, bool);
 
 /// What the transaction must find, or `None` if a watch has already been broken.
-fn expected_keys(context: &Context, slot: Option<Slot>) -> Outcome<Option<Vec<Expected>>> {
+fn expected_keys(
+    context: &Context,
+    watches: &SessionWatches,
+    slot: Option<Slot>,
+) -> Outcome<Option<Vec<Expected>>> {
     let tenure = tenure(context, slot)?;
-    let watches = context.shared.sessions[&context.client].watches.values();
-    let expected = watches.map(|watch| {
+    let expected = watches.values().map(|watch| {
         let intact = tenure.is_some()
             && watch.tenure == tenure
             && !context.shared.watches.was_written(watch);
@@ -192,57 +218,42 @@ fn still_there(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bool> {
     Ok(expected.is_some())
 }
 
-fn run_data_commands<'q>(
-    txn: &mut Txn,
-    queue: &'q Queue,
-    gaps: &mut Vec<Gap<'q>>,
-    mut lap: Lap,
-) -> Outcome {
-    let first = txn.reply.mark();
+/// The replies of the queue's node commands. Those touch no key, so no client can tell that they
+/// run first. Nothing is then left to do after the commit, when it would be too late to fail.
+fn run_node_commands(context: &mut Context, queue: &Queue) -> Outcome<OwnedArgs> {
+    let (mut replies, start) = (OwnedArgs::default(), context.reply.mark());
+    for (command, args) in &queue.commands {
+        let Run::Node(handler) = command.run else { continue };
+        let outcome = handler.run(context, args.as_args());
+        write_error(outcome, &mut context.reply, start)?;
+        context.meter.charge_bytes(context.reply.since(start).len())?;
+        replies.push(context.reply.since(start));
+        context.reply.rewind(start);
+    }
+    Ok(replies)
+}
+
+fn run_data_commands(txn: &mut Txn, queue: &Queue, node_replies: Args) -> Outcome {
+    let mut node_replies = node_replies.iter();
     txn.reply.array(queue.commands.len());
     for (command, args) in &queue.commands {
         let start = txn.reply.mark();
         match command.run {
-            Run::Node(run) => gaps.push((start, run, args.as_args())),
-            Run::Data(run) => match run(txn, args.as_args()) {
-                Err(Failure::Error(error)) => {
-                    txn.reply.rewind(start);
-                    txn.reply.error(&*error);
-                }
-                outcome => outcome?,
-            },
+            Run::Node(_) => txn.reply.raw(node_replies.next().expect("each has had its reply")),
+            Run::Data(handler) => {
+                let outcome = handler.run(txn, args.as_args());
+                write_error(outcome, &mut txn.reply, start)?;
+            }
         }
-        txn.keys.allowance.check(txn.reply.mark() - first)?;
-        if lap.taken_us() > MAX_TIME_US {
-            return Err(Failure::Excess(OUT_OF_TIME));
-        }
+        txn.meter.charge_reply_item(&txn.reply)?;
     }
     Ok(())
 }
 
-/// Node commands cannot be rolled back, so they run once the transaction is sure. None of them
-/// touches a key, so no client can tell.
-fn fill_gaps(context: &mut Context, gaps: &[Gap]) {
-    let Some(&(first, ..)) = gaps.first() else { return };
-    let later = context.reply.since(first).to_vec();
-    context.reply.rewind(first);
-    let mut copied = 0;
-    for &(mark, run, args) in gaps {
-        context.reply.raw(&later[copied..mark - first]);
-        copied = mark - first;
-        let start = context.reply.mark();
-        let outcome = match context.shared.settings.allowance.check(start - first) {
-            Ok(()) => run(context, args),
-            Err(_) => fail("ERR the reply is too long; this command was skipped"),
-        };
-        match outcome {
-            Ok(()) => {}
-            Err(Failure::Error(error)) => {
-                context.reply.rewind(start);
-                context.reply.error(&*error);
-            }
-            Err(failure) => unreachable!("a command that can end in {failure:?} is never queued"),
-        }
-    }
-    context.reply.raw(&later[copied..]);
+/// An ordinary error is its command's reply, and the queue goes on. Any other failure ends it.
+fn write_error(outcome: Outcome, reply: &mut Writer, start: usize) -> Outcome {
+    let Err(Failure::Error(error)) = outcome else { return outcome };
+    reply.rewind(start);
+    reply.error(&*error);
+    Ok(())
 }

@@ -89,7 +89,7 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
 
     fn run(&mut self, args: Args<'_>) -> Outcome {
         let command = resolve(args)?;
-        let (Run::Data(run), false) = (command.run, command.is(Flag::NoScript)) else {
+        let (Run::Data(handler), false) = (command.run, command.is(Flag::NoScript)) else {
             return fail("ERR This Redis command is not allowed from script");
         };
         if command.is(Flag::Write) && self.access == Access::Read {
@@ -102,7 +102,7 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
             (Some(slot), Some(own)) if slot != own => {
                 fail("ERR Script attempted to access keys that do not hash to the same slot")
             }
-            _ => run(self.txn, args),
+            _ => handler.run(self.txn, args),
         }
     }
 }

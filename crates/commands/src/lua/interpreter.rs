@@ -11,6 +11,7 @@ use super::bridge::{Bridge, CommandError};
 use super::budget::{Budget, MAX_MEMORY_BYTES, OUT_OF_MEMORY};
 use super::{Call, Digest, library};
 use crate::failure::{Failure, Outcome, fail};
+use crate::meter::RequestMeter;
 use crate::txn::Txn;
 
 const CHUNK_NAME: &str = "@user_script";
@@ -27,8 +28,8 @@ pub struct Interpreter {
 }
 
 impl Interpreter {
-    pub fn new(stopwatch_us: fn() -> u64) -> Self {
-        Self::assemble(Rc::new(Budget::new(stopwatch_us))).expect("the sandbox is sound")
+    pub fn new(meter: Rc<RequestMeter>) -> Self {
+        Self::assemble(Rc::new(Budget::new(meter))).expect("the sandbox is sound")
     }
 
     fn assemble(budget: Rc<Budget>) -> mlua::Result<Self> {

@@ -11,6 +11,7 @@ mod pattern;
 mod source;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use interpreter::Interpreter;
 use resp::Args;
@@ -18,6 +19,7 @@ pub use source::Digest;
 use source::Source;
 
 use crate::failure::{Failure, Outcome, fail};
+use crate::meter::RequestMeter;
 use crate::txn::Txn;
 
 const MAX_SCRIPTS: usize = 1000;
@@ -49,7 +51,7 @@ pub struct Scripts {
     uses: u64,
     /// Made when first needed, so that a node without scripts pays nothing.
     interpreter: Option<Interpreter>,
-    stopwatch_us: fn() -> u64,
+    meter: Rc<RequestMeter>,
 }
 
 struct Cached {
@@ -58,8 +60,8 @@ struct Cached {
 }
 
 impl Scripts {
-    pub fn new(stopwatch_us: fn() -> u64) -> Self {
-        Self { cache: BTreeMap::new(), cached_bytes: 0, uses: 0, interpreter: None, stopwatch_us }
+    pub fn new(meter: Rc<RequestMeter>) -> Self {
+        Self { cache: BTreeMap::new(), cached_bytes: 0, uses: 0, interpreter: None, meter }
     }
 
     pub fn has(&self, digest: Digest) -> bool {
@@ -67,7 +69,7 @@ impl Scripts {
     }
 
     pub fn flush(&mut self) {
-        *self = Self::new(self.stopwatch_us);
+        *self = Self::new(self.meter.clone());
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -82,7 +84,7 @@ impl Scripts {
         }
         let source = Source::parse(text)?;
         let interpreter =
-            self.interpreter.get_or_insert_with(|| Interpreter::new(self.stopwatch_us));
+            self.interpreter.get_or_insert_with(|| Interpreter::new(self.meter.clone()));
         let compiled = interpreter.compile(digest, &source.code).map(drop);
         self.trim_interpreter();
         compiled?;
@@ -104,7 +106,7 @@ impl Scripts {
         }
         call.access = source.access.unwrap_or(call.access);
         let interpreter =
-            self.interpreter.get_or_insert_with(|| Interpreter::new(self.stopwatch_us));
+            self.interpreter.get_or_insert_with(|| Interpreter::new(self.meter.clone()));
         let outcome = interpreter.run(digest, &source.code, &call, txn);
         self.interpreter.take_if(|_| matches!(outcome, Err(Failure::Excess(_))));
         self.trim_interpreter();

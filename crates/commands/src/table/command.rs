@@ -10,7 +10,7 @@ use crate::slot_of;
 use crate::txn::Txn;
 
 type DataFn = fn(&mut Txn<'_, '_>, Args<'_>) -> Outcome;
-pub type NodeFn = fn(&mut Context<'_>, Args<'_>) -> Outcome;
+type NodeFn = fn(&mut Context<'_>, Args<'_>) -> Outcome;
 
 /// All that is known of one command. Dispatch, `COMMAND` and the manual come from this.
 pub struct Command {
@@ -32,8 +32,32 @@ pub struct Command {
 
 #[derive(Clone, Copy)]
 pub enum Run {
-    Data(DataFn),
-    Node(NodeFn),
+    Data(Handler<DataFn>),
+    Node(Handler<NodeFn>),
+}
+
+/// A command's code. It can be run only through the request's meter, from wherever it is called.
+#[derive(Clone, Copy)]
+pub struct Handler<F>(F);
+
+impl Handler<DataFn> {
+    /// Runs the command. Unless that fails, it has written one whole reply.
+    #[inline]
+    pub fn run(self, txn: &mut Txn<'_, '_>, args: Args<'_>) -> Outcome {
+        txn.meter.begin_command(args.len())?;
+        (self.0)(txn, args)?;
+        txn.meter.check_reply(&txn.reply)
+    }
+}
+
+impl Handler<NodeFn> {
+    /// Runs the command. Unless that fails, it has written one whole reply.
+    #[inline]
+    pub fn run(self, context: &mut Context<'_>, args: Args<'_>) -> Outcome {
+        context.meter.begin_command(args.len())?;
+        (self.0)(context, args)?;
+        context.meter.check_reply(&context.reply)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,7 +102,7 @@ pub const fn data(
     run: DataFn,
     summary: &'static str,
 ) -> Command {
-    declare(name, arity, flags, Run::Data(run), summary).keys(KeyWords::At(1))
+    declare(name, arity, flags, Run::Data(Handler(run)), summary).keys(KeyWords::At(1))
 }
 
 /// A command on the connection, the node or the cluster.
@@ -89,7 +113,7 @@ pub const fn node(
     run: NodeFn,
     summary: &'static str,
 ) -> Command {
-    declare(name, arity, flags, Run::Node(run), summary).with(Flag::NoScript)
+    declare(name, arity, flags, Run::Node(Handler(run)), summary).with(Flag::NoScript)
 }
 
 /// A name that means nothing without a subcommand.
@@ -98,7 +122,7 @@ pub const fn container(
     subcommands: &'static [Command],
     summary: &'static str,
 ) -> Command {
-    let run = Run::Node(|_, _| unreachable!("its arity demands a subcommand"));
+    let run = Run::Node(Handler(|_, _| unreachable!("its arity demands a subcommand")));
     declare(name, -2, &[], run, summary).subcommands(subcommands)
 }
 

@@ -6,7 +6,7 @@ mod manual;
 
 use std::sync::LazyLock;
 
-pub use command::{Command, Flag, KeyWords, NodeFn, Run, container, data, node, same_slot};
+pub use command::{Command, Flag, KeyWords, Run, container, data, node, same_slot};
 pub use manual::manual;
 use resp::Args;
 use rustc_hash::FxHashMap;

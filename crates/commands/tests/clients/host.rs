@@ -13,7 +13,8 @@ use stripewell_commands::{Host, Settings, Stop, Work};
 pub const ME: NodeId = NodeId(1);
 pub const SETTINGS: Settings = Settings {
     password: None,
-    allowance: stripewell_commands::Allowance::FULL,
+    cpu_time_us: || 0,
+    limits: stripewell_commands::RequestLimits::FULL,
     process_id: 42,
     seed: 7,
     stopwatch_us: || 0,

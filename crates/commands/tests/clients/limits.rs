@@ -1,7 +1,7 @@
 //! What is too large gets an error, changes nothing, and leaves the connection usable.
 
 use keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use stripewell_commands::{Allowance, Settings};
+use stripewell_commands::{RequestLimits, Settings};
 
 use crate::desk::{Desk, says};
 use crate::host::SETTINGS;
@@ -50,7 +50,7 @@ fn a_short_request_cannot_ask_for_a_vast_reply() {
 
 #[test]
 fn a_small_node_allows_a_request_less_but_still_the_longest_value() {
-    let mut desk = Desk::with(Settings { allowance: Allowance::within(128 << 20), ..SETTINGS });
+    let mut desk = Desk::with(Settings { limits: RequestLimits::within(128 << 20), ..SETTINGS });
     desk.ask(&format!("setrange k {} v", MAX_VALUE_BYTES - 2));
     assert_eq!(desk.ask("append k v"), MAX_VALUE_BYTES.to_string());
     says(desk.ask("mget k k k k"), "less on a node with under 4 GiB");

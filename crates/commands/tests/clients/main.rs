@@ -1,6 +1,7 @@
 //! The commands as clients see them, on a host whose lanes are plain vectors.
 
 mod abuse;
+mod clocks;
 mod desk;
 mod differential;
 mod garbage;

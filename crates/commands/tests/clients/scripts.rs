@@ -1,11 +1,8 @@
 //! The sandbox holds.
 
-use std::cell::Cell;
-
-use stripewell_commands::Settings;
-
+use crate::clocks;
 use crate::desk::{Desk, says};
-use crate::host::{SETTINGS, Upset};
+use crate::host::Upset;
 
 fn eval(desk: &mut Desk, script: &str) -> String {
     desk.send(&["eval", script, "1", "k"])
@@ -54,29 +51,13 @@ fn a_greedy_script_is_rolled_back_and_its_memory_given_back() {
     }
 }
 
-thread_local! {
-    /// The stopwatch, and how far it jumps at its coming readings, the next one last.
-    static STOPWATCH: Cell<(u64, &'static [u64])> = const { Cell::new((0, &[])) };
-}
-
-fn desk_with_jumps(jumps_us: &'static [u64]) -> Desk {
-    STOPWATCH.set((0, jumps_us));
-    let stopwatch_us = || {
-        let (now, jumps) = STOPWATCH.get();
-        let (jump, rest) = jumps.split_last().unwrap_or((&0, &[]));
-        STOPWATCH.set((now + jump, rest));
-        now + jump
-    };
-    Desk::with(Settings { stopwatch_us, ..SETTINGS })
-}
-
 #[test]
-fn slow_instructions_stop_a_script_but_one_pause_of_the_process_does_not() {
+fn slow_instructions_stop_a_script_but_pauses_of_the_process_do_not() {
     let busy = "for i = 1, 10000 do end";
-    let mut slow = desk_with_jumps(&[10_000; 30]);
-    is_rolled_back(&mut slow, busy, "100 ms");
+    let mut slow = Desk::with(clocks::stepping(1_000, 1_000));
+    is_rolled_back(&mut slow, busy, "25 ms");
     says(slow.ask("slowlog get -1"), "[eval redis.call('set'");
-    assert_eq!(eval(&mut desk_with_jumps(&[5_000_000, 0, 0, 0, 0]), busy), "nil");
+    assert_eq!(eval(&mut Desk::with(clocks::stepping(5_000_000, 0)), busy), "nil");
 }
 
 #[test]

@@ -119,7 +119,8 @@ fn settings() -> Settings {
         max_clients: 10,
         commands: commands::Settings {
             password: None,
-            allowance: commands::Allowance::FULL,
+            cpu_time_us: || 0,
+            limits: commands::RequestLimits::FULL,
             process_id: 0,
             seed: 0,
             stopwatch_us: || 0,

@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
 use cluster::Profile;
-use commands::Allowance;
+use commands::RequestLimits;
 use node::{Node, Scale};
 
 use self::event_loop::EventLoop;
@@ -121,10 +121,11 @@ impl Args {
             max_clients: self.clients_that_fit(),
             commands: commands::Settings {
                 password: keys.password().map(str::to_owned),
-                allowance: self.memory.map_or(Allowance::FULL, Allowance::within),
+                limits: self.memory.map_or(RequestLimits::FULL, RequestLimits::within),
                 process_id: std::process::id(),
                 seed: process::seed(),
                 stopwatch_us: || clock::instant().0,
+                cpu_time_us: clock::cpu_time_us,
             },
             resident_bytes: process::resident_bytes,
             scale: Scale::Real,
