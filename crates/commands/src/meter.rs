@@ -34,7 +34,7 @@ const REPLY_ITEM_NS: usize = 8_000;
 
 const TOO_MANY_WORDS: &str =
     "ERR a command may have at most 100,000 arguments; nothing was changed";
-const OUT_OF_TIME: &str = "ERR a request may take at most 25 ms of CPU time; nothing was changed";
+const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
 const TOO_LARGE: &str = "ERR a request may read, write or return at most 64 MiB, and less on a \
                          node with under 4 GiB; nothing was changed";
 
