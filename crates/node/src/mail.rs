@@ -3,10 +3,13 @@
 //! A letter may speak of a map that has not reached us. It is set aside, with all that follows it
 //! from that peer, and the peer is asked for the map. So a change that reached any one holder of a
 //! stripe reaches them all, even if every controller dies while announcing it.
+//!
+//! When too much has been set aside, that peer's frames are skipped until the map comes. They are
+//! still searched for it, since the answer to our question is behind them in the same stream.
 
 use cluster::NodeId;
 use cluster::wire::Malformed;
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rule, keeps};
 
 use crate::peers::{Arrival, Letter};
 use crate::{ConnId, Ending, Node};
@@ -36,10 +39,13 @@ impl Node {
     /// Acts on the letters that the map has now caught up with.
     pub(crate) fn read_early_letters(&mut self) {
         for peer in self.peers.ahead_of_us() {
-            let early = self.peers.early(peer).map(std::mem::take).unwrap_or_default();
-            for letter in early {
-                self.read_letters(peer, &letter).expect("it was read once before");
+            while let Some(map) = self.membership.map()
+                && let Some(bytes) = self.peers.take_early(peer, map)
+            {
+                let (letter, _) = Letter::take(&mut &*bytes).expect("it was read once before");
+                self.handle_letter(peer, letter);
             }
+            self.peers.handle_caught_up(peer, &mut self.actions);
         }
     }
 
@@ -53,8 +59,23 @@ impl Node {
                     *input = &input[length..];
                     self.read_letters(peer, letters)?;
                 }
+                Arrival::Skipped(length, peer, letters) => {
+                    *input = &input[length..];
+                    self.read_map_letters(peer, letters)?;
+                }
             }
         }
+    }
+
+    /// Acts on just the letters that ask for a map or bring one. Those do no harm a second time.
+    fn read_map_letters(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
+        while !letters.is_empty() {
+            if let (letter @ (Letter::WantMap(_) | Letter::Map(_)), _) = Letter::take(&mut letters)?
+            {
+                self.handle_letter(peer, letter);
+            }
+        }
+        Ok(())
     }
 
     fn read_letters(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
@@ -76,16 +97,7 @@ impl Node {
         if !keeps(Rule::AnswerInStream) && matches!(letter, Letter::Lane(_, it) if it.is_answer()) {
             return false;
         }
-        let Some(early) = self.peers.early(peer) else { return peer != self.peers.id() };
-        if early.is_empty() && map.history.includes(version) {
-            return false;
-        }
-        early.push_back(bytes.into());
-        if early.len() == 1 {
-            reach(Rare::LetterAheadOfMap);
-            self.peers.want_map(peer);
-        }
-        true
+        self.peers.sets_aside(peer, version, bytes, map)
     }
 
     fn handle_letter(&mut self, peer: NodeId, letter: Letter<'_>) {

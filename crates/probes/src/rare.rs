@@ -25,6 +25,7 @@ named! {
 
         // The node.
         FrameRepeated = "frame-repeated",
+        FrameSkipped = "frame-skipped",
         LinkUncrossed = "link-uncrossed",
         AnotherNodeAnswered = "another-node-answered",
         LetterAheadOfMap = "letter-ahead-of-map",

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! `offset` is where the frame starts among all that its sender ever sent this peer, over any
-//! connection, and `received` is how much it has had from this peer. Numbers are little-endian.
+//! connection, and `received` is how much of this peer's stream it has acted on. Numbers are
+//! little-endian.
 
 use cluster::wire::Malformed;
 use cluster::{ClusterId, NodeId, Version};

@@ -1,6 +1,5 @@
 //! All that a node keeps about one peer: the stream, what carries it, and how the peer seems.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use cluster::{Instant, Sign, Version};
@@ -25,8 +24,6 @@ const COURTESY: Duration = Duration::from_millis(30);
 
 pub struct Link {
     pub stream: Stream,
-    /// Letters that are ahead of our map. They wait here, never in the connection.
-    pub early: VecDeque<Box<[u8]>>,
     /// Where it listens, once our map says so.
     pub address: Option<String>,
     /// A version of the map that has it as a member.
@@ -58,7 +55,6 @@ impl Link {
         let courtesy = if dials_first { Duration::ZERO } else { COURTESY };
         Self {
             stream: Stream::default(),
-            early: VecDeque::new(),
             address: None,
             member_at,
             is_mate: false,

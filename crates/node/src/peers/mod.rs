@@ -2,6 +2,7 @@
 //! a turn, or of several, in one write.
 
 mod cadence;
+mod early;
 mod frame;
 mod gauge;
 mod letter;
@@ -13,6 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::{Instant, Map, NodeId, Sign, Version};
+use probes::{Rare, reach};
 use rustc_hash::FxHashMap;
 
 use self::cadence::Cadence;
@@ -22,7 +24,7 @@ pub use self::wires::Arrival;
 use self::wires::Wire;
 use crate::io::Actions;
 use crate::limits::Limits;
-use crate::{Action, ConnId};
+use crate::{Action, ConnId, Ending};
 
 pub struct Peers {
     id: NodeId,
@@ -141,13 +143,49 @@ impl Peers {
         std::mem::take(&mut self.own_letters)
     }
 
-    /// The letters from a peer that are ahead of our map.
-    pub fn early(&mut self, peer: NodeId) -> Option<&mut VecDeque<Box<[u8]>>> {
-        self.links.get_mut(&peer).map(|link| &mut link.early)
+    /// Whether a letter must wait: for a later map than `map`, or behind others that do. It is then
+    /// kept, unless the peer has been dropped.
+    pub fn sets_aside(&mut self, peer: NodeId, presumes: Version, bytes: &[u8], map: &Map) -> bool {
+        let Some(link) = self.links.get_mut(&peer) else { return peer != self.id };
+        let is_first = link.stream.early.is_empty();
+        if is_first && map.history.includes(presumes) {
+            return false;
+        }
+        link.stream.set_aside(presumes, bytes);
+        if is_first {
+            reach(Rare::LetterAheadOfMap);
+            self.want_map(peer);
+        }
+        true
+    }
+
+    /// The next of a peer's early letters, if `map` has caught up with it.
+    pub fn take_early(&mut self, peer: NodeId, map: &Map) -> Option<Box<[u8]>> {
+        self.links.get_mut(&peer)?.stream.early.pop(map)
+    }
+
+    /// Those of a peer's early letters that the map allows have been acted on.
+    pub fn handle_caught_up(&mut self, peer: NodeId, actions: &mut Actions) {
+        let Some(link) = self.open(peer, false) else { return };
+        if !link.stream.early.is_empty() {
+            self.want_map(peer);
+        } else if let Some(conn) = link.conn.filter(|_| link.stream.has_gap()) {
+            // The next connection starts from the first frame that we have not acknowledged.
+            self.handle_close(conn, Ending::Broken, actions);
+        }
+    }
+
+    /// Whether to take a peer's next frame. One that may be acted on at once is always taken, so the
+    /// early letters pass their bound by at most a frame from each peer.
+    #[inline]
+    fn has_room_for(&self, peer: NodeId) -> bool {
+        let early_bytes = self.links.values().map(|link| link.stream.early.size_bytes());
+        self.links.get(&peer).is_none_or(|link| link.stream.early.is_empty())
+            || early_bytes.sum::<usize>() < self.limits.early_bytes
     }
 
     /// Notes that a peer is ahead of our map.
-    pub fn want_map(&mut self, peer: NodeId) {
+    fn want_map(&mut self, peer: NodeId) {
         if !self.unasked.contains(&peer) {
             self.unasked.push_back(peer);
         }
@@ -158,7 +196,7 @@ impl Peers {
         while !self.has_asked
             && let Some(peer) = self.unasked.pop_front()
         {
-            if self.links.get(&peer).is_some_and(|link| !link.early.is_empty()) {
+            if self.links.get(&peer).is_some_and(|link| !link.stream.early.is_empty()) {
                 self.send(peer, &Letter::WantMap(known));
                 self.has_asked = true;
             }
@@ -168,7 +206,7 @@ impl Peers {
     pub fn ahead_of_us(&self) -> Vec<NodeId> {
         self.links
             .iter()
-            .filter(|(_, link)| !link.early.is_empty())
+            .filter(|(_, link)| !link.stream.early.is_empty())
             .map(|(&peer, _)| peer)
             .collect()
     }

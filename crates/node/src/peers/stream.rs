@@ -3,11 +3,15 @@
 //! A delta that is added twice is undone, and an answer that overtakes a delta spoils a decode.
 //! So frames are kept until they are acknowledged, every new connection starts from the first of
 //! those, and the receiver passes over what it has had. No handshake is needed to resume.
+//!
+//! The same mechanism bounds the letters that wait for a later map. A receiver that has no room for
+//! more of them skips frames, and later hangs up so that they are sent again.
 
-use cluster::Instant;
 use cluster::wire::Malformed;
+use cluster::{Instant, Version};
 use probes::{Rare, Rule, keeps, reach};
 
+use super::early::EarlyLetters;
 use super::frame::{Frame, HEADER_BYTES};
 use super::gauge::Gauge;
 use super::letter::Letter;
@@ -29,9 +33,23 @@ pub struct Stream {
     /// Since when the peer has acknowledged nothing of what it should.
     waiting_since: Option<Instant>,
     received: u64,
+    /// The start of the last frame that was received.
+    last_frame_offset: u64,
+    /// The end of the furthest frame that was skipped.
+    skipped: u64,
+    pub early: EarlyLetters,
     /// Bytes of letters that we have received, and not yet acknowledged.
     owed_bytes: usize,
     pub gauge: Gauge,
+}
+
+/// What became of a frame's letters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Receipt {
+    New,
+    Repeated,
+    /// They do not count as received, and will come again.
+    Skipped,
 }
 
 impl Stream {
@@ -63,9 +81,15 @@ impl Stream {
         }
     }
 
-    /// Takes a frame, and tells whether its letters are new. [deliver-once]
-    pub fn receive(&mut self, frame: &Frame<'_>, now: Instant) -> Result<bool, Malformed> {
-        if frame.offset > self.received || frame.received > self.sealed {
+    /// Takes a frame. With no room for more early letters, it takes only the frame's
+    /// acknowledgement. [deliver-once]
+    pub fn receive(
+        &mut self,
+        frame: &Frame<'_>,
+        has_room: bool,
+        now: Instant,
+    ) -> Result<Receipt, Malformed> {
+        if frame.offset > self.received.max(self.skipped) || frame.received > self.sealed {
             return Err(Malformed);
         }
         if frame.received > self.acknowledged {
@@ -74,13 +98,29 @@ impl Stream {
             self.waiting_since = (self.acknowledged < self.awaited).then_some(now);
             self.forget();
         }
+        let end = frame.offset + frame.len() as u64;
+        if frame.offset > self.received || (frame.offset == self.received && !has_room) {
+            reach(Rare::FrameSkipped);
+            self.skipped = self.skipped.max(end);
+            return Ok(Receipt::Skipped);
+        }
         self.owed_bytes += frame.letters.len();
         if frame.offset < self.received {
             reach(Rare::FrameRepeated);
-            return Ok(!keeps(Rule::DeliverOnce));
+            return Ok(if keeps(Rule::DeliverOnce) { Receipt::Repeated } else { Receipt::New });
         }
-        self.received += frame.len() as u64;
-        Ok(true)
+        (self.last_frame_offset, self.received) = (frame.offset, end);
+        Ok(Receipt::New)
+    }
+
+    /// Sets aside a letter of the last frame that was received.
+    pub fn set_aside(&mut self, presumes: Version, letter: &[u8]) {
+        self.early.push(self.last_frame_offset, presumes, letter);
+    }
+
+    /// Whether frames were skipped that have not come again.
+    pub fn has_gap(&self) -> bool {
+        self.skipped > self.received
     }
 
     /// A new connection takes over.
@@ -116,7 +156,7 @@ impl Stream {
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        self.frames.capacity()
+        self.frames.capacity() + self.early.size_bytes()
     }
 
     pub fn tidy(&mut self) {
@@ -129,7 +169,8 @@ impl Stream {
 
     fn seal(&mut self) {
         let start = (self.sealed - self.kept) as usize;
-        Frame::seal(&mut self.frames.bytes_mut()[start..], self.sealed, self.received);
+        let acted_on = self.early.first_frame_offset().unwrap_or(self.received);
+        Frame::seal(&mut self.frames.bytes_mut()[start..], self.sealed, acted_on);
         (self.sealed, self.owed_bytes) = (self.end(), 0);
     }
 
@@ -144,7 +185,6 @@ impl Stream {
 
 #[cfg(test)]
 mod tests {
-    use cluster::Version;
     use proptest::prelude::*;
 
     use super::*;
@@ -157,8 +197,8 @@ mod tests {
         wire.end().extend(bytes);
         let mut notices = Vec::new();
         while let Some(mut frame) = Frame::decode(wire.bytes()).unwrap() {
-            let (length, fresh) = (frame.len(), to.receive(&frame, Instant(0)).unwrap());
-            while fresh && !frame.letters.is_empty() {
+            let (length, receipt) = (frame.len(), to.receive(&frame, true, Instant(0)).unwrap());
+            while receipt == Receipt::New && !frame.letters.is_empty() {
                 notices.extend(Letter::take(&mut frame.letters).unwrap().0.presumes().map(|v| v.0));
             }
             wire.consume(length);

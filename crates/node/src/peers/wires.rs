@@ -8,6 +8,7 @@ use probes::{Rare, reach};
 
 use super::Peers;
 use super::frame::{Frame, GREETING_BYTES, Greeting};
+use super::stream::Receipt;
 use crate::buffer::Buffer;
 use crate::io::Actions;
 use crate::{Action, ConnId, Ending, Party};
@@ -53,6 +54,8 @@ pub enum Arrival<'a> {
     Handled(usize),
     /// This many bytes, with new letters from a peer in them.
     Letters(usize, NodeId, &'a [u8]),
+    /// This many bytes, with letters in them that there is no room for. They will come again.
+    Skipped(usize, NodeId, &'a [u8]),
 }
 
 impl Peers {
@@ -82,6 +85,7 @@ impl Peers {
                 return Ok(Arrival::Handled(GREETING_BYTES));
             }
         };
+        let has_room = self.has_room_for(peer);
         let link = self.links.get_mut(&peer).ok_or(Malformed)?;
         let Some(frame) = Frame::decode(input)? else {
             if input.len() > self.limits.window_bytes {
@@ -91,12 +95,16 @@ impl Peers {
             }
             return Ok(Arrival::Nothing);
         };
-        let fresh = link.stream.receive(&frame, self.now)?;
+        let receipt = link.stream.receive(&frame, has_room, self.now)?;
         link.handle_frame(conn);
         if link.stream.owed_bytes() >= self.limits.window_bytes / 4 {
             self.acknowledge(peer);
         }
-        Ok(Arrival::Letters(frame.len(), peer, if fresh { frame.letters } else { &[] }))
+        Ok(match receipt {
+            Receipt::New => Arrival::Letters(frame.len(), peer, frame.letters),
+            Receipt::Repeated => Arrival::Handled(frame.len()),
+            Receipt::Skipped => Arrival::Skipped(frame.len(), peer, frame.letters),
+        })
     }
 
     pub fn handle_close(&mut self, conn: ConnId, ending: Ending, actions: &mut Actions) {

@@ -1,5 +1,6 @@
 //! Garbage from a peer or a controller closes that connection, and nothing else.
 
+mod early;
 mod siege;
 
 use proptest::prelude::*;

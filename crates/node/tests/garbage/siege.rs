@@ -29,8 +29,8 @@ impl From<u8> for Disguise {
 }
 
 pub struct Siege {
-    node: Node,
-    now: Now,
+    pub node: Node,
+    pub now: Now,
     controller: Option<ConnId>,
     /// Each blow comes from a new peer, whose stream starts at 0.
     blows: u64,
@@ -51,15 +51,16 @@ impl Siege {
     /// Sends bytes, and tells whether the node closed the connection.
     pub fn strike(&mut self, disguise: Disguise, bytes: &[u8]) -> bool {
         self.blows += 1;
-        let words = [CLUSTER.0, 100 + self.blows, self.node.id().0, VERSION.0 + 1];
-        let greeting = words.map(u64::to_le_bytes).concat();
+        let greeting = self.greeting();
         let (conn, bytes) = match (disguise, self.controller) {
             (Disguise::Controller, Some(conn)) => (conn, bytes.to_vec()),
             (Disguise::Controller | Disguise::None, _) => {
                 (self.accept(Party::Peer), bytes.to_vec())
             }
             (Disguise::Greeted, _) => (self.accept(Party::Peer), [&greeting, bytes].concat()),
-            (Disguise::Framed, _) => (self.accept(Party::Peer), [greeting, frame(bytes)].concat()),
+            (Disguise::Framed, _) => {
+                (self.accept(Party::Peer), [greeting, frame(0, bytes)].concat())
+            }
         };
         self.node.handle_bytes(conn, &bytes, self.now);
         self.turn().contains(&conn)
@@ -72,7 +73,13 @@ impl Siege {
         assert_eq!(self.node.output(client), b"+PONG\r\n");
     }
 
-    fn accept(&mut self, party: Party) -> ConnId {
+    /// What the latest peer says first.
+    pub fn greeting(&self) -> Vec<u8> {
+        let words = [CLUSTER.0, 100 + self.blows, self.node.id().0, VERSION.0 + 1];
+        words.map(u64::to_le_bytes).concat()
+    }
+
+    pub fn accept(&mut self, party: Party) -> ConnId {
         self.node.handle_accept(party, "somewhere:1", self.now)
     }
 
@@ -93,8 +100,9 @@ impl Siege {
     }
 }
 
-fn frame(letters: &[u8]) -> Vec<u8> {
-    let rest = [&(24 + letters.len() as u32).to_le_bytes()[..], &[0; 16], letters].concat();
+pub fn frame(offset: u64, letters: &[u8]) -> Vec<u8> {
+    let length = 24 + letters.len() as u32;
+    let rest = [&length.to_le_bytes()[..], &offset.to_le_bytes(), &[0; 8], letters].concat();
     [&(XxHash3_64::oneshot(&rest) as u32).to_le_bytes()[..], &rest].concat()
 }
 

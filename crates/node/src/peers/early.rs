@@ -1,0 +1,59 @@
+//! The letters from one peer that are ahead of this node's map.
+//!
+//! They are not acknowledged until they have been acted on. So their sender still keeps them, its
+//! own windows hold it back, and it reports the link as stalled if the map never comes.
+
+use std::collections::VecDeque;
+
+use cluster::{Map, Version};
+
+#[derive(Default)]
+pub struct EarlyLetters {
+    queue: VecDeque<EarlyLetter>,
+    size_bytes: usize,
+}
+
+struct EarlyLetter {
+    /// Where the frame that brought it starts in the peer's stream.
+    frame_offset: u64,
+    presumes: Version,
+    bytes: Box<[u8]>,
+}
+
+impl EarlyLetter {
+    fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}
+
+impl EarlyLetters {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// The start of the first frame that has not been acted on in full.
+    pub fn first_frame_offset(&self) -> Option<u64> {
+        self.queue.front().map(|letter| letter.frame_offset)
+    }
+
+    pub fn push(&mut self, frame_offset: u64, presumes: Version, bytes: &[u8]) {
+        let letter = EarlyLetter { frame_offset, presumes, bytes: bytes.into() };
+        self.size_bytes += letter.size_bytes();
+        self.queue.push_back(letter);
+    }
+
+    /// Takes the first letter, if `map` has caught up with it.
+    pub fn pop(&mut self, map: &Map) -> Option<Box<[u8]>> {
+        let letter = self.queue.pop_front_if(|letter| map.history.includes(letter.presumes))?;
+        self.size_bytes -= letter.size_bytes();
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
+        Some(letter.bytes)
+    }
+}
