@@ -113,7 +113,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations:
-              summary: "No controller can reach the map. Clients are served, but a failure would not be repaired."
+              summary: "No controller can read and write the map. Clients are served, but a failure would not be repaired."
 
   - interval: 1m
     input_series:

@@ -76,7 +76,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "No controller can reach the map. Clients are served, but a failure would not be repaired."
+          summary: "No controller can read and write the map. Clients are served, but a failure would not be repaired."
 
       - alert: StripewellControllerCutOff
         expr: stripewell_braking == 1

@@ -101,6 +101,7 @@ pub struct Controller {
     agenda: Agenda,
     orders: Orders,
     story: Story,
+    is_store_writable: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -127,6 +128,7 @@ impl Controller {
             agenda: Agenda::default(),
             orders: Orders::default(),
             story: Story::default(),
+            is_store_writable: true,
             outputs: VecDeque::new(),
         }
     }

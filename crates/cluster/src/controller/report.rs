@@ -12,6 +12,11 @@ use crate::{Health, Instant, Map, Status};
 const SETTLING: Duration = Duration::from_secs(1);
 
 impl Controller {
+    /// Says whether trial writes to the store succeed. Only the status depends on it.
+    pub fn set_store_writable(&mut self, is_writable: bool) {
+        self.is_store_writable = is_writable;
+    }
+
     /// How the cluster is, as of the latest event.
     pub fn status(&self) -> Status {
         let mut status = match self.map() {
@@ -76,6 +81,8 @@ impl Controller {
             Some(
                 "the store does not answer, so nothing can be repaired and reads are slower".into(),
             )
+        } else if !self.is_store_writable {
+            Some("the store cannot be written, so nothing can be repaired: see this controller's log".into())
         } else if self.timeline.is_store_behind() {
             Some("a node has a later map than the store, and has been asked for it".into())
         } else if self.map().is_none() {

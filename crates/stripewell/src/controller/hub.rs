@@ -95,6 +95,7 @@ impl Hub {
 
     fn turn(&mut self) {
         let now = clock::now();
+        self.controller.set_store_writable(self.store.is_writable(now.instant));
         self.controller.handle_turn(now);
         while let Some(output) = self.controller.poll_output() {
             match output {
@@ -110,7 +111,7 @@ impl Hub {
         self.last_update = None;
         if let Some(page) = self.page.as_ref().filter(|_| now.instant >= self.publish_at) {
             self.publish_at = now.instant + PUBLISH_EVERY;
-            page.publish(self.controller.status(), self.store.vitals(), now);
+            page.publish(self.controller.status(), self.store.vitals(now.instant), now);
         }
     }
 

@@ -7,7 +7,7 @@ use cluster::{Health, Instant, Latencies, Memory, SlotRange, Status, StoreReply}
 use super::Sheet;
 
 /// Longer than an election in etcd.
-const STORE_DOWN_AFTER: Duration = Duration::from_secs(3);
+pub const STORE_DOWN_AFTER: Duration = Duration::from_secs(3);
 
 /// How the map's store has answered.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,6 +17,7 @@ pub struct StoreVitals {
     failures: u64,
     answered_at: Option<Instant>,
     failed_last: bool,
+    is_writable: bool,
 }
 
 impl StoreVitals {
@@ -28,7 +29,11 @@ impl StoreVitals {
         self.answered_at = if self.failed_last { self.answered_at } else { Some(now) };
     }
 
-    pub fn is_up(&self, now: Instant) -> bool {
+    pub fn with_writable(self, is_writable: bool) -> Self {
+        Self { is_writable, ..self }
+    }
+
+    pub fn answers(&self, now: Instant) -> bool {
         self.answered_at.is_some_and(|at| !self.failed_last || now - at < STORE_DOWN_AFTER)
     }
 }
@@ -38,7 +43,8 @@ pub fn of_controller(status: &Status, store: &StoreVitals, now: Instant) -> Stri
     add_safety(&mut sheet, status);
     add_work(&mut sheet, status);
     add_memory(&mut sheet, &status.memory);
-    sheet.gauge("store_up", "Whether the map's store answers", store.is_up(now).into());
+    let is_up = store.answers(now) && store.is_writable;
+    sheet.gauge("store_up", "Whether the map's store can be read and written", is_up.into());
     sheet.counter("store_swaps", "Changes that this controller made to the map", store.swaps);
     sheet.counter("store_failures", "Requests to the store that got no answer", store.failures);
     sheet.histogram("store_request_seconds", "How long the store took", store.requests);

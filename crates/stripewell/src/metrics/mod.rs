@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use cluster::Latencies;
-pub use controller::{StoreVitals, of_controller};
+pub use controller::{STORE_DOWN_AFTER, StoreVitals, of_controller};
 pub use node::NodeBoard;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;

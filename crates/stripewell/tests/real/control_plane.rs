@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use cluster::{Health, Status};
+use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use torture::rig::{Cluster, Part, Plan, Store};
 
 use crate::ledger::Ledger;
@@ -90,6 +91,47 @@ fn clients_are_served_while_all_of_etcd_is_down() {
 #[test]
 fn clients_are_served_while_the_only_controller_is_down() {
     play(plan(Store::File), |cluster, ledger| outage(cluster, ledger, &[Part::Controller(0)]));
+}
+
+/// While the store is only `broken` for writes, and no failover has needed it, everything says so.
+fn unwritable_store(plan: Plan, set_broken: fn(&Cluster, bool) -> Result<()>) {
+    const COMPLAINT: &str = "the store cannot be written";
+    let controller = Part::Controller(0);
+    play(plan, |cluster, _| {
+        await_response(cluster, controller, "/metrics", "\nstripewell_store_up 1")?;
+        set_broken(cluster, true)?;
+        await_response(cluster, controller, "/metrics", "\nstripewell_store_up 0")?;
+        await_response(cluster, controller, "/view.json", COMPLAINT)?;
+        await_status(cluster, "a complaint", |status| {
+            status.brake.as_ref().is_some_and(|brake| brake.contains(COMPLAINT))
+        })?;
+        set_broken(cluster, false)?;
+        await_response(cluster, controller, "/metrics", "\nstripewell_store_up 1")?;
+        lose(cluster, 0).map(drop)
+    });
+}
+
+#[test]
+fn a_directory_that_is_gone_shows_as_down_before_a_failover_needs_it() {
+    unwritable_store(plan(Store::File), |cluster, is_broken| {
+        let [here, away] = ["map", "elsewhere"].map(|name| cluster.dir().join(name));
+        Ok(if is_broken { fs::rename(here, away) } else { fs::rename(away, here) }?)
+    });
+}
+
+#[test]
+fn an_etcd_that_is_out_of_space_shows_as_down_before_a_failover_needs_it() {
+    unwritable_store(on_etcd(1), |cluster, is_broken| {
+        let action = if is_broken { AlarmAction::Activate } else { AlarmAction::Deactivate };
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let address = cluster.seat(ETCD[0]).client.to_string();
+            let mut etcd = etcd_client::Client::connect([address], None).await?;
+            let mut options = AlarmOptions::new();
+            options.with_member(etcd.member_list().await?.members()[0].id());
+            etcd.alarm(action, AlarmType::Nospace, Some(options)).await?;
+            Ok(())
+        })
+    });
 }
 
 fn members(status: &Status) -> Vec<&str> {

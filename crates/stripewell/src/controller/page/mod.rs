@@ -55,7 +55,8 @@ impl Page {
 impl News {
     fn answer(&self, path: &str, now: Instant) -> Response {
         let alive = (now - self.at < metrics::STUCK_AFTER).then_some(()).ok_or("its loop is stuck");
-        let stored = self.store.is_up(now).then_some(()).ok_or("the map's store does not answer");
+        // A controller that cannot write stays in service, so that `status` can say so.
+        let stored = self.store.answers(now).then_some(()).ok_or("the map's store does not answer");
         match path {
             "/" => Response::ok("text/html; charset=utf-8", include_str!("page.html")),
             "/page.css" => Response::ok("text/css", include_str!("page.css")),

@@ -19,8 +19,12 @@ use super::{Store, record};
 /// How long a swap may keep the controller from its next read, on which leases ride.
 const PATIENCE: Duration = Duration::from_millis(100);
 
-/// Puts a map on the disk for good, however long that takes.
-type Save = Arc<dyn Fn(&Map) -> io::Result<()> + Send + Sync>;
+const MAP_FILE: &str = "map";
+/// A copy of the map that nothing reads. Writing it shows that the map could be written.
+const TRIAL_FILE: &str = "trial";
+
+/// Puts a file on the disk for good, under this name, however long that takes.
+type Save = Arc<dyn Fn(&str, &[u8]) -> io::Result<()> + Send + Sync>;
 
 pub struct FileStore {
     saved: Option<Arc<Map>>,
@@ -35,22 +39,22 @@ impl FileStore {
         let saved = load(dir).with_context(|| {
             format!(
                 "cannot read {} (remove it, and any nodes that still run will supply theirs)",
-                dir.join("map").display()
+                dir.join(MAP_FILE).display()
             )
         })?;
         let dir = dir.to_owned();
-        let save = move |map: &Map| {
+        let save = move |name: &str, bytes: &[u8]| {
             // The lock outlives the last write, even one that was given up on.
             let _held = &lock;
-            save(&dir, map)
+            save(&dir, name, bytes)
         };
         Ok(Self { saved, saving: None, save: Arc::new(save) })
     }
 
     /// An empty store on a disk of the test's making.
     #[cfg(test)]
-    pub fn on(disk: impl Fn(&Map) -> io::Result<()> + Send + Sync + 'static) -> Self {
-        Self { saved: None, saving: None, save: Arc::new(disk) }
+    pub fn on(disk: impl Fn(&[u8]) -> io::Result<()> + Send + Sync + 'static) -> Self {
+        Self { saved: None, saving: None, save: Arc::new(move |_, bytes| disk(bytes)) }
     }
 
     async fn finish_saving(&mut self, deadline: Instant) -> anyhow::Result<()> {
@@ -82,9 +86,17 @@ impl Store for FileStore {
             return Ok(false);
         }
         let save = self.save.clone();
-        self.saving = Some(tokio::task::spawn_blocking(move || save(&map).map(|()| map)));
+        self.saving = Some(tokio::task::spawn_blocking(move || {
+            save(MAP_FILE, &record::pack(&map)).map(|()| map)
+        }));
         self.finish_saving(deadline).await?;
         Ok(true)
+    }
+
+    fn trial_write(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        let (save, map) = (self.save.clone(), self.saved.clone());
+        let write = move || save(TRIAL_FILE, &record::pack(&map));
+        async move { Ok(tokio::task::spawn_blocking(write).await??) }
     }
 }
 
@@ -103,19 +115,19 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
 fn load(dir: &Path) -> anyhow::Result<Option<Arc<Map>>> {
     // The last controller may have died between its rename and its sync.
     File::open(dir)?.sync_all()?;
-    match fs::read(dir.join("map")) {
+    match fs::read(dir.join(MAP_FILE)) {
         Ok(bytes) => record::unpack(&bytes).map(Some),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error.into()),
     }
 }
 
-/// A crash at any point leaves the old map or the new.
-fn save(dir: &Path, map: &Map) -> io::Result<()> {
-    let draft = dir.join("map.draft");
+/// A crash at any point leaves the old file or the new.
+fn save(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = dir.join(format!("{name}.draft"));
     let mut file = File::create(&draft)?;
-    file.write_all(&record::pack(map))?;
+    file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(draft, dir.join("map"))?;
+    fs::rename(draft, dir.join(name))?;
     File::open(dir)?.sync_all()
 }

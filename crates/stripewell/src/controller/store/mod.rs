@@ -5,6 +5,7 @@ mod file;
 mod record;
 #[cfg(test)]
 mod tests;
+mod write_probe;
 
 use std::mem;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ pub use etcd::{EtcdArgs, EtcdStore};
 pub use file::FileStore;
 use tokio::sync::mpsc;
 use tracing::warn;
+use write_probe::WriteProbe;
 
 use crate::clock;
 use crate::logging::Throttle;
@@ -32,6 +34,10 @@ pub trait Store: Send + 'static {
         map: Arc<Map>,
         change: Option<Change>,
     ) -> impl Future<Output = anyhow::Result<bool>> + Send;
+
+    /// A write that changes nothing, and fails when a swap would. It may take any time, and runs
+    /// beside the other calls.
+    fn trial_write(&self) -> impl Future<Output = anyhow::Result<()>> + Send + use<Self>;
 }
 
 /// Where the controller hands in its requests, one at a time, to a store that runs beside it.
@@ -40,6 +46,7 @@ pub struct Desk {
     outcomes: mpsc::Receiver<anyhow::Result<StoreReply>>,
     asked_at: Instant,
     vitals: StoreVitals,
+    write_probe: WriteProbe,
     complaints: Throttle,
     failing: bool,
 }
@@ -48,13 +55,23 @@ impl Desk {
     pub fn open(mut store: impl Store) -> Self {
         let (requests, mut inbox) = mpsc::channel(1);
         let (outbox, outcomes) = mpsc::channel(1);
+        let write_probe = WriteProbe::default();
+        let probe = write_probe.clone();
         tokio::spawn(async move {
-            while let Some(request) = inbox.recv().await
-                && outbox.send(answer(&mut store, request).await).await.is_ok()
-            {}
+            let mut trial = tokio::spawn(probe.clone().run(store.trial_write()));
+            loop {
+                tokio::select! {
+                    _ = &mut trial => trial = tokio::spawn(probe.clone().run(store.trial_write())),
+                    request = inbox.recv() => {
+                        let Some(request) = request else { return };
+                        // If the desk has gone, the inbox says so next.
+                        let _ = outbox.send(answer(&mut store, request).await).await;
+                    }
+                }
+            }
         });
         let (asked_at, vitals, complaints) = Default::default();
-        Self { requests, outcomes, asked_at, vitals, complaints, failing: false }
+        Self { requests, outcomes, asked_at, vitals, write_probe, complaints, failing: false }
     }
 
     pub fn ask(&mut self, request: StoreRequest) {
@@ -78,8 +95,12 @@ impl Desk {
         reply
     }
 
-    pub fn vitals(&self) -> StoreVitals {
-        self.vitals
+    pub fn is_writable(&self, now: Instant) -> bool {
+        self.write_probe.is_writable(now)
+    }
+
+    pub fn vitals(&self, now: Instant) -> StoreVitals {
+        self.vitals.with_writable(self.is_writable(now))
     }
 }
 

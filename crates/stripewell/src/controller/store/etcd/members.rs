@@ -70,8 +70,13 @@ impl Members {
     }
 
     /// Sends a transaction once, to the member that last answered.
-    pub async fn txn(&self, txn: Txn, limit: Duration) -> anyhow::Result<TxnResponse> {
-        self.members[self.favourite].call(limit, |mut kv| async move { kv.txn(txn).await }).await
+    pub fn txn(
+        &self,
+        txn: Txn,
+        limit: Duration,
+    ) -> impl Future<Output = anyhow::Result<TxnResponse>> + use<> {
+        let member = self.members[self.favourite].clone();
+        async move { member.call(limit, |mut kv| async move { kv.txn(txn).await }).await }
     }
 
     /// Has etcd forget its history before `revision`. A failure is made good by the next call.

@@ -200,6 +200,16 @@ impl Store for EtcdStore {
         (self.seen, self.backlog) = (Some(map), backlog);
         Ok(true)
     }
+
+    /// etcd checks a transaction's permissions, its quota and its alarms before it looks at the
+    /// condition. This condition never holds, so no revision is made and the history does not grow.
+    fn trial_write(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        let key = self.key("trial");
+        let never = Compare::create_revision(key.clone(), CompareOp::Less, 0);
+        let txn = Txn::new().when([never]).and_then([TxnOp::put(key, "", None)]);
+        let response = self.members.txn(txn, LOAD_TIMEOUT);
+        async move { response.await.map(drop) }
+    }
 }
 
 fn version_in(found: &GetResponse) -> anyhow::Result<Option<Version>> {
