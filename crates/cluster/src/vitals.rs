@@ -38,6 +38,10 @@ pub struct Vitals {
     pub scrub_round: u64,
     /// Bytes of its parity lanes that the round under way has yet to check.
     pub scrub_pending_bytes: u64,
+    /// How many times it has checked all its data pages against their checksums.
+    pub page_check_passes: u64,
+    /// Bytes that those passes, and the one under way, have checked.
+    pub page_check_bytes: u64,
     /// Data pages that failed their checksums, and were given up to be decoded again.
     pub damaged_data_pages: u64,
     /// Parity pages that disagreed with the data, and were corrected.

@@ -214,6 +214,11 @@ impl Node {
         self.lanes.views()
     }
 
+    /// Whether it serves a page that would fail its checksum. This looks at every page.
+    pub fn has_unnoticed_damage(&self) -> bool {
+        self.lanes.has_unnoticed_damage()
+    }
+
     /// Flips one bit of a whole lane behind the protocol's back, as failing memory would.
     #[cfg(debug_assertions)]
     pub fn flip_bit(&mut self, lane: cluster::LaneId, bit: u64) {

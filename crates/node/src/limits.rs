@@ -32,6 +32,8 @@ pub struct Limits {
     pub tolerated_bytes: usize,
     /// For how long after a write a read may show what was saved before it.
     pub look_back: Duration,
+    /// How long it takes to check every data page once. Twice this is within the promised ten minutes.
+    pub page_check_pass: Duration,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
 }
@@ -73,6 +75,7 @@ impl Limits {
                 client_bytes: share(256 << 20),
                 tolerated_bytes: share(4 << 20),
                 look_back: Duration::from_millis(10),
+                page_check_pass: Duration::from_secs(4 * 60),
                 // An eighth for buffers: two shares for clients, and one each for deltas in links
                 // and in tails. The rest, less the program itself and the pages' checksums.
                 lane_bytes: memory.map(|all| (all / 8 * 7).saturating_sub(16 << 20) / 256 * 255),
@@ -87,6 +90,7 @@ impl Limits {
                 client_bytes: 1 << 20,
                 tolerated_bytes: 0,
                 look_back: Duration::from_millis(100),
+                page_check_pass: Duration::from_secs(1),
                 lane_bytes: memory,
             },
         }

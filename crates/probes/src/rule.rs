@@ -31,6 +31,8 @@ named! {
         DeliverOnce = "deliver-once",
         /// A page that fails its checksum is never used.
         CheckPages = "check-pages",
+        /// A node checks every data page regularly, whether or not anything touches it.
+        CheckEveryPage = "check-every-page",
         /// An owner that retracts writes forgets which bytes they left free.
         ForgetChart = "forget-chart",
 

@@ -21,6 +21,8 @@ use crate::world::World;
 pub const TIME_TO_MEND: Duration = millis(40_000);
 /// A little under those 10 s, as the fastest clock counts them.
 const SILENCE_FORGIVEN: Duration = millis(8500);
+/// Two passes of a miniature node's check of its pages, and the same margin as a real node has.
+const TIME_TO_NOTICE_DAMAGE: Duration = millis(2500);
 
 impl World {
     pub fn play(&mut self) -> Result<(), Violation> {
@@ -72,6 +74,9 @@ impl World {
 
     fn calm(&mut self, storm: Storm) -> Result<(), Violation> {
         info!("the storm is over");
+        if storm == Storm::Decay {
+            self.await_page_checks()?;
+        }
         self.start_controllers();
         let share = self.dice.pick(&[0.0, 0.5, 1.0, 1.0]);
         self.start_nodes(if self.has_quorum() { share } else { 1.0 });
@@ -87,6 +92,15 @@ impl World {
             self.scrub()?;
         }
         self.audit()
+    }
+
+    fn await_page_checks(&mut self) -> Result<(), Violation> {
+        self.run_to(TIME_TO_NOTICE_DAMAGE, |world| {
+            match world.fleet.living().find(|(_, node)| node.has_unnoticed_damage()) {
+                Some((seat, _)) => Err(format!("{seat:?} still serves a flipped bit")),
+                None => Ok(()),
+            }
+        })
     }
 
     fn start_controllers(&mut self) {

@@ -72,6 +72,8 @@ impl Lanes {
         };
         Vitals {
             scrub_pending_bytes: self.scrub.pending().filter_map(unscrubbed).sum(),
+            page_check_passes: self.page_check.passes,
+            page_check_bytes: self.page_check.checked_bytes,
             repair_done_bytes: counts.repaired_bytes,
             damaged_data_pages: counts.damaged_data_pages,
             damaged_parity_pages: counts.damaged_parity_pages,

@@ -7,6 +7,7 @@ mod figures;
 mod foresight;
 mod memory;
 mod pace;
+mod page_check;
 mod port;
 mod reconcile;
 mod repair;
@@ -27,6 +28,7 @@ pub use self::data::{Denial, Terms};
 use self::figures::Counts;
 pub use self::figures::LaneView;
 use self::foresight::Foreseen;
+use self::page_check::PageCheck;
 use self::port::{Budget, LanePort};
 use self::repair::Repairs;
 use self::scrub::Scrub;
@@ -47,6 +49,7 @@ pub struct Lanes {
     repairs: Repairs,
     chores: ChoreQueue,
     scrub: Scrub,
+    page_check: PageCheck,
     remains: Remains,
     counts: Counts,
     tenures_made: u64,
@@ -160,6 +163,7 @@ impl Lanes {
             repairs: Repairs::default(),
             chores: ChoreQueue::new(stopwatch_us),
             scrub: Scrub::default(),
+            page_check: PageCheck::default(),
             remains: Remains::default(),
             counts: Counts::default(),
             tenures_made: 0,
@@ -337,12 +341,14 @@ impl Lanes {
         self.budget.recount(self.table.iter().map(|(&id, lane)| (id, lane.reserved_bytes())));
         self.queue_chores();
         self.tick_scrub(peers);
+        self.tick_page_check(now);
     }
 
     /// Does a turn's share of repair, scrubbing and chores. The turn has been `busy` so far.
     pub fn work(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
         self.repair(terms.now, peers);
         self.scrub(peers);
+        self.check_pages(terms.now, peers);
         self.do_chores(terms, busy, peers);
         self.release_remains(busy);
     }
@@ -353,7 +359,7 @@ impl Lanes {
             return Some(now);
         }
         let repairs = self.repairs.deadline(self.budget.spent_until(), now);
-        repairs.into_iter().chain(self.chores.deadline(now)).min()
+        [repairs, self.chores.deadline(now), self.page_check.deadline()].into_iter().flatten().min()
     }
 
     pub fn tidy(&mut self) {

@@ -225,6 +225,24 @@ impl Owner {
         }
     }
 
+    /// Checks up to `count` pages from `first` on against their checksums, and tells how many there
+    /// were. One that fails is given up, and decoded again.
+    pub fn check_pages(&mut self, first: u32, count: u32, port: &mut dyn Port) -> u32 {
+        let pages = first..self.page_count().min(first.saturating_add(count));
+        pages.clone().for_each(|page| _ = self.verify(page, port));
+        pages.len() as u32
+    }
+
+    /// Whether a page that it serves would fail its checksum. This looks at them all.
+    pub fn has_unnoticed_damage(&self) -> bool {
+        (0..self.page_count()).any(|page| !self.absent.contains(page) && !self.is_sound(page))
+    }
+
+    /// How many pages it serves, present or absent.
+    pub fn page_count(&self) -> u32 {
+        if self.is_serving() { self.pages.geometry().page_count(self.length) } else { 0 }
+    }
+
     /// Whether there are pages to decode, fold or show.
     pub fn has_background_work(&self) -> bool {
         !self.asks.is_empty() || self.unrepaired_bytes() > 0

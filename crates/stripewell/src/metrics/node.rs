@@ -73,6 +73,12 @@ pub(super) fn of_node(vitals: &Vitals, ready: bool) -> String {
     for (name, help, value) in [
         ("refusals", "Requests refused, or whose outcome is unknown", vitals.refusals),
         ("repaired_bytes", "What it has decoded or folded", vitals.repair_done_bytes),
+        (
+            "page_check_passes",
+            "Times that it has checked every data page",
+            vitals.page_check_passes,
+        ),
+        ("page_check_bytes", "Data that it has checked in those passes", vitals.page_check_bytes),
         ("damaged_data_pages", "Data pages that failed their checksums", vitals.damaged_data_pages),
         ("damaged_parity_pages", "Parity pages that were corrected", vitals.damaged_parity_pages),
     ] {
