@@ -15,7 +15,8 @@ pub struct Map {
     pub history: History,
     /// The shape of the stripes.
     pub code: Code,
-    /// Keys the hash of every index.
+    /// Keys the hash of every index. Whoever knows it can make keys collide, so it is never shown,
+    /// and nothing else is derived from it.
     pub seed: u64,
     /// What operators may change while the cluster runs.
     pub settings: Settings,

@@ -43,7 +43,7 @@ impl Fleet {
                 self.nodes.insert(seat, NodeProcess::new(site, settings, clock, network));
             }
             Site::Controller(index) => {
-                let founding = self.scenario.founding();
+                let founding = self.scenario.founding(seed);
                 let process = ControllerProcess::new(site, founding, seed, clock, network);
                 self.controllers.insert(index, process);
             }

@@ -123,9 +123,10 @@ impl Scenario {
         }
     }
 
-    pub fn founding(&self) -> Founding {
+    pub fn founding(&self, hash_key: u64) -> Founding {
         let Layout { code, stripes, pod_hosts, .. } = self.layout;
-        Founding { code, nodes: self.layout.founders().count(), stripes: Some(stripes), pod_hosts }
+        let nodes = self.layout.founders().count();
+        Founding { code, nodes, stripes: Some(stripes), pod_hosts, hash_key }
     }
 
     pub fn profile(&self, seat: Seat) -> Profile {

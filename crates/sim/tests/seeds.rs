@@ -15,9 +15,9 @@ const SEARCH: u64 = 20_000;
 const CAUGHT_BY: &[(Rule, u64)] = &[
     (Rule::CutConfirmed, 126),
     (Rule::OneEpoch, 68),
-    (Rule::WholeWhenStable, 215),
-    (Rule::OutwaitHalt, 3229),
-    (Rule::LeaseAfterRead, 138),
+    (Rule::WholeWhenStable, 684),
+    (Rule::OutwaitHalt, 2416),
+    (Rule::LeaseAfterRead, 309),
     (Rule::HearMajority, 75),
 ];
 

@@ -28,6 +28,8 @@ pub struct Founding {
     pub stripes: Option<u16>,
     /// About how many hosts make a pod.
     pub pod_hosts: usize,
+    /// Becomes [`Map::seed`]. It must be random, and drawn apart from every other number.
+    pub hash_key: u64,
 }
 
 /// Why some nodes cannot make a cluster.
@@ -57,7 +59,8 @@ impl Founding {
         self.stripe_count(nodes.len()).map(drop)
     }
 
-    /// The first map of a cluster of these nodes. `seed` must be random.
+    /// The first map of a cluster of these nodes. `seed` must be random, and is no secret: the
+    /// cluster's name and its placement follow from it.
     pub fn form(
         &self,
         nodes: &BTreeMap<NodeId, Profile>,
@@ -80,7 +83,7 @@ impl Founding {
             cluster: ClusterId(lot((seed, version))),
             history: History::starting_at(version),
             code: self.code,
-            seed,
+            seed: self.hash_key,
             settings: Settings { repair_bytes_per_s: REPAIR_BYTES_PER_S, scrub_round: 0 },
             members: nodes.iter().map(|(&node, profile)| (node, member(profile))).collect(),
             stripes: vec![vacant; stripes],

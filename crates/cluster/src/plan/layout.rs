@@ -90,7 +90,7 @@ impl Layout {
     pub fn of(map: &Map, outlook: &Outlook) -> Self {
         let mut layout = Self {
             code: map.code,
-            seed: map.seed,
+            seed: map.cluster.0,
             pods: survey_pods(map),
             sites: survey_sites(map, outlook),
             weights: weigh_stripes(map),

@@ -16,6 +16,17 @@ fn form(nodes: usize, per_host: usize, racks: Option<usize>) -> Map {
 }
 
 #[test]
+fn nothing_else_in_a_map_or_its_status_depends_on_the_hash_key() {
+    let [one, other] = [0x1234_5678, 0x8765_4321].map(|hash_key| {
+        let map = form_with(Founding { hash_key, ..founding(FOUR_TWO, 12) }, 1, None).unwrap();
+        assert_eq!(map.seed, hash_key);
+        map
+    });
+    assert_eq!(Status::of_map(&one), Status::of_map(&other));
+    assert_eq!(Map { seed: other.seed, ..one }, other);
+}
+
+#[test]
 fn every_size_is_even_and_spread_over_its_racks() {
     let fleets = [
         // Nodes, nodes to a host, racks, and the most lanes of a stripe in one rack.

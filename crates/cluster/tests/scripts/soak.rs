@@ -89,7 +89,7 @@ proptest! {
     ) {
         let code = Code { k, m };
         let nodes = code.width() + spare;
-        let mut rig = Rig::new(Founding { code, nodes, stripes: Some(24), pod_hosts: 7 });
+        let mut rig = Rig::new(Founding { code, nodes, stripes: Some(24), pod_hosts: 7, hash_key: 1 });
         (0..nodes).for_each(|_| rig.join());
         rig.add_controller();
         rig.settle();

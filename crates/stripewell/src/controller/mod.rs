@@ -74,7 +74,7 @@ impl FoundingArgs {
             stripes.is_none_or(|stripes| (1..=most).contains(&stripes)),
             "every data lane needs a slot, so at {code} --stripes must be from 1 to {most}"
         );
-        Ok(Founding { code, nodes, stripes, pod_hosts })
+        Ok(Founding { code, nodes, stripes, pod_hosts, hash_key: process::seed() })
     }
 }
 

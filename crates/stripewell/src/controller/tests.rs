@@ -35,7 +35,13 @@ fn start_controller(stripes: Option<u16>, keys: Keys) -> (SocketAddr, Meter) {
     let (tell, address) = mpsc::channel();
     let (meter, mut questions): (Meter, _) = tokio::sync::mpsc::channel(1);
     let serve = async move {
-        let founding = Founding { code: Code { k: 4, m: 2 }, nodes: NODES, stripes, pod_hosts: 24 };
+        let founding = Founding {
+            code: Code { k: 4, m: 2 },
+            nodes: NODES,
+            stripes,
+            pod_hosts: 24,
+            hash_key: 1,
+        };
         let listener = door::Listener::bind(([127, 0, 0, 1], 0).into(), keys).unwrap();
         tell.send(listener.address().unwrap()).unwrap();
         let controller = Controller::new(founding, 1, clock::now());
@@ -134,4 +140,11 @@ async fn the_cost_of_a_thousand_nodes() {
     };
     let ((before, ..), (after, beats, leases)) = (read(2).await, read(5).await);
     println!("in 5 s: {:.2?} of CPU, {beats} beats, {leases} leases in time", after - before);
+}
+
+#[test]
+fn each_controller_draws_a_hash_key_of_its_own() {
+    let args =
+        FoundingArgs { code: Code { k: 4, m: 2 }, nodes: None, stripes: None, pod_hosts: 24 };
+    assert_ne!(args.check().unwrap().hash_key, args.check().unwrap().hash_key);
 }

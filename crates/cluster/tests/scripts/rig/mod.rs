@@ -33,7 +33,7 @@ pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> Profile {
 }
 
 pub fn founding(code: Code, nodes: usize) -> Founding {
-    Founding { code, nodes, stripes: None, pod_hosts: 24 }
+    Founding { code, nodes, stripes: None, pod_hosts: 24, hash_key: 1 }
 }
 
 pub struct Seat {
