@@ -16,6 +16,7 @@ mod lua;
 mod meter;
 mod random;
 mod rehearsal;
+mod screening;
 mod session;
 mod slot;
 mod slowlog;
@@ -29,6 +30,7 @@ pub use dispatch::MAX_REQUEST_BYTES;
 pub use host::{Host, Stop, Work};
 pub use meter::RequestLimits;
 pub use rehearsal::Stage;
+pub use screening::Screening;
 pub use slot::slot_of;
 pub use table::manual;
 

@@ -14,6 +14,7 @@ pub struct Session {
     pub progress: Progress,
     pub protocol: Protocol,
     pub authenticated: bool,
+    pub gave_wrong_password: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<Queue>,
     pub watches: SessionWatches,

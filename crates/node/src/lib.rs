@@ -81,6 +81,18 @@ impl Node {
         }
     }
 
+    /// Runs the first request of a client that has yet to give the password, and appends the reply.
+    /// Such a client is accepted only once it has passed, so it can take nothing from the others.
+    pub fn screen(&mut self, input: &[u8], reply: &mut Vec<u8>) -> commands::Screening {
+        let (callers, mut premises, _) = self.front();
+        callers.screen(input, &mut premises, reply)
+    }
+
+    /// How many more clients it would take.
+    pub fn free_client_places(&self) -> usize {
+        self.settings.max_clients.saturating_sub(self.callers.tally().clients)
+    }
+
     /// A client or a peer has connected from `address`.
     pub fn handle_accept(&mut self, party: Party, address: &str, now: Now) -> ConnId {
         self.set_time(now);

@@ -51,6 +51,7 @@ fn log_in(context: &mut Context, user: &[u8], given: &[u8]) -> Outcome {
     if user != b"default"
         || password.is_some_and(|password| password.as_bytes().ct_ne(given).into())
     {
+        context.session().gave_wrong_password = true;
         return fail("WRONGPASS invalid username-password pair or user is disabled.");
     }
     context.session().authenticated = true;

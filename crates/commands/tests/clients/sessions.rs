@@ -1,6 +1,6 @@
 //! The password, and what a connection can learn.
 
-use stripewell_commands::{Settings, Step};
+use stripewell_commands::{Screening, Settings, Step};
 
 use crate::desk::{Desk, says};
 use crate::host::SETTINGS;
@@ -37,6 +37,25 @@ fn the_password_opens_one_connection_until_it_is_reset() {
     says(desk.other_asks("hello 3 auth default sesame setname second"), "proto=3");
     says(desk.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
     says(desk.ask("reset; get k"), "NOAUTH");
+}
+
+#[test]
+fn screening_answers_a_stranger_and_leaves_the_right_password_to_be_run() {
+    let mut desk = locked();
+    for (request, screening, reply) in [
+        ("auth ses", Screening::Incomplete, ""),
+        ("get k\r\nauth sesame\r\n", Screening::Answered { consumed: 7 }, "-NOAUTH"),
+        ("auth open\r\n", Screening::WrongPassword { consumed: 11 }, "-WRONGPASS"),
+        ("hello 3 auth root sesame\n", Screening::WrongPassword { consumed: 25 }, "-WRONGPASS"),
+        ("auth sesame\r\nget k\r\n", Screening::Passed, ""),
+        ("hello 3 auth default sesame\r\n", Screening::Passed, ""),
+        ("get k\r\n", Screening::Answered { consumed: 7 }, "-NOAUTH"),
+        ("quit\r\n", Screening::Close, "+OK"),
+    ] {
+        let mut output = Vec::new();
+        assert_eq!(desk.clients.screen(request.as_bytes(), &mut desk.host, &mut output), screening);
+        assert!(output.starts_with(reply.as_bytes()) && output.is_empty() == reply.is_empty());
+    }
 }
 
 #[test]

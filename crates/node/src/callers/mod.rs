@@ -5,6 +5,7 @@ mod foresight;
 mod host;
 mod rehearsal;
 mod replies;
+mod screening;
 
 use std::collections::VecDeque;
 use std::time::Duration;
