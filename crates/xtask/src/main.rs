@@ -34,6 +34,12 @@ enum Chore {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Attack nodes with well-formed but hostile commands and scripts, or replay one seed
+    #[command(disable_help_flag = true)]
+    Hostile {
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -49,7 +55,8 @@ fn run(chore: Chore) -> anyhow::Result<()> {
         Chore::Lint => lint(),
         Chore::Install => install(),
         Chore::Measure { words } => measure(&words),
-        Chore::Sim { words } => simulate(&words),
+        Chore::Sim { words } => run_checker("stripewell-sim", &words),
+        Chore::Hostile { words } => run_checker("stripewell-hostile", &words),
     }
 }
 
@@ -81,9 +88,9 @@ fn measure(words: &[String]) -> anyhow::Result<()> {
 }
 
 /// In the dev profile, which is optimised and has the probes.
-fn simulate(words: &[String]) -> anyhow::Result<()> {
+fn run_checker(package: &str, words: &[String]) -> anyhow::Result<()> {
     let mut command = Command::new("cargo");
-    let status = command.args(["run", "--package", "stripewell-sim", "--"]).args(words).status()?;
-    ensure!(status.success(), "the simulation failed");
+    let status = command.args(["run", "--package", package, "--"]).args(words).status()?;
+    ensure!(status.success(), "{package} failed");
     Ok(())
 }

@@ -1,0 +1,260 @@
+//! The course of one seed: which requests are sent, how often, and by how many clients.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use crate::client::{Client, Pipeline, Reading};
+use crate::cluster::{Cluster, Shape};
+use crate::lua;
+use crate::random::Random;
+use crate::requests::{self, MAX_KEY_BYTES, MAX_REQUEST_BYTES, Request, TAG};
+use crate::signatures::{self, Signature};
+
+const ATTACKS_PER_SEED: usize = 60;
+/// An attack's clients hang up once the nodes have spent this much CPU time on it.
+const ATTACK_CPU_TIME: Duration = Duration::from_millis(150);
+/// Filling a node is not cut short so soon, or no keyspace would be large.
+const FILL_CPU_TIME: Duration = Duration::from_secs(2);
+
+/// Narrows a search, so that one bug does not hide the next.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Options {
+    /// Sends only this kind of request.
+    #[arg(long)]
+    pub only: Option<Only>,
+    /// The most CPU time that a turn may take.
+    #[arg(long, default_value_t = 50)]
+    pub max_turn_ms: u64,
+}
+
+/// A kind of request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Only {
+    /// Commands from the table, with no script that compiles.
+    Commands,
+    /// Scripts from the grammar.
+    Scripts,
+}
+
+struct Attacker<'a> {
+    only: Option<Only>,
+    cluster: Cluster,
+    random: Random,
+    signatures: Vec<Signature>,
+    log: &'a mut dyn FnMut(&str),
+}
+
+/// Runs the attacks of one seed, and tells `log` of each before it begins. Returns the longest turn.
+pub fn run_seed(
+    seed: u64,
+    options: Options,
+    log: &mut dyn FnMut(&str),
+) -> anyhow::Result<Duration> {
+    let mut random = Random::new(seed);
+    let memory_bytes = random.pick(&[128, 256, 1024, 1024, 4096]) << 20;
+    let shape = Shape { memory_bytes, stripes: random.pick(&[2, 8, 160]) };
+    log(&format!("{shape:?}"));
+    let mut cluster = Cluster::form(shape)?;
+    cluster.max_turn = Duration::from_millis(options.max_turn_ms);
+    let signatures = signatures::learn(&mut cluster)?;
+    let mut attacker = Attacker { only: options.only, cluster, random, signatures, log };
+
+    let crash_before = attacker.random.below(4 * ATTACKS_PER_SEED);
+    for index in 0..ATTACKS_PER_SEED {
+        if index % 10 == 0 {
+            attacker.prepare_data()?;
+        }
+        if index == crash_before {
+            (attacker.log)("the owner crashes");
+            attacker.cluster.crash_owner(TAG.as_bytes())?;
+        }
+        attacker.attack()?;
+        attacker.check_service()?;
+    }
+    let members = attacker.cluster.map().members.values();
+    let away = members.filter(|member| member.presence != cluster::Presence::Up).count();
+    ensure!(away <= usize::from(crash_before < ATTACKS_PER_SEED), "a living node was evicted");
+    Ok(attacker.cluster.longest_turn())
+}
+
+impl Attacker<'_> {
+    fn attack(&mut self) -> anyhow::Result<()> {
+        match self.random.below(16) {
+            0..=3 => (0..4).try_for_each(|_| self.single(Self::command)),
+            4..=7 => (0..4).try_for_each(|_| self.single(Self::script)),
+            8..=11 => self.repetition(),
+            12 => self.medley(),
+            13 if self.only != Some(Only::Commands) => self.script_flood(),
+            _ => self.crowd(),
+        }
+    }
+
+    fn command(&mut self, most_bytes: usize) -> Request {
+        if self.only == Some(Only::Scripts) {
+            return self.script(most_bytes);
+        }
+        // Those that take any number of arguments have more ways to be costly.
+        let draws = [(); 2].map(|()| &self.signatures[self.random.below(self.signatures.len())]);
+        let is_plain = draws[0].repeated.is_empty() && draws[0].options.is_empty();
+        requests::command(&mut self.random, draws[usize::from(is_plain)], most_bytes)
+    }
+
+    fn script(&mut self, most_bytes: usize) -> Request {
+        if self.only == Some(Only::Commands) {
+            return self.command(most_bytes);
+        }
+        lua::eval(&mut self.random, most_bytes)
+    }
+
+    fn any_request(&mut self, most_bytes: usize) -> Request {
+        if self.random.one_in(5) { self.script(most_bytes) } else { self.command(most_bytes) }
+    }
+
+    fn single(&mut self, make: fn(&mut Self, usize) -> Request) -> anyhow::Result<()> {
+        let most_bytes = self.random.pick(&[2 << 20, MAX_REQUEST_BYTES]);
+        let request = make(self, most_bytes);
+        let mut pipeline = self.opening();
+        pipeline.push(&request, 1);
+        self.send(&request.to_string(), &pipeline, 1, Reading::Discards, ATTACK_CPU_TIME)
+    }
+
+    /// One request many times over, in a transaction or a pipeline.
+    fn repetition(&mut self) -> anyhow::Result<()> {
+        let most_bytes = self.random.size(64 << 10);
+        let request = self.any_request(most_bytes);
+        let times = self.random.size(200_000.min(MAX_REQUEST_BYTES / 2 / request.size_bytes()));
+        self.batch(&format!("{times} times {request}"), |_, it| it.push(&request, times))
+    }
+
+    /// All kinds of requests, in a transaction or a pipeline.
+    fn medley(&mut self) -> anyhow::Result<()> {
+        let count = self.random.size(2000);
+        self.batch(&format!("{count} requests of all kinds"), |attacker, pipeline| {
+            // One that is refused would spoil a transaction, so most medleys have few kinds.
+            let kinds = attacker.random.size(count);
+            for _ in 0..kinds {
+                pipeline.push(&attacker.any_request(2 << 10), count / kinds);
+            }
+        })
+    }
+
+    fn batch(
+        &mut self,
+        what: &str,
+        fill: impl FnOnce(&mut Self, &mut Pipeline),
+    ) -> anyhow::Result<()> {
+        let (mut pipeline, is_transaction) = (self.opening(), !self.random.one_in(3));
+        pipeline.push(&Request::of("MULTI"), is_transaction.into());
+        fill(self, &mut pipeline);
+        pipeline.push(&Request::of("EXEC"), is_transaction.into());
+        let what = format!("{} of {what}", if is_transaction { "MULTI" } else { "pipeline" });
+        let reading = self.reading();
+        self.send(&what, &pipeline, 1, reading, 3 * ATTACK_CPU_TIME)
+    }
+
+    /// Many distinct scripts, which fill whatever the node keeps of them.
+    fn script_flood(&mut self) -> anyhow::Result<()> {
+        let source = lua::long_source(&mut self.random);
+        let count = self.random.size(2000.min(MAX_REQUEST_BYTES / source.len()));
+        let load = |index| Request::of("SCRIPT LOAD").with(format!("{source} --{index}"));
+        let what = format!("{count} variants of {}", load(0));
+        let mut pipeline = Pipeline::default();
+        (0..count).for_each(|index| pipeline.push(&load(index), 1));
+        self.send(&what, &pipeline, 1, Reading::Discards, 3 * ATTACK_CPU_TIME)
+    }
+
+    /// Many clients that do the same, and may hold on to watches, transactions or half a request.
+    fn crowd(&mut self) -> anyhow::Result<()> {
+        let clients = self.random.size(9000);
+        let most_bytes = self.random.size(MAX_REQUEST_BYTES.min((2 << 30) / clients));
+        let (mut pipeline, request) = (self.opening(), self.any_request(most_bytes));
+        let holds =
+            self.random.word("nothing nothing nothing watches a-transaction half-a-request");
+        let watch = (0..self.random.size(10_000)).map(|index| format!("{TAG}{index}"));
+        let watch = watch.fold(Request::of("WATCH {t}long"), Request::with);
+        pipeline.push(&watch, (holds == "watches").into());
+        pipeline.push(&Request::of("MULTI"), (holds == "a-transaction").into());
+        let times = self.random.size(100.min(most_bytes / request.size_bytes()));
+        pipeline.push(&request, times);
+        if holds == "half-a-request" {
+            pipeline.cut_short();
+        }
+        let what = format!("{clients} clients hold {holds}, and send {times} times {request}");
+        let reading = self.reading();
+        self.send(&what, &pipeline, clients, reading, 3 * ATTACK_CPU_TIME)
+    }
+
+    fn prepare_data(&mut self) -> anyhow::Result<()> {
+        if self.random.one_in(5) {
+            self.fill()?;
+        }
+        let pipeline = requests::fixtures(&mut self.random).iter().collect();
+        self.send("costly values are set", &pipeline, 1, Reading::Discards, FILL_CPU_TIME)
+    }
+
+    /// Gives the node many keys, in one slot or in many. They may all expire at one moment.
+    fn fill(&mut self) -> anyhow::Result<()> {
+        const BATCH_KEYS: usize = 200;
+        let padding = "a".repeat(self.random.pick(&[0, 0, 100, MAX_KEY_BYTES - 24]));
+        let keys = self.random.size(600_000.min((48 << 20) / (padding.len() + 1)));
+        let (is_spread, expires) = (self.random.one_in(2), self.random.one_in(4));
+        let tags = (0..).map(|index| if is_spread { format!("{{{index}}}") } else { TAG.into() });
+        let tags = tags.filter(|tag| self.cluster.share_owner(tag.as_bytes(), TAG.as_bytes()));
+        let moment = (self.cluster.unix_ms() + 3000).to_string();
+
+        let mut pipeline = Pipeline::default();
+        for (batch, tag) in tags.take(keys.div_ceil(BATCH_KEYS)).enumerate() {
+            let names = (0..BATCH_KEYS).map(|index| format!("{tag}{padding}{batch}-{index}"));
+            let set = names.clone().fold(Request::of("MSET"), |set, key| set.with(key).with("v"));
+            pipeline.push(&set, 1);
+            for key in names.filter(|_| expires) {
+                pipeline.push(&Request::of("PEXPIREAT").with(key).with(&*moment), 1);
+            }
+        }
+        let what = format!(
+            "{keys} keys are set, padded by {} (spread: {is_spread}, expiring: {expires})",
+            padding.len()
+        );
+        self.send(&what, &pipeline, 1, Reading::Discards, FILL_CPU_TIME)
+    }
+
+    /// The start of a connection, in either protocol.
+    fn opening(&mut self) -> Pipeline {
+        [Request::of(self.random.pick(&["HELLO 2", "HELLO 3"]))].iter().collect()
+    }
+
+    fn reading(&mut self) -> Reading {
+        if self.random.one_in(5) { Reading::Never } else { Reading::Discards }
+    }
+
+    fn send(
+        &mut self,
+        what: &str,
+        pipeline: &Pipeline,
+        clients: usize,
+        reading: Reading,
+        cpu_time: Duration,
+    ) -> anyhow::Result<()> {
+        (self.log)(&format!(
+            "{what}{}",
+            if reading == Reading::Never { ", never read" } else { "" }
+        ));
+        let connect = |_| Ok(Client::new(self.cluster.connect(TAG.as_bytes())?, pipeline, reading));
+        let mut clients = (0..clients).map(connect).collect::<anyhow::Result<Vec<_>>>()?;
+        self.cluster.serve(&mut clients, cpu_time)
+    }
+
+    /// Once the attackers have gone, the node must serve an ordinary client.
+    fn check_service(&mut self) -> anyhow::Result<()> {
+        self.cluster.run_for(Duration::from_millis(10))?;
+        let requests = [Request::of("GET {t}number"), Request::of("ECHO alive")];
+        let replies = self.cluster.call(TAG.as_bytes(), &requests)?;
+        ensure!(
+            replies.ends_with(b"alive\r\n"),
+            "a harmless client got {}",
+            replies.escape_ascii()
+        );
+        Ok(())
+    }
+}

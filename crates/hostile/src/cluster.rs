@@ -1,0 +1,271 @@
+//! A few nodes and their controller, in one thread.
+//!
+//! The cluster's clock runs by the CPU time of the nodes' turns, as if each had a core of its own, and
+//! skips over idle spells. So a loaded machine changes nothing in it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use cluster::{
+    Code, Controller, Founding, FromNode, Instant, Map, Now, Order, Output, Session, StoreReply,
+    StoreRequest, Ticket, wire,
+};
+use node::{Node, Party};
+
+use crate::client::{Client, Pipeline, Reading};
+use crate::node_process::{CLIENT_READ_BYTES, CONTROLLER_ADDRESS, NodeProcess, PEER_READ_BYTES};
+use crate::requests::Request;
+use crate::socket::Socket;
+
+/// One more than a stripe needs, so that a dead node's lanes have somewhere to go.
+const NODES: usize = 4;
+const CODE: Code = Code { k: 2, m: 1 };
+const SHORTEST_ROUND: Duration = Duration::from_micros(20);
+/// Several times the longest that a request and its reply may wait.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What differs between clusters.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Each node's `--memory`.
+    pub memory_bytes: u64,
+    /// How many stripes there are.
+    pub stripes: u16,
+}
+
+/// A cluster whose nodes' turns are all checked for time and memory.
+pub struct Cluster {
+    now: Now,
+    nodes: Vec<NodeProcess>,
+    controller: Controller,
+    /// The controller's connections, each with the start of its next message.
+    sessions: BTreeMap<Session, (Socket, Vec<u8>)>,
+    sessions_made: u64,
+    stored: Option<Arc<Map>>,
+    /// The CPU time of all turns so far.
+    pub cpu_time: Duration,
+    /// A turn that takes more CPU time than this is a failure.
+    pub max_turn: Duration,
+}
+
+impl Cluster {
+    /// Forms a cluster, and lets it settle.
+    pub fn form(Shape { memory_bytes, stripes }: Shape) -> anyhow::Result<Self> {
+        let now = Now { instant: Instant(1), unix_us: 1_800_000_000_000_000 };
+        let founding = Founding {
+            code: CODE,
+            nodes: NODES,
+            stripes: Some(stripes),
+            pod_hosts: 24,
+            hash_key: 1,
+        };
+        let mut cluster = Self {
+            now,
+            nodes: (0..NODES).map(|index| NodeProcess::new(index, memory_bytes, now)).collect(),
+            controller: Controller::new(founding, 1, now),
+            sessions: BTreeMap::new(),
+            sessions_made: 0,
+            stored: None,
+            cpu_time: Duration::ZERO,
+            max_turn: Duration::MAX,
+        };
+        cluster.run_for(Duration::from_secs(3))?;
+        ensure!(cluster.nodes.iter().all(|it| it.node.map().is_some()), "no cluster has formed");
+        Ok(cluster)
+    }
+
+    /// The time on its own clock.
+    pub fn now(&self) -> Instant {
+        self.now.instant
+    }
+
+    /// The time of day on its own clock.
+    pub fn unix_ms(&self) -> u64 {
+        self.now.unix_us / 1000
+    }
+
+    /// The latest map.
+    pub fn map(&self) -> &Map {
+        self.stored.as_ref().expect("the cluster has formed")
+    }
+
+    /// The longest turn that any living node has taken.
+    pub fn longest_turn(&self) -> Duration {
+        self.nodes.iter().map(|process| process.longest_turn).max().unwrap_or_default()
+    }
+
+    /// The living node that owns a key.
+    pub fn owner(&mut self, key: &[u8]) -> Option<&mut Node> {
+        self.owner_index(key).map(|index| &mut self.nodes[index].node)
+    }
+
+    /// Whether one node owns both keys.
+    pub fn share_owner(&self, one: &[u8], other: &[u8]) -> bool {
+        self.owner_index(one) == self.owner_index(other)
+    }
+
+    /// Ends a key's owner, and waits for the next. Its rebuild is slow, so that requests meet it.
+    pub fn crash_owner(&mut self, key: &[u8]) -> anyhow::Result<()> {
+        let order = Order::SetRepairRate { bytes_per_s: 1 << 20 };
+        self.controller.handle_order(Ticket(0), order, self.now);
+        self.run_for(Duration::from_millis(200))?;
+        self.nodes.remove(self.owner_index(key).context("the key has no owner")?);
+        let deadline = self.now() + ANSWER_TIMEOUT;
+        while self.owner_index(key).is_none() {
+            ensure!(self.now() < deadline, "a dead node's lane has found no new owner");
+            self.round(false)?;
+        }
+        Ok(())
+    }
+
+    /// Sends requests to a key's owner on a new connection, and gives the bytes of the replies.
+    pub fn call(&mut self, key: &[u8], requests: &[Request]) -> anyhow::Result<Vec<u8>> {
+        let pipeline = requests.iter().collect::<Pipeline>();
+        let mut clients = [Client::new(self.connect(key)?, &pipeline, Reading::Keeps)];
+        self.serve(&mut clients, Duration::MAX)?;
+        let [client] = clients;
+        ensure!(client.is_answered(), "a harmless client was disconnected");
+        Ok(client.kept)
+    }
+
+    pub(crate) fn connect(&mut self, key: &[u8]) -> anyhow::Result<Socket> {
+        let index = self.owner_index(key).context("the key has no owner")?;
+        let (near, far) = Socket::pair(CLIENT_READ_BYTES);
+        self.nodes[index].arrivals.push((Party::Client, far));
+        Ok(near)
+    }
+
+    /// Runs until the clients have all that they wait for, or the nodes have used `cpu_time`.
+    pub(crate) fn serve(
+        &mut self,
+        clients: &mut [Client],
+        cpu_time: Duration,
+    ) -> anyhow::Result<()> {
+        let (began, mut moved_at) = (self.cpu_time, self.now());
+        while self.cpu_time - began < cpu_time {
+            let mut has_moved = false;
+            for client in &mut *clients {
+                has_moved |= client.exchange()?;
+            }
+            if has_moved {
+                moved_at = self.now();
+            } else if clients.iter().all(Client::is_done) {
+                break;
+            } else if self.now() - moved_at > ANSWER_TIMEOUT {
+                // A node need not serve anyone while clients that do not read hold its buffers.
+                if clients.iter().any(Client::is_hoarding) {
+                    break;
+                }
+                bail!("a request got no whole reply in {ANSWER_TIMEOUT:?}");
+            }
+            self.round(has_moved)?;
+        }
+        Ok(())
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, span: Duration) -> anyhow::Result<()> {
+        let until = self.now() + span;
+        while self.now() < until {
+            self.round(false)?;
+        }
+        Ok(())
+    }
+
+    fn owner_index(&self, key: &[u8]) -> Option<usize> {
+        let owner = self.map().owner(self.map().lane_of(commands::slot_of(key))).node;
+        self.nodes.iter().position(|process| process.node.id() == owner)
+    }
+
+    /// Gives a turn to everyone who has work. Unless there `is_more`, an idle round skips ahead.
+    fn round(&mut self, mut is_more: bool) -> anyhow::Result<()> {
+        let mut took = SHORTEST_ROUND;
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].has_work(self.now) {
+                let turn = self.nodes[index].turn(self.now, self.max_turn)?;
+                (self.cpu_time, took, is_more) = (self.cpu_time + turn, took.max(turn), true);
+                self.answer_dials(index);
+            }
+        }
+        is_more |= self.controller_turn();
+        if !is_more {
+            let deadlines = self.nodes.iter().map(|process| process.node.deadline());
+            took = took.max(deadlines.fold(self.controller.deadline(), Instant::min) - self.now());
+        }
+        self.now.instant = self.now.instant + took;
+        self.now.unix_us += took.as_micros() as u64;
+        Ok(())
+    }
+
+    fn answer_dials(&mut self, index: usize) {
+        for (conn, address) in std::mem::take(&mut self.nodes[index].dials) {
+            let (near, far) = Socket::pair(PEER_READ_BYTES);
+            if address == CONTROLLER_ADDRESS {
+                self.sessions_made += 1;
+                self.sessions.insert(Session(self.sessions_made), (far, Vec::new()));
+            } else if let Some(peer) =
+                self.nodes.iter_mut().find(|it| it.profile.peer_address == address)
+            {
+                peer.arrivals.push((Party::Peer, far));
+            } else {
+                drop(far);
+            }
+            let socket = Some(near).filter(|it| !it.has_hung_up());
+            self.nodes[index].handle_dialled(conn, socket, self.now);
+        }
+    }
+
+    /// Tells whether the controller did anything.
+    fn controller_turn(&mut self) -> bool {
+        let mut is_due = self.controller.deadline() <= self.now.instant;
+        self.sessions.retain(|&session, (socket, input)| {
+            is_due |= socket.is_readable() || socket.has_hung_up();
+            socket.read(|bytes| input.extend(bytes));
+            while let Some((message, length)) =
+                wire::decode::<FromNode>(input).expect("a node sends only messages")
+            {
+                input.drain(..length);
+                self.controller.handle_message(session, message, self.now);
+            }
+            if socket.has_hung_up() {
+                self.controller.handle_close(session, self.now);
+            }
+            !socket.has_hung_up()
+        });
+        if is_due {
+            self.controller.handle_turn(self.now);
+        }
+        while let Some(output) = self.controller.poll_output() {
+            match output {
+                Output::Send(session, message) => {
+                    let Some((socket, _)) = self.sessions.get(&session) else { continue };
+                    let mut bytes = Vec::new();
+                    wire::encode(&message, &mut bytes);
+                    assert_eq!(socket.write(&bytes), bytes.len(), "a node reads every round");
+                }
+                Output::Close(session) => _ = self.sessions.remove(&session),
+                Output::Store(request) => {
+                    let reply = self.answer_as_store(request);
+                    self.controller.handle_store(reply, self.now);
+                    self.controller.handle_turn(self.now);
+                }
+                Output::Reply(..) => {}
+            }
+        }
+        is_due
+    }
+
+    /// There is one controller, so no swap can conflict.
+    fn answer_as_store(&mut self, request: StoreRequest) -> StoreReply {
+        match (request, &self.stored) {
+            (StoreRequest::Read { .. }, None) => StoreReply::Empty,
+            (StoreRequest::Read { .. }, Some(map)) => StoreReply::Found(map.clone()),
+            (StoreRequest::Swap { map, .. }, _) => {
+                self.stored = Some(map);
+                StoreReply::Swapped
+            }
+        }
+    }
+}

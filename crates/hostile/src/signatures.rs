@@ -1,0 +1,102 @@
+//! Every command that a node knows, and what it takes.
+//!
+//! The names, arities and key positions come from the node's own reply to `COMMAND`, so a new command
+//! is attacked without a change here. The rest is found by trying harmless arguments.
+
+use anyhow::Context;
+use resp::Reply;
+
+use crate::cluster::Cluster;
+use crate::requests::{Request, TAG};
+
+/// The options that are tried on every command. `#` stands for a number, and `$` for any text.
+pub const OPTIONS: &str = "MATCH $,COUNT #,TYPE string,TYPE $,FILTERBY PATTERN $,FILTERBY ACLCAT $,\
+    EX #,PX #,EXAT #,PXAT #,NX,XX,GT,LT,GET,KEEPTTL,PERSIST,IFEQ $,REPLACE,DB #,LEN,IDX,\
+    MINMATCHLEN #,WITHMATCHLEN,# WITHVALUES,NOVALUES,SAMPLES #,SYNC,ASYNC,ID #,3 SETNAME $,#";
+
+pub struct Signature {
+    /// The command, and its subcommand if it is one.
+    pub name: Vec<String>,
+    pub required: Vec<Kind>,
+    /// What may follow any number of times.
+    pub repeated: Vec<Kind>,
+    pub options: Vec<&'static str>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Key,
+    Number,
+    Text,
+}
+
+pub fn learn(cluster: &mut Cluster) -> anyhow::Result<Vec<Signature>> {
+    let table = cluster.call(TAG.as_bytes(), &[Request::of("COMMAND")])?;
+    let (table, _) = Reply::parse(&table)?.context("the reply is whole")?;
+    let mut signatures = Vec::new();
+    declare(&table, &mut signatures).context("the reply to COMMAND has another form")?;
+    // It damages a lane on purpose, and release builds lack it.
+    signatures.retain(|signature| signature.name[0] != "debug");
+    signatures.iter_mut().try_for_each(|signature| signature.refine(cluster))?;
+    Ok(signatures)
+}
+
+fn declare(commands: &Reply<'_>, signatures: &mut Vec<Signature>) -> Option<()> {
+    for command in commands.as_array()? {
+        let [name, arity, _, first, last, step, .., subcommands] = command.as_array()? else {
+            return None;
+        };
+        let name = str::from_utf8(name.as_bytes()?).ok()?.split('|').map(str::to_owned);
+        let name: Vec<_> = name.collect();
+        let [arity, first, last, step] = [arity, first, last, step].map(Reply::as_integer);
+        let (arity, first, last, step) = (arity?, first?, last?, step?.max(1));
+        let kind = |index: i64| {
+            let is_key =
+                index >= first && (last < 0 || index <= last) && (index - first) % step == 0;
+            if is_key { Kind::Key } else { Kind::Text }
+        };
+        let words = arity.abs();
+        let required = (name.len() as i64..words).map(kind).collect();
+        let repeated = (words..words + step).filter(|_| arity < 0).map(kind).collect();
+        signatures.push(Signature { name, required, repeated, options: Vec::new() });
+        declare(subcommands, signatures)?;
+    }
+    Some(())
+}
+
+impl Signature {
+    fn refine(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let mut accepts = |words: &[String]| {
+            let reply = cluster.call(TAG.as_bytes(), &[Request::of(&words.join(" "))])?;
+            anyhow::Ok(!reply.starts_with(b"-"))
+        };
+        let harmless = |kind: &Kind| if *kind == Kind::Key { TAG } else { "1" }.to_owned();
+        let least: Vec<_> =
+            self.name.iter().cloned().chain(self.required.iter().map(harmless)).collect();
+        let with = |more: &str| [&least[..], &[more.to_owned()]].concat();
+        if !accepts(&least)? {
+            return Ok(());
+        }
+        for (index, kind) in self.required.iter_mut().enumerate() {
+            let mut words = least.clone();
+            words[self.name.len() + index] = "x".to_owned();
+            if *kind == Kind::Text && !accepts(&words)? {
+                *kind = Kind::Number;
+            }
+        }
+        if self.repeated != [Kind::Text] || accepts(&with("x x x"))? {
+            return Ok(());
+        }
+        if accepts(&with("x x x x"))? {
+            self.repeated.push(Kind::Text);
+            return Ok(());
+        }
+        for option in OPTIONS.split(',') {
+            if accepts(&with(&option.replace(['#', '$'], "1")))? {
+                self.options.push(option);
+            }
+        }
+        self.repeated.clear();
+        Ok(())
+    }
+}
