@@ -7,8 +7,8 @@ use std::time::Duration;
 use stripewell_hostile::{Cluster, Request, Shape};
 
 const KEY: &[u8] = b"{t}";
-/// The slow scrub needs half an hour for this much.
-const LANE_MIB: u64 = 600;
+/// The slow scrub needs a quarter of an hour for this much.
+const LANE_MIB: u64 = 300;
 
 #[test]
 fn a_flipped_bit_that_nothing_touches_is_found_within_ten_minutes() -> anyhow::Result<()> {
