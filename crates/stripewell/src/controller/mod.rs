@@ -18,6 +18,7 @@ use store::{Desk, EtcdArgs, EtcdStore, FileStore};
 use tokio::runtime::{Builder, Runtime};
 use tracing::info;
 
+use crate::http::Hosts;
 use crate::settings::values;
 use crate::{clock, door, process};
 
@@ -29,6 +30,9 @@ pub struct Args {
     /// Serve the page, /metrics, /healthz and /readyz here, to anyone who asks
     #[arg(long, value_name = "ADDR", value_parser = values::listen)]
     http: Option<SocketAddr>,
+    /// More names by which --http is reached, beside the machine's
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = values::label)]
+    http_host: Vec<String>,
     /// Keep the map in this directory, as the only controller [default: stripewell-map]
     #[arg(long, conflicts_with = "etcd")]
     dir: Option<PathBuf>,
@@ -103,6 +107,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if let Some(page) = &page {
             info!("its page is at http://{}", page.local_addr()?);
         }
-        Hub::new(controller, store, page.map(Page::serve).transpose()?).run(listener).await
+        let hosts = Hosts::new(args.http_host.iter().map(String::as_str));
+        let page = page.map(|listener| Page::serve(listener, hosts)).transpose()?;
+        Hub::new(controller, store, page).run(listener).await
     })
 }

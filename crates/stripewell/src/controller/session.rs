@@ -99,8 +99,12 @@ async fn speak(
 
 /// Lets callers in as fast as they come. At one for each of the hub's turns, a thousand nodes would
 /// give up and call again before they were reached.
-pub async fn keep_door(mut listener: Listener, events: mpsc::Sender<Event>) {
-    while events.send(Event::Admitted(listener.accept().await, events.clone())).await.is_ok() {}
+pub async fn keep_door(listener: Listener, events: mpsc::Sender<Event>) {
+    let pass_on = |admitted| async {
+        // This fails only once the hub has ended.
+        let _ = events.send(Event::Admitted(admitted, events.clone())).await;
+    };
+    listener.run(pass_on).await;
 }
 
 /// Takes an operator's orders, one at a time.

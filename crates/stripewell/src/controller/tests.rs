@@ -60,7 +60,7 @@ fn start_controller(stripes: Option<u16>, keys: Keys) -> (SocketAddr, Meter) {
 async fn dial(controller: SocketAddr, keys: &Keys) -> anyhow::Result<TcpStream> {
     let (mut socket, mut output) = (TcpStream::connect(controller).await?, Vec::new());
     socket.set_nodelay(true)?;
-    let mut handshake = Handshake::dial(Role::Node, Role::Controller, keys, &[], &mut output);
+    let mut handshake = Handshake::dial(Role::Node, Role::Controller, "", keys, &[], &mut output);
     loop {
         socket.write_all(&std::mem::take(&mut output)).await?;
         let mut input = vec![0; handshake.wanted()];

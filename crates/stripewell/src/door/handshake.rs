@@ -5,30 +5,37 @@
 //! dialer                                  listener        hello:  8 B  "STRIPEWL"
 //!    | ------------- hello -----------------> |                   2 B  oldest version
 //!    | <------------ hello ------------------ |                   2 B  newest version
-//!    | ------------- proof -----------------> |                   1 B  role
+//!    | ---- proof, address dialled ---------> |                   1 B  role
 //!    | <--- ADMITTED, proof   or   DENIED --- |                  32 B  nonce
 //! ```
 //!
-//! A proof is an HMAC of the prover's side, both hellos and the TLS session. The side defeats
-//! reflection and the nonces replay. The dialer goes first, so a stranger is given nothing to
-//! try guesses against. The layout of a hello never changes: any two releases can read each other's.
+//! A proof is an HMAC of the prover's side, the TLS session, both hellos and the SHA-256 of the
+//! address that was dialled. The side defeats reflection, and the nonces replay. The address keeps a
+//! call that was meant for one node from being passed on to another, which answers `MISDIRECTED`.
+//! The dialer goes first, so a stranger who dials is given nothing to try guesses against. The layout
+//! of a hello never changes: any two releases can read each other's.
 
 use std::fmt;
 
-use ring::hmac;
+use ring::{digest, hmac};
 
 use super::Keys;
+use super::session_tls::SessionKey;
 use crate::process;
 
 const MAGIC: &[u8; 8] = b"STRIPEWL";
 const HELLO_BYTES: usize = MAGIC.len() + 2 + 2 + 1 + 32;
 const PROOF_BYTES: usize = 32;
+const ADDRESS_BYTES: usize = 32;
 const ADMITTED: u8 = 1;
 const DENIED: u8 = 0;
+const MISDIRECTED: u8 = 2;
+/// Takes the place of a [`Side`] in the HMAC that makes the session's key.
+const SESSION_KEY: u8 = 3;
 
 /// The versions that this release speaks, of peer, control and operator messages alike. A release
 /// that changes any of them raises `newest` and keeps the version before, so that it can be rolled out.
-const SPOKEN: Versions = Versions { oldest: 2, newest: 2 };
+const SPOKEN: Versions = Versions { oldest: 3, newest: 3 };
 
 /// In builds with debug assertions, this environment variable has a process announce other
 /// versions, such as `1-2`, and so stand for another release.
@@ -95,6 +102,12 @@ pub enum Refusal {
     /// One end lacks the other's secret.
     #[error("its cluster secret differs: give both the same --secret-file or STRIPEWELL_SECRET")]
     WrongSecret,
+    /// The call reached a node other than the one that advertises the address dialled.
+    #[error("the call was for another address: check --peer-advertise, and what listens there")]
+    Misdirected,
+    /// The handshake went well, but what followed did not come from a holder of the secret.
+    #[error("something between the two ends tried to take the connection over")]
+    Intercepted,
 }
 
 /// Who got through.
@@ -126,32 +139,40 @@ pub struct Handshake {
     welcome: &'static [Role],
     versions: Versions,
     secret: hmac::Key,
-    /// The TLS session's binding, then each hello in the order sent.
+    /// The address that a dialer dialled, or the one that a listener insists on.
+    address: Option<digest::Digest>,
+    /// Whether there is a secret, and no TLS as yet, to protect what follows.
+    needs_tls: bool,
+    /// The TLS session's binding, each hello in the order sent, and the address dialled.
     transcript: Vec<u8>,
     awaiting: Awaiting,
     partial: Vec<u8>,
 }
 
 impl Handshake {
-    /// Starts as the `role` that dialled a `target`, by appending to `output`.
+    /// Starts as the `role` that dialled a `target` at `address`, by appending to `output`.
     pub fn dial(
         role: Role,
         target: Role,
+        address: &str,
         keys: &Keys,
         binding: &[u8],
         output: &mut Vec<u8>,
     ) -> Self {
         let welcome = if target == Role::Node { &[Role::Node] } else { &[Role::Controller] };
         let mut dialer = Self::new(Side::Dialer, role, welcome, keys.secret(), binding);
+        (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(keys));
         dialer.say_hello(output);
         dialer
     }
 
-    /// Starts as the `role` that accepted.
-    pub fn accept(role: Role, keys: &Keys, binding: &[u8]) -> Self {
+    /// Starts as the `role` that accepted. A node gives the `address` that it advertises. A
+    /// controller advertises none, and may be reached by many.
+    pub fn accept(role: Role, address: Option<&str>, keys: &Keys, binding: &[u8]) -> Self {
         let welcome: &[Role] =
             if role == Role::Node { &[Role::Node] } else { &[Role::Node, Role::Operator] };
-        Self::new(Side::Listener, role, welcome, keys.secret(), binding)
+        let listener = Self::new(Side::Listener, role, welcome, keys.secret(), binding);
+        Self { address: address.map(digest_of), needs_tls: needs_tls(keys), ..listener }
     }
 
     fn new(
@@ -161,9 +182,24 @@ impl Handshake {
         secret: hmac::Key,
         tls: &[u8],
     ) -> Self {
-        let (transcript, partial) = (tls.to_vec(), Vec::new());
-        let (versions, awaiting) = (Versions::announced(), Awaiting::Hello);
-        Self { side, role, welcome, versions, secret, transcript, awaiting, partial }
+        Self {
+            side,
+            role,
+            welcome,
+            versions: Versions::announced(),
+            secret,
+            address: None,
+            needs_tls: false,
+            transcript: tls.to_vec(),
+            awaiting: Awaiting::Hello,
+            partial: Vec::new(),
+        }
+    }
+
+    /// Once it has passed: the key with which to start TLS, before anything else is believed.
+    pub fn session_key(&self) -> Option<SessionKey> {
+        let seed = || hmac::sign(&self.secret, &[&[SESSION_KEY], &self.transcript[..]].concat());
+        self.needs_tls.then(|| SessionKey::from_seed(seed().as_ref()))
     }
 
     /// How many more bytes complete the message that is awaited.
@@ -171,7 +207,8 @@ impl Handshake {
         let length = match self.awaiting {
             Awaiting::Hello => HELLO_BYTES,
             Awaiting::Verdict(_) => 1,
-            Awaiting::Proof(_) => PROOF_BYTES,
+            Awaiting::Proof(_) if self.side == Side::Dialer => PROOF_BYTES,
+            Awaiting::Proof(_) => PROOF_BYTES + ADDRESS_BYTES,
         };
         length - self.partial.len()
     }
@@ -197,6 +234,9 @@ impl Handshake {
             self.awaiting = match self.awaiting {
                 Awaiting::Hello => self.handle_hello(&message, output)?,
                 Awaiting::Verdict(pass) if message == [ADMITTED] => Awaiting::Proof(pass),
+                Awaiting::Verdict(_) if message == [MISDIRECTED] => {
+                    return Err(Refusal::Misdirected);
+                }
                 Awaiting::Verdict(_) => return Err(Refusal::WrongSecret),
                 Awaiting::Proof(pass) => {
                     return self.handle_proof(&message, output).map(|()| Some(pass));
@@ -236,7 +276,10 @@ impl Handshake {
         if self.side == Side::Listener {
             return Ok(Awaiting::Proof(pass));
         }
+        let address = self.address.expect("a dialer knows what it dialled");
+        self.transcript.extend(address.as_ref());
         self.prove(output);
+        output.extend(address.as_ref());
         Ok(Awaiting::Verdict(pass))
     }
 
@@ -255,18 +298,24 @@ impl Handshake {
         }
     }
 
-    fn handle_proof(&self, proof: &[u8], output: &mut Vec<u8>) -> Result<(), Refusal> {
-        let prover = if self.side == Side::Dialer { Side::Listener } else { Side::Dialer };
-        let checked = hmac::verify(&self.secret, &self.claim(prover), proof);
-        match (self.side, checked) {
-            (Side::Dialer, _) => {}
-            (Side::Listener, Err(_)) => output.push(DENIED),
-            (Side::Listener, Ok(())) => {
-                output.push(ADMITTED);
-                self.prove(output);
-            }
+    fn handle_proof(&mut self, message: &[u8], output: &mut Vec<u8>) -> Result<(), Refusal> {
+        let (proof, dialled) = message.split_at(PROOF_BYTES);
+        if self.side == Side::Dialer {
+            return self.verify(Side::Listener, proof);
         }
-        checked.map_err(|_| Refusal::WrongSecret)
+        self.transcript.extend(dialled);
+        self.verify(Side::Dialer, proof).inspect_err(|_| output.push(DENIED))?;
+        if self.address.is_some_and(|ours| ours.as_ref() != dialled) {
+            output.push(MISDIRECTED);
+            return Err(Refusal::Misdirected);
+        }
+        output.push(ADMITTED);
+        self.prove(output);
+        Ok(())
+    }
+
+    fn verify(&self, prover: Side, proof: &[u8]) -> Result<(), Refusal> {
+        hmac::verify(&self.secret, &self.claim(prover), proof).map_err(|_| Refusal::WrongSecret)
     }
 
     fn prove(&self, output: &mut Vec<u8>) {
@@ -276,6 +325,14 @@ impl Handshake {
     fn claim(&self, prover: Side) -> Vec<u8> {
         [&[prover as u8], &self.transcript[..]].concat()
     }
+}
+
+fn digest_of(address: &str) -> digest::Digest {
+    digest::digest(&digest::SHA256, address.as_bytes())
+}
+
+fn needs_tls(keys: &Keys) -> bool {
+    keys.has_secret() && keys.tls().is_none()
 }
 
 #[cfg(test)]

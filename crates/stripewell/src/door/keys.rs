@@ -1,6 +1,7 @@
 //! Credentials. They come from files or the environment, since anyone can list a process's flags.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -93,6 +94,7 @@ fn credential(file: Option<&Path>, flag: &str, variable: &str) -> anyhow::Result
     let (text, source) = match (file, std::env::var_os(variable)) {
         (Some(file), _) => {
             let source = format!("{flag} {}", file.display());
+            warn_if_public(file);
             let text = std::fs::read_to_string(file);
             (text.with_context(|| format!("cannot read {source} as text"))?, source)
         }
@@ -105,6 +107,14 @@ fn credential(file: Option<&Path>, flag: &str, variable: &str) -> anyhow::Result
     let text = text.trim_end_matches(['\r', '\n']);
     ensure!(!text.is_empty(), "{source} is empty: fill it, or leave it out");
     Ok(Some(text.to_owned()))
+}
+
+/// Warns if a file that holds a credential is open to every user of the machine.
+pub fn warn_if_public(file: &Path) {
+    if file.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o006 != 0) {
+        let file = file.display();
+        tracing::warn!("{file} is open to every user of this machine: run `chmod o-rw {file}`");
+    }
 }
 
 impl Keys {
@@ -121,6 +131,10 @@ impl Keys {
     /// With no secret the key is empty, so open and locked clusters share one handshake.
     pub(super) fn secret(&self) -> hmac::Key {
         self.secret.clone().unwrap_or_else(|| hmac::Key::new(hmac::HMAC_SHA256, b""))
+    }
+
+    pub(super) fn has_secret(&self) -> bool {
+        self.secret.is_some()
     }
 
     /// Fails unless a door that the cluster secret opens may be at `address`.
@@ -143,6 +157,12 @@ impl Keys {
             bail!(
                 "anyone who can reach {address} could read and write every key: \
                  give a client password by --password-file or {PASSWORD}, or pass --insecure"
+            );
+        }
+        if self.password().is_some_and(|it| it.len() < MIN_SECRET_BYTES) && self.exposes(address) {
+            tracing::warn!(
+                "the client password is short enough to be guessed: \
+                 make one with `openssl rand -hex 32`"
             );
         }
         Ok(())

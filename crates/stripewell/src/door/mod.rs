@@ -6,10 +6,16 @@
 //! | a node's peer port | nodes | the [`Handshake`] and the cluster secret |
 //! | a controller's port | nodes and operators | likewise |
 //!
-//! With a certificate, every one of them speaks TLS first.
+//! With a certificate, every one of them speaks TLS first. With a secret and no certificate, the last
+//! two speak it after the handshake. Until it is through, a connection is among the port's
+//! [`PendingConnections`], where it can take nothing from those that are.
 
+mod acceptor;
 mod handshake;
 mod keys;
+mod limits;
+mod pending;
+mod session_tls;
 mod stream;
 mod tls;
 
@@ -20,16 +26,24 @@ use std::time::Duration;
 use anyhow::anyhow;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-pub use handshake::{Handshake, Pass, Refusal, Role};
-pub use keys::{Args, Keys, PASSWORD, SECRET};
+pub use acceptor::accept_all;
+pub use handshake::{Handshake, Refusal, Role};
+pub use keys::{Args, Keys, PASSWORD, SECRET, warn_if_public};
+pub use limits::{HANDSHAKE_TIMEOUT, MAX_STRANGER_BYTES, PortLimits};
+pub use pending::PendingConnections;
+pub use session_tls::SessionKey;
 pub use stream::{Admitted, Listener, Stream, connect, connect_as_client};
 pub use tls::{binding, explain};
 
-/// How long the other end has to finish TLS and the handshake.
-pub const PATIENCE: Duration = Duration::from_secs(5);
-/// The most handshakes under way at one port. A newcomer displaces the oldest: if it were refused
-/// instead, a few silent connections would lock the door against everyone.
-pub const MAX_UNFINISHED: usize = 1024;
+/// The most connections that one port takes in one turn of its loop.
+pub const ACCEPTS_PER_TURN: usize = 64;
+/// How long to leave arrivals in the kernel's queue, when no file can be freed for them.
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(20);
+
+/// Whether closing some other socket would cure this error.
+pub fn is_out_of_files(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
 
 /// A listening socket that does not block. Accepted sockets inherit its options.
 pub fn listen(address: SocketAddr, flag: &str) -> anyhow::Result<TcpListener> {

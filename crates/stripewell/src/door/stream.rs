@@ -1,18 +1,19 @@
 //! The doors on tokio, for controllers and operator commands.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::sync::Mutex;
 
 use anyhow::Context;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{Handshake, Keys, MAX_UNFINISHED, PATIENCE, Pass, Role, binding, explain};
+use super::handshake::Pass;
+use super::{
+    HANDSHAKE_TIMEOUT, Handshake, Keys, PortLimits, Refusal, Role, accept_all, binding, explain,
+};
 use crate::clock;
 use crate::logging::Throttle;
 
@@ -38,22 +39,13 @@ pub struct Admitted {
 pub struct Listener {
     socket: TcpListener,
     keys: Keys,
-    handshakes: JoinSet<anyhow::Result<Admitted>>,
-    oldest_first: VecDeque<AbortHandle>,
-    complaints: Throttle,
 }
 
 impl Listener {
     /// Listens, if the credentials allow it there.
     pub fn bind(address: SocketAddr, keys: Keys) -> anyhow::Result<Self> {
         keys.guard_with_secret(address)?;
-        Ok(Self {
-            socket: TcpListener::from_std(super::listen(address, "--listen")?)?,
-            keys,
-            handshakes: JoinSet::new(),
-            oldest_first: VecDeque::new(),
-            complaints: Throttle::default(),
-        })
+        Ok(Self { socket: TcpListener::from_std(super::listen(address, "--listen")?)?, keys })
     }
 
     /// Where it listens.
@@ -61,58 +53,28 @@ impl Listener {
         self.socket.local_addr()
     }
 
-    /// The next to get through. The rest are logged and closed. Cancelling this loses nothing.
-    pub async fn accept(&mut self) -> Admitted {
-        loop {
-            tokio::select! {
-                biased;
-                Some(ended) = self.handshakes.join_next() => match ended {
-                    Ok(Ok(admitted)) => return admitted,
-                    Ok(Err(error)) => self.complain(&error),
-                    Err(_displaced) => {}
-                },
-                arrival = self.socket.accept() => match arrival {
-                    Ok((socket, address)) => self.greet(socket, address),
-                    Err(error) => self.make_room(error).await,
-                },
+    /// Passes on each that gets through, for ever. The rest are logged and closed.
+    pub async fn run<F: Future<Output = ()>>(self, pass_on: impl Fn(Admitted) -> F) {
+        let (keys, pass_on, warnings) = (&self.keys, &pass_on, &Mutex::new(Throttle::default()));
+        let serve = |socket, address| async move {
+            let error = match admit(socket, address, keys).await {
+                Ok(admitted) => return pass_on(admitted).await,
+                Err(error) => error,
+            };
+            let mut warnings = warnings.lock().expect("nothing panics under this lock");
+            if !has_hung_up(&error) && warnings.allows(clock::instant()) {
+                tracing::warn!("turned away {address}: {error:#}");
             }
-        }
+        };
+        accept_all(self.socket, PortLimits::controller_port(), serve).await;
     }
+}
 
-    fn greet(&mut self, socket: TcpStream, address: SocketAddr) {
-        self.oldest_first.retain(|handshake| !handshake.is_finished());
-        if self.oldest_first.len() >= MAX_UNFINISHED {
-            self.displace_oldest();
-        }
-        let keys = self.keys.clone();
-        self.oldest_first.push_back(self.handshakes.spawn(async move {
-            let admitted = patiently(admit(socket, address, &keys)).await;
-            admitted.with_context(|| format!("turned away {address}"))
-        }));
-    }
-
-    fn displace_oldest(&mut self) {
-        if let Some(handshake) = self.oldest_first.pop_front() {
-            handshake.abort();
-        }
-    }
-
-    /// Most likely the process is out of files.
-    async fn make_room(&mut self, error: io::Error) {
-        self.complain(&anyhow::Error::from(error).context("cannot accept"));
-        self.displace_oldest();
-        tokio::time::sleep(Duration::from_millis(1)).await;
-    }
-
-    fn complain(&mut self, error: &anyhow::Error) {
-        // One that merely hangs up is a port probe, or a node that has gone.
-        let hung_up = error.downcast_ref::<io::Error>().is_some_and(|error| {
-            matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
-        });
-        if !hung_up && self.complaints.allows(clock::instant()) {
-            tracing::warn!("{error:#}");
-        }
-    }
+/// One that merely hangs up is a port probe, or a node that has gone.
+fn has_hung_up(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| {
+        matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
+    })
 }
 
 async fn admit(socket: TcpStream, address: SocketAddr, keys: &Keys) -> anyhow::Result<Admitted> {
@@ -123,8 +85,12 @@ async fn admit(socket: TcpStream, address: SocketAddr, keys: &Keys) -> anyhow::R
         }
         None => (Vec::new(), Box::new(socket)),
     };
-    let handshake = Handshake::accept(Role::Controller, keys, &binding);
-    let role = finish(handshake, Vec::new(), &mut stream).await?;
+    let mut handshake = Handshake::accept(Role::Controller, None, keys, &binding);
+    let role = finish(&mut handshake, Vec::new(), &mut stream).await?;
+    if let Some(key) = handshake.session_key() {
+        stream =
+            Box::new(TlsAcceptor::from(key.server()).accept(stream).await.map_err(intercepted)?);
+    }
     Ok(Admitted { role, address, stream })
 }
 
@@ -133,9 +99,13 @@ pub async fn connect(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
     let connected = patiently(async {
         let (binding, mut stream) = dial(address, keys).await?;
         let mut hello = Vec::new();
-        let handshake =
-            Handshake::dial(Role::Operator, Role::Controller, keys, &binding, &mut hello);
-        finish(handshake, hello, &mut stream).await?;
+        let mut handshake =
+            Handshake::dial(Role::Operator, Role::Controller, address, keys, &binding, &mut hello);
+        finish(&mut handshake, hello, &mut stream).await?;
+        if let Some((config, name)) = handshake.session_key().map(|key| key.client()) {
+            let secured = TlsConnector::from(config).connect(name, stream).await;
+            stream = Box::new(secured.map_err(intercepted)?);
+        }
         Ok(stream)
     });
     connected.await.with_context(|| format!("cannot talk to the controller at {address}"))
@@ -163,9 +133,14 @@ fn explained(error: io::Error) -> anyhow::Error {
     }
 }
 
+fn intercepted(error: io::Error) -> anyhow::Error {
+    let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
+    if is_tls { Refusal::Intercepted.into() } else { error.into() }
+}
+
 /// Reads no further than the handshake goes, so that nothing need be handed on.
 async fn finish(
-    mut handshake: Handshake,
+    handshake: &mut Handshake,
     mut output: Vec<u8>,
     stream: &mut Stream,
 ) -> anyhow::Result<Role> {
@@ -188,5 +163,6 @@ async fn finish(
 }
 
 async fn patiently<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    timeout(PATIENCE, work).await.ok().with_context(|| format!("no answer in {PATIENCE:?}"))?
+    let outcome = timeout(HANDSHAKE_TIMEOUT, work).await.ok();
+    outcome.with_context(|| format!("no answer in {HANDSHAKE_TIMEOUT:?}"))?
 }

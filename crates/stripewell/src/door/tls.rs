@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::NoServerSessionStorage;
@@ -21,8 +22,7 @@ pub struct Tls {
 impl Tls {
     /// Reads the authorities, and a certificate with its key.
     pub(super) fn load(ca: &Path, identity: Option<(&Path, &Path)>) -> anyhow::Result<Self> {
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = provider();
         let mut roots = RootCertStore::empty();
         for authority in certificates(ca, "--tls-ca")? {
             roots.add(authority).context("--tls-ca holds a certificate that cannot be used")?;
@@ -35,6 +35,7 @@ impl Tls {
         client.resumption = Resumption::disabled();
 
         let server = identity.map(|(certificate, key)| {
+            super::warn_if_public(key);
             let key = PrivateKeyDer::from_pem_file(key)
                 .with_context(|| format!("--tls-key {} must be a key in PEM", key.display()))?;
             let mut server = ServerConfig::builder_with_provider(provider)
@@ -65,6 +66,11 @@ impl Tls {
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
         Ok((self.client.clone(), name.map_err(io::Error::other)?))
     }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small")]
+pub(super) fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn certificates(file: &Path, flag: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use cluster::{Instant, MemoryUse, Vitals};
 
 use super::{CONTENT_TYPE, STUCK_AFTER, Sheet};
-use crate::http::{self, Response};
+use crate::http::{self, Hosts, Response};
 use crate::{clock, door};
 
 /// Where the event loop pins up its figures, for `/metrics`, `/healthz` and `/readyz`.
@@ -20,11 +20,11 @@ struct Notice {
 }
 
 impl NodeBoard {
-    pub fn serve(address: SocketAddr) -> anyhow::Result<Self> {
+    pub fn serve(address: SocketAddr, hosts: Hosts) -> anyhow::Result<Self> {
         let board = Self(Arc::default());
         board.publish(Vitals::default(), false);
         let shared = board.0.clone();
-        http::serve(door::listen(address, "--http")?, move |path| {
+        http::serve(door::listen(address, "--http")?, hosts, move |path| {
             let notice = shared.lock().expect("nothing panics under this lock").clone();
             notice.answer(path, clock::instant())
         })?;

@@ -62,12 +62,28 @@ pub struct Channel {
     tls: Option<Box<rustls::Connection>>,
     intake: Intake,
     writable: bool,
+    /// All that has been read from the socket.
+    received_bytes: usize,
 }
 
 impl Channel {
     /// A channel that waits for its first event.
-    pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Self {
-        Self { socket, tls: tls.map(Box::new), intake: Intake::Dry, writable: false }
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, tls: None, intake: Intake::Dry, writable: false, received_bytes: 0 }
+    }
+
+    /// Speaks TLS from here on.
+    pub fn start_tls(&mut self, session: impl Into<rustls::Connection>) {
+        self.tls = Some(Box::new(session.into()));
+    }
+
+    pub fn received_bytes(&self) -> usize {
+        self.received_bytes
+    }
+
+    /// Whether TLS has something that the socket has yet to take.
+    pub fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
     }
 
     /// The socket, to register it.
@@ -142,7 +158,7 @@ impl Channel {
     }
 
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if !self.is_readable() {
+        if !self.is_readable() || buffer.is_empty() {
             return Ok(0);
         }
         let (length, intake) = match self.socket.read(buffer) {
@@ -155,6 +171,7 @@ impl Channel {
             Err(error) => return Err(error),
         };
         self.intake = intake;
+        self.received_bytes = self.received_bytes.saturating_add(length);
         Ok(length)
     }
 
@@ -170,6 +187,11 @@ impl Channel {
         let taken = unless_full(self.socket.write(bytes))?;
         self.writable = taken == bytes.len();
         Ok(taken)
+    }
+
+    /// Sends a few short messages, for which a socket has room unless the other end never reads.
+    pub fn send_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.send(bytes)? < bytes.len() { Err(ErrorKind::WriteZero.into()) } else { Ok(()) }
     }
 
     /// Sends what TLS holds. Returns whether all has gone.
@@ -198,6 +220,11 @@ impl Fault {
     /// A refusal is taken as proof of death, so no other error may pass for one.
     pub fn of_dial(error: io::Error) -> Self {
         if error.kind() == ErrorKind::ConnectionRefused { Self::Refused } else { Self::Io(error) }
+    }
+
+    /// Whether it shows that the process that was dialled is no longer at its address.
+    pub fn proves_absence(&self) -> bool {
+        matches!(self, Self::Refused | Self::Door(Refusal::Misdirected))
     }
 }
 

@@ -16,14 +16,24 @@ pub struct Complaints {
     unreachable: Vec<String>,
     dials: Throttle,
     arrivals: Throttle,
+    passwords: Throttle,
+    wrong_passwords: u64,
 }
 
 impl Complaints {
     /// None yet.
     pub fn new(controllers: &[String]) -> Self {
-        let (dials, arrivals) = Default::default();
+        let (dials, arrivals, passwords) = Default::default();
         let hopes = Some(controllers.to_vec());
-        Self { hopes, fatal: None, unreachable: Vec::new(), dials, arrivals }
+        Self {
+            hopes,
+            fatal: None,
+            unreachable: Vec::new(),
+            dials,
+            arrivals,
+            passwords,
+            wrong_passwords: 0,
+        }
     }
 
     /// Why the node can never join, if every controller has turned it away.
@@ -56,6 +66,15 @@ impl Complaints {
     pub fn about_arrival(&mut self, address: &str, fault: &Fault) {
         if is_misconfiguration(fault) && self.arrivals.allows(clock::instant()) {
             tracing::warn!("turned away {address}: {fault}");
+        }
+    }
+
+    /// A client has given a wrong password.
+    pub fn about_password(&mut self, address: &str) {
+        self.wrong_passwords += 1;
+        if self.passwords.allows(clock::instant()) {
+            let count = self.wrong_passwords;
+            tracing::warn!("wrong password from {address} ({count} from all clients so far)");
         }
     }
 

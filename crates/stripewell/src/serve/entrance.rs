@@ -2,17 +2,14 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use cluster::Instant;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 
 use crate::clock;
+use crate::door::ACCEPT_RETRY;
 use crate::logging::Throttle;
-
-/// How long to leave arrivals in the kernel's queue, when the process is out of files.
-const RETRY: Duration = Duration::from_millis(20);
 
 /// A listening port.
 pub struct Entrance {
@@ -40,13 +37,20 @@ impl Entrance {
         self.due
     }
 
-    /// The next arrival.
-    pub fn accept(&mut self) -> Option<(TcpStream, SocketAddr)> {
+    /// The next arrival. After an error, `recover` tells whether it has made room for one.
+    pub fn accept(
+        &mut self,
+        mut recover: impl FnMut(&io::Error) -> bool,
+    ) -> Option<(TcpStream, SocketAddr)> {
         let (due, now) = (self.due?, clock::instant());
         if now < due {
             return None;
         }
-        match self.listener.accept() {
+        let outcome = match self.listener.accept() {
+            Err(error) if recover(&error) => self.listener.accept(),
+            outcome => outcome,
+        };
+        match outcome {
             Ok(arrival) => return Some(arrival),
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
@@ -54,7 +58,7 @@ impl Entrance {
                 if self.complaints.allows(now) {
                     tracing::warn!("cannot accept a connection: {error}");
                 }
-                self.due = Some(now + RETRY);
+                self.due = Some(now + ACCEPT_RETRY);
             }
         }
         None

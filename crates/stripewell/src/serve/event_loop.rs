@@ -8,7 +8,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::bail;
-use cluster::{Instant, Map};
+use cluster::{Instant, Map, Profile};
 use mio::{Events, Interest, Poll, Token, Waker};
 use node::{Node, Party};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -18,7 +18,7 @@ use super::complaints::Complaints;
 use super::entrance::Entrance;
 use super::resolver::Resolver;
 use super::sockets::Sockets;
-use crate::door::Keys;
+use crate::door::{ACCEPTS_PER_TURN, Keys};
 use crate::metrics::NodeBoard;
 use crate::{clock, process};
 
@@ -27,8 +27,6 @@ const PEERS: Token = Token(1);
 const SIGNALS: Token = Token(2);
 const RESOLVER: Token = Token(3);
 
-/// The most connections that one port takes in one turn.
-const ACCEPTS_PER_TURN: usize = 64;
 /// How often figures are published and free memory is given back.
 const CHORES: Duration = Duration::from_secs(1);
 
@@ -54,6 +52,7 @@ impl EventLoop {
         clients: TcpListener,
         peers: TcpListener,
         keys: Keys,
+        profile: &Profile,
         controllers: &[String],
         board: Option<NodeBoard>,
     ) -> io::Result<Self> {
@@ -69,7 +68,7 @@ impl EventLoop {
             signals,
             clients: Entrance::new(clients, &registry, CLIENTS)?,
             peers: Entrance::new(peers, &registry, PEERS)?,
-            sockets: Sockets::new(registry, keys, resolver, Complaints::new(controllers)),
+            sockets: Sockets::new(registry, keys, profile, resolver, Complaints::new(controllers)),
             board,
             chores_due: Instant::default(),
             woke: clock::instant(),
@@ -132,8 +131,10 @@ impl EventLoop {
     fn accept(&mut self) {
         let entrances = [(&mut self.peers, Party::Peer), (&mut self.clients, Party::Client)];
         for (entrance, party) in entrances {
-            for (socket, from) in std::iter::from_fn(|| entrance.accept()).take(ACCEPTS_PER_TURN) {
-                self.sockets.handle_arrival(socket, from, party);
+            for _ in 0..ACCEPTS_PER_TURN {
+                let arrival = entrance.accept(|error| self.sockets.recovers_from(error));
+                let Some((socket, from)) = arrival else { break };
+                self.sockets.handle_arrival(socket, from, party, &mut self.node);
             }
         }
     }

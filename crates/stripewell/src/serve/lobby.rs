@@ -1,20 +1,17 @@
-//! Where connections wait on their way in or out. Both their time and their number are bounded.
+//! Where dials wait to open, and clients to close. Both their time and their number are bounded.
 
 use std::collections::BTreeSet;
 
 use cluster::Instant;
 use mio::Token;
 
-use crate::door::{MAX_UNFINISHED, PATIENCE};
-use crate::process;
+use crate::door::{HANDSHAKE_TIMEOUT, PortLimits};
 
-/// Each has its own bound, so that a flood at one door displaces nobody at another.
+/// What a connection waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Room {
-    /// Clients that are setting up TLS, or leaving.
-    Clients,
-    /// Those who came to the peer port, and have yet to show the secret.
-    Strangers,
+    /// Clients that the node is done with.
+    Leaving,
     /// The node's own dials. It bounds their number itself.
     Dials,
 }
@@ -26,21 +23,21 @@ pub struct Ticket {
     deadline: Instant,
 }
 
-/// The connections that are not open, oldest first.
+/// The connections that wait, oldest first.
 pub struct Lobby {
-    rooms: [BTreeSet<(Instant, Token)>; 3],
+    rooms: [BTreeSet<(Instant, Token)>; 2],
     capacity: usize,
 }
 
 impl Lobby {
-    /// An empty lobby. Full, it takes a quarter of the process's files at most.
+    /// An empty lobby.
     pub fn new() -> Self {
-        Self { rooms: Default::default(), capacity: MAX_UNFINISHED.min(process::file_limit() / 8) }
+        Self { rooms: Default::default(), capacity: PortLimits::leaving_clients() }
     }
 
     /// Starts a wait.
     pub fn enter(&mut self, room: Room, token: Token, now: Instant) -> Ticket {
-        let deadline = now + PATIENCE;
+        let deadline = now + HANDSHAKE_TIMEOUT;
         self.rooms[room as usize].insert((deadline, token));
         Ticket { room, deadline }
     }
@@ -52,7 +49,7 @@ impl Lobby {
 
     /// One that must go: it is out of time, or the oldest in a room that is overfull.
     pub fn unwelcome(&self, now: Instant) -> Option<Token> {
-        [Room::Clients, Room::Strangers, Room::Dials].into_iter().find_map(|room| {
+        [Room::Leaving, Room::Dials].into_iter().find_map(|room| {
             let waiting = &self.rooms[room as usize];
             let &(deadline, token) = waiting.first()?;
             let overfull = room != Room::Dials && waiting.len() > self.capacity;

@@ -6,9 +6,11 @@ mod connection;
 mod entrance;
 mod event_loop;
 mod lobby;
+mod login;
 mod pallbearers;
 mod resolver;
 mod sockets;
+mod strangers;
 
 use std::net::SocketAddr;
 
@@ -18,6 +20,7 @@ use commands::RequestLimits;
 use node::{Node, Scale};
 
 use self::event_loop::EventLoop;
+use crate::http::Hosts;
 use crate::metrics::NodeBoard;
 use crate::settings::values;
 use crate::{clock, door, process};
@@ -57,6 +60,9 @@ pub struct Args {
     /// Where to serve /metrics, /healthz and /readyz
     #[arg(long, value_name = "ADDR", value_parser = values::listen)]
     http: Option<SocketAddr>,
+    /// More names by which --http is reached, beside the machine's and those advertised
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = values::label)]
+    http_host: Vec<String>,
     /// Confirm every read with the parities, and so trust no clock
     #[arg(long)]
     confirm_reads: bool,
@@ -79,8 +85,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let clients = door::listen(args.listen, "--listen")?;
     let peers = door::listen(peer_listen, "--peer-listen")?;
-    let board = args.http.map(NodeBoard::serve).transpose()?;
     let profile = args.profile(clients.local_addr()?, peers.local_addr()?)?;
+    let advertised = [&profile.client_address, &profile.peer_address].map(String::as_str);
+    let hosts = Hosts::new(args.http_host.iter().map(String::as_str).chain(advertised));
+    let board = args.http.map(|address| NodeBoard::serve(address, hosts)).transpose()?;
     tracing::info!(
         clients = %profile.client_address,
         peers = %profile.peer_address,
@@ -88,8 +96,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "node started"
     );
     pallbearers::appoint();
-    let node = Node::new(args.settings(profile, &keys), clock::now());
-    EventLoop::new(node, clients, peers, keys, &args.controller, board)?.run()
+    let node = Node::new(args.settings(profile.clone(), &keys), clock::now());
+    EventLoop::new(node, clients, peers, keys, &profile, &args.controller, board)?.run()
 }
 
 impl Args {

@@ -17,7 +17,7 @@ fn node(cluster: &Cluster) -> &Process {
     cluster.seat(Part::Node(0)).process()
 }
 
-fn open_files(process: &Process) -> Result<usize> {
+pub fn open_files(process: &Process) -> Result<usize> {
     Ok(std::fs::read_dir(format!("/proc/{}/fd", process.id()))?.count())
 }
 

@@ -1,31 +1,35 @@
 //! Every door, tried without the key, with the wrong key, and with garbage.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 
 use anyhow::Result;
-use ring::hmac;
+use ring::{digest, hmac};
 use torture::rig::{Cluster, Part, Plan, Port};
 
 use crate::client::{Client, connect, read_until_closed};
 use crate::program::{Run, expect_failure, small_plan, stripewell, wait_to_print};
 
 const SECRET: &str = "the secret of the cluster";
-const PASSWORD: &str = "the password of its clients";
+pub const PASSWORD: &str = "the password of its clients";
 const WRONG_SECRETS: [Option<&str>; 3] = [None, Some("the secret of another"), Some(PASSWORD)];
 const HELLO_BYTES: usize = 45;
 /// The oldest protocol version that this release speaks.
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 fn locked_cluster() -> Result<Cluster> {
+    Cluster::start(locked_plan())
+}
+
+pub fn locked_plan() -> Plan {
     let env = [
         ("STRIPEWELL_SECRET", SECRET),
         ("STRIPEWELL_PASSWORD", PASSWORD),
         ("STRIPEWELL_LOG", "trace"),
     ];
     let env = env.map(|(name, value)| (name.into(), value.into())).into();
-    Cluster::start(Plan { env, ..small_plan() })
+    Plan { env, ..small_plan() }
 }
 
 /// The ports that the cluster secret opens.
@@ -44,13 +48,21 @@ fn hello(version: u16, role: u8) -> Vec<u8> {
     [&b"STRIPEWL"[..], &version.to_le_bytes(), &version.to_le_bytes(), &[role], &[7; 32]].concat()
 }
 
-/// Goes through the handshake as a node, and returns the verdict.
-fn knock(door: SocketAddr, secret: &str) -> Result<u8> {
+/// Exchanges hellos as a node, and returns what is to be sent next.
+fn prepare_proof(door: SocketAddr, secret: &str) -> Result<(TcpStream, Vec<u8>)> {
     let (mut socket, ours, mut theirs) = (connect(door)?, hello(VERSION, 1), [0; HELLO_BYTES]);
     socket.write_all(&ours)?;
     socket.read_exact(&mut theirs)?;
     let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
-    socket.write_all(hmac::sign(&key, &[&[1], &ours[..], &theirs].concat()).as_ref())?;
+    let dialled = digest::digest(&digest::SHA256, door.to_string().as_bytes());
+    let proof = hmac::sign(&key, &[&[1], &ours[..], &theirs, dialled.as_ref()].concat());
+    Ok((socket, [proof.as_ref(), dialled.as_ref()].concat()))
+}
+
+/// Goes through the handshake as a node, and returns the verdict.
+fn knock(door: SocketAddr, secret: &str) -> Result<u8> {
+    let (mut socket, proof) = prepare_proof(door, secret)?;
+    socket.write_all(&proof)?;
     let mut verdict = [0];
     socket.read_exact(&mut verdict)?;
     if verdict == [0] {
@@ -86,6 +98,66 @@ fn only_the_secret_opens_the_inner_doors_and_no_log_holds_it() -> Result<()> {
         let log = wait_to_print(cluster.seat(part).process(), "cluster secret differs")?;
         assert!(!log.contains(SECRET) && !log.contains(PASSWORD), "{log}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
+    let mut cluster = locked_cluster()?;
+    // With no controller to evict it, its peers go on dialling the dead node.
+    cluster.kill(Part::Controller(0));
+    cluster.kill(Part::Node(1));
+    let relay = TcpListener::bind(cluster.seat(Part::Node(1)).peer.address())?;
+    let mut ends = [relay.accept()?.0, connect(cluster.seat(Part::Node(0)).peer.address())?];
+    // The two hellos, and the dialer's proof.
+    for _ in 0..3 {
+        let mut message = [0; 256];
+        let length = ends[0].read(&mut message)?;
+        ends[1].write_all(&message[..length])?;
+        ends.reverse();
+    }
+    assert_eq!(read_until_closed(&ends[0])?, [2]);
+    wait_to_print(cluster.seat(Part::Node(0)).process(), "the call was for another address")
+        .map(drop)
+}
+
+/// All that a relay can get from a holder of the secret is the proof.
+#[test]
+fn a_proof_alone_does_not_open_the_stream() -> Result<()> {
+    for is_sent_with_proof in [false, true] {
+        let cluster = locked_cluster()?;
+        for (part, door) in inner_doors(&cluster) {
+            let (mut socket, proof) = prepare_proof(door, SECRET)?;
+            let forgery = [0; 8];
+            let (early, late) = forgery.split_at(if is_sent_with_proof { 8 } else { 0 });
+            socket.write_all(&[&proof, early].concat())?;
+            socket.read_exact(&mut [0; 33])?;
+            socket.write_all(late)?;
+            read_until_closed(socket)?;
+            wait_to_print(cluster.seat(part).process(), "tried to take the connection over")?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_relay_to_a_controller_reads_nothing() -> Result<()> {
+    let cluster = locked_cluster()?;
+    let relay = TcpListener::bind("127.0.0.1:0")?;
+    let words = format!("status --json --controller {}", relay.local_addr()?);
+    let status = Run::start(holding(Some(SECRET), &words))?;
+    let (near, far) =
+        (relay.accept()?.0, connect(cluster.seat(Part::Controller(0)).peer.address())?);
+    let (mut overheard, mut chunk) = (Vec::new(), [0; 4096]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| (std::io::copy(&mut &near, &mut &far), far.shutdown(Shutdown::Both)));
+        while let Ok(length @ 1..) = (&far).read(&mut chunk) {
+            overheard.extend(&chunk[..length]);
+            (&near).write_all(&chunk[..length]).ok();
+        }
+    });
+    status.wait_for(&cluster.address(0))?;
+    assert!(!String::from_utf8_lossy(&overheard).contains(&cluster.address(0)));
     Ok(())
 }
 

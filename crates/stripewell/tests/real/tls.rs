@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use torture::rig::{Cluster, PATIENCE, Part, Plan, Port, wait_for};
 
 use crate::client::{Client, connect, read_until_closed};
+use crate::flood::during_flood;
 use crate::program::{Run, expect_failure, redis_cli, small_plan, stripewell};
 
 /// An authority, and a certificate that it has signed.
@@ -52,13 +53,16 @@ impl Papers {
         Cluster::start(Plan { env, ..small_plan() })
     }
 
-    fn client(&self, address: &str) -> Result<Client<StreamOwned<ClientConnection, TcpStream>>> {
+    fn session(&self) -> Result<ClientConnection> {
         let mut roots = RootCertStore::empty();
         roots.add(self.authority.clone())?;
         #[allow(deprecated, reason = "it finds the provider that the program is built with")]
         let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
-        let session = ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?;
-        Ok(Client::over(StreamOwned::new(session, connect(address)?)))
+        Ok(ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?)
+    }
+
+    fn client(&self, address: &str) -> Result<Client<StreamOwned<ClientConnection, TcpStream>>> {
+        Ok(Client::over(StreamOwned::new(self.session()?, connect(address)?)))
     }
 }
 
@@ -100,6 +104,24 @@ fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
     // This fails unless TLS was closed in good order.
     assert_eq!(read_until_closed(client.stream)?, b"");
     Ok(())
+}
+
+#[test]
+fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Result<()> {
+    let papers = Papers::naming("127.0.0.1")?;
+    let mut cluster = papers.cluster()?;
+    let (node, controller) = (cluster.seat(Part::Node(0)), cluster.seat(Part::Controller(0)));
+    let mut hello = Vec::new();
+    papers.session()?.write_tls(&mut hello)?;
+    let ports = [&node.client, &node.peer, &controller.peer].map(Port::address);
+    during_flood(&ports, &hello, || {
+        let mut client = papers.client(&cluster.address(0))?;
+        let key = client.own_key()?;
+        ensure!(client.call(&["SET", &key, "1"])? == "OK");
+        cluster.run(&["scrub"])
+    })?;
+    assert_eq!(cluster.status()?["nodes"].as_array().map(Vec::len), Some(4));
+    cluster.wait_until("protected")
 }
 
 #[test]

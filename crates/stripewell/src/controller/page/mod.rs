@@ -13,7 +13,7 @@ use cluster::{Instant, Now, Status};
 use view::Sample;
 
 use crate::clock;
-use crate::http::{self, Response};
+use crate::http::{self, Hosts, Response};
 use crate::metrics::{self, StoreVitals};
 
 /// Five minutes of them.
@@ -31,10 +31,10 @@ struct News {
 }
 
 impl Page {
-    pub fn serve(listener: TcpListener) -> io::Result<Self> {
+    pub fn serve(listener: TcpListener, hosts: Hosts) -> io::Result<Self> {
         let page = Self(Arc::default());
         let reader = Self(page.0.clone());
-        http::serve(listener, move |path| reader.latest().answer(path, clock::instant()))?;
+        http::serve(listener, hosts, move |path| reader.latest().answer(path, clock::instant()))?;
         Ok(page)
     }
 

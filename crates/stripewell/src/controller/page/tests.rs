@@ -11,7 +11,7 @@ use crate::samples;
 fn browse(name: &str, status: Status) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap());
-    let page = Page::serve(listener).unwrap();
+    let page = Page::serve(listener, Hosts::new([])).unwrap();
     for second in 0..60 {
         // From the future, so that the news stays fresh however slowly the browser starts.
         let now = Now { instant: Instant(u64::MAX), unix_us: second * 1_000_000 };

@@ -17,6 +17,7 @@ impl End {
         let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let mut handshake = Handshake::new(side, Role::Node, &[Role::Node], secret, binding);
         handshake.versions = Versions { oldest, newest };
+        handshake.address = Some(digest_of("node:1"));
         let mut said = Vec::new();
         if side == Side::Dialer {
             handshake.say_hello(&mut said);
@@ -99,6 +100,24 @@ fn a_dialer_is_not_fooled_by_its_own_proof() {
 fn a_proof_cannot_be_relayed_between_tls_sessions() {
     let mut dialer = End::new(Side::Dialer, SECRET, &[1; 32], (1, 1));
     let mut listener = End::new(Side::Listener, SECRET, &[2; 32], (1, 1));
+    assert_eq!(converse(&mut dialer, &mut listener), [Err(Refusal::WrongSecret); 2]);
+}
+
+#[test]
+fn a_call_cannot_be_passed_on_to_another_address() {
+    let mut dialer = End::honest(Side::Dialer);
+    dialer.handshake.address = Some(digest_of("dead:1"));
+    let outcomes = converse(&mut dialer, &mut End::honest(Side::Listener));
+    assert_eq!(outcomes, [Err(Refusal::Misdirected); 2]);
+}
+
+#[test]
+fn an_address_altered_on_the_way_is_noticed() {
+    let (mut dialer, mut listener) = (End::honest(Side::Dialer), End::honest(Side::Listener));
+    dialer.handshake.address = Some(digest_of("dead:1"));
+    listener.hear(&dialer.said);
+    dialer.hear(&listener.said);
+    dialer.said[HELLO_BYTES + PROOF_BYTES..].copy_from_slice(digest_of("node:1").as_ref());
     assert_eq!(converse(&mut dialer, &mut listener), [Err(Refusal::WrongSecret); 2]);
 }
 

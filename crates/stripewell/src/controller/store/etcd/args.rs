@@ -63,19 +63,24 @@ impl EtcdArgs {
         let Some(authority) = &self.etcd_ca else { return Ok(None) };
         let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read(authority)?));
         if let (Some(certificate), Some(key)) = (&self.etcd_cert, &self.etcd_key) {
-            tls = tls.identity(Identity::from_pem(read(certificate)?, read(key)?));
+            tls = tls.identity(Identity::from_pem(read(certificate)?, read_credential(key)?));
         }
         Ok(Some(tls))
     }
 
     fn password(&self) -> anyhow::Result<String> {
         match &self.etcd_password_file {
-            Some(path) => Ok(read(path)?.trim_end().to_owned()),
+            Some(path) => Ok(read_credential(path)?.trim_end().to_owned()),
             None => std::env::var(PASSWORD_VARIABLE).ok().with_context(|| {
                 format!("--etcd-user needs --etcd-password-file or {PASSWORD_VARIABLE}")
             }),
         }
     }
+}
+
+fn read_credential(path: &Path) -> anyhow::Result<String> {
+    crate::door::warn_if_public(path);
+    read(path)
 }
 
 fn read(path: &Path) -> anyhow::Result<String> {

@@ -1,0 +1,120 @@
+use super::*;
+
+const LIMITS: PortLimits = PortLimits {
+    port: "a test's port",
+    total: 300,
+    silent: 100,
+    started: 100,
+    timeout: Duration::from_secs(5),
+    min_slice: Duration::from_micros(250),
+};
+const NOW: Instant = Instant(1_000_000);
+
+/// How far a connection goes.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Conduct {
+    Silent,
+    Unread,
+    Started,
+}
+
+struct Port {
+    pending: PendingConnections,
+    next_id: usize,
+}
+
+impl Port {
+    fn new() -> Self {
+        Self { pending: PendingConnections::new(LIMITS), next_id: 0 }
+    }
+
+    fn arrive(&mut self, from: &str, conduct: Conduct) -> usize {
+        self.next_id += 1;
+        self.pending.insert(self.next_id, from.parse().unwrap(), NOW);
+        if conduct >= Conduct::Unread {
+            self.pending.mark_ready(self.next_id);
+        }
+        while conduct == Conduct::Started && self.pending.next_ready(NOW).is_some() {}
+        while let Some(id) = self.pending.next_to_close(NOW, 0) {
+            self.pending.remove(id);
+        }
+        self.next_id
+    }
+
+    fn flood(&mut self, from: impl Fn(usize) -> String, conduct: Conduct) {
+        for number in 0..1000 {
+            self.arrive(&from(number), conduct);
+        }
+    }
+
+    fn holds(&self, id: usize) -> bool {
+        self.pending.entries.contains_key(&id)
+    }
+}
+
+#[test]
+fn a_flood_is_bounded_and_displaces_nobody_from_another_source() {
+    use Conduct::*;
+    for (flood, most) in [(Silent, 100), (Unread, 300), (Started, 100)] {
+        for conduct in [Silent, Unread, Started] {
+            let mut port = Port::new();
+            let client = port.arrive("10.0.0.1", conduct);
+            port.flood(|number| format!("2001:db8::{number:x}"), flood);
+            assert!(port.holds(client), "{flood:?} displaced {conduct:?}");
+            assert!(port.pending.entries.len() <= most + 1);
+        }
+    }
+}
+
+#[test]
+fn silence_displaces_no_handshake_even_from_the_same_source() {
+    let mut port = Port::new();
+    let client = port.arrive("10.0.0.1", Conduct::Started);
+    port.flood(|_| "10.0.0.1".into(), Conduct::Silent);
+    assert!(port.holds(client));
+}
+
+#[test]
+fn a_flood_from_many_sources_does_not_single_out_a_pool() {
+    let mut port = Port::new();
+    port.flood(|number| format!("10.1.{}.{}", number / 256, number % 256), Conduct::Silent);
+    let pool: Vec<_> = (0..10).map(|_| port.arrive("10.0.0.1", Conduct::Silent)).collect();
+    assert!(pool.into_iter().all(|client| port.holds(client)));
+}
+
+#[test]
+fn sources_take_turns_and_a_handshake_waits_in_line_once() {
+    let mut port = Port::new();
+    let under_way = port.arrive("10.0.0.1", Conduct::Started);
+    port.flood(|_| "10.0.0.1".into(), Conduct::Unread);
+    let elsewhere = port.arrive("10.0.0.2", Conduct::Unread);
+    port.pending.mark_ready(under_way);
+    let served = [(); 2].map(|()| port.pending.next_ready(NOW).unwrap());
+    assert_eq!(served, [elsewhere, under_way]);
+}
+
+#[test]
+fn a_slice_lasts_half_as_long_as_the_other_work_within_bounds() {
+    let mut port = Port::new();
+    assert_eq!(port.pending.next_ready(NOW), None);
+    port.flood(|_| "10.0.0.1".into(), Conduct::Unread);
+    let mut now = NOW;
+    for (other_work_us, reads_of_100_us) in [(0, 3), (2000, 10), (50_000, 20)] {
+        now.0 += other_work_us;
+        let mut reads = 0;
+        while port.pending.next_ready(now).is_some() {
+            (now.0, reads) = (now.0 + 100, reads + 1);
+        }
+        assert_eq!(reads, reads_of_100_us);
+    }
+}
+
+#[test]
+fn sending_more_earns_no_more_time() {
+    let mut port = Port::new();
+    let id = port.arrive("10.0.0.1", Conduct::Silent);
+    let deadline = port.pending.deadline().unwrap();
+    port.pending.mark_ready(id);
+    assert_eq!(port.pending.next_ready(Instant(deadline.0 - 1)), Some(id));
+    assert_eq!(port.pending.next_to_close(deadline, 0), Some(id));
+}
