@@ -4,27 +4,48 @@
 
 use std::time::Duration;
 
+use probes::Rule;
 use stripewell_hostile::{Cluster, Request, Shape};
 
 const KEY: &[u8] = b"{t}";
-/// The slow scrub needs a quarter of an hour for this much.
-const LANE_MIB: u64 = 300;
+const TEN_MINUTES: Duration = Duration::from_secs(10 * 60);
+
+fn cluster_with_lane_of(mib: u64) -> Cluster {
+    let mut cluster = Cluster::form(Shape { memory_bytes: 64 << 30, stripes: 2 }).unwrap();
+    for index in 0..mib {
+        let set = Request::of(&format!("SET {{t}}{index}")).with(vec![b'a'; 1 << 20]);
+        assert_eq!(cluster.call(KEY, &[set]).unwrap(), b"+OK\r\n");
+    }
+    cluster
+}
 
 #[test]
-fn a_flipped_bit_that_nothing_touches_is_found_within_ten_minutes() -> anyhow::Result<()> {
-    let mut cluster = Cluster::form(Shape { memory_bytes: 16 << 30, stripes: 2 })?;
-    for index in 0..LANE_MIB {
-        let set = Request::of(&format!("SET {{t}}{index}")).with(vec![b'a'; 1 << 20]);
-        assert_eq!(cluster.call(KEY, &[set])?, b"+OK\r\n");
-    }
+fn a_flipped_bit_that_nothing_touches_is_found_within_ten_minutes() {
+    /// The slow scrub needs a quarter of an hour for this much.
+    const LANE_MIB: u64 = 300;
+    let mut cluster = cluster_with_lane_of(LANE_MIB);
     let lane = cluster.map().lane_of(commands::slot_of(KEY));
     let owner = cluster.owner(KEY).unwrap();
     (1..LANE_MIB).for_each(|mib| owner.flip_bit(lane, (mib << 20) * 8));
 
-    cluster.run_for(Duration::from_secs(10 * 60))?;
+    cluster.run_for(TEN_MINUTES).unwrap();
 
     let vitals = cluster.owner(KEY).unwrap().vitals();
     assert_eq!((vitals.damaged_data_pages, vitals.repair_pending_bytes), (LANE_MIB - 1, 0));
     assert!(vitals.page_check_passes >= 2 && vitals.page_check_bytes >= 2 * (LANE_MIB << 20));
-    Ok(())
+}
+
+/// For `journal/043`: `cargo test -p stripewell-hostile cost_of -- --ignored --nocapture`.
+#[test]
+#[ignore = "a measurement"]
+fn the_cost_of_checking_two_gibibytes() {
+    let mut cluster = cluster_with_lane_of(2048);
+    cluster.run_for(TEN_MINUTES).unwrap();
+    for dropped in [None, None, None, Some(Rule::CheckEveryPage), Some(Rule::CheckEveryPage)] {
+        probes::plant(dropped);
+        let before = (cluster.cpu_time, cluster.owner(KEY).unwrap().vitals().page_check_bytes);
+        cluster.run_for(TEN_MINUTES).unwrap();
+        let checked_mib = (cluster.owner(KEY).unwrap().vitals().page_check_bytes - before.1) >> 20;
+        println!("in ten minutes: {checked_mib} MiB, {:.2?} of CPU", cluster.cpu_time - before.0);
+    }
 }
