@@ -21,7 +21,7 @@ SECTIONS {
     *.prometheus*(.text*) *(.text.*prometheus* .text.*7metrics* .text.*stripewell4http*)
     *.toml*(.text*) *(.text.*toml*)
     *.serde_json-*(.text*) *(.text.*serde_json*)
-    *mlua*(.text*) *(.text.*mlua* .text.*3lua* .text.*lua..*)
+    *.stripewell_lua-*(.text*) *(.text.*stripewell_lua* .text.*3lua* .text.*lua..*)
     *.rustls*(.text*) *.webpki-*(.text*) *(.text.*rustls*)
 
     /* A panic's backtrace. */

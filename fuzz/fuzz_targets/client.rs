@@ -7,6 +7,9 @@ extern crate stripewell_keyspace as keyspace;
 #[path = "../../crates/commands/tests/clients/abuse.rs"]
 mod abuse;
 #[allow(dead_code, reason = "the other tests use more of it")]
+#[path = "../../crates/commands/tests/clients/clocks.rs"]
+mod clocks;
+#[allow(dead_code, reason = "the other tests use more of it")]
 #[path = "../../crates/commands/tests/clients/host.rs"]
 mod host;
 

@@ -1,7 +1,6 @@
 //! What a node command sees: its session, what sessions share, and the host.
 
 use std::cell::RefCell;
-use std::rc::Rc;
 
 use cluster::{LaneId, Slot};
 use keyspace::{Halt, Keyspace, PlainMemory};
@@ -47,11 +46,11 @@ pub struct Context<'c> {
 }
 
 impl Shared {
-    pub fn new(settings: Settings, meter: Rc<RequestMeter>) -> Self {
+    pub fn new(settings: Settings) -> Self {
         Self {
             sessions: FxHashMap::default(),
             watches: Watches::default(),
-            scripts: RefCell::new(Scripts::new(meter)),
+            scripts: RefCell::new(Scripts::new(settings.scripts_enabled)),
             topology: Topology::default(),
             slowlog: Slowlog::default(),
             random: Random(settings.seed),

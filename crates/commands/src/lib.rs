@@ -34,8 +34,6 @@ pub use screening::Screening;
 pub use slot::slot_of;
 pub use table::manual;
 
-use std::rc::Rc;
-
 use context::Shared;
 use meter::RequestMeter;
 use session::Session;
@@ -47,6 +45,8 @@ pub struct Settings {
     pub password: Option<String>,
     /// How much one request may handle.
     pub limits: RequestLimits,
+    /// Whether clients may load and run scripts.
+    pub scripts_enabled: bool,
     /// For `INFO`.
     pub process_id: u32,
     /// For `RANDOMKEY` and the like.
@@ -82,19 +82,15 @@ pub enum Step {
 /// Every client of one node, and what they share: scripts, watches and cached replies.
 pub struct Clients {
     parser: resp::Parser,
-    meter: Rc<RequestMeter>,
+    meter: RequestMeter,
     shared: Shared,
 }
 
 impl Clients {
     /// No clients yet.
     pub fn new(settings: Settings) -> Self {
-        let meter = Rc::new(RequestMeter::new(&settings));
-        Self {
-            parser: resp::Parser::default(),
-            shared: Shared::new(settings, meter.clone()),
-            meter,
-        }
+        let meter = RequestMeter::new(&settings);
+        Self { parser: resp::Parser::default(), shared: Shared::new(settings), meter }
     }
 
     /// Admits a client that connected from `address`.
@@ -126,10 +122,10 @@ impl Clients {
         dispatch::step(self, client, input, host, reply)
     }
 
-    /// The bytes held for clients between requests: queued transactions, watches and scripts.
+    /// The bytes held for clients between requests: queued transactions and watches.
     pub fn held_bytes(&self) -> usize {
-        let Shared { queued_bytes, watches, scripts, .. } = &self.shared;
-        queued_bytes + watches.held_bytes() + scripts.borrow().held_bytes()
+        let Shared { queued_bytes, watches, .. } = &self.shared;
+        queued_bytes + watches.held_bytes()
     }
 
     /// One client's part of [`Self::held_bytes`].

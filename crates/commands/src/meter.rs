@@ -62,7 +62,7 @@ impl RequestLimits {
     }
 }
 
-/// Measures the running request. A node has one, in an `Rc`, which an interpreter's hooks may keep.
+/// Measures the running request. A node has one.
 ///
 /// Every failure is a [`Failure::Excess`], and must end the request.
 pub struct RequestMeter {

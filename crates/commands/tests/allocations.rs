@@ -4,7 +4,7 @@
 #[path = "clients/host.rs"]
 mod host;
 
-use stripewell_commands::{Clients, Step};
+use stripewell_commands::{Clients, RequestLimits, Settings, Step};
 
 #[test]
 fn common_requests_allocate_nothing() {
@@ -46,4 +46,31 @@ fn a_halted_script_unwinds_cheaply() {
         assert_eq!(clients.step(client, request, &mut host, &mut Vec::new()), Step::Waiting);
     });
     assert!(halted.count_total < 200, "{} allocations", halted.count_total);
+}
+
+#[test]
+fn scripts_hold_a_small_share_of_a_small_node_between_requests() {
+    let settings = Settings { limits: RequestLimits::within(128 << 20), ..host::SETTINGS };
+    let (mut host, mut clients) = (host::TestHost::default(), Clients::new(settings));
+    let client = clients.open("", 0);
+    let mut held_by = |words: &dyn Fn(usize) -> String, requests| {
+        let send = |number| {
+            let (words, mut request) = (words(number), Vec::new());
+            resp::encode_request(&mut request, &words.split('|').collect::<Vec<_>>());
+            clients.step(client, &request, &mut host, &mut Vec::new());
+        };
+        allocation_counter::measure(|| (0..requests).for_each(send)).bytes_current
+    };
+    let greedy = |_| "eval|local t = {} while true do t = {t, 'a' .. #t} end|0".to_owned();
+    let mut held = held_by(&greedy, 1);
+    assert!(held < 64 << 10, "a run left {held} bytes");
+    for piece in ["#,", "'#',", "x#,", "function() end,", "a.b.c(),"] {
+        let items = |count| (0..count).map(|n: usize| piece.replace('#', &n.to_string())).collect();
+        for (items, requests) in [(items(5), 1200), (items(4000), 40)] as [(String, _); 2] {
+            held += held_by(&|number| format!("script|load|return {{{items}{number}}}"), requests);
+            assert!((100 << 10..1600 << 10).contains(&held), "{piece} left {held} bytes");
+        }
+    }
+    held += held_by(&|_| "script|flush".to_owned(), 1);
+    assert!(held < 16 << 10, "{held} bytes are left");
 }

@@ -63,6 +63,7 @@ impl NodeProcess {
             commands: commands::Settings {
                 password: None,
                 limits: commands::RequestLimits::within(memory_bytes),
+                scripts_enabled: true,
                 process_id: 0,
                 seed: index as u64,
                 stopwatch_us,

@@ -27,6 +27,7 @@ fn node() -> Node {
             password: None,
             cpu_time_us: || 0,
             limits: commands::RequestLimits::FULL,
+            scripts_enabled: true,
             process_id: 0,
             seed: 0,
             stopwatch_us,

@@ -104,6 +104,7 @@ impl Fleet {
             max_clients: 1000,
             commands: commands::Settings {
                 password: None,
+                scripts_enabled: true,
                 process_id: seat.0 as u32,
                 seed,
                 stopwatch_us: || 0,

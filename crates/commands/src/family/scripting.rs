@@ -1,4 +1,4 @@
-//! `EVAL` and `SCRIPT`. The interpreter is in [`crate::lua`].
+//! `EVAL` and `SCRIPT`. The scripts are kept and run by [`crate::lua`].
 
 use resp::Args;
 
@@ -70,7 +70,7 @@ const SUBCOMMANDS: &[Command] = &[
 fn eval(txn: &mut Txn, args: Args, access: Access) -> Outcome {
     let call = parse_call(args, access)?;
     let mut scripts = txn.scripts.borrow_mut();
-    let digest = scripts.load(&args[1])?;
+    let digest = scripts.load(&args[1], txn)?;
     scripts.run(digest, call, txn)
 }
 
@@ -91,7 +91,8 @@ fn parse_call(args: Args<'_>, access: Access) -> Outcome<Call<'_>> {
 }
 
 fn load(txn: &mut Txn, args: Args) -> Outcome {
-    txn.reply.bulk(txn.scripts.borrow_mut().load(&args[2])?.as_str());
+    let digest = txn.scripts.borrow_mut().load(&args[2], txn)?;
+    txn.reply.bulk(digest.as_str());
     Ok(())
 }
 

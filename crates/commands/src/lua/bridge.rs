@@ -1,90 +1,61 @@
-//! `redis.call`: from a script to the data commands, within the script's own transaction.
+//! What the interpreter sees of a request: its meter, its reply, and `redis.call`, which runs a data
+//! command within the script's own transaction.
 
-use mlua::{Lua, MultiValue, Value};
-use resp::{Args, OwnedArgs, Protocol, Reply};
+use lua::Stop;
+use resp::{Args, Protocol, Writer};
 
-use super::budget::{Budget, OUT_OF_MEMORY};
-use super::convert::{Answer, single_field, to_lua};
-use super::{Access, number};
-use crate::MAX_REQUEST_BYTES;
+use super::Access;
 use crate::failure::{Failure, Outcome, fail};
 use crate::table::{self, Command, Flag, Run};
 use crate::txn::Txn;
 
-const STEPS_PER_CALL: usize = 200;
-const BYTES_PER_STEP: usize = 16;
-
-/// An error that already starts with its code.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct CommandError(String);
+/// About what one of the interpreter's steps takes. It only decides how often the clock is read.
+const STEP_NS: usize = 8;
+const OUT_OF_MEMORY: &str = "ERR the script needed a string of over 4 MiB, or over 32 MiB in all \
+                             (less on a node with under 512 MiB), and was rolled back";
 
 pub struct Bridge<'b, 't, 'm> {
     txn: &'b mut Txn<'t, 'm>,
-    budget: &'b Budget,
     access: Access,
-    /// The protocol that the script speaks, which need not be its client's.
-    protocol: Protocol,
+    /// Why the script was stopped: a limit of the request, or a page that is absent.
+    failure: Option<Failure>,
 }
 
 impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
-    pub fn new(txn: &'b mut Txn<'t, 'm>, access: Access, budget: &'b Budget) -> Self {
-        Self { txn, budget, access, protocol: Protocol::Resp2 }
+    pub fn new(txn: &'b mut Txn<'t, 'm>, access: Access) -> Self {
+        Self { txn, access, failure: None }
     }
 
-    pub fn call(&mut self, lua: &Lua, words: MultiValue) -> mlua::Result<Value> {
-        self.attempt(lua, words)?.map_err(mlua::Error::external)
+    /// The failure behind an interpreter's [`Stop`].
+    pub fn explain(self, stop: Stop) -> Failure {
+        match stop {
+            Stop::Host => self.failure.expect("the bridge notes why it stops a script"),
+            Stop::OutOfMemory => Failure::Excess(OUT_OF_MEMORY),
+        }
     }
 
-    pub fn pcall(&mut self, lua: &Lua, words: MultiValue) -> mlua::Result<Value> {
-        self.attempt(lua, words)?.or_else(|CommandError(error)| single_field(lua, "err", error))
+    fn stop(&mut self, failure: Failure) -> Stop {
+        self.failure = Some(failure);
+        Stop::Host
     }
 
-    pub fn setresp(&mut self, version: i64) -> mlua::Result<()> {
-        self.protocol = match version {
-            2 => Protocol::Resp2,
-            3 => Protocol::Resp3,
-            _ => {
-                return Err(mlua::Error::external(CommandError(
-                    "ERR RESP version must be 2 or 3.".into(),
-                )));
-            }
-        };
-        Ok(())
-    }
-
-    /// Gives the client what the script returned.
-    pub fn answer(self, value: &Value) -> mlua::Result<()> {
-        Answer { reply: self.txn.reply.reborrow(), protocol: self.protocol, budget: self.budget }
-            .write(value, 0)
-    }
-
-    /// The command writes after the client's reply so far, and that is then taken back.
-    fn attempt(
-        &mut self,
-        lua: &Lua,
-        words: MultiValue,
-    ) -> mlua::Result<Result<Value, CommandError>> {
-        self.budget.spend(STEPS_PER_CALL + words.len())?;
+    /// Runs a command, and returns a copy of the reply or the error that it writes.
+    fn capture(&mut self, args: Args<'_>) -> Outcome<Vec<u8>> {
         let start = self.txn.reply.mark();
-        let client_protocol = std::mem::replace(&mut self.txn.reply.protocol, self.protocol);
-        let result = match encode(words).and_then(|args| self.run(args.as_args())) {
-            Ok(()) => self.read_back(lua, start).map(Ok),
-            Err(Failure::Error(error)) => Ok(Err(CommandError(error.into_owned()))),
-            Err(failure) => Err(self.budget.stop(failure)),
-        };
-        self.txn.reply.rewind(start);
-        self.txn.reply.protocol = client_protocol;
-        result
-    }
-
-    fn read_back(&self, lua: &Lua, start: usize) -> mlua::Result<Value> {
-        let bytes = self.txn.reply.since(start);
-        self.budget
-            .spend(bytes.len() / BYTES_PER_STEP + memchr::memchr_iter(b'\n', bytes).count())?;
-        let (reply, _) =
-            Reply::parse(bytes).ok().flatten().expect("a command writes one whole reply");
-        to_lua(lua, &reply, self.protocol)
+        match self.run(args) {
+            Err(Failure::Error(error)) => {
+                self.txn.reply.rewind(start);
+                self.txn.reply.error(&*error);
+            }
+            outcome => outcome?,
+        }
+        self.txn.meter.check_reply(&self.txn.reply)?;
+        let reply = self.txn.reply.since(start);
+        if reply.len() > super::max_memory_bytes(self.txn.meter) / 2 {
+            return Err(Failure::Excess(OUT_OF_MEMORY));
+        }
+        self.txn.meter.charge(reply.len())?;
+        Ok(reply.to_vec())
     }
 
     fn run(&mut self, args: Args<'_>) -> Outcome {
@@ -107,21 +78,24 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
     }
 }
 
-fn encode(words: MultiValue) -> Outcome<OwnedArgs> {
-    let mut args = OwnedArgs::default();
-    for word in words {
-        match &word {
-            Value::String(text) => args.push(&text.as_bytes()),
-            other if let Some(value) = number::of(other) => {
-                args.push(number::spell(value, 17).as_bytes())
-            }
-            _ => return fail("ERR Lua redis lib command arguments must be strings or integers"),
-        }
-        if args.held_bytes() > 2 * MAX_REQUEST_BYTES {
-            return Err(Failure::Excess(OUT_OF_MEMORY));
-        }
+impl lua::Host for Bridge<'_, '_, '_> {
+    fn charge(&mut self, steps: usize) -> Result<(), Stop> {
+        self.txn.meter.charge(steps * STEP_NS).map_err(|failure| self.stop(failure))
     }
-    Ok(args)
+
+    /// The command writes after the client's reply so far, and that is then taken back.
+    fn call(&mut self, command: Args<'_>, protocol: Protocol) -> Result<Vec<u8>, Stop> {
+        let start = self.txn.reply.mark();
+        let client_protocol = std::mem::replace(&mut self.txn.reply.protocol, protocol);
+        let reply = self.capture(command);
+        self.txn.reply.rewind(start);
+        self.txn.reply.protocol = client_protocol;
+        reply.map_err(|failure| self.stop(failure))
+    }
+
+    fn reply(&mut self) -> Writer<'_> {
+        self.txn.reply.reborrow()
+    }
 }
 
 fn resolve(args: Args<'_>) -> Outcome<&'static Command> {

@@ -1,33 +1,25 @@
-//! Lua scripts: the cache of their texts, and the interpreter that runs them.
+//! The scripts that a node keeps, and running one. The interpreter is the crate `lua`.
 
 mod bridge;
-mod budget;
-mod convert;
-mod interpreter;
-mod json;
-mod library;
-mod number;
-mod pattern;
 mod source;
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
-use interpreter::Interpreter;
+use bridge::Bridge;
+use lua::{CHUNK_NAME, Invocation, Library, Script};
 use resp::Args;
 pub use source::Digest;
 use source::Source;
 
-use crate::failure::{Failure, Outcome, fail};
+use crate::failure::{Outcome, fail};
 use crate::meter::RequestMeter;
 use crate::txn::Txn;
 
 const MAX_SCRIPTS: usize = 1000;
-const MAX_CACHED_BYTES: usize = 2 << 20;
-/// An interpreter that has grown beyond this, or had a runaway script, is dropped. That gives all
-/// its memory back.
-const MAX_IDLE_INTERPRETER_BYTES: usize = 8 << 20;
+/// What a script takes in the cache's own tree, whose nodes may be half empty.
+const ENTRY_BYTES: usize = 2 * size_of::<(Digest, Cached)>();
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+const TURNED_OFF: &str = "ERR scripts are turned off on this node, by --no-scripts";
 
 /// What a script may do to keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,24 +36,38 @@ pub struct Call<'a> {
     pub access: Access,
 }
 
-/// The scripts that a node knows.
+/// The compiled scripts that a node knows. They are all that scripting holds between requests, and
+/// the stalest make way for new ones, so they are never a reason to close a client.
 pub struct Scripts {
+    is_enabled: bool,
     cache: BTreeMap<Digest, Cached>,
     cached_bytes: usize,
     uses: u64,
     /// Made when first needed, so that a node without scripts pays nothing.
-    interpreter: Option<Interpreter>,
-    meter: Rc<RequestMeter>,
+    library: Option<Library>,
 }
 
 struct Cached {
-    source: Source,
+    script: Script,
+    /// What its `#!lua` line declares, if it has one.
+    access: Option<Access>,
+    bytes: usize,
     last_use: u64,
 }
 
+/// What one run may take: a sixteenth of the node's memory, from 12 to 32 MiB.
+fn max_memory_bytes(meter: &RequestMeter) -> usize {
+    (4 * meter.max_bytes()).min(32 << 20)
+}
+
+/// What the cache may take: a 128th of the node's memory, from 1.5 to 8 MiB.
+fn max_cached_bytes(meter: &RequestMeter) -> usize {
+    (meter.max_bytes() / 2).min(8 << 20)
+}
+
 impl Scripts {
-    pub fn new(meter: Rc<RequestMeter>) -> Self {
-        Self { cache: BTreeMap::new(), cached_bytes: 0, uses: 0, interpreter: None, meter }
+    pub fn new(is_enabled: bool) -> Self {
+        Self { is_enabled, cache: BTreeMap::new(), cached_bytes: 0, uses: 0, library: None }
     }
 
     pub fn has(&self, digest: Digest) -> bool {
@@ -69,62 +75,73 @@ impl Scripts {
     }
 
     pub fn flush(&mut self) {
-        *self = Self::new(self.meter.clone());
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.cached_bytes + self.interpreter.as_ref().map_or(0, Interpreter::used_bytes)
+        *self = Self::new(self.is_enabled);
     }
 
     /// Keeps a script, if it compiles.
-    pub fn load(&mut self, text: &[u8]) -> Outcome<Digest> {
-        let digest = Digest::of(text);
+    pub fn load(&mut self, text: &[u8], txn: &mut Txn<'_, '_>) -> Outcome<Digest> {
+        self.check_enabled()?;
+        let Source { code, access } = Source::parse(text)?;
+        let digest = Digest::of(text, txn.meter)?;
         if self.has(digest) {
             return Ok(digest);
         }
-        let source = Source::parse(text)?;
-        let interpreter =
-            self.interpreter.get_or_insert_with(|| Interpreter::new(self.meter.clone()));
-        let compiled = interpreter.compile(digest, &source.code).map(drop);
-        self.trim_interpreter();
-        compiled?;
-        self.cached_bytes += source.code.len();
-        while self.cache.len() >= MAX_SCRIPTS || self.cached_bytes > MAX_CACHED_BYTES {
-            self.evict_stalest();
-        }
+        let mut bridge = Bridge::new(txn, Access::Read);
+        let script = Script::compile(code, &mut bridge).map_err(|error| match error {
+            lua::Error::Script { message, .. } => {
+                format!("ERR Error compiling script (new function): {message}").into()
+            }
+            lua::Error::Stopped(stop) => bridge.explain(stop),
+        })?;
+        let bytes = script.held_bytes() + ENTRY_BYTES;
+        self.make_room(bytes, txn.meter)?;
+        self.cached_bytes += bytes;
         self.uses += 1;
-        self.cache.insert(digest, Cached { source, last_use: self.uses });
+        self.cache.insert(digest, Cached { script, access, bytes, last_use: self.uses });
         Ok(digest)
     }
 
-    pub fn run(&mut self, digest: Digest, mut call: Call<'_>, txn: &mut Txn<'_, '_>) -> Outcome {
-        let Cached { source, last_use } = self.cache.get_mut(&digest).ok_or(NO_SCRIPT)?;
+    pub fn run(&mut self, digest: Digest, call: Call<'_>, txn: &mut Txn<'_, '_>) -> Outcome {
+        self.check_enabled()?;
+        let cached = self.cache.get_mut(&digest).ok_or(NO_SCRIPT)?;
         self.uses += 1;
-        *last_use = self.uses;
-        if (source.access, call.access) == (Some(Access::Write), Access::Read) {
+        cached.last_use = self.uses;
+        if (cached.access, call.access) == (Some(Access::Write), Access::Read) {
             return fail("ERR Can not execute a script with write flag using *_ro command.");
         }
-        call.access = source.access.unwrap_or(call.access);
-        let interpreter =
-            self.interpreter.get_or_insert_with(|| Interpreter::new(self.meter.clone()));
-        let outcome = interpreter.run(digest, &source.code, &call, txn);
-        self.interpreter.take_if(|_| matches!(outcome, Err(Failure::Excess(_))));
-        self.trim_interpreter();
-        outcome
-    }
-
-    fn evict_stalest(&mut self) {
-        let stalest = self.cache.iter().min_by_key(|(_, cached)| cached.last_use);
-        let (&digest, cached) = stalest.expect("one script alone always fits");
-        self.cached_bytes -= cached.source.code.len();
-        self.cache.remove(&digest);
-        if let Some(interpreter) = &mut self.interpreter {
-            interpreter.forget(digest);
+        let invocation = Invocation {
+            words: call.words,
+            keys: call.keys,
+            seed: txn.random.next(),
+            memory_bytes: max_memory_bytes(txn.meter),
+        };
+        let mut bridge = Bridge::new(txn, cached.access.unwrap_or(call.access));
+        match cached.script.run(self.library.get_or_insert_default(), invocation, &mut bridge) {
+            Ok(()) => Ok(()),
+            Err(lua::Error::Script { message, line: None }) => fail(message),
+            Err(lua::Error::Script { message, line: Some(line) }) => {
+                fail(format!("{message} script: {}, on @{CHUNK_NAME}:{line}.", digest.as_str()))
+            }
+            Err(lua::Error::Stopped(stop)) => Err(bridge.explain(stop)),
         }
     }
 
-    fn trim_interpreter(&mut self) {
-        self.interpreter
-            .take_if(|interpreter| interpreter.used_bytes() > MAX_IDLE_INTERPRETER_BYTES);
+    fn check_enabled(&self) -> Outcome {
+        if self.is_enabled { Ok(()) } else { fail(TURNED_OFF) }
+    }
+
+    /// Forgets the scripts that have gone unused for longest, until one of this size fits.
+    fn make_room(&mut self, bytes: usize, meter: &RequestMeter) -> Outcome {
+        let Some(most_bytes) = max_cached_bytes(meter).checked_sub(bytes) else {
+            return fail("ERR the compiled script is too large for a node with so little memory");
+        };
+        while self.cache.len() >= MAX_SCRIPTS || self.cached_bytes > most_bytes {
+            meter.charge(self.cache.len() * 10)?;
+            let stalest = self.cache.iter().min_by_key(|(_, cached)| cached.last_use);
+            let (&digest, cached) = stalest.expect("an empty cache has room");
+            self.cached_bytes -= cached.bytes;
+            self.cache.remove(&digest);
+        }
+        Ok(())
     }
 }

@@ -2,19 +2,22 @@
 
 use super::{Access, NO_SCRIPT};
 use crate::failure::{Outcome, fail};
+use crate::meter::RequestMeter;
 use crate::word::Word;
 
-/// Compiling cannot be interrupted, and a long chain of `or` takes quadratic time.
+/// A script of this length compiles within a request's time, and fits in the cache.
 const MAX_SCRIPT_BYTES: usize = 64 << 10;
+const DIGEST_NS_PER_BYTE: usize = 4;
 
 /// A script's SHA-1, in lower-case hexadecimal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Digest([u8; 40]);
 
 impl Digest {
-    pub fn of(text: &[u8]) -> Self {
+    pub fn of(text: &[u8], meter: &RequestMeter) -> Outcome<Self> {
+        meter.charge(text.len() * DIGEST_NS_PER_BYTE)?;
         let hex = sha1_smol::Sha1::from(text).digest().to_string();
-        Self(hex.as_bytes().try_into().expect("SHA-1 has 160 bits"))
+        Ok(Self(hex.as_bytes().try_into().expect("SHA-1 has 160 bits")))
     }
 
     pub fn parse(word: &[u8]) -> Outcome<Self> {
@@ -29,24 +32,24 @@ impl Digest {
     }
 }
 
-pub struct Source {
-    pub code: Box<[u8]>,
+pub struct Source<'t> {
+    pub code: &'t [u8],
     /// What its `#!lua` line declares, if it has one.
     pub access: Option<Access>,
 }
 
-impl Source {
-    pub fn parse(text: &[u8]) -> Outcome<Self> {
+impl<'t> Source<'t> {
+    pub fn parse(text: &'t [u8]) -> Outcome<Self> {
         if text.len() > MAX_SCRIPT_BYTES {
             return fail(format!("ERR a script may take at most {MAX_SCRIPT_BYTES} bytes"));
         }
         if !text.starts_with(b"#!") {
-            return Ok(Self { code: text.into(), access: None });
+            return Ok(Self { code: text, access: None });
         }
         // The line end stays with the code, so that errors give the right line.
         let (line, code) =
             text.split_at(memchr::memchr(b'\n', text).ok_or("ERR Invalid script shebang")?);
-        Ok(Self { code: code.into(), access: Some(parse_shebang(&line.excerpt())?) })
+        Ok(Self { code, access: Some(parse_shebang(&line.excerpt())?) })
     }
 }
 

@@ -15,6 +15,7 @@ pub const SETTINGS: Settings = Settings {
     password: None,
     cpu_time_us: || 0,
     limits: stripewell_commands::RequestLimits::FULL,
+    scripts_enabled: true,
     process_id: 42,
     seed: 7,
     stopwatch_us: || 0,

@@ -46,7 +46,8 @@ return cjson.encode({1, 'two', {three = 3.25}, true, cjson.null, {}, 1e20, 1/3})
 return cjson.encode('a"b\\c/d\n\t\r\b\f\1\11\127\200')
 return cjson.encode({[1] = 1, [3] = 3})
 return cjson.encode({[0] = 1})
-return cjson.encode(cjson.decode('{"a":[1,2.5,null,{"b":"\\u00e9"}],"c":false,"d":-3e2}'))
+local t, members = cjson.decode('{"a":[1,2.5,null,{"b":"\\u00e9"}],"c":false,"d":-3e2}'), {} for k, v in pairs(t) do table.insert(members, cjson.encode({[k] = v})) end table.sort(members) return {members, #cjson.encode(t)}
+return cjson.encode(cjson.decode('{"a":[1,2.5,null,{"b":"\\u00e9"}],"d":-3e2,"c":false}'))
 return {(pcall(cjson.decode, '{')), (pcall(cjson.encode, {[100] = 1})), (pcall(cjson.encode, 0/0)), (pcall(cjson.encode, type))}
 return {bit.band(255, 15, 6), bit.bor(1, 2), bit.bxor(5, 1), bit.bnot(0), bit.lshift(1, 31), bit.rshift(-1, 28)}
 return {bit.arshift(-256, 4), bit.rol(1, 33), bit.ror(1, 1), bit.bswap(1), bit.tobit(2^32 + 5), bit.tohex(255), bit.tohex(255, -2)}
@@ -54,3 +55,18 @@ return {string.find('a.b', '.', 1, true), ('key:12'):match('(%a+):(%d+)'), (('ab
 local words = {} for word in ('one two'):gmatch('%S+') do table.insert(words, 1, word) end return words
 local t = {3, 1, 2} table.sort(t) table.insert(t, 9) return {table.concat(t, ','), unpack(t, 2, 3)}
 return {math.random(5, 5), math.floor(math.random()), math.max(1, 2), string.format('%5.2f', 1 / 3)}
+return {xpcall(function() redis.call('nonesuch') end, function(e) return type(e) .. e.err end)}
+return {pcall(redis.call, 'nonesuch')}
+math.randomseed(42) return {math.random(1000), math.random(-5, 5), tostring(math.random())}
+return {tostring(10 / 2), tostring(0.1 + 0.2), tostring(1e15), 2^53 .. '', table.getn(ARGV), string.format('%d', 3.5)}
+return unpack({}, 0, 1e6)
+return string.rep()
+return {} .. 'x'
+return ARGV[1] + 1
+return ARGV[2] > 5
+return redis.nonesuch()
+return _G.nonesuch
+function f() end
+if true then
+return 'unfinished
+redis.setresp(4)

@@ -1,8 +1,10 @@
 //! The sandbox holds.
 
+use stripewell_commands::{RequestLimits, Settings};
+
 use crate::clocks;
 use crate::desk::{Desk, says};
-use crate::host::Upset;
+use crate::host::{SETTINGS, Upset};
 
 fn eval(desk: &mut Desk, script: &str) -> String {
     desk.send(&["eval", script, "1", "k"])
@@ -25,35 +27,72 @@ fn a_runaway_script_is_rolled_back_whatever_it_catches() {
         "xpcall(function() while true do end end, function() while true do end end)",
         "pcall(string.find, ('a'):rep(1000), '.-.-.-.-.-b')",
         "pcall(string.gsub, ('a'):rep(1e5), 'a*b', '')",
-        "pcall(string.match, ('a'):rep(1e5), ('a?'):rep(1e5))",
-        "pcall(string.find, ('a'):rep(2e6), ('a'):rep(1e6) .. 'b', 1, true)",
-        "pcall(string.rep, 'a', 1e9)",
+        "pcall(string.gsub, ('a'):rep(1e6), '', ('%0'):rep(1e6))",
+        "local a = ('a'):rep(2e6) while true do pcall(string.find, a, a:sub(1e6) .. 'b', 1, true) end",
+        "local a = ('a'):rep(4e6) while true do local _ = a < a end",
         "local t = {} for i = 1, 50 do t = {t, t} end pcall(cjson.encode, t)",
         "local t = {} for i = 1, 50 do t = {t, t} end if t then return t end",
         "while true do redis.pcall('get', KEYS[1]) end",
     ] {
-        is_rolled_back(&mut Desk::new(), mischief, "million steps");
+        is_rolled_back(&mut Desk::with(clocks::stepping(100, 100)), mischief, "25 ms");
     }
 }
 
 #[test]
-fn a_greedy_script_is_rolled_back_and_its_memory_given_back() {
+fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
+    let run = "eval 'for i = 1, 50000 do end' 0;".repeat(20);
+    let load = (0..20).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
+    for requests in [run, load.collect()] {
+        let mut desk = Desk::with(clocks::stepping(100, 100));
+        says(desk.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
+        assert_eq!(desk.ask("exists k"), "0");
+        for alone in requests.split_terminator(';') {
+            assert!(!desk.ask(alone).starts_with("ERR"));
+        }
+    }
+}
+
+#[test]
+fn a_greedy_script_is_rolled_back() {
     for mischief in [
+        "pcall(string.rep, 'a', 1e9)",
         "local s = 'a' while true do s = s .. s end",
         "pcall(function() local s = 'a' while true do s = s .. s end end)",
         "local t, s = {}, ('a'):rep(1e4) while true do t[#t + 1] = s .. #t end",
         "redis.call('set', '{k}2', ('a'):rep(1e6)) local t = {} while true do redis.call('append', '{k}2', 'a') \
          t[#t + 1] = redis.pcall('get', '{k}2') t[#t + 1] = t[#t] .. 1 t[#t + 1] = t[#t] .. 1 end",
     ] {
-        let mut desk = Desk::new();
-        is_rolled_back(&mut desk, mischief, "32 MiB");
-        assert!(desk.clients.held_bytes() < 1 << 20);
+        is_rolled_back(&mut Desk::new(), mischief, "32 MiB");
+    }
+}
+
+#[test]
+fn a_script_may_take_less_memory_on_a_small_node() {
+    let hoard = "local t = {} for i = 1, 20 do t[i] = ('a'):rep(2^20) end";
+    assert_eq!(eval(&mut Desk::new(), hoard), "nil");
+    let small = Settings { limits: RequestLimits::within(128 << 20), ..SETTINGS };
+    is_rolled_back(&mut Desk::with(small), hoard, "less on a node");
+}
+
+#[test]
+fn scripts_can_be_turned_off() {
+    let mut desk = Desk::with(Settings { scripts_enabled: false, ..SETTINGS });
+    let digest = Desk::new().ask("script load 'return 1'");
+    for request in [
+        "eval 'return 1' 0",
+        "eval_ro 'return 1' 0",
+        &format!("evalsha {digest} 0"),
+        &format!("evalsha_ro {digest} 0"),
+        "script flush; script load 'return 1'",
+        "multi; eval 'return 1' 0; exec",
+    ] {
+        says(desk.ask(request), "scripts are turned off");
     }
 }
 
 #[test]
 fn slow_instructions_stop_a_script_but_pauses_of_the_process_do_not() {
-    let busy = "for i = 1, 10000 do end";
+    let busy = "for i = 1, 100000 do end";
     let mut slow = Desk::with(clocks::stepping(1_000, 1_000));
     is_rolled_back(&mut slow, busy, "25 ms");
     says(slow.ask("slowlog get -1"), "[eval redis.call('set'");
@@ -98,21 +137,21 @@ fn there_is_no_way_out() {
     for name in "os io debug package require dofile loadfile load loadstring getfenv setfenv newproxy coroutine".split(' ') {
         says(eval(&mut desk, &format!("return {name}")), "nonexistent global");
     }
-    let lua = mlua::Lua::new();
-    let bytecode = lua.load("return 1").into_function().unwrap().dump(false);
-    says(desk.send(&[&b"eval"[..], &bytecode, b"0"]), "Error compiling");
+    let bytecode_header = "\x1bLuaQ\0\x01\x04\x08\x04\x08\0";
+    says(desk.send(&["eval", bytecode_header, "0"]), "unexpected symbol");
 }
 
 #[test]
 fn extremes_are_errors_rather_than_crashes() {
     let mut desk = Desk::new();
-    says(eval(&mut desk, "return unpack({}, 0, 2^31 - 1)"), "out of range");
+    says(eval(&mut desk, "return unpack({}, 0, 2^31 - 1)"), "too many results");
+    says(eval(&mut desk, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"), "too complex");
     says(eval(&mut desk, "table.insert({}, -2^31, 1)"), "out of range");
     says(eval(&mut desk, "local function f() return 1 + f() end f()"), "stack overflow");
     says(eval(&mut desk, "local t = {} t[1] = t return t"), "stack limit");
     says(eval(&mut desk, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
     says(eval(&mut desk, "return cjson.decode(('['):rep(1e5))"), "recursion limit");
-    // mlua has 8,000 slots for the values that Rust holds.
+    // `unpack` gives at most 8,000 values.
     for count in 7950..8010 {
         for function in ["redis.call", "redis.pcall", "redis.sha1hex", "string.find", "bit.bor"] {
             eval(
@@ -143,6 +182,7 @@ fn the_cache_keeps_the_scripts_in_use() {
         assert_eq!(desk.ask(&format!("evalsha {} 0", used.to_uppercase())), "1");
     }
     says(desk.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
-    desk.ask("script flush");
+    // A node closes clients to bring this down, which would free no script.
     assert_eq!(desk.clients.held_bytes(), 0);
+    says(desk.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
 }

@@ -82,7 +82,7 @@ fn a_refused_transaction_leaves_no_trace() {
 
 #[test]
 fn a_runaway_script_takes_its_whole_transaction_with_it() {
-    let mut desk = Desk::new();
+    let mut desk = Desk::with(crate::clocks::stepping(100, 100));
     says(desk.ask("multi; set k v; eval 'while true do end' 0; exec"), "rolled back");
     assert_eq!(desk.ask("get k"), "nil");
 }

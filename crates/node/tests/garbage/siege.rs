@@ -129,6 +129,7 @@ fn settings() -> Settings {
             password: None,
             cpu_time_us: || 0,
             limits: commands::RequestLimits::FULL,
+            scripts_enabled: true,
             process_id: 0,
             seed: 0,
             stopwatch_us: || 0,

@@ -69,6 +69,9 @@ pub struct Args {
     /// Check the pages of every read against their checksums
     #[arg(long)]
     verify_reads: bool,
+    /// Refuse EVAL, EVALSHA and SCRIPT LOAD
+    #[arg(long)]
+    no_scripts: bool,
     #[command(flatten)]
     door: door::Args,
 }
@@ -130,6 +133,7 @@ impl Args {
             commands: commands::Settings {
                 password: keys.password().map(str::to_owned),
                 limits: self.memory.map_or(RequestLimits::FULL, RequestLimits::within),
+                scripts_enabled: !self.no_scripts,
                 process_id: std::process::id(),
                 seed: process::seed(),
                 stopwatch_us: || clock::instant().0,

@@ -91,6 +91,7 @@ impl<'a> Layout<'a> {
         let mut words = self.words("node", flags);
         words.extend(confirm_reads.then(|| "--confirm-reads".into()));
         words.extend(verify_reads.then(|| "--verify-reads".into()));
+        words.extend(self.args.no_scripts.then(|| "--no-scripts".into()));
         words
     }
 

@@ -63,6 +63,9 @@ pub struct Args {
     /// Check the pages of every read against their checksums
     #[arg(long)]
     verify_reads: bool,
+    /// Refuse EVAL, EVALSHA and SCRIPT LOAD
+    #[arg(long)]
+    no_scripts: bool,
     #[command(flatten)]
     door: door::Args,
 }

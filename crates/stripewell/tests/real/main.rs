@@ -14,6 +14,7 @@ mod observing;
 mod operator;
 mod program;
 mod scene;
+mod scripts;
 mod settings;
 mod stock_clients;
 mod stock_tools;

@@ -91,6 +91,20 @@ fn wait_to_forget(survivor: &Port, dead: [&Port; 2]) -> Result<()> {
 }
 
 #[test]
+fn scripts_are_turned_off_on_every_node_by_one_line_of_the_file() -> Result<()> {
+    let (ports, dir) = (Port::reserve_run(3)?, TempDir::new()?);
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, "no-scripts = true")?;
+    let _up =
+        Up::start(&ports, dir.path(), &format!("{SMALL} --config {}", file.path().display()))?;
+    for port in &ports {
+        let reply = Client::connect(port.address())?.call(&["EVAL", "return 1", "0"])?;
+        ensure!(reply.contains("turned off"), "EVAL gave {reply}");
+    }
+    Ok(())
+}
+
+#[test]
 fn children_end_with_up_however_it_ends() -> Result<()> {
     for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {
         let (ports, dir) = (Port::reserve_run(3)?, TempDir::new()?);

@@ -1,79 +1,76 @@
-//! What matching a Lua pattern will cost.
-//!
-//! Lua's matcher is C that no hook interrupts. It backtracks, for years if the pattern is chosen
-//! well, and recurses until the process's stack overflows. So each match is rehearsed here first,
-//! taking the same path but counting, and only one that ends in time is given to Lua.
+//! Lua's patterns. Matching backtracks, for years if the pattern is chosen well, so every byte that
+//! it looks at is paid for.
+
+use std::ops::{Range, RangeInclusive};
+
+use crate::budget::{Budget, Stop};
 
 const MAX_DEPTH: usize = 200;
 const MAX_CAPTURES: usize = 32;
+/// Testing a byte against a set cannot be interrupted.
+const MAX_SET_BYTES: usize = 64 << 10;
+const TOO_COMPLEX: Failure = Failure::Malformed("pattern too complex");
 
-/// Which matches are wanted.
-#[derive(Clone, Copy)]
-pub enum Search {
-    /// The first from this offset, as in `find` and `match`.
-    First(usize),
-    /// Every one, as in `gsub`.
-    Every,
-    /// Every one, and `^` is no anchor, as in `gmatch`.
-    EveryUnanchored,
+pub struct Match {
+    pub span: Range<usize>,
+    pub captures: Vec<Capture>,
 }
 
-/// The steps that the search takes, unless that is over `limit`.
-pub fn cost(subject: &[u8], pattern: &[u8], search: Search, limit: usize) -> Option<usize> {
-    // To Lua 5.1, a pattern is a C string.
-    let pattern = &pattern[..memchr::memchr(0, pattern).unwrap_or(pattern.len())];
-    let mut rehearsal = Rehearsal { subject, steps_left: limit, captures: Vec::new() };
-    match rehearsal.search(pattern, search) {
-        Err(End::TooCostly) => None,
-        Ok(()) | Err(End::Malformed) => Some(limit - rehearsal.steps_left),
+impl Match {
+    /// Where the search for the next match starts. An empty match must not be found again.
+    pub fn resume_at(&self) -> usize {
+        self.span.end.max(self.span.start + 1)
     }
 }
 
-enum End {
-    TooCostly,
-    /// Lua raises an error at this same point.
-    Malformed,
-}
-
 #[derive(Clone, Copy)]
-enum Capture {
+pub enum Capture {
     Open(usize),
     Closed(usize, usize),
-    Position,
+    /// `()`.
+    Position(usize),
+}
+
+pub enum Failure {
+    Stopped(Stop),
+    Malformed(&'static str),
+}
+
+/// The first match that starts at one of these offsets.
+pub fn find(
+    subject: &[u8],
+    pattern: &[u8],
+    starts: RangeInclusive<usize>,
+    budget: &mut Budget<'_>,
+) -> Result<Option<Match>, Failure> {
+    let mut matcher = Matcher { subject, budget, captures: Vec::new() };
+    matcher.spend(8)?;
+    for start in starts {
+        if let Some(end) = matcher.attempt(start, pattern, 0)? {
+            return Ok(Some(Match { span: start..end, captures: matcher.captures }));
+        }
+    }
+    Ok(None)
 }
 
 /// Where a match ends, if there is one.
-type Found = Result<Option<usize>, End>;
+type Found = Result<Option<usize>, Failure>;
 
-struct Rehearsal<'a> {
-    subject: &'a [u8],
-    steps_left: usize,
+struct Matcher<'m, 'a> {
+    subject: &'m [u8],
+    budget: &'m mut Budget<'a>,
+    /// An attempt that finds nothing leaves these as they were.
     captures: Vec<Capture>,
 }
 
-impl Rehearsal<'_> {
-    fn spend(&mut self, steps: usize) -> Result<(), End> {
-        self.steps_left = self.steps_left.checked_sub(steps).ok_or(End::TooCostly)?;
-        Ok(())
-    }
-
-    fn search(&mut self, pattern: &[u8], search: Search) -> Result<(), End> {
-        let anchored = pattern.starts_with(b"^") && !matches!(search, Search::EveryUnanchored);
-        let mut at = if let Search::First(offset) = search { offset } else { 0 };
-        while at <= self.subject.len() {
-            self.captures.clear();
-            let found = self.attempt(at, &pattern[usize::from(anchored)..], 0)?;
-            if anchored || (found.is_some() && matches!(search, Search::First(_))) {
-                break;
-            }
-            at = found.unwrap_or(at).max(at + 1);
-        }
-        Ok(())
+impl Matcher<'_, '_> {
+    fn spend(&mut self, steps: usize) -> Result<(), Failure> {
+        self.budget.spend(steps).map_err(Failure::Stopped)
     }
 
     fn attempt(&mut self, mut at: usize, mut pattern: &[u8], depth: usize) -> Found {
         if depth > MAX_DEPTH {
-            return Err(End::TooCostly);
+            return Err(TOO_COMPLEX);
         }
         loop {
             self.spend(1)?;
@@ -81,7 +78,7 @@ impl Rehearsal<'_> {
                 [] => return Ok(Some(at)),
                 [b'$'] => return Ok((at == self.subject.len()).then_some(at)),
                 [b'(', b')', rest @ ..] => {
-                    return self.open(Capture::Position, at, rest, depth + 1);
+                    return self.open(Capture::Position(at), at, rest, depth + 1);
                 }
                 [b'(', rest @ ..] => return self.open(Capture::Open(at), at, rest, depth + 1),
                 [b')', rest @ ..] => return self.close(at, rest, depth + 1),
@@ -91,7 +88,10 @@ impl Rehearsal<'_> {
                     let inside = |at| item_matches(set, self.subject.get(at).copied().unwrap_or(0));
                     ((!inside(at.wrapping_sub(1)) && inside(at)).then_some(at), rest)
                 }
-                [b'%', b'b' | b'f', ..] => return Err(End::Malformed),
+                [b'%', b'b', ..] => return Err(Failure::Malformed("unbalanced pattern")),
+                [b'%', b'f', ..] => {
+                    return Err(Failure::Malformed("missing '[' after '%f' in pattern"));
+                }
                 [b'%', digit @ b'0'..=b'9', rest @ ..] => (self.repeated(at, *digit)?, rest),
                 _ => match self.split_item(pattern)? {
                     (item, [how @ (b'?' | b'*' | b'+' | b'-'), rest @ ..]) => {
@@ -126,14 +126,14 @@ impl Rehearsal<'_> {
         Ok(None)
     }
 
-    fn takes(&mut self, at: usize, item: &[u8]) -> Result<bool, End> {
-        self.spend(1 + item.len() / 4)?;
+    fn takes(&mut self, at: usize, item: &[u8]) -> Result<bool, Failure> {
+        self.spend(1 + item.len() / 2)?;
         Ok(self.subject.get(at).is_some_and(|byte| item_matches(item, *byte)))
     }
 
     fn open(&mut self, capture: Capture, at: usize, rest: &[u8], depth: usize) -> Found {
         if self.captures.len() == MAX_CAPTURES {
-            return Err(End::Malformed);
+            return Err(Failure::Malformed("too many captures"));
         }
         self.captures.push(capture);
         let found = self.attempt(at, rest, depth)?;
@@ -146,8 +146,13 @@ impl Rehearsal<'_> {
             Capture::Open(start) => Some((index, *start)),
             _ => None,
         };
-        let (index, start) =
-            self.captures.iter().enumerate().rev().find_map(open).ok_or(End::Malformed)?;
+        let (index, start) = self
+            .captures
+            .iter()
+            .enumerate()
+            .rev()
+            .find_map(open)
+            .ok_or(Failure::Malformed("invalid pattern capture"))?;
         self.captures[index] = Capture::Closed(start, at);
         let found = self.attempt(at, rest, depth)?;
         if found.is_none() {
@@ -159,8 +164,8 @@ impl Rehearsal<'_> {
     /// `%1` to `%9`.
     fn repeated(&mut self, at: usize, digit: u8) -> Found {
         match self.captures.get(usize::from(digit.wrapping_sub(b'1'))).copied() {
-            None | Some(Capture::Open(_)) => Err(End::Malformed),
-            Some(Capture::Position) => Ok(None),
+            None | Some(Capture::Open(_)) => Err(Failure::Malformed("invalid capture index")),
+            Some(Capture::Position(_)) => Ok(None),
             Some(Capture::Closed(start, end)) => {
                 self.spend((end - start) / 16)?;
                 Ok(self.subject[at..]
@@ -172,7 +177,6 @@ impl Rehearsal<'_> {
 
     /// `%b()`.
     fn balanced(&mut self, at: usize, open: u8, close: u8) -> Found {
-        // Lua reads the zero after the subject, which no pattern can hold.
         if self.subject.get(at) != Some(&open) {
             return Ok(None);
         }
@@ -189,19 +193,24 @@ impl Rehearsal<'_> {
     }
 
     /// The first item that matches one byte, and the rest of the pattern.
-    fn split_item<'p>(&mut self, pattern: &'p [u8]) -> Result<(&'p [u8], &'p [u8]), End> {
+    fn split_item<'p>(&mut self, pattern: &'p [u8]) -> Result<(&'p [u8], &'p [u8]), Failure> {
         let width = |at: usize| if pattern.get(at) == Some(&b'%') { 2 } else { 1 };
         let mut end = width(0);
         if pattern[0] == b'[' {
             end += usize::from(pattern.get(1) == Some(&b'^'));
             end += width(end);
-            while *pattern.get(end).ok_or(End::Malformed)? != b']' {
+            while *pattern.get(end).ok_or(Failure::Malformed("malformed pattern (missing ']')"))?
+                != b']'
+            {
+                self.spend(1)?;
                 end += width(end);
+                if end > MAX_SET_BYTES {
+                    return Err(TOO_COMPLEX);
+                }
             }
             end += 1;
         }
-        self.spend(end / 4)?;
-        pattern.split_at_checked(end).ok_or(End::Malformed)
+        pattern.split_at_checked(end).ok_or(Failure::Malformed("malformed pattern (ends with '%')"))
     }
 }
 
@@ -239,7 +248,7 @@ fn class_matches(class: u8, byte: u8) -> bool {
         b'd' => byte.is_ascii_digit(),
         b'l' => byte.is_ascii_lowercase(),
         b'p' => byte.is_ascii_punctuation(),
-        b's' => matches!(byte, b' ' | b'\t'..=b'\r'),
+        b's' => crate::number::is_space(byte),
         b'u' => byte.is_ascii_uppercase(),
         b'w' => byte.is_ascii_alphanumeric(),
         b'x' => byte.is_ascii_hexdigit(),
@@ -247,33 +256,4 @@ fn class_matches(class: u8, byte: u8) -> bool {
         _ => return class == byte,
     };
     within == class.is_ascii_lowercase()
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(5000))]
-
-        /// Were the two to part ways, a cheap rehearsal could vouch for a costly match.
-        #[test]
-        fn a_rehearsal_ends_where_lua_does(
-            subject in "[ab1 ()%\\]-]{0,10}",
-            pattern in "(([ab.()$]|%[aAdsb1f]|%b\\(\\)|\\([ab.]\\)|(%f)?\\[[-ab^%\\]]{1,4}\\])[-*+?]?){0,5}",
-        ) {
-            let lua = mlua::Lua::new();
-            let mark = "local s, p = ... return (select(2, pcall(string.gsub, s, '^' .. p, '%0|')))";
-            let marked: String = lua.load(mark).call((&*subject, &*pattern)).unwrap();
-
-            let mut rehearsal =
-                Rehearsal { subject: subject.as_bytes(), steps_left: usize::MAX, captures: vec![] };
-            match rehearsal.attempt(0, pattern.as_bytes(), 0) {
-                Ok(end) => prop_assert_eq!(end, marked.find('|'), "{}", marked),
-                Err(_) => prop_assert!(marked.replace('|', "") != subject),
-            }
-        }
-    }
 }

@@ -1,0 +1,177 @@
+//! Counting a run's work and memory.
+//!
+//! Only the host limits work: steps are passed on to it in small batches. Memory is limited here.
+
+use std::cell::Cell;
+use std::ops::Deref;
+use std::rc::Rc;
+
+use crate::Host;
+use crate::value::LuaString;
+
+/// The longest string. Copying or hashing one cannot be interrupted, nor can reading one token of
+/// JSON, so these must take a few milliseconds at most. A key can hold a quarter of this.
+pub const MAX_STRING_BYTES: usize = 4 << 20;
+
+const STEPS_PER_BATCH: usize = 256;
+/// For copying, comparing and hashing.
+const BYTES_PER_STEP: usize = 16;
+/// For asking the allocator, and for giving the block back at the end.
+const STEPS_PER_ALLOCATION: usize = 12;
+/// What the allocator adds to a block.
+const ALLOCATION_OVERHEAD_BYTES: usize = 16;
+
+/// An end that the script cannot catch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// The host ended the script, and knows why.
+    Host,
+    /// The script wanted more memory than it may have, or too long a string.
+    OutOfMemory,
+}
+
+pub struct Budget<'a> {
+    pub host: &'a mut dyn Host,
+    unreported_steps: usize,
+    free_bytes: Rc<Cell<usize>>,
+}
+
+/// Memory that is given back to its budget when this is dropped.
+pub struct Reservation {
+    free_bytes: Rc<Cell<usize>>,
+    bytes: usize,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.free_bytes.update(|free| free + self.bytes);
+    }
+}
+
+impl<'a> Budget<'a> {
+    pub fn new(host: &'a mut dyn Host, memory_bytes: usize) -> Self {
+        Self { host, unreported_steps: 0, free_bytes: Rc::new(Cell::new(memory_bytes)) }
+    }
+
+    #[inline]
+    pub fn spend(&mut self, steps: usize) -> Result<(), Stop> {
+        self.unreported_steps += steps;
+        if self.unreported_steps < STEPS_PER_BATCH { Ok(()) } else { self.settle() }
+    }
+
+    /// Pays for one fast pass over this many bytes.
+    #[inline]
+    pub fn spend_on_bytes(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.spend(1 + bytes / BYTES_PER_STEP)
+    }
+
+    /// Reports the steps that the host has not yet heard of.
+    #[cold]
+    pub fn settle(&mut self) -> Result<(), Stop> {
+        self.host.charge(std::mem::take(&mut self.unreported_steps))
+    }
+
+    /// Pays for a block that stays until the end of the run.
+    pub fn allocate(&mut self, bytes: usize) -> Result<(), Stop> {
+        let free = self.free_bytes.get().checked_sub(bytes + ALLOCATION_OVERHEAD_BYTES);
+        self.free_bytes.set(free.ok_or(Stop::OutOfMemory)?);
+        self.spend(STEPS_PER_ALLOCATION + bytes / BYTES_PER_STEP)
+    }
+
+    /// Pays for making such a block larger. While it moves, the old one must fit as well.
+    pub fn grow(&mut self, bytes: usize, added_bytes: usize) -> Result<(), Stop> {
+        self.allocate(added_bytes)?;
+        if bytes > self.free_bytes.get() { Err(Stop::OutOfMemory) } else { Ok(()) }
+    }
+
+    /// Pays for a block that may go sooner.
+    pub fn reserve(&mut self, bytes: usize) -> Result<Reservation, Stop> {
+        self.allocate(bytes)?;
+        let bytes = bytes + ALLOCATION_OVERHEAD_BYTES;
+        Ok(Reservation { free_bytes: self.free_bytes.clone(), bytes })
+    }
+
+    /// Adds to a vector that stays until the end of the run, and pays whenever it has to grow.
+    #[inline]
+    pub fn push<T>(&mut self, items: &mut Vec<T>, item: T) -> Result<(), Stop> {
+        if items.len() == items.capacity() {
+            let added = items.len().max(4);
+            self.grow(size_of_val(&items[..]), added * size_of::<T>())?;
+            items.reserve_exact(added);
+        }
+        items.push(item);
+        Ok(())
+    }
+
+    /// A string with a copy of these bytes.
+    pub fn string(&mut self, bytes: impl AsRef<[u8]>) -> Result<LuaString, Stop> {
+        let bytes = bytes.as_ref();
+        let mut buffer = Buffer::with_capacity(bytes.len(), self)?;
+        buffer.bytes.extend_from_slice(bytes);
+        Ok(buffer.finish())
+    }
+}
+
+/// A string that is being built. Its whole capacity is paid for.
+pub struct Buffer {
+    bytes: Vec<u8>,
+    reservation: Reservation,
+}
+
+impl Buffer {
+    /// A buffer for a string whose length is not known.
+    pub fn new(budget: &mut Budget<'_>) -> Result<Self, Stop> {
+        Self::with_capacity(32, budget)
+    }
+
+    pub fn with_capacity(bytes: usize, budget: &mut Budget<'_>) -> Result<Self, Stop> {
+        if bytes > MAX_STRING_BYTES {
+            return Err(Stop::OutOfMemory);
+        }
+        let reservation = budget.reserve(bytes + LuaString::OVERHEAD_BYTES)?;
+        Ok(Self { bytes: Vec::with_capacity(bytes), reservation })
+    }
+
+    #[inline]
+    pub fn append(&mut self, bytes: impl AsRef<[u8]>, budget: &mut Budget<'_>) -> Result<(), Stop> {
+        let bytes = bytes.as_ref();
+        self.make_room(bytes.len(), budget)?;
+        self.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Appends a copy of the buffer's own first bytes.
+    pub fn append_prefix(&mut self, length: usize, budget: &mut Budget<'_>) -> Result<(), Stop> {
+        self.make_room(length, budget)?;
+        self.bytes.extend_from_within(..length);
+        Ok(())
+    }
+
+    #[inline]
+    fn make_room(&mut self, added: usize, budget: &mut Budget<'_>) -> Result<(), Stop> {
+        let needed = self.bytes.len() + added;
+        if needed > self.bytes.capacity() {
+            let capacity = (2 * self.bytes.capacity()).min(MAX_STRING_BYTES).max(needed);
+            let mut larger = Self::with_capacity(capacity, budget)?;
+            larger.bytes.extend_from_slice(&self.bytes);
+            *self = larger;
+        }
+        budget.spend_on_bytes(added)
+    }
+
+    pub fn as_mut_slice(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
+    pub fn finish(self) -> LuaString {
+        LuaString::new(self.bytes, Some(self.reservation))
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,127 @@
+//! The tables of one run, and the conversions between values that need its budget.
+
+use crate::budget::{Budget, Stop};
+use crate::library::Library;
+use crate::number;
+use crate::table::Table;
+use crate::value::{ClosureId, LuaString, TableId, Value};
+
+/// The library's tables have the first ids, and are only borrowed, so no script can change them.
+/// The run's own follow, starting with its globals, which are read-only too.
+pub struct Heap<'a> {
+    pub budget: Budget<'a>,
+    pub library: &'a Library,
+    tables: Vec<Table>,
+}
+
+impl<'a> Heap<'a> {
+    /// A heap whose globals are those of the library, `_G`, and empty `KEYS` and `ARGV`.
+    pub fn new(library: &'a Library, budget: Budget<'a>) -> Result<Self, Stop> {
+        let mut heap = Self { budget, library, tables: Vec::new() };
+        for table in [library.globals.clone(), Table::default(), Table::default()] {
+            heap.budget.push(&mut heap.tables, table)?;
+        }
+        Ok(heap)
+    }
+
+    #[inline]
+    pub fn table(&self, id: TableId) -> &Table {
+        find(self.library, &self.tables, id)
+    }
+
+    /// A table, with the budget that reading it needs.
+    #[inline]
+    pub fn read(&mut self, id: TableId) -> (&Table, &mut Budget<'a>) {
+        (find(self.library, &self.tables, id), &mut self.budget)
+    }
+
+    /// A table, with the budget that changing it needs, unless it is read-only.
+    #[inline]
+    pub fn write(&mut self, id: TableId) -> Option<(&mut Table, &mut Budget<'a>)> {
+        let index = id.0.checked_sub(Library::GLOBALS.0).filter(|index| *index > 0)?;
+        Some((&mut self.tables[index], &mut self.budget))
+    }
+
+    pub fn add_table(&mut self, table: Table) -> Result<TableId, Stop> {
+        let id = TableId(Library::GLOBALS.0 + self.tables.len());
+        self.budget.spend(8)?;
+        self.budget.push(&mut self.tables, table)?;
+        Ok(id)
+    }
+
+    /// `{name = value}`, which is how a script sees a status, an error or a map.
+    pub fn single_field(&mut self, name: &str, value: impl Into<Value>) -> Result<Value, Stop> {
+        let mut table = Table::default();
+        table.set(self.budget.string(name)?.into(), value.into(), &mut self.budget)?;
+        self.add_table(table).map(Value::Table)
+    }
+
+    /// `rawget`.
+    #[inline]
+    pub fn get(&mut self, id: TableId, key: &Value) -> Result<Value, Stop> {
+        let (table, budget) = self.read(id);
+        table.get(key, budget)
+    }
+
+    /// The next entry of a walk through a table, as in [`Table::advance`].
+    pub fn advance(
+        &mut self,
+        id: TableId,
+        position: &mut usize,
+    ) -> Result<Option<(Value, Value)>, Stop> {
+        let (table, budget) = self.read(id);
+        table.advance(position, budget)
+    }
+
+    /// The field of a value's metatable for an event, such as `__index`, or else `nil`.
+    #[inline]
+    pub fn metamethod(&mut self, value: &Value, event: &'static str) -> Result<Value, Stop> {
+        let Value::Table(id) = value else { return Ok(Value::Nil) };
+        let Some(metatable) = self.table(*id).metatable else { return Ok(Value::Nil) };
+        self.budget.spend(6)?;
+        Ok(self.table(metatable).field(event).clone())
+    }
+
+    /// A number, or a string that spells one.
+    #[inline]
+    pub fn coerce_to_number(&mut self, value: &Value) -> Result<Option<f64>, Stop> {
+        match value {
+            Value::Number(number) => Ok(Some(*number)),
+            Value::String(text) => {
+                self.budget.spend(8 + text.len())?;
+                Ok(number::parse(text))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// A string, or a number spelled as one.
+    pub fn coerce_to_string(&mut self, value: &Value) -> Result<Option<LuaString>, Stop> {
+        value.is_text().then(|| self.display(value)).transpose()
+    }
+
+    /// `tostring`, without metamethods. Tables and functions show an id, and never an address.
+    pub fn display(&mut self, value: &Value) -> Result<LuaString, Stop> {
+        let text = match value {
+            Value::String(text) => return Ok(text.clone()),
+            Value::Number(number) => number::spell(*number, 14, &mut self.budget)?,
+            Value::Nil => "nil".to_owned(),
+            Value::Boolean(truth) => truth.to_string(),
+            Value::Table(TableId(id)) | Value::Closure(ClosureId(id)) => {
+                format!("{}: {id:#010x}", value.type_name())
+            }
+            Value::Native(native) => format!("function: {}", native.name),
+            Value::Null => "userdata: (nil)".to_owned(),
+        };
+        self.budget.spend(12)?;
+        self.budget.string(text)
+    }
+}
+
+#[inline]
+fn find<'t>(library: &'t Library, own: &'t [Table], id: TableId) -> &'t Table {
+    match id.0.checked_sub(Library::GLOBALS.0) {
+        Some(index) => &own[index],
+        None => &library.modules[id.0],
+    }
+}

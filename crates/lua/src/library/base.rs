@@ -1,0 +1,213 @@
+//! The global functions.
+
+use super::{Call, MAX_RESULTS, Native, native};
+use crate::number;
+use crate::table::Next;
+use crate::value::Value;
+use crate::vm::{Result, Unwind};
+
+pub const FUNCTIONS: &[Native] = &[
+    native("assert", assert),
+    native("error", error),
+    native("getmetatable", getmetatable),
+    native("ipairs", ipairs),
+    native("next", next),
+    native("pairs", pairs),
+    native("pcall", pcall),
+    native("rawequal", rawequal),
+    native("rawget", rawget),
+    native("rawset", rawset),
+    native("select", select),
+    native("setmetatable", setmetatable),
+    native("tonumber", tonumber),
+    native("tostring", tostring),
+    native("type", type_name),
+    native("unpack", unpack),
+    native("xpcall", xpcall),
+];
+
+static NEXT_ENTRY: Native = native("next", next);
+static NEXT_ITEM: Native = native("ipairs", next_item);
+
+fn assert(call: &mut Call) -> Result {
+    if call.any(0)?.is_true() {
+        return call.give_arguments(0);
+    }
+    if call.value(1).is_nil() {
+        return call.vm.fail("assertion failed!");
+    }
+    let message = call.string(1)?;
+    call.vm.fail_at(1, &message)
+}
+
+fn error(call: &mut Call) -> Result {
+    let (error, level) = (call.value(0), call.integer_or(1, 1)?);
+    if !error.is_text() || level <= 0 {
+        return Err(Unwind::Raised(error));
+    }
+    let message = call.string(0)?;
+    call.vm.fail_at(level as usize, &message)
+}
+
+fn pcall(call: &mut Call) -> Result {
+    call.any(0)?;
+    call.give(true)?;
+    let callee = call.vm.stack.len();
+    call.give_arguments(0)?;
+    let Some(mut error) = call.vm.call_protected(callee)? else { return Ok(()) };
+    // As in Redis 7.0, the error of a command is shown as its text.
+    if let Value::Table(table) = error
+        && let text @ Value::String(_) = call.vm.heap.table(table).field("err")
+    {
+        error = text.clone();
+    }
+    call.vm.stack[callee - 1] = false.into();
+    call.give(error)
+}
+
+/// The handler runs after the stack has been unwound. With no `debug` library, it cannot tell.
+fn xpcall(call: &mut Call) -> Result {
+    let handler = call.any(1)?;
+    call.give(true)?;
+    let callee = call.vm.stack.len();
+    call.give(call.value(0))?;
+    let Some(error) = call.vm.call_protected(callee)? else { return Ok(()) };
+    call.vm.stack[callee - 1] = false.into();
+    call.vm.stack.extend([handler, error]);
+    if call.vm.call_protected(callee)?.is_some() {
+        call.give_string("error in error handling")?;
+    }
+    call.vm.stack.resize(callee + 1, Value::Nil);
+    Ok(())
+}
+
+fn getmetatable(call: &mut Call) -> Result {
+    let object = call.any(0)?;
+    let shown = match (&object, call.vm.heap.metamethod(&object, "__metatable")?) {
+        (Value::Table(table), Value::Nil) => {
+            call.vm.heap.table(*table).metatable.map_or(Value::Nil, Value::Table)
+        }
+        // Strings behave as if they had a metatable, and it were protected.
+        (Value::String(_), _) => false.into(),
+        (_, substitute) => substitute,
+    };
+    call.give(shown)
+}
+
+fn setmetatable(call: &mut Call) -> Result {
+    let table = call.table(0)?;
+    let metatable = match call.value(1) {
+        Value::Table(metatable) => Some(metatable),
+        Value::Nil if call.count() > 1 => None,
+        _ => return call.refuse(1, "nil or table expected"),
+    };
+    let is_protected = !call.vm.heap.metamethod(&table.into(), "__metatable")?.is_nil();
+    match call.vm.heap.write(table) {
+        Some((table, _)) if !is_protected => table.metatable = metatable,
+        _ => return call.vm.fail("cannot change a protected metatable"),
+    }
+    call.give(table)
+}
+
+fn ipairs(call: &mut Call) -> Result {
+    let table = call.table(0)?;
+    call.vm.stack.extend([Value::Native(&NEXT_ITEM), table.into(), 0.0.into()]);
+    Ok(())
+}
+
+fn next_item(call: &mut Call) -> Result {
+    let (table, key) = (call.table(0)?, Value::from(call.integer(1)? + 1));
+    let item = call.vm.heap.get(table, &key)?;
+    if !item.is_nil() {
+        call.vm.stack.extend([key, item]);
+    }
+    Ok(())
+}
+
+fn pairs(call: &mut Call) -> Result {
+    let table = call.table(0)?;
+    call.vm.stack.extend([Value::Native(&NEXT_ENTRY), table.into(), Value::Nil]);
+    Ok(())
+}
+
+fn next(call: &mut Call) -> Result {
+    let (table, key) = (call.table(0)?, call.value(1));
+    let (table, budget) = call.vm.heap.read(table);
+    match table.next(&key, budget)? {
+        Next::Entry(key, value) => call.give(key).and_then(|()| call.give(value)),
+        Next::End => call.give(Value::Nil),
+        Next::UnknownKey => call.vm.fail("invalid key to 'next'"),
+    }
+}
+
+fn rawequal(call: &mut Call) -> Result {
+    let (left, right) = (call.any(0)?, call.any(1)?);
+    call.budget().spend_on_bytes(left.compared_bytes())?;
+    call.give(left == right)
+}
+
+fn rawget(call: &mut Call) -> Result {
+    let (table, key) = (call.table(0)?, call.any(1)?);
+    let value = call.vm.heap.get(table, &key)?;
+    call.give(value)
+}
+
+fn rawset(call: &mut Call) -> Result {
+    let (table, key, value) = (call.table(0)?, call.any(1)?, call.any(2)?);
+    call.vm.raw_assign(table, key, value)?;
+    call.give(table)
+}
+
+fn select(call: &mut Call) -> Result {
+    if matches!(call.value(0), Value::String(text) if text.starts_with(b"#")) {
+        return call.give(call.count() - 1);
+    }
+    let wanted = call.integer(0)?;
+    match if wanted < 0 { call.count() as i64 + wanted } else { wanted } {
+        first @ 1.. => call.give_arguments(first as usize),
+        _ => call.refuse(0, "index out of range"),
+    }
+}
+
+fn tonumber(call: &mut Call) -> Result {
+    let number = match call.integer_or(1, 10)? {
+        10 => {
+            let value = call.any(0)?;
+            call.vm.heap.coerce_to_number(&value)?
+        }
+        base @ 2..=36 => {
+            let text = call.string(0)?;
+            call.budget().spend(text.len())?;
+            number::parse_in_base(&text, base as u32)
+        }
+        _ => return call.refuse(1, "base out of range"),
+    };
+    call.give(number.map_or(Value::Nil, Value::Number))
+}
+
+fn tostring(call: &mut Call) -> Result {
+    let value = call.any(0)?;
+    let text = match call.vm.heap.metamethod(&value, "__tostring")? {
+        Value::Nil => call.vm.heap.display(&value)?.into(),
+        handler => call.vm.call(handler, [value])?,
+    };
+    call.give(text)
+}
+
+fn type_name(call: &mut Call) -> Result {
+    let name = call.any(0)?.type_name();
+    call.give_string(name)
+}
+
+fn unpack(call: &mut Call) -> Result {
+    let (table, length) = call.list(0)?;
+    let (first, last) = (call.integer_or(1, 1)?, call.integer_or(2, length)?);
+    if last - first >= MAX_RESULTS {
+        return call.vm.fail("too many results to unpack");
+    }
+    for index in first..=last {
+        let item = call.vm.heap.get(table, &index.into())?;
+        call.give(item)?;
+    }
+    Ok(())
+}

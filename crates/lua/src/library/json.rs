@@ -1,0 +1,229 @@
+//! `cjson`.
+
+use std::fmt;
+
+use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
+
+use super::{Call, Native, native};
+use crate::budget::{Buffer, Stop};
+use crate::heap::Heap;
+use crate::number;
+use crate::table::Table;
+use crate::value::{TableId, Value};
+use crate::vm::{Result, Vm};
+
+pub const FUNCTIONS: &[Native] = &[native("decode", decode), native("encode", encode)];
+
+/// For encoding. The parser has its own limit, of 128.
+const MAX_DEPTH: usize = 100;
+const STEPS_PER_VALUE: usize = 8;
+/// Strings are scanned for bytes to escape in pieces of this length.
+const PIECE_BYTES: usize = 256;
+
+fn encode(call: &mut Call) -> Result {
+    let value = call.any(0)?;
+    let mut encoder = Encoder { out: Buffer::new(call.budget())?, vm: call.vm };
+    encoder.value(&value, 0)?;
+    let text = encoder.out.finish();
+    call.give(text)
+}
+
+fn decode(call: &mut Call) -> Result {
+    let text = call.string(0)?;
+    call.budget().spend(32 + text.len() / 2)?;
+    // The parser copies a string that has escapes.
+    let _scratch = call.budget().reserve(text.len())?;
+    let mut decoder = Decoder { heap: &mut call.vm.heap, stop: None };
+    let mut parser = serde_json::Deserializer::from_slice(&text);
+    let decoded = decoder.deserialize(&mut parser).and_then(|value| parser.end().map(|()| value));
+    match (decoder.stop, decoded) {
+        (Some(stop), _) => Err(stop.into()),
+        (None, Ok(value)) => call.give(value),
+        (None, Err(error)) => call.vm.fail(error),
+    }
+}
+
+struct Encoder<'v, 'a> {
+    vm: &'v mut Vm<'a>,
+    out: Buffer,
+}
+
+impl Encoder<'_, '_> {
+    fn write(&mut self, bytes: impl AsRef<[u8]>) -> Result {
+        Ok(self.out.append(bytes, &mut self.vm.heap.budget)?)
+    }
+
+    fn refuse<T>(&mut self, what: &str, why: &str) -> Result<T> {
+        self.vm.fail(format!("Cannot serialise {what}: {why}"))
+    }
+
+    fn value(&mut self, value: &Value, depth: usize) -> Result {
+        self.vm.heap.budget.spend(STEPS_PER_VALUE)?;
+        match value {
+            Value::Nil | Value::Null => self.write("null"),
+            Value::Boolean(truth) => self.write(if *truth { "true" } else { "false" }),
+            Value::Number(number) => self.spell(*number).and_then(|text| self.write(text)),
+            Value::String(text) => self.string(text),
+            Value::Table(_) if depth == MAX_DEPTH => self.refuse("table", "excessive nesting"),
+            Value::Table(table) => match self.array_length(*table)? {
+                0 => self.object(*table, depth + 1),
+                length => self.array(*table, length, depth + 1),
+            },
+            Value::Closure(_) | Value::Native(_) => self.refuse("function", "type not supported"),
+        }
+    }
+
+    fn spell(&mut self, number: f64) -> Result<String> {
+        if !number.is_finite() {
+            return self.refuse("number", "must not be NaN or Inf");
+        }
+        Ok(number::spell(number, 14, &mut self.vm.heap.budget)?)
+    }
+
+    fn string(&mut self, text: &[u8]) -> Result {
+        let needs_escape = |byte: &u8| matches!(byte, b'"' | b'\\' | b'/' | ..0x20 | 0x7f);
+        self.write("\"")?;
+        for piece in text.chunks(PIECE_BYTES).flat_map(|piece| piece.split_inclusive(needs_escape))
+        {
+            self.vm.heap.budget.spend(piece.len() / 4)?;
+            match piece.split_last() {
+                Some((last, plain)) if needs_escape(last) => {
+                    self.write(plain)?;
+                    self.escape(*last)?;
+                }
+                _ => self.write(piece)?,
+            }
+        }
+        self.write("\"")
+    }
+
+    fn escape(&mut self, byte: u8) -> Result {
+        let hex = |digit: u8| b"0123456789abcdef"[usize::from(digit)];
+        match byte {
+            b'"' | b'\\' | b'/' => self.write([b'\\', byte]),
+            0x08..=0x0a | 0x0c | 0x0d => self.write([b'\\', b"btnvfr"[usize::from(byte - 8)]]),
+            _ => self.write([b'\\', b'u', b'0', b'0', hex(byte >> 4), hex(byte & 15)]),
+        }
+    }
+
+    /// The highest index of a table whose keys are all positive integers, and else 0.
+    fn array_length(&mut self, table: TableId) -> Result<usize> {
+        let (mut position, mut highest, mut items) = (0, 0, 0);
+        while let Some((key, _)) = self.vm.heap.advance(table, &mut position)? {
+            match key {
+                Value::Number(index) if index >= 1.0 && index.fract() == 0.0 => {
+                    (highest, items) = (highest.max(index as usize), items + 1);
+                }
+                _ => return Ok(0),
+            }
+        }
+        if highest > (items * 2).max(10) {
+            return self.refuse("table", "excessively sparse array");
+        }
+        Ok(highest)
+    }
+
+    fn array(&mut self, table: TableId, length: usize, depth: usize) -> Result {
+        for index in 1..=length {
+            self.write(if index == 1 { "[" } else { "," })?;
+            let item = self.vm.heap.get(table, &index.into())?;
+            self.value(&item, depth)?;
+        }
+        self.write("]")
+    }
+
+    fn object(&mut self, table: TableId, depth: usize) -> Result {
+        let (mut position, mut separator) = (0, "");
+        self.write("{")?;
+        while let Some((key, value)) = self.vm.heap.advance(table, &mut position)? {
+            self.write(std::mem::replace(&mut separator, ","))?;
+            match key {
+                Value::String(text) => self.string(&text),
+                Value::Number(key) => self.spell(key).and_then(|key| self.string(key.as_bytes())),
+                other => self.refuse(other.type_name(), "table key must be a number or string"),
+            }?;
+            self.write(":")?;
+            self.value(&value, depth)?;
+        }
+        self.write("}")
+    }
+}
+
+/// Builds Lua values as the parser meets them.
+struct Decoder<'h, 'a> {
+    heap: &'h mut Heap<'a>,
+    /// The parser's errors cannot carry this, and it must not be taken for one that can be caught.
+    stop: Option<Stop>,
+}
+
+type Parsed<T, E> = std::result::Result<T, E>;
+
+impl<'a> Decoder<'_, 'a> {
+    fn pay<T, E: de::Error>(
+        &mut self,
+        work: impl FnOnce(&mut Heap<'a>) -> Parsed<T, Stop>,
+    ) -> Parsed<T, E> {
+        work(self.heap).map_err(|stop| {
+            self.stop = Some(stop);
+            E::custom("stopped")
+        })
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for &mut Decoder<'_, '_> {
+    type Value = Value;
+
+    fn deserialize<D: de::Deserializer<'de>>(self, parser: D) -> Parsed<Value, D::Error> {
+        self.pay(|heap| heap.budget.spend(STEPS_PER_VALUE))?;
+        parser.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Decoder<'_, '_> {
+    type Value = Value;
+
+    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("JSON")
+    }
+
+    fn visit_unit<E>(self) -> Parsed<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_bool<E>(self, truth: bool) -> Parsed<Value, E> {
+        Ok(truth.into())
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Parsed<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Parsed<Value, E> {
+        Ok(Value::Number(value as f64))
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Parsed<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Parsed<Value, E> {
+        self.pay(|heap| heap.budget.string(text)).map(Value::String)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Parsed<Value, A::Error> {
+        let mut table = Table::default();
+        while let Some(item) = items.next_element_seed(&mut *self)? {
+            self.pay(|heap| table.push(item, &mut heap.budget))?;
+        }
+        self.pay(|heap| heap.add_table(table)).map(Value::Table)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Parsed<Value, A::Error> {
+        let mut table = Table::default();
+        while let Some(key) = members.next_key_seed(&mut *self)? {
+            let value = members.next_value_seed(&mut *self)?;
+            self.pay(|heap| table.set(key, value, &mut heap.budget))?;
+        }
+        self.pay(|heap| heap.add_table(table)).map(Value::Table)
+    }
+}

@@ -1,0 +1,182 @@
+//! All that a script can reach: the global functions, and one module for each table of them.
+
+mod base;
+mod bit;
+mod format;
+mod json;
+mod math;
+mod pattern;
+mod redis;
+mod search;
+mod string;
+mod table;
+
+use std::ops::Range;
+
+pub use math::Random;
+
+use crate::budget::Budget;
+use crate::number;
+use crate::table::Table;
+use crate::value::{LuaString, TableId, Value};
+use crate::vm::{Result, Vm};
+
+/// The most values that one call of `unpack` or `string.byte` may give, as in Lua 5.1.
+const MAX_RESULTS: i64 = 8000;
+
+/// The tables that every script sees. They take a few kilobytes, and never change.
+pub struct Library {
+    pub(crate) modules: [Table; MODULES.len()],
+    /// Each run starts with a copy.
+    pub(crate) globals: Table,
+}
+
+/// A table's name, its functions and its other fields.
+type Module = (&'static str, &'static [Native], fn() -> Vec<(&'static str, Value)>);
+
+/// A module's place here is its [`TableId`].
+const MODULES: [Module; 6] = [
+    ("string", string::FUNCTIONS, Vec::new),
+    ("table", table::FUNCTIONS, Vec::new),
+    ("math", math::FUNCTIONS, math::constants),
+    ("bit", bit::FUNCTIONS, Vec::new),
+    ("cjson", json::FUNCTIONS, || vec![("null", Value::Null)]),
+    ("redis", redis::FUNCTIONS, redis::constants),
+];
+
+impl Library {
+    pub(crate) const STRING: TableId = TableId(0);
+    pub(crate) const GLOBALS: TableId = TableId(MODULES.len());
+    pub(crate) const KEYS: TableId = TableId(MODULES.len() + 1);
+    pub(crate) const ARGV: TableId = TableId(MODULES.len() + 2);
+}
+
+impl Default for Library {
+    fn default() -> Self {
+        let table = |functions: &'static [Native], others: Vec<(&'static str, Value)>| {
+            let functions = functions.iter().map(|native| (native.name, Value::Native(native)));
+            let fields = functions.chain(others);
+            Table::constant(fields.map(|(name, value)| (LuaString::constant(name).into(), value)))
+        };
+        let mut globals = vec![
+            ("_VERSION", LuaString::constant("Lua 5.1").into()),
+            ("_G", Self::GLOBALS.into()),
+            ("KEYS", Self::KEYS.into()),
+            ("ARGV", Self::ARGV.into()),
+        ];
+        globals.extend((0..).zip(MODULES).map(|(id, (name, ..))| (name, TableId(id).into())));
+        Self {
+            modules: MODULES.map(|(_, functions, constants)| table(functions, constants())),
+            globals: table(base::FUNCTIONS, globals),
+        }
+    }
+}
+
+/// A function written in Rust. Its call and its arguments are paid for. It pays for the rest.
+pub struct Native {
+    pub name: &'static str,
+    pub run: fn(&mut Call<'_, '_>) -> Result,
+}
+
+const fn native(name: &'static str, run: fn(&mut Call<'_, '_>) -> Result) -> Native {
+    Native { name, run }
+}
+
+impl PartialEq for Native {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+/// One call of a [`Native`]. Arguments are counted from zero, and results are pushed above them.
+pub struct Call<'v, 'a> {
+    pub vm: &'v mut Vm<'a>,
+    pub arguments: Range<usize>,
+    pub name: &'static str,
+}
+
+impl<'a> Call<'_, 'a> {
+    fn budget(&mut self) -> &mut Budget<'a> {
+        &mut self.vm.heap.budget
+    }
+
+    fn count(&self) -> usize {
+        self.arguments.len()
+    }
+
+    /// An argument, or `nil` if there are too few.
+    fn value(&self, index: usize) -> Value {
+        self.vm.stack[self.arguments.clone()].get(index).cloned().unwrap_or_default()
+    }
+
+    /// An argument of any type, which must have been given.
+    fn any(&mut self, index: usize) -> Result<Value> {
+        if index < self.count() {
+            Ok(self.value(index))
+        } else {
+            self.refuse(index, "value expected")
+        }
+    }
+
+    fn string(&mut self, index: usize) -> Result<LuaString> {
+        let text = self.vm.heap.coerce_to_string(&self.value(index))?;
+        text.map_or_else(|| self.refuse_type(index, "string"), Ok)
+    }
+
+    fn number(&mut self, index: usize) -> Result<f64> {
+        let number = self.vm.heap.coerce_to_number(&self.value(index))?;
+        number.map_or_else(|| self.refuse_type(index, "number"), Ok)
+    }
+
+    /// An index or a count. It is kept within 32 bits, so that sums of a few cannot overflow.
+    fn integer(&mut self, index: usize) -> Result<i64> {
+        Ok(number::truncate(self.number(index)?).clamp(i32::MIN.into(), i32::MAX.into()))
+    }
+
+    fn integer_or(&mut self, index: usize, default: i64) -> Result<i64> {
+        if self.value(index).is_nil() { Ok(default) } else { self.integer(index) }
+    }
+
+    fn table(&mut self, index: usize) -> Result<TableId> {
+        match self.value(index) {
+            Value::Table(table) => Ok(table),
+            _ => self.refuse_type(index, "table"),
+        }
+    }
+
+    /// A table, and its length.
+    fn list(&mut self, index: usize) -> Result<(TableId, i64)> {
+        let table = self.table(index)?;
+        Ok((table, self.vm.heap.table(table).length() as i64))
+    }
+
+    fn function(&mut self, index: usize) -> Result<Value> {
+        let value = self.value(index);
+        if value.is_function() { Ok(value) } else { self.refuse_type(index, "function") }
+    }
+
+    fn refuse<T>(&mut self, index: usize, reason: &str) -> Result<T> {
+        self.vm.fail(format!("bad argument #{} to '{}' ({reason})", index + 1, self.name))
+    }
+
+    fn refuse_type<T>(&mut self, index: usize, wanted: &str) -> Result<T> {
+        let given = if index < self.count() { self.value(index).type_name() } else { "no value" };
+        self.refuse(index, &format!("{wanted} expected, got {given}"))
+    }
+
+    /// Adds a result.
+    fn give(&mut self, value: impl Into<Value>) -> Result {
+        self.vm.stack.push(value.into());
+        Ok(self.budget().spend(1)?)
+    }
+
+    fn give_string(&mut self, bytes: impl AsRef<[u8]>) -> Result {
+        let text = self.budget().string(bytes)?;
+        self.give(text)
+    }
+
+    /// Adds the arguments from this one on to the results.
+    fn give_arguments(&mut self, first: usize) -> Result {
+        (first..self.count()).try_for_each(|index| self.give(self.value(index)))
+    }
+}

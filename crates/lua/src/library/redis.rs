@@ -1,0 +1,116 @@
+//! `redis`.
+
+use resp::{OwnedArgs, Protocol};
+
+use super::{Call, Native, native};
+use crate::budget::Buffer;
+use crate::value::{LuaString, Value};
+use crate::vm::{Result, Unwind};
+use crate::{number, reply};
+
+pub const FUNCTIONS: &[Native] = &[
+    native("call", |call| {
+        command(call)?.map_or_else(|e| Err(Unwind::Raised(e)), |it| call.give(it))
+    }),
+    native("pcall", |call| command(call).and_then(|(Ok(value) | Err(value))| call.give(value))),
+    native("error_reply", error_reply),
+    native("status_reply", status_reply),
+    native("setresp", setresp),
+    native("sha1hex", sha1hex),
+    native("log", |_| Ok(())),
+    // Parity always follows a script's effects, whatever the script asks.
+    native("replicate_commands", |call| call.give(true)),
+];
+
+const BAD_ARGUMENTS: &str = "ERR wrong number or type of arguments";
+const STEPS_PER_COMMAND: usize = 64;
+/// SHA-1 is slow enough that a long string must be paid for piece by piece.
+const DIGEST_PIECE_BYTES: usize = 4 << 10;
+
+pub fn constants() -> Vec<(&'static str, Value)> {
+    vec![
+        ("LOG_DEBUG", 0.0.into()),
+        ("LOG_VERBOSE", 1.0.into()),
+        ("LOG_NOTICE", 2.0.into()),
+        ("LOG_WARNING", 3.0.into()),
+        ("REDIS_VERSION", LuaString::constant("7.0.15").into()),
+        ("REDIS_VERSION_NUM", f64::from(0x07_00_0f).into()),
+    ]
+}
+
+fn error_table(call: &mut Call, text: impl AsRef<[u8]>) -> Result<Value> {
+    let text = call.budget().string(text)?;
+    Ok(call.vm.heap.single_field("err", text)?)
+}
+
+/// Runs the command that the arguments spell, and returns its reply or its error.
+fn command(call: &mut Call) -> Result<std::result::Result<Value, Value>> {
+    // One long string may be given many times, so its copies are paid for before they are made.
+    // The vector that takes them grows by doubling.
+    let words = &call.vm.stack[call.arguments.clone()];
+    let bytes: usize = words.iter().map(|word| word.compared_bytes() + 32).sum();
+    let _copies = call.budget().reserve(2 * bytes)?;
+    call.budget().spend(STEPS_PER_COMMAND)?;
+    let mut words = OwnedArgs::default();
+    for index in 0..call.count() {
+        match call.value(index) {
+            Value::String(text) => {
+                call.budget().spend_on_bytes(text.len())?;
+                words.push(&text);
+            }
+            Value::Number(value) => words.push(number::spell(value, 17, call.budget())?.as_bytes()),
+            _ => {
+                let error = "ERR Lua redis lib command arguments must be strings or integers";
+                return error_table(call, error).map(Err);
+            }
+        }
+    }
+    let protocol = call.vm.protocol;
+    let bytes = call.budget().host.call(words.as_args(), protocol)?;
+    let _reply = call.budget().reserve(bytes.len())?;
+    let value = reply::read(&mut call.vm.heap, &mut &bytes[..])?;
+    Ok(if bytes.starts_with(b"-") { Err(value) } else { Ok(value) })
+}
+
+fn status_reply(call: &mut Call) -> Result {
+    let table = match call.value(0) {
+        text @ Value::String(_) if call.count() == 1 => call.vm.heap.single_field("ok", text)?,
+        _ => error_table(call, BAD_ARGUMENTS)?,
+    };
+    call.give(table)
+}
+
+fn error_reply(call: &mut Call) -> Result {
+    let table = match call.value(0) {
+        Value::String(text) if call.count() == 1 => {
+            let text = text.strip_prefix(b"-").unwrap_or(&text);
+            let mut error = Buffer::new(call.budget())?;
+            if memchr::memchr(b' ', text).is_none() {
+                error.append("ERR ", call.budget())?;
+            }
+            error.append(text, call.budget())?;
+            call.vm.heap.single_field("err", error.finish())?
+        }
+        _ => error_table(call, BAD_ARGUMENTS)?,
+    };
+    call.give(table)
+}
+
+fn setresp(call: &mut Call) -> Result {
+    call.vm.protocol = match call.integer(0)? {
+        2 => Protocol::Resp2,
+        3 => Protocol::Resp3,
+        _ => return Err(Unwind::Raised(error_table(call, "ERR RESP version must be 2 or 3.")?)),
+    };
+    Ok(())
+}
+
+fn sha1hex(call: &mut Call) -> Result {
+    let (text, mut digest) = (call.string(0)?, sha1_smol::Sha1::new());
+    for piece in text.chunks(DIGEST_PIECE_BYTES) {
+        call.budget().spend(piece.len())?;
+        digest.update(piece);
+    }
+    call.budget().spend(128)?;
+    call.give_string(digest.digest().to_string())
+}

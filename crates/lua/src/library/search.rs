@@ -1,0 +1,229 @@
+//! The functions of `string` that take a pattern.
+
+use std::ops::Range;
+
+use super::pattern::{self, Capture, Failure, Match};
+use super::string::from_start;
+use super::{Call, Native, native};
+use crate::budget::{Budget, Buffer};
+use crate::table::Table;
+use crate::value::{LuaString, Value};
+use crate::vm::Result;
+
+const PIECE_BYTES: usize = 4 << 10;
+const HEAD_BYTES: usize = 64;
+
+static NEXT_MATCH: Native = native("gmatch", next_match);
+
+pub fn find(call: &mut Call) -> Result {
+    let (subject, pattern, start) = search_arguments(call)?;
+    if call.value(3).is_true() || is_plain(&pattern, call.budget())? {
+        return match find_plain(&subject[start..], &pattern, call.budget())? {
+            Some(offset) => give_span(call, start + offset..start + offset + pattern.len()),
+            None => call.give(Value::Nil),
+        };
+    }
+    let Some(found) = search(call, &subject, Pattern::anchorable(&pattern), start)? else {
+        return call.give(Value::Nil);
+    };
+    give_span(call, found.span.clone())?;
+    give_captures(call, &subject, &found, found.captures.len())
+}
+
+fn is_plain(pattern: &[u8], budget: &mut Budget<'_>) -> Result<bool> {
+    for piece in pattern.chunks(PIECE_BYTES) {
+        budget.spend(piece.len())?;
+        if piece.iter().any(|byte| b"^$*+?.([%-".contains(byte)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// A search for the whole of a long text could not be interrupted. So this looks for its first
+/// bytes, in a piece of the subject at a time, and compares the rest wherever that is found.
+fn find_plain(subject: &[u8], text: &[u8], budget: &mut Budget<'_>) -> Result<Option<usize>> {
+    let (head, mut start) = (&text[..text.len().min(HEAD_BYTES)], 0);
+    budget.spend(8 + head.len())?;
+    let finder = memchr::memmem::Finder::new(head);
+    while start + text.len() <= subject.len() {
+        let window = &subject[start..subject.len().min(start + PIECE_BYTES + head.len())];
+        let found = finder.find(window);
+        budget.spend(8 + found.unwrap_or(window.len()) / 4)?;
+        let Some(offset) = found else {
+            start += PIECE_BYTES + 1;
+            continue;
+        };
+        start += offset;
+        budget.spend_on_bytes(text.len())?;
+        if subject[start..].starts_with(text) {
+            return Ok(Some(start));
+        }
+        start += 1;
+    }
+    Ok(None)
+}
+
+pub fn first_match(call: &mut Call) -> Result {
+    let (subject, pattern, start) = search_arguments(call)?;
+    match search(call, &subject, Pattern::anchorable(&pattern), start)? {
+        Some(found) => give_captures(call, &subject, &found, found.captures.len().max(1)),
+        None => call.give(Value::Nil),
+    }
+}
+
+/// The iterator keeps the subject, the pattern and the next offset in a table of its own.
+pub fn gmatch(call: &mut Call) -> Result {
+    let mut state = Table::default();
+    for item in [call.string(0)?.into(), call.string(1)?.into(), 0.0.into()] {
+        state.push(item, call.budget())?;
+    }
+    let state = call.vm.heap.add_table(state)?;
+    let iterator = call.vm.bind(&NEXT_MATCH, state)?;
+    call.give(iterator)
+}
+
+fn next_match(call: &mut Call) -> Result {
+    let state = call.table(0)?;
+    let [Value::String(subject), Value::String(pattern), Value::Number(start)] =
+        [0, 1, 2].map(|index| call.vm.heap.table(state).item(index).clone())
+    else {
+        unreachable!("no script can reach the state of an iterator");
+    };
+    let pattern = Pattern { text: &pattern, is_anchored: false };
+    let Some(found) = search(call, &subject, pattern, start as usize)? else { return Ok(()) };
+    call.vm.raw_assign(state, 3.0.into(), found.resume_at().into())?;
+    give_captures(call, &subject, &found, found.captures.len().max(1))
+}
+
+pub fn gsub(call: &mut Call) -> Result {
+    let (subject, pattern) = (call.string(0)?, call.string(1)?);
+    let replacement = match call.value(2) {
+        text if text.is_text() => call.string(2)?.into(),
+        other @ (Value::Table(_) | Value::Closure(_) | Value::Native(_)) => other,
+        _ => return call.refuse(2, "string/function/table expected"),
+    };
+    let (pattern, mut most) = (Pattern::anchorable(&pattern), call.integer_or(3, i64::MAX)?);
+    if pattern.is_anchored {
+        most = most.min(1);
+    }
+    let mut out = Buffer::new(call.budget())?;
+    let (mut copied, mut start, mut count) = (0, 0, 0);
+    while count < most
+        && let Some(found) = search(call, &subject, pattern, start)?
+    {
+        out.append(&subject[copied..found.span.start], call.budget())?;
+        match &replacement {
+            Value::String(template) => expand(call, template, &subject, &found, &mut out)?,
+            other => substitute(call, other, &subject, &found, &mut out)?,
+        }
+        (copied, start, count) = (found.span.end, found.resume_at(), count + 1);
+    }
+    out.append(&subject[copied..], call.budget())?;
+    call.give(out.finish())?;
+    call.give(count)
+}
+
+/// Appends a replacement in which `%0` to `%9` stand for the match and its captures.
+fn expand(
+    call: &mut Call,
+    mut template: &[u8],
+    subject: &[u8],
+    found: &Match,
+    out: &mut Buffer,
+) -> Result {
+    while let Some(percent) = memchr::memchr(b'%', template) {
+        out.append(&template[..percent], call.budget())?;
+        match template.get(percent + 1).copied().unwrap_or(0) {
+            b'0' => out.append(&subject[found.span.clone()], call.budget())?,
+            digit @ b'1'..=b'9' => {
+                let value = capture(call, subject, found, usize::from(digit - b'1'))?;
+                out.append(call.vm.heap.display(&value)?, call.budget())?;
+            }
+            other => out.append([other], call.budget())?,
+        }
+        template = template.get(percent + 2..).unwrap_or_default();
+    }
+    Ok(out.append(template, call.budget())?)
+}
+
+/// Appends what a table or a function gives for a match.
+fn substitute(
+    call: &mut Call,
+    source: &Value,
+    subject: &[u8],
+    found: &Match,
+    out: &mut Buffer,
+) -> Result {
+    let value = if source.is_function() {
+        let callee = call.vm.stack.len();
+        call.give(source.clone())?;
+        give_captures(call, subject, found, found.captures.len().max(1))?;
+        call.vm.call_on_stack(callee)?
+    } else {
+        let key = capture(call, subject, found, 0)?;
+        call.vm.index(source.clone(), &key)?
+    };
+    match call.vm.heap.coerce_to_string(&value)? {
+        Some(text) => Ok(out.append(text, call.budget())?),
+        None if !value.is_true() => Ok(out.append(&subject[found.span.clone()], call.budget())?),
+        None => call.vm.fail(format!("invalid replacement value (a {})", value.type_name())),
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Pattern<'p> {
+    text: &'p [u8],
+    is_anchored: bool,
+}
+
+impl<'p> Pattern<'p> {
+    fn anchorable(text: &'p [u8]) -> Self {
+        let rest = text.strip_prefix(b"^");
+        Self { text: rest.unwrap_or(text), is_anchored: rest.is_some() }
+    }
+}
+
+/// The subject, the pattern, and the offset at which to start.
+fn search_arguments(call: &mut Call) -> Result<(LuaString, LuaString, usize)> {
+    let (subject, pattern) = (call.string(0)?, call.string(1)?);
+    let start = from_start(call.integer_or(2, 1)?, subject.len()).saturating_sub(1);
+    let start = start.min(subject.len());
+    Ok((subject, pattern, start))
+}
+
+fn search(
+    call: &mut Call,
+    subject: &[u8],
+    pattern: Pattern,
+    start: usize,
+) -> Result<Option<Match>> {
+    let last_start = if pattern.is_anchored { start } else { subject.len() };
+    match pattern::find(subject, pattern.text, start..=last_start, call.budget()) {
+        Ok(found) => Ok(found),
+        Err(Failure::Stopped(stop)) => Err(stop.into()),
+        Err(Failure::Malformed(message)) => call.vm.fail(message),
+    }
+}
+
+/// A capture. A pattern that has none captures the whole match.
+fn capture(call: &mut Call, subject: &[u8], found: &Match, index: usize) -> Result<Value> {
+    let span = match found.captures.get(index) {
+        Some(Capture::Closed(start, end)) => *start..*end,
+        Some(Capture::Position(offset)) => return Ok((offset + 1).into()),
+        Some(Capture::Open(_)) => return call.vm.fail("unfinished capture"),
+        None if index == 0 => found.span.clone(),
+        None => return call.vm.fail("invalid capture index"),
+    };
+    Ok(call.budget().string(&subject[span])?.into())
+}
+
+fn give_captures(call: &mut Call, subject: &[u8], found: &Match, count: usize) -> Result {
+    (0..count)
+        .try_for_each(|index| capture(call, subject, found, index).and_then(|it| call.give(it)))
+}
+
+fn give_span(call: &mut Call, span: Range<usize>) -> Result {
+    call.give(span.start + 1)?;
+    call.give(span.end)
+}

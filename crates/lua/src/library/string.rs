@@ -1,0 +1,80 @@
+//! `string`. Its `format` and its searches have files of their own.
+
+use std::ops::Range;
+
+use super::{Call, MAX_RESULTS, Native, format, native, search};
+use crate::budget::Buffer;
+use crate::vm::Result;
+
+pub const FUNCTIONS: &[Native] = &[
+    native("byte", byte),
+    native("char", char),
+    native("find", search::find),
+    native("format", format::format),
+    native("gfind", search::gmatch),
+    native("gmatch", search::gmatch),
+    native("gsub", search::gsub),
+    native("len", |call| call.string(0).and_then(|text| call.give(text.len()))),
+    native("lower", |call| transform(call, <[u8]>::make_ascii_lowercase)),
+    native("match", search::first_match),
+    native("rep", rep),
+    native("reverse", |call| transform(call, <[u8]>::reverse)),
+    native("sub", sub),
+    native("upper", |call| transform(call, <[u8]>::make_ascii_uppercase)),
+];
+
+/// A position that counts from 1, given one that counts from the end if it is negative.
+pub fn from_start(position: i64, length: usize) -> usize {
+    if position < 0 { position + length as i64 + 1 } else { position }.max(0) as usize
+}
+
+/// The offsets from one position to another, both included, as far as they are in the string.
+fn span(first: i64, last: i64, length: usize) -> Range<usize> {
+    let end = from_start(last, length).min(length);
+    from_start(first, length).saturating_sub(1).min(end)..end
+}
+
+fn byte(call: &mut Call) -> Result {
+    let (text, first) = (call.string(0)?, call.integer_or(1, 1)?);
+    let bytes = &text[span(first, call.integer_or(2, first)?, text.len())];
+    if bytes.len() > MAX_RESULTS as usize {
+        return call.vm.fail("stack overflow (string slice too long)");
+    }
+    bytes.iter().try_for_each(|byte| call.give(f64::from(*byte)))
+}
+
+fn char(call: &mut Call) -> Result {
+    let mut text = Buffer::with_capacity(call.count(), call.budget())?;
+    for index in 0..call.count() {
+        let Ok(byte) = u8::try_from(call.integer(index)?) else {
+            return call.refuse(index, "invalid value");
+        };
+        text.append([byte], call.budget())?;
+    }
+    call.give(text.finish())
+}
+
+fn transform(call: &mut Call, change: fn(&mut [u8])) -> Result {
+    let text = call.string(0)?;
+    let mut copy = Buffer::with_capacity(text.len(), call.budget())?;
+    copy.append(text, call.budget())?;
+    change(copy.as_mut_slice());
+    call.give(copy.finish())
+}
+
+/// The result doubles, so the work follows its length and not the count.
+fn rep(call: &mut Call) -> Result {
+    let (text, count) = (call.string(0)?, call.integer(1)?.max(0) as usize);
+    let length = text.len().saturating_mul(count);
+    let mut repeated = Buffer::with_capacity(length, call.budget())?;
+    repeated.append(&text[..text.len().min(length)], call.budget())?;
+    while repeated.len() < length {
+        repeated.append_prefix(repeated.len().min(length - repeated.len()), call.budget())?;
+    }
+    call.give(repeated.finish())
+}
+
+fn sub(call: &mut Call) -> Result {
+    let (text, first, last) = (call.string(0)?, call.integer(1)?, call.integer_or(2, -1)?);
+    call.give_string(&text[span(first, last, text.len())])
+}

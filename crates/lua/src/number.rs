@@ -1,0 +1,103 @@
+//! Lua's numbers, read and written as the C of Redis does.
+
+use crate::budget::{Budget, Stop};
+
+/// Parsing cannot be interrupted, so a longer text is not taken for a number.
+const MAX_NUMBER_BYTES: usize = 64 << 10;
+
+/// A cast on x86, where all that does not fit becomes the least integer.
+pub fn truncate(value: f64) -> i64 {
+    if value.abs() < i64::MAX as f64 { value as i64 } else { i64::MIN }
+}
+
+/// C's `isspace`, which unlike Rust's takes a vertical tab.
+pub fn is_space(byte: u8) -> bool {
+    matches!(byte, b' ' | b'\t'..=b'\r')
+}
+
+/// The text without the space around it, and without its sign, which is returned as 1 or -1.
+fn split_sign(text: &[u8]) -> Option<(f64, &[u8])> {
+    if text.len() > MAX_NUMBER_BYTES {
+        return None;
+    }
+    let start = text.iter().position(|byte| !is_space(*byte))?;
+    let end = text.iter().rposition(|byte| !is_space(*byte))?;
+    Some(match &text[start..=end] {
+        [b'-', rest @ ..] => (-1.0, rest),
+        [b'+', rest @ ..] | rest => (1.0, rest),
+    })
+}
+
+/// A decimal number, or a whole hexadecimal one.
+pub fn parse(text: &[u8]) -> Option<f64> {
+    match split_sign(text)? {
+        (_, [b'0', b'x' | b'X', ..]) => parse_in_base(text, 16),
+        (_, [b'+' | b'-', ..]) => None,
+        (sign, digits) => Some(str::from_utf8(digits).ok()?.parse::<f64>().ok()?.copysign(sign)),
+    }
+}
+
+/// A whole number in a base from 2 to 36.
+pub fn parse_in_base(text: &[u8], base: u32) -> Option<f64> {
+    let (sign, digits) = match split_sign(text)? {
+        (sign, [b'0', b'x' | b'X', digits @ ..]) if base == 16 => (sign, digits),
+        other => other,
+    };
+    // Summing in integers rounds only once. A number of over 128 bits saturates.
+    let sum = digits.iter().try_fold(0, |sum: u128, digit| {
+        let digit = char::from(*digit).to_digit(base)?;
+        Some(sum.saturating_mul(base.into()).saturating_add(digit.into()))
+    })?;
+    (!digits.is_empty()).then_some(sign * sum as f64)
+}
+
+/// Pays for printing `value` with this many digits. That takes arithmetic on long integers, whose
+/// length follows the exponent.
+pub fn pay_for_digits(value: f64, digits: usize, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    let exponent = if value.is_normal() { value.abs().log10().abs() as usize } else { 0 };
+    budget.spend((4 + digits + exponent) * (4 + exponent / 16))
+}
+
+/// `%g` with this many significant digits, which must be at least one.
+pub fn spell(value: f64, digits: usize, budget: &mut Budget<'_>) -> Result<String, Stop> {
+    if digits >= 14 && value.fract() == 0.0 && (1.0..1e14).contains(&value.abs()) {
+        budget.spend(8)?;
+        return Ok(itoa::Buffer::new().format(value as i64).to_owned());
+    }
+    pay_for_digits(value, digits, budget)?;
+    let padded = spell_padded(value, digits);
+    let (mantissa, exponent) = padded.split_at(padded.find('e').unwrap_or(padded.len()));
+    if !mantissa.contains('.') {
+        return Ok(padded);
+    }
+    Ok(mantissa.trim_end_matches('0').trim_end_matches('.').to_owned() + exponent)
+}
+
+/// `%#g`, which keeps the zeros at the end.
+pub fn spell_padded(value: f64, digits: usize) -> String {
+    let scientific = spell_scientific(value, digits - 1);
+    let exponent = scientific.split_once('e').and_then(|(_, exponent)| exponent.parse().ok());
+    match exponent {
+        Some(exponent) if (-4..digits as i32).contains(&exponent) => {
+            spell_fixed(value, (digits as i32 - 1 - exponent) as usize)
+        }
+        _ => scientific,
+    }
+}
+
+/// `%e`.
+pub fn spell_scientific(value: f64, decimals: usize) -> String {
+    let text = format!("{value:.decimals$e}");
+    let Some((mantissa, exponent)) = text.split_once('e') else { return spell_fixed(value, 0) };
+    let exponent: i32 = exponent.parse().expect("an exponent is a number");
+    format!("{mantissa}e{exponent:+03}")
+}
+
+/// `%f`.
+pub fn spell_fixed(value: f64, decimals: usize) -> String {
+    match (value.is_nan(), value.is_sign_negative()) {
+        (true, true) => "-nan".to_owned(),
+        (true, false) => "nan".to_owned(),
+        (false, _) => format!("{value:.decimals$}"),
+    }
+}

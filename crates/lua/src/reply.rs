@@ -1,0 +1,140 @@
+//! Replies to Lua values and back, by Redis's rules.
+
+use resp::{Protocol, Writer};
+
+use crate::budget::Stop;
+use crate::heap::Heap;
+use crate::number;
+use crate::table::Table;
+use crate::value::{TableId, Value};
+
+/// A table may contain itself.
+const MAX_DEPTH: usize = 100;
+const STEPS_PER_VALUE: usize = 8;
+/// About what a value takes in a reply, beside the bytes of a string.
+const FRAMING_BYTES: usize = 16;
+
+/// Takes one reply of the host's from the start of `bytes`. It is converted as it is read, and not
+/// parsed first, so that a long one can be stopped at any element.
+pub fn read(heap: &mut Heap<'_>, bytes: &mut &[u8]) -> Result<Value, Stop> {
+    heap.budget.spend(STEPS_PER_VALUE)?;
+    let end = memchr::memchr(b'\r', bytes).expect("the host writes whole replies");
+    let (kind, line) = (bytes[0], &bytes[1..end]);
+    *bytes = &bytes[end + 2..];
+    let number = || -> i64 {
+        let number = str::from_utf8(line).ok().and_then(|digits| digits.parse().ok());
+        number.expect("the host writes sound replies")
+    };
+    match kind {
+        b':' => Ok(number().into()),
+        b'+' | b'-' => {
+            let text = heap.budget.string(line)?;
+            heap.single_field(if kind == b'+' { "ok" } else { "err" }, text)
+        }
+        b'_' => Ok(Value::Nil),
+        b'$' | b'*' if number() < 0 => Ok(false.into()),
+        b'$' => {
+            let (text, rest) = bytes.split_at(number() as usize);
+            *bytes = &rest[2..];
+            heap.budget.string(text).map(Value::String)
+        }
+        b'*' => {
+            let mut table = Table::default();
+            for _ in 0..number() {
+                table.push(read(heap, bytes)?, &mut heap.budget)?;
+            }
+            heap.add_table(table).map(Value::Table)
+        }
+        b'%' => {
+            let mut table = Table::default();
+            for _ in 0..number() {
+                let (key, value) = (read(heap, bytes)?, read(heap, bytes)?);
+                table.set(key, value, &mut heap.budget)?;
+            }
+            let table = heap.add_table(table)?;
+            heap.single_field("map", table)
+        }
+        _ => unreachable!("no command of a script replies with '{}'", char::from(kind)),
+    }
+}
+
+/// Writes what a script returned to the host's reply.
+pub fn write(heap: &mut Heap<'_>, value: &Value, protocol: Protocol) -> Result<(), Stop> {
+    ResultWriter { heap, protocol }.value(value, 0)
+}
+
+/// Tables are read raw, so none of the script's code runs, and nothing changes between counting the
+/// members of a table and writing them. Values can share parts, so a reply can be far larger than
+/// they are: it counts as the script's memory too.
+struct ResultWriter<'h, 'a> {
+    heap: &'h mut Heap<'a>,
+    /// The script's protocol.
+    protocol: Protocol,
+}
+
+impl ResultWriter<'_, '_> {
+    fn reply(&mut self, text_bytes: usize) -> Result<Writer<'_>, Stop> {
+        // The host's buffer grows by doubling.
+        self.heap.budget.allocate(2 * (FRAMING_BYTES + text_bytes))?;
+        Ok(self.heap.budget.host.reply())
+    }
+
+    fn value(&mut self, value: &Value, depth: usize) -> Result<(), Stop> {
+        let protocol = self.protocol;
+        match value {
+            _ if depth > MAX_DEPTH => self.reply(0)?.error("ERR reached lua stack limit"),
+            Value::String(text) => self.reply(text.len())?.bulk(text),
+            Value::Number(value) => self.reply(0)?.integer(number::truncate(*value)),
+            Value::Boolean(truth) if protocol == Protocol::Resp3 => self.reply(0)?.boolean(*truth),
+            Value::Boolean(true) => self.reply(0)?.integer(1),
+            Value::Table(table) => self.table(*table, depth + 1)?,
+            _ => self.reply(0)?.null(),
+        }
+        Ok(())
+    }
+
+    fn table(&mut self, id: TableId, depth: usize) -> Result<(), Stop> {
+        self.heap.budget.spend(4 * STEPS_PER_VALUE)?;
+        let table = self.heap.table(id);
+        match ["err", "ok", "double", "map", "set"].map(|name| table.field(name).clone()) {
+            [Value::String(error), ..] => self.reply(error.len())?.error(error),
+            [_, Value::String(status), ..] => self.reply(status.len())?.simple(status),
+            [_, _, Value::Number(value), ..] => {
+                let text = number::spell(value, 17, &mut self.heap.budget)?;
+                self.reply(0)?.double(&text);
+            }
+            [.., Value::Table(map), _] => {
+                let (count, mut position) = (self.count_entries(map)?, 0);
+                self.reply(0)?.map(count);
+                while let Some((key, value)) = self.heap.advance(map, &mut position)? {
+                    self.value(&key, depth)?;
+                    self.value(&value, depth)?;
+                }
+            }
+            [.., Value::Table(set)] => {
+                let (count, mut position) = (self.count_entries(set)?, 0);
+                self.reply(0)?.set(count);
+                while let Some((member, _)) = self.heap.advance(set, &mut position)? {
+                    self.value(&member, depth)?;
+                }
+            }
+            _ => {
+                let count = (0..).take_while(|index| !table.item(*index).is_nil()).count();
+                self.heap.budget.spend(count)?;
+                self.reply(0)?.array(count);
+                for index in 0..count {
+                    self.value(&self.heap.table(id).item(index).clone(), depth)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn count_entries(&mut self, table: TableId) -> Result<usize, Stop> {
+        let (mut position, mut count) = (0, 0);
+        while self.heap.advance(table, &mut position)?.is_some() {
+            count += 1;
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,210 @@
+//! Lua's tables.
+
+use std::hash::{Hash, Hasher};
+
+use indexmap::{Equivalent, IndexMap};
+use rustc_hash::FxBuildHasher;
+
+use crate::budget::{Budget, Stop};
+use crate::value::{TableId, Value, keyed_hash};
+
+/// An entry's key, value and hash, and its share of the index.
+const ENTRY_BYTES: usize = 64;
+const STEPS_PER_LOOKUP: usize = 4;
+const NIL: &Value = &Value::Nil;
+
+/// The keys `1..=array.len()` are in `array`, and the rest in `entries`, in the order of insertion.
+///
+/// - Either part may hold `nil`. A removed key keeps its place, so that `next` can go on from it.
+/// - `entries` has no value for the key `array.len() + 1`. So there is always a border within
+///   `array`, and `#t` never exceeds the number of slots that have been paid for.
+#[derive(Clone, Default)]
+pub struct Table {
+    array: Vec<Value>,
+    /// The keys bring their own keyed hashes, which this hasher only passes on.
+    entries: IndexMap<Value, Value, FxBuildHasher>,
+    pub metatable: Option<TableId>,
+}
+
+/// The outcome of [`Table::next`].
+pub enum Next {
+    Entry(Value, Value),
+    End,
+    UnknownKey,
+}
+
+impl Table {
+    /// A table of the library, which belongs to no run.
+    pub fn constant(fields: impl IntoIterator<Item = (Value, Value)>) -> Self {
+        Self { entries: fields.into_iter().collect(), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn get(&self, key: &Value, budget: &mut Budget<'_>) -> Result<Value, Stop> {
+        if let Some(index) = self.array_index(key) {
+            return Ok(self.array[index].clone());
+        }
+        pay_for_lookup(key, budget)?;
+        Ok(self.entries.get(key).cloned().unwrap_or_default())
+    }
+
+    /// The value under a short name that the interpreter knows, such as `__index`.
+    pub fn field(&self, name: &'static str) -> &Value {
+        self.entries.get(&FieldName(name)).unwrap_or(NIL)
+    }
+
+    /// The value under the key `index + 1`, if that is within the array.
+    pub fn item(&self, index: usize) -> &Value {
+        self.array.get(index).unwrap_or(NIL)
+    }
+
+    /// `key` must be neither `nil` nor NaN.
+    #[inline]
+    pub fn set(&mut self, key: Value, value: Value, budget: &mut Budget<'_>) -> Result<(), Stop> {
+        if let Some(index) = self.array_index(&key) {
+            self.array[index] = value;
+            return Ok(());
+        }
+        if key == self.key_after_array() && !value.is_nil() {
+            return self.push(value, budget);
+        }
+        pay_for_lookup(&key, budget)?;
+        if let Some(place) = self.entries.get_mut(&key) {
+            *place = value;
+        } else if !value.is_nil() {
+            if self.entries.len() == self.entries.capacity() {
+                self.make_room(budget)?;
+            }
+            pay_for_lookup(&key, budget)?;
+            self.entries.insert(key, value);
+        }
+        Ok(())
+    }
+
+    /// Sets an item of a constructor. Even `nil` takes a slot, so that `#{1, nil, 3}` is 3.
+    pub fn set_item(
+        &mut self,
+        index: usize,
+        value: Value,
+        budget: &mut Budget<'_>,
+    ) -> Result<(), Stop> {
+        match self.array.get_mut(index) {
+            Some(place) => *place = value,
+            None => self.push(value, budget)?,
+        }
+        Ok(())
+    }
+
+    /// Extends the array by `value`, and then by the entries that have come to follow it.
+    pub fn push(&mut self, mut value: Value, budget: &mut Budget<'_>) -> Result<(), Stop> {
+        loop {
+            budget.push(&mut self.array, value)?;
+            if self.entries.is_empty() {
+                return Ok(());
+            }
+            let key = self.key_after_array();
+            pay_for_lookup(&key, budget)?;
+            value = self.entries.get_mut(&key).map(std::mem::take).unwrap_or_default();
+            if value.is_nil() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Drops removed keys, and leaves room for as many new keys as there are live ones.
+    #[cold]
+    fn make_room(&mut self, budget: &mut Budget<'_>) -> Result<(), Stop> {
+        let capacity = self.entries.capacity();
+        budget.spend(capacity * STEPS_PER_LOOKUP)?;
+        self.entries.retain(|_, value| !value.is_nil());
+        let live = self.entries.len();
+        if 2 * live >= capacity {
+            // The index has a power of two of slots, of which it fills seven in eight.
+            let wanted = (capacity + 1).max(3);
+            budget.grow(capacity * ENTRY_BYTES, (capacity + 3) * ENTRY_BYTES)?;
+            self.entries.reserve(wanted - live);
+        }
+        Ok(())
+    }
+
+    /// `#t`: an index that has a value while the next has none.
+    pub fn length(&self) -> usize {
+        let (mut present, mut absent) = (0, self.array.len());
+        if self.array.last().is_none_or(|last| !last.is_nil()) {
+            return absent;
+        }
+        while absent - present > 1 {
+            let middle = present.midpoint(absent);
+            *(if self.array[middle - 1].is_nil() { &mut absent } else { &mut present }) = middle;
+        }
+        present
+    }
+
+    /// The entry after that of `key`, or the first if `key` is `nil`.
+    pub fn next(&self, key: &Value, budget: &mut Budget<'_>) -> Result<Next, Stop> {
+        let mut position = match self.array_index(key) {
+            Some(index) => index + 1,
+            None if key.is_nil() => 0,
+            None => {
+                pay_for_lookup(key, budget)?;
+                let Some(index) = self.entries.get_index_of(key) else {
+                    return Ok(Next::UnknownKey);
+                };
+                self.array.len() + index + 1
+            }
+        };
+        Ok(self.advance(&mut position, budget)?.map_or(Next::End, |(k, v)| Next::Entry(k, v)))
+    }
+
+    /// The first entry at or after `position`, which starts at zero and is moved past that entry.
+    pub fn advance(
+        &self,
+        position: &mut usize,
+        budget: &mut Budget<'_>,
+    ) -> Result<Option<(Value, Value)>, Stop> {
+        loop {
+            budget.spend(1)?;
+            let index = *position;
+            *position += 1;
+            match self.array.get(index) {
+                Some(Value::Nil) => {}
+                Some(value) => return Ok(Some(((index + 1).into(), value.clone()))),
+                None => match self.entries.get_index(index - self.array.len()) {
+                    Some((_, Value::Nil)) => {}
+                    entry => return Ok(entry.map(|(key, value)| (key.clone(), value.clone()))),
+                },
+            }
+        }
+    }
+
+    #[inline]
+    fn array_index(&self, key: &Value) -> Option<usize> {
+        let Value::Number(number) = *key else { return None };
+        let index = (number as u32 as usize).wrapping_sub(1);
+        (index < self.array.len() && f64::from(number as u32) == number).then_some(index)
+    }
+
+    fn key_after_array(&self) -> Value {
+        (self.array.len() + 1).into()
+    }
+}
+
+#[inline]
+fn pay_for_lookup(key: &Value, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    budget.spend(STEPS_PER_LOOKUP + key.compared_bytes() / 4)
+}
+
+/// Stands for a string as a key, without allocating one.
+struct FieldName(&'static str);
+
+impl Hash for FieldName {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(keyed_hash(self.0.as_bytes()));
+    }
+}
+
+impl Equivalent<Value> for FieldName {
+    fn equivalent(&self, key: &Value) -> bool {
+        matches!(key, Value::String(text) if **text == *self.0.as_bytes())
+    }
+}

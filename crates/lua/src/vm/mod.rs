@@ -1,0 +1,403 @@
+//! The machine that runs one script once: its stack, its calls and its errors.
+//!
+//! `execute` is the loop over instructions, and `operators` gives them their meaning.
+
+mod execute;
+mod operators;
+
+use std::fmt::Display;
+
+use resp::Protocol;
+
+use crate::budget::{Budget, Buffer, Stop};
+use crate::code::{Capture, Function, Instruction, Results, Script};
+use crate::heap::Heap;
+use crate::library::{Call, Library, Native, Random};
+use crate::value::{ClosureId, TableId, Value};
+use crate::{CHUNK_NAME, Invocation};
+
+/// As in Lua 5.1.
+const MAX_FRAMES: usize = 20_000;
+/// Checked at each call. Between two calls the stack can at most double, by `...`.
+const MAX_STACK_VALUES: usize = 50_000;
+/// How deep Rust may call back into Lua, as `pcall`, `sort` and metamethods do. Only those calls
+/// use the thread's own stack.
+const MAX_REENTRIES: usize = 100;
+const STEPS_PER_CALL: usize = 6;
+
+/// Why a function did not return.
+pub enum Unwind {
+    /// An error that `pcall` may catch.
+    Raised(Value),
+    Stopped(Stop),
+}
+
+impl From<Stop> for Unwind {
+    fn from(stop: Stop) -> Self {
+        Self::Stopped(stop)
+    }
+}
+
+pub type Result<T = ()> = std::result::Result<T, Unwind>;
+
+pub struct Vm<'a> {
+    pub heap: Heap<'a>,
+    pub stack: Vec<Value>,
+    /// The protocol that the script speaks, which need not be its client's.
+    pub protocol: Protocol,
+    pub random: Random,
+    script: &'a Script,
+    frame: Frame<'a>,
+    /// An error leaves these as they were, until `pcall` or the host has seen where it came from.
+    callers: Vec<Frame<'a>>,
+    closures: Vec<Closure<'a>>,
+    /// For each closure in turn, the index in `upvalues` of each variable that it has captured.
+    captured: Vec<usize>,
+    upvalues: Vec<Upvalue>,
+    /// The place on the stack and the index of each open upvalue, in the order of the stack.
+    open_upvalues: Vec<(usize, usize)>,
+    reentries: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Frame<'a> {
+    /// `None` for a function of the library.
+    function: Option<&'a Function>,
+    instructions: &'a [Instruction],
+    /// The address of the next instruction.
+    next: usize,
+    /// Where the function is on the stack, and where its results go.
+    callee: usize,
+    /// Where its first local is. The values of `...` lie just below.
+    base: usize,
+    /// Where its part of [`Vm::captured`] starts.
+    captured: usize,
+    results: Results,
+}
+
+#[derive(Clone, Copy)]
+enum Closure<'a> {
+    Lua {
+        function: &'a Function,
+        captured: usize,
+    },
+    /// A function of the library, which gets this table before its arguments.
+    Bound(&'static Native, TableId),
+}
+
+/// A local that a closure has captured.
+enum Upvalue {
+    /// It is still in scope, at this place on the stack.
+    Open(usize),
+    Closed(Value),
+}
+
+impl Frame<'_> {
+    fn native(callee: usize, results: Results) -> Self {
+        let base = callee + 1;
+        Self { function: None, instructions: &[], next: 0, callee, base, captured: 0, results }
+    }
+
+    fn line(&self) -> Option<u32> {
+        Some(self.function?.lines[self.next.saturating_sub(1)])
+    }
+}
+
+impl<'a> Vm<'a> {
+    pub fn new(
+        script: &'a Script,
+        library: &'a Library,
+        budget: Budget<'a>,
+        invocation: Invocation<'_>,
+    ) -> std::result::Result<Self, Stop> {
+        let mut heap = Heap::new(library, budget)?;
+        for (index, word) in invocation.words.iter().enumerate() {
+            let list = if index < invocation.keys { Library::KEYS } else { Library::ARGV };
+            let (list, budget) = heap.write(list).expect("KEYS and ARGV belong to the run");
+            list.push(budget.string(word)?.into(), budget)?;
+        }
+        Ok(Self {
+            heap,
+            stack: Vec::with_capacity(32),
+            protocol: Protocol::Resp2,
+            random: Random::new(invocation.seed),
+            script,
+            frame: Frame::native(0, Results::One),
+            callers: Vec::new(),
+            closures: Vec::new(),
+            captured: Vec::new(),
+            upvalues: Vec::new(),
+            open_upvalues: Vec::new(),
+            reentries: 0,
+        })
+    }
+
+    /// Runs the script's body, and returns its first result.
+    pub fn run_main(&mut self) -> Result<Value> {
+        let main = self.make_closure(self.script.functions.len() - 1)?;
+        self.call(main, [])
+    }
+
+    /// Calls a function from Rust, and returns its first result.
+    pub fn call<const N: usize>(
+        &mut self,
+        function: Value,
+        arguments: [Value; N],
+    ) -> Result<Value> {
+        let callee = self.stack.len();
+        self.stack.push(function);
+        self.stack.extend(arguments);
+        self.call_on_stack(callee)
+    }
+
+    /// Pops the function at `callee` and the arguments above it, and returns its first result.
+    pub fn call_on_stack(&mut self, callee: usize) -> Result<Value> {
+        self.reenter(callee, Results::One)?;
+        Ok(self.pop())
+    }
+
+    /// Calls the function at `callee` with the values above it, and replaces them by its results.
+    /// If it raises an error, they are dropped and the error is returned. This is the only place
+    /// that recovers from an [`Unwind`], and it lets a [`Stop`] through.
+    pub fn call_protected(&mut self, callee: usize) -> std::result::Result<Option<Value>, Stop> {
+        let (frame, depth) = (self.frame, self.callers.len());
+        match self.reenter(callee, Results::All) {
+            Ok(()) => Ok(None),
+            Err(Unwind::Stopped(stop)) => Err(stop),
+            Err(Unwind::Raised(error)) => {
+                self.frame = frame;
+                self.callers.truncate(depth);
+                self.close_upvalues(callee);
+                self.stack.truncate(callee);
+                Ok(Some(error))
+            }
+        }
+    }
+
+    fn reenter(&mut self, callee: usize, results: Results) -> Result {
+        if self.reentries == MAX_REENTRIES {
+            return self.fail("C stack overflow");
+        }
+        let depth = self.callers.len();
+        self.reentries += 1;
+        let outcome = self.begin_call(callee, results).and_then(|()| self.execute(depth));
+        self.reentries -= 1;
+        outcome
+    }
+
+    /// Enters a Lua function, for `execute` to go on with, or runs one of the library to its end.
+    fn begin_call(&mut self, callee: usize, results: Results) -> Result {
+        if self.callers.len() >= MAX_FRAMES || self.stack.len() > MAX_STACK_VALUES {
+            return self.fail("stack overflow");
+        }
+        self.heap.budget.spend(STEPS_PER_CALL + self.stack.len() - callee)?;
+        match self.stack[callee] {
+            Value::Native(native) => self.run_native(native, callee, results),
+            Value::Closure(ClosureId(index)) => match self.closures[index] {
+                Closure::Lua { function, captured } => {
+                    let base = self.arrange_arguments(function, callee)?;
+                    let (function, instructions) = (Some(function), &*function.instructions);
+                    self.push_frame(Frame {
+                        function,
+                        instructions,
+                        next: 0,
+                        callee,
+                        base,
+                        captured,
+                        results,
+                    })
+                }
+                Closure::Bound(native, state) => {
+                    self.stack.insert(callee + 1, state.into());
+                    self.run_native(native, callee, results)
+                }
+            },
+            _ => {
+                let object = self.stack[callee].clone();
+                let handler = self.heap.metamethod(&object, "__call")?;
+                if !handler.is_function() {
+                    return self.fail_on_operand("call", &object, Some(0));
+                }
+                self.stack.insert(callee, handler);
+                self.begin_call(callee, results)
+            }
+        }
+    }
+
+    /// Gives a function exactly its parameters, and returns where they start. Those of a function
+    /// with `...` are moved above the other arguments, which then stay where they are.
+    fn arrange_arguments(&mut self, function: &Function, callee: usize) -> Result<usize> {
+        let parameters = callee + 1..callee + 1 + usize::from(function.parameters);
+        self.heap.budget.spend(parameters.len())?;
+        if !function.is_vararg {
+            self.set_height(parameters.end);
+            return Ok(parameters.start);
+        }
+        let base = self.stack.len().max(parameters.end);
+        self.set_height(base);
+        self.stack.extend_from_within(parameters);
+        Ok(base)
+    }
+
+    fn push_frame(&mut self, frame: Frame<'a>) -> Result {
+        self.heap.budget.push(&mut self.callers, self.frame)?;
+        self.frame = frame;
+        Ok(())
+    }
+
+    fn pop_frame(&mut self) {
+        self.frame = self.callers.pop().expect("every call has a caller");
+    }
+
+    fn run_native(&mut self, native: &'static Native, callee: usize, results: Results) -> Result {
+        self.push_frame(Frame::native(callee, results))?;
+        let arguments = callee + 1..self.stack.len();
+        (native.run)(&mut Call { vm: self, arguments: arguments.clone(), name: native.name })?;
+        self.finish_call(arguments.end)
+    }
+
+    /// Leaves the running function, whose results are everything from `first_result` up.
+    fn finish_call(&mut self, first_result: usize) -> Result {
+        let Frame { callee, results, .. } = self.frame;
+        self.close_upvalues(callee);
+        if results == Results::One {
+            self.stack[callee] =
+                self.stack.get_mut(first_result).map(std::mem::take).unwrap_or_default();
+            self.stack.truncate(callee + 1);
+        } else {
+            self.heap.budget.spend(self.stack.len() - first_result)?;
+            self.stack.drain(callee..first_result);
+        }
+        self.pop_frame();
+        Ok(())
+    }
+
+    /// A Lua function takes the place of its caller, so that a chain of tail calls needs no room.
+    fn tail_call(&mut self, callee: usize) -> Result {
+        if !matches!(self.stack[callee], Value::Closure(_)) {
+            return self.begin_call(callee, Results::All);
+        }
+        let caller = self.frame;
+        self.close_upvalues(caller.callee);
+        self.stack.drain(caller.callee..callee);
+        self.pop_frame();
+        self.begin_call(caller.callee, caller.results)
+    }
+
+    #[inline]
+    fn pop(&mut self) -> Value {
+        self.stack.pop().expect("the compiler counts the stack")
+    }
+
+    #[inline]
+    fn set_height(&mut self, height: usize) {
+        self.stack.resize_with(height, Value::default);
+    }
+
+    fn make_closure(&mut self, index: usize) -> Result<Value> {
+        let (function, captured) = (&self.script.functions[index], self.captured.len());
+        for capture in &function.captures {
+            self.heap.budget.spend(4)?;
+            let upvalue = match *capture {
+                Capture::Local(slot) => self.open_upvalue(self.frame.base + usize::from(slot))?,
+                Capture::Upvalue(index) => self.upvalue_index(index),
+            };
+            self.heap.budget.push(&mut self.captured, upvalue)?;
+        }
+        self.add_closure(Closure::Lua { function, captured })
+    }
+
+    /// A function that calls `native` with `state` before its own arguments.
+    pub fn bind(&mut self, native: &'static Native, state: TableId) -> Result<Value> {
+        self.add_closure(Closure::Bound(native, state))
+    }
+
+    fn add_closure(&mut self, closure: Closure<'a>) -> Result<Value> {
+        self.heap.budget.push(&mut self.closures, closure)?;
+        Ok(Value::Closure(ClosureId(self.closures.len() - 1)))
+    }
+
+    /// The upvalue of a local, which all the closures that capture it share.
+    fn open_upvalue(&mut self, place: usize) -> Result<usize> {
+        match self.open_upvalues.binary_search_by_key(&place, |(place, _)| *place) {
+            Ok(found) => Ok(self.open_upvalues[found].1),
+            Err(position) => {
+                let upvalue = self.upvalues.len();
+                self.heap.budget.push(&mut self.upvalues, Upvalue::Open(place))?;
+                self.heap.budget.push(&mut self.open_upvalues, (place, upvalue))?;
+                // Only locals of the running function can come after this one.
+                self.open_upvalues[position..].rotate_right(1);
+                Ok(upvalue)
+            }
+        }
+    }
+
+    /// Moves the captured locals from `height` up off the stack, since they are about to go.
+    #[inline]
+    fn close_upvalues(&mut self, height: usize) {
+        while let Some((place, upvalue)) = self.open_upvalues.pop_if(|(place, _)| *place >= height)
+        {
+            // A `local function` is captured before it has a value, which an error can prevent.
+            let value = self.stack.get(place).cloned().unwrap_or_default();
+            self.upvalues[upvalue] = Upvalue::Closed(value);
+        }
+    }
+
+    fn upvalue_index(&self, index: u8) -> usize {
+        self.captured[self.frame.captured + usize::from(index)]
+    }
+
+    fn upvalue(&mut self, index: u8) -> &mut Value {
+        let index = self.upvalue_index(index);
+        match &mut self.upvalues[index] {
+            Upvalue::Open(place) => &mut self.stack[*place],
+            Upvalue::Closed(value) => value,
+        }
+    }
+
+    /// The line that the innermost Lua function has reached.
+    pub fn current_line(&self) -> Option<u32> {
+        self.frame.line().or_else(|| self.callers.iter().rev().find_map(Frame::line))
+    }
+
+    /// Raises `message`, after the place of the function that is `level` calls up, if that is Lua.
+    #[cold]
+    pub fn fail_at<T>(&mut self, level: usize, message: &[u8]) -> Result<T> {
+        let frame = match level {
+            0 => Some(&self.frame),
+            _ => self.callers.len().checked_sub(level).map(|index| &self.callers[index]),
+        };
+        let budget = &mut self.heap.budget;
+        budget.spend(64)?;
+        let mut text = Buffer::new(budget)?;
+        if let Some(line) = frame.and_then(Frame::line) {
+            text.append(format!("{CHUNK_NAME}:{line}: "), budget)?;
+        }
+        text.append(message, budget)?;
+        Err(Unwind::Raised(text.finish().into()))
+    }
+
+    /// Raises an error in the running function, or in its caller if it is one of the library.
+    #[cold]
+    pub fn fail<T>(&mut self, message: impl Display) -> Result<T> {
+        self.fail_at(self.frame.function.is_none().into(), message.to_string().as_bytes())
+    }
+
+    /// Raises an error about a value, which may be an operand of the running instruction.
+    #[cold]
+    fn fail_on_operand<T>(
+        &mut self,
+        action: &str,
+        value: &Value,
+        operand: Option<u8>,
+    ) -> Result<T> {
+        let (Frame { function, next, .. }, kind) = (self.frame, value.type_name());
+        let variable = operand.and_then(|operand| function?.operand_name(next as u32 - 1, operand));
+        let Some(variable) = variable else {
+            return self.fail(format!("attempt to {action} a {kind} value"));
+        };
+        let name = self.heap.display(&self.script.constants[variable.name as usize])?;
+        let (role, name) = (variable.kind.as_str(), String::from_utf8_lossy(&name));
+        self.fail(format!("attempt to {action} {role} '{name}' (a {kind} value)"))
+    }
+}

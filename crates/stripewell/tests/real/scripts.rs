@@ -1,0 +1,120 @@
+//! Scripts that once crashed a node, hung it, or got it evicted.
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use torture::rig::{Plan, Port};
+
+use crate::client::Client;
+use crate::program::{Run, small_plan, stripewell};
+use crate::scene::play;
+
+const ENDLESS_GSUB: &str = "return ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))";
+
+/// Lua 5.1 hashes only every fourth of these 100 bytes, from the last, and those are all alike.
+fn colliding_word(number: usize) -> String {
+    let digits: String = format!("{number:05}").chars().map(|it| format!("{it}___")).collect();
+    format!("{digits:_<100}")
+}
+
+/// A cluster of small nodes, in which none may end or be evicted.
+fn survives(attack: impl FnOnce(&mut Client) -> Result<()>) {
+    let node_flags = vec!["--memory".into(), "128MiB".into()];
+    // Brief silence evicts only where a stripe has slack to spare.
+    play(Plan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, ledger| {
+        let version = cluster.status()?["version"].take();
+        let mut client = Client::connect(cluster.address(0))?;
+        ledger.during(|| attack(&mut client))?;
+        ensure!(Client::connect(cluster.address(0))?.call(&["EVAL", "return 1", "0"])? == "1");
+        ensure!(cluster.status()?["version"] == version, "the map has changed");
+        Ok(())
+    });
+}
+
+fn eval(client: &mut Client, script: &str) -> Result<String> {
+    client.call(&["EVAL_RO", script, "0"])
+}
+
+#[test]
+fn sparse_tables_harm_no_node() {
+    let table = |keys: Vec<i64>| {
+        let entries: Vec<_> = keys.iter().map(|key| format!("[{key}]=1")).collect();
+        format!("local t = {{{}}} ", entries.join(","))
+    };
+    let doubling = || (0..30).rev().map(|power| 1 << power);
+    // Lua 5.1 finds a length by doubling and then halving, and these keys lead it close to 2^31.
+    let halving = (12..=30).map(|power| (1 << 31) - 2 - (1 << power));
+    let near_the_top = doubling().chain([1 << 30]).chain(halving).collect();
+    survives(|client| {
+        eval(client, &(table(near_the_top) + "return unpack(t, -1e6)"))?;
+        for call in ["sort(t, rawequal)", "remove(t, 1)", "foreachi(t, redis.log)"] {
+            eval(client, &format!("{} table.{call}", table(doubling().collect())))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn long_strings_harm_no_node() {
+    let compare = |bytes| format!("local a, x = ('a'):rep({bytes}) {}", "x=a<a ".repeat(10_000));
+    survives(|client| {
+        for script in [ENDLESS_GSUB, &compare(12_000_000), &compare(4_000_000)] {
+            let reply = eval(client, script)?;
+            ensure!(reply.contains("rolled back"), "{script:.60} gave {reply:.80}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn long_chains_of_operators_harm_no_node() {
+    survives(|client| {
+        client.call(&["MULTI"])?;
+        for number in 0..20 {
+            eval(client, &format!("return {}'{number}'", "''or".repeat(16_000)))?;
+        }
+        client.call(&["EXEC"]).map(drop)
+    });
+}
+
+#[test]
+fn colliding_strings_harm_no_node() {
+    let words: Vec<_> = (0..30_000).map(colliding_word).collect();
+    survives(|client| {
+        let count = ["EVAL_RO", "return #ARGV", "0"].into_iter();
+        let reply = client.call(&Vec::from_iter(count.chain(words.iter().map(|it| &**it))))?;
+        ensure!(reply == "30000" || reply.contains("25 ms"), "ARGV gave {reply}");
+        let json = format!("{{\"{}\":1}}", words[..10_000].join("\":1,\""));
+        let decode = "return cjson.decode(ARGV[1])[ARGV[2]]";
+        let reply = client.call(&["EVAL_RO", decode, "0", &json, &words[777]])?;
+        ensure!(reply == "1" || reply.contains("25 ms"), "JSON gave {reply}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_full_cache_of_scripts_closes_no_connection() {
+    survives(|client| {
+        for number in 0..600 {
+            let script = format!("return {{{}{number}}}", "function() end,".repeat(150));
+            let reply = client.call(&["SCRIPT", "LOAD", &script])?;
+            ensure!(reply.len() == 40 && !reply.starts_with('-'), "SCRIPT LOAD gave {reply}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_obeys_sigterm_among_endless_scripts() -> Result<()> {
+    let port = Port::reserve()?;
+    let mut node =
+        Run::start(stripewell(&format!("node --listen {port} --controller 127.0.0.1:1")))?;
+    node.wait_for("node started")?;
+    let mut client = Client::connect(port.address())?;
+    client.send(&["EVAL", "return 1", "0"], 1)?;
+    ensure!(client.reply()? == "1");
+    client.send(&["EVAL", ENDLESS_GSUB, "0"], 1000)?;
+    ensure!(client.reply()?.contains("rolled back"));
+    node.process.signal(Signal::TERM);
+    ensure!(node.finish()?.success());
+    Ok(())
+}
