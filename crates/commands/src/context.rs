@@ -4,12 +4,13 @@ use std::cell::RefCell;
 
 use cluster::{LaneId, Slot};
 use keyspace::{Halt, Keyspace, PlainMemory};
+use probes::{Rare, reach};
 use resp::Writer;
 use rustc_hash::FxHashMap;
 
 use crate::failure::{Failure, NOT_FORMED, Outcome};
 use crate::lua::Scripts;
-use crate::meter::RequestMeter;
+use crate::meter::{OUT_OF_TIME, RequestMeter};
 use crate::random::Random;
 use crate::session::Session;
 use crate::slowlog::Slowlog;
@@ -17,6 +18,12 @@ use crate::topology::Topology;
 use crate::txn::{Keys, Txn};
 use crate::watch::Watches;
 use crate::{ClientId, Host, Settings};
+
+/// A write of megabytes spends most of its time on its first touch of fresh memory, which in a
+/// virtual machine can take ten times as long as usual. That memory is ready for the next attempt,
+/// so such a write has several, each in a turn of its own, before it is said to be too slow.
+const LARGE_WRITE_BYTES: usize = 1 << 20;
+const LARGE_WRITE_RETRIES: u8 = 3;
 
 /// All that outlives a request.
 pub struct Shared {
@@ -27,7 +34,10 @@ pub struct Shared {
     pub topology: Topology,
     pub slowlog: Slowlog,
     pub random: Random,
-    pub queued_bytes: usize,
+    /// What the open sessions hold between requests, in all.
+    pub session_bytes: usize,
+    /// Sessions that have closed, and whose watches and queues have yet to be dropped.
+    pub closed: Vec<Session>,
     pub connections: u64,
     pub requests: u64,
     pub errors: u64,
@@ -49,12 +59,13 @@ impl Shared {
     pub fn new(settings: Settings) -> Self {
         Self {
             sessions: FxHashMap::default(),
-            watches: Watches::default(),
+            watches: Watches::new(settings.seed),
             scripts: RefCell::new(Scripts::new(settings.scripts_enabled)),
             topology: Topology::default(),
             slowlog: Slowlog::default(),
             random: Random(settings.seed),
-            queued_bytes: 0,
+            session_bytes: 0,
+            closed: Vec::new(),
             connections: 0,
             requests: 0,
             errors: 0,
@@ -65,10 +76,9 @@ impl Shared {
     /// Drops a client's queue and its watches.
     pub fn end_transaction(&mut self, client: ClientId) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        self.queued_bytes -= session.queue.take().map_or(0, |queue| queue.bytes);
-        std::mem::take(&mut session.watches)
-            .into_values()
-            .for_each(|watch| self.watches.end(watch));
+        let (queue, watches) = (session.queue.take(), std::mem::take(&mut session.watches));
+        self.session_bytes -= queue.map_or(0, |queue| queue.bytes) + watches.held_bytes();
+        self.watches.end_all(watches);
     }
 }
 
@@ -94,10 +104,10 @@ impl Context<'_> {
         let place = slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
         let Self { shared, meter, host, reply, now_us, .. } = self;
         let start = reply.mark();
-        let mut outcome = Ok(());
+        let (mut outcome, mut changed_bytes) = (Ok(()), 0);
         let mut work = |space: &mut Keyspace<'_>| {
             reply.rewind(start);
-            meter.release_bytes();
+            meter.begin_transaction();
             shared.watches.roll_back();
             outcome = body(&mut Txn {
                 keys: Keys::new(space, &mut shared.watches, meter),
@@ -108,9 +118,21 @@ impl Context<'_> {
                 random: &mut shared.random,
                 scripts: &shared.scripts,
             });
+            if let Ok(()) | Err(Failure::Error(_)) = outcome
+                && let Err(excess) = meter.reserve_for_commit(space.transaction_size())
+            {
+                outcome = Err(excess);
+            }
+            // The host may run a read again, to show what is saved. A slow one would then fail.
+            if meter.has_run_long() {
+                space.depend_on_all();
+            }
             match outcome {
                 Err(Failure::Halt(halt)) => Err(halt),
-                Err(Failure::Excess(_)) => Err(Halt::Full),
+                Err(Failure::Excess(_)) => {
+                    changed_bytes = space.transaction_size().changed_bytes;
+                    Err(Halt::Full)
+                }
                 _ => Ok(()),
             }
         };
@@ -129,8 +151,36 @@ impl Context<'_> {
             }
             // If the host wants another try, the excess may have come of a stale view.
             (Err(Failure::Wait), _) => Err(Failure::Wait),
-            (Err(_), Err(Failure::Excess(error))) => Err(error.into()),
+            (Err(_), Err(Failure::Excess(error))) => {
+                Err(self.handle_excess(error, place.map(|(_, lane)| lane), changed_bytes))
+            }
             (Err(failure), _) => Err(failure),
         }
+    }
+
+    /// What becomes of a request whose transaction passed a limit after changing so many bytes.
+    #[cold]
+    fn handle_excess(
+        &mut self,
+        error: &'static str,
+        lane: Option<LaneId>,
+        changed_bytes: usize,
+    ) -> Failure {
+        if let Some((map, lane)) = self.host.map().zip(lane).filter(|_| changed_bytes > 0) {
+            reach(if map.owner(lane).whole {
+                Rare::WriteOverLimit
+            } else {
+                Rare::WriteOverLimitInRebuild
+            });
+        }
+        let retries = &mut self.session().retries;
+        if error == OUT_OF_TIME
+            && changed_bytes >= LARGE_WRITE_BYTES
+            && *retries < LARGE_WRITE_RETRIES
+        {
+            *retries += 1;
+            return Failure::Yield;
+        }
+        error.into()
     }
 }

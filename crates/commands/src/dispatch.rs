@@ -4,7 +4,6 @@ use resp::{Args, Limits, Writer};
 
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, fail};
-use crate::meter::RequestMeter;
 use crate::table::{self, Command, Flag, Run};
 use crate::word::Word;
 use crate::{ClientId, Clients, Host, Step, family};
@@ -43,8 +42,10 @@ pub fn step(
     };
 
     let now_us = host.unix_us();
-    let command = admit(args, consumed, session.authenticated, meter);
+    let command =
+        meter.admit(args.len(), consumed).and_then(|()| admit(args, session.authenticated));
     let (queueing, start) = (session.queue.is_some(), reply.mark());
+    let is_retry = session.retries > 0;
     session.latest_us = now_us;
     session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
 
@@ -57,18 +58,14 @@ pub fn step(
         Ok(command) => run_timed(&mut context, command, args),
         Err(failure) => reject(&mut context, args, failure),
     };
+    if is_retry && !matches!(outcome, Err(Failure::Wait | Failure::Yield)) {
+        context.session().retries = 0;
+    }
     conclude(&mut context, outcome, start, consumed)
 }
 
 #[inline]
-fn admit(
-    args: Args<'_>,
-    length: usize,
-    authenticated: bool,
-    meter: &RequestMeter,
-) -> Outcome<&'static Command> {
-    meter.check_words(args.len())?;
-    meter.charge(length)?;
+fn admit(args: Args<'_>, authenticated: bool) -> Outcome<&'static Command> {
     let command = table::resolve(args)?;
     if !authenticated && !command.is(Flag::NoAuth) {
         return fail("NOAUTH Authentication required.");
@@ -79,14 +76,19 @@ fn admit(
 #[inline]
 fn run(context: &mut Context<'_>, command: &Command, args: Args<'_>) -> Outcome {
     match command.run {
-        Run::Data(handler) => context.transact(command.slot(args)?, |txn| handler.run(txn, args)),
+        Run::Data(handler) => {
+            if command.is(Flag::Write) {
+                context.host.expect_write();
+            }
+            context.transact(command.slot(args)?, |txn| handler.run(txn, args))
+        }
         Run::Node(handler) => handler.run(context, args),
     }
 }
 
 /// Two readings of a clock cost as much as the rest of a `GET`, so fast commands go without.
 fn run_timed(context: &mut Context<'_>, command: &Command, args: Args<'_>) -> Outcome {
-    context.meter.check_time()?;
+    context.meter.start_clock();
     let outcome = run(context, command, args);
     let took_us = context.meter.elapsed_us();
     let shared = &mut *context.shared;
@@ -115,11 +117,11 @@ fn conclude(context: &mut Context<'_>, outcome: Outcome, start: usize, consumed:
         context.reply.rewind(start);
         match failure {
             Failure::Wait => return Step::Waiting,
+            Failure::Yield => return Step::Yielded,
             Failure::Error(error) => context.reply.error(&*error),
             Failure::Excess(error) => context.reply.error(error),
             Failure::Halt(_) => unreachable!("a halt ends with its transaction"),
         }
-        context.session().sweep = None;
         context.shared.errors += 1;
     }
     context.shared.requests += 1;

@@ -21,6 +21,8 @@ pub enum Failure {
     Halt(Halt),
     /// The request will be offered again.
     Wait,
+    /// The request has had its share of time, and goes on when others have had their turn.
+    Yield,
 }
 
 pub const SYNTAX: &str = "ERR syntax error";

@@ -8,9 +8,13 @@
 //! So a value that changes at the same size changes only its own bytes, and that is all the delta.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-/// Up to this many look-ups, scanning is cheaper than building an index.
-const FEW_LOOKUPS: usize = 16;
+use crate::failure::Outcome;
+use crate::meter::RequestMeter;
+
+/// About what it takes to find a name among a request's, beside comparing its bytes.
+const LOOKUP_NS: usize = 200;
 
 /// The fields and values in a packed hash.
 pub fn unpack(mut packed: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
@@ -71,54 +75,80 @@ fn put(packed: &mut Vec<u8>, item: &[u8]) {
     packed.extend_from_slice(item);
 }
 
-/// A hash, opened for several look-ups or changes.
+/// The fields of a hash that a request names, for several look-ups or changes. Each is known by
+/// its index among the names. The hash's other fields are passed over once, and take no memory.
 pub struct Fields<'a> {
-    /// A removed field keeps its position, without a value.
-    pairs: Vec<(&'a [u8], Option<&'a [u8]>)>,
-    positions: Option<BTreeMap<&'a [u8], usize>>,
+    packed: &'a [u8],
+    /// Each different name, in the order of its first mention.
+    fields: Vec<Field<'a>>,
+    /// Which of those each name is.
+    mentions: Vec<usize>,
+}
+
+struct Field<'a> {
+    name: &'a [u8],
+    value: Option<&'a [u8]>,
+    /// Where its name and its old value are. For a new field, that is nothing, at the end.
+    place: Range<usize>,
 }
 
 impl<'a> Fields<'a> {
-    /// Opens `packed` for about this many `lookups`.
-    pub fn open(packed: &'a [u8], lookups: usize) -> Self {
-        let pairs: Vec<_> = unpack(packed).map(|(field, value)| (field, Some(value))).collect();
-        let index = || pairs.iter().map(|pair| pair.0).zip(0..).collect();
-        Self { positions: (lookups > FEW_LOOKUPS).then(index), pairs }
+    pub fn open(
+        packed: &'a [u8],
+        names: impl Iterator<Item = &'a [u8]>,
+        meter: &RequestMeter,
+    ) -> Outcome<Self> {
+        let (mut fields, mut mentions) = (Vec::new(), Vec::new());
+        // Comparing lengths first spares most comparisons of bytes.
+        let mut index = BTreeMap::new();
+        for name in names {
+            meter.charge(LOOKUP_NS + name.len())?;
+            mentions.push(*index.entry((name.len(), name)).or_insert_with(|| {
+                fields.push(Field { name, value: None, place: packed.len()..packed.len() });
+                fields.len() - 1
+            }));
+        }
+        let (mut rest, mut unfound) = (packed, fields.len());
+        while !rest.is_empty() && unfound > 0 {
+            let start = packed.len() - rest.len();
+            let (name, value) = (take(&mut rest), take(&mut rest));
+            meter.charge(LOOKUP_NS + name.len())?;
+            if let Some(&found) = index.get(&(name.len(), name)) {
+                let place = start..packed.len() - rest.len();
+                fields[found] = Field { name, value: Some(value), place };
+                unfound -= 1;
+            }
+        }
+        Ok(Self { packed, fields, mentions })
     }
 
-    pub fn get(&self, field: &[u8]) -> Option<&'a [u8]> {
-        self.pairs[self.position(field)?].1
+    pub fn get(&self, index: usize) -> Option<&'a [u8]> {
+        self.fields[self.mentions[index]].value
     }
 
     /// Tells whether the field is new.
-    pub fn set(&mut self, field: &'a [u8], value: &'a [u8]) -> bool {
-        if let Some(position) = self.position(field) {
-            return self.pairs[position].1.replace(value).is_none();
-        }
-        if let Some(positions) = &mut self.positions {
-            positions.insert(field, self.pairs.len());
-        }
-        self.pairs.push((field, Some(value)));
-        true
+    pub fn set(&mut self, index: usize, value: &'a [u8]) -> bool {
+        self.fields[self.mentions[index]].value.replace(value).is_none()
     }
 
     /// Tells whether the field was there.
-    pub fn remove(&mut self, field: &[u8]) -> bool {
-        self.position(field).and_then(|position| self.pairs[position].1.take()).is_some()
+    pub fn remove(&mut self, index: usize) -> bool {
+        self.fields[self.mentions[index]].value.take().is_some()
     }
 
-    pub fn pack(&self) -> Vec<u8> {
-        let live =
-            || self.pairs.iter().filter_map(|&(field, value)| Some([field, value?])).flatten();
-        let mut packed = Vec::with_capacity(live().map(|item| item.len() + 2).sum());
-        live().for_each(|item| put(&mut packed, item));
-        packed
-    }
-
-    fn position(&self, field: &[u8]) -> Option<usize> {
-        match &self.positions {
-            Some(positions) => positions.get(field).copied(),
-            None => self.pairs.iter().position(|pair| pair.0 == field),
+    /// The whole hash, with the changes.
+    pub fn pack(mut self) -> Vec<u8> {
+        self.fields.sort_by_key(|field| field.place.start);
+        let (mut out, mut copied) = (Vec::with_capacity(self.packed.len()), 0);
+        for Field { name, value, place } in self.fields {
+            out.extend_from_slice(&self.packed[copied..place.start]);
+            copied = place.end;
+            if let Some(value) = value {
+                put(&mut out, name);
+                put(&mut out, value);
+            }
         }
+        out.extend_from_slice(&self.packed[copied..]);
+        out
     }
 }

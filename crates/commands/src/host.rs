@@ -30,6 +30,10 @@ pub trait Host {
     /// changes nothing may be ordered before writes that are not yet saved.
     fn insist_on_latest(&mut self) {}
 
+    /// Says that this request will probably write, so that it need not run only to find that
+    /// writes must wait.
+    fn expect_write(&mut self) {}
+
     /// A number that stays the same for as long as only this node's transactions alter the lane's
     /// keys, or `None` if the lane is not here.
     fn tenure(&self, lane: LaneId) -> Option<u64>;

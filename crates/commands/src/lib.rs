@@ -38,6 +38,8 @@ use context::Shared;
 use meter::RequestMeter;
 use session::Session;
 
+const RELEASED_BYTES_PER_CALL: usize = 256 << 10;
+
 /// What the commands need to know of their process.
 #[derive(Clone)]
 pub struct Settings {
@@ -75,6 +77,9 @@ pub enum Step {
     /// The first request met [`Stop::Wait`], and nothing is appended. Offer it again later:
     /// it may have noted its progress, so to give up on it, offer it once more and refuse it.
     Waiting,
+    /// The first request has had its share of time, and nothing is appended.
+    /// Offer it again once other clients have had their turn.
+    Yielded,
     /// Send what is appended, then close the connection.
     Close,
 }
@@ -103,10 +108,28 @@ impl Clients {
         client
     }
 
-    /// Forgets a client.
+    /// Forgets a client. What it holds may take milliseconds to drop, and thousands of clients may
+    /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {
-        self.shared.end_transaction(client);
-        self.shared.sessions.remove(&client);
+        let Some(session) = self.shared.sessions.remove(&client) else { return };
+        self.shared.session_bytes -= session.held_bytes();
+        self.shared.closed.extend((session.held_bytes() > 0).then_some(session));
+    }
+
+    /// Whether [`Self::release_closed`] has anything to do.
+    pub fn has_closed(&self) -> bool {
+        !self.shared.closed.is_empty()
+    }
+
+    /// Drops some of what closed clients held: a few milliseconds' worth at most.
+    pub fn release_closed(&mut self) {
+        let mut released_bytes = 0;
+        while released_bytes < RELEASED_BYTES_PER_CALL
+            && let Some(session) = self.shared.closed.pop()
+        {
+            released_bytes += session.held_bytes();
+            self.shared.watches.end_all(session.watches);
+        }
     }
 
     /// Runs the first request in `input`, and appends its reply to `reply`.
@@ -122,17 +145,13 @@ impl Clients {
         dispatch::step(self, client, input, host, reply)
     }
 
-    /// The bytes held for clients between requests: queued transactions and watches.
+    /// The bytes held for clients between requests: queues, watches and sweeps.
     pub fn held_bytes(&self) -> usize {
-        let Shared { queued_bytes, watches, .. } = &self.shared;
-        queued_bytes + watches.held_bytes()
+        self.shared.session_bytes
     }
 
     /// One client's part of [`Self::held_bytes`].
     pub fn held_by(&self, client: ClientId) -> usize {
-        self.shared.sessions.get(&client).map_or(0, |session| {
-            let watches = session.watches.keys().map(|key| key.len() + watch::OVERHEAD_BYTES);
-            session.queue.as_ref().map_or(0, |queue| queue.bytes) + watches.sum::<usize>()
-        })
+        self.shared.sessions.get(&client).map_or(0, Session::held_bytes)
     }
 }

@@ -14,7 +14,8 @@
 
 use std::cell::Cell;
 
-use keyspace::MAX_VALUE_BYTES;
+use keyspace::{MAX_VALUE_BYTES, TransactionSize};
+use probes::{Rare, reach};
 use resp::Writer;
 
 use crate::Settings;
@@ -22,6 +23,15 @@ use crate::failure::{Failure, Outcome};
 
 /// A turn of the node's loop must fit in 50 ms, with the other requests and chores of that turn.
 const MAX_CPU_TIME_US: u64 = 25_000;
+/// A request that can stop and go on later does so after this long. One that cannot is not run a
+/// second time if it took longer.
+const SHORT_RUN_US: u64 = 2_000;
+/// A commit cannot be stopped, so its time is set aside beforehand: to check and seal each page, and
+/// to copy each changed byte for every follower. Journal 040 has the measurements.
+const COMMIT_NS_PER_PAGE: usize = 150;
+const COMMIT_NS_PER_KIB: usize = 512;
+/// Each follower applies a delta in one turn, which no meter times.
+const MAX_CHANGED_BYTES: usize = 9 << 20;
 /// Reading the CPU clock is a system call, so one reading serves the requests that start this soon
 /// after it. They are overcharged by that much at most.
 const CPU_READING_LIFETIME_US: u64 = 500;
@@ -34,7 +44,8 @@ const REPLY_ITEM_NS: usize = 8_000;
 
 const TOO_MANY_WORDS: &str =
     "ERR a command may have at most 100,000 arguments; nothing was changed";
-const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
+pub const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
+const TOO_MANY_CHANGES: &str = "ERR a request may change at most 9 MiB; nothing was changed";
 const TOO_LARGE: &str = "ERR a request may read, write or return at most 64 MiB, and less on a \
                          node with under 4 GiB; nothing was changed";
 
@@ -64,7 +75,7 @@ impl RequestLimits {
 
 /// Measures the running request. A node has one.
 ///
-/// Every failure is a [`Failure::Excess`], and must end the request.
+/// A failure must end the request.
 pub struct RequestMeter {
     limits: RequestLimits,
     stopwatch_us: fn() -> u64,
@@ -73,6 +84,8 @@ pub struct RequestMeter {
     unchecked_work_ns: Cell<usize>,
     bytes: Cell<usize>,
     commands: Cell<usize>,
+    /// The time that is set aside for the commit.
+    reserved_us: Cell<u64>,
     /// When the request first read the stopwatch.
     started_us: Cell<Option<u64>>,
     /// Both clocks, shortly before that.
@@ -96,6 +109,7 @@ impl RequestMeter {
             unchecked_work_ns: Cell::new(0),
             bytes: Cell::new(0),
             commands: Cell::new(0),
+            reserved_us: Cell::new(0),
             started_us: Cell::new(None),
             baseline: Cell::new(None),
             latest: Cell::default(),
@@ -106,7 +120,7 @@ impl RequestMeter {
     #[inline]
     pub fn start(&self) {
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
-        self.bytes.set(0);
+        self.begin_transaction();
         self.commands.set(0);
         self.started_us.set(None);
     }
@@ -117,21 +131,29 @@ impl RequestMeter {
         self.limits.bytes
     }
 
+    /// Counts the parsing of the request, and the passes over its words that follow.
+    #[inline]
+    pub fn admit(&self, words: usize, length: usize) -> Outcome {
+        if length + words * WORD_NS > self.limits.unchecked_work_ns {
+            self.start_clock();
+        }
+        check_words(words)
+    }
+
     /// Begins a command, alone or within `EXEC` or a script. The clock is read before each but a
     /// request's first, so it does not matter if some command takes far longer than it charges.
+    /// The first always begins: if `MULTI` could fail, the commands after it would run one by one.
     #[inline]
     pub fn begin_command(&self, words: usize) -> Outcome {
-        self.check_words(words)?;
         match self.commands.replace(self.commands.get() + 1) {
-            0 => self.charge(words * WORD_NS),
-            _ => self.check_time(),
+            0 => Ok(()),
+            _ => check_words(words).and_then(|()| self.check_time()),
         }
     }
 
-    /// Fails if a command has too many words to be looked at.
-    #[inline]
-    pub fn check_words(&self, words: usize) -> Outcome {
-        if words > MAX_WORDS { Err(Failure::Excess(TOO_MANY_WORDS)) } else { Ok(()) }
+    /// Counts the time from now on, rather than from when enough work has been charged.
+    pub fn start_clock(&self) {
+        self.read_stopwatch();
     }
 
     /// Counts work that is about to be done, and that takes about this long at worst.
@@ -154,10 +176,25 @@ impl RequestMeter {
         self.charge(bytes)
     }
 
-    /// Forgets the bytes of a transaction that was rolled back. Its time stays spent.
+    /// Forgets the size of any earlier transaction, which was rolled back. Its time stays spent.
     #[inline]
-    pub fn release_bytes(&self) {
+    pub fn begin_transaction(&self) {
         self.bytes.set(0);
+        self.reserved_us.set(0);
+    }
+
+    /// Sets time aside to commit a transaction that has grown to this size.
+    #[inline]
+    pub fn reserve_for_commit(&self, size: TransactionSize) -> Outcome {
+        self.check_size(size.changed_bytes)?;
+        if size.changed_bytes > MAX_CHANGED_BYTES {
+            return Err(Failure::Excess(TOO_MANY_CHANGES));
+        }
+        let commit_ns =
+            size.touched_pages * COMMIT_NS_PER_PAGE + size.changed_bytes / 1024 * COMMIT_NS_PER_KIB;
+        let reserved_us = commit_ns as u64 / 1000;
+        let added_us = reserved_us.saturating_sub(self.reserved_us.replace(reserved_us));
+        self.charge(added_us as usize * 1000)
     }
 
     /// Fails if something that the request holds has grown to this size.
@@ -190,10 +227,25 @@ impl RequestMeter {
         let used_us = |reading: Reading| reading.cpu_time_us.saturating_sub(baseline.cpu_time_us);
         let latest = self.latest.get();
         let at_most_us = used_us(latest) + now_us.saturating_sub(latest.stopwatch_us);
-        if at_most_us > MAX_CPU_TIME_US && used_us(self.read_cpu_time(now_us)) > MAX_CPU_TIME_US {
+        let Some(limit_us) = MAX_CPU_TIME_US.checked_sub(self.reserved_us.get()) else {
+            return Err(Failure::Excess(OUT_OF_TIME));
+        };
+        if at_most_us > limit_us && used_us(self.read_cpu_time(now_us)) > limit_us {
+            reach(Rare::RequestOutOfTime);
             return Err(Failure::Excess(OUT_OF_TIME));
         }
         Ok(())
+    }
+
+    /// Whether the request has run for long enough that others should have their turn.
+    #[inline]
+    pub fn has_run_long(&self) -> bool {
+        self.started_us.get().is_some() && self.elapsed_us() > SHORT_RUN_US
+    }
+
+    /// For a request that has noted its progress: ends its turn, if it has had enough of one.
+    pub fn yield_if_due(&self) -> Outcome {
+        if self.elapsed_us() > SHORT_RUN_US { Err(Failure::Yield) } else { Ok(()) }
     }
 
     /// The time since the request first read the stopwatch, pauses included.
@@ -219,4 +271,9 @@ impl RequestMeter {
         self.latest.set(Reading { stopwatch_us, cpu_time_us: (self.cpu_time_us)() });
         self.latest.get()
     }
+}
+
+#[inline]
+fn check_words(words: usize) -> Outcome {
+    if words > MAX_WORDS { Err(Failure::Excess(TOO_MANY_WORDS)) } else { Ok(()) }
 }

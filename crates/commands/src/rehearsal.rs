@@ -15,6 +15,9 @@ use crate::txn::{Keys, Txn};
 use crate::watch::Watches;
 use crate::{Clients, Work, slot_of};
 
+/// Requests without keys never reach the visitor, which therefore cannot bound the work.
+const MAX_SKIMMED_REQUESTS: usize = 512;
+
 /// Runs some work on the lane of a slot, rolls it back, and tells whether to go on to the next.
 pub type Stage<'a> = &'a mut dyn FnMut(Slot, Work<'_>) -> ControlFlow<()>;
 
@@ -23,6 +26,7 @@ impl Clients {
     pub fn rehearse(&mut self, input: &[u8], now_us: u64, stage: Stage<'_>) {
         let Self { parser, meter, shared } = self;
         meter.start();
+        meter.start_clock();
         skim(parser, input, |command, args| rehearse(shared, meter, command, args, now_us, stage));
     }
 
@@ -47,8 +51,9 @@ fn skim(
     mut visit: impl FnMut(&Command, Args<'_>) -> ControlFlow<()>,
 ) -> usize {
     let mut skimmed = 0;
-    while let Ok(Some(request)) = parser.parse(&input[skimmed..], &mut Progress::default(), MEMBER)
-    {
+    for _ in 0..MAX_SKIMMED_REQUESTS {
+        let parsed = parser.parse(&input[skimmed..], &mut Progress::default(), MEMBER);
+        let Ok(Some(request)) = parsed else { break };
         skimmed += request.length;
         if !request.args.is_empty()
             && let Ok(command) = table::resolve(request.args)
@@ -78,8 +83,8 @@ fn rehearse(
         return keys.try_for_each(|key| stage(slot_of(key), &mut |keys| keys.get(key).map(drop)));
     };
     stage(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), Halt> {
-        let (mut watches, mut reply) = (Watches::default(), Vec::new());
-        meter.release_bytes();
+        let (mut watches, mut reply) = (Watches::new(0), Vec::new());
+        meter.begin_transaction();
         let mut txn = Txn {
             keys: Keys::new(space, &mut watches, meter),
             meter,

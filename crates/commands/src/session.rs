@@ -1,13 +1,10 @@
 //! What a node remembers of one connection.
 
-use std::collections::BTreeMap;
-use std::rc::Rc;
-
 use resp::{OwnedArgs, Progress, Protocol};
 
 use crate::family::Sweep;
 use crate::table::Command;
-use crate::watch::Watch;
+use crate::watch::SessionWatches;
 
 #[derive(Default)]
 pub struct Session {
@@ -18,8 +15,10 @@ pub struct Session {
     /// From `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<Queue>,
     pub watches: SessionWatches,
-    /// How far a request over many lanes had got when it had to wait.
+    /// How far a request over many lanes had got when it had to wait or yield.
     pub sweep: Option<Box<Sweep>>,
+    /// How often the request under way has run out of time, and been given another attempt.
+    pub retries: u8,
     pub latest_command: &'static str,
     pub latest_us: u64,
     pub opened_us: u64,
@@ -28,9 +27,6 @@ pub struct Session {
     pub library: String,
     pub library_version: String,
 }
-
-/// One client's watches, by key.
-pub type SessionWatches = BTreeMap<Rc<[u8]>, Watch>;
 
 /// The commands that await `EXEC`.
 #[derive(Default)]
@@ -51,5 +47,12 @@ impl Session {
             address: address.to_owned(),
             ..Self::default()
         }
+    }
+
+    /// The bytes that it holds between requests.
+    pub fn held_bytes(&self) -> usize {
+        self.queue.as_ref().map_or(0, |queue| queue.bytes)
+            + self.watches.held_bytes()
+            + self.sweep.as_ref().map_or(0, |sweep| sweep.held_bytes())
     }
 }

@@ -89,12 +89,12 @@ impl<'t, 'm> Keys<'t, 'm> {
     }
 
     pub fn exists(&mut self, key: &[u8]) -> Outcome<bool> {
-        Ok(self.access(key)?.get(key)?.is_some())
+        Ok(self.expiry(key)?.is_some())
     }
 
     /// When `key` expires, if it exists.
     pub fn expiry(&mut self, key: &[u8]) -> Outcome<Option<Option<u64>>> {
-        Ok(self.access(key)?.get(key)?.map(|entry| entry.expires_at_ms))
+        Ok(self.access(key)?.expiry(key)?)
     }
 
     pub fn footprint(&mut self, key: &[u8]) -> Outcome<Option<u64>> {
@@ -133,6 +133,7 @@ impl<'t, 'm> Keys<'t, 'm> {
     /// The only way to the keyspace, so that no access goes uncharged.
     #[inline]
     fn access(&mut self, key: &[u8]) -> Outcome<&mut Keyspace<'m>> {
+        self.meter.reserve_for_commit(self.space.transaction_size())?;
         self.meter.charge(KEY_ACCESS_NS + key.len())?;
         self.meter.charge_bytes(KEY_ACCESS_BYTES)?;
         Ok(self.space)

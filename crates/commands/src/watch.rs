@@ -5,17 +5,40 @@
 //! keys, so they show as a key that was there and is gone.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::collections::btree_map::Entry;
+
+use siphasher::sip::SipHasher13;
 
 /// About what one watch costs, beside its key.
-pub const OVERHEAD_BYTES: usize = 128;
+const OVERHEAD_BYTES: usize = 128;
 
 /// One client's watch on one key.
 pub struct Watch {
-    pub key: Rc<[u8]>,
     pub tenure: Option<u64>,
     pub existed: bool,
+    hash: u64,
     writes: u64,
+}
+
+/// One client's watches.
+#[derive(Default)]
+pub struct SessionWatches {
+    by_key: BTreeMap<Box<[u8]>, Watch>,
+    key_bytes: usize,
+}
+
+impl SessionWatches {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &Watch)> {
+        self.by_key.iter().map(|(key, watch)| (&**key, watch))
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.key_bytes
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.key_bytes + self.by_key.len() * OVERHEAD_BYTES
+    }
 }
 
 #[derive(Default)]
@@ -25,41 +48,61 @@ struct Watched {
 }
 
 /// Every key that some client of this node watches.
-#[derive(Default)]
+///
+/// Keys go by their hashes, so that long keys with a common prefix are no slower to find. If two
+/// collide, a watch breaks needlessly, and that is all. A tree never pauses to rehash.
 pub struct Watches {
-    keys: BTreeMap<Rc<[u8]>, Watched>,
+    hasher: SipHasher13,
+    keys: BTreeMap<u64, Watched>,
     /// Those that the running transaction wrote. It may yet be rolled back.
-    uncommitted: Vec<Rc<[u8]>>,
-    held_bytes: usize,
+    uncommitted: Vec<u64>,
 }
 
 impl Watches {
-    pub fn begin(&mut self, key: Rc<[u8]>, tenure: Option<u64>, existed: bool) -> Watch {
-        self.held_bytes += key.len() + OVERHEAD_BYTES;
-        let watched = self.keys.entry(key.clone()).or_default();
-        watched.watchers += 1;
-        Watch { key, tenure, existed, writes: watched.writes }
+    pub fn new(seed: u64) -> Self {
+        let hasher = SipHasher13::new_with_keys(seed, !seed);
+        Self { hasher, keys: BTreeMap::new(), uncommitted: Vec::new() }
     }
 
-    pub fn end(&mut self, watch: Watch) {
-        self.held_bytes -= watch.key.len() + OVERHEAD_BYTES;
-        let watched = self.keys.get_mut(&watch.key).expect("a watch ends once");
-        watched.watchers -= 1;
-        if watched.watchers == 0 {
-            self.keys.remove(&watch.key);
+    /// Adds a watch to a client's, unless it has one on that key.
+    pub fn begin(
+        &mut self,
+        own: &mut SessionWatches,
+        key: &[u8],
+        tenure: Option<u64>,
+        existed: bool,
+    ) {
+        let Entry::Vacant(place) = own.by_key.entry(key.into()) else { return };
+        let hash = self.hasher.hash(key);
+        let watched = self.keys.entry(hash).or_default();
+        watched.watchers += 1;
+        place.insert(Watch { tenure, existed, hash, writes: watched.writes });
+        own.key_bytes += key.len();
+    }
+
+    pub fn end_all(&mut self, own: SessionWatches) {
+        for watch in own.by_key.into_values() {
+            let Entry::Occupied(mut watched) = self.keys.entry(watch.hash) else {
+                unreachable!("a watch ends once")
+            };
+            watched.get_mut().watchers -= 1;
+            if watched.get().watchers == 0 {
+                watched.remove();
+            }
         }
     }
 
     /// Whether a transaction on this node has written the key since the watch began.
     pub fn was_written(&self, watch: &Watch) -> bool {
-        self.keys[&watch.key].writes != watch.writes
+        self.keys[&watch.hash].writes != watch.writes
     }
 
     /// The running transaction wrote `key`.
     #[inline]
     pub fn note_write(&mut self, key: &[u8]) {
-        if let Some((key, _)) = self.keys.get_key_value(key) {
-            self.uncommitted.push(key.clone());
+        if !self.keys.is_empty() {
+            let hash = self.hasher.hash(key);
+            self.uncommitted.extend(self.keys.contains_key(&hash).then_some(hash));
         }
     }
 
@@ -70,12 +113,8 @@ impl Watches {
 
     #[inline]
     pub fn commit(&mut self) {
-        while let Some(key) = self.uncommitted.pop() {
-            self.keys.get_mut(&key).expect("no watch ends during a transaction").writes += 1;
+        while let Some(hash) = self.uncommitted.pop() {
+            self.keys.get_mut(&hash).expect("no watch ends during a transaction").writes += 1;
         }
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.held_bytes
     }
 }

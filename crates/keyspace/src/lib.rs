@@ -19,7 +19,7 @@ mod tend;
 
 pub use chart::Chart;
 pub use index::Trail;
-pub use memory::{Halt, Memory, Touch};
+pub use memory::{Halt, Memory, Touch, TransactionSize};
 pub use plain::{Cost, PlainMemory};
 pub use tend::{Backlog, Chores};
 
@@ -93,6 +93,12 @@ impl<'m> Keyspace<'m> {
         Ok(Some(Entry { kind, expires_at_ms, value }))
     }
 
+    /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
+    pub fn expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, Halt> {
+        let found = self.operate(|table| table.look_up_live(key))?;
+        Ok(found.map(|(_, found)| found.record.shape.expires_at_ms))
+    }
+
     /// Makes `key` hold `entry`. That needs no room if the record gets no larger.
     ///
     /// # Panics
@@ -144,7 +150,7 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Shows about `count` keys from `cursor`, which starts at 0, and returns the next cursor, or
-    /// 0 at the end. A key that is there throughout is shown at least once.
+    /// 0 at the end. A key that is there throughout is shown exactly once.
     pub fn scan(
         &mut self,
         cursor: u32,
@@ -201,13 +207,25 @@ impl<'m> Keyspace<'m> {
         self.open()?.check()
     }
 
+    /// How large the transaction has grown.
+    #[inline]
+    pub fn transaction_size(&self) -> TransactionSize {
+        self.memory.transaction_size()
+    }
+
+    /// Makes the transaction's answer depend on every key. It then waits for all unsaved writes,
+    /// and is not run a second time to be ordered before them.
+    pub fn depend_on_all(&mut self) {
+        self.memory.touch(Touch::ReadAll);
+    }
+
     fn open(&mut self) -> Result<Table<'_>, Halt> {
         Table::open(self.memory, self.seed, self.now_ms)
     }
 
     /// Opens the table for an answer that depends on every key.
     fn overview(&mut self) -> Result<Table<'_>, Halt> {
-        self.memory.touch(Touch::ReadAll);
+        self.depend_on_all();
         self.open()
     }
 

@@ -28,6 +28,15 @@ pub enum Touch {
     ChangedAll,
 }
 
+/// How large a transaction has grown. That decides how long it will take to commit or roll back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionSize {
+    /// The different pages that it has read or written.
+    pub touched_pages: usize,
+    /// The bytes that it has changed, as often as it changed them.
+    pub changed_bytes: usize,
+}
+
 /// One transaction on a flat range of bytes, which starts out empty.
 ///
 /// Every byte that changes is sent over the network, and every page that is touched may have to
@@ -51,4 +60,9 @@ pub trait Memory {
 
     /// Notes what the transaction meant by its reads and writes.
     fn touch(&mut self, touch: Touch);
+
+    /// How large the transaction has grown. A memory whose commits are free need not count.
+    fn transaction_size(&self) -> TransactionSize {
+        TransactionSize::default()
+    }
 }

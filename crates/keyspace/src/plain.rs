@@ -1,6 +1,6 @@
 //! A memory with no stripe behind it.
 
-use crate::{Chart, Halt, Memory, Touch};
+use crate::{Chart, Halt, Memory, Touch, TransactionSize};
 
 const PAGE_BYTES: u32 = 1024;
 
@@ -144,5 +144,9 @@ impl Memory for PlainMemory {
 
     fn touch(&mut self, touch: Touch) {
         self.touches.push(touch);
+    }
+
+    fn transaction_size(&self) -> TransactionSize {
+        TransactionSize { touched_pages: 0, changed_bytes: self.former_bytes.len() }
     }
 }

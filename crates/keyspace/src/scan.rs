@@ -20,13 +20,17 @@ impl Table<'_> {
         }
         let mut looked_at = 0;
         loop {
-            let bucket;
-            (bucket, cursor) = self.heap.bucket_at(cursor);
+            let (bucket, next) = self.heap.bucket_at(cursor);
             let records = self.records_in(bucket)?;
             looked_at += records.len().max(1);
             for record in records.iter().filter(|record| !record.shape.has_expired(self.now_ms)) {
+                // A cursor is a bucket's number, unless that has been merged with one before it.
+                if cursor != bucket && self.hash_of(*record)?.is_before(cursor) {
+                    continue;
+                }
                 visit(self.heap.bytes(record.key())?, record.shape.kind);
             }
+            cursor = next;
             if cursor == 0 || looked_at >= count {
                 return Ok(cursor);
             }

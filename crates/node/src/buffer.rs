@@ -1,5 +1,7 @@
 //! Bytes that are added at one end and used up from the other.
 
+use std::ops::Range;
+
 #[derive(Default)]
 pub struct Buffer {
     bytes: Vec<u8>,
@@ -48,10 +50,17 @@ impl Buffer {
         }
     }
 
-    /// Puts `new` in the place of `length` bytes at `offset`.
-    pub fn replace(&mut self, offset: usize, length: usize, new: &[u8]) {
-        let start = self.used + offset;
-        self.bytes.splice(start..start + length, new.iter().copied());
+    /// Puts new bytes in the place of each range. The ranges are in order.
+    #[inline]
+    pub fn replace(&mut self, edits: &[(Range<usize>, &[u8])]) {
+        let Some(start) = edits.first().map(|(range, _)| range.start) else { return };
+        let (mut edited, mut end) = (Vec::new(), start);
+        for (range, new) in edits {
+            edited.extend_from_slice(&self.bytes()[end..range.start]);
+            edited.extend_from_slice(new);
+            end = range.end;
+        }
+        self.bytes.splice(self.used + start..self.used + end, edited);
     }
 
     /// Lets `parse` use up what it can of this buffer followed by `fresh`, and keeps the rest.

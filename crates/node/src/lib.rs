@@ -114,6 +114,7 @@ impl Node {
         match conn.party() {
             Party::Client => {
                 self.lanes.handle_request(now.instant);
+                self.callers.handle_turn_time(now.instant - self.turn_began.unwrap_or(now.instant));
                 let (callers, mut premises, actions) = self.front();
                 callers.handle_bytes(conn, bytes, &mut premises, actions);
             }
@@ -154,6 +155,7 @@ impl Node {
 
         self.flush_lanes();
         let (callers, mut premises, actions) = self.front();
+        callers.handle_turn_time(busy);
         let busy = busy + callers.resume(&mut premises, actions);
         premises.lanes.work(premises.terms, busy, premises.peers);
         self.flush_lanes();
@@ -170,6 +172,12 @@ impl Node {
     /// The loop has spent so long on its last round, apart from waiting. This is only for speed.
     pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
         self.peers.handle_busy(busy, now);
+    }
+
+    /// The loop has had no time to write all the replies that clients could take. The next turn
+    /// then runs no request, or replies would pile up faster than they leave.
+    pub fn handle_unwritten_replies(&mut self) {
+        self.callers.skip_turn();
     }
 
     /// The next thing to do.

@@ -8,10 +8,14 @@ use stripewell_node::{Action, ConnId, Node, Party, Scale, Settings};
 const NOW: Now = Now { instant: Instant(1), unix_us: 1 };
 const PONG: &[u8] = b"+PONG\r\n";
 
-/// A third of a second passes between any two readings, so every request is slow.
+thread_local! {
+    /// How much time passes between any two readings of the stopwatch.
+    static STEP_US: Cell<u64> = const { Cell::new(0) };
+}
+
 fn stopwatch_us() -> u64 {
-    thread_local!(static READING_US: Cell<u64> = const { Cell::new(0) });
-    READING_US.replace(READING_US.get() + 333_000)
+    thread_local!(static READING_US: Cell<u64> = const { Cell::new(1_000_000) });
+    READING_US.replace(READING_US.get() + STEP_US.get())
 }
 
 fn node() -> Node {
@@ -56,7 +60,33 @@ fn turn(node: &mut Node, senders: &[ConnId]) -> Vec<ConnId> {
 }
 
 #[test]
+fn a_turn_that_is_already_long_leaves_its_requests_to_a_later_one() {
+    let mut node = node();
+    let client = node.handle_accept(Party::Client, "somewhere:1", NOW);
+    node.handle_bytes(client, b"PING\r\n", Now { instant: Instant(20_000), ..NOW });
+    assert_eq!(node.output(client), b"");
+    assert_eq!((0..3).flat_map(|_| turn(&mut node, &[])).collect::<Vec<_>>(), [client]);
+}
+
+#[test]
+fn no_request_runs_while_replies_wait_for_the_loop_to_write_them() {
+    let mut node = node();
+    let client = node.handle_accept(Party::Client, "somewhere:1", NOW);
+    for _ in 0..5 {
+        node.handle_unwritten_replies();
+        assert_eq!(turn(&mut node, &[client]), []);
+    }
+    assert_eq!(turn(&mut node, &[]), [client; 5]);
+}
+
+#[test]
 fn a_turn_with_no_request_follows_each_slow_one_and_clients_take_turns() {
+    // The shorter is well within a request's limit, but two of those would overfill a turn.
+    [333_000, 12_000].into_iter().for_each(clients_take_turns);
+}
+
+fn clients_take_turns(request_us: u64) {
+    STEP_US.set(request_us);
     let mut node = node();
     let clients = [(); 3].map(|()| node.handle_accept(Party::Client, "somewhere:1", NOW));
     let mut turns = vec![turn(&mut node, &clients)];

@@ -37,6 +37,13 @@ named! {
         ReadUnconfirmed = "read-unconfirmed",
         WriteUncertain = "write-uncertain",
         RequestOverdue = "request-overdue",
+        SliceSpent = "slice-spent",
+        SliceOverran = "slice-overran",
+        SweepYielded = "sweep-yielded",
+        WriteLeftWaiting = "write-left-waiting",
+        RequestOutOfTime = "request-out-of-time",
+        WriteOverLimit = "write-over-limit",
+        WriteOverLimitInRebuild = "write-over-limit-in-rebuild",
 
         // The controller.
         SwapLost = "swap-lost",

@@ -77,6 +77,20 @@ impl<'a> Writer<'a> {
         }
     }
 
+    /// Bytes that are already encoded. If they are the greater part, their buffer takes the place of
+    /// the writer's, since filling fresh memory costs several times as much as moving them up.
+    pub fn adopt(&mut self, mut bytes: Vec<u8>) {
+        if bytes.len() <= self.out.capacity() || self.has_overflowed() {
+            return self.raw(&bytes);
+        }
+        let (earlier, length) = (self.out.len(), bytes.len());
+        bytes.reserve_exact(earlier);
+        bytes.resize(earlier + length, 0);
+        bytes.copy_within(..length, earlier);
+        bytes[..earlier].copy_from_slice(self.out);
+        *self.out = bytes;
+    }
+
     /// `OK`.
     #[inline]
     pub fn ok(&mut self) {

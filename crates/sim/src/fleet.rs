@@ -8,7 +8,7 @@ use node::{Node, Scale};
 
 use crate::dice::Dice;
 use crate::network::{Network, Power};
-use crate::process::{ControllerProcess, NodeProcess};
+use crate::process::{ControllerProcess, NodeProcess, stopwatch};
 use crate::scenario::Scenario;
 use crate::site::{Port, Seat, Site};
 use crate::time::Clock;
@@ -107,9 +107,9 @@ impl Fleet {
                 scripts_enabled: true,
                 process_id: seat.0 as u32,
                 seed,
-                stopwatch_us: || 0,
-                cpu_time_us: || 0,
-                limits: commands::RequestLimits::FULL,
+                stopwatch_us: stopwatch::stopwatch_us,
+                cpu_time_us: stopwatch::cpu_time_us,
+                limits: commands::RequestLimits::MINIATURE,
             },
             resident_bytes: || 0,
             scale: Scale::Miniature,

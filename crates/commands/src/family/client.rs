@@ -80,8 +80,7 @@ fn no_evict(context: &mut Context, args: Args) -> Outcome {
 }
 
 fn info(context: &mut Context, _: Args) -> Outcome {
-    write_lines(context, [context.client].into());
-    Ok(())
+    write_lines(context, [context.client].into())
 }
 
 fn list(context: &mut Context, args: Args) -> Outcome {
@@ -99,15 +98,19 @@ fn list(context: &mut Context, args: Args) -> Outcome {
         }
         _ => return fail(SYNTAX),
     };
-    write_lines(context, clients);
-    Ok(())
+    write_lines(context, clients)
 }
 
-fn write_lines(context: &mut Context, clients: BTreeSet<ClientId>) {
-    let describe =
-        |client| Some(line(client, context.shared.sessions.get(&client)?, context.now_us));
-    let lines: String = clients.into_iter().filter_map(describe).collect();
+fn write_lines(context: &mut Context, clients: BTreeSet<ClientId>) -> Outcome {
+    let mut lines = String::new();
+    for client in clients {
+        let Some(session) = context.shared.sessions.get(&client) else { continue };
+        let line = line(client, session, context.now_us);
+        context.meter.charge_bytes(line.len())?;
+        lines += &line;
+    }
     context.reply.verbatim(&lines);
+    Ok(())
 }
 
 fn line(client: ClientId, session: &Session, now_us: u64) -> String {

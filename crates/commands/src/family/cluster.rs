@@ -4,7 +4,7 @@ use cluster::{Map, Route, Slot};
 use resp::{Args, parse_integer};
 
 use super::introspection::help;
-use super::sweeps::keys_in_slot;
+use super::sweeps::{count_keys_in_slot, list_keys_in_slot};
 use crate::context::Context;
 use crate::failure::{Outcome, fail};
 use crate::slot_of;
@@ -24,8 +24,7 @@ pub const COMMANDS: &[Command] = &[
 
 const LOST_SLOTS: &str =
     "Slots that are out of reach are shown at a living node, which refuses their keys.";
-const SCANS_LANE: &str =
-    "Goes through the slot's whole lane, and is refused if that has over 500,000 keys.";
+const SCANS_LANE: &str = "Goes through the slot's whole lane, while other clients are served.";
 
 const SUBCOMMANDS: &[Command] = &[
     node("cluster|slots", 2, &[], slots, "Returns each range of slots and its node.")
@@ -108,17 +107,13 @@ fn keyslot(context: &mut Context, args: Args) -> Outcome {
 }
 
 fn countkeysinslot(context: &mut Context, args: Args) -> Outcome {
-    let keys = keys_in_slot(context, to_slot(args[2].integer()?).ok_or("ERR Invalid slot")?)?;
-    context.reply.count(keys.len());
-    Ok(())
+    count_keys_in_slot(context, to_slot(args[2].integer()?).ok_or("ERR Invalid slot")?)
 }
 
 fn getkeysinslot(context: &mut Context, args: Args) -> Outcome {
     let (slot, most) = (to_slot(args[2].integer()?), usize::try_from(args[3].integer()?).ok());
     let (slot, most) = slot.zip(most).ok_or("ERR Invalid slot or number of keys")?;
-    let keys: Vec<_> = keys_in_slot(context, slot)?.into_iter().take(most).collect();
-    context.reply.bulks(&keys);
-    Ok(())
+    list_keys_in_slot(context, slot, most)
 }
 
 fn to_slot(number: i64) -> Option<Slot> {

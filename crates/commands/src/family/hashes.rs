@@ -1,7 +1,7 @@
 //! Hashes. Each is one record, laid out in [`crate::fields`].
 
 use keyspace::{Entry, Kind};
-use resp::{Args, Protocol, parse_integer};
+use resp::{Args, Protocol, Writer, parse_integer};
 
 use super::sweeps::{ScanOptions, parse_cursor};
 use crate::failure::{NOT_FLOAT, OVERFLOW, Outcome, SYNTAX, fail, wrong_arity};
@@ -60,28 +60,29 @@ fn rewrite(
 }
 
 fn hset(txn: &mut Txn, args: Args) -> Outcome {
-    txn.reply.count(set_fields(&mut txn.keys, args, "hset")?);
+    let added = set_fields(txn, args, "hset")?;
+    txn.reply.count(added);
     Ok(())
 }
 
 fn hmset(txn: &mut Txn, args: Args) -> Outcome {
     txn.reply.ok();
-    set_fields(&mut txn.keys, args, "hmset").map(drop)
+    set_fields(txn, args, "hmset").map(drop)
 }
 
 /// Counts the fields that are new.
-fn set_fields(keys: &mut Keys, args: Args, command: &str) -> Outcome<usize> {
+fn set_fields(txn: &mut Txn, args: Args, command: &str) -> Outcome<usize> {
     if !args.len().is_multiple_of(2) {
         return wrong_arity(command);
     }
     let (pairs, mut added) = (args.skip(2).pairs(), 0);
-    rewrite(keys, &args[1], |packed| {
+    rewrite(&mut txn.keys, &args[1], |packed| {
         if pairs.len() == 1 {
             added = find(packed, &args[2]).is_none().into();
             return Ok(Some(with_field(packed, &args[2], &args[3])));
         }
-        let mut fields = Fields::open(packed, pairs.len());
-        added = pairs.filter(|(field, value)| fields.set(field, value)).count();
+        let mut fields = Fields::open(packed, pairs.clone().map(|(field, _)| field), txn.meter)?;
+        added = pairs.enumerate().filter(|(index, (_, value))| fields.set(*index, value)).count();
         Ok(Some(fields.pack()))
     })?;
     Ok(added)
@@ -97,8 +98,8 @@ fn hsetnx(txn: &mut Txn, args: Args) -> Outcome {
 
 fn hdel(txn: &mut Txn, args: Args) -> Outcome {
     rewrite(&mut txn.keys, &args[1], |packed| {
-        let mut fields = Fields::open(packed, args.len() - 2);
-        let removed = args.skip(2).iter().filter(|field| fields.remove(field)).count();
+        let mut fields = Fields::open(packed, args.skip(2).iter(), txn.meter)?;
+        let removed = (0..args.len() - 2).filter(|&index| fields.remove(index)).count();
         txn.reply.count(removed);
         Ok((removed > 0).then(|| fields.pack()))
     })
@@ -135,10 +136,10 @@ fn hget(txn: &mut Txn, args: Args) -> Outcome {
 
 fn hmget(txn: &mut Txn, args: Args) -> Outcome {
     let wanted = args.skip(2);
-    let fields = Fields::open(packed(&mut txn.keys, &args[1])?, wanted.len());
+    let fields = Fields::open(packed(&mut txn.keys, &args[1])?, wanted.iter(), txn.meter)?;
     txn.reply.array(wanted.len());
-    for field in wanted.iter() {
-        txn.reply.optional_bulk(fields.get(field));
+    for index in 0..wanted.len() {
+        txn.reply.optional_bulk(fields.get(index));
         txn.meter.charge_reply_item(&txn.reply)?;
     }
     Ok(())
@@ -188,10 +189,19 @@ fn hscan(txn: &mut Txn, args: Args) -> Outcome {
     if options.kind.is_some() {
         return fail(SYNTAX);
     }
-    let matching = unpack(packed).filter(|(field, _)| options.pattern.matches(field));
+    let (mut matching, mut count) = (Vec::new(), 0);
+    let mut writer = Writer::new(&mut matching, txn.reply.protocol);
+    for (field, value) in unpack(packed) {
+        if options.pattern.matches(field, txn.meter)? {
+            writer.bulk(field);
+            writer.bulk(value);
+            count += 2;
+        }
+    }
     txn.reply.array(2);
     txn.reply.bulk("0");
-    txn.reply.bulks(&matching.flat_map(<[_; 2]>::from).collect::<Vec<_>>());
+    txn.reply.array(count);
+    txn.reply.raw(&matching);
     Ok(())
 }
 

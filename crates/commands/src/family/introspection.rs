@@ -63,7 +63,12 @@ fn list(context: &mut Context, args: Args) -> Outcome {
         let wanted = args[4].to_ascii_lowercase();
         let pattern = Glob::new(&wanted)?;
         match &args[3].to_ascii_lowercase()[..] {
-            b"pattern" => commands.retain(|command| pattern.matches(command.name.as_bytes())),
+            b"pattern" => {
+                for command in std::mem::take(&mut commands) {
+                    let matches = pattern.matches(command.name.as_bytes(), context.meter)?;
+                    commands.extend(matches.then_some(command));
+                }
+            }
             b"aclcat" => commands
                 .retain(|command| categories(command).iter().any(|name| wanted.is(&name[1..]))),
             b"module" => commands.clear(),

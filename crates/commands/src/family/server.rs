@@ -61,7 +61,7 @@ pub fn max_memory(context: &Context) -> u64 {
 }
 
 fn config_get(context: &mut Context, args: Args) -> Outcome {
-    let mut settings = vec![
+    let mut unmatched = vec![
         ("appendonly", "no".to_owned()),
         ("cluster-enabled", "yes".to_owned()),
         ("cluster-require-full-coverage", "no".to_owned()),
@@ -75,10 +75,16 @@ fn config_get(context: &mut Context, args: Args) -> Outcome {
         ("slowlog-max-len", slowlog::MAX_ENTRIES.to_string()),
         ("timeout", "0".to_owned()),
     ];
-    let patterns: Vec<_> = args.skip(2).iter().map(<[u8]>::to_ascii_lowercase).collect();
-    let patterns =
-        patterns.iter().map(|pattern| Glob::new(pattern)).collect::<Outcome<Vec<_>>>()?;
-    settings.retain(|(name, _)| patterns.iter().any(|pattern| pattern.matches(name.as_bytes())));
+    let mut settings = Vec::new();
+    for pattern in args.skip(2).iter().map(<[u8]>::to_ascii_lowercase) {
+        let pattern = Glob::new(&pattern)?;
+        for index in (0..unmatched.len()).rev() {
+            if pattern.matches(unmatched[index].0.as_bytes(), context.meter)? {
+                settings.push(unmatched.remove(index));
+            }
+        }
+    }
+    settings.sort_unstable();
     context.reply.map(settings.len());
     settings.iter().for_each(|(name, value)| context.reply.key(name).bulk(value));
     Ok(())

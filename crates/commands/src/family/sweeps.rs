@@ -1,19 +1,17 @@
 //! Commands that go over many keys: those of this node's data lanes, or of one slot.
 //!
-//! They take one short transaction after another, so a page that must be decoded first costs a
-//! wait but no repeated work. They are not atomic, and so not allowed in `MULTI` or in scripts.
-
-use std::collections::BTreeSet;
+//! They take one short transaction after another, and keep their progress in the session. So they
+//! can wait for a page, or yield to other clients, and go on where they were. They are not atomic,
+//! and so not allowed in `MULTI` or in scripts.
 
 use cluster::{LaneId, Route, Slot, StripeId};
-use keyspace::{Halt, Keyspace, Kind};
-use resp::Args;
+use keyspace::{Halt, Keyspace};
+use resp::{Args, OwnedArgs, Writer};
 
 use super::keys::kind_name;
 use crate::context::Context;
 use crate::failure::{Failure, NOT_FORMED, Outcome, SYNTAX, fail};
 use crate::glob::Glob;
-use crate::random::Random;
 use crate::table::Flag::{Fast, NoMulti, Read, Write};
 use crate::table::{Command, node};
 use crate::word::Word;
@@ -27,7 +25,7 @@ pub const COMMANDS: &[Command] = &[
         .tips(&["request_policy:all_shards", "response_policy:agg_sum"]),
     node("keys", 2, &[Read, NoMulti], keys, "Returns this node's keys that match a pattern.")
         .tips(&["request_policy:all_shards"])
-        .differs("Refused on a node with over 500,000 keys: use `SCAN`."),
+        .differs("Other clients are served meanwhile, so it is no snapshot."),
     node("scan", -2, &[Read, NoMulti], scan, "Goes over this node's keys, a few at a time.")
         .tips(&["request_policy:special"])
         .differs("`COUNT` is capped at 10,000. A lane that moves to another node in mid-scan takes its keys along."),
@@ -37,9 +35,9 @@ pub const COMMANDS: &[Command] = &[
     node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").tips(EVERYWHERE).differs(FLUSHES),
 ];
 
-/// The event loop stands still meanwhile, and must not be taken for dead.
-const MAX_VISITED_KEYS: u64 = 500_000;
 const MAX_SCAN_COUNT: usize = 10_000;
+/// `SCAN` returns early once it has found this much, which is within any node's limit on a reply.
+const MAX_SCAN_BYTES: usize = 1 << 20;
 const KEYS_PER_TRANSACTION: usize = 256;
 const LANE_MOVED: &str = "TRYAGAIN A lane is moving to another node";
 
@@ -47,9 +45,29 @@ const LANE_MOVED: &str = "TRYAGAIN A lane is moving to another node";
 #[derive(Default)]
 pub struct Sweep {
     cursor: Cursor,
-    count: u64,
-    keys: BTreeSet<Vec<u8>>,
-    key_bytes: usize,
+    /// The keys of the latest transaction. One key can take milliseconds to match with a pattern,
+    /// so that is done afterwards, when the request can yield between any two.
+    batch: OwnedArgs,
+    /// How many of those have been matched.
+    matched: usize,
+    visited: usize,
+    /// The keys that were found, or whatever else the command counts.
+    count: usize,
+    /// The reply so far, without its header.
+    found: Vec<u8>,
+    /// The random number of `RANDOMKEY`.
+    draw: Option<u64>,
+}
+
+impl Sweep {
+    pub fn held_bytes(&self) -> usize {
+        self.batch.held_bytes() + self.found.capacity()
+    }
+
+    fn write_found(&mut self, reply: &mut Writer) {
+        reply.array(self.count);
+        reply.adopt(std::mem::take(&mut self.found));
+    }
 }
 
 /// A place among the keys of all lanes. It names its lane, so it stays good as lanes come and go.
@@ -116,146 +134,212 @@ fn on_lane<T>(
     }
 }
 
-/// Takes `step` until it has passed all of `lanes`, going on from where this request last waited.
-fn sweep(
+/// Runs `body` on the request's progress, which is kept if the request is to be offered again.
+fn resume(
     context: &mut Context,
-    lanes: &[LaneId],
-    mut step: impl FnMut(&mut Context, &mut Sweep) -> Outcome<u32>,
-) -> Outcome<Box<Sweep>> {
-    let mut sweep = context.session().sweep.take().unwrap_or_default();
-    while let Some(cursor) = sweep.cursor.snap(lanes) {
-        sweep.cursor = cursor;
-        match step(context, &mut sweep) {
-            Ok(within) => sweep.cursor = cursor.advance(within),
-            Err(Failure::Wait) => {
-                context.session().sweep = Some(sweep);
-                return Err(Failure::Wait);
+    start: Cursor,
+    body: impl FnOnce(&mut Context, &mut Sweep) -> Outcome,
+) -> Outcome {
+    let kept = context.session().sweep.take();
+    context.shared.session_bytes -= kept.as_ref().map_or(0, |sweep| sweep.held_bytes());
+    let mut sweep = kept.unwrap_or_else(|| Box::new(Sweep { cursor: start, ..Sweep::default() }));
+    let outcome = body(context, &mut sweep);
+    if let Err(Failure::Wait | Failure::Yield) = outcome {
+        context.shared.session_bytes += sweep.held_bytes();
+        context.session().sweep = Some(sweep);
+    }
+    outcome
+}
+
+/// Takes one `step` for each of this node's lanes that the sweep has yet to pass.
+fn each_lane(
+    context: &mut Context,
+    sweep: &mut Sweep,
+    mut step: impl FnMut(&mut Context, &mut Sweep, LaneId) -> Outcome,
+) -> Outcome {
+    let lanes = own_lanes(context)?;
+    while let Some(cursor) = sweep.cursor.snap(&lanes) {
+        step(context, sweep, cursor.lane)?;
+        sweep.cursor = cursor.advance(0);
+        context.meter.yield_if_due()?;
+    }
+    Ok(())
+}
+
+/// Which keys a sweep looks for, and when it has seen enough.
+#[derive(Clone, Copy)]
+struct Search<'a> {
+    pattern: Glob<'a>,
+    kind: Option<&'a [u8]>,
+    slot: Option<Slot>,
+    counts_only: bool,
+    max_found: usize,
+    /// Only `SCAN` has this. It may also stop short, since its client goes on from its cursor.
+    max_visited: Option<usize>,
+}
+
+impl Search<'_> {
+    const ALL: Self = Self {
+        pattern: Glob::ALL,
+        kind: None,
+        slot: None,
+        counts_only: false,
+        max_found: usize::MAX,
+        max_visited: None,
+    };
+
+    /// Goes through `lanes` from the sweep's cursor.
+    fn run(self, context: &mut Context, sweep: &mut Sweep, lanes: &[LaneId]) -> Outcome {
+        loop {
+            self.match_batch(context, sweep)?;
+            let is_enough = |most| sweep.visited >= most || sweep.found.len() >= MAX_SCAN_BYTES;
+            if sweep.count == self.max_found || self.max_visited.is_some_and(is_enough) {
+                return Ok(());
             }
-            Err(failure) => return Err(failure),
+            let is_partial = self.max_visited.is_some();
+            if !is_partial && sweep.cursor.within != 0 && !lanes.contains(&sweep.cursor.lane) {
+                return fail(LANE_MOVED);
+            }
+            let Some(cursor) = sweep.cursor.snap(lanes) else { return Ok(()) };
+            match self.read_batch(context, sweep, cursor) {
+                Err(Failure::Wait) if is_partial && sweep.visited > 0 => return Ok(()),
+                outcome => outcome?,
+            }
+            context.meter.yield_if_due()?;
         }
     }
-    Ok(sweep)
-}
 
-/// What one transaction of a scan saw.
-struct Batch {
-    keys: Vec<Vec<u8>>,
-    visited: usize,
-    next: u32,
-}
-
-fn batch(
-    context: &mut Context,
-    at: Cursor,
-    count: usize,
-    wanted: impl Fn(&[u8], Kind) -> bool,
-) -> Outcome<Batch> {
-    on_lane(context, at.lane, |space| {
-        let (mut keys, mut visited) = (Vec::new(), 0);
-        let next = space.scan(at.within, count.min(KEYS_PER_TRANSACTION), &mut |key, kind| {
-            visited += 1;
-            keys.extend(wanted(key, kind).then(|| key.to_vec()));
+    fn read_batch(self, context: &mut Context, sweep: &mut Sweep, at: Cursor) -> Outcome {
+        let count = self.max_visited.map_or(usize::MAX, |most| most - sweep.visited);
+        let (batch, visited, next) = on_lane(context, at.lane, |space| {
+            let (mut batch, mut visited) = (OwnedArgs::default(), 0);
+            let next =
+                space.scan(at.within, count.min(KEYS_PER_TRANSACTION), &mut |key, kind| {
+                    visited += 1;
+                    if self.kind.is_none_or(|name| name.is(kind_name(kind)))
+                        && self.slot.is_none_or(|slot| slot_of(key) == slot)
+                    {
+                        batch.push(key);
+                    }
+                })?;
+            Ok((batch, visited, next))
         })?;
-        Ok(Batch { keys, visited, next })
+        (sweep.batch, sweep.matched, sweep.cursor) = (batch, 0, at.advance(next));
+        sweep.visited += usize::max(visited, 1);
+        Ok(())
+    }
+
+    fn match_batch(self, context: &Context, sweep: &mut Sweep) -> Outcome {
+        while sweep.count < self.max_found
+            && let Some(key) = sweep.batch.as_args().get(sweep.matched)
+        {
+            if self.pattern.matches(key, context.meter)? {
+                sweep.count += 1;
+                if !self.counts_only {
+                    Writer::new(&mut sweep.found, context.reply.protocol).bulk(key);
+                    context.meter.check_size(sweep.found.len())?;
+                }
+            }
+            sweep.matched += 1;
+            context.meter.yield_if_due()?;
+        }
+        Ok(())
+    }
+}
+
+/// The lane of `slot`, if it is this node's.
+fn own_lane_of(context: &Context, slot: Slot) -> Outcome<Vec<LaneId>> {
+    let (lane, mut lanes) = (context.lane_of(slot)?, own_lanes(context)?);
+    lanes.retain(|own| *own == lane);
+    Ok(lanes)
+}
+
+pub fn count_keys_in_slot(context: &mut Context, slot: Slot) -> Outcome {
+    let search = Search { slot: Some(slot), counts_only: true, ..Search::ALL };
+    resume(context, Cursor::default(), |context, sweep| {
+        search.run(context, sweep, &own_lane_of(context, slot)?)?;
+        context.reply.count(sweep.count);
+        Ok(())
     })
 }
 
-fn gather(
-    context: &mut Context,
-    lanes: &[LaneId],
-    wanted: impl Fn(&[u8]) -> bool,
-) -> Outcome<BTreeSet<Vec<u8>>> {
-    let sweep = sweep(context, lanes, |context, sweep| {
-        let batch = batch(context, sweep.cursor, usize::MAX, |key, _| wanted(key))?;
-        sweep.count += batch.visited as u64;
-        if sweep.count > MAX_VISITED_KEYS {
-            return fail(format!(
-                "ERR there are over {MAX_VISITED_KEYS} keys to go through; use SCAN"
-            ));
-        }
-        sweep.key_bytes += batch.keys.iter().map(Vec::len).sum::<usize>();
-        context.meter.check_size(sweep.key_bytes)?;
-        sweep.keys.extend(batch.keys);
-        Ok(batch.next)
-    })?;
-    Ok(sweep.keys)
-}
-
-/// The keys of `slot`, if it is this node's.
-pub fn keys_in_slot(context: &mut Context, slot: Slot) -> Outcome<BTreeSet<Vec<u8>>> {
-    let (lane, mut lanes) = (context.lane_of(slot)?, own_lanes(context)?);
-    lanes.retain(|own| *own == lane);
-    gather(context, &lanes, |key| slot_of(key) == slot)
+pub fn list_keys_in_slot(context: &mut Context, slot: Slot, max_found: usize) -> Outcome {
+    let search = Search { slot: Some(slot), max_found, ..Search::ALL };
+    resume(context, Cursor::default(), |context, sweep| {
+        search.run(context, sweep, &own_lane_of(context, slot)?)?;
+        sweep.write_found(&mut context.reply);
+        Ok(())
+    })
 }
 
 fn keys(context: &mut Context, args: Args) -> Outcome {
-    let pattern = Glob::new(&args[1])?;
-    let keys = gather(context, &own_lanes(context)?, |key| pattern.matches(key))?;
-    context.reply.bulks(&Vec::from_iter(keys));
-    Ok(())
+    let search = Search { pattern: Glob::new(&args[1])?, ..Search::ALL };
+    resume(context, Cursor::default(), |context, sweep| {
+        search.run(context, sweep, &own_lanes(context)?)?;
+        sweep.write_found(&mut context.reply);
+        Ok(())
+    })
+}
+
+fn scan(context: &mut Context, args: Args) -> Outcome {
+    let start = Cursor::from_number(parse_cursor(&args[1])?);
+    let ScanOptions { pattern, kind, count } = ScanOptions::parse(args.skip(2))?;
+    let search = Search { pattern, kind, max_visited: Some(count), ..Search::ALL };
+    resume(context, start, |context, sweep| {
+        let lanes = own_lanes(context)?;
+        search.run(context, sweep, &lanes)?;
+        context.reply.array(2);
+        context.reply.bulk(sweep.cursor.snap(&lanes).map_or(0, Cursor::number).to_string());
+        sweep.write_found(&mut context.reply);
+        Ok(())
+    })
 }
 
 fn dbsize(context: &mut Context, _: Args) -> Outcome {
-    let sweep = sweep(context, &own_lanes(context)?, |context, sweep| {
-        sweep.count += on_lane(context, sweep.cursor.lane, |space| space.usage())?.keys;
-        Ok(0)
-    })?;
-    context.reply.integer(sweep.count as i64);
-    Ok(())
+    resume(context, Cursor::default(), |context, sweep| {
+        each_lane(context, sweep, |context, sweep, lane| {
+            sweep.count += on_lane(context, lane, |space| space.usage())?.keys as usize;
+            Ok(())
+        })?;
+        context.reply.count(sweep.count);
+        Ok(())
+    })
 }
 
 fn flush(context: &mut Context, args: Args) -> Outcome {
     if args.len() > 2 || args.get(1).is_some_and(|mode| !mode.is("sync") && !mode.is("async")) {
         return fail(SYNTAX);
     }
-    sweep(context, &own_lanes(context)?, |context, sweep| {
-        match on_lane(context, sweep.cursor.lane, |space| space.clear()) {
+    resume(context, Cursor::default(), |context, sweep| {
+        let outcome = each_lane(context, sweep, |context, sweep, lane| {
+            on_lane(context, lane, |space| space.clear())?;
+            sweep.count += 1;
+            Ok(())
+        });
+        match outcome {
             // The usual errors promise that nothing was applied.
             Err(Failure::Error(error)) if sweep.count > 0 => {
                 fail(format!("UNCERTAIN Only some keys were deleted: {error}"))
             }
-            outcome => outcome,
-        }?;
-        sweep.count += 1;
-        Ok(0)
-    })?;
-    context.reply.ok();
-    Ok(())
+            outcome => outcome.map(|()| context.reply.ok()),
+        }
+    })
 }
 
 fn randomkey(context: &mut Context, _: Args) -> Outcome {
-    let sweep = sweep(context, &own_lanes(context)?, |context, sweep| {
-        // A fresh draw at each offer could need a fresh page each time, and never finish.
-        let random = Random(context.shared.settings.seed ^ context.shared.requests).next();
-        sweep.keys.extend(on_lane(context, sweep.cursor.lane, |space| space.random_key(random))?);
-        Ok(0)
-    })?;
-    let chosen = context.shared.random.below(sweep.keys.len());
-    context.reply.optional_bulk(sweep.keys.iter().nth(chosen));
-    Ok(())
-}
-
-fn scan(context: &mut Context, args: Args) -> Outcome {
-    let (start, options) = (parse_cursor(&args[1])?, ScanOptions::parse(args.skip(2))?);
-    let wanted = |key: &[u8], kind| {
-        options.kind.is_none_or(|name| name.is(kind_name(kind))) && options.pattern.matches(key)
-    };
-    let lanes = own_lanes(context)?;
-    let (mut cursor, mut keys, mut visited) =
-        (Cursor::from_number(start).snap(&lanes), Vec::new(), 0);
-    while let Some(at) = cursor.filter(|_| visited < options.count) {
-        let batch = match batch(context, at, options.count - visited, wanted) {
-            Err(Failure::Wait) if visited > 0 => break,
-            outcome => outcome?,
-        };
-        visited += batch.visited.max(1);
-        keys.extend(batch.keys);
-        cursor = at.advance(batch.next).snap(&lanes);
-    }
-    context.reply.array(2);
-    context.reply.bulk(cursor.map_or(0, Cursor::number).to_string());
-    context.reply.bulks(&keys);
-    Ok(())
+    resume(context, Cursor::default(), |context, sweep| {
+        each_lane(context, sweep, |context, sweep, lane| {
+            // A fresh draw at each offer could need a fresh page each time, and never finish.
+            let random = *sweep.draw.get_or_insert_with(|| context.shared.random.next());
+            if let Some(key) = on_lane(context, lane, |space| space.random_key(random))? {
+                sweep.batch.push(&key);
+            }
+            Ok(())
+        })?;
+        let keys = sweep.batch.as_args();
+        context.reply.optional_bulk(keys.get(context.shared.random.below(keys.len())));
+        Ok(())
+    })
 }
 
 /// Redis takes whatever C's `strtoul` does.

@@ -1,17 +1,16 @@
 //! `MULTI` to `EXEC`: many commands, one transaction, one delta.
 
-use std::rc::Rc;
-
 use cluster::Slot;
 use resp::{Args, OwnedArgs, Writer};
 
 use crate::context::Context;
 use crate::failure::{Failure, Outcome, fail};
-use crate::session::{Queue, Session, SessionWatches};
+use crate::session::{Queue, Session};
 use crate::slowlog::Slowlog;
 use crate::table::Flag::{Fast, NoMulti, Unqueued};
 use crate::table::{self, Command, KeyWords, Run, node, same_slot};
 use crate::txn::Txn;
+use crate::watch::SessionWatches;
 use crate::{MAX_REQUEST_BYTES, slot_of};
 
 pub const COMMANDS: &[Command] = &[
@@ -22,11 +21,13 @@ pub const COMMANDS: &[Command] = &[
     node("discard", 1, &[Fast, Unqueued], discard, "Drops the queue and the watches."),
     node("watch", -2, &[Fast, Unqueued], watch, "Makes the next `EXEC` fail if these keys change.")
         .keys(KeyWords::Every(1))
-        .differs("A connection may watch 10,000 keys."),
+        .differs("A connection may watch 10,000 keys, of 1 MiB in all."),
     node("unwatch", 1, &[Fast], unwatch, "Drops the watches."),
 ];
 
+/// Beginning and ending watches cannot be stopped midway, so these bound how long that takes.
 const MAX_WATCHES: usize = 10_000;
+const MAX_WATCHED_BYTES: usize = 1 << 20;
 
 fn multi(context: &mut Context, _: Args) -> Outcome {
     if context.session().queue.is_some() {
@@ -58,8 +59,14 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
     if session.queue.is_some() {
         return fail("ERR WATCH inside MULTI is not allowed");
     }
-    if session.watches.len() + keys.len() > MAX_WATCHES {
+    if session.watches.iter().len() + keys.len() > MAX_WATCHES {
         return fail(format!("ERR a connection may watch at most {MAX_WATCHES} keys"));
+    }
+    if session.watches.key_bytes() + keys.iter().map(<[u8]>::len).sum::<usize>() > MAX_WATCHED_BYTES
+    {
+        return fail(format!(
+            "ERR a connection may watch at most {MAX_WATCHED_BYTES} bytes of keys"
+        ));
     }
     // A write that has run is not one that the watch will notice, so later reads must show it.
     context.host.insist_on_latest();
@@ -69,12 +76,13 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
         Ok(())
     })?;
     let tenure = tenure(context, slot)?;
+    let mut own = std::mem::take(&mut context.session().watches);
+    context.shared.session_bytes -= own.held_bytes();
     for (key, existed) in keys.iter().zip(existed) {
-        if !context.session().watches.contains_key(key) {
-            let watch = context.shared.watches.begin(key.into(), tenure, existed);
-            context.session().watches.insert(watch.key.clone(), watch);
-        }
+        context.shared.watches.begin(&mut own, key, tenure, existed);
     }
+    context.shared.session_bytes += own.held_bytes();
+    context.session().watches = own;
     context.reply.ok();
     Ok(())
 }
@@ -111,7 +119,7 @@ fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> 
     if !queue.spoiled {
         queue.commands.push((command, args));
         queue.bytes += bytes;
-        context.shared.queued_bytes += bytes;
+        context.shared.session_bytes += bytes;
     }
     context.reply.simple("QUEUED");
     Ok(())
@@ -129,7 +137,7 @@ fn exec(context: &mut Context, _: Args) -> Outcome {
     let watches = std::mem::take(&mut context.session().watches);
     let outcome = run_queue(context, &queue, &watches);
     (context.session().queue, context.session().watches) = (Some(queue), watches);
-    if !matches!(outcome, Err(Failure::Wait)) {
+    if !matches!(outcome, Err(Failure::Wait | Failure::Yield)) {
         context.shared.end_transaction(context.client);
     }
     outcome
@@ -144,7 +152,7 @@ fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> 
     if queue.spoiled {
         return fail("EXECABORT Transaction discarded because of previous errors.");
     }
-    for key in watches.keys() {
+    for (key, _) in watches.iter() {
         slot = same_slot(slot, Some(slot_of(key)))?;
     }
     let expected = expected_keys(context, watches, slot)?;
@@ -191,20 +199,20 @@ impl Checkpoint {
 }
 
 /// A watched key, and whether it must exist.
-type Expected = (Rc<[u8]>, bool);
+type Expected<'w> = (&'w [u8], bool);
 
 /// What the transaction must find, or `None` if a watch has already been broken.
-fn expected_keys(
+fn expected_keys<'w>(
     context: &Context,
-    watches: &SessionWatches,
+    watches: &'w SessionWatches,
     slot: Option<Slot>,
-) -> Outcome<Option<Vec<Expected>>> {
+) -> Outcome<Option<Vec<Expected<'w>>>> {
     let tenure = tenure(context, slot)?;
-    let expected = watches.values().map(|watch| {
+    let expected = watches.iter().map(|(key, watch)| {
         let intact = tenure.is_some()
             && watch.tenure == tenure
             && !context.shared.watches.was_written(watch);
-        intact.then(|| (watch.key.clone(), watch.existed))
+        intact.then_some((key, watch.existed))
     });
     Ok(expected.collect())
 }

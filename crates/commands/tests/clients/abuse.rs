@@ -31,7 +31,7 @@ pub fn withstand(bytes: &[u8]) {
                 arrived = input.len().min(arrived + (1 << (mood % 8)))
             }
             Step::Incomplete | Step::Close => break,
-            Step::Waiting => {}
+            Step::Waiting | Step::Yielded => {}
         }
     }
     clients.close(client);

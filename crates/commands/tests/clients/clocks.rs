@@ -19,7 +19,12 @@ pub fn stepping(stopwatch_step_us: u64, cpu_step_us: u64) -> Settings {
         NOW_US.set([0, 1].map(|clock| NOW_US.get()[clock] + STEPS_US.get()[clock]));
         NOW_US.get()[0]
     };
-    Settings { stopwatch_us, cpu_time_us: || NOW_US.get()[1], ..SETTINGS }
+    Settings { stopwatch_us, cpu_time_us, ..SETTINGS }
+}
+
+/// The CPU time so far.
+pub fn cpu_time_us() -> u64 {
+    NOW_US.get()[1]
 }
 
 pub fn set_steps(stopwatch_step_us: u64, cpu_step_us: u64) {

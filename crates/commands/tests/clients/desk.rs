@@ -28,7 +28,7 @@ impl Desk {
         let mut reply = EARLIER.to_vec();
         loop {
             match self.clients.step(self.ids[client], request, &mut self.host, &mut reply) {
-                Step::Waiting => assert_eq!(reply, EARLIER),
+                Step::Waiting | Step::Yielded => assert_eq!(reply, EARLIER),
                 step => {
                     assert_eq!(step, Step::Answered { consumed: request.len() });
                     return reply.strip_prefix(EARLIER).unwrap().to_vec();

@@ -7,7 +7,7 @@ use cluster::{
     ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence, Profile, Route,
     Slot, SlotRange, Stripe, StripeId, Version, Vitals,
 };
-use keyspace::{Halt, Keyspace, Memory, PlainMemory, Touch};
+use keyspace::{Halt, Keyspace, Memory, PlainMemory, Touch, TransactionSize};
 use stripewell_commands::{Host, Settings, Stop, Work};
 
 pub const ME: NodeId = NodeId(1);
@@ -33,6 +33,8 @@ pub struct TestHost {
     pub measures_changes: bool,
     /// Whether a request has refused to look back.
     pub insisted: bool,
+    /// Whether the latest transaction could have been run again, to look back.
+    pub could_rerun: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -98,6 +100,7 @@ impl Default for TestHost {
             changed_bytes: 0,
             measures_changes: false,
             insisted: false,
+            could_rerun: false,
         }
     }
 }
@@ -134,6 +137,7 @@ impl Host for TestHost {
                 if self.measures_changes {
                     self.changed_bytes = memory.cost().changed_bytes;
                 }
+                self.could_rerun = memory.touches().iter().all(|it| matches!(it, Touch::Read(_)));
                 memory.commit();
                 return Ok(());
             }
@@ -210,5 +214,9 @@ impl Memory for Patchy<'_> {
 
     fn touch(&mut self, touch: Touch) {
         self.memory.touch(touch);
+    }
+
+    fn transaction_size(&self) -> TransactionSize {
+        self.memory.transaction_size()
     }
 }

@@ -7,6 +7,7 @@ mod differential;
 mod garbage;
 mod host;
 mod limits;
+mod meter;
 mod rehearsals;
 mod requests;
 mod scripts;

@@ -32,6 +32,11 @@ impl Hash {
     pub fn tag(self) -> u8 {
         (self.0 >> 56) as u8
     }
+
+    /// Whether a scan that has come to `cursor` has passed this hash.
+    pub fn is_before(self, cursor: u32) -> bool {
+        (self.0 as u32).reverse_bits() < cursor.reverse_bits()
+    }
 }
 
 /// Where a key is, in the index and in the heap.

@@ -90,6 +90,8 @@ struct Model {
     scan_cursor: u32,
     /// The keys that the scan under way must still show.
     unscanned: BTreeSet<Vec<u8>>,
+    /// Those that it has shown.
+    scanned: BTreeSet<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -219,11 +221,13 @@ impl Twins {
         let model = &mut self.model;
         if model.scan_cursor == 0 {
             model.unscanned = model.live.keys().cloned().collect();
+            model.scanned.clear();
         }
         let mut keyspace = Keyspace::new(&mut self.memory, self.seed, model.now_ms);
         model.scan_cursor = keyspace.scan(model.scan_cursor, count, &mut |key, kind| {
             assert_eq!(model.live.get(key).map(|held| held.kind), Some(kind));
             model.unscanned.remove(key);
+            assert!(model.scanned.insert(key.to_vec()), "the scan showed a key twice");
         })?;
         assert!(model.scan_cursor != 0 || model.unscanned.is_empty(), "the scan missed keys");
         Ok(())

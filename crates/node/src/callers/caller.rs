@@ -127,6 +127,21 @@ impl Caller {
 
     /// Tries the requests that had to wait.
     pub fn resume(&mut self, counter: &mut Counter, premises: &mut Premises<'_>) {
+        // While its lane is congested, a write would only run in full and be rolled back again.
+        if let State::Waiting { since, wait } = &mut self.state
+            && wait.is_for_followers
+        {
+            match premises.lanes.congestion(wait.lane, premises.peers) {
+                Some(denial) if premises.terms.now - *since < PATIENCE => {
+                    reach(Rare::WriteLeftWaiting);
+                    *wait = Wait::after(denial, wait.lane, premises.terms.now);
+                    counter.congested.insert(wait.lane);
+                    return;
+                }
+                Some(_) => {}
+                None => _ = counter.congested.remove(&wait.lane),
+            }
+        }
         if matches!(self.state, State::Waiting { .. } | State::Choked | State::Yielded) {
             self.run(&[], counter, premises);
         }
@@ -135,6 +150,14 @@ impl Caller {
     pub fn wait(&self) -> Option<Wait> {
         match self.state {
             State::Waiting { wait, .. } => Some(wait),
+            _ => None,
+        }
+    }
+
+    /// Since when its first request has been waiting, if it is.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        match self.state {
+            State::Waiting { since, .. } => Some(since),
             _ => None,
         }
     }
@@ -192,6 +215,7 @@ impl Caller {
         });
         if self.wait().is_some_and(|wait| premises.lanes.lacks_pages(wait.lane))
             && self.next_rehearsal <= premises.terms.now
+            && !counter.has_overrun()
         {
             self.next_rehearsal = rehearse(input.bytes(), counter, premises);
         }
@@ -207,7 +231,7 @@ impl Caller {
         premises: &mut Premises<'_>,
     ) -> Option<usize> {
         let now = premises.terms.now;
-        let since = if let State::Waiting { since, .. } = self.state { since } else { now };
+        let since = self.waiting_since().unwrap_or(now);
         if input.is_empty() {
             self.state = State::Idle;
             return None;
@@ -219,6 +243,7 @@ impl Caller {
             return None;
         }
         if counter.is_out_of_time() && self.wait().is_none() {
+            reach(Rare::SliceSpent);
             self.state = State::Yielded;
             return None;
         }
@@ -234,12 +259,15 @@ impl Caller {
             is_overdue: self.overdue_bytes > 0,
             dazed_until: counter.dazed_until,
             may_look_back: self.replies.held_count() == 0,
+            congested: &counter.congested,
+            is_write: false,
             wait: None,
             ran: false,
         };
         let before = self.replies.len();
         let step = counter.clients.step(self.client, input, &mut attempt, self.replies.end());
         let Attempt { wait, ran, .. } = attempt;
+        counter.congested.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
         counter.conditions.drain(..).for_each(|condition| self.replies.require(condition));
 
         if let Step::Answered { .. } | Step::Close = step {
@@ -252,6 +280,11 @@ impl Caller {
             Step::Incomplete | Step::Answered { .. } => State::Idle,
             Step::Waiting => {
                 State::Waiting { since, wait: wait.expect("only the node makes a request wait") }
+            }
+            Step::Yielded => {
+                reach(Rare::SweepYielded);
+                self.replies.forget_met_reads(premises.lanes);
+                State::Yielded
             }
             Step::Close => State::Closing,
         };

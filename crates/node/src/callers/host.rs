@@ -1,17 +1,13 @@
 //! The node as one client's request sees it: whether it runs here, waits, or is turned away.
 
-use std::time::Duration;
-
 use cluster::{Instant, LaneId, Map, NodeId, Presence, Route, Vitals};
 use commands::{Host, Stop, Work};
+use rustc_hash::FxHashSet;
 
 use super::{Tally, Wait};
 use crate::lanes::{Condition, Denial, Lanes, Terms};
 use crate::peers::Peers;
 use crate::{Settings, vitals};
-
-/// How soon a write tries again when the links were full.
-const BACKOFF: Duration = Duration::from_millis(2);
 
 const NOT_FORMED: &str = "CLUSTERDOWN the cluster has not formed yet";
 const LOST: &str = "CLUSTERDOWN this key's stripe has lost more lanes than its parity covers: \
@@ -45,6 +41,10 @@ pub struct Attempt<'a, 'p> {
     pub dazed_until: Instant,
     /// Whether it may be ordered before unsaved writes. Not if one of those could be its own.
     pub may_look_back: bool,
+    /// The lanes that writes are queued for.
+    pub congested: &'a FxHashSet<LaneId>,
+    /// Whether it is expected to write.
+    pub is_write: bool,
     /// What it waits for, if it does.
     pub wait: Option<Wait>,
     /// Whether it ran a transaction.
@@ -64,22 +64,19 @@ impl Attempt<'_, '_> {
     fn deny(&mut self, lane: LaneId, denial: Denial, map: &Map) -> Stop {
         let now = self.premises.terms.now;
         let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
-        let until = match denial {
-            Denial::NotServing => return self.redirect(lane, map),
-            Denial::Full => return Stop::Refused(FULL),
-            Denial::Unprotected => return Stop::Refused(UNPROTECTED),
-            Denial::Pending if is_stranded() => return Stop::Refused(LOST),
-            Denial::Pending | Denial::Congested => None,
-            Denial::TooSoon(until) => Some(until),
-            Denial::Backlogged => Some(now + BACKOFF),
-        };
-        self.hold(Wait { lane, until }, Stop::Refused(TOO_SLOW))
+        match denial {
+            Denial::NotServing => self.redirect(lane, map),
+            Denial::Full => Stop::Refused(FULL),
+            Denial::Unprotected => Stop::Refused(UNPROTECTED),
+            Denial::Pending if is_stranded() => Stop::Refused(LOST),
+            _ => self.hold(Wait::after(denial, lane, now), Stop::Refused(TOO_SLOW)),
+        }
     }
 
     /// Sends the client to the lane's owner, unless that is about to change.
     fn redirect(&mut self, lane: LaneId, map: &Map) -> Stop {
         let Route::Owner(owner) = map.route(lane) else { return Stop::Refused(LOST) };
-        let (wait, member) = (Wait { lane, until: None }, &map.members[&owner]);
+        let (wait, member) = (Wait::on(lane, None), &map.members[&owner]);
         let Premises { lanes, peers, .. } = &*self.premises;
         let moved = Stop::Moved(member.profile.client_address.clone());
         if owner == peers.id() {
@@ -98,7 +95,12 @@ impl Host for Attempt<'_, '_> {
         let Premises { map, lanes, peers, terms, .. } = &mut *self.premises;
         let map = map.ok_or(Stop::Refused(NOT_FORMED))?;
         if terms.now < self.dazed_until && !self.is_overdue {
-            return Err(self.hold(Wait { lane, until: Some(self.dazed_until) }, Stop::Wait));
+            return Err(self.hold(Wait::on(lane, Some(self.dazed_until)), Stop::Wait));
+        }
+        if self.is_write && !self.is_overdue && self.congested.contains(&lane) {
+            // If the lane has room again, its wake may be past, and nobody else may be in line.
+            let denial = lanes.congestion(lane, peers).unwrap_or(Denial::Backlogged);
+            return Err(self.deny(lane, denial, map));
         }
         match lanes.transact(
             lane,
@@ -121,6 +123,10 @@ impl Host for Attempt<'_, '_> {
 
     fn insist_on_latest(&mut self) {
         self.may_look_back = false;
+    }
+
+    fn expect_write(&mut self) {
+        self.is_write = true;
     }
 
     fn tenure(&self, lane: LaneId) -> Option<u64> {

@@ -7,17 +7,18 @@ mod rehearsal;
 mod replies;
 mod screening;
 
-use std::collections::VecDeque;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use cluster::{Instant, LaneId, Latencies};
 use commands::Clients;
-use rustc_hash::FxHashMap;
+use probes::{Rare, reach};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::caller::Caller;
 pub use self::host::Premises;
 use crate::io::Actions;
-use crate::lanes::Condition;
+use crate::lanes::{Condition, Denial};
 use crate::limits::Limits;
 use crate::{Action, ConnId, Ending, Settings};
 
@@ -27,7 +28,10 @@ const DAZE: Duration = Duration::from_millis(200);
 /// are, acknowledgements and beats go out on time.
 const SLICE_US: u64 = 4_000;
 /// After a slice that ran this far over, the node catches up with its peers before it runs another.
-const OVERRUN_US: u64 = 50_000;
+/// So a turn has time for one request at its limit, and never meets two.
+const OVERRUN_US: u64 = 4_000;
+/// How soon a write tries again when the links were full.
+const BACKOFF: Duration = Duration::from_millis(2);
 const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";
 
 pub struct Callers {
@@ -59,6 +63,10 @@ pub struct Counter {
     limits: Limits,
     tally: Tally,
     conditions: Vec<Condition>,
+    /// The lanes that writes are queued for, because too much is unsaved or unsent. A new write
+    /// joins the queue without running. A lane leaves the set when a queued write finds room, and
+    /// comes back if the next finds none.
+    congested: FxHashSet<LaneId>,
     dazed_until: Instant,
     stopwatch_us: fn() -> u64,
     /// When the present slice ends, by the stopwatch.
@@ -70,6 +78,23 @@ pub struct Counter {
 pub struct Wait {
     lane: LaneId,
     until: Option<Instant>,
+    /// Whether it is a write that waits because too much is unsaved or unsent.
+    is_for_followers: bool,
+}
+
+impl Wait {
+    fn on(lane: LaneId, until: Option<Instant>) -> Self {
+        Self { lane, until, is_for_followers: false }
+    }
+
+    fn after(denial: Denial, lane: LaneId, now: Instant) -> Self {
+        match denial {
+            Denial::TooSoon(until) => Self::on(lane, Some(until)),
+            Denial::Congested => Self { lane, until: None, is_for_followers: true },
+            Denial::Backlogged => Self { lane, until: Some(now + BACKOFF), is_for_followers: true },
+            _ => Self::on(lane, None),
+        }
+    }
 }
 
 /// The clients' part of the node's figures.
@@ -126,6 +151,7 @@ impl Callers {
             limits,
             tally: Tally::default(),
             conditions: Vec::new(),
+            congested: FxHashSet::default(),
             dazed_until: Instant(0),
             stopwatch_us: settings.commands.stopwatch_us,
             slice_ends_us: None,
@@ -208,10 +234,28 @@ impl Callers {
         }
     }
 
+    /// This turn has taken so long already, on whatever. If that is as long as an overrun slice,
+    /// it has no time for a slow request.
+    #[inline]
+    pub fn handle_turn_time(&mut self, busy: Duration) {
+        if busy > Duration::from_micros(SLICE_US + OVERRUN_US) {
+            self.counter.slice_ends_us = Some(0);
+        }
+    }
+
+    /// Makes the next turn run no request.
+    pub fn skip_turn(&mut self) {
+        (self.pace, self.counter.slice_ends_us) = (Pace::Winded, Some(0));
+    }
+
     /// Something has happened in a lane.
     #[inline]
     pub fn wake(&mut self, lane: LaneId) {
-        for conn in self.watchers.get_mut(&lane).into_iter().flat_map(|conns| conns.drain(..)) {
+        let Some(conns) = self.watchers.get_mut(&lane) else { return };
+        if self.counter.congested.contains(&lane) {
+            conns.sort_by_cached_key(|conn| self.table.get(conn).and_then(Caller::waiting_since));
+        }
+        for conn in conns.drain(..) {
             if let Some(caller) = self.table.get_mut(&conn) {
                 caller.watched.retain(|&watched| watched != lane);
                 caller.wake(conn, &mut self.woken);
@@ -235,7 +279,10 @@ impl Callers {
         let began_us = (!self.woken.is_empty()).then(self.counter.stopwatch_us);
         self.pace = match self.pace {
             Pace::Steady if self.counter.has_overrun() => Pace::Winded,
-            Pace::Winded => Pace::Rested,
+            Pace::Winded => {
+                reach(Rare::SliceOverran);
+                Pace::Rested
+            }
             Pace::Steady | Pace::Rested => self.run_woken(premises, actions),
         };
         Duration::from_micros(
@@ -244,6 +291,7 @@ impl Callers {
     }
 
     fn run_woken(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Pace {
+        self.counter.clients.release_closed();
         self.counter.slice_ends_us = None;
         premises.lanes.prefetch();
         for _ in 0..self.woken.len() {
@@ -272,7 +320,8 @@ impl Callers {
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if self.woken.is_empty() { self.alarm } else { Some(now) }
+        let is_idle = self.woken.is_empty() && !self.counter.clients.has_closed();
+        if is_idle { self.alarm } else { Some(now) }
     }
 
     /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
@@ -288,13 +337,15 @@ impl Callers {
         }
         self.counter.tally.buffer_bytes =
             self.table.values().map(|caller| caller.counted_bytes).sum();
-        while self.is_over_limit() {
-            let size = |caller: &Caller| {
-                caller.counted_bytes + self.counter.clients.held_by(caller.client())
-            };
-            let Some((&conn, _)) = self.table.iter().max_by_key(|(_, caller)| size(caller)) else {
-                break;
-            };
+        if !self.is_over_limit() {
+            return;
+        }
+        let size = |it: &Caller| it.counted_bytes + self.counter.clients.held_by(it.client());
+        let mut by_size: BinaryHeap<_> =
+            self.table.iter().map(|(&conn, it)| (size(it), conn)).collect();
+        while self.is_over_limit()
+            && let Some((_, conn)) = by_size.pop()
+        {
             tracing::warn!("closed the client with the largest buffers, to stay within memory");
             self.close(conn, actions);
         }

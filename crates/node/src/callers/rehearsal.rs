@@ -10,8 +10,9 @@ use cluster::Instant;
 
 use super::{Counter, Premises};
 
-/// The most keys that one rehearsal tries.
+/// The most keys that one rehearsal tries, among so much of the input.
 const MOST_KEYS: usize = 256;
+const MOST_BYTES: usize = 2 << 20;
 /// Rehearsals are this far apart, and a quarter of a decode's two round trips more.
 const LEAST_GAP: Duration = Duration::from_millis(2);
 /// One that lacked nothing is followed by a gap this many times as long.
@@ -22,6 +23,7 @@ const REST: u32 = 8;
 pub fn rehearse(input: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) -> Instant {
     let (stopwatch_us, mut keys, mut lacked) = (counter.stopwatch_us, 0, false);
     let ends_us = stopwatch_us() + super::SLICE_US;
+    let input = &input[..input.len().min(MOST_BYTES)];
     counter.clients.rehearse(input, premises.unix_us, &mut |slot, work| {
         if let Some(lane) = premises.map.map(|map| map.lane_of(slot)) {
             lacked |= premises.lanes.send_for(lane, premises.terms, premises.peers, work);

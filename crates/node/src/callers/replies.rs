@@ -71,6 +71,19 @@ impl Replies {
         self.conditions_under_way += 1;
     }
 
+    /// The request under way is a sweep, with a condition for every few hundred keys that it has
+    /// passed. Those of its reads that are met need not be kept.
+    pub fn forget_met_reads(&mut self, lanes: &Lanes) {
+        let earlier = self.conditions.len() - self.conditions_under_way;
+        while let Some(condition) = self.conditions.get(earlier)
+            && !condition.wrote
+            && lanes.judge(condition) == Verdict::Met
+        {
+            self.conditions.remove(earlier);
+            self.conditions_under_way -= 1;
+        }
+    }
+
     /// The request under way has its reply, of `length` bytes. Tells whether that has to wait on
     /// its own account.
     #[inline]
@@ -88,17 +101,22 @@ impl Replies {
 
     /// Releases the replies whose wait is over, and names the lane that the next one waits for.
     pub fn release(&mut self, lanes: &Lanes, now: Instant, tally: &mut Tally) -> Option<LaneId> {
+        // Errors take their replies' places all at once, since what follows them may be megabytes.
+        let (mut errors, mut offset, mut awaited) = (Vec::new(), self.released, None);
         while let Some(hold) = self.holds.front() {
             let conditions = || self.conditions.range(..hold.conditions);
             let wrote = conditions().any(|condition| condition.wrote);
             let unmet =
                 conditions().map(|c| (c.lane, lanes.judge(c))).find(|(_, v)| *v != Verdict::Met);
             let length = match unmet {
-                Some((lane, Verdict::Pending)) if now - hold.since < PATIENCE => return Some(lane),
+                Some((lane, Verdict::Pending)) if now - hold.since < PATIENCE => {
+                    awaited = Some(lane);
+                    break;
+                }
                 Some(_) => {
                     reach(if wrote { Rare::WriteUncertain } else { Rare::ReadUnconfirmed });
                     let error = if wrote { UNCERTAIN } else { UNCONFIRMED };
-                    self.bytes.replace(self.released, hold.length, error);
+                    errors.push((offset..offset + hold.length, error));
                     tally.refusals += 1;
                     error.len()
                 }
@@ -108,11 +126,13 @@ impl Replies {
                 }
             };
             let Hold { following_bytes, conditions, since, .. } = *hold;
+            offset += hold.length + following_bytes;
             self.let_go(length + following_bytes, since);
             self.conditions.drain(..conditions);
             self.holds.pop_front();
         }
-        None
+        self.bytes.replace(&errors);
+        awaited
     }
 
     /// Until when the released replies had better wait for the next, which came in with them and

@@ -21,6 +21,8 @@ impl Callers {
             is_overdue: false,
             dazed_until: Instant(0),
             may_look_back: false,
+            congested: &counter.congested,
+            is_write: false,
             wait: None,
             ran: false,
         };

@@ -222,6 +222,17 @@ impl DataLane {
         self.run(terms, desk, port, work)
     }
 
+    /// Why a write that ran now would have to wait for the followers, if it would.
+    pub fn congestion(&self, port: &mut LanePort<'_>) -> Option<Denial> {
+        if self.access != Access::Open || !self.owner.is_serving() {
+            None
+        } else if self.owner.is_congested(port) {
+            Some(Denial::Congested)
+        } else {
+            port.peers.is_backlogged().then_some(Denial::Backlogged)
+        }
+    }
+
     /// Runs `work` and rolls it back, so that the pages that it lacks are sent for.
     pub fn rehearse(
         &mut self,

@@ -1,7 +1,7 @@
 //! Where the keyspace meets the stripe.
 
 use commands::Work;
-use keyspace::{Chart, Halt, Keyspace, Memory, Touch};
+use keyspace::{Chart, Halt, Keyspace, Memory, Touch, TransactionSize};
 use stripe::{Obstacle, Owner, Port, Transaction};
 
 use super::data::{Denial, Desk, Terms};
@@ -64,6 +64,13 @@ impl Memory for LaneMemory<'_> {
 
     fn touch(&mut self, touch: Touch) {
         self.touches.push(touch);
+    }
+
+    fn transaction_size(&self) -> TransactionSize {
+        TransactionSize {
+            touched_pages: self.transaction.touched_pages(),
+            changed_bytes: self.transaction.changed_bytes(),
+        }
     }
 }
 

@@ -228,6 +228,14 @@ impl Lanes {
         Ok(Some(condition))
     }
 
+    /// Why a write that ran now would have to wait for a lane's followers, if it would.
+    pub fn congestion(&mut self, id: LaneId, peers: &mut Peers) -> Option<Denial> {
+        match self.table.get_mut(&id)?.open(peers, &mut self.budget) {
+            (Role::Data(data), mut port) => data.congestion(&mut port),
+            (Role::Parity(_), _) => None,
+        }
+    }
+
     /// Runs `work` only to begin decoding the next page that it lacks, and tells if there is one.
     pub fn send_for(
         &mut self,

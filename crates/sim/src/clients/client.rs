@@ -20,6 +20,8 @@ use crate::time::{Time, millis};
 
 /// The most requests that wait on one connection.
 const PIPELINE: usize = 6;
+/// About one read in this many is queued behind a `KEYS`.
+const READS_PER_SWEEP: usize = 64;
 
 /// How a client behaves.
 #[derive(Clone, Copy, Debug)]
@@ -274,6 +276,12 @@ impl Line {
         let mut commands = Commands { output: &mut self.stream.output, count: 0 };
         if watch == Watch::Reading {
             commands.watch(key);
+        }
+        if watch == Watch::None
+            && key.calls.len() % READS_PER_SWEEP == READS_PER_SWEEP - 1
+            && op == Op::Get
+        {
+            commands.sweep();
         }
         commands.op(key, &op);
         let (replies_to_come, call) = (commands.count, key.begin(op, self.stream.socket.0, now));

@@ -35,6 +35,11 @@ impl Commands<'_> {
         self.say(&[b"WATCH", &left, &right]);
     }
 
+    /// Has the node go over all its keys. Nothing is made of the reply.
+    pub fn sweep(&mut self) {
+        self.say(&[b"KEYS", b"*:*"]);
+    }
+
     pub fn op(&mut self, key: &Key, op: &Op) {
         match key.kind {
             Kind::Plain | Kind::Session | Kind::Counter => self.on_string(key.name.as_bytes(), op),
@@ -125,6 +130,9 @@ pub fn fate(kind: Kind, op: &Op, reply: &Reply<'_>, now: Time) -> Option<Fate> {
 fn failure(error: &str) -> Option<Fate> {
     match error.split(' ').next()? {
         "UNCERTAIN" => Some(Fate::Unknown),
+        "ERR" if error.ends_with("of CPU time, and was rolled back") => {
+            Some(Fate::Refused(error.into()))
+        }
         code => REFUSALS.contains(&code).then(|| Fate::Refused(error.into())),
     }
 }

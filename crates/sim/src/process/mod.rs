@@ -2,6 +2,7 @@
 
 mod controller;
 mod node;
+pub mod stopwatch;
 mod store;
 
 pub use controller::ControllerProcess;

@@ -4,6 +4,7 @@ use cluster::{Instant, Now};
 use node::{Action, ConnId, Ending, Node, Party, Settings};
 use rustc_hash::FxHashMap;
 
+use super::stopwatch::Stopwatch;
 use crate::network::{Network, Readiness, Socket};
 use crate::site::{Port, Site};
 use crate::time::Clock;
@@ -11,6 +12,8 @@ use crate::time::Clock;
 pub struct NodeProcess {
     pub node: Node,
     pub clock: Clock,
+    /// Absent during a turn, when the node has it.
+    stopwatch: Option<Stopwatch>,
     site: Site,
     /// When its last turn was, if it is one of those that claim to have no time to spare.
     busy_since: Option<Instant>,
@@ -31,6 +34,7 @@ impl NodeProcess {
     pub fn new(site: Site, settings: Settings, clock: Clock, network: &Network) -> Self {
         Self {
             busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
+            stopwatch: Some(Stopwatch::new(settings.seed)),
             node: Node::new(settings, clock.read(network.now)),
             clock,
             site,
@@ -42,6 +46,11 @@ impl NodeProcess {
     }
 
     pub fn turn(&mut self, network: &mut Network) {
+        let stopwatch = self.stopwatch.take().expect("turns do not nest");
+        self.stopwatch = Some(stopwatch.during(|| self.take_turn(network)));
+    }
+
+    fn take_turn(&mut self, network: &mut Network) {
         let now = self.clock.read(network.now);
         for socket in std::mem::take(&mut self.backlog) {
             self.serve(socket, network, now);

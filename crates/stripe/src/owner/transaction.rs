@@ -51,27 +51,41 @@ impl Draft {
     }
 }
 
-/// The pages that a transaction has touched, in order and with repeats.
+/// The pages that a transaction has touched, each once, so that reading one value many times over
+/// takes no more memory than reading it once.
 #[derive(Default)]
 struct Touched {
     pages: Vec<u32>,
-    /// How many of them have been checked.
-    checked: usize,
-    /// A bit for each of those. A page is checked once, since it may have been changed since.
+    /// A bit for each of them.
     seen: Vec<u64>,
+    /// How many of them have been checked. A page is checked once, since it may have been changed
+    /// since.
+    checked: usize,
 }
 
 impl Touched {
+    #[inline]
+    fn add(&mut self, pages: Range<u32>) {
+        let words = (pages.end as usize).div_ceil(64);
+        if self.seen.len() < words {
+            self.seen.resize(words, 0);
+        }
+        for page in pages {
+            let (word, bit) = (&mut self.seen[page as usize / 64], 1 << (page % 64));
+            if *word & bit == 0 {
+                *word |= bit;
+                self.pages.push(page);
+            }
+        }
+    }
+
     /// The first page that is new since the last call, and not sound.
     #[inline]
     fn find_unsound(&mut self, is_sound: impl Fn(u32) -> bool) -> Option<u32> {
         while let Some(&page) = self.pages.get(self.checked) {
-            let (word, bit) = (page as usize / 64, 1 << (page % 64));
-            self.seen.resize(self.seen.len().max(word + 1), 0);
-            if self.seen[word] & bit == 0 && !is_sound(page) {
+            if !is_sound(page) {
                 return Some(page);
             }
-            self.seen[word] |= bit;
             self.checked += 1;
         }
         None
@@ -79,8 +93,7 @@ impl Touched {
 
     #[inline]
     fn clear(&mut self) {
-        self.pages[..self.checked].iter().for_each(|&page| self.seen[page as usize / 64] = 0);
-        self.pages.clear();
+        self.pages.drain(..).for_each(|page| self.seen[page as usize / 64] = 0);
         self.checked = 0;
     }
 }
@@ -194,6 +207,18 @@ impl Transaction<'_> {
         (self.length, self.draft.delta.bytes.len()) != self.base
     }
 
+    /// How many different pages it has read or written.
+    #[inline]
+    pub fn touched_pages(&self) -> usize {
+        self.draft.touched.borrow().pages.len()
+    }
+
+    /// The size of its delta so far.
+    #[inline]
+    pub fn changed_bytes(&self) -> usize {
+        self.draft.delta.bytes.len() - self.base.1
+    }
+
     /// Whether writes should wait. See [`Owner::is_congested`].
     pub fn is_congested(&self) -> bool {
         self.owner.is_congested(self.port)
@@ -226,9 +251,7 @@ impl Transaction<'_> {
             return self.stop(Miss::Absent(pages));
         }
         let mut touched = self.draft.touched.borrow_mut();
-        if pages.len() > 1 || touched.pages.last() != Some(&pages.start) {
-            touched.pages.extend(pages);
-        }
+        touched.add(pages);
         if self.care == Care::Always
             && let Some(page) = touched.find_unsound(|page| self.owner.is_sound(page))
         {

@@ -28,6 +28,9 @@ const FIRST_TOKEN: Token = Token(8);
 /// there are, acknowledgements and beats go out on time: overload is not death.
 const SLICE: Duration = Duration::from_millis(2);
 
+/// How long a turn may spend writing to clients, thousands of which may be owed megabytes each.
+const WRITE_SLICE: Duration = Duration::from_millis(4);
+
 /// The lines in which all but strangers wait to be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Line {
@@ -48,6 +51,8 @@ pub struct Sockets {
     lines: [VecDeque<Token>; 2],
     /// Those that have become able to take output.
     writable: Vec<Token>,
+    /// The clients that were left with output when a turn's time for writing ran out.
+    unwritten: VecDeque<Token>,
     landing: Landing,
     lobby: Lobby,
     strangers: Strangers,
@@ -76,6 +81,7 @@ impl Sockets {
             tokens: FxHashMap::default(),
             lines: Default::default(),
             writable: Vec::new(),
+            unwritten: VecDeque::new(),
             landing: Landing::new(PEER_READ_BYTES),
             lobby: Lobby::new(),
             strangers: Strangers::new(profile.memory_bytes),
@@ -87,7 +93,9 @@ impl Sockets {
 
     /// When there is next something to do, if nothing happens.
     pub fn deadline(&self) -> Option<Instant> {
-        let busy = self.owes_turn || self.lines.iter().any(|line| !line.is_empty());
+        let busy = self.owes_turn
+            || !self.unwritten.is_empty()
+            || self.lines.iter().any(|line| !line.is_empty());
         let waits = [self.lobby.deadline(), self.strangers.deadline()];
         if busy { Some(Instant::default()) } else { waits.into_iter().flatten().min() }
     }
@@ -156,8 +164,12 @@ impl Sockets {
 
     /// Does what the node wants done.
     pub fn carry_out(&mut self, node: &mut Node) {
+        let until = clock::instant() + WRITE_SLICE;
+        for token in std::mem::take(&mut self.unwritten) {
+            self.write(token, until, node);
+        }
         while let Some(token) = self.writable.pop() {
-            self.write(token, node);
+            self.write(token, until, node);
         }
         while let Some(action) = node.poll_action() {
             match action {
@@ -166,7 +178,7 @@ impl Sockets {
                 }
                 Action::Write(id) => {
                     if let Some(&token) = self.tokens.get(&id) {
-                        self.write(token, node);
+                        self.write(token, until, node);
                     }
                 }
                 Action::Read(id) => {
@@ -176,6 +188,9 @@ impl Sockets {
                 }
                 Action::Close(id) => self.close(id),
             }
+        }
+        if !self.unwritten.is_empty() {
+            node.handle_unwritten_replies();
         }
     }
 
@@ -304,11 +319,16 @@ impl Sockets {
         }
     }
 
-    fn write(&mut self, token: Token, node: &mut Node) {
+    fn write(&mut self, token: Token, until: Instant, node: &mut Node) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         let Some(id) = connection.open() else { return };
         loop {
-            match connection.channel.send(node.output(id)) {
+            let output = node.output(id);
+            if connection.party == Party::Client && !output.is_empty() && clock::instant() >= until
+            {
+                return self.unwritten.push_back(token);
+            }
+            match connection.channel.send(output) {
                 Ok(0) => return,
                 Ok(taken) => node.handle_written(id, taken),
                 Err(error) => return self.fail(token, error.into(), node),

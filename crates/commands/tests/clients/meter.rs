@@ -1,0 +1,287 @@
+//! Every request is timed. One that takes long either yields and goes on, or is rolled back.
+//!
+//! Each reading of the stopwatch here takes 100 microseconds. So a request that does much work
+//! without reading it ends in no time, gives its usual reply, and fails its test.
+
+use std::collections::BTreeSet;
+
+use resp::{Reply, encode_request};
+use stripewell_commands::{RequestLimits, Settings, Step};
+
+use crate::clocks;
+use crate::desk::{Desk, says};
+use crate::host::{SETTINGS, Upset};
+
+const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
+const STEP_US: u64 = 100;
+
+/// A node whose clocks stand still until `prepare` is done.
+fn timed(prepare: impl FnOnce(&mut Desk)) -> Desk {
+    let mut desk = Desk::with(clocks::stepping(0, 0));
+    prepare(&mut desk);
+    clocks::set_steps(STEP_US, STEP_US);
+    desk
+}
+
+fn request(start: &str, rest: impl IntoIterator<Item = String>) -> Vec<String> {
+    start.split(' ').map(String::from).chain(rest).collect()
+}
+
+fn keys(count: usize) -> impl Iterator<Item = String> {
+    (0..count).map(|number| format!("{{k}}{number}"))
+}
+
+fn pairs(count: usize) -> impl Iterator<Item = String> {
+    keys(count).flat_map(|key| [key, "v".to_owned()])
+}
+
+/// It takes its length times the text's to find that a run of `a` does not match.
+fn slow_pattern() -> String {
+    format!("*{}b", "a".repeat(1000))
+}
+
+#[track_caller]
+fn runs_out_of_time(desk: &mut Desk, words: &[String]) {
+    let began_us = clocks::cpu_time_us();
+    let reply = desk.send(words);
+    assert!(reply == OUT_OF_TIME, "{} {} gave {reply:.100}", words[0], words.len());
+    assert!(clocks::cpu_time_us() - began_us < 26_000);
+}
+
+#[test]
+fn any_command_that_takes_too_long_is_rolled_back() {
+    let mut desk = timed(|desk| {
+        desk.send(&request("hset {k}many", pairs(40_000)));
+        desk.send(&["hset", "{k}long", &"a".repeat(20_000), "v"]);
+        desk.ask("setrange {k}text 3000 v");
+    });
+    for words in [
+        request("mset", pairs(40_000)),
+        request("msetnx", pairs(40_000)),
+        request("mget", keys(40_000)),
+        request("exists", keys(40_000)),
+        request("del {k}text", keys(40_000)),
+        request("watch", keys(10_000)),
+        request("hset {k}new", pairs(49_000)),
+        request("hmget {k}many", keys(40_000)),
+        request("hdel {k}many", keys(40_000)),
+        request("hscan {k}long 0 match", [slow_pattern()]),
+        request("hrandfield {k}many -100000", []),
+        request("lcs {k}text {k}text", []),
+        request("config get", vec![slow_pattern(); 16_000]),
+        request("command info", vec!["cluster".to_owned(); 5_000]),
+        request("command docs", vec!["cluster".to_owned(); 5_000]),
+    ] {
+        runs_out_of_time(&mut desk, &words);
+    }
+    assert_eq!(desk.ask("dbsize"), "3");
+    assert_eq!(desk.ask("hlen {k}many"), "40000");
+    assert_eq!(desk.clients.held_bytes(), 0);
+}
+
+#[test]
+fn a_list_of_very_many_clients_is_bounded() {
+    let mut desk = timed(|desk| (0..100_000).for_each(|_| _ = desk.clients.open("10.1.1.3:3", 0)));
+    runs_out_of_time(&mut desk, &request("client list", []));
+}
+
+#[test]
+fn a_transaction_shares_one_meter_and_is_rolled_back_whole() {
+    for (queued, times) in [
+        ("command list filterby pattern *x", 5_000),
+        ("info", 100_000),
+        ("incrbyfloat {k}n 1e-4900", 1_000),
+        ("eval \"return 1\" 0", 1_000),
+    ] {
+        let mut desk = timed(|desk| {
+            desk.ask("client setname before; multi; client setname after; set k v");
+            (0..times).for_each(|_| assert_eq!(desk.ask(queued), "QUEUED"));
+        });
+        runs_out_of_time(&mut desk, &request("exec", []));
+        assert_eq!(desk.ask("dbsize"), "0");
+        assert_eq!(desk.ask("client getname"), "before");
+    }
+}
+
+#[test]
+fn a_transaction_that_does_not_run_leaves_its_connection_as_it_was() {
+    let mut desk = Desk::new();
+    desk.ask("watch k; multi; unwatch; client setname after");
+    desk.other_asks("set k v");
+    desk.host.upsets = vec![Upset::Wait];
+    assert_eq!(desk.ask("exec"), "nil");
+    assert_eq!(desk.ask("client getname"), "nil");
+}
+
+#[test]
+fn a_command_with_too_many_words_is_refused_before_it_looks_at_them() {
+    let mut desk = Desk::new();
+    says(desk.send(&request("mset", pairs(524_000 / 2))), "at most 100,000 arguments");
+    desk.ask("multi");
+    says(desk.send(&request("info", keys(100_000))), "at most 100,000 arguments");
+    says(desk.ask("exec"), "EXECABORT");
+}
+
+/// Queues writes of so many megabytes, and then commands that only take time.
+fn queue_large_write(desk: &mut Desk, megabytes: usize) {
+    desk.ask("multi");
+    keys(megabytes).for_each(|key| _ = desk.send(&["set", &key, &"v".repeat(1_000_000)]));
+    (0..1_000).for_each(|_| _ = desk.ask("ping"));
+}
+
+#[test]
+fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
+    let mut desk = timed(|desk| queue_large_write(desk, 8));
+    let mut retries = 0;
+    let (reply, longest_us) = offer(&mut desk, &["exec"], |_| retries += 1);
+    assert_eq!((reply, retries), (format!("-{OUT_OF_TIME}\r\n").into_bytes(), 3));
+    assert!(longest_us < 22_000, "{longest_us}");
+    assert_eq!(desk.ask("dbsize"), "0");
+
+    queue_large_write(&mut desk, 8);
+    let (reply, _) = offer(&mut desk, &["exec"], |_| clocks::set_steps(1, 1));
+    assert!(reply.starts_with(b"*1008\r\n"));
+    assert_eq!(desk.ask("dbsize"), "8");
+}
+
+#[test]
+fn a_write_too_large_for_a_followers_turn_is_refused() {
+    let mut desk = Desk::new();
+    queue_large_write(&mut desk, 10);
+    says(desk.ask("exec"), "may change at most 9 MiB");
+    assert_eq!(desk.ask("dbsize"), "0");
+}
+
+#[test]
+fn pauses_of_the_process_fail_no_request() {
+    let mut desk = Desk::with(clocks::stepping(5_000_000, 1));
+    assert_eq!(desk.send(&request("mset", pairs(5_000))), "OK");
+    assert_eq!(desk.send(&request("exists", keys(5_000))), "5000");
+}
+
+#[test]
+fn a_small_request_reads_no_clock() {
+    let unread = || panic!("a clock was read");
+    let mut desk = Desk::with(Settings { stopwatch_us: unread, cpu_time_us: unread, ..SETTINGS });
+    assert_eq!(desk.ask("set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k"), "v");
+}
+
+#[test]
+fn a_slow_read_is_not_run_again_to_look_back() {
+    let mut desk = timed(|_| {});
+    desk.send(&request("mget", keys(10)));
+    assert!(desk.host.could_rerun);
+    desk.send(&request("mget", keys(4_000)));
+    assert!(!desk.host.could_rerun);
+}
+
+#[test]
+fn no_reply_outgrows_the_limit_whichever_command_writes_it() {
+    let mut desk = Desk::with(Settings { limits: RequestLimits::within(128 << 20), ..SETTINGS });
+    let words = request("command getkeys mget", vec!["k".repeat(100); 90_000]);
+    let (mut input, mut reply) = (Vec::new(), Vec::new());
+    encode_request(&mut input, &words);
+    desk.clients.step(desk.ids[0], &input, &mut desk.host, &mut reply);
+    says(String::from_utf8_lossy(&reply).into(), "less on a node with under 4 GiB");
+    assert!(reply.capacity() <= 6 << 20);
+}
+
+/// Offers a request until it is answered. Gives its reply, and the longest that an offer took.
+fn offer(desk: &mut Desk, words: &[&str], mut between: impl FnMut(&mut Desk)) -> (Vec<u8>, u64) {
+    let (mut input, mut reply, mut longest_us) = (Vec::new(), Vec::new(), 0);
+    encode_request(&mut input, words);
+    for yields in 0.. {
+        let began_us = clocks::cpu_time_us();
+        let step = desk.clients.step(desk.ids[0], &input, &mut desk.host, &mut reply);
+        longest_us = longest_us.max(clocks::cpu_time_us() - began_us);
+        if step != Step::Yielded {
+            assert!(yields > 0, "{} never yielded", words[0]);
+            break;
+        }
+        between(desk);
+    }
+    (reply, longest_us)
+}
+
+fn members(reply: &Reply<'_>) -> Vec<String> {
+    let text = |member: &Reply<'_>| match member {
+        Reply::Bulk(bytes) => String::from_utf8_lossy(bytes).into_owned(),
+        other => panic!("{other:?} is no key"),
+    };
+    reply.as_array().unwrap().iter().map(text).collect()
+}
+
+#[test]
+fn keys_yields_and_lists_each_key_once_however_many_there_are() {
+    let mut desk = timed(|desk| {
+        let all: Vec<_> = pairs(510_000).collect();
+        all.chunks(20_000).for_each(|some| _ = desk.send(&request("mset", some.to_vec())));
+    });
+    let mut most_held = 0;
+    let (reply, longest_us) =
+        offer(&mut desk, &["keys", "*"], |desk| most_held = desk.clients.held_by(desk.ids[0]));
+    let listed = members(&Reply::parse(&reply).unwrap().unwrap().0);
+    assert_eq!(listed.len(), 510_000);
+    assert!(BTreeSet::from_iter(listed) == keys(510_000).collect());
+    assert!(longest_us < 4_000 && most_held > reply.len() / 2, "{longest_us} {most_held}");
+    assert_eq!(desk.clients.held_bytes(), 0);
+
+    let (count, _) = offer(&mut desk, &["cluster", "countkeysinslot", "7629"], |_| {});
+    assert_eq!(count, b":510000\r\n");
+}
+
+#[test]
+fn a_scan_with_a_slow_pattern_yields_between_keys() {
+    let name = |number: usize| format!("{number:04}{}{}", "a".repeat(1000), ["b", "c"][number % 2]);
+    let mut desk = timed(|desk| (0..40).for_each(|n| _ = desk.send(&["set", &name(n), "v"])));
+    // One key may read the clock some hundred times.
+    clocks::set_steps(10, 10);
+    let (reply, longest_us) =
+        offer(&mut desk, &["scan", "0", "match", &slow_pattern(), "count", "1000"], |_| {});
+    let (reply, _) = Reply::parse(&reply).unwrap().unwrap();
+    let found = BTreeSet::from_iter(members(&reply.as_array().unwrap()[1]));
+    assert!(found == (0..40).step_by(2).map(name).collect() && longest_us < 5_000);
+}
+
+#[test]
+fn sweeps_of_whole_lanes_yield_between_lanes() {
+    let mut desk = timed(|desk| (0..100).for_each(|n| _ = desk.ask(&format!("set {n} v"))));
+    clocks::set_steps(3_000, 3_000);
+    assert_eq!(offer(&mut desk, &["dbsize"], |_| {}).0, b":100\r\n");
+    assert_eq!(offer(&mut desk, &["flushall"], |_| {}).0, b"+OK\r\n");
+    assert_eq!(offer(&mut desk, &["randomkey"], |_| {}).0, b"$-1\r\n");
+}
+
+#[test]
+fn keys_does_not_return_part_of_a_lane_that_has_moved_away() {
+    let mut desk = timed(|desk| _ = desk.send(&request("mset", pairs(2_000))));
+    let (reply, _) = offer(&mut desk, &["keys", "*"], |desk| {
+        let stripe = &mut desk.host.map.as_mut().unwrap().stripes[0];
+        stripe.places[1].as_mut().unwrap().node = cluster::NodeId(3);
+    });
+    assert!(reply.starts_with(b"-TRYAGAIN"));
+}
+
+#[test]
+fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
+    let mut desk = Desk::new();
+    says(desk.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))), "at most");
+    for _ in 0..5 {
+        desk.ids[0] = desk.clients.open("10.1.1.3:3", 0);
+        assert_eq!(desk.send(&request("watch", keys(10_000))), "OK");
+        desk.clients.close(desk.ids[0]);
+    }
+    assert_eq!(desk.clients.held_bytes(), 0);
+    for _ in 0..5 {
+        assert!(desk.clients.has_closed());
+        desk.clients.release_closed();
+    }
+    assert!(!desk.clients.has_closed());
+}
+
+#[test]
+fn looking_ahead_passes_over_few_requests_that_have_no_keys() {
+    let input = b"x\n".repeat(30_000);
+    let skimmed = Desk::new().clients.preview(&input, |_, _| unreachable!());
+    assert!(skimmed < input.len() / 10);
+}

@@ -1,0 +1,53 @@
+//! A node's stopwatch and CPU clock, which move only when they are read.
+//!
+//! A turn takes no simulated time, but the node believes that it does. So slices end, sweeps yield,
+//! and requests run out of time at any step, the same way in every run of a seed.
+
+use std::cell::RefCell;
+
+use crate::dice::Dice;
+
+thread_local! {
+    /// The clocks of the node that is taking its turn.
+    static RUNNING: RefCell<Option<Stopwatch>> = const { RefCell::new(None) };
+}
+
+pub struct Stopwatch {
+    now_us: u64,
+    cpu_time_us: u64,
+    /// How likely a long gap is between two readings.
+    gap_chance: f64,
+    dice: Dice,
+}
+
+impl Stopwatch {
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let gap_chance = dice.pick(&[0.0, 0.0, 0.001, 0.01]);
+        Self { now_us: 0, cpu_time_us: 0, gap_chance, dice }
+    }
+
+    /// Runs a node's `turn` with these clocks.
+    pub fn during(self, turn: impl FnOnce()) -> Self {
+        RUNNING.set(Some(self));
+        turn();
+        RUNNING.take().expect("turns do not nest")
+    }
+
+    fn advance(&mut self) -> u64 {
+        let is_gap = self.dice.chance(self.gap_chance);
+        let step_us = if is_gap { self.dice.magnitude(2_000, 60_000) as u64 } else { 1 };
+        let is_pause = is_gap && self.dice.chance(0.3);
+        self.now_us += step_us;
+        self.cpu_time_us += if is_pause { 0 } else { step_us };
+        self.now_us
+    }
+}
+
+pub fn stopwatch_us() -> u64 {
+    RUNNING.with_borrow_mut(|running| running.as_mut().map_or(0, Stopwatch::advance))
+}
+
+pub fn cpu_time_us() -> u64 {
+    RUNNING.with_borrow(|running| running.as_ref().map_or(0, |running| running.cpu_time_us))
+}
