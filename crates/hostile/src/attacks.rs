@@ -6,10 +6,10 @@ use anyhow::ensure;
 
 use crate::client::{Client, Pipeline, Reading};
 use crate::cluster::{Cluster, Shape};
-use crate::lua;
 use crate::random::Random;
 use crate::requests::{self, MAX_KEY_BYTES, MAX_REQUEST_BYTES, Request, TAG};
 use crate::signatures::{self, Signature};
+use crate::{lua, usage};
 
 const ATTACKS_PER_SEED: usize = 60;
 /// An attack's clients hang up once the nodes have spent this much CPU time on it.
@@ -80,12 +80,15 @@ pub fn run_seed(
 
 impl Attacker<'_> {
     fn attack(&mut self) -> anyhow::Result<()> {
-        match self.random.below(16) {
+        match self.random.below(18) {
             0..=3 => (0..4).try_for_each(|_| self.single(Self::command)),
             4..=7 => (0..4).try_for_each(|_| self.single(Self::script)),
             8..=11 => self.repetition(),
             12 => self.medley(),
             13 if self.only != Some(Only::Commands) => self.script_flood(),
+            14 | 15 if self.only != Some(Only::Commands) => {
+                (0..100).try_for_each(|_| self.single(|it, _| lua::quick_eval(&mut it.random)))
+            }
             _ => self.crowd(),
         }
     }
@@ -242,7 +245,12 @@ impl Attacker<'_> {
         ));
         let connect = |_| Ok(Client::new(self.cluster.connect(TAG.as_bytes())?, pipeline, reading));
         let mut clients = (0..clients).map(connect).collect::<anyhow::Result<Vec<_>>>()?;
-        self.cluster.serve(&mut clients, cpu_time)
+        self.cluster.serve(&mut clients, cpu_time)?;
+        if clients.len() > 1 {
+            clients.into_iter().for_each(Client::hang_up);
+            usage::trim_heap();
+        }
+        Ok(())
     }
 
     /// Once the attackers have gone, the node must serve an ordinary client.

@@ -79,6 +79,10 @@ impl Client {
         Ok(true)
     }
 
+    pub fn hang_up(self) {
+        self.socket.reset();
+    }
+
     pub fn is_answered(&self) -> bool {
         self.counter.replies >= self.pipeline.requests
     }

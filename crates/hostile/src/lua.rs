@@ -10,6 +10,9 @@ use crate::random::Random;
 use crate::requests::{KEYS, Request, TAG};
 
 const MAX_SOURCE_BYTES: usize = 64 << 10;
+/// The most that `$c` stands for: enough to use up a script's limits, or little enough to cost nothing.
+const LARGE_COUNT: usize = 2_000_000;
+const SMALL_COUNT: usize = 2_000;
 
 /// Lua 5.1's libraries and Redis's, and what other dialects add: a script may find any of them.
 const FUNCTIONS: &str = "assert:vv error:vn getmetatable:v setmetatable:tt ipairs:t pairs:t next:tv \
@@ -106,11 +109,6 @@ const TABLES: &[&str] = &[
     "build(function(t) local v=$v for i=1,$c do t[i]=v end end)",
     "build(function(t) local v=$s for i=1,$c do t[i]=v end end)",
     "build(function(t) for i=1,$c do t[i..'']={} end end)",
-    // Their borders are near 2^29 and 2^31, though they have few members.
-    "build(function(t) for i=29,0,-1 do t[2^i]=1 end end)",
-    "build(function(t) for i=30,0,-1 do t[2^i]=1 end end)",
-    "build(function(t) for i=30,1,-1 do t[2^31-2^i]=1 t[2^i]=1 end t[1]=1 end)",
-    "build(function(t) for i=30,0,-1 do t[2^31-2^i]=1 t[2^i]=1 end end)",
     "{[$n]=1}",
     // These numbers collide in one hash function or another.
     "build(function(t) for i=1,$c do t[i*2^32]=1 t[i*65535*32767]=1 t[2^40+i/4096]=1 end end)",
@@ -132,6 +130,13 @@ const TABLES: &[&str] = &[
     "{set=$t}",
     "{double=$n}",
     "{$t,$t}",
+];
+/// Their borders are near 2^29, 2^30 and 2^31, though they have few members.
+const SPARSE_TABLES: &[&str] = &[
+    "build(function(t) for i=29,0,-1 do t[2^i]=1 end end)",
+    "build(function(t) for i=30,0,-1 do t[2^i]=1 end end)",
+    "build(function(t) for i=30,1,-1 do t[2^31-2^i]=1 t[2^i]=1 end t[1]=1 end)",
+    "build(function(t) for i=30,0,-1 do t[2^31-2^i]=1 t[2^i]=1 end end)",
 ];
 const CALLBACKS: &[&str] = &[
     "rawequal",
@@ -243,8 +248,10 @@ const SOURCES: &[[&str; 4]] = &[
 
 /// An `EVAL`, with arguments of up to about `most_bytes`.
 pub fn eval(random: &mut Random, most_bytes: usize) -> Request {
-    let source = if random.one_in(6) { long_source(random) } else { script(random) };
-    let request = Request::of(random.word("EVAL EVAL EVAL_RO")).with(source).with("1").with(TAG);
+    let driver = random.pick(DRIVERS);
+    let is_long = random.one_in(6);
+    let source = if is_long { long_source(random) } else { script(random, LARGE_COUNT, driver) };
+    let request = eval_of(random, source);
     if !random.one_in(6) {
         return request;
     }
@@ -257,6 +264,16 @@ pub fn eval(random: &mut Random, most_bytes: usize) -> Request {
     }
 }
 
+/// An `EVAL` that does one thing once, with values that are extreme but cheap to make.
+pub fn quick_eval(random: &mut Random) -> Request {
+    let source = script(random, SMALL_COUNT, "return f()");
+    eval_of(random, source)
+}
+
+fn eval_of(random: &mut Random, source: String) -> Request {
+    Request::of(random.word("EVAL EVAL EVAL_RO")).with(source).with("1").with(TAG)
+}
+
 pub fn long_source(random: &mut Random) -> String {
     let [start, opening, middle, closing] = random.pick(SOURCES);
     let part_bytes = opening.replace('@', "1234").len() + closing.len();
@@ -266,7 +283,7 @@ pub fn long_source(random: &mut Random) -> String {
     [start, &openings, middle, &closing.repeat(count)].concat()
 }
 
-fn script(random: &mut Random) -> String {
+fn script(random: &mut Random, most_count: usize, driver: &str) -> String {
     let (kinds, expression) = if random.one_in(3) {
         let (kinds, operation) = random.pick(OPERATIONS);
         (kinds, operation.to_owned())
@@ -277,14 +294,16 @@ fn script(random: &mut Random) -> String {
     let mut source = PRELUDE.to_owned();
     for (name, kind) in ["a", "b", "c", "d"].into_iter().zip(kinds.chars()) {
         let kind = if random.one_in(12) { 'v' } else { kind };
-        source += &format!("local {name}={} ", value(random, kind, 0));
+        source += &format!("local {name}={} ", value(random, kind, most_count, 0));
     }
-    source + &format!("local function f() return {expression} end {}", random.pick(DRIVERS))
+    source + &format!("local function f() return {expression} end {driver}")
 }
 
-fn value(random: &mut Random, kind: char, depth: usize) -> String {
+fn value(random: &mut Random, kind: char, most_count: usize, depth: usize) -> String {
     let template = match kind {
-        'c' => return random.size(if depth > 1 { 100_000 } else { 2_000_000 }).to_string(),
+        'c' => {
+            return random.size(if depth > 1 { most_count / 20 } else { most_count }).to_string();
+        }
         'k' => return format!("'{}'", random.word(KEYS)),
         'n' => random.word(NUMBERS),
         _ if depth > 2 => "'a'",
@@ -292,6 +311,7 @@ fn value(random: &mut Random, kind: char, depth: usize) -> String {
         'p' => random.pick(PATTERNS),
         'f' => random.pick(FORMATS),
         'j' => random.pick(JSON),
+        't' if random.one_in(4) => random.pick(SPARSE_TABLES),
         't' => random.pick(TABLES),
         'u' => random.pick(CALLBACKS),
         _ => random.word("$s $s $n $t $t $u nil true cjson.null"),
@@ -299,7 +319,7 @@ fn value(random: &mut Random, kind: char, depth: usize) -> String {
     let mut parts = template.split('$');
     let mut text = parts.next().unwrap_or_default().to_owned();
     for part in parts {
-        text += &value(random, char::from(part.as_bytes()[0]), depth + 1);
+        text += &value(random, char::from(part.as_bytes()[0]), most_count, depth + 1);
         text += &part[1..];
     }
     text

@@ -34,6 +34,11 @@ impl Socket {
         result
     }
 
+    /// Hangs up, and frees what either end has yet to read.
+    pub fn reset(self) {
+        drop((self.input.take(), self.output.take()));
+    }
+
     pub fn room(&self) -> usize {
         self.buffer_bytes - self.output.borrow().len()
     }

@@ -1,6 +1,6 @@
 //! Measuring the CPU time and the memory that a piece of code uses.
 
-#![allow(unsafe_code, reason = "an allocator, and one system call")]
+#![allow(unsafe_code, reason = "an allocator, and two calls to the C library")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
@@ -107,6 +107,16 @@ pub fn exit_on_hang() {
             }
         }
     });
+}
+
+/// Gives free memory back to the system now. A crowd's sockets take hundreds of megabytes, and
+/// `free` would otherwise do this in the middle of some node's turn.
+pub fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 pub fn thread_cpu_time() -> Duration {
