@@ -141,13 +141,13 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'stripewell_node_leased{instance="n"}', values: 1 0 1x8 0x15 }
+      - { series: 'stripewell_node_controllers_heard{instance="n"}', values: 1 0 1x8 0x15 }
       - { series: 'stripewell_node_ready{instance="n"}', values: 1x25 }
     alert_rule_test:
-      - { alertname: StripewellNodeHasNoLease, eval_time: 10m }
-      - alertname: StripewellNodeHasNoLease
+      - { alertname: StripewellNodeHearsNoController, eval_time: 10m }
+      - alertname: StripewellNodeHearsNoController
         eval_time: 22m
         exp_alerts:
           - exp_labels: { severity: ticket, instance: "n" }
             exp_annotations:
-              summary: "n gets no leases, so each of its reads takes a round trip to the parities."
+              summary: "n hears from no controller, and may be replaced or miss a change of the map."

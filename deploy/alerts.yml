@@ -92,9 +92,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been down for 5 minutes."
 
-      - alert: StripewellNodeHasNoLease
-        expr: avg_over_time(stripewell_node_leased[5m]) < 0.5 and stripewell_node_ready == 1
+      - alert: StripewellNodeHearsNoController
+        expr: avg_over_time(stripewell_node_controllers_heard[5m]) < 0.5 and stripewell_node_ready == 1
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} gets no leases, so each of its reads takes a round trip to the parities."
+          summary: "{{ $labels.instance }} hears from no controller, and may be replaced or miss a change of the map."

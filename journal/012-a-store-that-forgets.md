@@ -27,9 +27,9 @@ To try that hard, the simulator's store was made to lose 60% of the swaps of a r
 confirmed. Of 5,000 seeds, 469 merged timelines and none gave a wrong answer or lost a write. In 19 a fork was left
 unmerged; once nodes on a third timeline were asked for their maps again, in 12.
 
-**What is left open.** If the store is restored before a second controller has read the latest change, and that
-controller is then cut off from every node that knows of it, it goes on granting leases on the old map.
-`--confirm-reads` does not depend on it.
+**What was left open.** If the store was restored before a second controller had read the latest change, and that
+controller was then cut off from every node that knew of it, it went on granting leases on the old map. We wrote that
+`--confirm-reads` did not depend on it, which was wrong. Controllers now [grant no leases](045-leases-from-the-stripe.md).
 
 **Wrong guess.** That "form only if no node reports a map" was enough. After the store was emptied, six new nodes
 reached a new controller before the one old node did. Formation now waits 400 ms, twice the time in which a node calls again.

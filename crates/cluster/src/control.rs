@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Instant, LaneId, Map, NodeId, Profile, Update, Version, Vitals};
+use crate::{ClusterId, LaneId, Map, NodeId, Profile, Update, Version, Vitals};
 
 /// From a node to a controller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,11 +25,9 @@ pub enum FromNode {
     Map(Arc<Map>),
 }
 
-/// A node's standing report. Each one replaces the last, and asks for a lease.
+/// A node's standing report. Each one replaces the last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Beat {
-    /// When it was sent, on the node's clock.
-    pub asked: Instant,
     /// The node's map, if it has one.
     pub map: Option<(ClusterId, Version)>,
     /// Its lanes, with their incarnations, that are whole although its map does not say so yet.
@@ -50,15 +48,8 @@ pub enum Sign {
 /// From a controller to a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToNode {
-    /// A newer map.
+    /// A newer map. With no changes in it, it only shows that the controller is there.
     Update(Update),
-    /// The store held `version` at some moment after the beat that was sent at `asked` arrived.
-    Lease {
-        /// From the beat.
-        asked: Instant,
-        /// The lease counts only if the node's map includes this.
-        version: Version,
-    },
     /// Send this peer something, so that it becomes a suspect if it does not answer.
     Probe(NodeId),
     /// The store lacks the node's version of the map: send it.

@@ -85,6 +85,11 @@ impl Code {
         usize::from(self.k) + usize::from(self.m)
     }
 
+    /// How many places must grant an owner its lease, in a stripe with so many that are not vacant.
+    pub fn lease_quorum(self, filled_places: usize) -> usize {
+        filled_places.min(usize::from(self.m) + 1)
+    }
+
     /// Whether k and m are within their bounds.
     pub fn is_supported(self) -> bool {
         (2..=Self::MAX_K).contains(&self.k) && (1..=Self::MAX_M).contains(&self.m)

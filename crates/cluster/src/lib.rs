@@ -1,4 +1,4 @@
-//! The map, placement, leases and the controller's decisions. Knows nothing of keys or pages.
+//! The map, placement and the controller's decisions. Knows nothing of keys or pages.
 
 mod change;
 mod control;
@@ -31,5 +31,5 @@ pub use status::{
     StripeStatus, Traffic,
 };
 pub use store::{StoreReply, StoreRequest};
-pub use time::{BEAT, Instant, LEASE, LEASE_MARGIN, Now};
+pub use time::{BEAT, Instant, Now};
 pub use vitals::{Latencies, MemoryUse, Vitals};

@@ -5,13 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// How often a node reports to each controller, and asks for a lease.
+/// How often a node reports to each controller.
 pub const BEAT: Duration = Duration::from_millis(100);
-/// How long a lease runs, from the moment of asking. A new owner's first write waits this long. It
-/// is two beats, so that one answer may be a whole beat late before reads must be confirmed.
-pub const LEASE: Duration = Duration::from_millis(200);
-/// What is added when waiting out another's lease: clocks may differ in rate by a sixth.
-pub const LEASE_MARGIN: Duration = Duration::from_millis(35);
 
 /// Microseconds on one process's own clock, which never goes back and counts through suspension.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -28,8 +28,8 @@ pub struct Vitals {
     pub writes: Latencies,
     /// Requests that were refused, or whose outcome is unknown.
     pub refusals: u64,
-    /// Whether it holds a lease.
-    pub leased: bool,
+    /// The controllers that it has lately heard from.
+    pub controllers_heard: u64,
     /// Bytes that it has yet to decode, or to fold into a new parity or a planned move.
     pub repair_pending_bytes: u64,
     /// Bytes that it has decoded or folded.

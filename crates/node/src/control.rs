@@ -1,8 +1,8 @@
-//! A node's connections to the controllers, and the lease that comes of them.
+//! A node's connections to the controllers.
 
 use std::time::Duration;
 
-use cluster::{FromNode, Instant, LEASE, ToNode, wire};
+use cluster::{FromNode, Instant, ToNode, wire};
 
 use crate::buffer::Buffer;
 use crate::io::Actions;
@@ -16,7 +16,6 @@ const BACKLOG_BYTES: usize = 16 << 10;
 
 pub struct Control {
     lines: Vec<Line>,
-    lease_ends: Instant,
 }
 
 /// The way to one controller.
@@ -25,23 +24,19 @@ struct Line {
     conn: Option<ConnId>,
     /// When the connection is next to be made or replaced.
     dial_at: Instant,
+    has_spoken: bool,
     input: Buffer,
     output: Buffer,
 }
 
 impl Control {
     pub fn new(addresses: &[String]) -> Self {
-        Self { lines: addresses.iter().cloned().map(Line::new).collect(), lease_ends: Instant(0) }
+        Self { lines: addresses.iter().cloned().map(Line::new).collect() }
     }
 
-    #[inline]
-    pub fn is_leased(&self, now: Instant) -> bool {
-        now < self.lease_ends
-    }
-
-    /// A lease runs from the asking, so time that it spent on its way counts against it.
-    pub fn take_lease(&mut self, asked: Instant) {
-        self.lease_ends = self.lease_ends.max(asked + LEASE);
+    /// How many controllers have spoken on their present connections.
+    pub fn heard_count(&self) -> usize {
+        self.lines.iter().filter(|line| line.has_spoken).count()
     }
 
     /// Connects where it is time to, and says `hello` there. Tells whether it was time anywhere.
@@ -61,10 +56,9 @@ impl Control {
         is_due
     }
 
-    /// Closes every connection, and gives up the lease.
+    /// Closes every connection.
     pub fn reset(&mut self, actions: &mut Actions) {
         self.lines.iter_mut().for_each(|line| line.hang_up(actions));
-        self.lease_ends = Instant(0);
     }
 
     pub fn report(&mut self, message: &FromNode, actions: &mut Actions) {
@@ -88,7 +82,7 @@ impl Control {
     ) -> Vec<ToNode> {
         let (mut messages, mut malformed) = (Vec::new(), false);
         let Some(line) = self.line(conn) else { return messages };
-        line.dial_at = now + PATIENCE;
+        (line.dial_at, line.has_spoken) = (now + PATIENCE, true);
         line.input.feed(bytes, |input| {
             let mut used = 0;
             while let Ok(Some((message, length))) =
@@ -134,7 +128,7 @@ impl Control {
 impl Line {
     fn new(address: String) -> Self {
         let (input, output) = Default::default();
-        Self { address, conn: None, dial_at: Instant(0), input, output }
+        Self { address, conn: None, dial_at: Instant(0), has_spoken: false, input, output }
     }
 
     fn send(&mut self, message: &FromNode, actions: &mut Actions) {

@@ -25,6 +25,7 @@ mod vitals;
 use std::time::Duration;
 
 use cluster::{BEAT, Instant, Map, NodeId, Now, Vitals};
+use lease::LeaseMode;
 use probes::{Rare, reach};
 use stripe::Care;
 
@@ -65,6 +66,9 @@ impl Node {
     /// An empty node, which will ask its controllers to let it join.
     pub fn new(settings: Settings, now: Now) -> Self {
         let limits = Limits::of(&settings);
+        let id = membership::name_from(settings.seed);
+        let lease_mode =
+            if settings.confirm_reads { LeaseMode::ConfirmEachRequest } else { LeaseMode::Timed };
         Self {
             started: now.instant,
             now,
@@ -74,8 +78,8 @@ impl Node {
             actions: Actions::default(),
             membership: Membership::default(),
             control: Control::new(&settings.controllers),
-            peers: Peers::new(membership::name_from(settings.seed), limits, now.instant),
-            lanes: Lanes::new(limits, settings.commands.stopwatch_us, now.instant),
+            peers: Peers::new(id, limits, now.instant),
+            lanes: Lanes::new(id, lease_mode, limits, settings.commands.stopwatch_us, now.instant),
             callers: Callers::new(&settings, limits),
             settings,
         }
@@ -255,7 +259,6 @@ impl Node {
         if stalled {
             reach(Rare::NodeWoke);
             self.peers.forgive();
-            self.callers.handle_stall(now.instant);
         }
     }
 
@@ -287,12 +290,19 @@ impl Node {
             unix_ms: now.unix_us / 1000,
             seed: map.map_or(0, |map| map.seed),
             care: if settings.verify_reads { Care::Always } else { Care::OnceWriting },
-            leased: self.control.is_leased(now.instant) && !settings.confirm_reads,
             may_look_back: false,
         };
         let (lanes, peers, started) = (&mut self.lanes, &mut self.peers, self.started);
-        let premises =
-            Premises { settings, map, lanes, peers, terms, unix_us: now.unix_us, started };
+        let premises = Premises {
+            settings,
+            control: &self.control,
+            map,
+            lanes,
+            peers,
+            terms,
+            unix_us: now.unix_us,
+            started,
+        };
         (&mut self.callers, premises, &mut self.actions)
     }
 }

@@ -30,8 +30,6 @@ pub struct Limits {
     /// So much in all the data lanes' holes is not worth the deltas that would win it back. It
     /// counts only where lanes are so small that their lengths never settle.
     pub tolerated_bytes: usize,
-    /// For how long after a write a read may show what was saved before it.
-    pub look_back: Duration,
     /// How long it takes to check every data page once. Twice this is within the promised ten minutes.
     pub page_check_pass: Duration,
     /// What all lanes together may take, if memory is bounded.
@@ -74,7 +72,6 @@ impl Limits {
                 reply_bytes: 256 << 10,
                 client_bytes: share(256 << 20),
                 tolerated_bytes: share(4 << 20),
-                look_back: Duration::from_millis(10),
                 page_check_pass: Duration::from_secs(4 * 60),
                 // An eighth for buffers: two shares for clients, and one each for deltas in links
                 // and in tails. The rest, less the program itself and the pages' checksums.
@@ -89,7 +86,6 @@ impl Limits {
                 reply_bytes: 1 << 10,
                 client_bytes: 1 << 20,
                 tolerated_bytes: 0,
-                look_back: Duration::from_millis(100),
                 page_check_pass: Duration::from_secs(1),
                 lane_bytes: memory,
             },

@@ -105,6 +105,11 @@ impl Node {
             Letter::Lane(envelope, message) => {
                 self.lanes.handle_message(peer, envelope, message, &mut self.peers);
             }
+            Letter::Lease(message) => {
+                if let Some(map) = self.membership.map() {
+                    self.lanes.leases.handle_message(peer, message, map, self.now.instant);
+                }
+            }
             Letter::Notice(_) => {}
             Letter::WantMap(version) => {
                 if let Some(update) = self.membership.update_from(version) {

@@ -56,13 +56,6 @@ impl Node {
     fn handle_controller_message(&mut self, conn: ConnId, message: ToNode) {
         match (message, self.membership.map()) {
             (ToNode::Update(update), _) => self.handle_update(update),
-            (ToNode::Lease { asked, version }, Some(map)) if map.history.includes(version) => {
-                self.control.take_lease(asked.min(self.now.instant));
-                self.lanes.handle_lease(asked.min(self.now.instant));
-                if self.control.is_leased(self.now.instant) {
-                    self.callers.handle_lease(self.now.instant);
-                }
-            }
             (ToNode::Probe(peer), Some(map)) => self.peers.probe(peer, map),
             (ToNode::ShowMap, _) => {
                 if let Some(map) = self.membership.maps.map() {
@@ -71,7 +64,7 @@ impl Node {
             }
             // A member holds data, and no controller's word alone makes it give that up.
             (ToNode::Rejected(reason), None) => self.membership.rejection = Some(reason),
-            (ToNode::Rejected(_) | ToNode::Lease { .. } | ToNode::Probe(_), _) => {}
+            (ToNode::Rejected(_) | ToNode::Probe(_), _) => {}
         }
     }
 
@@ -108,7 +101,7 @@ impl Node {
         reach(Rare::DroppedAndRejoined);
         let id = name_from(self.id().0 ^ self.settings.seed);
         tracing::warn!(was = %self.id(), now = %id, "dropped from the map; joining again, empty");
-        self.lanes.clear();
+        self.lanes.reset(id);
         self.peers.reset(id, &mut self.actions);
         self.control.reset(&mut self.actions);
     }
@@ -128,7 +121,6 @@ impl Node {
 
     pub(crate) fn beat(&mut self) {
         let beat = Beat {
-            asked: self.now.instant,
             map: self.membership.latest_map().map(|map| (map.cluster, map.version())),
             whole: self.lanes.newly_whole(),
             suspects: self.peers.suspects(),

@@ -11,7 +11,7 @@ pub struct Settings {
     pub controllers: Vec<String>,
     /// Must be random: the node's name comes from it.
     pub seed: u64,
-    /// Confirms every read with the parities, and so trusts no clock.
+    /// Confirms each request with the other holders of its stripe, and so trusts no clock.
     pub confirm_reads: bool,
     /// Checks the pages of reads against their checksums, as is always done for writes.
     pub verify_reads: bool,

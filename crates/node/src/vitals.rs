@@ -5,7 +5,7 @@ use cluster::Vitals;
 use crate::callers::{Premises, Tally};
 
 pub fn gather(premises: &mut Premises<'_>, tally: &Tally) -> Vitals {
-    let Premises { settings, lanes, peers, terms, started, .. } = premises;
+    let Premises { settings, control, lanes, peers, terms, started, .. } = premises;
     let mut vitals = lanes.vitals(*terms, peers);
     vitals.memory.buffers += (peers.buffer_bytes() + tally.buffer_bytes) as u64;
     vitals.memory.resident = (settings.resident_bytes)();
@@ -15,7 +15,7 @@ pub fn gather(premises: &mut Premises<'_>, tally: &Tally) -> Vitals {
         reads: tally.reads,
         writes: tally.writes,
         refusals: tally.refusals,
-        leased: terms.leased,
+        controllers_heard: control.heard_count() as u64,
         ..vitals
     }
 }

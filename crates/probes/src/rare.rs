@@ -23,6 +23,11 @@ named! {
         RoomRefused = "room-refused",
         RoomReleased = "room-released",
 
+        // Leases.
+        LeaseAwaited = "lease-awaited",
+        LeaseRefused = "lease-refused",
+        OwnerEstablished = "owner-established",
+
         // The node.
         FrameRepeated = "frame-repeated",
         FrameSkipped = "frame-skipped",
@@ -32,8 +37,6 @@ named! {
         DroppedAndRejoined = "dropped-and-rejoined",
         LookedBack = "looked-back",
         NodeWoke = "node-woke",
-        ReadConfirmed = "read-confirmed",
-        ReadVouchedFor = "read-vouched-for",
         ReadUnconfirmed = "read-unconfirmed",
         WriteUncertain = "write-uncertain",
         RequestOverdue = "request-overdue",
@@ -60,7 +63,6 @@ named! {
         VacancyFilled = "vacancy-filled",
         StripeHalted = "stripe-halted",
         StripeResumed = "stripe-resumed",
-        HaltOutwaited = "halt-outwaited",
         LossAccepted = "loss-accepted",
         MoveFinished = "move-finished",
         MoveCancelled = "move-cancelled",

@@ -1,16 +1,10 @@
 named! {
-    /// A rule of the design. Dropping any one plants a bug that the simulator must catch.
+    /// A rule of the design. Dropping any one plants a bug that a test must catch.
     Rule {
         /// A write is saved only when every parity holds it.
         AckAll = "ack-all",
         /// An answer never shows a write that is not yet saved.
         ReadWaits = "read-waits",
-        /// A read without a lease is confirmed by every parity.
-        ReadConfirmed = "read-confirmed",
-        /// A new owner writes only when the former owner's lease has run out.
-        OutwaitLease = "outwait-lease",
-        /// A new owner reads only when the former owner can no longer look back past the cut.
-        OutwaitLookBack = "outwait-look-back",
         /// A parity refuses a lane's former owner.
         Fence = "fence",
         /// A new owner brings all parities to one position.
@@ -36,15 +30,40 @@ named! {
         /// An owner that retracts writes forgets which bytes they left free.
         ForgetChart = "forget-chart",
 
+        /// An owner runs a request only under a lease.
+        LeaseNeeded = "lease-needed",
+        /// A lease takes the grants of m+1 places.
+        LeaseQuorum = "lease-quorum",
+        /// A grant runs from when it was asked for, not from when it arrived.
+        LeaseFromRequest = "lease-from-request",
+        /// A node grants only to a peer that has the same epochs.
+        LeaseSameEpoch = "lease-same-epoch",
+        /// A new owner serves only once k whole holders have revoked its predecessors' leases.
+        RevokeQuorum = "revoke-quorum",
+        /// A new owner serves only once the leases that those holders report have ended.
+        OutwaitLease = "outwait-lease",
+        /// A new holder is whole only once every owner of its stripe has recognized it.
+        WholeWhenRecognized = "whole-when-recognized",
+        /// A place whose lane is being moved grants a lease only if both of its holders do.
+        MoveNeedsBoth = "move-needs-both",
+
         /// An unfinished parity starts over when a data lane changes owner.
         RestartParity = "restart-parity",
         /// A lane is replaced only if k whole lanes remain on living nodes.
         EvictAtMostM = "evict-at-most-m",
-        /// A data lane changes owner only once the leases of its stripe's last halt have run out.
-        OutwaitHalt = "outwait-halt",
-        /// A lease rests on a read of the store that began after it was asked for.
-        LeaseAfterRead = "lease-after-read",
-        /// A controller acts on a stored map only once it has heard that no node is ahead of it.
-        HearMajority = "hear-majority",
     }
+}
+
+impl Rule {
+    /// The rules that the `lease` crate's own tests must catch the lack of.
+    pub const OF_LEASES: &[Self] = &[
+        Self::LeaseNeeded,
+        Self::LeaseQuorum,
+        Self::LeaseFromRequest,
+        Self::LeaseSameEpoch,
+        Self::RevokeQuorum,
+        Self::OutwaitLease,
+        Self::WholeWhenRecognized,
+        Self::MoveNeedsBoth,
+    ];
 }

@@ -89,9 +89,14 @@ impl World {
         let is_intact = views.any(|view| {
             (view.lane, view.incarnation) == (lane, owner.incarnation) && view.whole && owner.whole
         });
+        let living =
+            stripe.placed().filter(|(_, holder)| self.fleet.seat_of(holder.node).is_some());
+        let lacks_lease_quorum = living.count() < map.code.lease_quorum(stripe.placed().count());
         match op {
             // The deletion of a key that has expired could not be saved.
-            Op::Get => stripe.halted && (!is_intact || key.kind == Kind::Session),
+            Op::Get => {
+                stripe.halted && (!is_intact || lacks_lease_quorum || key.kind == Kind::Session)
+            }
             _ if stripe.halted || owner.stand_in || stripe.places.contains(&None) => true,
             Op::Delete => false,
             _ => error.starts_with("OOM") && self.scenario.memory_bytes.is_some(),

@@ -1,8 +1,10 @@
 //! Bugs that seeds have found, as short scripts. A seed would stop showing its bug at the next
 //! change to anything.
 
-use cluster::{Code, Order};
+use cluster::{Code, LaneId, Order, StripeId};
 
+use crate::checks::{Fate, Op};
+use crate::clients::{Key, Kind, Pace};
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::network::Power;
@@ -43,13 +45,32 @@ impl World {
     }
 }
 
-#[test]
-fn a_halted_stripe_is_read_though_every_read_is_confirmed() {
-    let mut world = cluster(7, |scenario| scenario.confirm_reads = true);
-    world.kill(&[1, 2, 3]);
+/// Kills all but `survivors` holders of a 4+2 stripe, and gives the answers to reads of the first lane.
+fn reads_of_a_halted_stripe(survivors: u8) -> Vec<Fate> {
+    let adjust = |it: &mut Scenario| (it.confirm_reads, it.layout.code.k) = (true, 4);
+    let mut world = cluster(8, adjust);
+    world.kill(&Vec::from_iter(survivors..6));
     world.mend().unwrap();
     assert!(world.map().stripes[0].halted);
     world.audit().unwrap();
+    let map = world.map();
+    let is_first = |key: &&Key| map.lane_of(key.slot).place == 0 && key.kind != Kind::Session;
+    let reads = |key: &Key| key.calls.iter().rfind(|call| call.op == Op::Get).unwrap().fate.clone();
+    world.workload.keys.iter().filter(is_first).map(reads).collect()
+}
+
+#[test]
+fn a_halted_stripe_is_read_though_every_read_is_confirmed() {
+    let reads = reads_of_a_halted_stripe(3);
+    assert!(!reads.is_empty() && reads.iter().all(|it| matches!(it, Fate::Answered(..))));
+}
+
+#[test]
+fn an_owner_with_fewer_than_m_living_mates_refuses_reads() {
+    let reads = reads_of_a_halted_stripe(2);
+    let is_refused =
+        |it: &Fate| matches!(it, Fate::Refused(error) if error.starts_with("CLUSTERDOWN"));
+    assert!(!reads.is_empty() && reads.iter().all(is_refused));
 }
 
 #[test]
@@ -115,4 +136,42 @@ fn timelines_merge_though_one_has_halted_with_an_owner_of_its_own() {
     world.kill(&[3]);
     world.wait(1200);
     assert_resumes(world);
+}
+
+/// One controller replaces a cut-off owner. The store is put back before the other controller has
+/// read that, and the other then hears only the old owner.
+fn assert_no_stale_read_after_a_restore(confirm_reads: bool) {
+    let mut world = cluster(7, |it| (it.controllers, it.confirm_reads) = (2, confirm_reads));
+    let (backup, owner) = (world.map().version(), world.holder(0));
+    let [informed, deceived] = [0, 1].map(Site::Controller);
+    let nodes = world.scenario.layout.founders().map(Site::Node);
+    let rest: Vec<Site> = nodes.filter(|it| *it != owner).chain([informed]).collect();
+    let sever = |world: &mut World, one: Site, others: &[Site]| {
+        world.suffer(Fault::Stall(vec![one], others.to_vec(), millis(6000)));
+        world.suffer(Fault::Stall(others.to_vec(), vec![one], millis(6000)));
+    };
+    world.suffer(Fault::Spotlight(LaneId { stripe: StripeId(0), place: 0 }));
+    world.set_pace(Pace::Steady);
+    sever(&mut world, owner, &rest);
+    world.wait(200);
+    sever(&mut world, deceived, &rest);
+    world.suffer(Fault::Pause(vec![deceived], millis(850)));
+    world.wait(800);
+    assert_ne!(world.holder(0), owner);
+
+    world.suffer(Fault::End(informed, Power::Stopped));
+    world.suffer(Fault::RestoreStore(Some(backup)));
+    world.suffer(Fault::Rush(millis(4000)));
+    world.wait(4500);
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}
+
+#[test]
+fn a_cut_off_owner_gives_no_stale_read_after_the_store_is_restored() {
+    assert_no_stale_read_after_a_restore(false);
+}
+
+#[test]
+fn a_cut_off_owner_that_confirms_reads_gives_no_stale_one_after_the_store_is_restored() {
+    assert_no_stale_read_after_a_restore(true);
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use cluster::{LEASE, LEASE_MARGIN, Map, Order, Presence, Reply};
+use cluster::{Map, Order, Presence, Reply};
 use node::Node;
 use tracing::info;
 
@@ -48,8 +48,8 @@ impl World {
         let formed = |world: &mut Self| world.ledger.map.clone().ok_or("no cluster forms".into());
         self.run_to(TIME_TO_MEND, formed)?;
         self.set_pace(Pace::Steady);
-        // Even the first owners hold their writes for a lease.
-        self.run_until(self.network.now + LEASE + LEASE_MARGIN * 2)?;
+        // Gives the map time to reach every node.
+        self.run_until(self.network.now + millis(270))?;
         self.suffer(Fault::Rush(self.scenario.wiring.latency * 30));
         let warm_up = self.scenario.wiring.latency * 30 + self.dice.millis(10, 400);
         self.run_until(self.network.now + warm_up)

@@ -21,7 +21,7 @@ mod spares;
 pub use code::Prefetches;
 pub use geometry::Geometry;
 pub use message::{Message, Position};
-pub use owner::{Care, Draft, Obstacle, Owner, Scope, Ticket, Transaction};
+pub use owner::{Care, Draft, Obstacle, Owner, Scope, Transaction};
 pub use parity::Parity;
 pub use port::{Port, Supplies};
 pub use remains::Remains;

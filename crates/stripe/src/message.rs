@@ -57,8 +57,6 @@ pub enum Down<'a> {
     Fold(#[serde(borrow)] Image<'a>),
     /// It has every page, and no cut can undo what they show.
     Folded,
-    /// Say so, if I am still the owner.
-    Confirm { round: u64 },
     /// Send me the residual of these pages.
     Decode { request: u64, epoch: Epoch, span: Span, need: Need },
     /// The pages that were asked for. Those that are absent show as zeros.
@@ -70,7 +68,7 @@ pub enum Down<'a> {
     },
     /// Keep room for a lane this long, and no longer.
     Claim { bytes: u32 },
-    /// To the heir of a planned move: all is saved, and no earlier owner still reads.
+    /// To the heir of a planned move: all is saved, and I answer no more reads.
     Handover,
 }
 
@@ -93,8 +91,6 @@ pub enum Up<'a> {
     Fenced { epoch: Epoch, position: Position },
     /// The reply to [`Down::Cut`], with the lane's length there.
     CutDone { epoch: Epoch, length: u32 },
-    /// The reply to [`Down::Confirm`].
-    Confirmed { round: u64 },
     /// Show me these pages, within your stream.
     Ask { scratch: u64, span: Span, need: Need },
     /// The reply to [`Down::Decode`]: the parity's pages less every lane that showed its own.

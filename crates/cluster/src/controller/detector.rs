@@ -99,7 +99,6 @@ pub(super) struct Detector {
     lanes: BTreeMap<NodeId, usize>,
     census: Census,
     overruled_at: Option<Instant>,
-    has_forked_holder: bool,
 }
 
 impl Detector {
@@ -113,11 +112,6 @@ impl Detector {
 
     pub fn holds_lanes(&self, node: NodeId) -> bool {
         self.lanes.contains_key(&node)
-    }
-
-    /// Whether some lanes are held on another timeline, where their stripes may have moved on.
-    pub fn has_forked_holder(&self) -> bool {
-        self.has_forked_holder
     }
 
     /// Whether another controller, which hears more, is to be left to decide.
@@ -166,8 +160,6 @@ impl Detector {
         let hears_most = 2 * census.heard > census.needed;
         self.overruled_at.take_if(|at| hears_most || evidence.now - *at > DEFERENCE);
 
-        self.has_forked_holder =
-            evidence.forked.difference(&dead).any(|&node| self.holds_lanes(node));
         let findings = self.weigh(evidence, dead);
         let mut shift =
             if was == (census, self.overruled_at) { Shift::None } else { Shift::Slight };

@@ -2,8 +2,8 @@
 //!
 //! Beats fill the [`roster`]. The [`detector`] weighs their [`evidence`], allowing for
 //! [`congestion`], and [`inquiry`] asks for more. [`decide`] has a plan made and the [`ledger`]
-//! store it, once the [`timeline`] is sure that the map is the latest. [`announce`] passes maps and
-//! leases to the nodes.
+//! store it, once the [`timeline`] is sure that the map is the latest. [`announce`] passes maps
+//! to the nodes.
 
 mod admission;
 mod announce;
@@ -24,14 +24,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use announce::Asks;
 use decide::Agenda;
 use detector::{Detector, Shift};
 use evidence::Evidence;
 use inquiry::{Inquiry, Probe};
 use ledger::{Finding, Ledger};
 use orders::Orders;
-use probes::{Rare, Rule};
+use probes::Rare;
 use roster::{EARSHOT, Footing, Roster, Suspicion};
 use story::Story;
 use timeline::Timeline;
@@ -94,7 +93,7 @@ pub struct Controller {
     ledger: Ledger,
     timeline: Timeline,
     roster: Roster,
-    asks: Asks,
+    is_map_unannounced: bool,
     detector: Detector,
     inquiry: Inquiry,
     timers: Timers,
@@ -121,7 +120,7 @@ impl Controller {
             ledger: Ledger::new(seed),
             timeline: Timeline::default(),
             roster: Roster::default(),
-            asks: Asks::default(),
+            is_map_unannounced: false,
             detector: Detector::default(),
             inquiry: Inquiry::default(),
             timers: Timers::default(),
@@ -174,7 +173,6 @@ impl Controller {
             self.agenda.plan_at(self.now);
         }
         self.announce_map();
-        self.asks.check(round);
     }
 
     /// An operator has asked for something. One [`Output::Reply`] will bear the ticket.
@@ -198,7 +196,6 @@ impl Controller {
             self.refuse_overdue_orders();
         }
         self.ask_for_maps();
-        self.grant_leases();
         self.review_timeline(now);
         self.decide(now);
         self.outputs.extend(self.ledger.poll(self.now).map(Output::Store));
@@ -252,12 +249,11 @@ impl Controller {
     fn handle_beat(&mut self, session: Session, beat: Beat) {
         let Some((node, contact)) = self.roster.caller(session) else { return };
         let round = self.ledger.request_round();
-        self.asks.add(node, beat.asked, round);
         let news = contact.note(beat, self.awake_since, self.now);
         if let Footing::Ahead(version) = contact.footing(self.ledger.map().map(Arc::as_ref)) {
             self.timeline.note_claim(node, version, round);
         }
-        self.reassure(node);
+        self.answer_beat(node);
         self.note_recoveries(node, &news.withdrawn);
         if news.of_death {
             self.review_at = self.now;
@@ -301,7 +297,7 @@ impl Controller {
 
     /// Catches up with whatever the ledger has done since it had the map `before`, and `doubts`.
     fn follow(&mut self, before: Option<&Map>, doubts: u64) {
-        if self.ledger.doubts() != doubts && probes::keeps(Rule::HearMajority) {
+        if self.ledger.doubts() != doubts {
             self.mandate = Mandate::Sought;
             self.listen_afresh();
         }
@@ -316,24 +312,23 @@ impl Controller {
             None => self.begin_timeline(&map, is_own),
         }
         self.detector.follow(before, &map, is_own, self.now);
-        self.asks.note_new_map();
+        self.is_map_unannounced = true;
         self.agenda.note_new_map(self.now, self.pace());
         self.review_at = self.now;
     }
 
     fn begin_timeline(&mut self, map: &Map, is_own: bool) {
         self.story.begin(map, is_own, self.now);
-        self.timers = if is_own { Timers::of_new(map) } else { Timers::of_found(map, self.now) };
+        self.timers = Timers::new(map);
         self.last_drop = map.version();
         self.roster.contacts.values_mut().for_each(roster::Contact::forget_timeline);
-        if is_own || !probes::keeps(Rule::HearMajority) {
+        if is_own {
             self.mandate = Mandate::Given;
         }
     }
 
     fn follow_step(&mut self, old: &Map, new: &Map) {
         self.story.tell(old, new, |node| self.detector.standing(node), self.now);
-        self.timers.follow(old, new, self.now);
         for (&node, contact) in &mut self.roster.contacts {
             contact.forget_past_tenures(node, Some(new));
         }

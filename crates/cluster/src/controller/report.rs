@@ -78,9 +78,7 @@ impl Controller {
         let hears =
             |of| format!("this controller hears only {} of {}", census.heard, count(of, "node"));
         if self.ledger.is_failing() {
-            Some(
-                "the store does not answer, so nothing can be repaired and reads are slower".into(),
-            )
+            Some("the store does not answer, so nothing can be repaired".into())
         } else if !self.is_store_writable {
             Some("the store cannot be written, so nothing can be repaired: see this controller's log".into())
         } else if self.timeline.is_store_behind() {

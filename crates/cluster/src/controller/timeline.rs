@@ -12,12 +12,14 @@ use tracing::warn;
 use super::ledger::Round;
 use super::roster::{Contact, Footing, Roster};
 use crate::plan::Merge;
-use crate::{Instant, LEASE, LEASE_MARGIN, Map, NodeId, Presence, Version};
+use crate::{Instant, Map, NodeId, Presence, Version};
 
 /// How long a node has to show its map before another is asked.
 const SHOWING_TIME: Duration = Duration::from_millis(500);
 /// How often a rival map is weighed.
 const RECONCILE_GAP: Duration = Duration::from_millis(100);
+/// How long a rival map that cannot be merged is weighed, while its nodes make themselves known.
+const RIVAL_GRACE: Duration = Duration::from_millis(235);
 /// How long a claim holds everything up once its node has fallen silent.
 const CLAIM_LIFE: Duration = Duration::from_secs(10);
 
@@ -110,15 +112,13 @@ impl Timeline {
         self.rival.take_if(|rival| rival.cluster != map.cluster || map.descends_from(rival));
         let rival = self.rival.as_ref().filter(|_| self.reconcile_at <= now)?;
         self.reconcile_at = now + RECONCILE_GAP;
-        let may_change_owners = now - self.rival_since >= LEASE + LEASE_MARGIN;
         let version = version_after(map.version().max(rival.version()));
-        if let Some(merged) = (Merge { ours: map, theirs: rival, version, may_change_owners }).map()
-        {
+        if let Some(merged) = (Merge { ours: map, theirs: rival, version }).map() {
             probes::reach(Rare::TimelinesMerged);
             warn!("some nodes are on a timeline that the store has lost: merging it in");
             return Some(Arc::new(merged));
         }
-        (may_change_owners && prevails(rival, map, roster)).then(|| {
+        (now - self.rival_since >= RIVAL_GRACE && prevails(rival, map, roster)).then(|| {
             warn!("most nodes are on a timeline that the store has lost: writing it back");
             rival.clone()
         })
@@ -126,7 +126,7 @@ impl Timeline {
 
     /// Whether a merge may be at hand, which any other change would only make harder.
     pub fn is_reconciling(&self, now: Instant) -> bool {
-        self.rival.is_some() && now - self.rival_since < LEASE + LEASE_MARGIN + 2 * RECONCILE_GAP
+        self.rival.is_some() && now - self.rival_since < RIVAL_GRACE + 2 * RECONCILE_GAP
     }
 }
 

@@ -6,7 +6,7 @@
 
 use probes::Rule;
 
-use crate::{Holder, Map, NodeId, Presence, Stripe, Version};
+use crate::{Holder, Map, Settings, Stripe, Version};
 
 /// Two timelines, and the version that is to follow both.
 pub(crate) struct Merge<'a> {
@@ -14,8 +14,6 @@ pub(crate) struct Merge<'a> {
     pub ours: &'a Map,
     pub theirs: &'a Map,
     pub version: Version,
-    /// Whether the leases of any halt that has ended on either have run out.
-    pub may_change_owners: bool,
 }
 
 impl Merge<'_> {
@@ -29,6 +27,11 @@ impl Merge<'_> {
         let mut merged = Map {
             history: ours.history.union(&theirs.history).continued(&[], version).ok()?,
             stripes: pairs.map(|(our, their)| self.stripe(our, their)).collect::<Option<_>>()?,
+            // A node passes over any round of scrubbing that is not above the last that it did.
+            settings: Settings {
+                scrub_round: ours.settings.scrub_round.max(theirs.settings.scrub_round),
+                ..ours.settings
+            },
             ..ours.clone()
         };
         for node in merged.lane_counts().into_keys() {
@@ -51,11 +54,6 @@ impl Merge<'_> {
         }
     }
 
-    fn is_dead(&self, node: NodeId) -> bool {
-        let mut members = [self.ours, self.theirs].into_iter().flat_map(|it| it.members.get(&node));
-        members.any(|member| member.presence == Presence::Dead)
-    }
-
     /// Both have altered the stripe. Each place on which they differ is rebuilt from those on which
     /// they agree, which to either of them is an eviction like any other. The heirs are `our` holders.
     fn contested(&self, our: &Stripe, their: &Stripe) -> Option<Stripe> {
@@ -68,14 +66,7 @@ impl Merge<'_> {
         let agreed: Vec<_> = our.places.iter().zip(&their.places).map(agreed).collect();
         let (changes_owner, halted) = (agreed[..k].contains(&None), our.halted || their.halted);
         let whole = agreed.iter().flatten().filter(|holder| holder.whole).count();
-        // A halted owner hides writes that its heir may show. So it must be dead, or its own heir.
-        let may_still_read = |((place, owner), agreed): ((u8, Holder), &Option<Holder>)| {
-            let heir = our.places[usize::from(place)].map(|heir| heir.node);
-            agreed.is_none() && heir != Some(owner.node) && !self.is_dead(owner.node)
-        };
-        let must_wait = !self.may_change_owners
-            || their.halted && their.placed().take(k).zip(&agreed).any(may_still_read);
-        if whole < k || changes_owner && must_wait {
+        if whole < k {
             return None;
         }
 

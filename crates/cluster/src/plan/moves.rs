@@ -9,7 +9,7 @@ use crate::{Holder, Incoming, LaneId, NodeId, PodId, Stripe};
 
 /// The most moves that a node takes part in at once. Each costs a copy of a lane.
 const MOVES_PER_NODE: usize = 4;
-/// The most that one change starts, so that planning it holds up no lease.
+/// The most that one change starts, so that planning it holds up no failover.
 const MOVES_PER_CHANGE: usize = 512;
 /// A node this near to its pod's mean is left alone.
 const TOLERANCE: f64 = 0.03;

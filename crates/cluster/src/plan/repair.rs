@@ -33,9 +33,6 @@ impl Repair<'_> {
         if self.stripe(id).halted {
             probes::reach(Rare::StripeResumed);
             self.draft.alter(id).halted = false;
-            if probes::keeps(Rule::OutwaitHalt) {
-                return;
-            }
         }
         self.mark_whole(id);
         self.end_move(id);
@@ -91,7 +88,6 @@ impl Repair<'_> {
             self.draft.alter(id).incoming = None;
         } else if self.says_whole(lane, holder)
             && self.stripe(id).holders().all(|(_, it)| self.outlook.is_living(it.node))
-            && self.may_reseat(lane)
         {
             probes::reach(Rare::MoveFinished);
             self.draft.seat(lane, Some(Holder { whole: true, ..holder }));
@@ -102,7 +98,7 @@ impl Repair<'_> {
         let place = self.stripe(lane.stripe).places[usize::from(lane.place)];
         match place {
             None => self.fill(lane),
-            Some(holder) if self.is_given_up(lane, holder) && self.may_reseat(lane) => {
+            Some(holder) if self.is_given_up(lane, holder) => {
                 self.evict(lane, holder);
             }
             Some(holder) if holder.stand_in => self.promote(lane, holder),
@@ -112,10 +108,6 @@ impl Repair<'_> {
 
     fn is_data(&self, lane: LaneId) -> bool {
         lane.place < self.draft.map.code.k
-    }
-
-    fn may_reseat(&mut self, lane: LaneId) -> bool {
-        !self.is_data(lane) || self.timers.may_change_owner(lane.stripe, self.outlook.now)
     }
 
     fn is_given_up(&mut self, lane: LaneId, holder: Holder) -> bool {

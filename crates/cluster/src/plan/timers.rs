@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use probes::{Rare, Rule};
+use probes::Rule;
 
-use crate::{Instant, LEASE, LEASE_MARGIN, Map, StripeId};
+use crate::{Instant, Map, StripeId};
 
 /// How long silence lasts before it costs a lane.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(500);
@@ -16,8 +16,6 @@ const LAPSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct StripeTimers {
-    /// When every lease that was granted while it was halted will have run out.
-    owners_may_change_at: Instant,
     /// Since when it has had k whole lanes on living nodes.
     decodable_since: Option<Instant>,
     /// Since when it has had more.
@@ -37,38 +35,13 @@ pub(crate) struct Timers {
 }
 
 impl Timers {
-    /// The timers of a map that this controller has just formed, and so has never been halted.
-    pub fn of_new(map: &Map) -> Self {
+    pub fn new(map: &Map) -> Self {
         Self { stripes: vec![StripeTimers::default(); map.stripes.len()], wake_at: None }
-    }
-
-    /// The timers of a map that was found in the store, and may have been halted a moment ago.
-    pub fn of_found(map: &Map, now: Instant) -> Self {
-        let mut timers = Self::of_new(map);
-        timers
-            .stripes
-            .iter_mut()
-            .for_each(|it| it.owners_may_change_at = now + LEASE + LEASE_MARGIN);
-        timers
-    }
-
-    /// Notes the step from `old` to `new`. Versions that were skipped may have halted any stripe
-    /// that they touched.
-    pub fn follow(&mut self, old: &Map, new: &Map, now: Instant) {
-        let skipped = !new.history.between(old.version()).is_empty();
-        for ((was, is), timers) in old.stripes.iter().zip(&new.stripes).zip(&mut self.stripes) {
-            if was.halted || skipped && was.epoch != is.epoch {
-                timers.owners_may_change_at = now + LEASE + LEASE_MARGIN;
-            }
-        }
     }
 
     /// Forgets how long the stripes have been sound, since the controller was not watching.
     pub fn restart(&mut self) {
-        for timers in &mut self.stripes {
-            let owners_may_change_at = timers.owners_may_change_at;
-            *timers = StripeTimers { owners_may_change_at, ..StripeTimers::default() };
-        }
+        self.stripes.fill(StripeTimers::default());
     }
 
     /// When to plan again, if anything had to wait.
@@ -86,17 +59,6 @@ impl Timers {
         timers.steady_since =
             timers.steady_since.filter(|_| is_lapse_brief).or(timers.decodable_since);
         timers.lapsed_since = since(timers.lapsed_since, spare.is_none());
-    }
-
-    /// Whether a data lane may change owner. A halted owner retracts writes that its parities may
-    /// hold, and a new owner must not show those while the old one can still answer reads.
-    pub(super) fn may_change_owner(&mut self, id: StripeId, now: Instant) -> bool {
-        let due = self.stripes[usize::from(id.0)].owners_may_change_at;
-        let may = !probes::keeps(Rule::OutwaitHalt) || self.is_due(due, now);
-        if !may {
-            probes::reach(Rare::HaltOutwaited);
-        }
-        may
     }
 
     /// Whether a holder that has been absent `since` has been waited for long enough.

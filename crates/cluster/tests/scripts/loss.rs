@@ -53,7 +53,7 @@ fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
     rig.set(0..3, Paused);
     rig.run(ms(60_000));
     assert_eq!(halted(&rig), before.stripes.len());
-    assert!(rig.has_lease(5));
+    assert!(rig.is_in_step(5));
     let is_away = |range: &&SlotRange| before.owner(range.lane).node.0 < 3;
     assert_eq!(
         rig.status().lost_slots,
@@ -66,7 +66,7 @@ fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
 }
 
 #[test]
-fn no_owner_changes_until_the_leases_of_a_halt_have_run_out() {
+fn a_dead_owner_is_replaced_only_once_its_stripe_has_resumed() {
     let mut rig = Rig::of(6);
     rig.set(0..3, Paused);
     rig.until("all is halted", |rig| halted(rig) > 0);
@@ -74,14 +74,13 @@ fn no_owner_changes_until_the_leases_of_a_halt_have_run_out() {
     rig.run(ms(1000));
     assert_eq!(rig.lanes(0), rig.map().stripes.len());
 
-    rig.set([1], Running);
-    rig.until("all has resumed", |rig| halted(rig) == 0);
     let owned = |rig: &Rig| {
         rig.map().slots.iter().filter(|it| rig.map().owner(it.lane).node.0 == 0).count()
     };
     let before = owned(&rig);
-    let waited = rig.until("the dead owner is replaced", |rig| owned(rig) < before);
-    assert!((LEASE + LEASE_MARGIN..LEASE + LEASE_MARGIN + ms(50)).contains(&waited), "{waited:?}");
+    rig.set([1], Running);
+    rig.until("all has resumed", |rig| halted(rig) == 0);
+    assert!(owned(&rig) < before);
 }
 
 #[test]
@@ -111,7 +110,7 @@ fn a_new_controller_finds_proof_of_the_crashes_that_it_missed() {
     rig.set(0..6, Killed);
     rig.restart_controllers();
     rig.until("stripes are halted", |rig| halted(rig) > 0);
-    rig.until("the living have leases", |rig| rig.has_lease(11));
+    rig.until("the living have the map", |rig| rig.is_in_step(11));
 }
 
 #[test]

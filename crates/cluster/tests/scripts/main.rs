@@ -1,10 +1,10 @@
 //! The controller's decisions, as short scripts on a pretend cluster.
 
+mod announcements;
 mod congestion;
 mod detection;
 mod figures;
 mod growth;
-mod leases;
 mod log;
 mod loss;
 mod placement;

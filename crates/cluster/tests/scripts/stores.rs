@@ -34,7 +34,7 @@ fn a_new_controller_takes_the_map_from_the_nodes() {
         rig.restart_controllers();
         rig.run(ms(1000));
         assert_eq!(rig.map(), latest);
-        assert!(rig.has_lease(1));
+        assert!(rig.is_in_step(1));
     }
 }
 
@@ -51,7 +51,7 @@ fn no_cluster_forms_while_one_node_has_a_map() {
 }
 
 #[test]
-fn an_evicted_owner_gets_no_lease_from_an_old_copy() {
+fn an_old_copy_is_not_acted_on_though_an_evicted_owner_agrees_with_it() {
     let (mut rig, backup) = after_backup();
     rig.nodes[0].log = MapLog::default();
     rig.nodes[0].log.apply(Update::Whole(backup.clone())).unwrap();
@@ -60,7 +60,7 @@ fn an_evicted_owner_gets_no_lease_from_an_old_copy() {
     rig.store = Some(backup.clone());
     rig.restart_controllers();
     rig.run(ms(30_000));
-    assert!(!rig.has_lease(0));
+    assert!(!rig.is_in_step(0));
     assert_eq!(rig.map(), backup);
 }
 
@@ -119,7 +119,7 @@ fn the_places_on_which_two_timelines_differ_are_rebuilt() {
         assert_eq!(is_afresh, [1, 5].contains(&place));
     }
     rig.settle();
-    assert!((0..8).all(|node| rig.has_lease(node)));
+    assert!((0..8).all(|node| rig.is_in_step(node)));
 }
 
 #[test]
@@ -130,19 +130,30 @@ fn timelines_that_altered_different_stripes_are_merged() {
 
     let parity = |map: &Map, stripe| map.stripe(StripeId(stripe)).places[5].unwrap().incarnation;
     assert_eq!([0, 1].map(|it| parity(&rig.map(), it)), [lost.version(), kept.version()]);
-    assert!(
-        (0..8).all(|node| rig.has_lease(node) && rig.nodes[node].log.map() == Some(&rig.map()))
-    );
+    assert!((0..8).all(|node| rig.is_in_step(node)));
 }
 
 #[test]
-fn a_node_on_a_true_fork_gets_no_lease_and_is_replaced() {
+fn a_merge_keeps_a_round_of_scrubbing_that_only_the_lost_timeline_had() {
+    let mut rig = fork(0..3, (0, &[5]), (1, &[5]));
+    let mut lost = (**rig.nodes[0].log.map().unwrap()).clone();
+    lost.settings.scrub_round = 1;
+    for node in &mut rig.nodes[..3] {
+        node.log = MapLog::default();
+        node.log.apply(Update::Whole(lost.clone().into())).unwrap();
+    }
+    rig.settle();
+    assert_eq!(rig.order(Order::Scrub), Reply::Scrubbing { round: 2 });
+}
+
+#[test]
+fn a_node_on_a_true_fork_is_replaced() {
     let mut rig = fork(0..1, (0, &[4, 5]), (0, &[3]));
     let stranded = rig.nodes[0].version();
     rig.run(ms(11_000));
     rig.settle();
     assert_eq!((rig.lanes(0), rig.nodes[0].version()), (0, stranded));
-    assert!(!rig.has_lease(0) && rig.has_lease(1));
+    assert!(!rig.is_in_step(0) && rig.is_in_step(1));
     assert!(rig.status().warnings[0].starts_with("n0:7000 has the map of another"));
 }
 
@@ -168,7 +179,7 @@ fn the_store_follows_a_true_fork_that_most_nodes_are_on() {
     let lost = rig.nodes[0].log.map().unwrap().clone();
     rig.settle();
     assert!(rig.map().descends_from(&lost));
-    assert!((0..8).all(|node| rig.has_lease(node)));
+    assert!((0..8).all(|node| rig.is_in_step(node)));
 }
 
 #[test]
@@ -192,5 +203,5 @@ fn three_timelines_are_merged_one_after_another() {
     rig.nodes[2].hear(ToNode::Update(Update::Whole(third.into())), rig.now.instant);
 
     rig.settle();
-    assert!((0..8).all(|node| rig.has_lease(node)));
+    assert!((0..8).all(|node| rig.is_in_step(node)));
 }

@@ -137,7 +137,7 @@ fn cluster(report: &mut Report, context: &Context, vitals: &Vitals) {
         report.field("map_version", map.version());
     }
     report.field("lanes", vitals.lane_bytes.len());
-    report.field("leased", u8::from(vitals.leased));
+    report.field("controllers_heard", vitals.controllers_heard);
 }
 
 fn keyspace(report: &mut Report, _: &Context, Vitals { keys, expiring_keys, .. }: &Vitals) {

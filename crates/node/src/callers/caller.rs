@@ -36,6 +36,9 @@ pub struct Caller {
     pub has_finished: bool,
     /// The requests in this much of the input have waited behind one that gave up.
     overdue_bytes: usize,
+    /// The requests in this much of the input had arrived by this time, when one of them began to
+    /// wait. A lease that held at any moment since covers them all.
+    waited: (usize, Instant),
     /// When the requests behind a waiting one may next send for their pages.
     next_rehearsal: Instant,
     /// The requests in this much of the input have been foreseen.
@@ -73,6 +76,7 @@ impl Caller {
             state: State::Idle,
             has_finished: false,
             overdue_bytes: 0,
+            waited: (0, Instant(0)),
             next_rehearsal: Instant(0),
             foreseen_bytes: 0,
             watched: Vec::new(),
@@ -257,7 +261,7 @@ impl Caller {
             tally: &mut counter.tally,
             conditions: &mut counter.conditions,
             is_overdue: self.overdue_bytes > 0,
-            dazed_until: counter.dazed_until,
+            arrived: if self.waited.0 > 0 { self.waited.1 } else { now },
             may_look_back: self.replies.held_count() == 0,
             congested: &counter.congested,
             is_write: false,
@@ -291,6 +295,11 @@ impl Caller {
         let consumed = if let Step::Answered { consumed } = step { Some(consumed) } else { None };
         self.overdue_bytes =
             consumed.map_or(0, |consumed| self.overdue_bytes.saturating_sub(consumed));
+        match step {
+            Step::Waiting if self.waited.0 == 0 => self.waited = (input.len(), now),
+            Step::Answered { consumed } => self.waited.0 = self.waited.0.saturating_sub(consumed),
+            _ => {}
+        }
         consumed
     }
 }

@@ -5,6 +5,7 @@ use commands::{Host, Stop, Work};
 use rustc_hash::FxHashSet;
 
 use super::{Tally, Wait};
+use crate::control::Control;
 use crate::lanes::{Condition, Denial, Lanes, Terms};
 use crate::peers::Peers;
 use crate::{Settings, vitals};
@@ -21,6 +22,7 @@ const TOO_SLOW: &str =
 /// All of the node that requests use.
 pub struct Premises<'a> {
     pub settings: &'a Settings,
+    pub control: &'a Control,
     pub map: Option<&'a Map>,
     pub lanes: &'a mut Lanes,
     pub peers: &'a mut Peers,
@@ -37,8 +39,8 @@ pub struct Attempt<'a, 'p> {
     pub conditions: &'a mut Vec<Condition>,
     /// Whether the request has waited as long as it may.
     pub is_overdue: bool,
-    /// Until when requests wait for news, because this node has just woken.
-    pub dazed_until: Instant,
+    /// A time by which the request had arrived.
+    pub arrived: Instant,
     /// Whether it may be ordered before unsaved writes. Not if one of those could be its own.
     pub may_look_back: bool,
     /// The lanes that writes are queued for.
@@ -69,6 +71,7 @@ impl Attempt<'_, '_> {
             Denial::Full => Stop::Refused(FULL),
             Denial::Unprotected => Stop::Refused(UNPROTECTED),
             Denial::Pending if is_stranded() => Stop::Refused(LOST),
+            Denial::NoLease if lacks_lease_quorum(map, lane) => Stop::Refused(LOST),
             _ => self.hold(Wait::after(denial, lane, now), Stop::Refused(TOO_SLOW)),
         }
     }
@@ -90,13 +93,17 @@ impl Attempt<'_, '_> {
     }
 }
 
+/// Whether a stripe has halted with so many holders away that the rest cannot grant a lease.
+fn lacks_lease_quorum(map: &Map, lane: LaneId) -> bool {
+    let stripe = map.stripe(lane.stripe);
+    let up = stripe.placed().filter(|(_, it)| map.members[&it.node].presence == Presence::Up);
+    stripe.halted && up.count() < map.code.lease_quorum(stripe.placed().count())
+}
+
 impl Host for Attempt<'_, '_> {
     fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop> {
         let Premises { map, lanes, peers, terms, .. } = &mut *self.premises;
         let map = map.ok_or(Stop::Refused(NOT_FORMED))?;
-        if terms.now < self.dazed_until && !self.is_overdue {
-            return Err(self.hold(Wait::on(lane, Some(self.dazed_until)), Stop::Wait));
-        }
         if self.is_write && !self.is_overdue && self.congested.contains(&lane) {
             // If the lane has room again, its wake may be past, and nobody else may be in line.
             let denial = lanes.congestion(lane, peers).unwrap_or(Denial::Backlogged);
@@ -104,6 +111,7 @@ impl Host for Attempt<'_, '_> {
         }
         match lanes.transact(
             lane,
+            self.arrived,
             Terms { may_look_back: self.may_look_back, ..*terms },
             peers,
             work,

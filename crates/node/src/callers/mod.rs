@@ -22,8 +22,6 @@ use crate::lanes::{Condition, Denial};
 use crate::limits::Limits;
 use crate::{Action, ConnId, Ending, Settings};
 
-/// How long a node that has woken waits for a lease or a map, rather than act on old news.
-const DAZE: Duration = Duration::from_millis(200);
 /// How long new requests may run in one turn, and again those that were waiting. However slow they
 /// are, acknowledgements and beats go out on time.
 const SLICE_US: u64 = 4_000;
@@ -67,7 +65,6 @@ pub struct Counter {
     /// joins the queue without running. A lane leaves the set when a queued write finds room, and
     /// comes back if the next finds none.
     congested: FxHashSet<LaneId>,
-    dazed_until: Instant,
     stopwatch_us: fn() -> u64,
     /// When the present slice ends, by the stopwatch.
     slice_ends_us: Option<u64>,
@@ -152,7 +149,6 @@ impl Callers {
             tally: Tally::default(),
             conditions: Vec::new(),
             congested: FxHashSet::default(),
-            dazed_until: Instant(0),
             stopwatch_us: settings.commands.stopwatch_us,
             slice_ends_us: None,
         };
@@ -221,17 +217,6 @@ impl Callers {
     #[inline]
     pub fn wants_input(&self, conn: ConnId) -> bool {
         self.table.get(&conn).is_some_and(|caller| caller.is_read)
-    }
-
-    /// This node has been stalled, and may have lost its lanes meanwhile.
-    pub fn handle_stall(&mut self, now: Instant) {
-        self.counter.dazed_until = now + DAZE;
-    }
-
-    pub fn handle_lease(&mut self, now: Instant) {
-        if std::mem::take(&mut self.counter.dazed_until) > now {
-            self.wake_all();
-        }
     }
 
     /// This turn has taken so long already, on whatever. If that is as long as an overrun slice,

@@ -19,7 +19,7 @@ impl Callers {
             tally: &mut counter.tally,
             conditions: &mut counter.conditions,
             is_overdue: false,
-            dazed_until: Instant(0),
+            arrived: Instant(0),
             may_look_back: false,
             congested: &counter.congested,
             is_write: false,

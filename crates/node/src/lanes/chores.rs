@@ -88,7 +88,7 @@ impl Lanes {
 
     /// Does steps until `slice` is over, and tells how long they took.
     fn tend_for(&mut self, slice: Duration, terms: Terms, peers: &mut Peers) -> Duration {
-        let terms = Terms { care: Care::Always, leased: true, ..terms };
+        let terms = Terms { care: Care::Always, ..terms };
         let unsaved_steps = UNSAVED_STEPS + slice.div_duration_f32(SLICE_A_STEP) as usize;
         let stopwatch_us = self.chores.stopwatch_us;
         let (began_us, mut took) = (stopwatch_us(), Duration::ZERO);
@@ -113,7 +113,7 @@ impl Lanes {
         let Some(data) = self.data_mut(id) else { return Backlog::Clear };
         let (mut chores, before) = (data.chores.clone(), data.owner.position());
         let mut backlog = Backlog::Clear;
-        let outcome = self.transact(id, terms, peers, &mut |keys| {
+        let outcome = self.run_transaction(id, terms, peers, &mut |keys| {
             backlog = keys.tend(&mut chores)?;
             Ok(())
         });

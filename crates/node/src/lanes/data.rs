@@ -2,20 +2,23 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, LEASE, LEASE_MARGIN};
+use cluster::Instant;
 use commands::Work;
 use keyspace::{Chart, Chores, Touch, Usage};
 use probes::{Rare, Rule, keeps, reach};
-use stripe::{Care, Draft, Owner, Port, Ticket};
+use stripe::{Care, Draft, Owner, Port, Position};
 
 use super::memory::LaneMemory;
 use super::port::LanePort;
 use super::unsaved::UnsavedKeys;
 
-/// Looking back undoes and redoes all that is unsaved. A lane does so much of that in a period, and
-/// then its reads wait. Else a hot key's reads would slow its writes, and so have ever more to undo.
-const LOOK_BACK_BYTES: usize = 32 << 10;
-const LOOK_BACK_PERIOD: Duration = Duration::from_millis(1);
+/// Looking back undoes and redoes all that is unsaved, so a token bucket limits it to this many
+/// bytes a microsecond in each lane. Without that, a hot key's reads would slow its writes, and so
+/// have ever more to undo.
+const LOOK_BACK_BYTES_PER_US: usize = 32;
+const LOOK_BACK_BURST: Duration = Duration::from_millis(1);
+/// A read never looks back past more than this, which would make for a long turn.
+const MAX_LOOK_BACK_BYTES: usize = 4 << 20;
 
 /// What the map allows a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +39,9 @@ pub enum Denial {
     NotServing,
     /// Pages or room are on their way.
     Pending,
-    /// An earlier owner may be answering reads until then.
+    /// The node cannot yet be sure that the lane is still its own.
+    NoLease,
+    /// It is a read that must look back, which the lane cannot afford until then.
     TooSoon(Instant),
     /// It is a write, and those must wait for the lane's followers.
     Congested,
@@ -50,7 +55,8 @@ pub enum Denial {
 /// What came of a transaction.
 #[derive(Clone, Copy)]
 pub struct Outcome {
-    pub ticket: Ticket,
+    /// The latest write that it made or saw. Its answer waits until that is saved.
+    pub position: Position,
     /// Whether it changed a key in a way that a client could tell.
     pub wrote: bool,
 }
@@ -62,8 +68,6 @@ pub struct Terms {
     pub unix_ms: u64,
     pub seed: u64,
     pub care: Care,
-    /// Whether a read needs no confirming.
-    pub leased: bool,
     /// Whether a read may show what is saved, rather than wait for a later write to be.
     pub may_look_back: bool,
 }
@@ -86,21 +90,15 @@ pub struct DataLane {
     pub usage: Usage,
     /// When the lane came here, or, once it is retiring, when it began to.
     pub since: Instant,
-    /// When every earlier owner's lease will have run out.
-    leases_end: Instant,
-    /// For how long after a write a read may look back past it.
-    look_back: Duration,
-    /// When the present period of looking back ends, and how much it has undone.
-    looked_back: (Instant, usize),
-    /// When no earlier owner can be looking back any more. Known once the lane serves.
-    reads_from: Option<Instant>,
+    /// When the looking back done so far will have been paid for.
+    look_back_paid_at: Instant,
     access: Access,
     chart: Chart,
     unsaved: UnsavedKeys,
 }
 
 impl DataLane {
-    pub fn new(owner: Owner, tenure: u64, look_back: Duration, now: Instant) -> Self {
+    pub fn new(owner: Owner, tenure: u64, now: Instant) -> Self {
         Self {
             owner,
             tenure,
@@ -108,25 +106,11 @@ impl DataLane {
             has_chores_due: false,
             usage: Usage::default(),
             since: now,
-            leases_end: now + LEASE + LEASE_MARGIN,
-            look_back,
-            looked_back: (now, 0),
-            reads_from: None,
+            look_back_paid_at: now,
             access: Access::Open,
             chart: Chart::default(),
             unsaved: UnsavedKeys::default(),
         }
-    }
-
-    /// The lane has had no earlier owner, so there is no lease to outwait.
-    pub fn founding(self) -> Self {
-        Self { leases_end: self.since, ..self }
-    }
-
-    /// An earlier owner may answer reads until its lease ends, and would miss a write made before
-    /// then. [outwait-lease]
-    pub fn leases_are_over(&self, now: Instant) -> bool {
-        self.leases_end <= now || self.owner.was_handed_over()
     }
 
     pub fn lacks_pages(&self) -> bool {
@@ -135,11 +119,6 @@ impl DataLane {
 
     pub fn is_halted(&self) -> bool {
         matches!(self.access, Access::Halting | Access::Halted)
-    }
-
-    /// Whether it is still ours, and all that an answer saw is saved.
-    pub fn shows_saved(&self, ticket: Ticket) -> bool {
-        self.owner.is_serving() && ticket.position <= self.owner.stable()
     }
 
     /// Takes what the map now allows, and tells whether answers that are waiting must fail: they
@@ -176,16 +155,6 @@ impl DataLane {
         self.unsaved.tidy();
     }
 
-    /// An earlier owner may look back past a write that the cut has kept, but only just after it
-    /// was sent, which was before the cut. Tells when that is over. [outwait-look-back]
-    pub fn reads_from(&mut self, now: Instant) -> Option<Instant> {
-        if self.reads_from.is_none() && self.owner.is_serving() {
-            let waits = !self.leases_are_over(now) && keeps(Rule::OutwaitLookBack);
-            self.reads_from = Some(if waits { now + self.look_back * 6 / 5 } else { now });
-        }
-        self.reads_from
-    }
-
     /// Runs `work` on the lane's keys, all or nothing.
     #[inline]
     pub fn transact(
@@ -195,20 +164,23 @@ impl DataLane {
         port: &mut LanePort<'_>,
         work: Work<'_>,
     ) -> Result<Outcome, Denial> {
-        match self.reads_from(terms.now).filter(|_| self.owner.is_serving()) {
-            None => return Err(Denial::NotServing),
-            Some(from) if terms.now < from => return Err(Denial::TooSoon(from)),
-            Some(_) => {}
+        if !self.owner.is_serving() {
+            return Err(Denial::NotServing);
         }
         let position = self.owner.position();
         let outcome = self.run(terms, desk, port, work)?;
         let waits_for_others =
-            (self.owner.stable().0 + 1..=position.0).contains(&outcome.ticket.position.0);
-        if !waits_for_others
-            || !self.may_look_back(terms, desk)
-            || !self.affords_look_back(terms.now)
-        {
+            (self.owner.stable().0 + 1..=position.0).contains(&outcome.position.0);
+        if !waits_for_others || !self.may_look_back(terms, desk) {
             return Ok(outcome);
+        }
+        if let Err(later) = self.pay_for_look_back(terms.now) {
+            // Waiting for the write is quicker, unless it will not be saved soon.
+            return if self.owner.is_stalled(port) {
+                Err(Denial::TooSoon(later))
+            } else {
+                Ok(outcome)
+            };
         }
         let mut past = Chart::default();
         let mut memory = LaneMemory::begin(&mut self.owner, &mut past, terms, desk, port);
@@ -216,7 +188,7 @@ impl DataLane {
         let ran = memory.run(terms, work).is_ok();
         if ran && !memory.transaction.has_changes() && only_reads(memory.touches) {
             reach(Rare::LookedBack);
-            return Ok(Outcome { ticket: Ticket::default(), wrote: false });
+            return Ok(Outcome { position: Position::default(), wrote: false });
         }
         drop(memory);
         self.run(terms, desk, port, work)
@@ -245,23 +217,24 @@ impl DataLane {
     }
 
     /// Whether the transaction that has just run was a read that could be ordered before the
-    /// unsaved writes instead. Nobody has been told of those, so it may be, as long as no later
-    /// owner is showing them.
+    /// unsaved writes instead. Nobody has been told of those, and under the lease no later owner
+    /// can have shown them.
     fn may_look_back(&self, terms: Terms, desk: &Desk) -> bool {
-        let is_fresh = |since| terms.now - since < self.look_back;
         terms.may_look_back
-            && terms.leased
             && only_reads(&desk.touches)
-            && self.unsaved.unsaved_since(self.owner.stable()).is_some_and(is_fresh)
+            && !self.unsaved.has_barrier_above(self.owner.stable())
+            && self.owner.unsaved_bytes() <= MAX_LOOK_BACK_BYTES
     }
 
-    /// Counts one more look back, if this period has room for it.
-    fn affords_look_back(&mut self, now: Instant) -> bool {
-        if self.looked_back.0 <= now {
-            self.looked_back = (now + LOOK_BACK_PERIOD, 0);
+    /// Charges the lane for one more look back, or tells when it can afford one.
+    fn pay_for_look_back(&mut self, now: Instant) -> Result<(), Instant> {
+        let debt = self.look_back_paid_at - now;
+        if debt > LOOK_BACK_BURST {
+            return Err(self.look_back_paid_at);
         }
-        self.looked_back.1 += self.owner.unsaved_bytes();
-        self.looked_back.1 <= LOOK_BACK_BYTES
+        let cost_us = self.owner.unsaved_bytes() / LOOK_BACK_BYTES_PER_US;
+        self.look_back_paid_at = now + debt + Duration::from_micros(cost_us as u64);
+        Ok(())
     }
 
     #[inline]
@@ -272,15 +245,13 @@ impl DataLane {
         port: &mut LanePort<'_>,
         work: Work<'_>,
     ) -> Result<Outcome, Denial> {
-        let outwaits = !self.leases_are_over(terms.now) && keeps(Rule::OutwaitLease);
         let backlogged = port.peers.is_backlogged();
         let mut memory = LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port);
         memory.run(terms, work)?;
         if !memory.transaction.has_changes() {
             drop(memory);
             self.chart.commit();
-            let ticket = self.read_ticket(&desk.touches, terms.leased);
-            return Ok(Outcome { ticket, wrote: false });
+            return Ok(Outcome { position: self.latest_write_seen(&desk.touches), wrote: false });
         }
 
         let LaneMemory { transaction, chart, touches } = memory;
@@ -288,32 +259,26 @@ impl DataLane {
         match self.access {
             Access::Halting | Access::Halted => return Err(Denial::Unprotected),
             Access::ReadOnly if wrote => return Err(Denial::Unprotected),
-            _ if outwaits => return Err(Denial::TooSoon(self.leases_end)),
             _ if transaction.is_congested() => return Err(Denial::Congested),
             _ if backlogged && wrote => return Err(Denial::Backlogged),
             Access::Open | Access::ReadOnly => {}
         }
         chart.commit();
         let position = transaction.commit();
-        self.unsaved.record(touches, position, terms.now);
-        Ok(Outcome { ticket: Ticket { position, round: 0 }, wrote })
+        self.unsaved.record(touches, position);
+        Ok(Outcome { position, wrote })
     }
 
-    /// A read waits for the unsaved writes that it saw [read-waits], and with no lease for proof
-    /// that this is still the owner [read-confirmed].
+    /// A read waits for the unsaved writes that it saw. [read-waits]
     #[inline]
-    fn read_ticket(&mut self, touches: &[Touch], leased: bool) -> Ticket {
-        let mut ticket = Ticket::default();
+    fn latest_write_seen(&self, touches: &[Touch]) -> Position {
         let shows_unsaved =
             self.owner.stable() < self.owner.position() && self.access != Access::Halted;
         if shows_unsaved && keeps(Rule::ReadWaits) {
-            ticket.position = self.unsaved.seen_by(touches);
+            self.unsaved.seen_by(touches)
+        } else {
+            Position::default()
         }
-        if !leased && keeps(Rule::ReadConfirmed) {
-            reach(Rare::ReadConfirmed);
-            ticket.round = self.owner.confirm();
-        }
-        ticket
     }
 }
 

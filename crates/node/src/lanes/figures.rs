@@ -92,7 +92,7 @@ impl Lanes {
                 lane: id,
                 incarnation: lane.incarnation(),
                 bytes,
-                whole: lane.is_whole(),
+                whole: lane.is_whole() && (lane.data().is_none() || self.leases.is_established(id)),
                 at_rest,
             }
         });
@@ -109,10 +109,10 @@ impl Lanes {
     }
 
     fn read_usage(&mut self, terms: Terms, peers: &mut Peers) {
-        let terms = Terms { care: Care::Always, leased: true, ..terms };
+        let terms = Terms { care: Care::Always, ..terms };
         for id in self.table.keys().copied().collect::<Vec<_>>() {
             let mut usage = None;
-            let _ = self.transact(id, terms, peers, &mut |keys| {
+            let _ = self.run_transaction(id, terms, peers, &mut |keys| {
                 keys.usage().map(|read| usage = Some(read))
             });
             if let (Some(data), Some(usage)) = (self.data_mut(id), usage) {

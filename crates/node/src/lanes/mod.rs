@@ -18,12 +18,12 @@ use std::time::Duration;
 
 use cluster::{Instant, LaneId, NodeId, Version};
 use commands::Work;
-use probes::{Rare, reach};
+use lease::{LeaseMode, Leases};
 use rustc_hash::FxHashMap;
-use stripe::{Message, Parity, Remains, Ticket};
+use stripe::{Message, Parity, Position, Remains};
 
 use self::chores::ChoreQueue;
-use self::data::{DataLane, Desk};
+use self::data::{DataLane, Desk, Outcome};
 pub use self::data::{Denial, Terms};
 use self::figures::Counts;
 pub use self::figures::LaneView;
@@ -33,13 +33,14 @@ use self::port::{Budget, LanePort};
 use self::repair::Repairs;
 use self::scrub::Scrub;
 use crate::limits::Limits;
-use crate::peers::{Envelope, Peers};
+use crate::peers::{Envelope, Letter, Peers};
 
 /// How long an heir waits for the former owner to hand over.
 const HANDOVER: Duration = Duration::from_millis(500);
 
 pub struct Lanes {
     table: FxHashMap<LaneId, Box<Lane>>,
+    pub leases: Leases,
     limits: Limits,
     budget: Budget,
     desk: Desk,
@@ -53,8 +54,6 @@ pub struct Lanes {
     remains: Remains,
     counts: Counts,
     tenures_made: u64,
-    /// The store has held this node's map, or one before it, at some moment after this.
-    vouched_after: Instant,
     /// Whether a lane has become whole, which the controllers should hear at once.
     has_news: bool,
 }
@@ -94,8 +93,8 @@ enum Standing {
 pub struct Condition {
     pub lane: LaneId,
     tenure: u64,
-    ticket: Ticket,
-    ran_at: Instant,
+    /// The write that must be saved first.
+    position: Position,
     /// Whether the answer is to a write, whose outcome is unknown if the condition fails.
     pub wrote: bool,
 }
@@ -126,6 +125,13 @@ impl Lane {
         }
     }
 
+    fn has_background_work(&self) -> bool {
+        match &self.role {
+            Role::Data(data) => data.owner.has_background_work(),
+            Role::Parity(parity) => parity.has_unsent_residuals(),
+        }
+    }
+
     fn reserved_bytes(&self) -> u64 {
         match &self.role {
             Role::Data(data) => data.owner.reserved_bytes().into(),
@@ -152,9 +158,16 @@ impl Lane {
 }
 
 impl Lanes {
-    pub fn new(limits: Limits, stopwatch_us: fn() -> u64, now: Instant) -> Self {
+    pub fn new(
+        node: NodeId,
+        lease_mode: LeaseMode,
+        limits: Limits,
+        stopwatch_us: fn() -> u64,
+        now: Instant,
+    ) -> Self {
         Self {
             table: FxHashMap::default(),
+            leases: Leases::new(node, lease_mode),
             limits,
             budget: Budget::new(now),
             desk: Desk::default(),
@@ -167,13 +180,14 @@ impl Lanes {
             remains: Remains::default(),
             counts: Counts::default(),
             tenures_made: 0,
-            vouched_after: Instant(0),
             has_news: false,
         }
     }
 
-    pub fn clear(&mut self) {
+    /// Drops every lane, and goes on as another node.
+    pub fn reset(&mut self, node: NodeId) {
         self.table.clear();
+        self.leases.reset(node);
     }
 
     /// Passes a message to its lane. One for a tenure that has ended is dropped.
@@ -198,9 +212,30 @@ impl Lanes {
         lane.stir(id, &mut self.stirred);
     }
 
-    /// Runs `work` on a lane's keys, and tells what its answer must wait for, if anything.
+    /// Runs a client's request, which had `arrived` by then, on a lane's keys. Tells what its answer
+    /// must wait for, if anything.
     #[inline]
     pub fn transact(
+        &mut self,
+        id: LaneId,
+        arrived: Instant,
+        terms: Terms,
+        peers: &mut Peers,
+        work: Work<'_>,
+    ) -> Result<Option<Condition>, Denial> {
+        if !self.leases.covers(id, arrived, terms.now) {
+            return Err(if self.leases.is_established(id) {
+                Denial::NoLease
+            } else {
+                Denial::NotServing
+            });
+        }
+        self.run_transaction(id, terms, peers, work)
+    }
+
+    /// Runs `work` on a lane's keys. That takes no lease if no client sees what it read.
+    #[inline]
+    fn run_transaction(
         &mut self,
         id: LaneId,
         terms: Terms,
@@ -212,20 +247,9 @@ impl Lanes {
             return Err(Denial::NotServing);
         };
         let outcome = data.transact(terms, &mut self.desk, &mut port, work)?;
-        if !outcome.wrote && data.owner.honours(outcome.ticket) {
-            return Ok(None);
-        }
-        let condition = Condition {
-            lane: id,
-            tenure: data.tenure,
-            ticket: outcome.ticket,
-            ran_at: terms.now,
-            wrote: outcome.wrote,
-        };
-        if outcome.ticket.round != 0 {
-            lane.stir(id, &mut self.stirred);
-        }
-        Ok(Some(condition))
+        let Outcome { position, wrote } = outcome;
+        let waits = wrote || data.owner.stable() < position;
+        Ok(waits.then_some(Condition { lane: id, tenure: data.tenure, position, wrote }))
     }
 
     /// Why a write that ran now would have to wait for a lane's followers, if it would.
@@ -256,23 +280,10 @@ impl Lanes {
     pub fn judge(&self, condition: &Condition) -> Verdict {
         match self.data(condition.lane) {
             Some(data) if data.tenure != condition.tenure => Verdict::Failed,
-            Some(data) if data.owner.honours(condition.ticket) => Verdict::Met,
-            Some(data)
-                if data.shows_saved(condition.ticket) && condition.ran_at < self.vouched_after =>
-            {
-                reach(Rare::ReadVouchedFor);
-                Verdict::Met
-            }
+            Some(data) if condition.position <= data.owner.stable() => Verdict::Met,
             Some(_) => Verdict::Pending,
             None => Verdict::Failed,
         }
-    }
-
-    /// A lease has come that was `asked` for then. However late, it proves that the lanes were
-    /// still ours after every earlier read. That trusts no clock, and so can confirm the reads of a
-    /// stripe whose parities are gone.
-    pub fn handle_lease(&mut self, asked: Instant) {
-        self.vouched_after = self.vouched_after.max(asked);
     }
 
     pub fn tenure(&self, id: LaneId) -> Option<u64> {
@@ -302,27 +313,41 @@ impl Lanes {
     /// Sends what the lanes have gathered, and names those that anything has happened to.
     pub fn flush(&mut self, now: Instant, peers: &mut Peers, mut stirred: impl FnMut(LaneId)) {
         self.budget.supplies.prefetches.issue();
+        self.flush_leases(now, peers);
         for id in self.stirred.drain(..) {
             stirred(id);
             let Some(lane) = self.table.get_mut(&id) else { continue };
-            let (standing, slack) = (lane.standing, lane.slack);
+            let standing = lane.standing;
             match lane.open(peers, &mut self.budget) {
                 (Role::Parity(parity), mut port) => parity.flush(&mut port),
                 (Role::Data(data), mut port) => {
                     data.owner.flush(&mut port);
                     data.forget_saved();
-                    data.reads_from(now);
-                    if standing == Standing::Retiring && data.leases_are_over(now) {
-                        data.owner.hand_over(&mut port);
-                    }
-                    if data.owner.has_background_work() {
-                        self.repairs.enlist(id, slack);
+                    data.owner.hand_over(&mut port);
+                    if data.owner.take_handover() {
+                        self.leases.handle_handover(id, now);
                     }
                 }
             }
+            if lane.has_background_work() {
+                self.repairs.enlist(id, lane.slack);
+            }
             lane.is_stirred = false;
-            if standing == Standing::Unfinished && lane.is_whole() {
+            if standing == Standing::Unfinished && lane.is_whole() && self.leases.is_recognized(id)
+            {
                 (lane.standing, self.has_news) = (Standing::Finished, true);
+            }
+        }
+    }
+
+    fn flush_leases(&mut self, now: Instant, peers: &mut Peers) {
+        self.leases.handle_turn(now);
+        while let Some((to, message)) = self.leases.poll_message() {
+            peers.send(to, &Letter::Lease(message));
+        }
+        while let Some(id) = self.leases.poll_ready() {
+            if let Some(lane) = self.table.get_mut(&id) {
+                lane.stir(id, &mut self.stirred);
             }
         }
     }
@@ -367,7 +392,9 @@ impl Lanes {
             return Some(now);
         }
         let repairs = self.repairs.deadline(self.budget.spent_until(), now);
-        [repairs, self.chores.deadline(now), self.page_check.deadline()].into_iter().flatten().min()
+        let others =
+            [self.chores.deadline(now), self.page_check.deadline(), self.leases.deadline(now)];
+        others.into_iter().flatten().chain(repairs).min()
     }
 
     pub fn tidy(&mut self) {

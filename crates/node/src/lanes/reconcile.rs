@@ -20,12 +20,12 @@ impl Lanes {
         self.budget.growth = self.limits.growth(map, peers.id());
         self.budget.limit_bytes_per_s = map.settings.repair_bytes_per_s;
         for (id, stripe) in map.each_stripe().filter(|(_, stripe)| Some(stripe.epoch) > known) {
-            let view =
-                View { id, stripe, k: map.code.k, founded: map.history.first(), me: peers.id() };
+            let view = View { id, stripe, k: map.code.k, me: peers.id() };
             for place in 0..stripe.places.len() as u8 {
                 self.reconcile(view, place, now, peers);
             }
         }
+        self.leases.handle_map(map, now);
         self.repairs.clear();
         self.table.iter_mut().for_each(|(&id, lane)| lane.stir(id, &mut self.stirred));
         self.begin_scrub_round(map.settings.scrub_round);
@@ -60,10 +60,7 @@ impl Lanes {
             self.tenures_made += 1;
             self.tenures_made
         };
-        let mut own = |owner| {
-            let data = DataLane::new(owner, tenure(), self.limits.look_back, now);
-            Role::Data(if holder.incarnation == view.founded { data.founding() } else { data })
-        };
+        let mut own = |owner| Role::Data(DataLane::new(owner, tenure(), now));
         let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
             (None, true) if holder.whole => own(Owner::empty(geometry, place, roster, &mut port)),
             (None, true) => own(Owner::take_over(geometry, place, roster, &mut port)),
@@ -95,8 +92,6 @@ struct View<'a> {
     id: StripeId,
     stripe: &'a Stripe,
     k: u8,
-    /// The incarnation of the holders that the cluster was formed with.
-    founded: Version,
     me: NodeId,
 }
 

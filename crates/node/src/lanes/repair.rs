@@ -1,7 +1,7 @@
 //! Sharing the background bandwidth among the lanes that are being repaired.
 //!
-//! Pages that a client waits for never come here. Of the rest, answers go first, since a sweep waits
-//! for each. Next comes the one lane that will give a stripe with no slack some back, and for as
+//! Pages that a client waits for never come here. Of the rest, residuals and answers go first, since
+//! a sweep waits for each. Next comes the one lane that will give a stripe with no slack some back, and for as
 //! long as a node has a part in that, it starts nothing else. Among equals the lowest stripe goes
 //! first: every node keeps to that order, so that they all work on the same few stripes, and each
 //! is whole again as early as it can be. Scrubs get what is left.
@@ -33,7 +33,7 @@ const PERIOD: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Repairs {
-    /// The data lanes with pages to decode, fold or show, as (slack, lane): the most urgent first.
+    /// The lanes with pages to decode, fold or send, as (slack, lane): the most urgent first.
     lanes: Vec<(u8, LaneId)>,
     /// Until when only stripes with no slack are worked on.
     yields_until: Instant,
@@ -87,6 +87,12 @@ impl Lanes {
         self.budget.begin_turn(effort, self.limits.window_bytes, now);
         let window = self.repairs.window(effort, peers, now);
         let (mut under_way, mut started, mut is_pressed) = (0, 0, false);
+        for (slack, id) in &self.repairs.lanes {
+            let lane = self.table.get_mut(id).map(|lane| lane.open(peers, &mut self.budget));
+            if let Some((Role::Parity(parity), mut port)) = lane {
+                is_pressed |= parity.send_residuals(&mut port) && *slack == 0;
+            }
+        }
         self.each_repair(peers, |owner, slack, port| {
             is_pressed |= owner.answer_sweeps(port) && slack == 0;
             under_way += owner.sweeps_under_way();
@@ -107,8 +113,8 @@ impl Lanes {
         self.each_repair(peers, |owner, _, port| owner.answer_scrubs(port));
 
         self.repairs.period.1 += started;
-        let has_work = |id| self.table.get(&id)?.data().filter(|it| it.owner.has_background_work());
-        self.repairs.lanes.retain(|&(_, id)| has_work(id).is_some());
+        let has_work = |id| self.table.get(&id).is_some_and(|lane| lane.has_background_work());
+        self.repairs.lanes.retain(|&(_, id)| has_work(id));
         if !self.repairs.lanes.is_empty() {
             peers.note_bulk();
         }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use cluster::Instant;
 use keyspace::Touch;
 use rustc_hash::FxHashMap;
 use stripe::Position;
@@ -19,16 +18,15 @@ pub struct UnsavedKeys {
 struct Change {
     position: Position,
     key: u64,
-    made: Instant,
 }
 
 impl UnsavedKeys {
-    pub fn record(&mut self, touches: &[Touch], position: Position, made: Instant) {
+    pub fn record(&mut self, touches: &[Touch], position: Position) {
         for touch in touches {
             match *touch {
                 Touch::Changed(key) | Touch::Expired(key) => {
                     self.latest.insert(key, position);
-                    self.in_order.push_back(Change { position, key, made });
+                    self.in_order.push_back(Change { position, key });
                 }
                 Touch::ChangedAll => self.record_all(position),
                 Touch::Read(_) | Touch::ReadAll => {}
@@ -40,10 +38,9 @@ impl UnsavedKeys {
         self.barrier = position;
     }
 
-    /// When the earliest change above `stable` was made, unless one of those was to every key.
-    pub fn unsaved_since(&self, stable: Position) -> Option<Instant> {
-        let earliest = self.in_order.iter().find(|change| change.position > stable)?;
-        (self.barrier <= stable).then_some(earliest.made)
+    /// Whether a change of every key at once lies above `stable`.
+    pub fn has_barrier_above(&self, stable: Position) -> bool {
+        self.barrier > stable
     }
 
     /// The latest change that a transaction could have seen.

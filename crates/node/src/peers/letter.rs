@@ -2,6 +2,7 @@
 
 use cluster::wire::Malformed;
 use cluster::{StripeId, Update, Version};
+use lease::LeaseMessage;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use stripe::{Incarnation, Message, Seat};
@@ -19,6 +20,7 @@ pub enum Letter<'a> {
     Ping,
     /// A long frame of yours is coming in. Its sender cannot tell, once it lies in buffers on the way.
     Arriving,
+    Lease(LeaseMessage),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -119,13 +121,18 @@ impl<'a> Letter<'a> {
 
     /// Whether it may wait a moment for others. Takeovers and decodes take many hops, and may not.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Self::Lane(_, message) if message.is_routine())
+        match self {
+            Self::Lane(_, message) => message.is_routine(),
+            Self::Lease(message) => message.is_routine(),
+            _ => false,
+        }
     }
 
     /// The version that the receiver's map must include before it acts on this.
     pub fn presumes(&self) -> Option<Version> {
         match self {
             Self::Lane(envelope, _) => Some(Version(envelope.epoch)),
+            Self::Lease(message) => message.min_map_version(),
             Self::Notice(version) => Some(*version),
             Self::WantMap(_) | Self::Map(_) | Self::Ping | Self::Arriving => None,
         }

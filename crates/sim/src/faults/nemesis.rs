@@ -6,7 +6,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cluster::{LEASE, LEASE_MARGIN, LaneId, Map, Stripe};
+use cluster::{LaneId, Map, Stripe};
+use lease::MIN_LEASE;
 use probes::Rare;
 
 use super::plot::Cast;
@@ -171,7 +172,8 @@ impl Nemesis {
     }
 
     fn first_writes(&mut self) -> Duration {
-        let wait = LEASE + LEASE_MARGIN;
+        // A new owner waits for its predecessor only if that has lately had a lease.
+        let wait = self.dice.pick(&[Duration::ZERO, MIN_LEASE * 7 / 6]);
         let drift = if self.scenario.drift { self.dice.pick(&[0.928, 1.082]) } else { 1.0 };
         wait.mul_f64(drift) + self.dice.within(self.scenario.store_latency) + self.trips(10)
     }

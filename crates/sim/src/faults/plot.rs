@@ -18,6 +18,8 @@ use crate::time::millis;
 pub enum Plot {
     /// An owner that its peers cannot reach is replaced, with its lease freshly renewed.
     Usurpation,
+    /// The grants that an owner asked for reach it only after it has been replaced.
+    LateGrant,
     /// An owner is replaced for a silence that has just ended, so it is taking writes again. The
     /// last of those reach its parities, and their acknowledgements do not come back.
     Hindsight,
@@ -75,6 +77,7 @@ impl Plot {
     /// Some are listed twice, because they succeed less often.
     pub const ALL: &[Self] = &[
         Self::Usurpation,
+        Self::LateGrant,
         Self::Hindsight,
         Self::Secession,
         Self::Restoration,
@@ -103,6 +106,14 @@ impl Plot {
         let (owner, whole_run) = (cast.owner, self.lengths().1);
         match self {
             Self::Usurpation => script.sever(vec![owner], script.nodes(), whole_run),
+            Self::LateGrant => {
+                let (held_up, cut_off) = (millis(1200), millis(30) + script.trips(2, 4));
+                script.rush(Duration::ZERO, 20);
+                script.at(millis(5), Fault::Stall(script.nodes(), vec![owner], held_up));
+                script.at(cut_off, Fault::Stall(vec![owner], script.nodes(), whole_run));
+                script.now(Fault::Stall(script.controllers(), vec![owner], whole_run));
+                script.rush(held_up - millis(100), 60);
+            }
             Self::Hindsight => blame_late(owner, script),
             Self::Secession => {
                 let rest = [script.nodes(), script.controllers()[1..].to_vec(), vec![Site::Store]];
@@ -170,7 +181,12 @@ impl Plot {
                 script.now(Fault::Stall(clients, vec![sibling], millis(800)));
                 die_after_first_writes(heir, script);
             }
-            Self::Secession | Self::Restoration | Self::Schism | Self::Ghost | Self::Exile => {}
+            Self::LateGrant
+            | Self::Secession
+            | Self::Restoration
+            | Self::Schism
+            | Self::Ghost
+            | Self::Exile => {}
         }
     }
 }

@@ -52,7 +52,6 @@ impl Owner {
             held: self.stable(),
             // A parity that was there before this owner has yet to hear that the cut is stable.
             marked: Position::default(),
-            confirmed_round: self.round_sent,
             credit: Credit::for_length(length),
             folding,
         });

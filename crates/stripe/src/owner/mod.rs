@@ -18,7 +18,6 @@ use self::decode::Decodes;
 use self::fold::Folding;
 use self::takeover::Takeover;
 pub use self::transaction::{Care, Draft, Obstacle, Transaction};
-pub use self::write::Ticket;
 use crate::delta::Tail;
 use crate::geometry::Span;
 use crate::message::{Down, Need, Up};
@@ -34,7 +33,7 @@ pub struct Owner {
     place: u8,
     roster: Roster,
     phase: Phase,
-    /// Whether the former owner has said that no earlier owner still reads.
+    /// Whether the former owner has said that it answers no more reads.
     handed_over: bool,
     pages: Pages,
     length: u32,
@@ -46,9 +45,6 @@ pub struct Owner {
     /// No delta up to here is to be retracted again.
     retracted: Position,
     followers: Vec<Follower>,
-    /// Rounds of confirmation: the latest that was sent, and the latest that a read waits for.
-    round_sent: u64,
-    round_wanted: u64,
     /// The length that this node has set room aside for.
     reserved_bytes: u32,
     /// Whether the last attempt to get more room, here or at a follower, fell short.
@@ -87,7 +83,6 @@ struct Follower {
     held: Position,
     /// The stable mark that it was last told.
     marked: Position,
-    confirmed_round: u64,
     credit: Credit,
     folding: Option<Folding>,
 }
@@ -134,8 +129,6 @@ impl Owner {
             unmarked_bytes: 0,
             retracted: Position::default(),
             followers: Vec::new(),
-            round_sent: 0,
-            round_wanted: 0,
             reserved_bytes: 0,
             room_refused: false,
             awaited_room: false,
@@ -167,7 +160,6 @@ impl Owner {
         };
         match message {
             Up::Held { position } => self.handle_held(from, position, port),
-            Up::Confirmed { round } => self.handle_confirmed(from, round),
             Up::Granted { bytes } => self.handle_granted(from, bytes),
             Up::Fenced { epoch, position } => self.handle_fenced(from, epoch, position, port),
             Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, port),
@@ -182,7 +174,6 @@ impl Owner {
 
     /// Sends what is best gathered over a turn of the loop.
     pub fn flush(&mut self, port: &mut dyn Port) {
-        self.send_confirm(port);
         if self.unmarked_bytes > MARK_BYTES {
             self.send_marks(port);
         }
@@ -253,9 +244,9 @@ impl Owner {
         matches!(self.phase, Phase::Serving)
     }
 
-    /// Whether its former owner has said that no earlier owner still reads.
-    pub fn was_handed_over(&self) -> bool {
-        self.handed_over
+    /// Whether its former owner has said, since the last call, that it answers no more reads.
+    pub fn take_handover(&mut self) -> bool {
+        std::mem::take(&mut self.handed_over)
     }
 
     /// Whether it serves, and has every page.

@@ -63,11 +63,9 @@ impl Owner {
         remains.add(self.pages);
     }
 
-    /// Lets the heir write at once, if all is saved and confirmed. Call it only once the leases of
-    /// all earlier owners have run out.
+    /// Lets the heir of a retiring lane serve at once, if all is saved.
     pub fn hand_over(&mut self, port: &mut dyn Port) {
-        let all = super::Ticket { position: self.position(), round: self.round_wanted };
-        if let (Phase::Retiring { heir }, true) = (&self.phase, self.honours(all)) {
+        if let (Phase::Retiring { heir }, true) = (&self.phase, self.stable() == self.position()) {
             port.send(*heir, &Message::Down(Down::Handover));
             self.phase = Phase::Retired;
         }

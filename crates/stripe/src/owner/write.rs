@@ -1,4 +1,4 @@
-//! Streaming deltas, and knowing when an answer may be shown.
+//! Streaming deltas, and knowing when they are saved.
 
 use probes::{Rare, Rule, keeps, reach};
 
@@ -6,15 +6,6 @@ use super::Owner;
 use crate::delta::{self, Plane};
 use crate::message::Down;
 use crate::{Message, Port, Position, Seat};
-
-/// What an answer waits for. The default waits for nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Ticket {
-    /// Every follower must hold this.
-    pub position: Position,
-    /// Every follower must have confirmed this round.
-    pub round: u64,
-}
 
 impl Owner {
     /// The position of the latest delta.
@@ -34,23 +25,12 @@ impl Owner {
 
     /// Whether further writes should wait: too much is unsaved, or none would be saved soon.
     pub fn is_congested(&self, port: &dyn Port) -> bool {
-        self.tail.size_bytes() > self.pages.geometry().unsaved_bytes
-            || !self.followers.iter().all(|follower| port.reaches(follower.seat))
+        self.tail.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(port)
     }
 
-    /// A round of confirmation that begins after this call. Once it is over, no later owner was
-    /// serving at the time of the call: it would have fenced a follower first. With no follower,
-    /// it is never over.
-    pub fn confirm(&mut self) -> u64 {
-        self.round_wanted = self.round_sent + 1;
-        self.round_wanted
-    }
-
-    /// Whether an answer with this ticket may be shown.
-    #[inline]
-    pub fn honours(&self, ticket: Ticket) -> bool {
-        let confirmed = || self.followers.iter().map(|it| it.confirmed_round).min().unwrap_or(0);
-        ticket.position <= self.stable() && (ticket.round == 0 || ticket.round <= confirmed())
+    /// Whether a follower is not listening, so that nothing will be saved soon.
+    pub fn is_stalled(&self, port: &dyn Port) -> bool {
+        !self.followers.iter().all(|follower| port.reaches(follower.seat))
     }
 
     /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
@@ -101,12 +81,6 @@ impl Owner {
         self.settle(port);
     }
 
-    pub(super) fn handle_confirmed(&mut self, from: Seat, round: u64) {
-        if let Some(follower) = self.follower(from) {
-            follower.confirmed_round = round;
-        }
-    }
-
     /// Raises the stable mark to what every follower holds. [ack-all]
     pub(super) fn settle(&mut self, port: &mut dyn Port) {
         let held = self.followers.iter().map(|follower| follower.held);
@@ -114,14 +88,6 @@ impl Owner {
         let before = self.tail.size_bytes();
         self.tail.settle(stable.unwrap_or(self.position()), &mut port.supplies().spares);
         self.unmarked_bytes += before - self.tail.size_bytes();
-    }
-
-    pub(super) fn send_confirm(&mut self, port: &mut dyn Port) {
-        if self.round_sent < self.round_wanted {
-            self.round_sent = self.round_wanted;
-            let confirm = Message::Down(Down::Confirm { round: self.round_sent });
-            self.followers.iter().for_each(|follower| port.send(follower.seat, &confirm));
-        }
     }
 
     /// The mark rides on deltas. This is for when the next may be long in coming.

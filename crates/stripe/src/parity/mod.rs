@@ -5,6 +5,8 @@
 mod scratch;
 mod scrub;
 
+use std::collections::VecDeque;
+
 use probes::{Rare, Rule, keeps, reach};
 
 use self::scratch::{Purpose, Scratch};
@@ -21,6 +23,9 @@ pub struct Parity {
     /// One for each data lane, by place.
     streams: Vec<Stream>,
     scratches: Vec<Scratch>,
+    /// The scratches of background decodes that every lane has answered. Their residuals wait for
+    /// bandwidth. A decode is cheap for lanes that are short or empty, so nothing else limits them.
+    unsent_residuals: VecDeque<Scratch>,
     scratches_made: u64,
     scrub: Scrub,
 }
@@ -71,6 +76,7 @@ impl Parity {
             roster,
             pages: Pages::new(geometry),
             scratches: Vec::new(),
+            unsent_residuals: VecDeque::new(),
             scratches_made: 0,
             scrub: Scrub::default(),
         }
@@ -80,6 +86,7 @@ impl Parity {
     pub fn handle_roster(&mut self, roster: Roster) {
         self.roster = roster;
         self.scratches.clear();
+        self.unsent_residuals.clear();
     }
 
     /// Takes the next message of an owner's stream.
@@ -122,7 +129,6 @@ impl Parity {
                     .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
             }
             Down::Folded => stream.folded = true,
-            Down::Confirm { round } => reply(Up::Confirmed { round }),
             Down::Decode { request, epoch, span, need } if epoch == self.roster.epoch => {
                 self.start_scratch(span, Purpose::Decode { owner: from, request, need }, port);
             }
@@ -193,7 +199,8 @@ impl Parity {
     /// The memory that its tails and scratches take.
     pub fn buffer_bytes(&self) -> usize {
         let tails = self.streams.iter().map(|stream| stream.tail.size_bytes());
-        tails.chain(self.scratches.iter().map(Scratch::size_bytes)).sum()
+        let scratches = self.scratches.iter().chain(&self.unsent_residuals);
+        tails.chain(scratches.map(Scratch::size_bytes)).sum()
     }
 
     /// The length that it has promised room for.

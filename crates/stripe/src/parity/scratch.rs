@@ -85,16 +85,44 @@ impl Parity {
         }
     }
 
-    fn finish(&mut self, Scratch { purpose, sheet, absent, .. }: Scratch, port: &mut dyn Port) {
-        let Purpose::Decode { owner, request, need } = purpose else {
-            return self.correct(&sheet, absent.iter().fold(0, |any, mask| any | mask));
-        };
-        let (epoch, image) = (self.roster.epoch, sheet.image(sheet.span()));
-        let residual = Message::Up(Up::Residual { request, epoch, absent, image });
-        if need == Need::Urgent {
-            port.send(owner, &residual)
-        } else {
-            port.send_bulk(owner, &residual)
+    /// Whether residuals are waiting for [`Self::send_residuals`].
+    pub fn has_unsent_residuals(&self) -> bool {
+        !self.unsent_residuals.is_empty()
+    }
+
+    /// Sends the residuals of background decodes, for as long as the port has bandwidth. Tells
+    /// whether it sent any.
+    pub fn send_residuals(&mut self, port: &mut dyn Port) -> bool {
+        let before = self.unsent_residuals.len();
+        for scratch in std::mem::take(&mut self.unsent_residuals) {
+            match scratch.purpose {
+                Purpose::Decode { owner, request, .. } if port.has_bandwidth(owner) => {
+                    port.send_bulk(owner, &self.residual(&scratch, request));
+                }
+                _ => self.unsent_residuals.push_back(scratch),
+            }
         }
+        self.unsent_residuals.len() < before
+    }
+
+    fn finish(&mut self, scratch: Scratch, port: &mut dyn Port) {
+        match scratch.purpose {
+            Purpose::Scrub => {
+                self.correct(&scratch.sheet, scratch.absent.iter().fold(0, |any, mask| any | mask));
+            }
+            Purpose::Decode { owner, request, need: Need::Urgent } => {
+                port.send(owner, &self.residual(&scratch, request));
+            }
+            Purpose::Decode { .. } => self.unsent_residuals.push_back(scratch),
+        }
+    }
+
+    fn residual<'s>(
+        &self,
+        Scratch { sheet, absent, .. }: &'s Scratch,
+        request: u64,
+    ) -> Message<'s> {
+        let (epoch, image) = (self.roster.epoch, sheet.image(sheet.span()));
+        Message::Up(Up::Residual { request, epoch, absent: absent.clone(), image })
     }
 }

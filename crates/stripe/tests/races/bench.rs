@@ -254,6 +254,7 @@ impl Bench {
                 owner.flush(port);
             } else if let Some(parity) = self.parities.get_mut(&to) {
                 parity.handle_message(from, message, port);
+                parity.send_residuals(port);
                 parity.flush(port);
             }
         }

@@ -20,7 +20,7 @@ const MAX_QUEUED: usize = 1024;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Closing with input unread resets the connection, which could cost the node our last words.
 const LINGER: Duration = Duration::from_secs(1);
-/// Enough to send a lease and a small change together. Larger frames pass straight through.
+/// Enough to send a few small changes together. Larger frames pass straight through.
 const WRITE_BUFFER_BYTES: usize = 512;
 
 pub enum Event {

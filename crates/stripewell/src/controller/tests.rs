@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use cluster::{BEAT, Beat, FromNode, LEASE, ToNode, Update};
+use cluster::{BEAT, Beat, FromNode, ToNode, Update};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -22,9 +22,8 @@ const NODES: usize = 1000;
 
 #[derive(Default)]
 struct Tally {
-    leased_nodes: AtomicUsize,
+    nodes_with_map: AtomicUsize,
     beats: AtomicUsize,
-    timely_leases: AtomicUsize,
 }
 
 /// Where a question for the controller's thread goes: how much CPU time has it used?
@@ -78,30 +77,28 @@ async fn act_as_node(index: usize, socket: TcpStream, tally: Arc<Tally>) -> anyh
         FromNode::Hello { node: samples::node_id(index), profile: samples::member(index).profile };
     output.write_all(&encode(&hello)).await?;
     sleep(BEAT * index as u32 / NODES as u32).await;
-    let (mut beats, mut leased) = (interval(BEAT), false);
+    let mut beats = interval(BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         tokio::select! {
             _ = beats.tick() => {
-                let beat = Beat { asked: clock::instant(), map, whole: vec![], suspects: vec![] };
+                let beat = Beat { map, whole: vec![], suspects: vec![] };
                 output.write_all(&encode(&FromNode::Beat(beat))).await?;
                 tally.beats.fetch_add(1, Relaxed);
             }
             message = input.receive() => match message? {
-                ToNode::Update(Update::Whole(new)) => map = Some((new.cluster, new.version())),
-                ToNode::Update(Update::Changes(new)) => map = new.last().map(|it| (it.cluster, it.to)).or(map),
-                ToNode::Lease { asked, .. } if map.is_some() => {
-                    tally.leased_nodes.fetch_add(usize::from(!leased), Relaxed);
-                    tally.timely_leases.fetch_add(usize::from(clock::instant() - asked < LEASE), Relaxed);
-                    leased = true;
+                ToNode::Update(Update::Whole(new)) => {
+                    tally.nodes_with_map.fetch_add(usize::from(map.is_none()), Relaxed);
+                    map = Some((new.cluster, new.version()));
                 }
+                ToNode::Update(Update::Changes(new)) => map = new.last().map(|it| (it.cluster, it.to)).or(map),
                 _ => {}
             },
         }
     }
 }
 
-/// Returns once every node has a map and has had a lease.
+/// Returns once every node has a map.
 async fn gather_nodes(stripes: Option<u16>) -> (Arc<Tally>, Meter) {
     process::raise_file_limit();
     let keys = door::Args::default().load().unwrap();
@@ -113,17 +110,17 @@ async fn gather_nodes(stripes: Option<u16>) -> (Arc<Tally>, Meter) {
             async move { act_as_node(index, dial(controller, &keys).await?, tally).await },
         );
     }
-    let all_leased = async {
-        while tally.leased_nodes.load(Relaxed) < NODES {
+    let all_have_map = async {
+        while tally.nodes_with_map.load(Relaxed) < NODES {
             sleep(BEAT).await;
         }
     };
-    timeout(PATIENCE, all_leased).await.expect("every node gets a lease");
+    timeout(PATIENCE, all_have_map).await.expect("every node gets the map");
     (tally, meter)
 }
 
 #[tokio::test]
-async fn a_thousand_nodes_that_call_at_once_each_get_the_map_and_a_lease() {
+async fn a_thousand_nodes_that_call_at_once_each_get_the_map() {
     gather_nodes(Some(256)).await;
 }
 
@@ -136,10 +133,10 @@ async fn the_cost_of_a_thousand_nodes() {
         sleep(Duration::from_secs(after_s)).await;
         let (question, cpu) = oneshot::channel();
         meter.send(question).await.unwrap();
-        (cpu.await.unwrap(), tally.beats.swap(0, Relaxed), tally.timely_leases.swap(0, Relaxed))
+        (cpu.await.unwrap(), tally.beats.swap(0, Relaxed))
     };
-    let ((before, ..), (after, beats, leases)) = (read(2).await, read(5).await);
-    println!("in 5 s: {:.2?} of CPU, {beats} beats, {leases} leases in time", after - before);
+    let ((before, ..), (after, beats)) = (read(2).await, read(5).await);
+    println!("in 5 s: {:.2?} of CPU, {beats} beats", after - before);
 }
 
 #[test]

@@ -56,9 +56,9 @@ pub(super) fn of_node(vitals: &Vitals, ready: bool) -> String {
     for (name, help, value) in [
         ("ready", "Whether it has joined a cluster", ready.into()),
         (
-            "leased",
-            "Whether it holds a lease, without which reads are slower",
-            vitals.leased.into(),
+            "controllers_heard",
+            "Controllers that it hears from. With none, its failure would not be repaired",
+            vitals.controllers_heard,
         ),
         ("uptime_seconds", "Time since it started", vitals.uptime_s),
         ("clients", "Open client connections", vitals.clients),

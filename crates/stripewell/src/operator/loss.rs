@@ -1,9 +1,10 @@
 //! `stripewell accept-loss`.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::bail;
-use cluster::{Order, Reply, SlotRange};
+use cluster::{Order, Presence, Reply, SlotRange, Status};
 
 use super::switchboard::unexpected;
 use super::{Target, say};
@@ -14,6 +15,9 @@ pub struct Args {
     /// Do it. Without this, it only tells what would be given up
     #[arg(long)]
     yes: bool,
+    /// Vouch that the nodes which are only silent are switched off, and will not wake up
+    #[arg(long, requires = "yes")]
+    silent_nodes_are_stopped: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -37,11 +41,37 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         bail!("nothing was changed: to accept the loss, run it again with --yes");
     }
+    let silent = nodes_that_may_still_serve(&status);
+    if !silent.is_empty() && !args.silent_nodes_are_stopped {
+        bail!(
+            "nothing was changed: {} are silent, but not known to be dead. If they are only paused \
+             or cut off, they are enough to go on answering with the old keys. Stop them, and run \
+             this again. If they cannot be reached because they are switched off, add \
+             --silent-nodes-are-stopped",
+            Vec::from_iter(silent).join(", ")
+        );
+    }
     match switchboard.order(Order::AcceptLoss).await? {
         Reply::LossAccepted(slots) => say(format!("Reopened, empty, {}", describe(&slots))),
         other => return Err(unexpected(&other)),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The silent nodes that hold enough of a lost stripe to grant each other leases.
+fn nodes_that_may_still_serve(status: &Status) -> BTreeSet<&str> {
+    let silent = status.nodes.iter().filter(|it| !it.living && it.presence != Presence::Dead);
+    let silent: BTreeSet<&str> = silent.map(|node| &*node.address).collect();
+    let mut nodes = BTreeSet::new();
+    for stripe in status.stripes.iter().filter(|stripe| stripe.slack < 0) {
+        let holders = || stripe.places.iter().flatten().map(|lane| &*lane.address);
+        let silent_holders: Vec<_> = holders().filter(|it| silent.contains(it)).collect();
+        if status.code.is_some_and(|it| silent_holders.len() >= it.lease_quorum(holders().count()))
+        {
+            nodes.extend(silent_holders);
+        }
+    }
+    nodes
 }
 
 fn describe(slots: &[SlotRange]) -> String {

@@ -63,7 +63,7 @@ pub struct Args {
     /// More names by which --http is reached, beside the machine's and those advertised
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = values::label)]
     http_host: Vec<String>,
-    /// Confirm every read with the parities, and so trust no clock
+    /// Confirm every request with other nodes of its stripe, and so trust no clock
     #[arg(long)]
     confirm_reads: bool,
     /// Check the pages of every read against their checksums

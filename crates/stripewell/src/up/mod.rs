@@ -57,7 +57,7 @@ pub struct Args {
     /// About how many hosts make a pod [default: as for `controller`]
     #[arg(long, value_name = "N", value_parser = values::count)]
     pod_hosts: Option<usize>,
-    /// Confirm every read with the parities, and so trust no clock
+    /// Confirm every request with other nodes of its stripe, and so trust no clock
     #[arg(long)]
     confirm_reads: bool,
     /// Check the pages of every read against their checksums

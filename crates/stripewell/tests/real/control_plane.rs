@@ -24,10 +24,22 @@ fn on_etcd(controllers: usize) -> Plan {
     plan(Store::Etcd { controllers })
 }
 
-fn await_leases(cluster: &Cluster, held: bool) -> Result<()> {
-    let line = format!("\nstripewell_node_leased {}", u8::from(held));
+/// Waits until every node hears so many controllers.
+fn await_heard(cluster: &Cluster, controllers: usize) -> Result<()> {
+    let line = format!("\nstripewell_node_controllers_heard {controllers}");
     let mut nodes = cluster.running_nodes().into_iter().map(Part::Node);
     nodes.try_for_each(|node| await_response(cluster, node, "/metrics", &line).map(drop))
+}
+
+/// Waits until the control plane is known to be out, for want of controllers or of their store.
+fn await_outage(cluster: &Cluster, parts: &[Part]) -> Result<()> {
+    if parts != ETCD {
+        return await_heard(cluster, 0);
+    }
+    let mut controllers = (0..cluster.plan().controllers()).map(Part::Controller);
+    controllers.try_for_each(|it| {
+        await_response(cluster, it, "/metrics", "\nstripewell_store_up 0").map(drop)
+    })
 }
 
 #[test]
@@ -54,7 +66,7 @@ fn repair_goes_on_when_the_leader_of_etcd_freezes_or_dies() {
             let leader = cluster.etcd_leader().expect("a cluster has just formed on it");
             cluster.pause(leader);
             lose(cluster, 0)?;
-            await_leases(cluster, true)?;
+            await_heard(cluster, 2)?;
             let next = cluster.etcd_leader().expect("the map has just changed");
             cluster.resume(leader);
             cluster.kill(next);
@@ -67,14 +79,14 @@ fn repair_goes_on_when_the_leader_of_etcd_freezes_or_dies() {
 fn outage(cluster: &mut Cluster, ledger: &mut Ledger, parts: &[Part]) -> Result<()> {
     ledger.during(|| {
         parts.iter().for_each(|&part| cluster.kill(part));
-        await_leases(cluster, false)
+        await_outage(cluster, parts)
     })?;
     ensure!(ledger.failures == 0, "{} requests failed", ledger.failures);
     cluster.kill(Part::Node(0));
     ledger.during(|| {
         parts.iter().try_for_each(|&part| cluster.restart(part))?;
         await_repair(cluster, 0)?;
-        await_leases(cluster, true)
+        await_heard(cluster, cluster.plan().controllers())
     })
 }
 
@@ -145,9 +157,9 @@ fn a_controller_that_wakes_from_a_pause_evicts_nobody() {
             cluster.pause(Part::Controller(0));
             let before = lose(cluster, 0)?;
             cluster.kill(Part::Controller(1));
-            await_leases(cluster, false)?;
+            await_heard(cluster, 0)?;
             cluster.resume(Part::Controller(0));
-            await_leases(cluster, true)?;
+            await_heard(cluster, 1)?;
             let after = await_repair(cluster, 0)?;
             ensure!(after.version >= before.version && members(&after) == members(&before));
             lose(cluster, 1).map(drop)

@@ -7,6 +7,7 @@ mod doors;
 mod failover;
 mod flood;
 mod hogs;
+mod leases;
 mod ledger;
 mod limits;
 mod loaded;

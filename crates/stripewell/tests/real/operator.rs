@@ -1,6 +1,7 @@
 //! The operator's commands, against real clusters.
 
 use std::process::Command;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Health, SlotRange, Status};
@@ -79,6 +80,23 @@ fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
             status.slack < 0 && counts.repairing + counts.degraded == 0
         })?;
         accept_loss(cluster, ledger, &status.lost_slots)
+    });
+}
+
+#[test]
+fn a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again() {
+    play(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, _| {
+        let places = cluster.survey()?.stripes.remove(0).places;
+        let holders = places.iter().flatten().filter_map(|it| cluster.node_at(&it.address));
+        let sleepers: Vec<_> = holders.filter(|&node| node != 0).take(3).collect();
+        sleepers.iter().for_each(|&node| cluster.pause(Part::Node(node)));
+        await_status(cluster, "a loss", |status| !status.lost_slots.is_empty())?;
+
+        let refusal = expect_failure(order(cluster, "accept-loss --yes"), "nothing was changed")?;
+        ensure!(sleepers.iter().all(|&node| refusal.contains(&cluster.address(node))));
+        let words = ["accept-loss", "--yes", "--silent-nodes-are-stopped"];
+        ensure!(cluster.run(&words)?.contains("Reopened"));
+        Ok(())
     });
 }
 
@@ -234,5 +252,25 @@ fn the_repair_rate_is_set_live_and_outlasts_the_controller() {
         expect_failure(order(cluster, "set repair-rate 0"), "error")?;
         cluster.restart(Part::Controller(0))?;
         await_status(cluster, "the rate", |it| it.repair.limit_bytes_per_s == 3 << 20).map(drop)
+    });
+}
+
+/// With one tag the stripe's other lanes are empty, so all of the traffic is the parities' residuals.
+#[test]
+fn the_repair_rate_bounds_the_rebuild_of_keys_under_one_tag() {
+    const MIB: usize = 12;
+    play(Plan::new(BINARY), |cluster, _| {
+        cluster.run(&["set", "repair-rate", "2MiB"])?;
+        let mut owner = Client::connect(cluster.address(0))?;
+        let (tag, value) = (owner.own_key()?, "v".repeat(64 << 10));
+        for key in 0..MIB * 16 {
+            ensure!(owner.call(&["SET", &format!("{{{tag}}}{key}"), &value])? == "OK");
+        }
+        let began = Instant::now();
+        lose(cluster, 0)?;
+        // Each of two parities may send 2 MiB a second.
+        let seconds = began.elapsed().as_secs_f64();
+        ensure!(seconds > 0.8 * MIB as f64 / 4.0, "{MIB} MiB were rebuilt in {seconds:.2} s");
+        Ok(())
     });
 }

@@ -108,8 +108,8 @@ mod planted {
     }
 
     #[test]
-    fn a_read_answered_with_neither_lease_nor_confirmation_is_caught() -> Result<()> {
-        catches("read-confirmed", "partition", &[WRONG_ANSWER])
+    fn a_read_answered_without_a_lease_is_caught() -> Result<()> {
+        catches("lease-needed", "partition", &[WRONG_ANSWER])
     }
 
     #[test]

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use super::stage::Stage;
 use crate::rig::{Part, Passage};
 
-/// In milliseconds, on both sides of each timeout: a stalled stream at 250, the lease at 300,
+/// In milliseconds, on both sides of each timeout: a stalled stream at 250, a lease at 60 to 200,
 /// silence at 500, and a held request at 1,500.
 const PAUSES: [u64; 10] = [60, 200, 270, 330, 420, 550, 750, 1350, 1650, 2200];
 

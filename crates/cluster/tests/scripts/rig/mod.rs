@@ -164,8 +164,9 @@ impl Rig {
         self.map().members.get(&self.nodes[node].id).map(|member| member.presence)
     }
 
-    pub fn has_lease(&self, node: usize) -> bool {
-        self.nodes[node].leased_at.is_some_and(|asked| self.now.instant - asked < LEASE)
+    /// Whether a node has the stored map, and the controller is sure enough of that map to act.
+    pub fn is_in_step(&self, node: usize) -> bool {
+        self.nodes[node].log.map() == Some(&self.map()) && self.status().brake.is_none()
     }
 
     pub fn order(&mut self, order: Order) -> Reply {

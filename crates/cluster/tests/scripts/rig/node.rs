@@ -33,7 +33,6 @@ pub struct Node {
     pub vitals: Vitals,
     /// Whether it finishes its rebuilds.
     pub rebuilds: bool,
-    pub leased_at: Option<Instant>,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
     pub beat_at: Instant,
@@ -51,7 +50,6 @@ impl Node {
             log: MapLog::default(),
             vitals: Vitals::default(),
             rebuilds: true,
-            leased_at: None,
             rejection: None,
             whole_maps_received: 0,
             beat_at: Instant::default(),
@@ -72,10 +70,6 @@ impl Node {
                     self.find_unfinished();
                 }
             }
-            ToNode::Lease { asked, version } => {
-                let is_known = self.log.map().is_some_and(|map| map.history.includes(version));
-                self.leased_at = self.leased_at.max(is_known.then_some(asked));
-            }
             ToNode::Probe(peer) => self.send_to(peer, now),
             ToNode::Rejected(reason) => self.rejection = Some(reason),
             ToNode::ShowMap => {}
@@ -95,7 +89,6 @@ impl Node {
             _ => (now - sent_at >= STALL).then(|| (peer, Sign::Stalled(now - sent_at))),
         };
         Beat {
-            asked: now,
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             suspects: self.awaited.iter().filter_map(suspect).collect(),

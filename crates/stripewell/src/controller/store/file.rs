@@ -1,7 +1,7 @@
 //! The map in a directory, for a single controller.
 //!
 //! A swap takes effect once it is on the disk, and reads give the old map until then. So a slow
-//! disk delays changes, but not leases.
+//! disk delays changes, but not reads.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Store, record};
 
-/// How long a swap may keep the controller from its next read, on which leases ride.
+/// How long a swap may keep the controller from its next read.
 const PATIENCE: Duration = Duration::from_millis(100);
 
 const MAP_FILE: &str = "map";

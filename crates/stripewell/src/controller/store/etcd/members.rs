@@ -1,7 +1,7 @@
 //! Asking whichever member of etcd answers.
 //!
 //! A paused member neither answers nor refuses, so a client that balances over all of them would
-//! lose a third of its reads to timeouts, and nodes their leases. Instead one member is asked until
+//! lose a third of its reads to timeouts. Instead one member is asked until
 //! it is slow, and then the first of the others to answer takes its place.
 
 use std::sync::{Arc, Mutex, MutexGuard};

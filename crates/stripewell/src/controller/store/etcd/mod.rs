@@ -1,7 +1,7 @@
 //! The map in etcd, shared by any number of controllers.
 //!
 //! ```text
-//! PREFIX/version        the map's version, in decimal: all that a lease needs to read
+//! PREFIX/version        the map's version, in decimal: all that is read while nothing changes
 //! PREFIX/snapshot       a whole map
 //! PREFIX/changes/FROM   the steps from the snapshot to the present
 //! ```
@@ -25,7 +25,7 @@ use members::Members;
 
 use super::{Store, record};
 
-/// Leases wait behind a swap, so one that takes longer is left to finish unobserved.
+/// Reads wait behind a swap, so one that takes longer is left to finish unobserved.
 const SWAP_TIMEOUT: Duration = Duration::from_millis(500);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A snapshot replaces the changes once they are this many, or this large.

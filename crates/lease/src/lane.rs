@@ -1,0 +1,182 @@
+//! One lane's part in its stripe's leases: counting the two quorums, and telling the other holders.
+
+use std::cmp::Reverse;
+
+use cluster::{Code, Holder, Instant, LaneId, Map, NodeId, Stripe};
+use probes::{Rare, Rule, keeps, reach};
+
+use crate::LeaseMessage;
+
+const FOREVER: Instant = Instant(u64::MAX);
+
+/// A lane that this node holds, of data or of parity, in one epoch of its stripe.
+pub struct HeldLane {
+    id: LaneId,
+    pub holder: Holder,
+    pub stripe: Stripe,
+    code: Code,
+    /// Until when an owner that has since been replaced may be using a grant of this node.
+    replaced_owners_granted_until: Instant,
+    /// A bit for each data place whose owner has recognized this holder.
+    recognized_by: u16,
+    pub ownership: Option<Ownership>,
+}
+
+/// What the owner of a data lane knows of its right to run requests.
+#[derive(Default)]
+pub struct Ownership {
+    /// Whether no earlier owner can answer a read any more.
+    pub is_established: bool,
+    /// When that will be so, once it is known.
+    established_at: Option<Instant>,
+    /// For each place that has revoked in this epoch, when its last grant to a predecessor ends.
+    revocations: Vec<(u8, Instant)>,
+    /// The end of the lease, as last counted in this epoch.
+    pub lease_ends: Instant,
+    /// Requests run until then without the grants being counted again.
+    pub review_at: Instant,
+}
+
+impl Ownership {
+    pub fn established_at(&self) -> Option<Instant> {
+        self.established_at
+    }
+
+    pub fn establish_by(&mut self, time: Instant) {
+        self.established_at = Some(self.established_at.map_or(time, |at| at.min(time)));
+    }
+}
+
+impl HeldLane {
+    /// The lane in its stripe's new epoch. `former` is what this node held at the same place before,
+    /// and `granted_until` tells until when a peer may be using a grant of this node.
+    pub fn new(
+        id: LaneId,
+        holder: Holder,
+        map: &Map,
+        former: Option<Self>,
+        granted_until: impl Fn(NodeId) -> Option<Instant>,
+    ) -> Self {
+        let (stripe, code) = (map.stripe(id.stripe), map.code);
+        let is_owner = id.place < code.k && map.holder(id) == Some(holder);
+        // An owner that is whole from its start has no predecessor: the cluster is new, or an
+        // operator has vouched that the lane's former holder is gone for good.
+        let is_first = holder.whole && former.as_ref().is_none_or(|it| !it.is_held_by(holder));
+        let mut lane = Self {
+            id,
+            holder,
+            stripe: stripe.clone(),
+            code,
+            replaced_owners_granted_until: Instant::default(),
+            recognized_by: 0,
+            ownership: is_owner
+                .then(|| Ownership { is_established: is_first, ..Ownership::default() }),
+        };
+        let Some(former) = former else { return lane };
+        let replaced = former.owners().zip(lane.owners()).filter(|(was, is)| was.node != is.node);
+        lane.replaced_owners_granted_until = replaced
+            .filter_map(|(was, _)| granted_until(was.node))
+            .fold(former.replaced_owners_granted_until, Instant::max);
+        if former.is_held_by(holder) {
+            lane.recognized_by = former.recognized_by;
+            if let Some((was, is)) = former.ownership.zip(lane.ownership.as_mut()) {
+                (is.is_established, is.established_at) = (was.is_established, was.established_at);
+            }
+        }
+        lane
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.ownership.as_ref().is_some_and(|ownership| ownership.is_established)
+    }
+
+    pub fn is_recognized(&self) -> bool {
+        self.recognized_by.count_ones() == self.code.k.into() || !keeps(Rule::WholeWhenRecognized)
+    }
+
+    /// What a whole holder tells each owner of its stripe at the start of an epoch.
+    pub fn revocations(&self, now: Instant) -> impl Iterator<Item = (NodeId, LeaseMessage)> {
+        let (epoch, by_place) = (self.stripe.epoch, self.id.place);
+        let remaining_us = self.replaced_owners_granted_until.0.saturating_sub(now.0);
+        (0..).zip(self.owners()).filter(|_| self.holder.whole).map(move |(place, owner)| {
+            let lane = LaneId { place, ..self.id };
+            (owner.node, LeaseMessage::Revoked { lane, epoch, remaining_us, by_place })
+        })
+    }
+
+    /// What an established owner tells each holder that is not yet whole. That may include itself.
+    pub fn recognitions(&self) -> impl Iterator<Item = (NodeId, LeaseMessage)> {
+        let (epoch, by_place) = (self.stripe.epoch, self.id.place);
+        let newcomers = self.stripe.holders().filter(|(_, it)| !it.whole && self.is_established());
+        newcomers.map(move |(place, Holder { node, incarnation, .. })| {
+            let lane = LaneId { place, ..self.id };
+            (node, LeaseMessage::Recognized { lane, epoch, incarnation, by_place })
+        })
+    }
+
+    pub fn handle_recognized(&mut self, by_place: u8) {
+        if by_place < self.code.k {
+            self.recognized_by |= 1 << by_place;
+        }
+    }
+
+    /// A whole holder grants nothing more to this owner's predecessors, and its last grant `ends` then.
+    ///
+    /// Any k whole holders will do, so the owner waits for the k whose grants end first. It counts
+    /// itself if it is whole, which before it is established only the target of a move can be.
+    pub fn handle_revoked(&mut self, by_place: u8, ends: Instant) {
+        let Some(ownership) = self.ownership.as_mut().filter(|it| !it.is_established) else {
+            return;
+        };
+        let ends = if keeps(Rule::OutwaitLease) { ends } else { Instant::default() };
+        let revocations = &mut ownership.revocations;
+        revocations.retain(|&(place, _)| place != by_place);
+        revocations.push((by_place, ends));
+        revocations.sort_unstable_by_key(|&(_, ends)| ends);
+        let k = usize::from(self.code.k);
+        let quorum = if keeps(Rule::RevokeQuorum) { k } else { k - 1 };
+        if let Some(&(_, ends)) = revocations.get(quorum - 1) {
+            ownership.establish_by(ends);
+        }
+    }
+
+    /// Establishes the owner if its wait is over, and tells whether it is established.
+    pub fn try_establish(&mut self, now: Instant) -> bool {
+        let Some(ownership) = &mut self.ownership else { return false };
+        if !ownership.is_established && ownership.established_at.is_some_and(|at| at <= now) {
+            reach(Rare::OwnerEstablished);
+            ownership.is_established = true;
+        }
+        ownership.is_established
+    }
+
+    /// Sets the lease's end from the peers' grants, and tells whether it is later than it was.
+    pub fn count_grants(&mut self, held_until: impl Fn(NodeId) -> Instant) -> bool {
+        let Some(ownership) = &mut self.ownership else { return false };
+        let mut ends_by_place = [Instant::default(); (Code::MAX_K + Code::MAX_M) as usize];
+        let ends_of = |holder: Holder| {
+            if holder.node == self.holder.node { FOREVER } else { held_until(holder.node) }
+        };
+        for (place, holder) in self.stripe.placed() {
+            ends_by_place[usize::from(place)] = ends_of(holder);
+        }
+        if let Some(incoming) = self.stripe.incoming.filter(|_| keeps(Rule::MoveNeedsBoth)) {
+            let ends = &mut ends_by_place[usize::from(incoming.place)];
+            *ends = ends_of(incoming.holder).min(*ends);
+        }
+        ends_by_place.sort_unstable_by_key(|&ends| Reverse(ends));
+        let quorum = self.code.lease_quorum(self.stripe.placed().count());
+        let ends = ends_by_place[if keeps(Rule::LeaseQuorum) { quorum - 1 } else { quorum - 2 }];
+        let is_later = ends > ownership.lease_ends;
+        ownership.lease_ends = ownership.lease_ends.max(ends);
+        is_later
+    }
+
+    fn is_held_by(&self, holder: Holder) -> bool {
+        self.holder.incarnation == holder.incarnation
+    }
+
+    fn owners(&self) -> impl Iterator<Item = Holder> {
+        self.stripe.placed().take(self.code.k.into()).map(|(_, owner)| owner)
+    }
+}

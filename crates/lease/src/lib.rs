@@ -1,0 +1,284 @@
+//! Read leases: how the owner of a data lane knows that it has not been replaced.
+//!
+//! The parities stop a replaced owner from saving a write. They cannot stop it from answering a
+//! read, which takes no round trip. So an owner runs requests only under a lease, and its successor
+//! runs none until that lease has ended. Leases come from the stripe's own holders, and rest on no
+//! controller and no store. [lease-needed]
+//!
+//! # Two quorums that meet
+//!
+//! A stripe has k+m places.
+//!
+//! - An owner holds a lease while **m+1 places** grant it one, its own place included.
+//!   [lease-quorum]
+//! - A new owner is *established* once **k whole holders** have told it that they grant its
+//!   predecessors nothing more [revoke-quorum], and the leases that they report have ended
+//!   [outwait-lease].
+//!
+//! Any m+1 places and any k places have one in common. So every lease that a predecessor holds
+//! rests on a grant that the successor has outwaited, and no further lease can be gathered.
+//!
+//! # Holders that change
+//!
+//! The two quorums are counted on different maps, so a place in common must also be a *node* in
+//! common. Three rules see to that.
+//!
+//! - A node grants only to a peer that has the same epoch of every stripe that they share.
+//!   [lease-same-epoch]
+//! - A new holder is not whole until every established owner of its stripe has *recognized* it.
+//!   From then on no owner counts its predecessor's grants. [whole-when-recognized]
+//! - While a lane is being moved, its place counts only if both the present and the next holder
+//!   grant, since the map may switch to the next at any moment. [move-needs-both]
+//!
+//! Where fewer than m+1 places are filled, all of those are enough: the vacant ones can only be
+//! filled by holders that this owner has recognized, or after it has been revoked.
+//!
+//! # Cost
+//!
+//! A grant is from one node to another, and covers every stripe that the two share. It is asked for
+//! when a request finds that the last one is getting old, so an idle node sends nothing.
+//!
+//! This crate is sans-IO: `handle_*` takes events and the time, and `poll_*` gives what to do.
+
+mod lane;
+mod message;
+mod peer;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cluster::{Instant, LaneId, Map, NodeId};
+use probes::{Rare, Rule, keeps, reach};
+use rustc_hash::FxHashMap;
+
+use self::lane::{HeldLane, Ownership};
+pub use self::message::{LeaseMessage, SharedEpochs};
+pub use self::peer::{MAX_LEASE, MIN_LEASE};
+use self::peer::{PeerLease, RENEWAL_INTERVAL};
+
+/// Whether leases may rest on the nodes' clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseMode {
+    /// A grant lasts a while, so most requests need no round trip.
+    Timed,
+    /// A grant covers only the requests that arrived before it was asked for.
+    ConfirmEachRequest,
+}
+
+/// The leases that one node holds, and those that it has granted.
+pub struct Leases {
+    node: NodeId,
+    mode: LeaseMode,
+    peers: FxHashMap<NodeId, PeerLease>,
+    lanes: FxHashMap<LaneId, HeldLane>,
+    /// The peers that a request needs a newer grant from, and that have yet to be asked.
+    peers_to_ask: BTreeSet<NodeId>,
+    /// The lanes in which a request waits for a grant.
+    waiting_lanes: BTreeSet<LaneId>,
+    /// The owned lanes that are not yet established.
+    unestablished_lanes: BTreeSet<LaneId>,
+    outbox: VecDeque<(NodeId, LeaseMessage)>,
+    ready_lanes: Vec<LaneId>,
+}
+
+impl Leases {
+    /// The leases of a node that holds no lane yet.
+    pub fn new(node: NodeId, mode: LeaseMode) -> Self {
+        Self {
+            node,
+            mode,
+            peers: FxHashMap::default(),
+            lanes: FxHashMap::default(),
+            peers_to_ask: BTreeSet::new(),
+            waiting_lanes: BTreeSet::new(),
+            unestablished_lanes: BTreeSet::new(),
+            outbox: VecDeque::new(),
+            ready_lanes: Vec::new(),
+        }
+    }
+
+    /// Forgets everything, and goes on as another node.
+    pub fn reset(&mut self, node: NodeId) {
+        *self = Self::new(node, self.mode);
+    }
+
+    /// Whether a request that had arrived by `arrived` may run on a lane that this node owns.
+    ///
+    /// It may if the lease held at some moment since then, however late that became known: the
+    /// request can be ordered at that moment. So requests are served even when a round trip takes
+    /// longer than a lease lasts. After a no, [`Self::poll_ready`] names the lane when it is worth
+    /// asking again.
+    #[inline]
+    pub fn covers(&mut self, lane: LaneId, arrived: Instant, now: Instant) -> bool {
+        match self.lanes.get(&lane).and_then(|held| held.ownership.as_ref()) {
+            Some(ownership) if now < ownership.review_at => true,
+            Some(_) => self.review(lane, arrived, now),
+            None => false,
+        }
+    }
+
+    /// Whether this node owns the lane, and no earlier owner can answer a read any more.
+    pub fn is_established(&self, lane: LaneId) -> bool {
+        self.lanes.get(&lane).is_some_and(HeldLane::is_established)
+    }
+
+    /// Whether every owner of its stripe has recognized a new holder, so that it may be whole.
+    pub fn is_recognized(&self, lane: LaneId) -> bool {
+        self.lanes.get(&lane).is_some_and(HeldLane::is_recognized)
+    }
+
+    /// Follows a new map.
+    pub fn handle_map(&mut self, map: &Map, now: Instant) {
+        let mut former_lanes = std::mem::take(&mut self.lanes);
+        let mut shared = BTreeMap::<NodeId, SharedEpochs>::new();
+        for (id, stripe) in map.each_stripe() {
+            for (place, holder) in stripe.holders().filter(|(_, it)| it.node == self.node) {
+                let lane = LaneId { stripe: id, place };
+                let held = match former_lanes.remove(&lane) {
+                    Some(held) if held.stripe.epoch == stripe.epoch => held,
+                    former => {
+                        let granted_until = |node| Some(self.peers.get(&node)?.granted_until);
+                        let held = HeldLane::new(lane, holder, map, former, granted_until);
+                        self.outbox.extend(held.revocations(now).chain(held.recognitions()));
+                        held
+                    }
+                };
+                self.lanes.insert(lane, held);
+                for (_, mate) in stripe.holders().filter(|(_, it)| it.node != self.node) {
+                    shared.entry(mate.node).or_default().add(id, stripe.epoch);
+                }
+            }
+        }
+        self.peers.retain(|node, _| map.members.contains_key(node));
+        for &node in shared.keys() {
+            self.peers.entry(node).or_default();
+        }
+        for (node, peer) in &mut self.peers {
+            peer.set_shared_epochs(shared.remove(node).unwrap_or_default());
+        }
+        let is_unestablished = |held: &HeldLane| held.ownership.is_some() && !held.is_established();
+        let unestablished = self.lanes.iter().filter(|(_, held)| is_unestablished(held));
+        self.unestablished_lanes = unestablished.map(|(&lane, _)| lane).collect();
+        self.ready_lanes.extend(std::mem::take(&mut self.waiting_lanes));
+    }
+
+    /// Takes a peer's message. `map` must include [`LeaseMessage::min_map_version`].
+    pub fn handle_message(&mut self, from: NodeId, message: LeaseMessage, map: &Map, now: Instant) {
+        match message {
+            LeaseMessage::Request { shared, duration_us, .. } => {
+                let grants =
+                    self.peers.get_mut(&from).is_some_and(|it| it.grant(shared, duration_us, now));
+                let refusal = LeaseMessage::Refusal { map_version: map.version() };
+                self.outbox.push_back((from, if grants { LeaseMessage::Grant } else { refusal }));
+            }
+            LeaseMessage::Grant | LeaseMessage::Refusal { .. } => {
+                let Some(peer) = self.peers.get_mut(&from) else { return };
+                if message == LeaseMessage::Grant {
+                    peer.handle_grant(now);
+                } else {
+                    reach(Rare::LeaseRefused);
+                    peer.handle_refusal(map.version());
+                }
+                self.peers_to_ask.insert(from);
+                self.wake_lanes_with_longer_leases();
+            }
+            LeaseMessage::Revoked { lane, epoch, remaining_us, by_place } => {
+                if let Some(held) = self.lanes.get_mut(&lane).filter(|it| it.stripe.epoch == epoch)
+                {
+                    held.handle_revoked(by_place, Instant(now.0.saturating_add(remaining_us)));
+                }
+            }
+            LeaseMessage::Recognized { lane, incarnation, by_place, .. } => {
+                let held =
+                    self.lanes.get_mut(&lane).filter(|it| it.holder.incarnation == incarnation);
+                if let Some(held) = held {
+                    held.handle_recognized(by_place);
+                    self.ready_lanes.push(lane);
+                }
+            }
+        }
+    }
+
+    /// The lane's former owner has handed it over, and so answers no more reads. It had recognized
+    /// this holder, and so had outwaited its own predecessors.
+    pub fn handle_handover(&mut self, lane: LaneId, now: Instant) {
+        if let Some(ownership) = self.lanes.get_mut(&lane).and_then(|it| it.ownership.as_mut()) {
+            ownership.establish_by(now);
+        }
+    }
+
+    /// Asks for the grants that are wanted, and establishes the owners whose wait is over.
+    pub fn handle_turn(&mut self, now: Instant) {
+        self.peers_to_ask.retain(|&node| {
+            let Some(peer) = self.peers.get_mut(&node) else { return false };
+            self.outbox.extend(peer.poll_request(self.mode, now).map(|request| (node, request)));
+            peer.needs_request()
+        });
+        self.unestablished_lanes.retain(|&lane| {
+            let held = self.lanes.get_mut(&lane).expect("each map lists them afresh");
+            let is_established = held.try_establish(now);
+            if is_established {
+                self.outbox.extend(held.recognitions());
+                self.ready_lanes.push(lane);
+            }
+            !is_established
+        });
+    }
+
+    /// The next message to send. It may be addressed to this node itself.
+    pub fn poll_message(&mut self) -> Option<(NodeId, LeaseMessage)> {
+        self.outbox.pop_front()
+    }
+
+    /// The next lane for which [`Self::covers`] or [`Self::is_recognized`] may have a new answer.
+    pub fn poll_ready(&mut self) -> Option<LaneId> {
+        self.ready_lanes.pop()
+    }
+
+    /// When to call [`Self::handle_turn`] and poll again, if no message comes first.
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        if !self.outbox.is_empty() || !self.ready_lanes.is_empty() {
+            return Some(now);
+        }
+        // A grant that lasts no time must be asked for strictly after the request arrived.
+        let asking = (!self.peers_to_ask.is_empty()).then(|| now + Duration::from_micros(1));
+        let owners =
+            self.unestablished_lanes.iter().filter_map(|it| self.lanes[it].ownership.as_ref());
+        owners.filter_map(Ownership::established_at).chain(asking).min()
+    }
+
+    /// Counts a lane's grants afresh, and asks for those that are too old.
+    #[cold]
+    fn review(&mut self, lane: LaneId, arrived: Instant, now: Instant) -> bool {
+        let held = self.lanes.get_mut(&lane).expect("the caller has found it");
+        for (_, holder) in held.stripe.holders() {
+            if self
+                .peers
+                .get_mut(&holder.node)
+                .is_some_and(|peer| peer.want(self.mode, arrived, now))
+            {
+                self.peers_to_ask.insert(holder.node);
+            }
+        }
+        held.count_grants(|node| self.peers[&node].held_until);
+        let ownership = held.ownership.as_mut().expect("the caller has found it");
+        if !ownership.is_established {
+            return false;
+        }
+        if ownership.lease_ends <= arrived && keeps(Rule::LeaseNeeded) {
+            reach(Rare::LeaseAwaited);
+            self.waiting_lanes.insert(lane);
+            return false;
+        }
+        ownership.review_at = ownership.lease_ends.min(now + RENEWAL_INTERVAL / 4);
+        true
+    }
+
+    fn wake_lanes_with_longer_leases(&mut self) {
+        let is_longer = |lane: &LaneId| {
+            let held = self.lanes.get_mut(lane).expect("each map clears the waiting lanes");
+            held.count_grants(|node| self.peers[&node].held_until)
+        };
+        self.ready_lanes.extend(self.waiting_lanes.extract_if(.., is_longer));
+    }
+}

@@ -1,0 +1,78 @@
+//! What nodes say to each other about leases. A link delivers these once, and in order.
+
+use cluster::{LaneId, StripeId, Version};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+/// A message about leases. Every length of time that safety depends on travels in the message, so
+/// nodes need not agree on any constant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseMessage {
+    /// Asks for a grant. A node has one request at a time outstanding with each peer.
+    Request {
+        /// The sender's view of the stripes that the two nodes share.
+        shared: SharedEpochs,
+        /// How long the sender will use the grant, counted from before it sent this.
+        duration_us: u32,
+        /// The sender's map, if its last request was refused: the receiver may be the one behind.
+        min_map_version: Option<Version>,
+    },
+    /// Grants the request.
+    Grant,
+    /// Refuses the request, because the two nodes differ on a stripe.
+    Refusal {
+        /// The sender's map, for the receiver to catch up with.
+        map_version: Version,
+    },
+    /// Tells an owner that the sender grants nothing more to the lane's earlier owners.
+    Revoked {
+        /// The receiver's lane.
+        lane: LaneId,
+        /// The stripe's epoch at the sender. The message counts in that epoch only.
+        epoch: Version,
+        /// How long the sender's last grant to an earlier owner may still be used.
+        remaining_us: u64,
+        /// The place that the sender holds.
+        by_place: u8,
+    },
+    /// Tells a new holder that an established owner counts no grant of its predecessor any more.
+    Recognized {
+        /// The receiver's lane.
+        lane: LaneId,
+        /// The stripe's epoch at the sender.
+        epoch: Version,
+        /// The receiver's incarnation.
+        incarnation: Version,
+        /// The place that the sender owns.
+        by_place: u8,
+    },
+}
+
+impl LeaseMessage {
+    /// The version that the receiver's map must include before it acts on this.
+    pub fn min_map_version(&self) -> Option<Version> {
+        match *self {
+            Self::Request { min_map_version, .. } => min_map_version,
+            Self::Grant => None,
+            Self::Refusal { map_version } => Some(map_version),
+            Self::Revoked { epoch, .. } | Self::Recognized { epoch, .. } => Some(epoch),
+        }
+    }
+
+    /// Whether every busy node sends these all the time, so that they may share a packet with deltas.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Self::Request { .. } | Self::Grant)
+    }
+}
+
+/// A hash of the stripes that two nodes both hold lanes of, and of those stripes' epochs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedEpochs(u64);
+
+impl SharedEpochs {
+    /// Adds a stripe. Both nodes add theirs in the order of the map.
+    pub(crate) fn add(&mut self, stripe: StripeId, epoch: Version) {
+        let words = [self.0, stripe.0.into(), epoch.0].map(u64::to_le_bytes);
+        self.0 = XxHash3_64::oneshot(words.as_flattened());
+    }
+}

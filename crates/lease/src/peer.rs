@@ -1,0 +1,112 @@
+//! The grants between this node and one peer, in both directions.
+
+use std::time::Duration;
+
+use cluster::{Instant, Version};
+use probes::{Rule, keeps};
+
+use crate::{LeaseMessage, LeaseMode, SharedEpochs};
+
+/// How long a grant lasts on a fast network. After a crash, the dead node's keys are out for about
+/// this long. See journal/045.
+pub const MIN_LEASE: Duration = Duration::from_millis(60);
+/// A grant lasts two round trips longer than [`MIN_LEASE`], so that a renewal arrives in time on a
+/// slow network too, but never longer than this.
+pub const MAX_LEASE: Duration = Duration::from_millis(200);
+/// A request that finds a grant this old asks for the next.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
+const _: () = assert!(MIN_LEASE.as_millis() >= 3 * RENEWAL_INTERVAL.as_millis());
+
+#[derive(Default)]
+pub struct PeerLease {
+    shared: SharedEpochs,
+    /// Until when the peer may be using a grant of ours.
+    pub granted_until: Instant,
+    /// Until when we may use its grant. Always of the present `shared`.
+    pub held_until: Instant,
+    outstanding: Option<OutstandingRequest>,
+    /// The next grant must last beyond this.
+    wanted_beyond: Option<Instant>,
+    /// Our map's version when the peer refused the last request.
+    refused_at: Option<Version>,
+    round_trip: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct OutstandingRequest {
+    shared: SharedEpochs,
+    sent_at: Instant,
+    duration: Duration,
+}
+
+impl PeerLease {
+    /// A grant speaks for the epochs that it was asked with, so it is dropped when those change.
+    pub fn set_shared_epochs(&mut self, shared: SharedEpochs) {
+        if std::mem::replace(&mut self.shared, shared) != shared {
+            (self.held_until, self.wanted_beyond) = (Instant::default(), None);
+        }
+    }
+
+    /// Grants the peer's request if it has the same epochs, and tells whether it did.
+    ///
+    /// The peer's clock may run a seventh slower than ours, so we remember the grant for a sixth
+    /// longer than it asked. A successor that is told what remains needs no further margin: its
+    /// clock, too, is at most a sixth faster than the peer's.
+    pub fn grant(&mut self, shared: SharedEpochs, duration_us: u32, now: Instant) -> bool {
+        let agrees = shared == self.shared || !keeps(Rule::LeaseSameEpoch);
+        if agrees {
+            self.granted_until =
+                self.granted_until.max(now + Duration::from_micros(duration_us.into()) * 7 / 6);
+        }
+        agrees
+    }
+
+    /// Notes what a client's request needs of this peer, and tells whether that takes a new grant.
+    pub fn want(&mut self, mode: LeaseMode, arrived: Instant, now: Instant) -> bool {
+        let is_old = self.held_until + RENEWAL_INTERVAL < now + self.duration(mode);
+        let is_wanted = self.held_until <= arrived || is_old && mode == LeaseMode::Timed;
+        if is_wanted {
+            self.wanted_beyond = self.wanted_beyond.max(Some(arrived.max(self.held_until)));
+        }
+        is_wanted
+    }
+
+    pub fn needs_request(&self) -> bool {
+        self.wanted_beyond.is_some() && self.outstanding.is_none()
+    }
+
+    pub fn poll_request(&mut self, mode: LeaseMode, now: Instant) -> Option<LeaseMessage> {
+        let (shared, duration) = (self.shared, self.duration(mode));
+        if !self.needs_request() || duration.is_zero() && self.wanted_beyond >= Some(now) {
+            return None;
+        }
+        self.outstanding = Some(OutstandingRequest { shared, sent_at: now, duration });
+        let (duration_us, min_map_version) = (duration.as_micros() as u32, self.refused_at.take());
+        Some(LeaseMessage::Request { shared, duration_us, min_map_version })
+    }
+
+    /// A grant runs from the moment of asking, so the time that it spent on its way counts against
+    /// it. [lease-from-request]
+    pub fn handle_grant(&mut self, now: Instant) {
+        let Some(request) = self.outstanding.take() else { return };
+        self.round_trip = now - request.sent_at;
+        if request.shared == self.shared {
+            let start = if keeps(Rule::LeaseFromRequest) { request.sent_at } else { now };
+            self.held_until = self.held_until.max(start + request.duration);
+            self.wanted_beyond.take_if(|wanted| *wanted < self.held_until);
+        }
+    }
+
+    /// Our map, at `version`, has caught up with the peer's. The next request has the peer do the
+    /// same, so that both then agree.
+    pub fn handle_refusal(&mut self, version: Version) {
+        (self.outstanding, self.refused_at) = (None, Some(version));
+    }
+
+    fn duration(&self, mode: LeaseMode) -> Duration {
+        match mode {
+            LeaseMode::Timed => (MIN_LEASE + 2 * self.round_trip).min(MAX_LEASE),
+            LeaseMode::ConfirmEachRequest => Duration::ZERO,
+        }
+    }
+}

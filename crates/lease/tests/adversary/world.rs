@@ -1,0 +1,220 @@
+//! One stripe's leases, against an adversary who runs the controller, the network and the clocks.
+//!
+//! No lane has any data, so nothing but the lease rules makes a holder wait for another. The
+//! controller does anything that is lawful, to any node, however healthy.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cluster::{
+    ClusterId, Code, History, Holder, Incoming, Instant, LaneId, Map, Member, NodeId, PodId,
+    Presence, Profile, Settings, Stripe, StripeId, Version,
+};
+use fastrand::Rng;
+use stripewell_lease::{LeaseMessage, LeaseMode, Leases};
+
+/// Microseconds on a node's clock in a true millisecond. One is a sixth above the other.
+const CLOCK_RATES: [u64; 2] = [900, 1050];
+
+pub struct World {
+    rng: Rng,
+    now_ms: u64,
+    /// Every version so far. The map at index i has version i.
+    maps: Vec<Map>,
+    nodes: Vec<Node>,
+    links: BTreeMap<(usize, usize), VecDeque<LeaseMessage>>,
+    /// For each data place, the versions at which its owners were appointed, and when each of those
+    /// first served.
+    first_served_ms: Vec<BTreeMap<usize, Option<u64>>>,
+    pub served: u64,
+    pub served_by_successors: u64,
+}
+
+struct Node {
+    leases: Leases,
+    map: usize,
+    clock_rate: u64,
+    /// Isolated nodes talk only to each other, and get no maps from the controller.
+    is_isolated: bool,
+    /// It takes no messages until then.
+    deaf_until_ms: u64,
+}
+
+/// An owner served a request that arrived after its successor had begun to serve.
+#[derive(Debug)]
+pub struct StaleRead;
+
+impl World {
+    pub fn new(seed: u64, mode: LeaseMode) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let code = Code { k: rng.u8(2..=3), m: rng.u8(1..=3) };
+        let node = |index| Node {
+            leases: Leases::new(NodeId(index as u64), mode),
+            map: 0,
+            clock_rate: match mode {
+                LeaseMode::Timed => CLOCK_RATES[rng.usize(..2)],
+                LeaseMode::ConfirmEachRequest => rng.u64(1..10_000),
+            },
+            is_isolated: false,
+            deaf_until_ms: 0,
+        };
+        let nodes: Vec<Node> = (0..code.width() + 3).map(node).collect();
+        let mut world = Self {
+            rng,
+            now_ms: 1,
+            maps: vec![first_map(code, nodes.len())],
+            nodes,
+            links: BTreeMap::new(),
+            first_served_ms: vec![[(0, None)].into(); code.k.into()],
+            served: 0,
+            served_by_successors: 0,
+        };
+        (0..world.nodes.len()).for_each(|node| world.give_map(node, 0));
+        world
+    }
+
+    pub fn step(&mut self) -> Result<(), StaleRead> {
+        self.now_ms += self.rng.u64(1..8);
+        let node = self.rng.usize(..self.nodes.len());
+        match self.rng.usize(..100) {
+            0..2 => self.nodes.iter_mut().for_each(|it| it.is_isolated = self.rng.usize(..3) == 0),
+            2..6 => self.nodes[node].deaf_until_ms = self.now_ms + self.rng.u64(..150),
+            6..30 => self.change_map(node),
+            _ => {}
+        }
+        for node in 0..self.nodes.len() {
+            if !self.nodes[node].is_isolated && self.rng.bool() {
+                self.give_map(node, self.maps.len() - 1);
+            }
+            self.take_messages(node);
+            self.send_request(node)?;
+            let now = self.clock(node);
+            self.nodes[node].leases.handle_turn(now);
+            while let Some((to, message)) = self.nodes[node].leases.poll_message() {
+                self.links.entry((node, to.0 as usize)).or_default().push_back(message);
+            }
+            while self.nodes[node].leases.poll_ready().is_some() {}
+        }
+        Ok(())
+    }
+
+    fn clock(&self, node: usize) -> Instant {
+        Instant(self.now_ms * self.nodes[node].clock_rate)
+    }
+
+    fn give_map(&mut self, index: usize, version: usize) {
+        let (now, node) = (self.clock(index), &mut self.nodes[index]);
+        node.map = node.map.max(version);
+        node.leases.handle_map(&self.maps[node.map], now);
+    }
+
+    fn take_messages(&mut self, to: usize) {
+        for from in 0..self.nodes.len() {
+            let is_open = self.nodes[from].is_isolated == self.nodes[to].is_isolated
+                && self.nodes[to].deaf_until_ms <= self.now_ms;
+            while is_open
+                && let Some(message) = self.links.entry((from, to)).or_default().pop_front()
+            {
+                if let Some(version) = message.min_map_version() {
+                    self.give_map(to, version.0 as usize);
+                }
+                let (now, node) = (self.clock(to), &mut self.nodes[to]);
+                node.leases.handle_message(NodeId(from as u64), message, &self.maps[node.map], now);
+            }
+        }
+    }
+
+    /// Offers a request, which may have waited a while, to each lane that the node thinks it owns.
+    fn send_request(&mut self, index: usize) -> Result<(), StaleRead> {
+        let (now, node) = (self.clock(index), &mut self.nodes[index]);
+        let arrived_ms = self.now_ms.saturating_sub([0, 0, 20, 100][self.rng.usize(..4)]);
+        for (place, owners) in (0..).zip(&mut self.first_served_ms) {
+            let lane = LaneId { stripe: StripeId(0), place };
+            if !node.leases.covers(lane, Instant(arrived_ms * node.clock_rate), now) {
+                continue;
+            }
+            let mut successors = owners.range(node.map + 1..).filter_map(|(_, served)| *served);
+            if successors.any(|served_ms| served_ms < arrived_ms) {
+                return Err(StaleRead);
+            }
+            let (&appointed, served) = owners.range_mut(..=node.map).next_back().unwrap();
+            served.get_or_insert(self.now_ms);
+            self.served += 1;
+            self.served_by_successors += u64::from(appointed > 0);
+        }
+        Ok(())
+    }
+
+    /// Takes one lawful step, which gives `node` a lane if it needs someone to.
+    fn change_map(&mut self, node: usize) {
+        let mut map = self.maps.last().unwrap().clone();
+        let (version, k) = (self.maps.len(), usize::from(map.code.k));
+        let (node, incarnation) = (NodeId(node as u64), Version(version as u64));
+        let stripe = &mut map.stripes[0];
+        let stand_in = stripe.holders().any(|(_, holder)| holder.node == node);
+        let newcomer = Holder { node, incarnation, whole: false, stand_in };
+        let place = self.rng.usize(..stripe.places.len());
+        let others_whole = stripe.placed().filter(|&(at, it)| it.whole && usize::from(at) != place);
+        let may_evict = others_whole.count() >= k;
+
+        match (self.rng.usize(..6), stripe.incoming) {
+            (0 | 1, _) if may_evict => {
+                stripe.incoming = None;
+                stripe.places[place] = Some(newcomer).filter(|_| place < k || !stand_in);
+            }
+            (2 | 3, None) if !stand_in && stripe.places[place].is_some() => {
+                stripe.incoming = Some(Incoming { place: place as u8, holder: newcomer });
+            }
+            (_, Some(Incoming { place, holder })) if self.reports_whole(place, holder) => {
+                stripe.places[usize::from(place)] = Some(Holder { whole: true, ..holder });
+                stripe.incoming = None;
+            }
+            _ => {
+                for (place, holder) in (0..).zip(&mut stripe.places) {
+                    holder.iter_mut().for_each(|it| it.whole |= self.reports_whole(place, *it));
+                }
+            }
+        }
+        let before = &self.maps[version - 1].stripes[0];
+        if stripe != before {
+            for (place, owners) in self.first_served_ms.iter_mut().enumerate() {
+                let incarnation = |stripe: &Stripe| stripe.places[place].map(|it| it.incarnation);
+                owners.extend(
+                    (incarnation(stripe) != incarnation(before)).then_some((version, None)),
+                );
+            }
+            stripe.epoch = incarnation;
+        }
+        map.history = History::try_from(vec![(Version(0), incarnation)]).unwrap();
+        self.maps.push(map);
+    }
+
+    fn reports_whole(&self, place: u8, holder: Holder) -> bool {
+        let node = &self.nodes[holder.node.0 as usize];
+        node.map as u64 >= holder.incarnation.0
+            && node.leases.is_recognized(LaneId { stripe: StripeId(0), place })
+    }
+}
+
+fn first_map(code: Code, nodes: usize) -> Map {
+    let [client_address, peer_address, host] = [(); 3].map(|()| String::new());
+    let profile = Profile { client_address, peer_address, host, rack: None, memory_bytes: None };
+    let member = Member { profile, pod: PodId(0), presence: Presence::Up, draining: false };
+    let holder = |node| Holder { node, incarnation: Version(0), whole: true, stand_in: false };
+    let places = (0..code.width() as u64).map(|node| Some(holder(NodeId(node)))).collect();
+    Map {
+        cluster: ClusterId(1),
+        history: History::starting_at(Version(0)),
+        code,
+        seed: 0,
+        settings: Settings { repair_bytes_per_s: 1, scrub_round: 0 },
+        members: (0..nodes as u64).map(|node| (NodeId(node), member.clone())).collect(),
+        stripes: vec![Stripe {
+            epoch: Version(0),
+            pod: PodId(0),
+            places,
+            incoming: None,
+            halted: false,
+        }],
+        slots: Vec::new(),
+    }
+}
