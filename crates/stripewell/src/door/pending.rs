@@ -32,6 +32,9 @@ const MAX_SLICE: Duration = Duration::from_millis(2);
 /// A connection's next few reads after its first go ahead of its source's newcomers. Under a flood
 /// it then waits in line once, and not once for each step of its handshake.
 const PROMPT_READS: std::ops::RangeInclusive<u32> = 1..=5;
+/// Once a source's first newcomer has waited this long, its last is read instead (adaptive LIFO).
+/// In order of arrival, everyone behind a standing flood would wait until they had given up.
+const MAX_WAIT_IN_ORDER: Duration = Duration::from_millis(500);
 /// Added to a position, this puts it behind all those that are prompt.
 const BEHIND: u64 = 1 << 63;
 
@@ -53,7 +56,7 @@ pub struct PendingConnections {
 
 struct Entry {
     source: Source,
-    deadline: Instant,
+    arrived: Instant,
     reads: u32,
     /// Its position among the silent until it has input, and among the started once it is read.
     position: Option<u64>,
@@ -77,12 +80,12 @@ impl PendingConnections {
 
     /// Adds a connection. Call [`Self::next_to_close`] before the next is added.
     pub fn insert(&mut self, id: usize, from: IpAddr, now: Instant) {
-        let (source, deadline) = (Source::of(from), now + self.limits.timeout);
+        let source = Source::of(from);
         self.next_position += 1;
         self.silent.insert(source, self.next_position, id);
         let position = Some(self.next_position);
         self.entries
-            .insert(id, Entry { source, deadline, reads: 0, position, ready_position: None });
+            .insert(id, Entry { source, arrived: now, reads: 0, position, ready_position: None });
     }
 
     /// Forgets a connection, if it is here.
@@ -113,10 +116,12 @@ impl PendingConnections {
     pub fn next_ready(&mut self, now: Instant) -> Option<usize> {
         let share = ((now - self.last_slice_ended) / 2).min(MAX_SLICE).max(self.limits.min_slice);
         let has_time = now < *self.slice_ends.get_or_insert(now + share);
-        let Some(id) = has_time.then(|| self.ready.next_in_turn()).flatten() else {
+        let Some((first, last)) = has_time.then(|| self.ready.next_in_turn()).flatten() else {
             (self.slice_ends, self.last_slice_ended) = (None, now);
             return None;
         };
+        let Entry { reads, arrived, .. } = self.entries[&first];
+        let id = if reads == 0 && now - arrived > MAX_WAIT_IN_ORDER { last } else { first };
         let entry = self.entries.get_mut(&id).expect("every queued connection has an entry");
         self.ready.remove(entry.source, entry.ready_position.take());
         self.started.remove(entry.source, entry.position);
@@ -130,7 +135,7 @@ impl PendingConnections {
     /// `spare_files` are those that the port may use for now, beyond its own.
     pub fn next_to_close(&mut self, now: Instant, spare_files: usize) -> Option<usize> {
         let (&oldest, entry) = self.entries.first_key_value()?;
-        if entry.deadline <= now {
+        if entry.arrived + self.limits.timeout <= now {
             return Some(oldest);
         }
         let PortLimits { port, total, silent, started, .. } = self.limits;
@@ -159,10 +164,14 @@ impl PendingConnections {
     /// When there is next something to do. It has passed if a connection is ready.
     pub fn deadline(&self) -> Option<Instant> {
         let (_, oldest) = self.entries.first_key_value()?;
-        Some(if self.ready.len() > 0 { Instant::default() } else { oldest.deadline })
+        Some(if self.ready.len() > 0 {
+            Instant::default()
+        } else {
+            oldest.arrived + self.limits.timeout
+        })
     }
 
-    /// Among the ready it is the last that goes, since the first is about to be served.
+    /// Among the ready it is the last that goes, since the first may be a handshake under way.
     fn most_expendable(&self) -> Option<usize> {
         let candidates = [
             (&self.ready, self.ready.last_of_largest()),

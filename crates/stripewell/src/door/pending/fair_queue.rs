@@ -59,12 +59,12 @@ impl FairQueue {
         }
     }
 
-    /// The first connection of the source whose turn has come.
-    pub fn next_in_turn(&mut self) -> Option<usize> {
+    /// The first and last connections of the source whose turn has come.
+    pub fn next_in_turn(&mut self) -> Option<(usize, usize)> {
         let after = self.last_served.map_or(Unbounded, Excluded);
         let (&source, queue) = self.queues.range((after, Unbounded)).chain(&self.queues).next()?;
         self.last_served = Some(source);
-        queue.values().next().copied()
+        Some((*queue.values().next()?, *queue.values().next_back()?))
     }
 
     pub fn largest_bursts(&self) -> usize {

@@ -94,6 +94,16 @@ fn sources_take_turns_and_a_handshake_waits_in_line_once() {
 }
 
 #[test]
+fn behind_a_standing_flood_the_newest_is_read_first() {
+    let mut port = Port::new();
+    let ids = [(); 3].map(|()| port.arrive("10.0.0.1", Conduct::Unread));
+    assert_eq!(port.pending.next_ready(NOW), Some(ids[0]));
+    let later = NOW + 2 * MAX_WAIT_IN_ORDER;
+    assert_eq!(port.pending.next_ready(later), None);
+    assert_eq!(port.pending.next_ready(later), Some(ids[2]));
+}
+
+#[test]
 fn a_slice_lasts_half_as_long_as_the_other_work_within_bounds() {
     let mut port = Port::new();
     assert_eq!(port.pending.next_ready(NOW), None);
