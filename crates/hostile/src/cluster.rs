@@ -122,12 +122,23 @@ impl Cluster {
 
     /// Sends requests to a key's owner on a new connection, and gives the bytes of the replies.
     pub fn call(&mut self, key: &[u8], requests: &[Request]) -> anyhow::Result<Vec<u8>> {
-        let pipeline = requests.iter().collect::<Pipeline>();
-        let mut clients = [Client::new(self.connect(key)?, &pipeline, Reading::Keeps)];
+        Ok(self.call_at_once(key, &[requests])?.remove(0))
+    }
+
+    /// Like [`Self::call`], on several connections.
+    pub fn call_at_once(
+        &mut self,
+        key: &[u8],
+        connections: &[impl AsRef<[Request]>],
+    ) -> anyhow::Result<Vec<Vec<u8>>> {
+        let mut clients = Vec::new();
+        for requests in connections {
+            let pipeline = requests.as_ref().iter().collect::<Pipeline>();
+            clients.push(Client::new(self.connect(key)?, &pipeline, Reading::Keeps));
+        }
         self.serve(&mut clients, Duration::MAX)?;
-        let [client] = clients;
-        ensure!(client.is_answered(), "a harmless client was disconnected");
-        Ok(client.kept)
+        ensure!(clients.iter().all(Client::is_answered), "a harmless client was disconnected");
+        Ok(clients.into_iter().map(|client| client.kept).collect())
     }
 
     pub(crate) fn connect(&mut self, key: &[u8]) -> anyhow::Result<Socket> {

@@ -1,0 +1,52 @@
+//! Costly requests on real nodes, whose memory the fuzzer's cluster checks at every turn.
+
+use std::time::Duration;
+
+use stripewell_hostile::{Cluster, Request, Shape};
+
+const KEY: &[u8] = b"{t}";
+
+fn cluster(memory_mib: u64) -> anyhow::Result<Cluster> {
+    Cluster::form(Shape { memory_bytes: memory_mib << 20, stripes: 2 })
+}
+
+#[test]
+fn naming_a_large_value_many_times_takes_little_memory() -> anyhow::Result<()> {
+    let mut cluster = cluster(128)?;
+    cluster.call(KEY, &[Request::of("SET {t}").with(vec![b'a'; 1 << 20])])?;
+    let exists = (0..30_000).fold(Request::of("EXISTS"), |exists, _| exists.with(KEY));
+    assert_eq!(cluster.call(KEY, &[exists])?, b":30000\r\n");
+    Ok(())
+}
+
+#[test]
+fn a_sweep_that_yields_keeps_its_place_among_its_connections_replies() -> anyhow::Result<()> {
+    let mut cluster = cluster(1024)?;
+    let pair = |set: Request, key| set.with(format!("{{t}}{key:06}")).with("v");
+    let sets = (0..200).map(|n| (n * 500..n * 500 + 500).fold(Request::of("MSET"), pair));
+    cluster.call(KEY, &sets.collect::<Vec<_>>())?;
+
+    let requests = ["SET {t}000000 w", "KEYS {t}*", "GET {t}000000"].map(Request::of);
+    let replies = cluster.call(KEY, &requests)?;
+    let listed =
+        replies.strip_prefix(b"+OK\r\n*100000\r\n").and_then(|it| it.strip_suffix(b"$1\r\nw\r\n"));
+    assert_eq!(listed.map(<[u8]>::len), Some(100_000 * "$9\r\n{t}000000\r\n".len()));
+    cluster.run_for(Duration::from_secs(1))
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn writes_that_wait_for_a_congested_lane_do_not_run_until_it_has_room() -> anyhow::Result<()> {
+    const WRITERS: usize = 256;
+    let mut cluster = cluster(8192)?;
+    let set = |key, fill| Request::of(&format!("SET {{t}}{key}")).with(vec![fill; 100_000]);
+    cluster.call(KEY, &(0..WRITERS).map(|key| set(key, b'a')).collect::<Vec<_>>())?;
+
+    probes::take_reached();
+    let connections: Vec<_> = (0..WRITERS).map(|key| vec![set(key, b'b')]).collect();
+    let replies = cluster.call_at_once(KEY, &connections)?;
+    assert_eq!(replies.concat(), b"+OK\r\n".repeat(WRITERS));
+    let rolled_back = probes::take_reached()[probes::Rare::RolledBack as usize];
+    assert!(rolled_back < WRITERS as u64 / 4, "{rolled_back} writes ran in vain");
+    Ok(())
+}
