@@ -38,7 +38,7 @@ use context::Shared;
 use meter::RequestMeter;
 use session::Session;
 
-const RELEASED_BYTES_PER_CALL: usize = 256 << 10;
+const RELEASED_BYTES_PER_CALL: usize = 1 << 20;
 
 /// What the commands need to know of their process.
 #[derive(Clone)]

@@ -228,7 +228,7 @@ impl Callers {
         }
     }
 
-    /// Makes the next turn run no request.
+    /// Keeps requests from running until a whole turn has passed.
     pub fn skip_turn(&mut self) {
         (self.pace, self.counter.slice_ends_us) = (Pace::Winded, Some(0));
     }
@@ -261,6 +261,11 @@ impl Callers {
         if self.alarm.take_if(|alarm| *alarm <= premises.terms.now).is_some() {
             self.wake_all();
         }
+        // What closed clients held is no longer counted, so nothing may be added until it is gone.
+        self.counter.clients.release_closed();
+        if self.counter.clients.has_closed() {
+            self.skip_turn();
+        }
         let began_us = (!self.woken.is_empty()).then(self.counter.stopwatch_us);
         self.pace = match self.pace {
             Pace::Steady if self.counter.has_overrun() => Pace::Winded,
@@ -276,7 +281,6 @@ impl Callers {
     }
 
     fn run_woken(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Pace {
-        self.counter.clients.release_closed();
         self.counter.slice_ends_us = None;
         premises.lanes.prefetch();
         for _ in 0..self.woken.len() {
