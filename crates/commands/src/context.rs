@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::failure::{Failure, NOT_FORMED, Outcome};
 use crate::lua::Scripts;
-use crate::meter::{OUT_OF_TIME, RequestMeter};
+use crate::meter::RequestMeter;
 use crate::random::Random;
 use crate::session::Session;
 use crate::slowlog::Slowlog;
@@ -18,12 +18,6 @@ use crate::topology::Topology;
 use crate::txn::{Keys, Txn};
 use crate::watch::Watches;
 use crate::{ClientId, Host, Settings};
-
-/// A write of megabytes spends most of its time on its first touch of fresh memory, which in a
-/// virtual machine can take ten times as long as usual. That memory is ready for the next attempt,
-/// so such a write has several, each in a turn of its own, before it is said to be too slow.
-const LARGE_WRITE_BYTES: usize = 1 << 20;
-const LARGE_WRITE_RETRIES: u8 = 3;
 
 /// All that outlives a request.
 pub struct Shared {
@@ -104,7 +98,7 @@ impl Context<'_> {
         let place = slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
         let Self { shared, meter, host, reply, now_us, .. } = self;
         let start = reply.mark();
-        let (mut outcome, mut changed_bytes) = (Ok(()), 0);
+        let (mut outcome, mut has_changed) = (Ok(()), false);
         let mut work = |space: &mut Keyspace<'_>| {
             reply.rewind(start);
             meter.begin_transaction();
@@ -129,8 +123,8 @@ impl Context<'_> {
             }
             match outcome {
                 Err(Failure::Halt(halt)) => Err(halt),
-                Err(Failure::Excess(_)) => {
-                    changed_bytes = space.transaction_size().changed_bytes;
+                Err(Failure::Excess(_) | Failure::Yield) => {
+                    has_changed = space.transaction_size().changed_bytes > 0;
                     Err(Halt::Full)
                 }
                 _ => Ok(()),
@@ -151,36 +145,18 @@ impl Context<'_> {
             }
             // If the host wants another try, the excess may have come of a stale view.
             (Err(Failure::Wait), _) => Err(Failure::Wait),
-            (Err(_), Err(Failure::Excess(error))) => {
-                Err(self.handle_excess(error, place.map(|(_, lane)| lane), changed_bytes))
+            (Err(_), Err(failure @ (Failure::Excess(_) | Failure::Yield))) => {
+                if let Some((map, (_, lane))) = host.map().zip(place).filter(|_| has_changed) {
+                    let is_whole = map.owner(lane).whole;
+                    reach(if is_whole {
+                        Rare::WriteOverLimit
+                    } else {
+                        Rare::WriteOverLimitInRebuild
+                    });
+                }
+                Err(if let Failure::Excess(error) = failure { error.into() } else { failure })
             }
             (Err(failure), _) => Err(failure),
         }
-    }
-
-    /// What becomes of a request whose transaction passed a limit after changing so many bytes.
-    #[cold]
-    fn handle_excess(
-        &mut self,
-        error: &'static str,
-        lane: Option<LaneId>,
-        changed_bytes: usize,
-    ) -> Failure {
-        if let Some((map, lane)) = self.host.map().zip(lane).filter(|_| changed_bytes > 0) {
-            reach(if map.owner(lane).whole {
-                Rare::WriteOverLimit
-            } else {
-                Rare::WriteOverLimitInRebuild
-            });
-        }
-        let retries = &mut self.session().retries;
-        if error == OUT_OF_TIME
-            && changed_bytes >= LARGE_WRITE_BYTES
-            && *retries < LARGE_WRITE_RETRIES
-        {
-            *retries += 1;
-            return Failure::Yield;
-        }
-        error.into()
     }
 }

@@ -24,8 +24,8 @@ pub fn step(
     out: &mut Vec<u8>,
 ) -> Step {
     let Clients { parser, meter, shared } = clients;
-    meter.start();
     let session = shared.sessions.get_mut(&client).expect("requests come from open sessions");
+    meter.start(std::mem::take(&mut session.retries));
     let mut reply = Writer::new(out, session.protocol).limited_to(meter.max_bytes());
     let limits = if session.authenticated { MEMBER } else { STRANGER };
     let (args, consumed) = match parser.parse(input, &mut session.progress, limits) {
@@ -45,7 +45,6 @@ pub fn step(
     let command =
         meter.admit(args.len(), consumed).and_then(|()| admit(args, session.authenticated));
     let (queueing, start) = (session.queue.is_some(), reply.mark());
-    let is_retry = session.retries > 0;
     session.latest_us = now_us;
     session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
 
@@ -58,9 +57,6 @@ pub fn step(
         Ok(command) => run_timed(&mut context, command, args),
         Err(failure) => reject(&mut context, args, failure),
     };
-    if is_retry && !matches!(outcome, Err(Failure::Wait | Failure::Yield)) {
-        context.session().retries = 0;
-    }
     conclude(&mut context, outcome, start, consumed)
 }
 
@@ -115,6 +111,9 @@ fn reject(context: &mut Context<'_>, args: Args<'_>, failure: Failure) -> Outcom
 fn conclude(context: &mut Context<'_>, outcome: Outcome, start: usize, consumed: usize) -> Step {
     if let Err(failure) = outcome {
         context.reply.rewind(start);
+        if let Failure::Wait | Failure::Yield = failure {
+            context.session().retries = context.meter.retries();
+        }
         match failure {
             Failure::Wait => return Step::Waiting,
             Failure::Yield => return Step::Yielded,

@@ -32,6 +32,13 @@ const COMMIT_NS_PER_PAGE: usize = 150;
 const COMMIT_NS_PER_KIB: usize = 512;
 /// Each follower applies a delta in one turn, which no meter times.
 const MAX_CHANGED_BYTES: usize = 9 << 20;
+/// The CPU clock is unfair to two kinds of request, which therefore get further attempts, each in a
+/// turn of its own. One met a stall: no step takes this long, but a hypervisor that takes the
+/// processor away may count that as the thread's time. The other is a large write, which spends most
+/// of its time on its first touch of fresh memory, and finds that memory ready the next time.
+const STALL_US: u64 = 10_000;
+const LARGE_WRITE_BYTES: usize = 1 << 20;
+const MAX_RETRIES: u8 = 3;
 /// Reading the CPU clock is a system call, so one reading serves the requests that start this soon
 /// after it. They are overcharged by that much at most.
 const CPU_READING_LIFETIME_US: u64 = 500;
@@ -44,7 +51,7 @@ const REPLY_ITEM_NS: usize = 8_000;
 
 const TOO_MANY_WORDS: &str =
     "ERR a command may have at most 100,000 arguments; nothing was changed";
-pub const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
+const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
 const TOO_MANY_CHANGES: &str = "ERR a request may change at most 9 MiB; nothing was changed";
 const TOO_LARGE: &str = "ERR a request may read, write or return at most 64 MiB, and less on a \
                          node with under 4 GiB; nothing was changed";
@@ -86,8 +93,12 @@ pub struct RequestMeter {
     commands: Cell<usize>,
     /// The time that is set aside for the commit.
     reserved_us: Cell<u64>,
-    /// When the request first read the stopwatch.
+    /// When the request first read the stopwatch, and when it last did.
     started_us: Cell<Option<u64>>,
+    last_read_us: Cell<u64>,
+    /// How many attempts the request has lost for lack of time.
+    retries: Cell<u8>,
+    deserves_retry: Cell<bool>,
     /// Both clocks, shortly before that.
     baseline: Cell<Option<Reading>>,
     /// Both clocks, when the CPU clock was last read.
@@ -111,18 +122,28 @@ impl RequestMeter {
             commands: Cell::new(0),
             reserved_us: Cell::new(0),
             started_us: Cell::new(None),
+            last_read_us: Cell::new(0),
+            retries: Cell::new(0),
+            deserves_retry: Cell::new(false),
             baseline: Cell::new(None),
             latest: Cell::default(),
         }
     }
 
-    /// Begins a request.
+    /// Begins an attempt at a request, which has had so many [`Self::retries`].
     #[inline]
-    pub fn start(&self) {
+    pub fn start(&self, retries: u8) {
+        self.retries.set(retries);
+        self.deserves_retry.set(false);
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
         self.begin_transaction();
         self.commands.set(0);
         self.started_us.set(None);
+    }
+
+    /// How many attempts the request has lost for lack of time, this one included.
+    pub fn retries(&self) -> u8 {
+        self.retries.get()
     }
 
     /// The most bytes that a request may handle, and the longest reply.
@@ -190,6 +211,9 @@ impl RequestMeter {
         if size.changed_bytes > MAX_CHANGED_BYTES {
             return Err(Failure::Excess(TOO_MANY_CHANGES));
         }
+        if size.changed_bytes >= LARGE_WRITE_BYTES {
+            self.deserves_retry.set(true);
+        }
         let commit_ns =
             size.touched_pages * COMMIT_NS_PER_PAGE + size.changed_bytes / 1024 * COMMIT_NS_PER_KIB;
         let reserved_us = commit_ns as u64 / 1000;
@@ -228,11 +252,10 @@ impl RequestMeter {
         let latest = self.latest.get();
         let at_most_us = used_us(latest) + now_us.saturating_sub(latest.stopwatch_us);
         let Some(limit_us) = MAX_CPU_TIME_US.checked_sub(self.reserved_us.get()) else {
-            return Err(Failure::Excess(OUT_OF_TIME));
+            return Err(self.out_of_time());
         };
         if at_most_us > limit_us && used_us(self.read_cpu_time(now_us)) > limit_us {
-            reach(Rare::RequestOutOfTime);
-            return Err(Failure::Excess(OUT_OF_TIME));
+            return Err(self.out_of_time());
         }
         Ok(())
     }
@@ -245,7 +268,12 @@ impl RequestMeter {
 
     /// For a request that has noted its progress: ends its turn, if it has had enough of one.
     pub fn yield_if_due(&self) -> Outcome {
-        if self.elapsed_us() > SHORT_RUN_US { Err(Failure::Yield) } else { Ok(()) }
+        if self.elapsed_us() <= SHORT_RUN_US {
+            return Ok(());
+        }
+        reach(Rare::SweepYielded);
+        self.retries.set(0);
+        Err(Failure::Yield)
     }
 
     /// The time since the request first read the stopwatch, pauses included.
@@ -254,8 +282,20 @@ impl RequestMeter {
         now_us.saturating_sub(self.started_us.get().unwrap_or(now_us))
     }
 
+    #[cold]
+    fn out_of_time(&self) -> Failure {
+        if self.deserves_retry.get() && self.retries.get() < MAX_RETRIES {
+            reach(Rare::RequestRetried);
+            self.retries.update(|retries| retries + 1);
+            return Failure::Yield;
+        }
+        reach(Rare::RequestOutOfTime);
+        Failure::Excess(OUT_OF_TIME)
+    }
+
     fn read_stopwatch(&self) -> u64 {
         let now_us = (self.stopwatch_us)();
+        let gap_us = now_us.saturating_sub(self.last_read_us.replace(now_us));
         if self.started_us.get().is_none() {
             self.started_us.set(Some(now_us));
             let is_fresh =
@@ -263,6 +303,8 @@ impl RequestMeter {
             if !self.baseline.get().is_some_and(is_fresh) {
                 self.baseline.set(Some(self.read_cpu_time(now_us)));
             }
+        } else if gap_us > STALL_US {
+            self.deserves_retry.set(true);
         }
         now_us
     }

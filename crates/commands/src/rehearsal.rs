@@ -25,7 +25,7 @@ impl Clients {
     /// Offers the requests in `input` to `stage`, each on its own. Nothing is answered or counted.
     pub fn rehearse(&mut self, input: &[u8], now_us: u64, stage: Stage<'_>) {
         let Self { parser, meter, shared } = self;
-        meter.start();
+        meter.start(0);
         meter.start_clock();
         skim(parser, input, |command, args| rehearse(shared, meter, command, args, now_us, stage));
     }

@@ -44,6 +44,7 @@ named! {
         SliceOverran = "slice-overran",
         SweepYielded = "sweep-yielded",
         WriteLeftWaiting = "write-left-waiting",
+        RequestRetried = "request-retried",
         RequestOutOfTime = "request-out-of-time",
         WriteOverLimit = "write-over-limit",
         WriteOverLimitInRebuild = "write-over-limit-in-rebuild",

@@ -160,6 +160,15 @@ fn pauses_of_the_process_fail_no_request() {
 }
 
 #[test]
+fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
+    let mut desk =
+        timed(|desk| _ = desk.ask("multi; incr n; eval \"return redis.call('incr', 'n')\" 1 n"));
+    clocks::set_steps(15_000, 15_000);
+    let (reply, _) = offer(&mut desk, &["exec"], |_| clocks::set_steps(1, 1));
+    assert_eq!(reply, b"*2\r\n:1\r\n:2\r\n");
+}
+
+#[test]
 fn a_small_request_reads_no_clock() {
     let unread = || panic!("a clock was read");
     let mut desk = Desk::with(Settings { stopwatch_us: unread, cpu_time_us: unread, ..SETTINGS });

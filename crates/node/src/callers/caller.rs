@@ -286,7 +286,6 @@ impl Caller {
                 State::Waiting { since, wait: wait.expect("only the node makes a request wait") }
             }
             Step::Yielded => {
-                reach(Rare::SweepYielded);
                 self.replies.forget_met_reads(premises.lanes);
                 State::Yielded
             }

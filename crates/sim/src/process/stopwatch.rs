@@ -17,6 +17,8 @@ pub struct Stopwatch {
     cpu_time_us: u64,
     /// How likely a long gap is between two readings.
     gap_chance: f64,
+    /// For how many more readings the node is slow at every step.
+    slow_readings: usize,
     dice: Dice,
 }
 
@@ -24,7 +26,7 @@ impl Stopwatch {
     pub fn new(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
         let gap_chance = dice.pick(&[0.0, 0.0, 0.001, 0.01]);
-        Self { now_us: 0, cpu_time_us: 0, gap_chance, dice }
+        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, dice }
     }
 
     /// Runs a node's `turn` with these clocks.
@@ -36,7 +38,13 @@ impl Stopwatch {
 
     fn advance(&mut self) -> u64 {
         let is_gap = self.dice.chance(self.gap_chance);
-        let step_us = if is_gap { self.dice.magnitude(2_000, 60_000) as u64 } else { 1 };
+        let step_us = match self.slow_readings {
+            _ if is_gap => self.dice.magnitude(2_000, 60_000) as u64,
+            0 => 1,
+            _ => 4_000,
+        };
+        let slows_down = is_gap && self.dice.chance(0.2);
+        self.slow_readings = if slows_down { 16 } else { self.slow_readings.saturating_sub(1) };
         let is_pause = is_gap && self.dice.chance(0.3);
         self.now_us += step_us;
         self.cpu_time_us += if is_pause { 0 } else { step_us };
