@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use cluster::{LaneId, Slot};
-use keyspace::{Halt, Keyspace, PlainMemory};
+use keyspace::{Halt, Keyspace, PlainMemory, Superblock};
 use probes::{Rare, reach};
 use resp::Writer;
 use rustc_hash::FxHashMap;
@@ -135,7 +135,8 @@ impl Context<'_> {
                 host.transact(lane, &mut work).map_err(|stop| Failure::stopped(stop, slot))
             }
             None => {
-                work(&mut Keyspace::new(&mut PlainMemory::default(), 0, 0)).map_err(Failure::Halt)
+                work(&mut Keyspace::new(&mut PlainMemory::default(), Superblock::new(0..=0, 0), 0))
+                    .map_err(Failure::Halt)
             }
         };
         match (ending, outcome) {

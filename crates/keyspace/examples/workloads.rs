@@ -9,7 +9,7 @@ mod workload;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use stripewell_keyspace::{Backlog, Keyspace};
+use stripewell_keyspace::{Backlog, Keyspace, Superblock};
 use workload::{HOUR_MS, Lane, MIX, key};
 
 const LIFE: Option<u64> = Some(24 * HOUR_MS);
@@ -95,7 +95,11 @@ fn time_reads(mut lane: Lane) {
         let start = Instant::now();
         for read in 0..READS {
             let key = key(first + read.wrapping_mul(0x9e37_79b9) % lane.keys);
-            black_box(Keyspace::new(&mut lane.memory, 7, lane.now_ms).get(&key).unwrap());
+            black_box(
+                Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms)
+                    .get(&key)
+                    .unwrap(),
+            );
             lane.memory.commit();
         }
         println!("get, {name}: {} ns", (start.elapsed() / READS).as_nanos());

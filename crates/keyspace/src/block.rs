@@ -4,23 +4,51 @@
 //! the top down, which is the order in which compaction wants it.
 //!
 //! ```text
-//! record      | value | key | expiry: 0, 6 or 8 | lengths: 2 or 4 | tag |
-//! piece       | part of the index               | number: 4       | tag |
+//! record      | value | key | expiry: 0, 6 or 8 | lengths: 2, 3 or 4 | tag |
+//! piece       | part of the index               | number: 4          | tag |
 //!
-//! tag's bits  7 6      5         4      3 2 1 0
-//! record      1 hash   expires   long   more bits of the lengths
-//! piece       0 0      0         0      0 0 level
+//! tag's bits  7 6 5 4   3            2         1 0
+//! record      kind      compressed   expires   form of the lengths
+//! piece       0         0            0         level
 //! ```
+//!
+//! Format 1 has two kinds of record, and never sets the bit for compression. The other thirteen kinds
+//! are free for collections and dictionaries.
 
 use arrayvec::ArrayVec;
 
 use crate::index::{Level, Piece};
-use crate::{Entry, Kind, MAX_KEY_BYTES};
+use crate::{Entry, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
-const RECORD: u8 = 1 << 7;
-const HASH: u8 = 1 << 6;
-const EXPIRES: u8 = 1 << 5;
-const LONG: u8 = 1 << 4;
+const KIND_SHIFT: u8 = 4;
+const PIECE_KIND: u8 = 0;
+const STRING_KIND: u8 = 1;
+const HASH_KIND: u8 = 2;
+const EXPIRES: u8 = 1 << 2;
+
+/// How many bits a record has for each of its numbers.
+#[derive(Clone, Copy)]
+struct LengthForm {
+    key_bits: u32,
+    value_bits: u32,
+    expiry_bytes: u32,
+}
+
+/// A record takes the first form that it fits, so a small one has only three bytes beside its key,
+/// value and expiry. Six bytes of milliseconds last beyond the year 10000.
+const LENGTH_FORMS: [LengthForm; 4] = [
+    LengthForm { key_bits: 7, value_bits: 9, expiry_bytes: 6 },
+    LengthForm { key_bits: 8, value_bits: 16, expiry_bytes: 6 },
+    LengthForm { key_bits: 11, value_bits: 21, expiry_bytes: 6 },
+    LengthForm { key_bits: 11, value_bits: 21, expiry_bytes: 8 },
+];
+const _: () = assert!(MAX_KEY_BYTES < 1 << 11 && MAX_VALUE_BYTES < 1 << 21);
+
+impl LengthForm {
+    fn lengths_bytes(self) -> u32 {
+        (self.key_bits + self.value_bits) / 8
+    }
+}
 
 /// How many of a block's last bytes are enough to describe it.
 pub const TRAILER_BYTES: usize = 16;
@@ -80,7 +108,7 @@ impl Block {
     pub fn content(trailer: [u8; TRAILER_BYTES]) -> Content {
         let tag = trailer[TRAILER_BYTES - 1];
         let mut bits = Backwards(u128::from_le_bytes(trailer));
-        if tag & RECORD != 0 {
+        if tag >> KIND_SHIFT != PIECE_KIND {
             return Content::Record(Shape::decode(tag, bits));
         }
         let level = Level::ALL[bits.take(8) as usize % Level::ALL.len()];
@@ -125,43 +153,47 @@ impl Shape {
         self.key_bytes + self.value_bytes
     }
 
+    #[inline]
     pub fn size(self) -> u32 {
-        self.raw_bytes() + self.expiry_bytes() + if self.is_long() { 5 } else { 3 }
+        let form = LENGTH_FORMS[self.form()];
+        self.raw_bytes()
+            + self.expires_at_ms.map_or(0, |_| form.expiry_bytes)
+            + form.lengths_bytes()
+            + 1
     }
 
     pub fn has_expired(self, now_ms: u64) -> bool {
         self.expires_at_ms.is_some_and(|at_ms| now_ms > at_ms)
     }
 
-    /// Six bytes of milliseconds last beyond the year 10000.
-    fn expiry_bytes(self) -> u32 {
-        self.expires_at_ms.map_or(0, |at_ms| if at_ms < 1 << 48 { 6 } else { 8 })
-    }
-
-    /// The short form has 7 bits for the key's length and 13 for the value's. The long form has
-    /// one bit to widen the expiry, then 13 and 22.
-    fn is_long(self) -> bool {
-        self.key_bytes >= 1 << 7 || self.value_bytes >= 1 << 13 || self.expiry_bytes() == 8
+    /// The index of its form in [`LENGTH_FORMS`].
+    #[inline]
+    fn form(self) -> usize {
+        let fits = |form: LengthForm| {
+            self.key_bytes >> form.key_bits == 0 && self.value_bytes >> form.value_bits == 0
+        };
+        if self.expires_at_ms >= Some(1 << 48) {
+            3
+        } else {
+            usize::from(!fits(LENGTH_FORMS[0])) + usize::from(!fits(LENGTH_FORMS[1]))
+        }
     }
 
     /// All that follows the value.
     pub fn encode(self, key: &[u8]) -> ArrayVec<u8, { MAX_KEY_BYTES + 13 }> {
-        let flag = |bit, is_set| if is_set { bit } else { 0 };
-        let tag = RECORD
-            | flag(HASH, self.kind == Kind::Hash)
-            | flag(EXPIRES, self.expires_at_ms.is_some())
-            | flag(LONG, self.is_long());
-        let (tag, key_bytes) = (u64::from(tag), u64::from(self.key_bytes));
-        let (bits, width) = if self.is_long() {
-            (tag << 32 | u64::from(self.expiry_bytes() == 8) << 35 | key_bytes << 22, 5)
-        } else {
-            (tag << 16 | key_bytes << 13, 3)
+        let form = LENGTH_FORMS[self.form()];
+        let kind = match self.kind {
+            Kind::String => STRING_KIND,
+            Kind::Hash => HASH_KIND,
         };
+        let tag =
+            kind << KIND_SHIFT | self.expires_at_ms.map_or(0, |_| EXPIRES) | self.form() as u8;
         let expiry = self.expires_at_ms.unwrap_or(0).to_le_bytes();
-        let lengths = (bits | u64::from(self.value_bytes)).to_le_bytes();
+        let expiry = &expiry[..self.expires_at_ms.map_or(0, |_| form.expiry_bytes as usize)];
+        let lengths = (self.key_bytes << form.value_bits | self.value_bytes).to_le_bytes();
 
         let mut tail = ArrayVec::new();
-        for part in [key, &expiry[..self.expiry_bytes() as usize], &lengths[..width]] {
+        for part in [key, expiry, &lengths[..form.lengths_bytes() as usize], &[tag]] {
             tail.try_extend_from_slice(part).expect("the key is within the limit");
         }
         tail
@@ -169,17 +201,13 @@ impl Shape {
 
     #[inline]
     fn decode(tag: u8, mut bits: Backwards) -> Self {
-        bits.take(4);
-        let (is_wide, key_bytes, value_bytes) = if tag & LONG == 0 {
-            (false, bits.take(7), bits.take(13))
-        } else {
-            (bits.take(1) == 1, bits.take(13), bits.take(22))
-        };
+        bits.take(8);
+        let form = LENGTH_FORMS[usize::from(tag) % LENGTH_FORMS.len()];
         Self {
-            kind: if tag & HASH == 0 { Kind::String } else { Kind::Hash },
-            key_bytes: key_bytes as u32,
-            value_bytes: value_bytes as u32,
-            expires_at_ms: (tag & EXPIRES != 0).then(|| bits.take(if is_wide { 64 } else { 48 })),
+            kind: if tag >> KIND_SHIFT == HASH_KIND { Kind::Hash } else { Kind::String },
+            key_bytes: bits.take(form.key_bits) as u32,
+            value_bytes: bits.take(form.value_bits) as u32,
+            expires_at_ms: (tag & EXPIRES != 0).then(|| bits.take(8 * form.expiry_bytes)),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The start of a lane. It fits in one page, and everything else is found from it.
 //!
 //! ```text
-//! | Header | roots of the directory | blocks and holes ... | slack |
-//! 0        ROOTS                    FLOOR                  top     length
+//! | Superblock | Header | roots of the directory | blocks and holes ... | slack |
+//! 0            HEADER   ROOTS                    FLOOR                  top     length
 //! ```
 //!
 //! A root means something only while the [`Header`] says so. Rewriting that alone therefore empties
@@ -11,14 +11,15 @@
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::index::{MAX_BUCKETS, ROOT_COUNT};
-use crate::{Halt, Memory};
+use crate::{Halt, Memory, Superblock};
 
+const HEADER: u32 = size_of::<Superblock>() as u32;
 /// Where the first pieces of each level of the index are named.
-pub const ROOTS: u32 = size_of::<Header>() as u32;
+pub const ROOTS: u32 = HEADER + size_of::<Header>() as u32;
 /// Where the heap begins.
 pub const FLOOR: u32 = ROOTS + 4 * ROOT_COUNT;
 
-const _: () = assert!(ROOTS == 32 && FLOOR <= 1024);
+const _: () = assert!(ROOTS == 56 && FLOOR <= 1024);
 const _: () = assert!(cfg!(target_endian = "little"), "lanes move between machines as they are");
 
 /// The counts. Those that most writes change are together, to make one short extent.
@@ -60,29 +61,41 @@ impl Header {
     /// The header of some bytes that nothing has vouched for.
     #[inline]
     pub fn peek(lane: &[u8]) -> Option<Self> {
-        Self::read_from_prefix(lane).ok().map(|(header, _)| header)
+        Self::read_from_prefix(lane.get(HEADER as usize..)?).ok().map(|(header, _)| header)
     }
 
     #[inline]
-    pub fn load(memory: &dyn Memory) -> Result<Self, Halt> {
+    pub fn load(memory: &dyn Memory, expected: &Superblock) -> Result<Self, Halt> {
         if memory.length() == 0 {
             return Ok(Self::EMPTY);
         }
-        Ok(Self::read_from_bytes(memory.read(0, ROOTS)?).expect("a read is as long as was asked"))
+        let (superblock, header) = memory.read(0, ROOTS)?.split_at(HEADER as usize);
+        if superblock != expected.as_bytes() {
+            return Err(Halt::WrongSuperblock);
+        }
+        Ok(Self::read_from_bytes(header).expect("a read is as long as was asked"))
     }
 
     /// Writes the words from the first to the last that differ from `stored`.
     #[inline]
-    pub fn store(&self, stored: &Self, memory: &mut dyn Memory) -> Result<(), Halt> {
+    pub fn store(
+        &self,
+        stored: &Self,
+        superblock: &Superblock,
+        memory: &mut dyn Memory,
+    ) -> Result<(), Halt> {
         if self == stored {
             return Ok(());
         }
-        let (new, old) = (self.as_bytes().as_chunks::<4>().0, stored.as_bytes().as_chunks().0);
         // An empty header may have come from a memory of no length, and so was never written.
-        let differs = |&word: &usize| *stored == Self::EMPTY || new[word] != old[word];
-        let mut changed = (0..new.len()).filter(differs);
+        if *stored == Self::EMPTY {
+            memory.write(0, superblock.as_bytes())?;
+            return memory.write(HEADER, self.as_bytes());
+        }
+        let (new, old) = (self.as_bytes().as_chunks::<4>().0, stored.as_bytes().as_chunks().0);
+        let mut changed = (0..new.len()).filter(|&word| new[word] != old[word]);
         let first = changed.next().expect("the headers differ");
         let last = changed.next_back().unwrap_or(first);
-        memory.write(4 * first as u32, new[first..=last].as_flattened())
+        memory.write(HEADER + 4 * first as u32, new[first..=last].as_flattened())
     }
 }

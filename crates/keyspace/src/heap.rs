@@ -3,7 +3,7 @@
 use crate::block::{Block, Record, Span, TRAILER_BYTES};
 use crate::chart::{Chart, LEAST_LISTED_BYTES};
 use crate::header::{FLOOR, Header};
-use crate::{Halt, Memory};
+use crate::{Halt, Memory, Superblock};
 
 /// A block whose size changes by no more than this share keeps its start if it can, so that
 /// appending to a value or adding a field is a small delta.
@@ -20,6 +20,7 @@ pub struct Heap<'t> {
     /// The working copy, which [`Self::close`] stores.
     pub header: Header,
     stored: Header,
+    superblock: &'t Superblock,
 }
 
 /// Which end of some free bytes a block is put at.
@@ -36,14 +37,14 @@ struct Vacancy(Span);
 
 impl<'t> Heap<'t> {
     #[inline]
-    pub fn open(memory: &'t mut dyn Memory) -> Result<Self, Halt> {
-        let header = Header::load(memory)?;
-        Ok(Self { memory, header, stored: header })
+    pub fn open(memory: &'t mut dyn Memory, superblock: &'t Superblock) -> Result<Self, Halt> {
+        let header = Header::load(memory, superblock)?;
+        Ok(Self { memory, header, stored: header, superblock })
     }
 
     #[inline]
     pub fn close(&mut self) -> Result<(), Halt> {
-        self.header.store(&self.stored, self.memory)
+        self.header.store(&self.stored, self.superblock, self.memory)
     }
 
     /// The memory's chart, which is begun if it has been forgotten.

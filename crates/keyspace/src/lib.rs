@@ -1,7 +1,7 @@
 //! A hash table that lives in a flat range of bytes: records, keys and index.
 //!
 //! Nothing that is needed to serve is kept anywhere else, so whoever has the bytes has the table.
-//! From the bottom up: `header` and `block` are the layout, `heap` divides the bytes and notes the
+//! From the bottom up: `superblock`, `header` and `block` are the layout, `heap` divides the bytes and notes the
 //! free ones on a `chart`, `index` finds keys, `table` keeps heap and index in step, and `tend` wins
 //! back what is no longer used.
 
@@ -14,6 +14,7 @@ mod index;
 mod memory;
 mod plain;
 mod scan;
+mod superblock;
 mod table;
 mod tend;
 
@@ -21,6 +22,7 @@ pub use chart::Chart;
 pub use index::Trail;
 pub use memory::{Halt, Memory, Touch, TransactionSize};
 pub use plain::{Cost, PlainMemory};
+pub use superblock::{FormatError, LANE_FORMAT, Superblock};
 pub use tend::{Backlog, Chores};
 
 use crate::block::Shape;
@@ -74,14 +76,15 @@ pub struct Usage {
 /// After a [`Halt`] the bytes are in no state to be used until the transaction is rolled back.
 pub struct Keyspace<'m> {
     memory: &'m mut dyn Memory,
-    seed: u64,
+    superblock: Superblock,
     now_ms: u64,
 }
 
 impl<'m> Keyspace<'m> {
-    /// Opens the keyspace in `memory`. An empty memory is an empty keyspace.
-    pub fn new(memory: &'m mut dyn Memory, seed: u64, now_ms: u64) -> Self {
-        Self { memory, seed, now_ms }
+    /// Opens the keyspace in `memory`. An empty memory is an empty keyspace, and gets `superblock`
+    /// with its first key. In any other, every operation fails unless it has that superblock.
+    pub fn new(memory: &'m mut dyn Memory, superblock: Superblock, now_ms: u64) -> Self {
+        Self { memory, superblock, now_ms }
     }
 
     /// What `key` holds. A key that has expired is removed on the way.
@@ -220,7 +223,7 @@ impl<'m> Keyspace<'m> {
     }
 
     fn open(&mut self) -> Result<Table<'_>, Halt> {
-        Table::open(self.memory, self.seed, self.now_ms)
+        Table::open(self.memory, &self.superblock, self.now_ms)
     }
 
     /// Opens the table for an answer that depends on every key.

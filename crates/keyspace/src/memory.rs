@@ -9,6 +9,8 @@ pub enum Halt {
     Absent,
     /// There is no room to grow, or the transaction has changed too much.
     Full,
+    /// The bytes are of another lane or another format, or their first page is damaged.
+    WrongSuperblock,
 }
 
 /// What a transaction's answer depends on, or what it altered. Keys go by their hashes.

@@ -3,7 +3,7 @@
 use crate::block::{Record, Shape};
 use crate::heap::Heap;
 use crate::index::{Found, Hash};
-use crate::{Entry, Halt, Memory, Touch};
+use crate::{Entry, Halt, Memory, Superblock, Touch};
 
 /// The heap and its index, for the span of one operation.
 pub struct Table<'t> {
@@ -13,8 +13,12 @@ pub struct Table<'t> {
 }
 
 impl<'t> Table<'t> {
-    pub fn open(memory: &'t mut dyn Memory, seed: u64, now_ms: u64) -> Result<Self, Halt> {
-        Ok(Self { heap: Heap::open(memory)?, seed, now_ms })
+    pub fn open(
+        memory: &'t mut dyn Memory,
+        superblock: &'t Superblock,
+        now_ms: u64,
+    ) -> Result<Self, Halt> {
+        Ok(Self { heap: Heap::open(memory, superblock)?, seed: superblock.hash_seed(), now_ms })
     }
 
     pub fn hash_of(&self, record: Record) -> Result<Hash, Halt> {

@@ -288,7 +288,6 @@ impl Node {
         let terms = Terms {
             now: now.instant,
             unix_ms: now.unix_us / 1000,
-            seed: map.map_or(0, |map| map.seed),
             care: if settings.verify_reads { Care::Always } else { Care::OnceWriting },
             may_look_back: false,
         };

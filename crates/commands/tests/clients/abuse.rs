@@ -1,7 +1,7 @@
 //! Whatever a client sends, each request gets one well-formed reply, and the lanes stay sound.
 //! The fuzzer and the property test share this.
 
-use keyspace::Keyspace;
+use keyspace::{Keyspace, Superblock};
 use resp::Reply;
 use stripewell_commands::{Clients, Step};
 
@@ -36,6 +36,8 @@ pub fn withstand(bytes: &[u8]) {
     }
     clients.close(client);
     for memory in host.lanes.values_mut() {
-        Keyspace::new(memory, host.map.as_ref().unwrap().seed, 0).check().unwrap();
+        Keyspace::new(memory, Superblock::new(0..=0, host.map.as_ref().unwrap().seed), 0)
+            .check()
+            .unwrap();
     }
 }

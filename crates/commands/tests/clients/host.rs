@@ -7,7 +7,7 @@ use cluster::{
     ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence, Profile, Route,
     Slot, SlotRange, Stripe, StripeId, Version, Vitals,
 };
-use keyspace::{Halt, Keyspace, Memory, PlainMemory, Touch, TransactionSize};
+use keyspace::{Halt, Keyspace, Memory, PlainMemory, Superblock, Touch, TransactionSize};
 use stripewell_commands::{Host, Settings, Stop, Work};
 
 pub const ME: NodeId = NodeId(1);
@@ -123,7 +123,11 @@ impl Host for TestHost {
         };
         let memory = self.lanes.entry(lane).or_default();
         let mut patchy = Patchy { memory, accesses_left: Cell::new(Some(accesses)) };
-        let outcome = work(&mut Keyspace::new(&mut patchy, map.seed, self.unix_us / 1000));
+        let outcome = work(&mut Keyspace::new(
+            &mut patchy,
+            Superblock::new(0..=0, map.seed),
+            self.unix_us / 1000,
+        ));
         assert!(
             patchy.accesses_left.get().is_some() || outcome == Err(Halt::Absent),
             "a halt was swallowed"

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use keyspace::{Keyspace, PlainMemory};
+use keyspace::{Keyspace, PlainMemory, Superblock};
 use stripewell_commands::slot_of;
 
 use crate::desk::Desk;
@@ -13,7 +13,7 @@ fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
     let mut tried = Vec::new();
     Desk::new().clients.rehearse(input, 0, &mut |slot, work| {
         let mut memory = PlainMemory::default();
-        let mut keys = Keyspace::new(&mut memory, 0, 0);
+        let mut keys = Keyspace::new(&mut memory, Superblock::new(0..=0, 0), 0);
         work(&mut keys).unwrap();
         tried.push((slot, keys.usage().unwrap().keys));
         ControlFlow::Continue(())
@@ -26,7 +26,8 @@ fn a_rehearsal_breaks_no_watch() {
     let mut desk = Desk::new();
     desk.ask("WATCH a");
     desk.clients.rehearse(b"SET a 1\r\n", 0, &mut |_, work| {
-        work(&mut Keyspace::new(&mut PlainMemory::default(), 0, 0)).unwrap();
+        work(&mut Keyspace::new(&mut PlainMemory::default(), Superblock::new(0..=0, 0), 0))
+            .unwrap();
         ControlFlow::Continue(())
     });
     assert_eq!(desk.ask("MULTI;SET a 2;EXEC"), "[OK]");

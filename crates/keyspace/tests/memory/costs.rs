@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use stripewell_keyspace::{
-    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, Memory, PlainMemory, Touch,
+    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, Memory, PlainMemory, Superblock, Touch,
 };
 use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Trail};
 
@@ -46,12 +46,12 @@ impl Memory for ReadOnly<'_> {
 fn pages_read(lane: &Lane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32> {
     let mut memory =
         ReadOnly(&lane.memory, RefCell::default(), lane.memory.clone().chart().clone());
-    work(&mut Keyspace::new(&mut memory, 7, lane.now_ms));
+    work(&mut Keyspace::new(&mut memory, Superblock::new(0..=0, 7), lane.now_ms));
     memory.1.into_inner().into_iter().collect()
 }
 
 fn touches<T>(lane: &mut Lane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<Touch> {
-    work(&mut Keyspace::new(&mut lane.memory, 7, lane.now_ms));
+    work(&mut Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms));
     let touches = lane.memory.touches().to_vec();
     lane.memory.roll_back();
     touches

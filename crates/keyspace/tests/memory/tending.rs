@@ -1,6 +1,6 @@
 //! Background work in the awkward cases.
 
-use stripewell_keyspace::{Backlog, Chart, Chores, Entry, Keyspace, Kind, Memory};
+use stripewell_keyspace::{Backlog, Chart, Chores, Entry, Keyspace, Kind, Memory, Superblock};
 
 use crate::workload::{HOUR_MS, Lane, MIX, key};
 use crate::{LIFE, assert_settles_under};
@@ -93,7 +93,9 @@ fn expiry_survives_lost_chores_and_rolled_back_steps() {
     lane.now_ms += HOUR_MS;
     let mut chores = Chores::default();
     for _ in 0..100 {
-        Keyspace::new(&mut lane.memory, 7, lane.now_ms).tend(&mut chores).unwrap();
+        Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms)
+            .tend(&mut chores)
+            .unwrap();
         lane.memory.roll_back();
     }
     while lane.request(|keyspace| keyspace.tend(&mut chores)) == Backlog::Pressing {}
@@ -127,7 +129,9 @@ fn a_merge_that_runs_out_of_room_halfway_leaves_nothing_behind() {
         lane.memory.limit = Some(lane.memory.length());
         let entry = Entry { kind: Kind::String, expires_at_ms: None, value: &[1; 22] };
         for number in (2..keys).step_by(5) {
-            match Keyspace::new(&mut lane.memory, 7, lane.now_ms).put(&key(number), entry) {
+            match Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms)
+                .put(&key(number), entry)
+            {
                 Ok(()) => lane.memory.commit(),
                 Err(_) => lane.memory.roll_back(),
             }

@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use stripewell_keyspace::{Backlog, Chores, Cost, Entry, Halt, Keyspace, Kind, PlainMemory, Usage};
+use stripewell_keyspace::{
+    Backlog, Chores, Cost, Entry, Halt, Keyspace, Kind, PlainMemory, Superblock, Usage,
+};
 
 /// Value sizes, spread evenly over their logarithms.
 pub type Sizes = RangeInclusive<u32>;
@@ -77,7 +79,9 @@ impl Lane {
     }
 
     pub fn request<T>(&mut self, work: impl FnOnce(&mut Keyspace<'_>) -> Result<T, Halt>) -> T {
-        let outcome = work(&mut Keyspace::new(&mut self.memory, 7, self.now_ms)).unwrap();
+        let outcome =
+            work(&mut Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms))
+                .unwrap();
         self.requests.add(self.memory.cost());
         self.memory.commit();
         outcome
@@ -99,7 +103,7 @@ impl Lane {
     }
 
     pub fn tend(&mut self) -> Backlog {
-        let mut keyspace = Keyspace::new(&mut self.memory, 7, self.now_ms);
+        let mut keyspace = Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms);
         let backlog = keyspace.tend(&mut self.chores).unwrap();
         self.tending.add(self.memory.cost());
         self.memory.commit();
@@ -113,7 +117,9 @@ impl Lane {
     }
 
     pub fn usage(&mut self) -> Usage {
-        let usage = Keyspace::new(&mut self.memory, 7, self.now_ms).usage().unwrap();
+        let usage = Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms)
+            .usage()
+            .unwrap();
         self.memory.commit();
         usage
     }

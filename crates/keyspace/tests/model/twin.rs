@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arbitrary::Arbitrary;
 use stripewell_keyspace::{
-    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, MAX_KEY_BYTES, Memory, PlainMemory, Touch,
+    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, MAX_KEY_BYTES, Memory, PlainMemory,
+    Superblock, Touch,
 };
 
 #[derive(Arbitrary, Clone, Debug)]
@@ -114,7 +115,7 @@ pub fn run(seed: u64, script: &[Transaction]) {
 
 impl Twins {
     fn keyspace(&mut self) -> Keyspace<'_> {
-        Keyspace::new(&mut self.memory, self.seed, self.model.now_ms)
+        Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), self.model.now_ms)
     }
 
     fn transact(&mut self, operations: &[Operation], mishap: Mishap) {
@@ -223,7 +224,8 @@ impl Twins {
             model.unscanned = model.live.keys().cloned().collect();
             model.scanned.clear();
         }
-        let mut keyspace = Keyspace::new(&mut self.memory, self.seed, model.now_ms);
+        let mut keyspace =
+            Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), model.now_ms);
         model.scan_cursor = keyspace.scan(model.scan_cursor, count, &mut |key, kind| {
             assert_eq!(model.live.get(key).map(|held| held.kind), Some(kind));
             model.unscanned.remove(key);
@@ -234,7 +236,8 @@ impl Twins {
     }
 
     fn tend(&mut self) -> Result<Backlog, Halt> {
-        Keyspace::new(&mut self.memory, self.seed, self.model.now_ms).tend(&mut self.chores)
+        Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), self.model.now_ms)
+            .tend(&mut self.chores)
     }
 
     /// With no room to grow, tending must come to an end, with every key kept and little wasted.

@@ -15,6 +15,7 @@ const LOST: &str = "CLUSTERDOWN this key's stripe has lost more lanes than its p
                     see `stripewell status`";
 const UNPROTECTED: &str = "NOREPLICAS this key's stripe is short of nodes, so a write could not \
                            be protected: see `stripewell status`";
+const UNREADABLE: &str = "TRYAGAIN the memory that holds this key is damaged, and is being checked";
 const FULL: &str = "OOM command not allowed when used memory > 'maxmemory'.";
 const TOO_SLOW: &str =
     "TRYAGAIN this key's stripe is recovering from a failure; nothing was changed";
@@ -68,6 +69,7 @@ impl Attempt<'_, '_> {
         let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
         match denial {
             Denial::NotServing => self.redirect(lane, map),
+            Denial::Unreadable => Stop::Refused(UNREADABLE),
             Denial::Full => Stop::Refused(FULL),
             Denial::Unprotected => Stop::Refused(UNPROTECTED),
             Denial::Pending if is_stranded() => Stop::Refused(LOST),

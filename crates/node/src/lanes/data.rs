@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::Instant;
 use commands::Work;
-use keyspace::{Chart, Chores, Touch, Usage};
+use keyspace::{Chart, Chores, Superblock, Touch, Usage};
 use probes::{Rare, Rule, keeps, reach};
 use stripe::{Care, Draft, Owner, Port, Position};
 
@@ -48,6 +48,8 @@ pub enum Denial {
     /// It is a write, and the node's links are full.
     Backlogged,
     Full,
+    /// The lane's superblock is not as expected. If it is damaged, the next check of its page mends it.
+    Unreadable,
     /// It is a write, and the stripe is short of lanes.
     Unprotected,
 }
@@ -66,7 +68,6 @@ pub struct Outcome {
 pub struct Terms {
     pub now: Instant,
     pub unix_ms: u64,
-    pub seed: u64,
     pub care: Care,
     /// Whether a read may show what is saved, rather than wait for a later write to be.
     pub may_look_back: bool,
@@ -81,6 +82,7 @@ pub struct Desk {
 
 pub struct DataLane {
     pub owner: Owner,
+    pub superblock: Superblock,
     /// Changes whenever answers that are waiting can no longer be given.
     pub tenure: u64,
     pub chores: Chores,
@@ -98,9 +100,10 @@ pub struct DataLane {
 }
 
 impl DataLane {
-    pub fn new(owner: Owner, tenure: u64, now: Instant) -> Self {
+    pub fn new(owner: Owner, superblock: Superblock, tenure: u64, now: Instant) -> Self {
         Self {
             owner,
+            superblock,
             tenure,
             chores: Chores::default(),
             has_chores_due: false,
@@ -185,7 +188,7 @@ impl DataLane {
         let mut past = Chart::default();
         let mut memory = LaneMemory::begin(&mut self.owner, &mut past, terms, desk, port);
         memory.transaction.look_back();
-        let ran = memory.run(terms, work).is_ok();
+        let ran = memory.run(self.superblock, terms, work).is_ok();
         if ran && !memory.transaction.has_changes() && only_reads(memory.touches) {
             reach(Rare::LookedBack);
             return Ok(Outcome { position: Position::default(), wrote: false });
@@ -213,7 +216,11 @@ impl DataLane {
         port: &mut LanePort<'_>,
         work: Work<'_>,
     ) -> Result<(), Denial> {
-        LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port).run(terms, work)
+        LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port).run(
+            self.superblock,
+            terms,
+            work,
+        )
     }
 
     /// Whether the transaction that has just run was a read that could be ordered before the
@@ -247,7 +254,7 @@ impl DataLane {
     ) -> Result<Outcome, Denial> {
         let backlogged = port.peers.is_backlogged();
         let mut memory = LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port);
-        memory.run(terms, work)?;
+        memory.run(self.superblock, terms, work)?;
         if !memory.transaction.has_changes() {
             drop(memory);
             self.chart.commit();

@@ -1,7 +1,7 @@
 //! Where the keyspace meets the stripe.
 
 use commands::Work;
-use keyspace::{Chart, Halt, Keyspace, Memory, Touch, TransactionSize};
+use keyspace::{Chart, Halt, Keyspace, Memory, Superblock, Touch, TransactionSize};
 use stripe::{Obstacle, Owner, Port, Transaction};
 
 use super::data::{Denial, Desk, Terms};
@@ -33,10 +33,16 @@ impl<'t> LaneMemory<'t> {
     }
 
     #[inline]
-    pub fn run(&mut self, terms: Terms, work: Work<'_>) -> Result<(), Denial> {
-        work(&mut Keyspace::new(self, terms.seed, terms.unix_ms)).map_err(|halt| match halt {
+    pub fn run(
+        &mut self,
+        superblock: Superblock,
+        terms: Terms,
+        work: Work<'_>,
+    ) -> Result<(), Denial> {
+        work(&mut Keyspace::new(self, superblock, terms.unix_ms)).map_err(|halt| match halt {
             Halt::Absent => Denial::Pending,
             Halt::Full => Denial::Full,
+            Halt::WrongSuperblock => Denial::Unreadable,
         })
     }
 }

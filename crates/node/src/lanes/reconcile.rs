@@ -1,6 +1,7 @@
 //! Making the lanes that a node holds those that the map gives it.
 
 use cluster::{Holder, Instant, LaneId, Map, NodeId, Stripe, StripeId, Version};
+use keyspace::Superblock;
 use stripe::{Epoch, Incarnation, Member, Owner, Parity, Roster, Seat};
 
 use super::data::{Access, DataLane};
@@ -20,7 +21,7 @@ impl Lanes {
         self.budget.growth = self.limits.growth(map, peers.id());
         self.budget.limit_bytes_per_s = map.settings.repair_bytes_per_s;
         for (id, stripe) in map.each_stripe().filter(|(_, stripe)| Some(stripe.epoch) > known) {
-            let view = View { id, stripe, k: map.code.k, me: peers.id() };
+            let view = View { map, id, stripe, k: map.code.k, me: peers.id() };
             for place in 0..stripe.places.len() as u8 {
                 self.reconcile(view, place, now, peers);
             }
@@ -60,7 +61,8 @@ impl Lanes {
             self.tenures_made += 1;
             self.tenures_made
         };
-        let mut own = |owner| Role::Data(DataLane::new(owner, tenure(), now));
+        let mut own =
+            |owner| Role::Data(DataLane::new(owner, view.superblock(place), tenure(), now));
         let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
             (None, true) if holder.whole => own(Owner::empty(geometry, place, roster, &mut port)),
             (None, true) => own(Owner::take_over(geometry, place, roster, &mut port)),
@@ -89,6 +91,7 @@ impl Lanes {
 /// One stripe of the map, as one node sees it.
 #[derive(Clone, Copy)]
 struct View<'a> {
+    map: &'a Map,
     id: StripeId,
     stripe: &'a Stripe,
     k: u8,
@@ -110,6 +113,12 @@ impl View<'_> {
 
     fn owns(self, place: u8) -> bool {
         place < self.k && self.holder(place).is_some_and(|holder| holder.node == self.me)
+    }
+
+    fn superblock(self, place: u8) -> Superblock {
+        let lane = LaneId { stripe: self.id, place };
+        let slots = self.map.slots.iter().find(|range| range.lane == lane);
+        Superblock::new(slots.map_or(0..=0, |range| range.first.0..=range.last.0), self.map.seed)
     }
 
     fn roster(self) -> Roster {

@@ -1,0 +1,86 @@
+//! Pins the lane format. Lanes outlive releases, so if one of these fails, raise `LANE_FORMAT`, keep
+//! the old file as a test that the old format is still read, and add a new one.
+
+use stripewell_keyspace::{
+    Entry, FormatError, Halt, Keyspace, Kind, Memory, PlainMemory, Superblock,
+};
+
+const GOLDEN_LANE: &[u8] = include_bytes!("golden/format-1.lane");
+
+type KeyAndEntry = (Vec<u8>, Kind, Option<u64>, Vec<u8>);
+
+fn superblock() -> Superblock {
+    Superblock::new(100..=199, 0x0123_4567_89ab_cdef)
+}
+
+/// Keys with every form of lengths and both kinds, and enough more for the index to split.
+fn contents() -> Vec<KeyAndEntry> {
+    let mut contents = vec![
+        (b"short".to_vec(), Kind::String, None, b"value".to_vec()),
+        (b"expiring".to_vec(), Kind::String, Some(1_800_000_000_000), vec![1; 511]),
+        (b"medium".to_vec(), Kind::Hash, None, vec![2; 512]),
+        (vec![b'k'; 256], Kind::String, Some(1 << 47), Vec::new()),
+        (b"far".to_vec(), Kind::String, Some(1 << 48), b"future".to_vec()),
+    ];
+    contents.extend((0..40).map(|n| (format!("key{n}").into(), Kind::String, None, vec![n])));
+    contents
+}
+
+fn memory_with(bytes: &[u8]) -> PlainMemory {
+    let mut memory = PlainMemory::default();
+    memory.resize(bytes.len() as u32).unwrap();
+    memory.write(0, bytes).unwrap();
+    memory
+}
+
+#[test]
+fn the_same_writes_give_the_golden_bytes() {
+    let mut memory = PlainMemory::default();
+    for (key, kind, expires_at_ms, value) in &contents() {
+        let entry = Entry { kind: *kind, expires_at_ms: *expires_at_ms, value };
+        Keyspace::new(&mut memory, superblock(), 0).put(key, entry).unwrap();
+    }
+    let bytes = memory.read(0, memory.length()).unwrap();
+    if bytes != GOLDEN_LANE {
+        let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/written.lane");
+        std::fs::write(path, bytes).unwrap();
+        panic!("the lane differs from the golden one; it is in {path}");
+    }
+}
+
+#[test]
+fn the_golden_lane_is_read_with_nothing_but_its_own_superblock() {
+    let found = Superblock::read(GOLDEN_LANE).unwrap();
+    assert_eq!(found.slots(), 100..=199);
+    let mut memory = memory_with(GOLDEN_LANE);
+    let mut keys = Keyspace::new(&mut memory, found, 0);
+    for (key, kind, expires_at_ms, value) in &contents() {
+        assert_eq!(
+            keys.get(key),
+            Ok(Some(Entry { kind: *kind, expires_at_ms: *expires_at_ms, value }))
+        );
+    }
+    keys.check().unwrap();
+}
+
+#[test]
+fn a_lane_of_another_format_is_refused() {
+    let mut newer = GOLDEN_LANE.to_vec();
+    newer[8] = 2;
+    assert_eq!(Superblock::read(&newer), Err(FormatError::UnknownFormat(2)));
+    assert_eq!(Superblock::read(&GOLDEN_LANE[1..]), Err(FormatError::NotALane));
+    let mut memory = memory_with(&newer);
+    assert_eq!(
+        Keyspace::new(&mut memory, superblock(), 0).get(b"short"),
+        Err(Halt::WrongSuperblock)
+    );
+}
+
+#[test]
+fn a_lane_of_other_slots_or_another_seed_is_refused_and_not_taken_for_empty() {
+    let mut memory = memory_with(GOLDEN_LANE);
+    for other in [Superblock::new(0..=99, superblock().hash_seed()), Superblock::new(100..=199, 1)]
+    {
+        assert_eq!(Keyspace::new(&mut memory, other, 0).get(b"short"), Err(Halt::WrongSuperblock));
+    }
+}
