@@ -109,6 +109,12 @@ impl Tail {
         self.entries.range(self.count_up_to(position)..).map(|entry| &*entry.delta)
     }
 
+    /// The delta at `position`, and the lane's length before it, if it is above the stable mark.
+    pub fn entry(&self, position: Position) -> Option<(&[u8], u32)> {
+        let entry = self.entries.get(position.0.checked_sub(self.stable.0 + 1)? as usize)?;
+        Some((&entry.delta, entry.length_before))
+    }
+
     /// The lane's length at `position`, if there are deltas above that.
     pub fn length_at(&self, position: Position) -> Option<u32> {
         self.entries.get(self.count_up_to(position)).map(|entry| entry.length_before)

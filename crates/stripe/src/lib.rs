@@ -6,6 +6,7 @@
 //! `docs/design.md` tells the protocol as a whole; the names in brackets are its rules.
 
 mod delta;
+mod dormant;
 mod geometry;
 mod message;
 mod owner;
@@ -19,6 +20,7 @@ mod roster;
 mod spares;
 
 pub use code::Prefetches;
+pub use dormant::DormantLane;
 pub use geometry::Geometry;
 pub use message::{Message, Position};
 pub use owner::{Care, Draft, Obstacle, Owner, Scope, Transaction};

@@ -2,13 +2,24 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
 use crate::geometry::Span;
 use crate::pages::Image;
+use crate::{Epoch, Incarnation};
 
 /// How many deltas a data lane has had, under all its owners.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position(pub u64);
+
+/// Where a follower stands in the stream of one data lane.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StreamPosition {
+    /// The owner whose history it has. A cut reuses positions, but one owner never does.
+    pub author: Incarnation,
+    /// It can undo back to here.
+    pub stable: Position,
+    /// Its latest delta.
+    pub position: Position,
+}
 
 /// A message between two holders of one stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +66,7 @@ pub enum Down<'a> {
     Join { position: Position, length: u32 },
     /// To a new follower: pages that it lacks.
     Fold(#[serde(borrow)] Image<'a>),
-    /// It has every page, and no cut can undo what they show.
+    /// The follower has been sent every page, and could undo whatever a cut would.
     Folded,
     /// Send me the residual of these pages.
     Decode { request: u64, epoch: Epoch, span: Span, need: Need },
@@ -70,6 +81,10 @@ pub enum Down<'a> {
     Claim { bytes: u32 },
     /// To the heir of a planned move: all is saved, and I answer no more reads.
     Handover,
+    /// The reply to [`Up::Resume`]: undo all above `position`. The deltas that you lack follow.
+    Rewind { position: Position },
+    /// The deltas that you lack are no longer kept, or your pages are not of this lane's history.
+    CannotReplay,
 }
 
 /// What some pages are asked for, the most pressing first.
@@ -88,7 +103,7 @@ pub enum Up<'a> {
     /// I hold all up to here.
     Held { position: Position },
     /// The reply to [`Down::Fence`].
-    Fenced { epoch: Epoch, position: Position },
+    Fenced { epoch: Epoch, stands_at: StreamPosition },
     /// The reply to [`Down::Cut`], with the lane's length there.
     CutDone { epoch: Epoch, length: u32 },
     /// Show me these pages, within your stream.
@@ -104,4 +119,6 @@ pub enum Up<'a> {
     },
     /// The reply to [`Down::Claim`], which may be less than was claimed.
     Granted { bytes: u32 },
+    /// From a former holder that has come back with its pages: send me what I lack.
+    Resume { stands_at: StreamPosition },
 }

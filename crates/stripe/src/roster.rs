@@ -41,11 +41,18 @@ pub struct Roster {
     pub parities: Vec<Member>,
     /// The copy that is being filled for a planned move, of a data or a parity lane.
     pub incoming: Option<Seat>,
+    /// Whether that copy is a former holder with pages of its own, which needs only the deltas since.
+    pub incoming_has_pages: bool,
 }
 
 impl Roster {
     pub(crate) fn k(&self) -> usize {
         self.owners.len()
+    }
+
+    /// The former holder that is catching up, to take its place back.
+    pub(crate) fn returning(&self) -> Option<Seat> {
+        self.incoming.filter(|_| self.incoming_has_pages)
     }
 
     /// The parities that can be fenced and decoded from.

@@ -360,6 +360,8 @@ impl Lanes {
                 (Role::Parity(parity), _) => parity.tick(),
                 (Role::Data(data), mut port) => {
                     data.owner.tick(&mut port);
+                    // A node gives up a lane that it has lost, so nobody would ask for these deltas.
+                    data.owner.drop_replay_log(&mut port);
                     if now - data.since > HANDOVER {
                         data.owner.stop_waiting(&mut port);
                     }

@@ -126,7 +126,13 @@ impl View<'_> {
         let (owners, parities) =
             self.stripe.placed().map(member).partition(|m| m.seat.place < self.k);
         let incoming = self.stripe.incoming.map(|incoming| seat(incoming.place, incoming.holder));
-        Roster { epoch: Epoch(self.stripe.epoch.0), owners, parities, incoming }
+        Roster {
+            epoch: Epoch(self.stripe.epoch.0),
+            owners,
+            parities,
+            incoming,
+            incoming_has_pages: false,
+        }
     }
 
     fn access(self, owner: Holder) -> Access {

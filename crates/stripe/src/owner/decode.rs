@@ -75,8 +75,9 @@ impl Owner {
     /// Starts up to `most` more decodes of the background sweep, and tells how many. It starts none
     /// that would wait for a data lane that is not listening.
     pub fn sweep(&mut self, scope: Scope, most: usize, port: &mut dyn Port) -> usize {
-        let is_due =
-            self.is_serving() && !self.absent.is_empty() && self.is_within(scope, self.place);
+        let is_due = self.is_serving()
+            && !self.absent.is_empty()
+            && self.should_repair(scope, self.place, port);
         if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_the_silent(port) {
             return 0;
         }

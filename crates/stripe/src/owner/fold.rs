@@ -31,7 +31,9 @@ impl Owner {
         let members: Vec<Member> = self.roster.followers(self.place).collect();
         self.followers.retain(|follower| members.iter().any(|m| m.seat == follower.seat));
         for member in members {
-            if self.follower(member.seat).is_none() {
+            // A holder that returns with its pages begins as a learner, once it has asked to.
+            if self.follower(member.seat).is_none() && self.roster.returning() != Some(member.seat)
+            {
                 self.open_stream(member, port);
             }
         }
@@ -96,7 +98,7 @@ impl Owner {
         if self.is_serving() && self.is_folding() {
             for follower in 0..self.followers.len() {
                 let seat = self.followers[follower].seat;
-                while self.is_within(scope, seat.place)
+                while self.should_repair(scope, seat.place, port)
                     && port.has_bandwidth(seat)
                     && self.fold_run(follower, port)
                 {}

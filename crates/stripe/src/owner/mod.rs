@@ -3,6 +3,7 @@
 mod credit;
 mod decode;
 mod fold;
+mod replay;
 mod solve;
 mod takeover;
 mod transaction;
@@ -16,6 +17,7 @@ use probes::{Rare, Rule, keeps, reach};
 use self::credit::Credit;
 use self::decode::Decodes;
 use self::fold::Folding;
+use self::replay::{Learner, Lineage, ReplayLog};
 use self::takeover::Takeover;
 pub use self::transaction::{Care, Draft, Obstacle, Transaction};
 use crate::delta::Tail;
@@ -23,7 +25,9 @@ use crate::geometry::Span;
 use crate::message::{Down, Need, Up};
 use crate::page_set::PageSet;
 use crate::pages::Pages;
-use crate::{Geometry, Message, Parity, Port, Position, Prefetches, Roster, Seat};
+use crate::{
+    DormantLane, Geometry, Incarnation, Message, Parity, Port, Position, Prefetches, Roster, Seat,
+};
 
 /// Once followers keep this much that is saved, they are told so without waiting for a tick.
 const MARK_BYTES: usize = 8 << 10;
@@ -45,6 +49,9 @@ pub struct Owner {
     /// No delta up to here is to be retracted again.
     retracted: Position,
     followers: Vec<Follower>,
+    learner: Option<Learner>,
+    replay_log: Option<ReplayLog>,
+    lineage: Lineage,
     /// The length that this node has set room aside for.
     reserved_bytes: u32,
     /// Whether the last attempt to get more room, here or at a follower, fell short.
@@ -116,6 +123,15 @@ impl Owner {
         Self::new(geometry, place, roster, Phase::TakingOver(Takeover::new(Some(copy))))
     }
 
+    /// A lane on the pages that it had, if no write can have been saved since without them. Its
+    /// unsaved deltas are kept or undone by a cut, as at any takeover.
+    pub fn reopen(lane: DormantLane, place: u8, roster: Roster, port: &mut dyn Port) -> Self {
+        let (geometry, copy) = (*lane.pages.geometry(), Parity::reopen(lane, roster.clone()));
+        let mut owner = Self::inherit(geometry, place, roster, copy);
+        owner.fence(port);
+        owner
+    }
+
     fn new(geometry: Geometry, place: u8, roster: Roster, phase: Phase) -> Self {
         Self {
             place,
@@ -129,6 +145,9 @@ impl Owner {
             unmarked_bytes: 0,
             retracted: Position::default(),
             followers: Vec::new(),
+            learner: None,
+            replay_log: None,
+            lineage: Lineage::default(),
             reserved_bytes: 0,
             room_refused: false,
             awaited_room: false,
@@ -141,7 +160,20 @@ impl Owner {
 
     /// The stripe has a new roster, in which this is still the lane's owner.
     pub fn handle_roster(&mut self, roster: Roster, port: &mut dyn Port) {
-        self.roster = roster;
+        let former = std::mem::replace(&mut self.roster, roster);
+        self.learner.take_if(|learner| self.roster.returning() != Some(learner.seat()));
+        for parity in former.whole_parities() {
+            if self.is_serving()
+                && !self.roster.whole_parities().any(|whole| whole.place == parity.place)
+            {
+                self.await_return(parity.place);
+            }
+        }
+        if let Some(returned) = former.returning()
+            && self.roster.whole_parities().any(|whole| whole == returned)
+        {
+            self.handle_return(returned.place);
+        }
         match self.phase {
             Phase::TakingOver(_) => self.restart_takeover(port),
             Phase::Serving => {
@@ -161,7 +193,8 @@ impl Owner {
         match message {
             Up::Held { position } => self.handle_held(from, position, port),
             Up::Granted { bytes } => self.handle_granted(from, bytes),
-            Up::Fenced { epoch, position } => self.handle_fenced(from, epoch, position, port),
+            Up::Fenced { epoch, stands_at } => self.handle_fenced(from, epoch, stands_at, port),
+            Up::Resume { stands_at } => self.handle_resume(from, stands_at, port),
             Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, port),
             Up::Ask { scratch, span, need } => {
                 self.handle_ask(Ask { parity: from, scratch, span, need }, port);
@@ -234,9 +267,9 @@ impl Owner {
         if self.is_serving() { self.pages.geometry().page_count(self.length) } else { 0 }
     }
 
-    /// Whether there are pages to decode, fold or show.
+    /// Whether there are pages to decode, fold or show, or deltas to replay.
     pub fn has_background_work(&self) -> bool {
-        !self.asks.is_empty() || self.unrepaired_bytes() > 0
+        !self.asks.is_empty() || self.learner.is_some() || self.unrepaired_bytes() > 0
     }
 
     /// Whether it takes transactions.
@@ -289,7 +322,7 @@ impl Owner {
 
     /// The memory that its unsaved deltas and residuals take.
     pub fn buffer_bytes(&self) -> usize {
-        self.tail.size_bytes() + self.decodes.size_bytes()
+        self.tail.size_bytes() + self.decodes.size_bytes() + self.replay_log_bytes()
     }
 
     /// How much it has yet to decode and to fold.
@@ -314,8 +347,17 @@ impl Owner {
         self.is_whole() && self.pages.flip_bit(self.length, bit).is_some()
     }
 
-    fn is_within(&self, scope: Scope, place: u8) -> bool {
-        scope == Scope::All || self.roster.next_to_be_whole().is_some_and(|it| it.place == place)
+    /// Whether to do background work for the lane at `place`. A rebuild rests while the place's
+    /// former holder is catching up, which takes a small fraction of the time.
+    fn should_repair(&self, scope: Scope, place: u8, port: &dyn Port) -> bool {
+        let is_next = || self.roster.next_to_be_whole().is_some_and(|it| it.place == place);
+        let is_returning =
+            self.roster.returning().is_some_and(|it| it.place == place && port.reaches(it));
+        (scope == Scope::All || is_next()) && !is_returning
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.roster.owners[usize::from(self.place)].seat.incarnation
     }
 
     fn follower(&mut self, seat: Seat) -> Option<&mut Follower> {

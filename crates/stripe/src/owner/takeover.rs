@@ -6,11 +6,12 @@
 
 use probes::{Rare, Rule, keeps, reach};
 
-use super::{Owner, Phase};
+use super::{Learner, Owner, Phase};
 use crate::delta::Tail;
-use crate::message::{Down, Need};
+use crate::message::{Down, Need, StreamPosition};
 use crate::page_set::PageSet;
-use crate::{Epoch, Message, Parity, Port, Position, Remains, Seat};
+use crate::parity::Stream;
+use crate::{DormantLane, Epoch, Message, Parity, Port, Position, Remains, Seat};
 
 pub struct Takeover {
     step: Step,
@@ -56,6 +57,17 @@ impl Owner {
             self.asks.clear();
         }
         planned
+    }
+
+    /// Stops serving, and keeps the pages if it has them all and has not given them to an heir.
+    pub fn into_dormant(self, remains: &mut Remains) -> Option<DormantLane> {
+        if !self.is_whole() {
+            self.discard(remains);
+            return None;
+        }
+        let mut streams = Stream::all(self.place, true, &self.roster);
+        streams[usize::from(self.place)].take_over_from(self.tail, self.length);
+        Some(DormantLane { pages: self.pages, streams })
     }
 
     /// Ends its life.
@@ -107,7 +119,9 @@ impl Owner {
 
     pub(super) fn fence(&mut self, port: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &self.phase else { return };
-        let lowest = takeover.copy.as_ref().map(|copy| copy.position(self.place.into()));
+        let copy = takeover.copy.as_ref().map(|copy| copy.stands_at(self.place.into()));
+        let lowest = copy.map(|copy| copy.position);
+        self.lineage.ancestors = Vec::from_iter(copy.map(|copy| copy.author));
         let epoch = self.roster.epoch;
         self.begin_step(Step::Fencing { lowest }, Down::Fence { epoch }, port);
         if let (Some(cut), 0) = (lowest, self.roster.whole_parities().count()) {
@@ -119,7 +133,7 @@ impl Owner {
         &mut self,
         from: Seat,
         epoch: Epoch,
-        position: Position,
+        StreamPosition { author, position, .. }: StreamPosition,
         port: &mut dyn Port,
     ) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
@@ -127,6 +141,7 @@ impl Owner {
         if epoch != self.roster.epoch || !takeover.hears(from) {
             return;
         }
+        self.lineage.ancestors.push(author);
         let cut = lowest.map_or(position, |lowest| lowest.min(position));
         takeover.step = Step::Fencing { lowest: Some(cut) };
         if takeover.awaited.is_empty() {
@@ -164,6 +179,7 @@ impl Owner {
     /// `length` is the lane's at the cut, as the parities have it.
     fn serve(&mut self, cut: Position, length: Option<u32>, port: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
+        let has_copy = takeover.copy.is_some();
         if let Some(copy) = &mut takeover.copy {
             (self.pages, self.length) = copy.bequeath(self.place.into(), cut);
             assert!(
@@ -177,7 +193,14 @@ impl Owner {
         self.phase = Phase::Serving;
         self.pages.fit(self.length);
         self.tail = Tail::starting_at(cut);
+        self.lineage.cut = cut;
+        if !has_copy {
+            self.await_return(self.place);
+        }
         self.open_streams(port);
+        if let Some(Learner::Waiting { seat, stands_at }) = self.learner {
+            self.handle_resume(seat, stands_at, port);
+        }
         self.answer_asks(Need::Rebuild, port);
     }
 }

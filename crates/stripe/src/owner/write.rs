@@ -85,8 +85,13 @@ impl Owner {
     pub(super) fn settle(&mut self, port: &mut dyn Port) {
         let held = self.followers.iter().map(|follower| follower.held);
         let stable = if keeps(Rule::AckAll) { held.min() } else { held.max() };
-        let before = self.tail.size_bytes();
-        self.tail.settle(stable.unwrap_or(self.position()), &mut port.supplies().spares);
+        let (stable, before) = (stable.unwrap_or(self.position()), self.tail.size_bytes());
+        if let Some(log) = &mut self.replay_log {
+            let saved = (self.tail.stable().0 + 1..=stable.0)
+                .filter_map(|it| self.tail.entry(Position(it)));
+            saved.for_each(|(delta, length_before)| log.push(delta, length_before));
+        }
+        self.tail.settle(stable, &mut port.supplies().spares);
         self.unmarked_bytes += before - self.tail.size_bytes();
     }
 

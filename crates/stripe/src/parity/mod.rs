@@ -12,9 +12,11 @@ use probes::{Rare, Rule, keeps, reach};
 use self::scratch::{Purpose, Scratch};
 use self::scrub::Scrub;
 use crate::delta::{self, Extent, Tail};
-use crate::message::{Down, Up};
+use crate::message::{Down, StreamPosition, Up};
 use crate::pages::Pages;
-use crate::{Geometry, Message, Port, Position, Remains, Roster, Seat, Supplies};
+use crate::{
+    DormantLane, Geometry, Incarnation, Message, Port, Position, Remains, Roster, Seat, Supplies,
+};
 
 /// A weighted sum of data lanes, kept up by their deltas.
 pub struct Parity {
@@ -31,24 +33,85 @@ pub struct Parity {
 }
 
 /// What is known of one data lane.
-#[derive(Default)]
-struct Stream {
+pub(crate) struct Stream {
     lane: usize,
     factor: u8,
     /// The latest owner to be heard from. All earlier ones are refused.
     owner: Option<Seat>,
+    /// The latest owner that was heard from while it served. The deltas here are of its history.
+    author: Incarnation,
     tail: Tail,
     /// The deltas above this have yet to be added to the pages. They wait for the next flush, so
     /// that the cache misses of all that came together overlap.
     added: Position,
     length: u32,
     claimed_bytes: u32,
-    /// Whether all of the lane is in the sum.
-    folded: bool,
+    contents: StreamContents,
     owes_held: bool,
 }
 
+/// How much of a data lane is in the sum.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StreamContents {
+    /// Only the pages that have been folded so far.
+    Partial,
+    /// Every page, as of a position that the owner has left behind. It is replaying the deltas since.
+    Behind,
+    /// The same, but the owner cannot replay them.
+    TooOld,
+    Current,
+}
+
 impl Stream {
+    /// The streams of the lane at `place`, before any delta. `whole` if the data lanes are empty too.
+    pub(crate) fn all(place: u8, whole: bool, roster: &Roster) -> Vec<Self> {
+        let stream = |lane: usize| {
+            let factor = match usize::from(place).checked_sub(roster.k()) {
+                Some(row) => code::coefficient(row, lane),
+                None => u8::from(lane == usize::from(place)),
+            };
+            let is_current = whole || factor == 0;
+            Self {
+                lane,
+                factor,
+                owner: None,
+                author: roster.owners[lane].seat.incarnation,
+                tail: Tail::default(),
+                added: Position::default(),
+                length: 0,
+                claimed_bytes: 0,
+                contents: if is_current {
+                    StreamContents::Current
+                } else {
+                    StreamContents::Partial
+                },
+                owes_held: false,
+            }
+        };
+        (0..roster.k()).map(stream).collect()
+    }
+
+    /// Stands where the lane's owner stood, on that owner's own pages.
+    pub(crate) fn take_over_from(&mut self, tail: Tail, length: u32) {
+        (self.added, self.tail, self.length) = (tail.position(), tail, length);
+    }
+
+    pub(crate) fn length(&self) -> u32 {
+        self.length
+    }
+
+    pub(crate) fn tail_bytes(&self) -> usize {
+        self.tail.size_bytes()
+    }
+
+    fn stands_at(&self) -> StreamPosition {
+        StreamPosition {
+            author: self.author,
+            stable: self.tail.stable(),
+            position: self.tail.position(),
+        }
+    }
+
     /// Adds a change of this lane to the sum, and to the scratches that follow this lane.
     fn add(&self, extent: Extent<'_>, pages: &mut Pages, scratches: &mut [Scratch]) {
         pages.add(self.factor, extent);
@@ -64,17 +127,28 @@ impl Stream {
 impl Parity {
     /// A lane of zeros. It is `whole` only if the data lanes start out empty with it.
     pub fn new(geometry: Geometry, place: u8, whole: bool, roster: Roster) -> Self {
-        let stream = |lane| {
-            let factor = match usize::from(place).checked_sub(roster.k()) {
-                Some(row) => code::coefficient(row, lane),
-                None => u8::from(lane == usize::from(place)),
-            };
-            Stream { lane, factor, folded: whole || factor == 0, ..Stream::default() }
-        };
+        let streams = Stream::all(place, whole, &roster);
+        Self::reopen(DormantLane { pages: Pages::new(geometry), streams }, roster)
+    }
+
+    /// A former holder's lane, as the roster's returning copy. It asks each owner for what it lacks.
+    pub fn resume(lane: DormantLane, roster: Roster, port: &mut dyn Port) -> Self {
+        let mut parity = Self::reopen(lane, roster);
+        for stream in parity.streams.iter_mut().filter(|stream| stream.factor != 0) {
+            (stream.contents, stream.owes_held) = (StreamContents::Behind, false);
+            let resume = Up::Resume { stands_at: stream.stands_at() };
+            port.send(parity.roster.owners[stream.lane].seat, &Message::Up(resume));
+        }
+        parity
+    }
+
+    /// A lane on the pages that it had. Every data lane must then be taken over, with a fence and a
+    /// cut, since the deltas that were on their way here are lost.
+    pub fn reopen(DormantLane { pages, streams }: DormantLane, roster: Roster) -> Self {
         Self {
-            streams: (0..roster.k()).map(stream).collect(),
+            streams,
             roster,
-            pages: Pages::new(geometry),
+            pages,
             scratches: Vec::new(),
             unsent_residuals: VecDeque::new(),
             scratches_made: 0,
@@ -100,6 +174,12 @@ impl Parity {
         }
         let lane = usize::from(from.place);
         let stream = &mut self.streams[lane];
+        if matches!(
+            message,
+            Down::Delta { .. } | Down::Mark { .. } | Down::Join { .. } | Down::Rewind { .. }
+        ) {
+            stream.author = from.incarnation;
+        }
         let mut reply = |message| port.send(from, &Message::Up(message));
         match message {
             Down::Delta { position, stable, length, extents } => {
@@ -111,7 +191,7 @@ impl Parity {
                 (stream.length, stream.owes_held) = (length, true);
             }
             Down::Mark { stable } => stream.tail.settle(stable, &mut port.supplies().spares),
-            Down::Fence { epoch } => reply(Up::Fenced { epoch, position: stream.tail.position() }),
+            Down::Fence { epoch } => reply(Up::Fenced { epoch, stands_at: stream.stands_at() }),
             Down::Cut { epoch, cut } => {
                 self.cut(lane, cut);
                 reply(Up::CutDone { epoch, length: self.streams[lane].length });
@@ -128,7 +208,9 @@ impl Parity {
                     .into_iter()
                     .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
             }
-            Down::Folded => stream.folded = true,
+            Down::Folded => stream.contents = StreamContents::Current,
+            Down::Rewind { position } => self.cut(lane, position),
+            Down::CannotReplay => stream.contents = StreamContents::TooOld,
             Down::Decode { request, epoch, span, need } if epoch == self.roster.epoch => {
                 self.start_scratch(span, Purpose::Decode { owner: from, request, need }, port);
             }
@@ -166,6 +248,23 @@ impl Parity {
         self.scrub.wake();
     }
 
+    /// Stops following, and keeps the pages unless some have yet to be folded or are too old to use.
+    pub fn into_dormant(mut self, remains: &mut Remains) -> Option<DormantLane> {
+        let is_usable =
+            |it: &Stream| matches!(it.contents, StreamContents::Behind | StreamContents::Current);
+        if !self.streams.iter().all(is_usable) {
+            self.discard(remains);
+            return None;
+        }
+        self.catch_up();
+        Some(DormantLane { pages: self.pages, streams: self.streams })
+    }
+
+    /// Whether it came back with its pages, and an owner cannot replay what it missed.
+    pub fn is_too_old(&self) -> bool {
+        self.streams.iter().any(|stream| stream.contents == StreamContents::TooOld)
+    }
+
     /// Ends its life.
     pub fn discard(self, remains: &mut Remains) {
         remains.add(self.pages);
@@ -173,7 +272,7 @@ impl Parity {
 
     /// Whether every data lane is folded in.
     pub fn is_whole(&self) -> bool {
-        self.streams.iter().all(|stream| stream.folded)
+        self.streams.iter().all(|stream| stream.contents == StreamContents::Current)
     }
 
     /// Whether it is whole, with nothing that a cut could undo.
@@ -213,9 +312,9 @@ impl Parity {
         self.pages.flip_bit(self.length(), bit).is_some()
     }
 
-    /// The position of one data lane here.
-    pub(crate) fn position(&self, lane: usize) -> Position {
-        self.streams[lane].tail.position()
+    /// Where one data lane stands here.
+    pub(crate) fn stands_at(&self, lane: usize) -> StreamPosition {
+        self.streams[lane].stands_at()
     }
 
     /// Ends the life of a copy: gives up its pages, and the length of its lane.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stripewell_stripe::{
-    Care, Draft, Epoch, Geometry, Incarnation, Member, Message, Obstacle, Owner, Parity, Port,
-    Position, Roster, Scope, Seat, Supplies,
+    Care, DormantLane, Draft, Epoch, Geometry, Incarnation, Member, Message, Obstacle, Owner,
+    Parity, Port, Position, Remains, Roster, Scope, Seat, Supplies,
 };
 
 pub const K: u8 = 3;
@@ -67,7 +67,8 @@ impl Bench {
         let seat = |place: u8| Seat { node: place.into(), place, incarnation: Incarnation(0) };
         let member = |place| Member { seat: seat(place), whole: true };
         let (owners, parities) = ((0..K).map(member).collect(), [P, Q].map(member).to_vec());
-        let roster = Roster { epoch: Epoch(0), owners, parities, incoming: None };
+        let roster =
+            Roster { epoch: Epoch(0), owners, parities, incoming: None, incoming_has_pages: false };
         let mut links = Links::new();
         let owner = |place: u8| {
             let port = &mut Outlet {
@@ -195,10 +196,98 @@ impl Bench {
             let (node, incarnation) = (self.seats.len() as u64, Incarnation(self.roster.epoch.0));
             let seat = Seat { node, place, incarnation };
             self.seats.push(seat);
-            let mut members = self.roster.owners.iter_mut().chain(&mut self.roster.parities);
-            *members.find(|member| member.seat.place == place).unwrap() =
-                Member { seat, whole: false };
+            *self.member(place) = Member { seat, whole: false };
         }
+        self.announce();
+    }
+
+    /// Brings a replaced holder back with its pages, as the incoming copy of its place.
+    pub fn bring_back(&mut self, node: u64) {
+        let lane = self.take_dormant(node);
+        let seat = self.renew_seat(node);
+        (self.roster.incoming, self.roster.incoming_has_pages) = (Some(seat), true);
+        let port =
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        self.parities.insert(node, Parity::resume(lane, self.roster.clone(), port));
+        self.announce();
+    }
+
+    /// Gives the incoming copy its place.
+    pub fn switch(&mut self) {
+        let seat = self.roster.incoming.take().unwrap();
+        assert!(self.parity(seat.node).is_whole());
+        self.roster.epoch.0 += 1;
+        *self.member(seat.place) = Member { seat, whole: true };
+        if seat.place < K {
+            let copy = self.parities.remove(&seat.node).unwrap();
+            let mut owner = Owner::inherit(GEOMETRY, seat.place, self.roster.clone(), copy);
+            owner.stop_waiting(&mut Outlet {
+                from: seat.node,
+                links: &mut self.links,
+                supplies: Supplies::default(),
+            });
+            self.owners.insert(seat.node, owner);
+        }
+        self.announce();
+    }
+
+    /// Loses every message on its way, and opens each lane again on its own pages.
+    pub fn restart_all(&mut self) {
+        self.links.clear();
+        self.heal();
+        let nodes: Vec<u64> = (0..=Q).map(|place| self.at(place)).collect();
+        for (place, &node) in (0..K).zip(&nodes) {
+            self.member(place).seat = self.renew_seat(node);
+        }
+        for (place, node) in (0..).zip(nodes) {
+            let (lane, roster) = (self.take_dormant(node), self.roster.clone());
+            let port =
+                &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+            if place < K {
+                self.owners.insert(node, Owner::reopen(lane, place, roster, port));
+            } else {
+                self.parities.insert(node, Parity::reopen(lane, roster));
+            }
+        }
+        self.deliver();
+    }
+
+    pub fn replay(&mut self, node: u64) {
+        let port =
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        self.owners.get_mut(&node).unwrap().replay(port);
+        self.deliver();
+    }
+
+    pub fn drop_replay_log(&mut self, node: u64) {
+        let port =
+            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        self.owners.get_mut(&node).unwrap().drop_replay_log(port);
+        self.deliver();
+    }
+
+    fn member(&mut self, place: u8) -> &mut Member {
+        let mut members = self.roster.owners.iter_mut().chain(&mut self.roster.parities);
+        members.find(|member| member.seat.place == place).unwrap()
+    }
+
+    /// Starts an epoch, in which a node has a new incarnation of its place.
+    fn renew_seat(&mut self, node: u64) -> Seat {
+        self.roster.epoch.0 += 1;
+        self.seats[node as usize].incarnation = Incarnation(self.roster.epoch.0);
+        self.seats[node as usize]
+    }
+
+    /// Stops a holder. What was on its way to or from it is for an incarnation that has ended.
+    fn take_dormant(&mut self, node: u64) -> DormantLane {
+        self.links.retain(|&(from, to), _| from != node && (to != node || self.stalled.is_empty()));
+        let remains = &mut Remains::default();
+        let owner = self.owners.remove(&node).and_then(|it| it.into_dormant(remains));
+        owner.or_else(|| self.parities.remove(&node)?.into_dormant(remains)).unwrap()
+    }
+
+    /// Gives the roster to its holders, and starts those that are new.
+    fn announce(&mut self) {
         let members = self.roster.owners.iter().chain(&self.roster.parities);
         for Seat { node, place, .. } in members.map(|member| member.seat) {
             let (roster, port) = (

@@ -1,6 +1,7 @@
 //! The protocol's races, each as a short script. The simulator looks for the ones not thought of.
 
 mod bench;
+mod returning;
 
 use bench::{Bench, P, Q};
 use stripewell_stripe::{Obstacle, Scope};

@@ -1,0 +1,184 @@
+//! Catching a former holder up from a log of deltas, so that it need not be rebuilt.
+//!
+//! When a holder is replaced, each owner that it followed starts to keep its saved deltas instead of
+//! dropping them. So does the new owner of a replaced data lane. If the holder comes back with its
+//! pages, it tells each owner where it stands, and becomes a *learner*, as in Raft: a follower that no
+//! write waits for. A learner is sent the log at the pace of a repair. When it has been sent every
+//! saved delta, it gets the unsaved ones too and becomes an ordinary follower.
+//!
+//! A cut makes positions ambiguous: the holder may have deltas of a former owner at positions that
+//! the present owner has used for others. So the holder also names the owner whose history it has,
+//! and is rewound to the last position that the two histories share.
+
+use super::{Credit, Follower, Owner};
+use crate::message::{Down, StreamPosition};
+use crate::{Incarnation, Message, Port, Position, Seat};
+
+/// What the allocator and the list take for each delta of a log, roughly.
+const ENTRY_OVERHEAD_BYTES: usize = 48;
+
+/// The saved deltas that a replaced holder has missed.
+pub struct ReplayLog {
+    /// The deltas follow on from this position, and end at the stable mark.
+    start: Position,
+    /// Each delta, with the lane's length before it.
+    deltas: Vec<(Box<[u8]>, u32)>,
+    size_bytes: usize,
+    /// A bit for each place whose former holder may come back.
+    awaited_places: u16,
+}
+
+/// Where this owner's history branches off from those of earlier owners.
+#[derive(Default)]
+pub struct Lineage {
+    /// The position at which it took the lane over.
+    pub cut: Position,
+    /// Earlier owners whose histories are known to be the same as its own up to there.
+    pub ancestors: Vec<Incarnation>,
+}
+
+/// A former holder that is being sent the log.
+pub enum Learner {
+    /// It asked during the takeover, before the cut was known.
+    Waiting {
+        seat: Seat,
+        stands_at: StreamPosition,
+    },
+    Replaying {
+        seat: Seat,
+        sent: Position,
+    },
+}
+
+impl Learner {
+    pub fn seat(&self) -> Seat {
+        let (Self::Waiting { seat, .. } | Self::Replaying { seat, .. }) = self;
+        *seat
+    }
+}
+
+impl ReplayLog {
+    pub fn push(&mut self, delta: &[u8], length_before: u32) {
+        self.deltas.push((delta.into(), length_before));
+        self.size_bytes += delta.len() + ENTRY_OVERHEAD_BYTES;
+    }
+}
+
+impl Owner {
+    /// The memory that it keeps for holders that may come back.
+    pub fn replay_log_bytes(&self) -> usize {
+        self.replay_log.as_ref().map_or(0, |log| log.size_bytes)
+    }
+
+    /// Whether it keeps its saved deltas for a holder that may come back.
+    pub fn has_replay_log(&self) -> bool {
+        self.replay_log.is_some()
+    }
+
+    /// Stops keeping deltas. A holder that comes back after this must be rebuilt.
+    pub fn drop_replay_log(&mut self, port: &mut dyn Port) {
+        self.replay_log = None;
+        if let Some(learner) = self.learner.take() {
+            port.send(learner.seat(), &Message::Down(Down::CannotReplay));
+        }
+    }
+
+    /// Sends the learner what it lacks, for as long as the port has bandwidth. Tells whether it sent
+    /// anything.
+    pub fn replay(&mut self, port: &mut dyn Port) -> bool {
+        let Some(Learner::Replaying { seat, sent: before }) = self.learner else { return false };
+        let mut sent = before;
+        while sent < self.stable() && port.has_bandwidth(seat) {
+            sent.0 += 1;
+            port.send_bulk(seat, &self.delta_at(sent));
+        }
+        self.learner = Some(Learner::Replaying { seat, sent });
+        if sent >= self.stable() {
+            self.promote(seat, sent, port);
+        }
+        sent > before
+    }
+
+    /// Starts to keep saved deltas, for the holder that has just lost `place`.
+    pub(super) fn await_return(&mut self, place: u8) {
+        let start = self.stable();
+        let new = || ReplayLog { start, deltas: Vec::new(), size_bytes: 0, awaited_places: 0 };
+        self.replay_log.get_or_insert_with(new).awaited_places |= 1 << place;
+    }
+
+    /// The former holder of `place` has it again.
+    pub(super) fn handle_return(&mut self, place: u8) {
+        self.replay_log.take_if(|log| {
+            log.awaited_places &= !(1 << place);
+            log.awaited_places == 0
+        });
+    }
+
+    pub(super) fn handle_resume(
+        &mut self,
+        seat: Seat,
+        stands_at: StreamPosition,
+        port: &mut dyn Port,
+    ) {
+        if self.roster.returning() != Some(seat) {
+            return;
+        }
+        if !self.is_serving() {
+            self.learner = Some(Learner::Waiting { seat, stands_at });
+            return;
+        }
+        // With no log, it can still resume if nothing has been saved since it left.
+        let first = self.replay_log.as_ref().map_or(self.stable(), |log| log.start);
+        let Some(position) = self.last_shared(stands_at).filter(|&shared| first <= shared) else {
+            self.learner = None;
+            return port.send(seat, &Message::Down(Down::CannotReplay));
+        };
+        port.send(seat, &Message::Down(Down::Rewind { position }));
+        self.learner = Some(Learner::Replaying { seat, sent: position });
+        if position >= self.stable() {
+            self.promote(seat, position, port);
+        }
+    }
+
+    /// The last position at which a holder's history is known to be ours, if it can be undone to that.
+    fn last_shared(&self, theirs: StreamPosition) -> Option<Position> {
+        let StreamPosition { author, stable, position } = theirs;
+        let Lineage { cut, ref ancestors } = self.lineage;
+        if author == self.incarnation() {
+            Some(position)
+        } else {
+            (ancestors.contains(&author) && (stable..=position).contains(&cut)).then_some(cut)
+        }
+    }
+
+    /// Sends the unsaved deltas above `sent`, and from now on has writes wait for the learner too.
+    fn promote(&mut self, seat: Seat, sent: Position, port: &mut dyn Port) {
+        for position in (sent.0 + 1..=self.position().0).map(Position) {
+            port.send(seat, &self.delta_at(position));
+        }
+        port.send(seat, &Message::Down(Down::Folded));
+        self.learner = None;
+        self.followers.push(Follower {
+            seat,
+            held: self.stable(),
+            marked: Position::default(),
+            credit: Credit::for_length(self.length),
+            folding: None,
+        });
+    }
+
+    /// The message that brings a follower to `position`, from the log or from the unsaved deltas.
+    fn delta_at(&self, position: Position) -> Message<'_> {
+        let entry = |position: Position| match &self.replay_log {
+            Some(log) if position <= self.stable() => {
+                let (delta, length_before) = &log.deltas[(position.0 - log.start.0 - 1) as usize];
+                Some((&**delta, *length_before))
+            }
+            _ => self.tail.entry(position),
+        };
+        let (extents, _) = entry(position).expect("the log and the tail leave no gap");
+        let length = entry(Position(position.0 + 1)).map_or(self.length, |(_, before)| before);
+        let stable = self.stable().min(Position(position.0 - 1));
+        Message::Down(Down::Delta { position, stable, length, extents })
+    }
+}
