@@ -16,7 +16,7 @@ use crate::session::Session;
 use crate::slowlog::Slowlog;
 use crate::topology::Topology;
 use crate::txn::{Keys, Txn};
-use crate::watch::Watches;
+use crate::watch::{SessionWatches, Watches};
 use crate::{ClientId, Host, Settings};
 
 /// All that outlives a request.
@@ -30,8 +30,8 @@ pub struct Shared {
     pub random: Random,
     /// What the open sessions hold between requests, in all.
     pub session_bytes: usize,
-    /// Sessions that have closed, and whose watches and queues have yet to be dropped.
-    pub closed: Vec<Session>,
+    /// The watches of sessions that have closed, which have yet to be dropped.
+    pub closed: Vec<SessionWatches>,
     pub connections: u64,
     pub requests: u64,
     pub errors: u64,
@@ -71,7 +71,7 @@ impl Shared {
     pub fn end_transaction(&mut self, client: ClientId) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
         let (queue, watches) = (session.queue.take(), std::mem::take(&mut session.watches));
-        self.session_bytes -= queue.map_or(0, |queue| queue.bytes) + watches.held_bytes();
+        self.session_bytes -= queue.map_or(0, |queue| queue.held_bytes()) + watches.held_bytes();
         self.watches.end_all(watches);
     }
 }

@@ -108,12 +108,12 @@ impl Clients {
         client
     }
 
-    /// Forgets a client. What it holds may take milliseconds to drop, and thousands of clients may
+    /// Forgets a client. Its watches may take milliseconds to drop, and thousands of clients may
     /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {
         let Some(session) = self.shared.sessions.remove(&client) else { return };
         self.shared.session_bytes -= session.held_bytes();
-        self.shared.closed.extend((session.held_bytes() > 0).then_some(session));
+        self.shared.closed.extend(Some(session.watches).filter(|it| it.held_bytes() > 0));
     }
 
     /// Whether [`Self::release_closed`] has anything to do.
@@ -125,10 +125,10 @@ impl Clients {
     pub fn release_closed(&mut self) {
         let mut released_bytes = 0;
         while released_bytes < RELEASED_BYTES_PER_CALL
-            && let Some(session) = self.shared.closed.pop()
+            && let Some(watches) = self.shared.closed.pop()
         {
-            released_bytes += session.held_bytes();
-            self.shared.watches.end_all(session.watches);
+            released_bytes += watches.held_bytes();
+            self.shared.watches.end_all(watches);
         }
     }
 

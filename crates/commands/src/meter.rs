@@ -93,6 +93,8 @@ pub struct RequestMeter {
     commands: Cell<usize>,
     /// The time that is set aside for the commit.
     reserved_us: Cell<u64>,
+    /// The time that is set aside to free what the running script holds.
+    cleanup_us: Cell<u64>,
     /// When the request first read the stopwatch, and when it last did.
     started_us: Cell<Option<u64>>,
     last_read_us: Cell<u64>,
@@ -121,6 +123,7 @@ impl RequestMeter {
             bytes: Cell::new(0),
             commands: Cell::new(0),
             reserved_us: Cell::new(0),
+            cleanup_us: Cell::new(0),
             started_us: Cell::new(None),
             last_read_us: Cell::new(0),
             retries: Cell::new(0),
@@ -204,6 +207,12 @@ impl RequestMeter {
         self.reserved_us.set(0);
     }
 
+    /// Sets this much time aside for work that follows even if the request is stopped.
+    #[inline]
+    pub fn reserve_cleanup(&self, work_ns: usize) {
+        self.cleanup_us.set(work_ns as u64 / 1000);
+    }
+
     /// Sets time aside to commit a transaction that has grown to this size.
     #[inline]
     pub fn reserve_for_commit(&self, size: TransactionSize) -> Outcome {
@@ -251,7 +260,8 @@ impl RequestMeter {
         let used_us = |reading: Reading| reading.cpu_time_us.saturating_sub(baseline.cpu_time_us);
         let latest = self.latest.get();
         let at_most_us = used_us(latest) + now_us.saturating_sub(latest.stopwatch_us);
-        let Some(limit_us) = MAX_CPU_TIME_US.checked_sub(self.reserved_us.get()) else {
+        let reserved_us = self.reserved_us.get() + self.cleanup_us.get();
+        let Some(limit_us) = MAX_CPU_TIME_US.checked_sub(reserved_us) else {
             return Err(self.out_of_time());
         };
         if at_most_us > limit_us && used_us(self.read_cpu_time(now_us)) > limit_us {

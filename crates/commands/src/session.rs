@@ -1,6 +1,8 @@
 //! What a node remembers of one connection.
 
-use resp::{OwnedArgs, Progress, Protocol};
+use std::ops::Range;
+
+use resp::{Args, OwnedArgs, Progress, Protocol};
 
 use crate::family::Sweep;
 use crate::table::Command;
@@ -28,13 +30,62 @@ pub struct Session {
     pub library_version: String,
 }
 
-/// The commands that await `EXEC`.
+/// A chunk of a queue takes no more commands once it is this large.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// The commands that await `EXEC`. They share a few buffers, so that even a long queue is quick to drop.
 #[derive(Default)]
 pub struct Queue {
-    pub commands: Vec<(&'static Command, OwnedArgs)>,
-    pub bytes: usize,
+    full: Vec<Chunk>,
+    full_bytes: usize,
+    open: Chunk,
+    len: usize,
     /// One was refused, so none may run.
     pub spoiled: bool,
+}
+
+#[derive(Default)]
+struct Chunk {
+    /// Each command, and which of the words are its own.
+    commands: Vec<(&'static Command, Range<usize>)>,
+    words: OwnedArgs,
+}
+
+impl Chunk {
+    fn held_bytes(&self) -> usize {
+        self.words.held_bytes() + self.commands.capacity() * size_of::<(&Command, Range<usize>)>()
+    }
+}
+
+impl Queue {
+    pub fn push(&mut self, command: &'static Command, args: Args<'_>) {
+        let Chunk { commands, words } = &mut self.open;
+        let start = words.as_args().len();
+        args.iter().for_each(|word| words.push(word));
+        commands.push((command, start..start + args.len()));
+        self.len += 1;
+        if self.open.held_bytes() >= CHUNK_BYTES {
+            let mut chunk = std::mem::take(&mut self.open);
+            chunk.commands.shrink_to_fit();
+            chunk.words.shrink_to_fit();
+            self.full_bytes += chunk.held_bytes();
+            self.full.push(chunk);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
+        self.full.iter().chain([&self.open]).flat_map(|Chunk { commands, words }| {
+            commands.iter().map(|(command, range)| (*command, words.as_args().slice(range.clone())))
+        })
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        if self.len == 0 { 0 } else { self.full_bytes + self.open.held_bytes() }
+    }
 }
 
 impl Session {
@@ -51,7 +102,7 @@ impl Session {
 
     /// The bytes that it holds between requests.
     pub fn held_bytes(&self) -> usize {
-        self.queue.as_ref().map_or(0, |queue| queue.bytes)
+        self.queue.as_ref().map_or(0, Queue::held_bytes)
             + self.watches.held_bytes()
             + self.sweep.as_ref().map_or(0, |sweep| sweep.held_bytes())
     }

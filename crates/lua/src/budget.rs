@@ -30,27 +30,35 @@ pub enum Stop {
     OutOfMemory,
 }
 
+/// What a run holds. Reservations share it with their budget.
+struct Holdings {
+    free_bytes: Cell<usize>,
+    blocks: Cell<usize>,
+}
+
 pub struct Budget<'a> {
     pub host: &'a mut dyn Host,
     unreported_steps: usize,
-    free_bytes: Rc<Cell<usize>>,
+    holdings: Rc<Holdings>,
 }
 
 /// Memory that is given back to its budget when this is dropped.
 pub struct Reservation {
-    free_bytes: Rc<Cell<usize>>,
+    holdings: Rc<Holdings>,
     bytes: usize,
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.free_bytes.update(|free| free + self.bytes);
+        self.holdings.free_bytes.update(|free| free + self.bytes);
+        self.holdings.blocks.update(|blocks| blocks - 1);
     }
 }
 
 impl<'a> Budget<'a> {
     pub fn new(host: &'a mut dyn Host, memory_bytes: usize) -> Self {
-        Self { host, unreported_steps: 0, free_bytes: Rc::new(Cell::new(memory_bytes)) }
+        let holdings = Holdings { free_bytes: Cell::new(memory_bytes), blocks: Cell::new(0) };
+        Self { host, unreported_steps: 0, holdings: Rc::new(holdings) }
     }
 
     #[inline]
@@ -68,27 +76,29 @@ impl<'a> Budget<'a> {
     /// Reports the steps that the host has not yet heard of.
     #[cold]
     pub fn settle(&mut self) -> Result<(), Stop> {
+        self.host.reserve_cleanup(self.holdings.blocks.get());
         self.host.charge(std::mem::take(&mut self.unreported_steps))
     }
 
     /// Pays for a block that stays until the end of the run.
     pub fn allocate(&mut self, bytes: usize) -> Result<(), Stop> {
-        let free = self.free_bytes.get().checked_sub(bytes + ALLOCATION_OVERHEAD_BYTES);
-        self.free_bytes.set(free.ok_or(Stop::OutOfMemory)?);
+        let free = self.holdings.free_bytes.get().checked_sub(bytes + ALLOCATION_OVERHEAD_BYTES);
+        self.holdings.free_bytes.set(free.ok_or(Stop::OutOfMemory)?);
+        self.holdings.blocks.update(|blocks| blocks + 1);
         self.spend(STEPS_PER_ALLOCATION + bytes / BYTES_PER_STEP)
     }
 
     /// Pays for making such a block larger. While it moves, the old one must fit as well.
     pub fn grow(&mut self, bytes: usize, added_bytes: usize) -> Result<(), Stop> {
         self.allocate(added_bytes)?;
-        if bytes > self.free_bytes.get() { Err(Stop::OutOfMemory) } else { Ok(()) }
+        if bytes > self.holdings.free_bytes.get() { Err(Stop::OutOfMemory) } else { Ok(()) }
     }
 
     /// Pays for a block that may go sooner.
     pub fn reserve(&mut self, bytes: usize) -> Result<Reservation, Stop> {
         self.allocate(bytes)?;
         let bytes = bytes + ALLOCATION_OVERHEAD_BYTES;
-        Ok(Reservation { free_bytes: self.free_bytes.clone(), bytes })
+        Ok(Reservation { holdings: self.holdings.clone(), bytes })
     }
 
     /// Adds to a vector that stays until the end of the run, and pays whenever it has to grow.

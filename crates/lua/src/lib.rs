@@ -43,6 +43,9 @@ pub trait Host {
     /// Counts work that is about to be done. A step is one simple instruction: a few nanoseconds.
     fn charge(&mut self, steps: usize) -> Result<(), Stop>;
 
+    /// Says how many blocks the run holds now. Freeing them at its end cannot be interrupted.
+    fn reserve_cleanup(&mut self, blocks: usize);
+
     /// Runs a command for the script, and returns its reply, or its error, in this protocol.
     fn call(&mut self, command: Args<'_>, protocol: Protocol) -> Result<Vec<u8>, Stop>;
 

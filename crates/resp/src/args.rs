@@ -1,6 +1,6 @@
 //! The words of a request, left where they arrived.
 
-use std::ops::Index;
+use std::ops::{Index, Range};
 
 /// Where one word lies.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +52,12 @@ impl<'a> Args<'a> {
         Self { spans: self.spans.get(count..).unwrap_or_default(), ..self }
     }
 
+    /// The words in a range.
+    #[inline]
+    pub fn slice(self, range: Range<usize>) -> Self {
+        Self { spans: &self.spans[range], ..self }
+    }
+
     /// Each word.
     #[inline]
     pub fn iter(self) -> impl ExactSizeIterator<Item = &'a [u8]> + Clone {
@@ -90,6 +96,12 @@ impl OwnedArgs {
     /// The words.
     pub fn as_args(&self) -> Args<'_> {
         Args { bytes: &self.bytes, spans: &self.spans }
+    }
+
+    /// Gives back its spare room.
+    pub fn shrink_to_fit(&mut self) {
+        self.bytes.shrink_to_fit();
+        self.spans.shrink_to_fit();
     }
 
     /// The memory that they take.

@@ -118,7 +118,7 @@ fn line(client: ClientId, session: &Session, now_us: u64) -> String {
     let [age, idle] =
         [session.opened_us, session.latest_us].map(|then| now_us.saturating_sub(then) / 1_000_000);
     let (flags, queued) =
-        session.queue.as_ref().map_or(('N', -1), |queue| ('x', queue.commands.len() as i64));
+        session.queue.as_ref().map_or(('N', -1), |queue| ('x', queue.len() as i64));
     format!(
         "id={} addr={address} name={name} age={age} idle={idle} flags={flags} db=0 multi={queued} \
          cmd={latest_command} user=default resp={} lib-name={library} lib-ver={library_version}\n",

@@ -26,6 +26,8 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 /// Beginning and ending watches cannot be stopped midway, so these bound how long that takes.
+/// To find a queued command's slot, beside a nanosecond for each of its bytes.
+const QUEUED_COMMAND_NS: usize = 50;
 const MAX_WATCHES: usize = 10_000;
 const MAX_WATCHED_BYTES: usize = 1 << 20;
 
@@ -110,16 +112,20 @@ fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> 
         // Clients expect MOVED now rather than at EXEC, and an empty transaction draws it.
         context.transact(slot, |_| Ok(()))?;
     }
-    let args: OwnedArgs = args.iter().collect();
-    let bytes = args.held_bytes();
     let queue = context.session().queue.as_mut().expect("the session is queueing");
-    if queue.bytes + bytes > MAX_REQUEST_BYTES {
-        return fail(format!("ERR a transaction may take at most {MAX_REQUEST_BYTES} bytes"));
-    }
+    let before = queue.held_bytes();
     if !queue.spoiled {
-        queue.commands.push((command, args));
-        queue.bytes += bytes;
-        context.shared.session_bytes += bytes;
+        queue.push(command, args);
+    }
+    let is_too_large = queue.held_bytes() > MAX_REQUEST_BYTES;
+    if is_too_large {
+        // The error spoils the transaction, so none of it will run.
+        *queue = Queue::default();
+    }
+    let after = queue.held_bytes();
+    context.shared.session_bytes = context.shared.session_bytes + after - before;
+    if is_too_large {
+        return fail(format!("ERR a transaction may take at most {MAX_REQUEST_BYTES} bytes"));
     }
     context.reply.simple("QUEUED");
     Ok(())
@@ -145,9 +151,11 @@ fn exec(context: &mut Context, _: Args) -> Outcome {
 
 fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> Outcome {
     let mut slot = None;
-    for (command, args) in &queue.commands {
-        context.meter.charge(args.held_bytes())?;
-        slot = same_slot(slot, command.slot(args.as_args())?)?;
+    for (command, args) in queue.iter() {
+        context
+            .meter
+            .charge(QUEUED_COMMAND_NS + args.iter().map(|word| 8 + word.len()).sum::<usize>())?;
+        slot = same_slot(slot, command.slot(args)?)?;
     }
     if queue.spoiled {
         return fail("EXECABORT Transaction discarded because of previous errors.");
@@ -159,7 +167,7 @@ fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> 
     // A write that has run is not one that a watch will notice, so the queue must see it.
     context.host.insist_on_latest();
 
-    let has_node_commands = queue.commands.iter().any(|(it, _)| matches!(it.run, Run::Node(_)));
+    let has_node_commands = queue.iter().any(|(it, _)| matches!(it.run, Run::Node(_)));
     let checkpoint = has_node_commands.then(|| Checkpoint::take(context));
     let mut ran = false;
     let outcome = run_node_commands(context, queue).and_then(|node_replies| {
@@ -230,9 +238,9 @@ fn still_there(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bool> {
 /// run first. Nothing is then left to do after the commit, when it would be too late to fail.
 fn run_node_commands(context: &mut Context, queue: &Queue) -> Outcome<OwnedArgs> {
     let (mut replies, start) = (OwnedArgs::default(), context.reply.mark());
-    for (command, args) in &queue.commands {
+    for (command, args) in queue.iter() {
         let Run::Node(handler) = command.run else { continue };
-        let outcome = handler.run(context, args.as_args());
+        let outcome = handler.run(context, args);
         write_error(outcome, &mut context.reply, start)?;
         context.meter.charge_bytes(context.reply.since(start).len())?;
         replies.push(context.reply.since(start));
@@ -243,13 +251,13 @@ fn run_node_commands(context: &mut Context, queue: &Queue) -> Outcome<OwnedArgs>
 
 fn run_data_commands(txn: &mut Txn, queue: &Queue, node_replies: Args) -> Outcome {
     let mut node_replies = node_replies.iter();
-    txn.reply.array(queue.commands.len());
-    for (command, args) in &queue.commands {
+    txn.reply.array(queue.len());
+    for (command, args) in queue.iter() {
         let start = txn.reply.mark();
         match command.run {
             Run::Node(_) => txn.reply.raw(node_replies.next().expect("each has had its reply")),
             Run::Data(handler) => {
-                let outcome = handler.run(txn, args.as_args());
+                let outcome = handler.run(txn, args);
                 write_error(outcome, &mut txn.reply, start)?;
             }
         }

@@ -11,6 +11,8 @@ use crate::txn::Txn;
 
 /// About what one of the interpreter's steps takes. It only decides how often the clock is read.
 const STEP_NS: usize = 8;
+/// To free one of the interpreter's blocks, and for the allocator to merge it (journal 044).
+const FREE_NS: usize = 100;
 const OUT_OF_MEMORY: &str = "ERR the script needed a string of over 4 MiB, or over 32 MiB in all \
                              (less on a node with under 512 MiB), and was rolled back";
 
@@ -81,6 +83,10 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
 impl lua::Host for Bridge<'_, '_, '_> {
     fn charge(&mut self, steps: usize) -> Result<(), Stop> {
         self.txn.meter.charge(steps * STEP_NS).map_err(|failure| self.stop(failure))
+    }
+
+    fn reserve_cleanup(&mut self, blocks: usize) {
+        self.txn.meter.reserve_cleanup(blocks * FREE_NS);
     }
 
     /// The command writes after the client's reply so far, and that is then taken back.

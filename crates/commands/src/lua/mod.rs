@@ -116,7 +116,11 @@ impl Scripts {
             memory_bytes: max_memory_bytes(txn.meter),
         };
         let mut bridge = Bridge::new(txn, cached.access.unwrap_or(call.access));
-        match cached.script.run(self.library.get_or_insert_default(), invocation, &mut bridge) {
+        let outcome =
+            cached.script.run(self.library.get_or_insert_default(), invocation, &mut bridge);
+        // Its blocks have been freed, in time that the clock has counted.
+        lua::Host::reserve_cleanup(&mut bridge, 0);
+        match outcome {
             Ok(()) => Ok(()),
             Err(lua::Error::Script { message, line: None }) => fail(message),
             Err(lua::Error::Script { message, line: Some(line) }) => {

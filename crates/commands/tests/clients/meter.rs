@@ -272,6 +272,24 @@ fn keys_does_not_return_part_of_a_lane_that_has_moved_away() {
 }
 
 #[test]
+fn the_queue_of_a_closed_client_is_dropped_at_once() {
+    let mut desk = Desk::new();
+    says(desk.ask("multi"), "OK");
+    says(desk.ask("set k v"), "QUEUED");
+    desk.clients.close(desk.ids[0]);
+    assert!(desk.clients.held_bytes() == 0 && !desk.clients.has_closed());
+}
+
+#[test]
+fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
+    let mut desk = Desk::with(clocks::stepping(1, 1));
+    let script = "local t = {} for i = 1, 1e5 do t[i] = {i} end while true do end";
+    let began_us = clocks::cpu_time_us();
+    assert_eq!(desk.send(&["eval", script, "0"]), OUT_OF_TIME);
+    assert!(clocks::cpu_time_us() - began_us < 16_000);
+}
+
+#[test]
 fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
     let mut desk = Desk::new();
     says(desk.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))), "at most");

@@ -20,6 +20,8 @@ impl<F: FnMut(usize) -> bool> Host for TestHost<F> {
         if (self.on_charge)(self.steps) { Ok(()) } else { Err(Stop::Host) }
     }
 
+    fn reserve_cleanup(&mut self, _: usize) {}
+
     fn call(&mut self, command: Args<'_>, protocol: Protocol) -> Result<Vec<u8>, Stop> {
         let mut reply = Vec::new();
         let words: Vec<_> = command.iter().map(|word| &word[..word.len().min(100)]).collect();
