@@ -52,7 +52,7 @@ pub fn run_seed(
     log: &mut dyn FnMut(&str),
 ) -> anyhow::Result<Duration> {
     let mut random = Random::new(seed);
-    let memory_bytes = random.pick(&[128, 256, 1024, 1024, 4096]) << 20;
+    let memory_bytes = random.pick(&[128, 256, 1024, 1024, 8192]) << 20;
     let shape = Shape { memory_bytes, stripes: random.pick(&[2, 8, 160]) };
     log(&format!("{shape:?}"));
     let mut cluster = Cluster::form(shape)?;
