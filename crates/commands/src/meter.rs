@@ -26,10 +26,12 @@ const MAX_CPU_TIME_US: u64 = 25_000;
 /// A request that can stop and go on later does so after this long. One that cannot is not run a
 /// second time if it took longer.
 const SHORT_RUN_US: u64 = 2_000;
-/// A commit cannot be stopped, so its time is set aside beforehand: to check and seal each page, and
-/// to copy each changed byte for every follower. Journal 040 has the measurements.
+/// A commit cannot be stopped, so its time is set aside beforehand: to check and seal each page,
+/// to copy each changed byte for every follower, and to note each key as unsaved. Journal 040 has the
+/// measurements.
 const COMMIT_NS_PER_PAGE: usize = 150;
 const COMMIT_NS_PER_KIB: usize = 512;
+const COMMIT_NS_PER_TOUCH: usize = 150;
 /// Each follower applies a delta in one turn, which no meter times.
 const MAX_CHANGED_BYTES: usize = 9 << 20;
 /// The CPU clock is unfair to two kinds of request, which therefore get further attempts, each in a
@@ -223,8 +225,9 @@ impl RequestMeter {
         if size.changed_bytes >= LARGE_WRITE_BYTES {
             self.deserves_retry.set(true);
         }
-        let commit_ns =
-            size.touched_pages * COMMIT_NS_PER_PAGE + size.changed_bytes / 1024 * COMMIT_NS_PER_KIB;
+        let commit_ns = size.touched_pages * COMMIT_NS_PER_PAGE
+            + size.changed_bytes / 1024 * COMMIT_NS_PER_KIB
+            + if size.changed_bytes > 0 { size.touches * COMMIT_NS_PER_TOUCH } else { 0 };
         let reserved_us = commit_ns as u64 / 1000;
         let added_us = reserved_us.saturating_sub(self.reserved_us.replace(reserved_us));
         self.charge(added_us as usize * 1000)

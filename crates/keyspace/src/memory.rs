@@ -37,6 +37,8 @@ pub struct TransactionSize {
     pub touched_pages: usize,
     /// The bytes that it has changed, as often as it changed them.
     pub changed_bytes: usize,
+    /// How many [`Touch`]es it has noted.
+    pub touches: usize,
 }
 
 /// One transaction on a flat range of bytes, which starts out empty.

@@ -147,6 +147,10 @@ impl Memory for PlainMemory {
     }
 
     fn transaction_size(&self) -> TransactionSize {
-        TransactionSize { touched_pages: 0, changed_bytes: self.former_bytes.len() }
+        TransactionSize {
+            touched_pages: 0,
+            changed_bytes: self.former_bytes.len(),
+            touches: self.touches.len(),
+        }
     }
 }

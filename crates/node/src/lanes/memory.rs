@@ -76,6 +76,7 @@ impl Memory for LaneMemory<'_> {
         TransactionSize {
             touched_pages: self.transaction.touched_pages(),
             changed_bytes: self.transaction.changed_bytes(),
+            touches: self.touches.len(),
         }
     }
 }
