@@ -1,0 +1,77 @@
+# One meter for every request
+
+**Problem.** A node has one thread, and one that is silent for half a second is evicted. Only scripts and `EXEC` had a limit on
+time, each its own, and bytes were counted wherever someone had thought of it. `KEYS *`, a long `CONFIG GET` or a `MULTI` of
+`COMMAND LIST` could each evict a node, and a client that resent the request would evict the next owner too.
+
+**How it was measured.** A release build logged the thread's CPU time for each turn of the loop. It ran as four nodes at 2+2 in
+a virtual machine whose 32 cores had a load of 20 to 77 from other work, so single figures are good to a factor of two.
+
+| longest turn, in ms | before | after | answer now |
+|---|---|---|---|
+| `KEYS *`, 490,000 keys | 972 | 6 | every key |
+| `CLUSTER COUNTKEYSINSLOT` (396,000 keys before, 490,000 after) | 682 | under 5 | the count |
+| `CONFIG GET`, 16,000 patterns | 2,024 | 27 | the limit |
+| `MULTI` of 5,000 `COMMAND LIST FILTERBY` | 4,092 | 26 | the limit |
+| `MULTI` of 100,000 `INFO` | 396 | 33 | the limit |
+| `EXISTS` of one 1 MiB value, 90,000 times | 219, and 300 MiB more memory | 14, and none | 90000 |
+| `DEL` of 99,000 keys | 144 | 26 | the limit |
+| `LCS` of 5,700 bytes each | 147 | 26 | the limit |
+| 200,000 unknown commands of two bytes | 65 | 9 | their errors |
+| `MSET` of 20,000 keys | 21 | 23 | `OK` |
+
+## What was chosen
+
+- **Time is measured, not estimated.** A budget of counted steps would be the same on every machine, but it is only as good as
+  its worst estimate, and every hole above was a cost that nobody had estimated. So a charge only decides when the clock is next
+  read, and the clock is read anyway between any two commands of an `EXEC` or a script.
+- **The thread's CPU clock**, so that a pause fails no request. It is a system call, so it is read at most twice a millisecond
+  for a baseline, and again only when the stopwatch says that the limit may have passed.
+- **No way round it.** A command's code is private to its `Handler`, keys are reached through one method, and the reply's
+  writer drops what is over the limit. A command has at most 100,000 words, so a plain loop over them needs no charge.
+- **`EXEC` runs its node commands first**, and can undo them. They used to follow the commit, when it was too late to fail.
+- **Sweeps yield.** `KEYS` gathered a sorted set, to drop the keys that a scan shows twice after buckets merge, and encoding that
+  set could not yield. A scan now shows no key twice, so the reply is encoded as it is found.
+
+Pipelined requests cost the same as before: 1,083 and 1,213 ns of the node's time for a `SET` against 1,095 and 1,242, and 701 and
+754 for a `GET` against 694 and 733.
+
+## What went wrong on the way
+
+**A commit cannot be stopped, and was dearer than guessed.** With 0.5 ns set aside for each changed byte, an `MSET` of 12 MiB
+passed the meter and took a turn of 134 ms, and 75 ms at a parity. The same request again took 59 and 15. The difference is the
+first touch of fresh memory. For the same reason, 8 MiB was refused once and then accepted. Setting more time aside would have
+refused an `MSET` of 2,000 values of 4 KiB, which must work. So a request may change 9 MiB, and a large write that runs out of time
+has three more attempts, which find their memory ready. An `MSET` of 49,000 small keys then took 45 ms, so 150 ns is set aside for
+each key that is noted too, beside 150 ns for each page.
+
+**The CPU clock is not always fair.** Under load, the fuzzer saw turns of 72 to 81 ms, one after a `MULTI` of eleven `SETNX`, and the
+same seeds then passed in 13 to 31. We take it that the hypervisor's pauses count as the thread's time. So a request that finds
+10 ms between two readings also gets further attempts.
+
+**Closed clients.** Dropping 10,000 watches takes milliseconds, and hundreds of clients can close in one turn, so that is spread
+over turns. The fuzzer at once found that thousands of clients in `MULTI` could then be closed faster than they were dropped:
+80 MiB on a node of 128. No request now runs until they are gone.
+
+**Turns had other parts.** Two slices could each end in a slow request, since only an overrun of 50 ms stopped the second: it is
+now 4 ms. Writing replies had no slice, and took 78 ms for 2,000 clients that each asked for 1 MiB.
+
+## Writers that wait
+
+Writes of 100 KB to one lane, in three runs of each. The machine's load changed between rows, so compare within a row.
+
+| | 8 writers, a second | 512 writers, a second | `TRYAGAIN` in 3 s | fewest and most for one writer |
+|---|---|---|---|---|
+| each runs at every wake | 3,255 to 3,788 | 792 to 830 | 402 to 426 | 1 and 23 |
+| one that met congestion does not run until it is over | 3,112 to 3,557 | 2,643 to 2,680 | 76 to 166 | 2 and 80 |
+| a new write also joins the queue without running, and the oldest goes first | 4,261 to 6,592 | 2,936 to 4,724 | 0 | within one of each other |
+
+The second was fast but unfair: an acknowledgement and the same client's next write arrived in one turn, ahead of all who waited.
+The third costs the node about 230 µs a write, against 157 with 8 writers and 970 before. We have not found where the rest goes.
+
+## What is left
+
+- Giving freed memory back (`malloc_trim`, once a second) is one call that cannot be divided. After 200 clients with 10,000 watches
+  each had closed, it took 25 to 78 ms, in turns of up to 114. We guessed at glibc's fast bins, but without them it took 25 to 55.
+- A commit of 8 MiB into fresh memory is not metered at the parities, and has taken 60 ms there. It usually takes 9 to 18.
+- Connections take turns, whatever their requests cost. Behind 300 requests of 25 ms, a `PING` waited 8 s.
