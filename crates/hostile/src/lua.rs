@@ -131,13 +131,6 @@ const TABLES: &[&str] = &[
     "{double=$n}",
     "{$t,$t}",
 ];
-/// Their borders are near 2^29, 2^30 and 2^31, though they have few members.
-const SPARSE_TABLES: &[&str] = &[
-    "build(function(t) for i=29,0,-1 do t[2^i]=1 end end)",
-    "build(function(t) for i=30,0,-1 do t[2^i]=1 end end)",
-    "build(function(t) for i=30,1,-1 do t[2^31-2^i]=1 t[2^i]=1 end t[1]=1 end)",
-    "build(function(t) for i=30,0,-1 do t[2^31-2^i]=1 t[2^i]=1 end end)",
-];
 const CALLBACKS: &[&str] = &[
     "rawequal",
     "rawequal",
@@ -204,7 +197,7 @@ const DRIVERS: &[&str] = &[
     "return xpcall(f,f)",
 ];
 pub const PRELUDE: &str = "local function build(fill) local t={} fill(t) return t end \
-    local function recurse(...) return 1+recurse(...) end ";
+    local function recurse(...) return 1+recurse(...) end local a,b,c,d ";
 
 /// Sources that are hard to compile: a start, a part that is repeated with `@` as its number, a
 /// middle, and a part that is repeated as often.
@@ -291,12 +284,12 @@ fn script(random: &mut Random, most_count: usize, driver: &str) -> String {
         let (name, kinds) = random.word(FUNCTIONS).split_once(':').expect("each has a colon");
         (kinds, format!("{name}({})", ["a", "b", "c", "d"][..kinds.len()].join(",")))
     };
-    let mut source = PRELUDE.to_owned();
+    let mut source = format!("{PRELUDE}local function f() return {expression} end ");
     for (name, kind) in ["a", "b", "c", "d"].into_iter().zip(kinds.chars()) {
         let kind = if random.one_in(12) { 'v' } else { kind };
-        source += &format!("local {name}={} ", value(random, kind, most_count, 0));
+        source += &format!("{name}={}; ", value(random, kind, most_count, 0));
     }
-    source + &format!("local function f() return {expression} end {driver}")
+    source + driver
 }
 
 fn value(random: &mut Random, kind: char, most_count: usize, depth: usize) -> String {
@@ -311,7 +304,7 @@ fn value(random: &mut Random, kind: char, most_count: usize, depth: usize) -> St
         'p' => random.pick(PATTERNS),
         'f' => random.pick(FORMATS),
         'j' => random.pick(JSON),
-        't' if random.one_in(4) => random.pick(SPARSE_TABLES),
+        't' if random.one_in(4) => return sparse_table(random),
         't' => random.pick(TABLES),
         'u' => random.pick(CALLBACKS),
         _ => random.word("$s $s $n $t $t $u nil true cjson.null"),
@@ -323,6 +316,26 @@ fn value(random: &mut Random, kind: char, most_count: usize, depth: usize) -> St
         text += &part[1..];
     }
     text
+}
+
+/// A table with few members, whose length is up to nearly 2^31.
+///
+/// Lua finds a length by doubling an index from the end of the table's array, and then bisecting.
+/// This has a member wherever that search looks. It is one constructor that ends in a call, since
+/// anything else would round the array's size.
+fn sparse_table(random: &mut Random) -> String {
+    let start: u64 = random.pick(&[1, 3, 4095, 4095]);
+    let bound = 1 << random.pick(&[20, 30, 31, 31]);
+    let mut indexes: Vec<_> =
+        (0..31).map(|shift| start << shift).filter(|it| 2 * it < bound).collect();
+    let mut low = *indexes.last().expect("the start is below the bound");
+    let high = 2 * low;
+    while high - low > 1 {
+        low = low.midpoint(high);
+        indexes.push(low);
+    }
+    let members: String = indexes.iter().map(|index| format!("[{index}]=1,")).collect();
+    format!("{{{members}('a'):rep({}):byte(1,-1)}}", start - 1)
 }
 
 /// Distinct strings that have one hash in Lua 5.1, which is not keyed.
