@@ -16,7 +16,8 @@ const PURCHASE: &str = "if tonumber(redis.call('hget', KEYS[1], 'gold')) < 0 the
 
 fn main() {
     let stopwatch_us = || std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
-    let mut clients = Clients::new(Settings { stopwatch_us, ..host::SETTINGS });
+    let mut clients =
+        Clients::new(Settings { stopwatch_us, cpu_time_us: stopwatch_us, ..host::SETTINGS });
     let mut host = host::TestHost::default();
     let (client, mut reply) = (clients.open("", 0), Vec::new());
     let mut time = |title: &str, repeats: u32, words: &[&str]| {
@@ -53,11 +54,12 @@ fn main() {
         "while true do pcall(error) end",
         "local s = 'a' while true do s = s .. s end",
         "local s = ('a'):rep(4e6) while true do s:upper() end",
-        "local s = ('a'):rep(4e6) while true do local t = s .. s end",
+        "local s = ('a'):rep(2e6) while true do local t = s .. s end",
         "local s = ('a'):rep(4e6) while true do s.format('%q', s) end",
-        "local s = ('1'):rep(4e6) while true do local n = s + s + s + s + s + s + s + s end",
+        "local s = ('1'):rep(6e4) while true do local n = s + s + s + s + s + s + s + s end",
         "return ('a'):rep(1000):find('.-.-.-.-.-b')",
         "while true do pcall(redis.call, 'nonesuch') end",
+        "while true do redis.error_reply('') end",
     ] {
         println!("{runaway}");
         time("  stopped after", 3, &["EVAL", runaway, "1", "bag"]);

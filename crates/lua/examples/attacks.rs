@@ -29,8 +29,8 @@ fn measure(script: &str) -> (Duration, Duration, usize) {
 }
 
 fn main() {
-    let scripts = attacks::endless().into_iter().chain(attacks::hard_to_compile());
-    for script in scripts {
+    let endless = attacks::ENDLESS.iter().map(|script| script.to_string());
+    for script in endless.chain(attacks::repetitive()).chain(attacks::hard_to_compile()) {
         let (time, gap, steps) = (0..REPEATS).map(|_| measure(&script)).min().expect("it ran");
         let (step_ns, end) = (time.as_nanos() / steps as u128, script.len().saturating_sub(90));
         println!("{time:>8.1?}  gap {gap:>8.1?}  {step_ns:>4} ns a step  {}", &script[end..]);

@@ -67,6 +67,18 @@ fn a_greedy_script_is_rolled_back() {
 }
 
 #[test]
+fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
+    let mut desk = Desk::with(clocks::stepping(10, 10));
+    let mut time_us = |strings| {
+        let started_us = clocks::cpu_time_us();
+        let hoard = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
+        says(eval(&mut desk, &format!("{hoard} while true do end")), "25 ms");
+        clocks::cpu_time_us() - started_us
+    };
+    assert!(time_us(60_000) < 20_000 && time_us(0) > 25_000);
+}
+
+#[test]
 fn a_script_may_take_less_memory_on_a_small_node() {
     let hoard = "local t = {} for i = 1, 20 do t[i] = ('a'):rep(2^20) end";
     assert_eq!(eval(&mut Desk::new(), hoard), "nil");

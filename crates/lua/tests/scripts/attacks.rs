@@ -9,49 +9,76 @@ pub fn sparse_table() -> String {
 }
 
 /// Each would run for minutes or more, or take gigabytes, if nothing stopped it.
-pub fn endless() -> Vec<String> {
-    let alone = [
-        "while true do end",
-        "repeat until false",
-        "for i = 1, 2, 0 do end for i = 2, 1, 0 do end",
-        "local function f() return f() end f()",
-        "for _ in math.random, 1, 1 do end for _ in rawequal, 1, 1 do end",
-        "while true do pcall(function() while true do end end) end",
-        "xpcall(function() while true do end end, function() while true do end end)",
-        "xpcall(error, function() while true do end end)",
-        "local _ = ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))",
-        "local _ = ('a'):rep(1e6):gsub('()', ('%1'):rep(1e6))",
-        "local _ = ('a'):rep(1000):find('.-.-.-.-.-b')",
-        "local _ = ('a'):rep(1e5):gsub('a*b', '')",
-        "local _ = ('a'):rep(1e5):find('[' .. ('b'):rep(6e4) .. 'a]*c')",
-        "local _ = ('('):rep(1e6):find('%b()')",
-        "local _ = ('a'):rep(1e6):find('(a*)%1b')",
-        "local _ = ('a'):rep(1e6):find('%f[' .. ('b'):rep(6e4) .. ']')",
-        "local _ = ('a'):rep(1e9):len()",
-        "local s = 'a' while true do s = s .. s end",
-        "local t = {} while true do t[#t + 1] = 1 end",
-        "local t = {} while true do t = {t} end",
-        "local t = {} while true do t = {a = t, b = t} end",
-        "local f while true do local g = f f = function() return g end end",
-        "local t = {} for i = 1, 1e9 do t[-i] = i end",
-        "local t = {} for i = 1, 1e9 do t[i * 2^32] = i t[{}] = i end",
-        "local t = {} for i = 1, 1e9 do t[#t + 1] = 'a' .. i end",
-        "local t, s = {}, ('a'):rep(1e4) while true do t[#t + 1] = s .. #t end",
-        "local t = {} for i = 1, 50 do t = {t, t} end cjson.encode(t)",
-        "local t = {} for i = 1, 50 do t = {t, t} end do return t end",
-        "local t = {} for i = 1, 50 do t = {map = {[t] = t}} end do return t end",
-        "local s = ('a'):rep(4e6) do return {s, s, s, s, s, s, s, s, s} end",
-        "local s = ('a'):rep(4e6) redis.call(s, s, s, s, s, s, s, s, s)",
-        "local s = ('a'):rep(2e6) .. 'b' local function f() return s:gsub('b', f) end f()",
-        "local t = cjson.decode('[' .. ('[],'):rep(1e6) .. '1]')",
+pub const ENDLESS: &[&str] = &[
+    "while true do end",
+    "repeat until false",
+    "for i = 1, 2, 0 do end for i = 2, 1, 0 do end",
+    "local function f() return f() end f()",
+    "for _ in math.random, 1, 1 do end for _ in rawequal, 1, 1 do end",
+    "while true do pcall(function() while true do end end) end",
+    "xpcall(function() while true do end end, function() while true do end end)",
+    "xpcall(error, function() while true do end end)",
+    "local _ = ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))",
+    "local _ = ('a'):rep(1e6):gsub('()', ('%1'):rep(1e6))",
+    "local _ = ('a'):rep(1000):find('.-.-.-.-.-b')",
+    "local _ = ('a'):rep(1e5):gsub('a*b', '')",
+    "local _ = ('a'):rep(1e5):find('[' .. ('b'):rep(6e4) .. 'a]*c')",
+    "local _ = ('('):rep(1e6):find('%b()')",
+    "local _ = ('a'):rep(1e6):find('(a*)%1b')",
+    "local _ = ('a'):rep(1e6):find('%f[' .. ('b'):rep(6e4) .. ']')",
+    "local _ = ('a'):rep(1e9):len()",
+    "local s = 'a' while true do s = s .. s end",
+    "local t = {} while true do t[#t + 1] = 1 end",
+    "local t = {} while true do t = {t} end",
+    "local t = {} while true do t = {a = t, b = t} end",
+    "local f while true do local g = f f = function() return g end end",
+    "local t = {} for i = 1, 1e9 do t[-i] = i end",
+    "local t = {} for i = 1, 1e9 do t[i * 2^32] = i t[{}] = i end",
+    "local t = {} for i = 1, 1e9 do t[#t + 1] = 'a' .. i end",
+    "local t, s = {}, ('a'):rep(1e4) while true do t[#t + 1] = s .. #t end",
+    "local t = {} for i = 1, 50 do t = {t, t} end cjson.encode(t)",
+    "local t = {} for i = 1, 50 do t = {t, t} end do return t end",
+    "local t = {} for i = 1, 50 do t = {map = {[t] = t}} end do return t end",
+    "local s = ('a'):rep(4e6) do return {s, s, s, s, s, s, s, s, s} end",
+    "local s = ('a'):rep(4e6) redis.call(s, s, s, s, s, s, s, s, s)",
+    "local s = ('a'):rep(2e6) .. 'b' local function f() return s:gsub('b', f) end f()",
+    "local t = cjson.decode('[' .. ('[],'):rep(1e6) .. '1]')",
+];
+
+/// Each repeats one slow statement for longer than a request may run.
+pub fn repetitive() -> Vec<String> {
+    let small_but_slow = [
+        "(''):rep(1e9)",
+        "tostring(1e-300 / 3)",
+        "tostring(5e-324)",
+        "('%99.99f'):format(1e308)",
+        "('%.99e'):format(5e-324)",
+        "math.fmod(1e308, 3e-308)",
+        "math.sin(1e300)",
+        "tonumber('2.2250738585072011360574097967091319759348195463516456480234261e-308')",
+        "pcall(error)",
+        "redis.error_reply('')",
+        "pcall(string.rep)",
+        "pcall(cjson.decode, '{')",
+        "local function f() return 1 + f() end pcall(f)",
+        "local function f() pcall(f) pcall(f) end f()",
     ];
+    let statements = large_operations().into_iter().chain(small_but_slow.map(|it| ("", it)));
+    let looped = statements.map(|(setup, it)| format!("{setup}while true do do {it} end end"));
+    // An interpreter that looks at the clock only in loops and calls never looks during this one.
+    let unrolled = format!("{LONG}{}", "x=a<b ".repeat(10_000));
+    looped.chain([unrolled]).collect()
+}
+
+/// Statements that go over a long string or a large table, each after the code that makes one.
+pub fn large_operations() -> Vec<(&'static str, &'static str)> {
     let list = "local t = {} for i = 1, 3e4 do t[i] = i * 7919 % 30011 end ";
     let emptied =
         "local t = {} for i = 1, 3e4 do t[-i] = 1 end for k in pairs(t) do t[k] = nil end ";
     let many = "local t = {('a'):rep(7999):byte(1, -1)} ";
     let spaces = "local s = (' '):rep(4e6) ";
     let digits = "local s = '0.' .. ('1'):rep(4e6) ";
-    let repeated: &[(&str, &[&str])] = &[
+    let groups: &[(&str, &[&str])] = &[
         (
             LONG,
             &[
@@ -63,7 +90,7 @@ pub fn endless() -> Vec<String> {
                 "x = a:reverse()",
                 "x = a:sub(2)",
                 "x = a:rep(2)",
-                "x = a:find(b, 1, true)",
+                "x = b:find(c)",
                 "x = b:find('b')",
                 "x = a:match('.*')",
                 "x = ({[b] = 1})[c]",
@@ -115,31 +142,11 @@ pub fn endless() -> Vec<String> {
                 "local u = {unpack(t)}",
             ],
         ),
-        (
-            "",
-            &[
-                "(''):rep(1e9)",
-                "tostring(1e-300 / 3)",
-                "tostring(5e-324)",
-                "('%99.99f'):format(1e308)",
-                "('%.99e'):format(5e-324)",
-                "math.fmod(1e308, 3e-308)",
-                "math.sin(1e300)",
-                "tonumber('2.2250738585072011360574097967091319759348195463516456480234261e-308')",
-                "pcall(error)",
-                "pcall(string.rep)",
-                "pcall(cjson.decode, '{')",
-                "local function f() return 1 + f() end pcall(f)",
-                "local function f() pcall(f) pcall(f) end f()",
-            ],
-        ),
     ];
-    let looped = repeated.iter().flat_map(|(setup, steps)| {
-        steps.iter().map(move |step| format!("{setup}while true do do {step} end end"))
-    });
-    // An interpreter that looks at the clock only in loops and calls never looks during this one.
-    let unrolled = format!("{LONG}{}", "x=a<b ".repeat(10_000));
-    alone.into_iter().map(str::to_owned).chain(looped).chain([unrolled]).collect()
+    groups
+        .iter()
+        .flat_map(|(setup, statements)| statements.iter().map(|it| (*setup, *it)))
+        .collect()
 }
 
 /// Texts of up to 64 KiB that are slow to compile, or large once compiled, or deep.

@@ -19,12 +19,25 @@ fn steps_of(script: &str, argv: &OwnedArgs) -> usize {
     total
 }
 
-/// Work that was not charged would keep one of these going for hours.
+/// The smallest of these goes over 8,000 values.
+#[test]
+fn an_operation_is_charged_for_the_size_of_its_operands() {
+    for (setup, statement) in attacks::large_operations() {
+        let steps = |script: &str| steps_of(script, &OwnedArgs::default());
+        let charged = steps(&format!("{setup}{statement}")) - steps(setup);
+        assert!(charged >= 8000, "{statement} was charged {charged} steps");
+    }
+}
+
 #[test]
 fn an_endless_script_is_stopped_within_its_memory() {
-    for script in attacks::endless() {
+    // The first kind gets enough steps to fill its memory.
+    let endless = attacks::ENDLESS.iter().map(|script| (script.to_string(), 12_000_000));
+    let repetitive = attacks::repetitive().into_iter().map(|script| (script, 1_500_000));
+    for (script, max_steps) in endless.chain(repetitive) {
         let peak = allocation_counter::measure(|| {
-            let outcome = run(&script);
+            let outcome =
+                run_with(script.as_bytes(), &OwnedArgs::default(), |steps| steps < max_steps);
             assert!(matches!(outcome, Err(Error::Stopped(_))), "{script:.200}: {outcome:.99?}");
         });
         assert!(peak.bytes_max as usize <= MEMORY_BYTES + UNCOUNTED_BYTES, "{script}: {peak:?}");
@@ -47,7 +60,7 @@ fn recursion_ends_in_an_error_on_a_quarter_of_the_smallest_stack() {
     std::thread::Builder::new().stack_size(512 << 10).spawn(recurse).unwrap().join().unwrap();
 }
 
-/// In Lua 5.1 the first crashes, and the others loop over 2^29 slots that were never allocated.
+/// Lua 5.1 takes this table to have 2^29 items, and its functions loop over them all.
 #[test]
 fn a_sparse_table_is_as_short_as_its_contents() {
     for use_of_it in [

@@ -7,7 +7,7 @@ use resp::{OwnedArgs, Reply};
 use stripewell_lua::Error;
 
 use crate::generator;
-use crate::host::{run, run_with};
+use crate::host::run_with;
 
 /// Shows a value without what differs by nature: addresses, and the sign of a zero or a NaN. An
 /// error about an argument is cut short, since Lua names the function by how it was called.
@@ -24,7 +24,8 @@ fn rounds() -> u64 {
 fn compare(lua: &mlua::Lua, script: &str) {
     let script = format!("{SHOW}{script}");
     let theirs: mlua::LuaString = lua.load(&script).set_name("@user_script").eval().unwrap();
-    let ours = run(&script).unwrap_or_else(|error| panic!("{script}\n{error:?}"));
+    let ours = run_with(script.as_bytes(), &OwnedArgs::default(), |_| true)
+        .unwrap_or_else(|error| panic!("{script}\n{error:?}"));
     let Some((Reply::Bulk(ours), _)) = Reply::parse(&ours).unwrap() else { panic!("{script}") };
     let [ours, theirs] = [ours, &theirs.as_bytes()].map(|text| text.escape_ascii().to_string());
     assert!(ours == theirs, "{script}\nours: {ours}\nLua:  {theirs}");

@@ -34,20 +34,34 @@ fn eval(client: &mut Client, script: &str) -> Result<String> {
     client.call(&["EVAL_RO", script, "0"])
 }
 
+/// A table with these keys beside an array of this length.
+fn sparse_table(keys: impl Iterator<Item = u64>, array_length: u64) -> String {
+    let entries: String = keys.map(|key| format!("[{key}]=1,")).collect();
+    format!("local t = {{{entries} ('a'):rep({array_length}):byte(1, -1)}} ")
+}
+
+/// Lua 5.1 finds a length by doubling an index from the end of the array until it has no value, and
+/// then halving the gap. These keys lead it to within a million of 2^31, where `unpack` overflows.
 #[test]
-fn sparse_tables_harm_no_node() {
-    let table = |keys: Vec<i64>| {
-        let entries: Vec<_> = keys.iter().map(|key| format!("[{key}]=1")).collect();
-        format!("local t = {{{}}} ", entries.join(","))
-    };
-    let doubling = || (0..30).rev().map(|power| 1 << power);
-    // Lua 5.1 finds a length by doubling and then halving, and these keys lead it close to 2^31.
-    let halving = (12..=30).map(|power| (1 << 31) - 2 - (1 << power));
-    let near_the_top = doubling().chain([1 << 30]).chain(halving).collect();
+fn unpacking_a_sparse_table_harms_no_node() {
+    let absent = 4095 << 19;
+    let doubling = (0..19).map(|power| 4095 << power);
+    let halving = (0..18).map(|power| absent - (4095 << power));
+    let script = sparse_table(doubling.chain(halving), 4094) + "return unpack(t, -1e6)";
     survives(|client| {
-        eval(client, &(table(near_the_top) + "return unpack(t, -1e6)"))?;
+        let reply = eval(client, &script)?;
+        ensure!(reply.contains("too many results"), "it gave {reply:.80}");
+        Ok(())
+    });
+}
+
+/// To Lua 5.1, this table has a length of 2^29.
+#[test]
+fn looping_over_a_sparse_table_harms_no_node() {
+    let table = sparse_table((0..30).rev().map(|power| 1 << power), 0);
+    survives(|client| {
         for call in ["sort(t, rawequal)", "remove(t, 1)", "foreachi(t, redis.log)"] {
-            eval(client, &format!("{} table.{call}", table(doubling().collect())))?;
+            eval(client, &format!("{table} table.{call}"))?;
         }
         Ok(())
     });
