@@ -1,7 +1,7 @@
 //! No script takes time, memory or stack that has not been paid for.
 
 use resp::{OwnedArgs, Reply};
-use stripewell_lua::Error;
+use stripewell_lua::{Error, Stop};
 
 use crate::attacks::{self, RECURSIVE};
 use crate::host::{MEMORY_BYTES, run, run_with};
@@ -9,13 +9,15 @@ use crate::host::{MEMORY_BYTES, run, run_with};
 /// The operand stack, the compiled script and the library, which a run does not pay for.
 const UNCOUNTED_BYTES: usize = 2 << 20;
 
-fn steps_of(script: &str, argv: &OwnedArgs) -> usize {
+/// The steps that a script is charged, up to about five million.
+fn steps_of(script: &str) -> usize {
     let mut total = 0;
     let on_charge = |steps| {
         total = steps;
-        true
+        steps < 5_000_000
     };
-    run_with(script.as_bytes(), argv, on_charge).unwrap();
+    let outcome = run_with(script.as_bytes(), &OwnedArgs::default(), on_charge);
+    assert!(matches!(outcome, Ok(_) | Err(Error::Stopped(Stop::Host))), "{script:.200}");
     total
 }
 
@@ -23,8 +25,7 @@ fn steps_of(script: &str, argv: &OwnedArgs) -> usize {
 #[test]
 fn an_operation_is_charged_for_the_size_of_its_operands() {
     for (setup, statement) in attacks::large_operations() {
-        let steps = |script: &str| steps_of(script, &OwnedArgs::default());
-        let charged = steps(&format!("{setup}{statement}")) - steps(setup);
+        let charged = steps_of(&format!("{setup}{statement}")) - steps_of(setup);
         assert!(charged >= 8000, "{statement} was charged {charged} steps");
     }
 }
@@ -71,14 +72,13 @@ fn a_sparse_table_is_as_short_as_its_contents() {
         "table.foreachi(t, redis.log)",
     ] {
         let script = attacks::sparse_table() + use_of_it;
-        assert!(steps_of(&script, &OwnedArgs::default()) < 20_000, "{use_of_it}");
+        assert!(steps_of(&script) < 20_000, "{use_of_it}");
     }
 }
 
 #[test]
 fn compiling_is_charged_and_linear() {
-    let steps =
-        |links| steps_of(&format!("return {}''", "''or".repeat(links)), &OwnedArgs::default());
+    let steps = |links| steps_of(&format!("return {}''", "''or".repeat(links)));
     let (short, long) = (steps(1000), steps(16_000));
     assert!((15 * short..=16 * short).contains(&long), "{short} and {long}");
 }
