@@ -74,3 +74,15 @@ fn scripts_hold_a_small_share_of_a_small_node_between_requests() {
     held += held_by(&|_| "script|flush".to_owned(), 1);
     assert!(held < 16 << 10, "{held} bytes are left");
 }
+
+/// A buffer that doubles is copied in one step, so a reply must not first outgrow its script.
+#[test]
+fn the_reply_to_a_script_stops_growing_once_the_script_could_not_hold_it() {
+    let (mut host, mut clients) = (host::TestHost::default(), Clients::new(host::SETTINGS));
+    let (client, mut reply) = (clients.open("", 0), Vec::new());
+    let request = b"eval \"redis.call('hset', 'k', 'f', ('a'):rep(1e4)) \
+                    redis.pcall('hrandfield', 'k', -2^31, 'withvalues')\" 1 k\r\n";
+    while clients.step(client, request, &mut host, &mut reply) == Step::Waiting {}
+    assert!(reply.starts_with(b"-ERR the script needed"), "{}", reply.escape_ascii());
+    assert!(reply.capacity() <= 32 << 20);
+}

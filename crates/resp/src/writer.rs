@@ -39,6 +39,11 @@ impl<'a> Writer<'a> {
         Self { limit: self.out.len() + bytes, ..self }
     }
 
+    /// The length beyond which the buffer takes nothing more, for one who needs it lower for a while.
+    pub fn limit_mut(&mut self) -> &mut usize {
+        &mut self.limit
+    }
+
     /// Whether it has passed its limit. Rewinding mends that.
     #[inline]
     pub fn has_overflowed(&self) -> bool {

@@ -44,7 +44,16 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
     /// Runs a command, and returns a copy of the reply or the error that it writes.
     fn capture(&mut self, args: Args<'_>) -> Outcome<Vec<u8>> {
         let start = self.txn.reply.mark();
-        match self.run(args) {
+        // The script must have room for the reply, and for the values that it becomes.
+        let most_bytes = super::max_memory_bytes(self.txn.meter) / 2;
+        let request_limit = *self.txn.reply.limit_mut();
+        *self.txn.reply.limit_mut() = request_limit.min(start + most_bytes);
+        let outcome = self.run(args);
+        *self.txn.reply.limit_mut() = request_limit;
+        match outcome {
+            Ok(()) | Err(Failure::Excess(_)) if self.txn.reply.mark() - start > most_bytes => {
+                return Err(Failure::Excess(OUT_OF_MEMORY));
+            }
             Err(Failure::Error(error)) => {
                 self.txn.reply.rewind(start);
                 self.txn.reply.error(&*error);
@@ -53,9 +62,6 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
         }
         self.txn.meter.check_reply(&self.txn.reply)?;
         let reply = self.txn.reply.since(start);
-        if reply.len() > super::max_memory_bytes(self.txn.meter) / 2 {
-            return Err(Failure::Excess(OUT_OF_MEMORY));
-        }
         self.txn.meter.charge(reply.len())?;
         Ok(reply.to_vec())
     }
