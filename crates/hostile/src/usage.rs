@@ -89,7 +89,8 @@ pub fn measure_turn(turn: impl FnOnce()) -> TurnCost {
     turn();
     TURN_EDGES.fetch_add(1, Relaxed);
     let cpu_time = thread_cpu_time() - began;
-    TurnCost { cpu_time, resident_bytes: peak_resident_bytes() - resident_bytes }
+    // The system's count is approximate, so even its peak can fall a little.
+    TurnCost { cpu_time, resident_bytes: peak_resident_bytes().saturating_sub(resident_bytes) }
 }
 
 /// Has the process exit with a complaint if some turn does not end. Only one thread may take turns.
