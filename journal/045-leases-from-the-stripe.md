@@ -28,7 +28,7 @@ unrelated stripe, which after a fork can last. So a request carries a hash of th
 3. A new owner that recognized others while its own predecessor's lease still ran would let a third owner miss that lease. Hence only an *established* owner recognizes.
 
 The simulator cannot see these: with data in the lanes, decoding waits for the same nodes. Dropping `revoke-quorum` failed 0 of 4,000 seeds. So the lease
-crate has a model with no data and a controller that makes any lawful change at any time. It catches each of the eight rules within its first 100 seeds.
+crate has a model with no data and a controller that makes any lawful change at any time. It catches the lack of each rule.
 Counting a grant from its receipt was caught by one simulator seed in 20,000; with a plot for it, it is one in 27.
 
 **Reads wait as well as writes.** Before, a new owner could read at once and only its writes waited. That took three more rules: an old owner could look back past
@@ -42,8 +42,18 @@ renewing it reads no store. And a read may look back past a write of any age, so
   nobody at all, and goes on reading after an operator has given it up. A test from the first round already had that case. Now all filled places must grant if there are under m+1.
 - That a read could run first and have its reply wait for a grant, as before. A lane that moves away meanwhile can never get that grant, so a drain would fail requests.
   Requests now wait *before* they run, and are redirected like any other. That also replaced the 200 ms hold after a pause: a node that wakes has no lease.
-- That `hear-majority` was needed for right answers. It guarded the controllers' leases. Dropped now, it failed 1 of 20,000 seeds, and that one was another bug: a merge of timelines
+- That `hear-majority` was needed for right answers at 4+2. It guarded the controllers' leases. Dropped now, it failed 1 of 20,000 seeds, and that one was another bug: a merge of timelines
   forgot a round of scrubbing, so that nodes passed over the next. The controller still waits for a majority, to avoid forks, but it is no longer a planted bug.
+
+**What an independent check then found.** Its reader saw that the model had one line of maps, and made the map fork: restore or empty the store during a
+partition, and restart two nodes so that the controller finds a majority on the other side.
+
+- At 4+2, a move that had switched on one fork and was cancelled on the other put one place into both quorums, by two nodes. 22 to 30 of 144 keys read stale, even with
+  `--confirm-reads`. Keeping the move in a halted stripe was not enough: the mirror case remained, and heirs named on a lost fork could make up a quorum in the same way. The class is
+  *an owner trusting an epoch that few others have*. So a lease now also needs a quorum of the last epoch that k whole holders confirmed. The model now forks, and catches that rule's absence.
+- At 2+2, both sides rebuilt the same stripes and acknowledged writes. No rule among the holders can stop that: a code that survives m failures with k at most m must go on with half of them.
+  So `hear-majority` *was* needed for such codes, and was too weak, since the dead did not count against it. Now they do, for any code with k under m+2. The promise says what is left.
+- `accept-loss` counted only the present holders among the silent, while one that had been replaced unawares could complete their quorum.
 
 **The price.** An owner that reaches fewer than m other holders refuses reads, where a controller's lease would have let it answer. At 4+2 that takes four
 failures in a stripe; at 2+2, two, until one is replaced. The first request to an idle node waits one round trip. And no protocol can stop m+1 holders that an

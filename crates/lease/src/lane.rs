@@ -29,6 +29,8 @@ pub struct Ownership {
     pub is_established: bool,
     /// When that will be so, once it is known.
     established_at: Option<Instant>,
+    /// The stripe in the last epoch that k whole holders were known to be in.
+    confirmed: Option<Stripe>,
     /// For each place that has revoked in this epoch, when its last grant to a predecessor ends.
     revocations: Vec<(u8, Instant)>,
     /// The end of the lease, as last counted in this epoch.
@@ -69,8 +71,11 @@ impl HeldLane {
             code,
             replaced_owners_granted_until: Instant::default(),
             recognized_by: 0,
-            ownership: is_owner
-                .then(|| Ownership { is_established: is_first, ..Ownership::default() }),
+            ownership: is_owner.then(|| Ownership {
+                is_established: is_first,
+                confirmed: is_first.then(|| stripe.clone()),
+                ..Ownership::default()
+            }),
         };
         let Some(former) = former else { return lane };
         let replaced = former.owners().zip(lane.owners()).filter(|(was, is)| was.node != is.node);
@@ -79,8 +84,15 @@ impl HeldLane {
             .fold(former.replaced_owners_granted_until, Instant::max);
         if former.is_held_by(holder) {
             lane.recognized_by = former.recognized_by;
-            if let Some((was, is)) = former.ownership.zip(lane.ownership.as_mut()) {
-                (is.is_established, is.established_at) = (was.is_established, was.established_at);
+            match (former.ownership, &mut lane.ownership) {
+                (Some(was), Some(is)) => {
+                    (is.is_established, is.established_at) =
+                        (was.is_established, was.established_at);
+                    is.confirmed = was.confirmed;
+                }
+                // The lane has moved here. All k owners recognized the copy, among those same holders.
+                (None, Some(is)) => is.confirmed = Some(former.stripe),
+                (_, None) => {}
             }
         }
         lane
@@ -125,7 +137,7 @@ impl HeldLane {
     /// Any k whole holders will do, so the owner waits for the k whose grants end first. It counts
     /// itself if it is whole, which before it is established only the target of a move can be.
     pub fn handle_revoked(&mut self, by_place: u8, ends: Instant) {
-        let Some(ownership) = self.ownership.as_mut().filter(|it| !it.is_established) else {
+        let Some(ownership) = &mut self.ownership else {
             return;
         };
         let ends = if keeps(Rule::OutwaitLease) { ends } else { Instant::default() };
@@ -137,6 +149,7 @@ impl HeldLane {
         let quorum = if keeps(Rule::RevokeQuorum) { k } else { k - 1 };
         if let Some(&(_, ends)) = revocations.get(quorum - 1) {
             ownership.establish_by(ends);
+            ownership.confirmed = Some(self.stripe.clone());
         }
     }
 
@@ -152,24 +165,40 @@ impl HeldLane {
 
     /// Sets the lease's end from the peers' grants, and tells whether it is later than it was.
     pub fn count_grants(&mut self, held_until: impl Fn(NodeId) -> Instant) -> bool {
-        let Some(ownership) = &mut self.ownership else { return false };
-        let mut ends_by_place = [Instant::default(); (Code::MAX_K + Code::MAX_M) as usize];
-        let ends_of = |holder: Holder| {
-            if holder.node == self.holder.node { FOREVER } else { held_until(holder.node) }
+        let Some(ownership) = &self.ownership else { return false };
+        let mut ends = self.quorum_ends(&self.stripe, &held_until);
+        match &ownership.confirmed {
+            _ if !keeps(Rule::LeaseConfirmedEpoch) => {}
+            Some(confirmed) if confirmed.epoch == self.stripe.epoch => {}
+            Some(confirmed) => ends = ends.min(self.quorum_ends(confirmed, &held_until)),
+            None => return false,
+        }
+        self.ownership.as_mut().is_some_and(|ownership| {
+            let was = ownership.lease_ends;
+            ownership.lease_ends = was.max(ends);
+            was < ends
+        })
+    }
+
+    /// Until when a quorum of the places of `voters` grants. Only a node that is still a holder counts,
+    /// since the grant of any other does not speak for this stripe.
+    fn quorum_ends(&self, voters: &Stripe, held_until: impl Fn(NodeId) -> Instant) -> Instant {
+        let ends_of = |voter: Holder| match voter.node {
+            node if node == self.holder.node => FOREVER,
+            node if self.stripe.holders().any(|(_, it)| it.node == node) => held_until(node),
+            _ => Instant::default(),
         };
-        for (place, holder) in self.stripe.placed() {
+        let mut ends_by_place = [Instant::default(); (Code::MAX_K + Code::MAX_M) as usize];
+        for (place, holder) in voters.placed() {
             ends_by_place[usize::from(place)] = ends_of(holder);
         }
-        if let Some(incoming) = self.stripe.incoming.filter(|_| keeps(Rule::MoveNeedsBoth)) {
+        if let Some(incoming) = voters.incoming.filter(|_| keeps(Rule::MoveNeedsBoth)) {
             let ends = &mut ends_by_place[usize::from(incoming.place)];
             *ends = ends_of(incoming.holder).min(*ends);
         }
         ends_by_place.sort_unstable_by_key(|&ends| Reverse(ends));
-        let quorum = self.code.lease_quorum(self.stripe.placed().count());
-        let ends = ends_by_place[if keeps(Rule::LeaseQuorum) { quorum - 1 } else { quorum - 2 }];
-        let is_later = ends > ownership.lease_ends;
-        ownership.lease_ends = ownership.lease_ends.max(ends);
-        is_later
+        let quorum = self.code.lease_quorum(voters.placed().count());
+        ends_by_place[if keeps(Rule::LeaseQuorum) { quorum - 1 } else { quorum - 2 }]
     }
 
     fn is_held_by(&self, holder: Holder) -> bool {

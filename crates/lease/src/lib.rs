@@ -33,6 +33,14 @@
 //! Where fewer than m+1 places are filled, all of those are enough: the vacant ones can only be
 //! filled by holders that this owner has recognized, or after it has been revoked.
 //!
+//! # Maps that fork
+//!
+//! A store that is restored from an old copy can give one map two futures, and each could name holders
+//! that the other has never heard of. So an owner relies on a new epoch only once k whole holders have
+//! told it that they are in that epoch too. Those can never follow the other future, and if k is at
+//! least m+2 they leave it too few to establish an owner. Until then, a lease also needs a quorum of
+//! the last epoch that was confirmed. [lease-confirmed-epoch]
+//!
 //! # Cost
 //!
 //! A grant is from one node to another, and covers every stripe that the two share. It is asked for
@@ -186,6 +194,7 @@ impl Leases {
                 if let Some(held) = self.lanes.get_mut(&lane).filter(|it| it.stripe.epoch == epoch)
                 {
                     held.handle_revoked(by_place, Instant(now.0.saturating_add(remaining_us)));
+                    self.wake_lanes_with_longer_leases();
                 }
             }
             LeaseMessage::Recognized { lane, incarnation, by_place, .. } => {

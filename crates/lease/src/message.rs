@@ -24,7 +24,7 @@ pub enum LeaseMessage {
         /// The sender's map, for the receiver to catch up with.
         map_version: Version,
     },
-    /// Tells an owner that the sender grants nothing more to the lane's earlier owners.
+    /// Tells an owner that the sender, a whole holder, is in this epoch, and so grants nothing more to the lane's earlier owners.
     Revoked {
         /// The receiver's lane.
         lane: LaneId,

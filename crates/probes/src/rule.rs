@@ -46,6 +46,8 @@ named! {
         WholeWhenRecognized = "whole-when-recognized",
         /// A place whose lane is being moved grants a lease only if both of its holders do.
         MoveNeedsBoth = "move-needs-both",
+        /// A lease rests on a new epoch alone only once k whole holders are known to be in it.
+        LeaseConfirmedEpoch = "lease-confirmed-epoch",
 
         /// An unfinished parity starts over when a data lane changes owner.
         RestartParity = "restart-parity",
@@ -65,5 +67,6 @@ impl Rule {
         Self::OutwaitLease,
         Self::WholeWhenRecognized,
         Self::MoveNeedsBoth,
+        Self::LeaseConfirmedEpoch,
     ];
 }

@@ -89,8 +89,12 @@ impl World {
         let is_intact = views.any(|view| {
             (view.lane, view.incarnation) == (lane, owner.incarnation) && view.whole && owner.whole
         });
-        let living =
-            stripe.placed().filter(|(_, holder)| self.fleet.seat_of(holder.node).is_some());
+        // A halted stripe's last epochs are never confirmed, so a holder that is new in them, or whose
+        // place was being moved, may not count towards a lease.
+        let living = stripe.placed().filter(|&(place, holder)| {
+            let has_moved = self.ledger.has_moved(cluster::LaneId { place, ..lane });
+            holder.whole && !has_moved && self.fleet.seat_of(holder.node).is_some()
+        });
         let lacks_lease_quorum = living.count() < map.code.lease_quorum(stripe.placed().count());
         match op {
             // The deletion of a key that has expired could not be saved.

@@ -116,7 +116,12 @@ impl World {
         let expected = map.members.iter().filter(|(_, member)| member.presence != Presence::Dead);
         let (heard, unheard): (Vec<_>, Vec<_>) =
             expected.partition(|(id, _)| self.fleet.seat_of(**id).is_some());
-        heard.len() > unheard.len()
+        let dead = if map.code.bears_forks() {
+            0
+        } else {
+            map.members.len() - heard.len() - unheard.len()
+        };
+        heard.len() > unheard.len() + dead
     }
 
     /// Starts about this share of the nodes that have run and are down.

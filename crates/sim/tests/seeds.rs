@@ -17,8 +17,12 @@ const CAUGHT_BY: &[(Rule, u64)] =
 
 /// While a lane has data, rebuilding it waits for the same nodes that these rules wait for, so
 /// dropping one seldom shows here. The `lease` crate's tests catch them, on lanes with no data.
-const MASKED_BY_DATA: &[Rule] =
-    &[Rule::RevokeQuorum, Rule::WholeWhenRecognized, Rule::MoveNeedsBoth];
+const MASKED_BY_DATA: &[Rule] = &[
+    Rule::RevokeQuorum,
+    Rule::WholeWhenRecognized,
+    Rule::MoveNeedsBoth,
+    Rule::LeaseConfirmedEpoch,
+];
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use super::congestion::Congestion;
 use super::evidence::Evidence;
 use crate::plan::{Absence, PATIENCE, Standing};
-use crate::{Instant, Map, NodeId, Presence};
+use crate::{Code, Instant, Map, NodeId, Presence};
 
 /// Under overload patience grows with each node that was merely late, up to this many times.
 const MAX_PATIENCE_FACTOR: usize = 6;
@@ -59,12 +59,19 @@ pub(super) struct Census {
     pub expected: usize,
     /// Those, and the silent ones that hold lanes.
     pub needed: usize,
+    /// The members that are proven dead.
+    pub dead: usize,
 }
 
 impl Census {
     /// Whether any later map would probably be known to one of those heard.
-    pub fn has_majority(self) -> bool {
-        2 * self.heard > self.expected || self.expected == 0
+    ///
+    /// The dead may have known of one. With a code that does not bear forks this is the only guard, so
+    /// there they count against the majority, unless nobody at all is unaccounted for.
+    pub fn has_majority(self, code: Code) -> bool {
+        let doubters = if code.bears_forks() { 0 } else { self.dead };
+        2 * self.heard > self.expected + doubters
+            || self.heard == self.expected && (self.heard == self.needed || code.bears_forks())
     }
 
     /// Whether it is likelier that the controller is cut off than that so many are.
@@ -185,7 +192,7 @@ impl Detector {
     }
 
     fn count(&self, evidence: &Evidence, dead: &BTreeSet<NodeId>) -> Census {
-        let mut census = Census::default();
+        let mut census = Census { dead: dead.len(), ..Census::default() };
         for &node in evidence.map.members.keys().filter(|node| !dead.contains(node)) {
             let is_heard = evidence.heard.contains_key(&node);
             let is_expected = is_heard || evidence.is_up(node);

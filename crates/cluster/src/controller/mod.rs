@@ -346,7 +346,7 @@ impl Controller {
             Shift::Slight => self.agenda.plan_soon(self.pace()),
             Shift::None => {}
         }
-        if self.detector.census().has_majority()
+        if self.detector.census().has_majority(map.code)
             && self.ledger.is_agreed()
             && self.timeline.is_unchallenged()
         {

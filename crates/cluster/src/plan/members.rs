@@ -39,12 +39,15 @@ pub(crate) fn drop_departed(draft: &mut Draft, outlook: &Outlook) {
         let stripes = draft.map.stripes.iter().filter(|stripe| stripe.pod == pod);
         stripes.flat_map(Stripe::placed).any(|(_, holder)| !holder.whole)
     };
+    let has_halted = draft.map.stripes.iter().any(|stripe| stripe.halted);
     let has_departed = |node: NodeId, member: &Member| match outlook.standing(node) {
         Standing::Dead { .. } if taken.contains(&member.profile.peer_address) => true,
         Standing::Dead { .. } if is_rebuilding(member.pod) => false,
         Standing::Dead { since } | Standing::Absent { since, cause: Absence::Forked } => {
             outlook.now - since >= MOURNING
         }
+        // It may be one of those that an operator must stop before accepting the loss.
+        Standing::Absent { cause: Absence::Silent, .. } if has_halted => false,
         Standing::Absent { since, cause: Absence::Silent } => outlook.now - since >= VIGIL,
         Standing::Absent { cause: Absence::Blamed, .. } | Standing::Living | Standing::Unsure => {
             false

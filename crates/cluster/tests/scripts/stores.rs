@@ -64,6 +64,21 @@ fn an_old_copy_is_not_acted_on_though_an_evicted_owner_agrees_with_it() {
     assert_eq!(rig.map(), backup);
 }
 
+/// Six nodes of eleven may know of a later map. Two of them die, which leaves five of nine.
+#[test]
+fn with_a_narrow_code_the_dead_do_not_make_a_majority_of_those_who_may_be_behind() {
+    let mut rig = Rig::formed(Code { k: 2, m: 2 }, (0..11).map(|n| profile(n, 1, None)));
+    let before = rig.map();
+    rig.set(0..4, Paused);
+    rig.set(4..6, Killed);
+    rig.restart_controllers();
+    rig.run(ms(30_000));
+    assert_eq!(rig.map(), before);
+
+    rig.set(0..4, Running);
+    rig.settle();
+}
+
 #[test]
 fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
     let mut rig = Rig::of(8);

@@ -1,7 +1,8 @@
 //! One stripe's leases, against an adversary who runs the controller, the network and the clocks.
 //!
 //! No lane has any data, so nothing but the lease rules makes a holder wait for another. The
-//! controller does anything that is lawful, to any node, however healthy.
+//! controller does anything that is lawful, to any node, however healthy. If the code is wide enough
+//! to bear it, the store is also restored from old copies, so that the map forks.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,6 +21,8 @@ pub struct World {
     now_ms: u64,
     /// Every version so far. The map at index i has version i.
     maps: Vec<Map>,
+    /// The version that the store holds.
+    stored: usize,
     nodes: Vec<Node>,
     links: BTreeMap<(usize, usize), VecDeque<LeaseMessage>>,
     /// For each data place, the versions at which its owners were appointed, and when each of those
@@ -39,14 +42,14 @@ struct Node {
     deaf_until_ms: u64,
 }
 
-/// An owner served a request that arrived after its successor had begun to serve.
+/// An owner served a request that arrived after its successor, or a rival on another fork, had begun to serve.
 #[derive(Debug)]
 pub struct StaleRead;
 
 impl World {
     pub fn new(seed: u64, mode: LeaseMode) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let code = Code { k: rng.u8(2..=3), m: rng.u8(1..=3) };
+        let code = Code { k: rng.u8(2..=4), m: rng.u8(1..=3) };
         let node = |index| Node {
             leases: Leases::new(NodeId(index as u64), mode),
             map: 0,
@@ -62,13 +65,14 @@ impl World {
             rng,
             now_ms: 1,
             maps: vec![first_map(code, nodes.len())],
+            stored: 0,
             nodes,
             links: BTreeMap::new(),
             first_served_ms: vec![[(0, None)].into(); code.k.into()],
             served: 0,
             served_by_successors: 0,
         };
-        (0..world.nodes.len()).for_each(|node| world.give_map(node, 0));
+        (0..world.nodes.len()).for_each(|node| _ = world.give_map(node, 0));
         world
     }
 
@@ -78,12 +82,13 @@ impl World {
         match self.rng.usize(..100) {
             0..2 => self.nodes.iter_mut().for_each(|it| it.is_isolated = self.rng.usize(..3) == 0),
             2..6 => self.nodes[node].deaf_until_ms = self.now_ms + self.rng.u64(..150),
-            6..30 => self.change_map(node),
+            6 if self.maps[0].code.bears_forks() => self.restore_store(),
+            7..30 => self.change_map(node),
             _ => {}
         }
         for node in 0..self.nodes.len() {
             if !self.nodes[node].is_isolated && self.rng.bool() {
-                self.give_map(node, self.maps.len() - 1);
+                self.give_map(node, self.stored);
             }
             self.take_messages(node);
             self.send_request(node)?;
@@ -101,10 +106,24 @@ impl World {
         Instant(self.now_ms * self.nodes[node].clock_rate)
     }
 
-    fn give_map(&mut self, index: usize, version: usize) {
-        let (now, node) = (self.clock(index), &mut self.nodes[index]);
-        node.map = node.map.max(version);
-        node.leases.handle_map(&self.maps[node.map], now);
+    fn descends(&self, later: usize, earlier: usize) -> bool {
+        self.maps[later].history.includes(Version(earlier as u64))
+    }
+
+    fn restore_store(&mut self) {
+        let steps = self.rng.usize(1..8);
+        let past = (0..=self.stored).rev().filter(|&version| self.descends(self.stored, version));
+        self.stored = past.take(steps).last().unwrap();
+    }
+
+    /// A node takes only its own map's future. Tells whether it then has `version`.
+    fn give_map(&mut self, index: usize, version: usize) -> bool {
+        if self.descends(version, self.nodes[index].map) {
+            let (now, node) = (self.clock(index), &mut self.nodes[index]);
+            node.map = version;
+            node.leases.handle_map(&self.maps[version], now);
+        }
+        self.descends(self.nodes[index].map, version)
     }
 
     fn take_messages(&mut self, to: usize) {
@@ -112,11 +131,10 @@ impl World {
             let is_open = self.nodes[from].is_isolated == self.nodes[to].is_isolated
                 && self.nodes[to].deaf_until_ms <= self.now_ms;
             while is_open
-                && let Some(message) = self.links.entry((from, to)).or_default().pop_front()
+                && let Some(&message) = self.links.entry((from, to)).or_default().front()
+                && message.min_map_version().is_none_or(|it| self.give_map(to, it.0 as usize))
             {
-                if let Some(version) = message.min_map_version() {
-                    self.give_map(to, version.0 as usize);
-                }
+                self.links.entry((from, to)).or_default().pop_front();
                 let (now, node) = (self.clock(to), &mut self.nodes[to]);
                 node.leases.handle_message(NodeId(from as u64), message, &self.maps[node.map], now);
             }
@@ -132,11 +150,13 @@ impl World {
             if !node.leases.covers(lane, Instant(arrived_ms * node.clock_rate), now) {
                 continue;
             }
-            let mut successors = owners.range(node.map + 1..).filter_map(|(_, served)| *served);
-            if successors.any(|served_ms| served_ms < arrived_ms) {
+            let is_known =
+                |version: usize| self.maps[node.map].history.includes(Version(version as u64));
+            let mut rivals = owners.iter().filter(|(appointed, _)| !is_known(**appointed));
+            if rivals.any(|(_, served)| served.is_some_and(|served_ms| served_ms < arrived_ms)) {
                 return Err(StaleRead);
             }
-            let (&appointed, served) = owners.range_mut(..=node.map).next_back().unwrap();
+            let (&appointed, served) = owners.iter_mut().rfind(|(it, _)| is_known(**it)).unwrap();
             served.get_or_insert(self.now_ms);
             self.served += 1;
             self.served_by_successors += u64::from(appointed > 0);
@@ -146,7 +166,7 @@ impl World {
 
     /// Takes one lawful step, which gives `node` a lane if it needs someone to.
     fn change_map(&mut self, node: usize) {
-        let mut map = self.maps.last().unwrap().clone();
+        let mut map = self.maps[self.stored].clone();
         let (version, k) = (self.maps.len(), usize::from(map.code.k));
         let (node, incarnation) = (NodeId(node as u64), Version(version as u64));
         let stripe = &mut map.stripes[0];
@@ -174,7 +194,7 @@ impl World {
                 }
             }
         }
-        let before = &self.maps[version - 1].stripes[0];
+        let before = &self.maps[self.stored].stripes[0];
         if stripe != before {
             for (place, owners) in self.first_served_ms.iter_mut().enumerate() {
                 let incarnation = |stripe: &Stripe| stripe.places[place].map(|it| it.incarnation);
@@ -184,13 +204,16 @@ impl World {
             }
             stripe.epoch = incarnation;
         }
-        map.history = History::try_from(vec![(Version(0), incarnation)]).unwrap();
+        let runs = [Vec::from(map.history), vec![(incarnation, incarnation)]].concat();
+        map.history = History::try_from(runs).unwrap();
         self.maps.push(map);
+        self.stored = version;
     }
 
     fn reports_whole(&self, place: u8, holder: Holder) -> bool {
         let node = &self.nodes[holder.node.0 as usize];
-        node.map as u64 >= holder.incarnation.0
+        self.descends(node.map, holder.incarnation.0 as usize)
+            && self.descends(self.stored, node.map)
             && node.leases.is_recognized(LaneId { stripe: StripeId(0), place })
     }
 }

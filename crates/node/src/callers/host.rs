@@ -74,6 +74,9 @@ impl Attempt<'_, '_> {
             Denial::Unprotected => Stop::Refused(UNPROTECTED),
             Denial::Pending if is_stranded() => Stop::Refused(LOST),
             Denial::NoLease if lacks_lease_quorum(map, lane) => Stop::Refused(LOST),
+            Denial::NoLease if map.stripe(lane.stripe).halted => {
+                self.hold(Wait::after(denial, lane, now), Stop::Refused(LOST))
+            }
             _ => self.hold(Wait::after(denial, lane, now), Stop::Refused(TOO_SLOW)),
         }
     }

@@ -20,12 +20,18 @@ pub struct Ledger {
     pub slack_kept_until: Time,
     /// Stripes that have truly had more than m failures at once.
     doomed: BTreeSet<StripeId>,
+    /// The places that have ever had an incoming holder.
+    moved: BTreeSet<LaneId>,
     versions: BTreeMap<Seat, (NodeId, Version)>,
 }
 
 impl Ledger {
     pub fn is_doomed(&self, stripe: StripeId) -> bool {
         self.doomed.contains(&stripe)
+    }
+
+    pub fn has_moved(&self, lane: LaneId) -> bool {
+        self.moved.contains(&lane)
     }
 
     /// Whether every stripe that can be rebuilt now could still be without the node at `seat`.
@@ -59,6 +65,9 @@ impl Ledger {
     ) -> Result<Vec<LaneId>, Violation> {
         let mut forfeits = Vec::new();
         let after = &commit.after;
+        let moving =
+            |(stripe, it): (_, &Stripe)| Some(LaneId { stripe, place: it.incoming?.place });
+        self.moved.extend(after.each_stripe().filter_map(moving));
         if let Some(former) = self.map.take_if(|known| known.cluster != after.cluster) {
             forfeits = self.forgotten(&former, fleet)?;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::bail;
-use cluster::{Order, Presence, Reply, SlotRange, Status};
+use cluster::{Order, Presence, Reply, SlotRange, Status, StripeStatus};
 
 use super::switchboard::unexpected;
 use super::{Target, say};
@@ -58,20 +58,19 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The silent nodes that hold enough of a lost stripe to grant each other leases.
+/// The silent nodes, if they could be enough to grant each other leases in a lost stripe. Those that
+/// have been replaced count too, since they and the others may not have heard of that.
 fn nodes_that_may_still_serve(status: &Status) -> BTreeSet<&str> {
     let silent = status.nodes.iter().filter(|it| !it.living && it.presence != Presence::Dead);
     let silent: BTreeSet<&str> = silent.map(|node| &*node.address).collect();
-    let mut nodes = BTreeSet::new();
-    for stripe in status.stripes.iter().filter(|stripe| stripe.slack < 0) {
+    let may_serve = |stripe: &StripeStatus| {
         let holders = || stripe.places.iter().flatten().map(|lane| &*lane.address);
-        let silent_holders: Vec<_> = holders().filter(|it| silent.contains(it)).collect();
-        if status.code.is_some_and(|it| silent_holders.len() >= it.lease_quorum(holders().count()))
-        {
-            nodes.extend(silent_holders);
-        }
-    }
-    nodes
+        let silent_lanes = holders().filter(|it| silent.contains(it)).count();
+        let replaced = silent.iter().filter(|&&node| holders().all(|it| it != node)).count();
+        let quorum = status.code.map_or(0, |code| code.lease_quorum(holders().count()));
+        stripe.slack < 0 && silent_lanes > 0 && silent_lanes + replaced >= quorum
+    };
+    if status.stripes.iter().any(may_serve) { silent } else { BTreeSet::new() }
 }
 
 fn describe(slots: &[SlotRange]) -> String {

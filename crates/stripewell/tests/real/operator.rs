@@ -89,7 +89,13 @@ fn a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again() {
         let places = cluster.survey()?.stripes.remove(0).places;
         let holders = places.iter().flatten().filter_map(|it| cluster.node_at(&it.address));
         let sleepers: Vec<_> = holders.filter(|&node| node != 0).take(3).collect();
-        sleepers.iter().for_each(|&node| cluster.pause(Part::Node(node)));
+        // The first is replaced, but is not rebuilt while the others are there.
+        cluster.run(&["set", "repair-rate", "1KiB"])?;
+        cluster.pause(Part::Node(sleepers[0]));
+        await_status(cluster, "a successor", |status| {
+            member(status, &cluster.address(sleepers[0])).is_some_and(|node| node.lanes() == 0)
+        })?;
+        sleepers[1..].iter().for_each(|&node| cluster.pause(Part::Node(node)));
         await_status(cluster, "a loss", |status| !status.lost_slots.is_empty())?;
 
         let refusal = expect_failure(order(cluster, "accept-loss --yes"), "nothing was changed")?;
