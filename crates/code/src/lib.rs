@@ -6,11 +6,9 @@
 mod field;
 mod kernel;
 mod matrix;
-mod prefetch;
 
 pub use kernel::mul_add;
 pub use matrix::{coefficient, recovery};
-pub use prefetch::Prefetches;
 
 /// The most data lanes in a stripe.
 pub const MAX_K: usize = 10;
