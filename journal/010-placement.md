@@ -45,4 +45,4 @@ time, took 2,091 for 768; one join to 8 nodes moves just the newcomer's share.
 - That a new host should join the smallest pod. Hosts that arrive rack by rack in turn then sort themselves into pods
   by rack. A host now joins the pod with the least of its rack.
 
-`cargo test -p stripewell-cluster` checks the bounds at these sizes.
+`cargo test -p stripewell-controller` checks the bounds at these sizes.

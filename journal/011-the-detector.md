@@ -8,7 +8,7 @@ port, or a new process at the address, evicts at once. Silence needs two witness
 that all beat, stalled links are covered greedily, and the node common to most is blamed. The map's word on who is
 away then explains those links for every controller, so two that hear differently do not take turns evicting each end.
 
-Each guard below was measured by taking it out, on the pretend nodes of `crates/cluster/tests/scripts`:
+Each guard below was measured by taking it out, on the pretend nodes of `crates/controller/tests/scripts`:
 
 | guard | trial | without | with |
 |---|---|---|---|

@@ -57,4 +57,4 @@ No answer was wrong in any. In the last row 15% of packets were dropped, and som
 **The price.** A machine that loses power while its pod is congested keeps its keys out for 10 s. Nodes that are short of CPU
 can look congested too: 240 that started at once on 5 cores did, for 11 s. A pod of under six hosts is never called congested.
 
-`crates/cluster/tests/scripts/congestion.rs` has the tests; four of the five fail without the detector's part.
+`crates/controller/tests/scripts/congestion.rs` has the tests; four of the five fail without the detector's part.

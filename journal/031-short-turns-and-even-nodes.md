@@ -1,6 +1,6 @@
 # Short turns and even nodes
 
-The controller is passive, so both were measured on pretend nodes, by `crates/cluster/tests/scripts/figures.rs`.
+The controller is passive, so both were measured on pretend nodes, by `crates/controller/tests/scripts/figures.rs`.
 
 ## Turns
 

@@ -47,14 +47,14 @@ impl History {
     }
 
     /// The versions after `version` and before the latest.
-    pub(crate) fn between(&self, version: Version) -> Vec<Run> {
+    pub fn between(&self, version: Version) -> Vec<Run> {
         let (low, high) = (Version(version.0 + 1), Version(self.latest().0.saturating_sub(1)));
         let clipped = self.runs.iter().map(|&(first, last)| (first.max(low), last.min(high)));
         clipped.filter(|(first, last)| first <= last).collect()
     }
 
     /// Every version of either.
-    pub(crate) fn union(&self, other: &Self) -> Self {
+    pub fn union(&self, other: &Self) -> Self {
         let mut runs = [&self.runs[..], &other.runs].concat();
         runs.sort_unstable();
         runs.dedup_by(|next, run| {
@@ -68,7 +68,7 @@ impl History {
     }
 
     /// This history, continued by way of `between` to `latest`.
-    pub(crate) fn continued(&self, between: &[Run], latest: Version) -> Result<Self, Rejection> {
+    pub fn continued(&self, between: &[Run], latest: Version) -> Result<Self, Rejection> {
         Self::try_from([&self.runs, between, &[(latest, latest)]].concat())
     }
 }

@@ -190,7 +190,7 @@ impl Map {
     }
 
     /// Whether the two agree on all that never changes.
-    pub(crate) fn has_shape_of(&self, other: &Self) -> bool {
+    pub fn has_shape_of(&self, other: &Self) -> bool {
         (self.code, self.seed, self.stripes.len()) == (other.code, other.seed, other.stripes.len())
             && self.slots == other.slots
     }

@@ -8,10 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use cluster::{
-    Code, Controller, Founding, FromNode, Instant, Map, Now, Order, Output, Session, StoreReply,
-    StoreRequest, Ticket, wire,
-};
+use cluster::{Code, FromNode, Instant, Map, Now, wire};
+use controller::{Controller, Founding, Order, Output, Session, StoreReply, StoreRequest, Ticket};
 use node::{Node, Party};
 
 use crate::client::{Client, Pipeline, Reading};

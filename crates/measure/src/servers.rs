@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use cluster::{Health, Status};
 use rustix::process::{Pid, Signal, kill_process};
+use status::{Health, Status};
 use tempfile::TempDir;
 use torture::rig::{Operator, Port, Process, wait_for};
 

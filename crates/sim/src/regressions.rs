@@ -1,7 +1,8 @@
 //! Bugs that seeds have found, as short scripts. A seed would stop showing its bug at the next
 //! change to anything.
 
-use cluster::{Code, LaneId, Order, StripeId};
+use cluster::{Code, LaneId, StripeId};
+use controller::Order;
 
 use crate::checks::{Fate, Op};
 use crate::clients::{Key, Kind, Pace};

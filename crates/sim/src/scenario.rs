@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use cluster::{Code, Founding, Profile};
+use cluster::{Code, Profile};
+use controller::Founding;
 use probes::Rare;
 
 use crate::dice::Dice;

@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use cluster::{Map, Order, Presence, Reply};
+use cluster::{Map, Presence};
+use controller::{Order, Reply};
 use node::Node;
 use tracing::info;
 

@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Map, Order, Ticket};
+use cluster::Map;
+use controller::{Order, Ticket};
 use probes::Rare;
 
 use crate::checks::{Ledger, Violation, check_spread};

@@ -1,6 +1,7 @@
 //! How states and figures are put to people, alike in the terminal and on the page.
 
-use cluster::{Health, NodeStatus, Presence, SlotRange, Status};
+use cluster::{Presence, SlotRange};
+use status::{Health, NodeStatus, Status};
 
 /// The answer to "is my data safe?".
 pub fn verdict(status: &Status) -> &'static str {

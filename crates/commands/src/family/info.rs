@@ -100,7 +100,7 @@ fn memory(report: &mut Report, context: &Context, Vitals { memory, lane_bytes, .
     }
     let Some(code) = context.host.map().map(|map| map.code) else { return };
     let data_lanes = lane_bytes.iter().filter(|(lane, _)| lane.place < code.k).count();
-    if let Some(warning) = memory.warning(code, data_lanes as u64) {
+    if let Some(warning) = status::memory_warning(memory, code, data_lanes as u64) {
         report.field("mem_warning", warning);
     }
 }

@@ -1,7 +1,7 @@
 //! Commands of our own.
 
-use cluster::Status;
 use resp::Args;
+use status::Status;
 
 use super::introspection::help;
 use crate::context::Context;

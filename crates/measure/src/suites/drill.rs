@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bench::{PhaseReport, Tally, unix_ms, until};
-use cluster::Health;
 use rustix::process::Signal;
+use status::Health;
 use torture::rig::{PATIENCE, wait_for};
 
 use crate::figure::Figure;

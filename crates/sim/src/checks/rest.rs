@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{Health, LaneId, Map, Member, NodeId, Presence, Stripe, StripeId};
+use cluster::{LaneId, Map, Member, NodeId, Presence, Stripe, StripeId};
+use status::Health;
 
 use super::{Ledger, Violation};
 use crate::fleet::Fleet;

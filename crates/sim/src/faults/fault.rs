@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use cluster::{LaneId, Order, Version};
+use cluster::{LaneId, Version};
+use controller::Order;
 use tracing::info;
 
 use crate::network::Power;

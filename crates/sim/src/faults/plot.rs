@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use cluster::{LaneId, Map, Order};
+use cluster::{LaneId, Map};
+use controller::Order;
 
 use super::Fault;
 use super::script::Script;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cluster::Order;
+use controller::Order;
 
 use super::Fault;
 use super::script::Script;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{Controller, Founding, FromNode, Now, Order, Output, Reply, Session, wire};
+use cluster::{FromNode, Now, wire};
+use controller::{Controller, Founding, Order, Output, Reply, Session};
 
 use super::store::{Store, Ticket};
 use crate::network::{Network, Readiness, Socket};
@@ -16,9 +17,9 @@ pub struct ControllerProcess {
     site: Site,
     streams: BTreeMap<Session, Stream>,
     asked: Option<Ticket>,
-    orders: Vec<(cluster::Ticket, Order)>,
+    orders: Vec<(controller::Ticket, Order)>,
     /// What it has answered operators.
-    pub replies: BTreeMap<cluster::Ticket, Reply>,
+    pub replies: BTreeMap<controller::Ticket, Reply>,
     tickets: u64,
 }
 
@@ -37,11 +38,11 @@ impl ControllerProcess {
     }
 
     /// Gives it an operator's order, to read in its next turn.
-    pub fn order(&mut self, order: Order, network: &mut Network) -> cluster::Ticket {
+    pub fn order(&mut self, order: Order, network: &mut Network) -> controller::Ticket {
         self.tickets += 1;
-        self.orders.push((cluster::Ticket(self.tickets), order));
+        self.orders.push((controller::Ticket(self.tickets), order));
         network.wake(self.site, network.now);
-        cluster::Ticket(self.tickets)
+        controller::Ticket(self.tickets)
     }
 
     pub fn turn(&mut self, network: &mut Network, store: &mut Store) {

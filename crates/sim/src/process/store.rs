@@ -4,7 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Map, StoreReply, StoreRequest, Version};
+use cluster::{Map, Version};
+use controller::{StoreReply, StoreRequest};
 use rustc_hash::FxHashMap;
 
 use crate::dice::Dice;

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Controller, Instant, Now, Output, Reply, Session, Ticket, ToNode, Update};
+use cluster::{Instant, Now, ToNode, Update};
+use controller::{Controller, Output, Reply, Session, Ticket};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;

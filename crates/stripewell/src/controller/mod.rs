@@ -11,7 +11,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use cluster::{Code, Controller, Founding};
+use cluster::Code;
+use controller::{Controller, Founding};
 use hub::Hub;
 use page::Page;
 use store::{Desk, EtcdArgs, EtcdStore, FileStore};

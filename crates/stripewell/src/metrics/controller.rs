@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use cluster::{Health, Instant, Latencies, Memory, SlotRange, Status, StoreReply};
+use cluster::{Instant, Latencies, SlotRange};
+use controller::StoreReply;
+use status::{Health, Memory, Status};
 
 use super::Sheet;
 

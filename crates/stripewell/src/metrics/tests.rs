@@ -1,6 +1,7 @@
 use std::process::Command;
 
-use cluster::{Instant, Memory, MemoryUse, Status, Vitals};
+use cluster::{Instant, MemoryUse, Vitals};
+use status::{Memory, Status};
 
 use super::*;
 use crate::samples;

@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 
 use anyhow::{anyhow, ensure};
-use cluster::{Health, Order, Reply, Status};
+use controller::{Order, Reply};
+use status::{Health, Status};
 
 use super::switchboard::unexpected;
 use super::vigil::{self, Patience, Progress};

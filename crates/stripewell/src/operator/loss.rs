@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::bail;
-use cluster::{Order, Presence, Reply, SlotRange, Status, StripeStatus};
+use cluster::{Presence, SlotRange};
+use controller::{Order, Reply};
+use status::{Status, StripeStatus};
 
 use super::switchboard::unexpected;
 use super::{Target, say};

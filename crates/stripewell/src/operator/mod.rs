@@ -13,7 +13,7 @@ mod vigil;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use cluster::Health;
+use ::status::Health;
 use switchboard::Switchboard;
 
 use crate::door::{self, Keys};

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
-use cluster::{Health, NodeStatus, Percentiles, SlotRange, Status};
+use cluster::SlotRange;
 use console::{Alignment, Style, measure_text_width, pad_str, style};
 use indicatif::HumanCount;
+use status::{Health, NodeStatus, Percentiles, Status};
 
 use crate::words::{self, Condition, amount, bytes, count, micros};
 

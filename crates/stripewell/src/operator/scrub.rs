@@ -5,8 +5,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use cluster::{Health, Order, Reply, Status, Vitals};
+use cluster::Vitals;
+use controller::{Order, Reply};
 use serde::Serialize;
+use status::{Health, Status};
 
 use super::switchboard::unexpected;
 use super::vigil::{self, Patience, Progress};

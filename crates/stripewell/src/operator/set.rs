@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use cluster::Order;
+use controller::Order;
 
 use super::{Target, say};
 use crate::settings::values;

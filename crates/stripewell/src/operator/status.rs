@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
-use cluster::Status;
 use serde::Serialize;
+use status::Status;
 
 use super::report::Report;
 use super::{Target, inquiry, say};

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use cluster::{Order, Reply, Status};
+use controller::{Order, Reply};
+use status::Status;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use cluster::{NodeStatus, Status};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use status::{NodeStatus, Status};
 use tokio::time::sleep;
 
 use super::switchboard::Switchboard;

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use cluster::{Health, Status};
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
+use status::{Health, Status};
 use torture::rig::{Cluster, Part, Plan, Store};
 
 use crate::ledger::Ledger;

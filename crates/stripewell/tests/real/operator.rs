@@ -4,8 +4,9 @@ use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Health, SlotRange, Status};
+use cluster::SlotRange;
 use serde_json::Value;
+use status::{Health, Status};
 use torture::rig::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
 
 use crate::client::Client;

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Health, NodeStatus, Status};
+use status::{Health, NodeStatus, Status};
 use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
 
 use crate::client;

@@ -2,7 +2,7 @@
 //! others by announcing their protocol versions.
 
 use anyhow::{Result, ensure};
-use cluster::{Health, NodeStatus, Status};
+use status::{Health, NodeStatus, Status};
 use torture::Load;
 use torture::rig::{Cluster, Part, Plan, Store};
 

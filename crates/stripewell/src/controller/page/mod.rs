@@ -9,7 +9,8 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 
-use cluster::{Instant, Now, Status};
+use cluster::{Instant, Now};
+use status::Status;
 use view::Sample;
 
 use crate::clock;

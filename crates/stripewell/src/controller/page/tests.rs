@@ -2,7 +2,8 @@
 
 use std::process::Command;
 
-use cluster::{Map, Memory, Percentiles, Repair, Traffic};
+use cluster::Map;
+use status::{Memory, Percentiles, Repair, Traffic};
 
 use super::*;
 use crate::samples;

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use cluster::{Health, NodeStatus, Now, Status};
+use cluster::Now;
 use serde::Serialize;
 use serde_json::{Value, json};
+use status::{Health, NodeStatus, Status};
 
 use crate::words::{self, Condition};
 

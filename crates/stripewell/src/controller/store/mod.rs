@@ -10,7 +10,8 @@ mod write_probe;
 use std::mem;
 use std::sync::Arc;
 
-use cluster::{Change, Instant, Map, StoreReply, StoreRequest, Version};
+use cluster::{Change, Instant, Map, Version};
+use controller::{StoreReply, StoreRequest};
 pub use etcd::{EtcdArgs, EtcdStore};
 pub use file::FileStore;
 use tokio::sync::mpsc;

@@ -1,0 +1,67 @@
+//! What nodes are told: the changes that they lack.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{NodeId, ToNode, Update};
+
+use crate::roster::Footing;
+use crate::{Controller, Output};
+
+/// A node that hears nothing for several times this long hangs up, and calls again.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Controller {
+    /// Sends a new map to every node at once.
+    pub(crate) fn announce_map(&mut self) {
+        if std::mem::take(&mut self.is_map_unannounced) {
+            for node in self.roster.contacts.keys().copied().collect::<Vec<_>>() {
+                self.bring_up_to_date(node);
+            }
+        }
+    }
+
+    /// Answers a beat with the changes that its node lacks, or now and then with none.
+    pub(crate) fn answer_beat(&mut self, node: NodeId) {
+        if self.ledger.is_agreed() {
+            self.bring_up_to_date(node);
+        }
+        let line = self.roster.contacts.get_mut(&node).and_then(|contact| contact.line.as_mut());
+        if let Some(line) = line.filter(|line| self.now - line.answered_at >= KEEPALIVE_INTERVAL) {
+            line.answered_at = self.now;
+            let keepalive = ToNode::Update(Update::Changes(Vec::new()));
+            self.outputs.push_back(Output::Send(line.session, keepalive));
+        }
+    }
+
+    pub(crate) fn ask_for_maps(&mut self) {
+        let is_heard = |node| {
+            self.roster
+                .contacts
+                .get(&node)
+                .is_some_and(|it| it.is_heard(self.awake_since, self.now))
+        };
+        if let Some(node) = self.timeline.poll_showing(is_heard, self.now) {
+            let session = self.roster.session(node);
+            self.outputs.extend(session.map(|it| Output::Send(it, ToNode::ShowMap)));
+        }
+    }
+
+    /// Sends a node what it lacks, if it is on this timeline. One that has been
+    /// dropped is told too, so that it starts afresh; one that has yet to join is not.
+    fn bring_up_to_date(&mut self, node: NodeId) {
+        let map = self.ledger.map().map(Arc::as_ref);
+        let Some(contact) = self.roster.contacts.get_mut(&node) else { return };
+        let may_follow = match contact.footing(map) {
+            Footing::Ours(_) => true,
+            Footing::Blank => map.is_some_and(|map| map.members.contains_key(&node)),
+            Footing::Ahead(_) | Footing::Forked => false,
+        };
+        let line = contact.line.as_mut().filter(|line| may_follow && line.beat_at.is_some());
+        let Some(line) = line else { return };
+        if let Some(update) = self.ledger.log().update_from(line.sent) {
+            line.sent = map.map(|map| map.version());
+            self.outputs.push_back(Output::Send(line.session, ToNode::Update(update)));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Which few nodes explain many stalled links.
+
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
+
+use cluster::NodeId;
+use rustc_hash::FxHashMap;
+
+use crate::evidence::Stall;
+
+/// A node that is one end of some stalled links.
+struct End {
+    node: NodeId,
+    /// The other end of each, by its index, and the stall's age.
+    links: Vec<(usize, Duration)>,
+    /// How many of them no culprit explains yet.
+    unexplained: usize,
+    is_culprit: bool,
+}
+
+/// Few nodes that between them explain the `stalls`, each with the age of its oldest. The node with
+/// the most is taken first, and of two with as many the one with the greater `cheapness`.
+pub(crate) fn culprits<C: Ord>(
+    stalls: impl Iterator<Item = Stall>,
+    cheapness: impl Fn(NodeId) -> C,
+) -> BTreeMap<NodeId, Duration> {
+    let mut ends = ends_of(stalls);
+    let entry = |(at, end): (usize, &End)| (end.unexplained, cheapness(end.node), end.node, at);
+    let mut queue: BinaryHeap<_> = ends.iter().enumerate().map(entry).collect();
+
+    let mut culprits = BTreeMap::new();
+    while let Some((count, cheapness, node, at)) = queue.pop() {
+        match ends[at].unexplained {
+            0 => {}
+            left if left < count => queue.push((left, cheapness, node, at)),
+            _ => drop(culprits.insert(node, accuse(&mut ends, at))),
+        }
+    }
+    culprits
+}
+
+/// Puts the links of one end down to it, and tells the age of the oldest that it explains.
+fn accuse(ends: &mut [End], at: usize) -> Duration {
+    ends[at].is_culprit = true;
+    let mut oldest = Duration::ZERO;
+    for (other, age) in std::mem::take(&mut ends[at].links) {
+        if !ends[other].is_culprit {
+            ends[other].unexplained -= 1;
+            oldest = oldest.max(age);
+        }
+    }
+    oldest
+}
+
+fn ends_of(stalls: impl Iterator<Item = Stall>) -> Vec<End> {
+    let (mut ends, mut indexes) = (Vec::new(), FxHashMap::default());
+    for stall in stalls {
+        let [one, other] = stall.ends().map(|node| {
+            *indexes.entry(node).or_insert_with(|| {
+                ends.push(End { node, links: Vec::new(), unexplained: 0, is_culprit: false });
+                ends.len() - 1
+            })
+        });
+        ends[one].links.push((other, stall.age));
+        ends[other].links.push((one, stall.age));
+    }
+    // A link that both its ends report is still one link.
+    let mut oldest: Vec<Option<Duration>> = vec![None; ends.len()];
+    for end in &mut ends {
+        end.links.iter().for_each(|&(other, age)| oldest[other] = oldest[other].max(Some(age)));
+        end.links.retain_mut(|(other, age)| oldest[*other].take().map(|it| *age = it).is_some());
+        end.unexplained = end.links.len();
+    }
+    ends
+}

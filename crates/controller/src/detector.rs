@@ -1,0 +1,300 @@
+//! The failure detector: from evidence to each member's standing. No answer depends on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cluster::{Code, Instant, Map, NodeId, Presence};
+use probes::Rare;
+use rustc_hash::FxHashSet;
+
+use crate::congestion::Congestion;
+use crate::evidence::Evidence;
+use crate::plan::{Absence, PATIENCE, Standing};
+
+/// Under overload patience grows with each node that was merely late, up to this many times.
+const MAX_PATIENCE_FACTOR: usize = 6;
+/// How long silence or a stall lasts before it counts, in a pod whose network is congested.
+const CONGESTED_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the links of a node that lost its lanes must hold before it is given more.
+const PROBATION: Duration = Duration::from_secs(1);
+/// Probation doubles with each relapse, up to this many times.
+const MAX_DOUBLINGS: u32 = 3;
+/// A node that stays up this long has its relapses forgiven.
+const FORGIVENESS: Duration = Duration::from_secs(60);
+/// How long a controller that hears few defers to one that contradicted it.
+const DEFERENCE: Duration = Duration::from_secs(30);
+/// With no peer left to ask, an operator may give up a node after this much silence.
+const UNWITNESSED_SILENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+struct Watch {
+    standing: Standing,
+    /// When it was first found absent or dead, if it has not been living since.
+    out_since: Option<Instant>,
+    /// Since when it has beaten with no link stalled, while the map says that it is away.
+    clean_since: Option<Instant>,
+    /// When the map last said that it had gone, and how often it did shortly before.
+    relapses: Option<(Instant, u32)>,
+    /// When another controller last brought it back. It may have yet to call this one.
+    vouched_at: Option<Instant>,
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self {
+            standing: Standing::Unsure,
+            out_since: None,
+            clean_since: None,
+            relapses: None,
+            vouched_at: None,
+        }
+    }
+}
+
+/// How many members the controller hears, of how many that it should.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Census {
+    pub heard: usize,
+    /// Those heard, and those that the map calls up and are not proven dead.
+    pub expected: usize,
+    /// Those, and the silent ones that hold lanes.
+    pub needed: usize,
+    /// The members that are proven dead.
+    pub dead: usize,
+}
+
+impl Census {
+    /// Whether any later map would probably be known to one of those heard.
+    ///
+    /// The dead may have known of one. With a code that does not bear forks this is the only guard, so
+    /// there they count against the majority, unless nobody at all is unaccounted for.
+    pub fn has_majority(self, code: Code) -> bool {
+        let doubters = if code.bears_forks() { 0 } else { self.dead };
+        2 * self.heard > self.expected + doubters
+            || self.heard == self.expected && (self.heard == self.needed || code.bears_forks())
+    }
+
+    /// Whether it is likelier that the controller is cut off than that so many are.
+    pub fn is_minority(self) -> bool {
+        2 * self.heard < self.needed
+    }
+}
+
+/// How much an assessment differs from the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Shift {
+    None,
+    Slight,
+    /// A member is newly absent or dead, so clients may be waiting.
+    Grave,
+}
+
+/// Where the evidence of one moment points, before any timer has had its say.
+struct Findings {
+    dead: BTreeSet<NodeId>,
+    silent: BTreeSet<NodeId>,
+    blamed: BTreeSet<NodeId>,
+    /// See [`Evidence::lingering`].
+    lingering: BTreeMap<NodeId, Duration>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Detector {
+    pub congestion: Congestion,
+    watches: BTreeMap<NodeId, Watch>,
+    /// How many lanes each member holds, if any.
+    lanes: BTreeMap<NodeId, usize>,
+    census: Census,
+    overruled_at: Option<Instant>,
+}
+
+impl Detector {
+    pub fn standing(&self, node: NodeId) -> Standing {
+        self.watches.get(&node).map_or(Standing::Unsure, |watch| watch.standing)
+    }
+
+    pub fn census(&self) -> Census {
+        self.census
+    }
+
+    pub fn holds_lanes(&self, node: NodeId) -> bool {
+        self.lanes.contains_key(&node)
+    }
+
+    /// Whether another controller, which hears more, is to be left to decide.
+    pub fn is_overruled(&self) -> bool {
+        self.overruled_at.is_some()
+    }
+
+    /// Forgets how long members have been out, since the controller was not watching.
+    pub fn restart(&mut self) {
+        for watch in self.watches.values_mut() {
+            (watch.out_since, watch.clean_since) = (None, None);
+        }
+    }
+
+    /// Notes a new map, which another controller wrote unless it `is_own`.
+    pub fn follow(&mut self, old: Option<&Map>, new: &Map, is_own: bool, now: Instant) {
+        self.lanes = new.lane_counts();
+        self.watches.retain(|node, _| new.members.contains_key(node));
+        for (node, member) in &new.members {
+            let watch = self.watches.entry(*node).or_default();
+            let Some(was) = old.and_then(|old| old.members.get(node)) else { continue };
+            let is_contradicted = match (was.presence, member.presence) {
+                (Presence::Up, Presence::Silent) => {
+                    let recent = watch.relapses.filter(|&(at, _)| now - at < FORGIVENESS);
+                    watch.relapses = Some((now, recent.map_or(0, |(_, count)| count + 1)));
+                    watch.standing == Standing::Living
+                }
+                (Presence::Silent, Presence::Up) => {
+                    watch.vouched_at = (!is_own).then_some(now);
+                    matches!(watch.standing, Standing::Absent { cause: Absence::Silent, .. })
+                }
+                _ => false,
+            };
+            if is_contradicted && !is_own {
+                self.overruled_at = Some(now);
+            }
+        }
+    }
+
+    /// Judges every member afresh, and tells what has changed.
+    pub fn assess(&mut self, evidence: &Evidence) -> Shift {
+        self.congestion.forget_past(evidence.now);
+        let dead = evidence.proven_dead();
+        let census = self.count(evidence, &dead);
+        let was = (std::mem::replace(&mut self.census, census), self.overruled_at);
+        let hears_most = 2 * census.heard > census.needed;
+        self.overruled_at.take_if(|at| hears_most || evidence.now - *at > DEFERENCE);
+
+        let findings = self.weigh(evidence, dead);
+        let mut shift =
+            if was == (census, self.overruled_at) { Shift::None } else { Shift::Slight };
+        for (&node, watch) in &mut self.watches {
+            let standing = watch.judge(node, evidence, &findings, self.lanes.contains_key(&node));
+            shift = shift.max(match standing {
+                _ if standing == watch.standing => Shift::None,
+                Standing::Living | Standing::Unsure => Shift::Slight,
+                Standing::Absent { .. } | Standing::Dead { .. } => Shift::Grave,
+            });
+            watch.standing = standing;
+        }
+        shift
+    }
+
+    /// The members that only an operator can give up: none is heard who could speak for them.
+    pub fn unwitnessed(&self, evidence: &Evidence) -> Vec<NodeId> {
+        if !evidence.heard.is_empty() {
+            return Vec::new();
+        }
+        let members = self.watches.keys().copied();
+        members.filter(|&node| evidence.silence(node) >= UNWITNESSED_SILENCE).collect()
+    }
+
+    fn count(&self, evidence: &Evidence, dead: &BTreeSet<NodeId>) -> Census {
+        let mut census = Census { dead: dead.len(), ..Census::default() };
+        for &node in evidence.map.members.keys().filter(|node| !dead.contains(node)) {
+            let is_heard = evidence.heard.contains_key(&node);
+            let is_expected = is_heard || evidence.is_up(node);
+            census.heard += usize::from(is_heard);
+            census.expected += usize::from(is_expected);
+            census.needed += usize::from(is_expected || self.holds_lanes(node));
+        }
+        census
+    }
+
+    fn weigh(&self, evidence: &Evidence, dead: BTreeSet<NodeId>) -> Findings {
+        // Evicting a node that is merely slow adds a rebuild to the load that slowed it.
+        let (late, is_minority) = (evidence.late_neighbours(), self.census.is_minority());
+        let is_congested = |node| self.congestion.affects(evidence.pod(node));
+        let patience = |node| match is_congested(node) {
+            true => CONGESTED_PATIENCE,
+            false => stretched(late(node) + 2 * usize::from(is_minority)),
+        };
+
+        let is_unreachable = evidence.witnesses();
+        let is_silent =
+            |&node: &NodeId| evidence.silence(node) >= patience(node) && is_unreachable(node);
+        let unheard = evidence.map.members.keys().filter(|it| !evidence.heard.contains_key(it));
+        let silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).collect();
+
+        let members = evidence.map.members.iter().filter(|(_, it)| it.presence == Presence::Up);
+        let is_out = |node| [&dead, &silent, &evidence.forked].iter().any(|it| it.contains(node));
+        let in_play: FxHashSet<NodeId> =
+            members.map(|(node, _)| node).filter(|it| !is_out(it)).copied().collect();
+
+        let culprits = evidence.culprits(|node| in_play.contains(&node), &self.lanes);
+        let ages = evidence.ages_by_host(&culprits);
+        let tolerance = |node| {
+            let ages = ages.get(&evidence.pod(node)).map_or(&[][..], Vec::as_slice);
+            patience(node).max(tolerance(ages, is_congested(node)))
+        };
+        let blamed = culprits.iter().filter(|&(&node, &age)| age >= tolerance(node));
+        let blamed = blamed.map(|(&node, _)| node).collect();
+
+        // Under congestion some link is always stalled, and a node that is away would never return.
+        let mut lingering = evidence.lingering(|node| in_play.contains(&node));
+        lingering.retain(|&node, age| !is_congested(node) || *age >= CONGESTED_PATIENCE);
+        Findings { dead, silent, blamed, lingering }
+    }
+}
+
+/// The patience that is due with this many signs that the trouble is not one node's.
+fn stretched(signs: usize) -> Duration {
+    PATIENCE * signs.clamp(1, MAX_PATIENCE_FACTOR) as u32
+}
+
+/// How old a stall must be to count, beside the `ages` of the oldest at each host of its pod.
+///
+/// Stalls that take many hosts to explain are more likely congestion than broken links. Where that
+/// is known, only those count that stand out, and two hosts' at most can.
+fn tolerance(ages: &[Duration], is_congested: bool) -> Duration {
+    match ages.get(2) {
+        Some(&usual) if is_congested => 2 * usual,
+        _ => stretched(ages.len()),
+    }
+}
+
+impl Watch {
+    fn judge(
+        &mut self,
+        node: NodeId,
+        evidence: &Evidence,
+        findings: &Findings,
+        holds_lanes: bool,
+    ) -> Standing {
+        let (now, is_heard) = (evidence.now, evidence.heard.contains_key(&node));
+        let lingering = findings.lingering.get(&node);
+        let is_clean = is_heard && !evidence.is_up(node) && lingering.is_none();
+        self.clean_since = is_clean.then(|| self.clean_since.unwrap_or(now));
+
+        if findings.dead.contains(&node) {
+            Standing::Dead { since: *self.out_since.get_or_insert(now) }
+        } else if evidence.forked.contains(&node) {
+            self.absent(Absence::Forked, now)
+        } else if !is_heard && self.vouched_at.is_some_and(|at| now - at < PATIENCE) {
+            Standing::Unsure
+        } else if findings.silent.contains(&node) {
+            self.absent(Absence::Silent, now)
+        } else if findings.blamed.contains(&node) || is_heard && lingering >= Some(&PATIENCE) {
+            probes::reach(Rare::NodeBlamed);
+            self.absent(Absence::Blamed, now)
+        } else if is_heard && evidence.is_up(node)
+            || is_clean && (holds_lanes || self.has_served(now))
+        {
+            self.out_since = None;
+            Standing::Living
+        } else {
+            Standing::Unsure
+        }
+    }
+
+    fn absent(&mut self, cause: Absence, now: Instant) -> Standing {
+        Standing::Absent { since: *self.out_since.get_or_insert(now), cause }
+    }
+
+    fn has_served(&self, now: Instant) -> bool {
+        let doublings = self.relapses.map_or(0, |(_, count)| count.min(MAX_DOUBLINGS));
+        self.clean_since.is_some_and(|since| now - since >= PROBATION * (1 << doublings))
+    }
+}

@@ -1,0 +1,197 @@
+//! What the nodes' latest beats say of one another, at one moment.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cluster::{Instant, Map, NodeId, PodId, Presence};
+use rustc_hash::FxHashMap;
+
+use crate::blame;
+use crate::roster::{Contact, EARSHOT, Footing, Roster};
+
+/// A node that has just woken finds every peer stalled, so its word counts only after this long.
+const WAKING: Duration = Duration::from_millis(200);
+/// One witness may be the one who is cut off.
+const WITNESSES: usize = 2;
+/// How long a node that was late counts as a sign of overload.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+
+/// A link that one end says is stalled.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stall {
+    pub reporter: NodeId,
+    pub peer: NodeId,
+    is_gone: bool,
+    /// For how long the controller has known of it, with neither end asleep.
+    pub age: Duration,
+}
+
+impl Stall {
+    pub fn ends(&self) -> [NodeId; 2] {
+        [self.reporter, self.peer]
+    }
+}
+
+pub(crate) struct Evidence<'a> {
+    pub map: &'a Map,
+    pub now: Instant,
+    roster: &'a Roster,
+    awake_since: Instant,
+    /// The members that beat, and are not known to be on another timeline.
+    pub heard: BTreeMap<NodeId, &'a Contact>,
+    /// The members that are.
+    pub forked: BTreeSet<NodeId>,
+    /// By peer.
+    pub stalls: Vec<Stall>,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn gather(map: &'a Map, roster: &'a Roster, awake_since: Instant, now: Instant) -> Self {
+        let (mut heard, mut forked) = (BTreeMap::new(), BTreeSet::new());
+        for (&node, contact) in
+            roster.contacts.iter().filter(|(it, _)| map.members.contains_key(it))
+        {
+            if contact.footing(Some(map)) == Footing::Forked {
+                forked.insert(node);
+            } else if contact.is_heard(awake_since, now) {
+                heard.insert(node, contact);
+            }
+        }
+
+        // A wide pod can have every link stalled, so nothing here is searched for.
+        let steady_since = |node| heard.get(node).map_or(awake_since, |it| it.steady_since);
+        let mut towards: FxHashMap<NodeId, (Instant, Vec<Stall>)> =
+            map.members.keys().map(|node| (*node, (steady_since(node), Vec::new()))).collect();
+        for (&reporter, contact) in &heard {
+            for it in contact.suspicions.iter().filter(|it| it.peer != reporter) {
+                if let Some((peer_since, stalls)) = towards.get_mut(&it.peer) {
+                    let age = now - it.since.max(contact.steady_since).max(*peer_since);
+                    stalls.push(Stall { reporter, peer: it.peer, is_gone: it.is_gone, age });
+                }
+            }
+        }
+        let stalls = map.members.keys().flat_map(|node| &towards[node].1).copied().collect();
+        Self { map, now, roster, awake_since, heard, forked, stalls }
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.map.members[&node].presence == Presence::Up
+    }
+
+    /// For how long the controller has listened to the node in vain.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        let spoke_at = self.roster.contacts.get(&node).map(|contact| contact.spoke_at);
+        self.now - spoke_at.unwrap_or_default().max(self.awake_since)
+    }
+
+    pub fn has_hung_up(&self, node: NodeId) -> bool {
+        self.roster.contacts.get(&node).is_some_and(|contact| contact.line.is_none())
+    }
+
+    /// The members whose port is closed or has passed to another node, and which do not beat.
+    pub fn proven_dead(&self) -> BTreeSet<NodeId> {
+        let has_stopped = |node| self.has_hung_up(node) || self.silence(node) >= EARSHOT;
+        let mut stopped =
+            self.map.members.iter().filter(|&(&node, _)| has_stopped(node)).peekable();
+        if stopped.peek().is_none() {
+            return BTreeSet::new();
+        }
+        let callers = self.roster.heard(self.awake_since, self.now);
+        let mut latest = BTreeMap::new();
+        for (_, contact) in callers {
+            let spoke_at = latest.entry(&contact.profile.peer_address).or_insert(contact.spoke_at);
+            *spoke_at = contact.spoke_at.max(*spoke_at);
+        }
+        // One that spoke from there only before the member did may be its late predecessor.
+        let is_taken = |node, address| {
+            latest.get(address).is_some_and(|&at| self.now - at <= self.silence(node))
+        };
+        let proven = stopped.filter(|&(&node, member)| {
+            member.presence == Presence::Dead
+                || is_taken(node, &member.profile.peer_address)
+                || self.stalls_towards(node).iter().any(|stall| stall.is_gone)
+        });
+        proven.map(|(&node, _)| node).collect()
+    }
+
+    /// Tells whether a node's peers cannot reach it either. Those that are up speak for all, unless
+    /// none of them is heard.
+    pub fn witnesses(&self) -> impl Fn(NodeId) -> bool {
+        let up = self.heard.keys().filter(|&&node| self.is_up(node)).count();
+        let needed = if up > 0 { up } else { self.heard.len() }.clamp(1, WITNESSES);
+        let is_credible = move |stall: &&Stall| {
+            let is_awake = self.now - self.heard[&stall.reporter].steady_since >= WAKING;
+            is_awake && (up == 0 || self.is_up(stall.reporter))
+        };
+        move |node| self.stalls_towards(node).iter().filter(is_credible).count() >= needed
+    }
+
+    /// Tells how many other nodes of a node's pod have lately been slow to beat, and then caught up.
+    pub fn late_neighbours(&self) -> impl Fn(NodeId) -> usize {
+        let is_late = |it: &&Contact| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_MEMORY);
+        let mut by_pod: BTreeMap<PodId, usize> = BTreeMap::new();
+        for (&node, _) in self.heard.iter().filter(|(_, contact)| is_late(contact)) {
+            *by_pod.entry(self.pod(node)).or_default() += 1;
+        }
+        move |node| {
+            let own = usize::from(self.heard.get(&node).is_some_and(is_late));
+            by_pod.get(&self.pod(node)).map_or(0, |late| late - own)
+        }
+    }
+
+    /// For each pod, the oldest stall of each host that has some of these `culprits`, oldest first.
+    pub fn ages_by_host(
+        &self,
+        culprits: &BTreeMap<NodeId, Duration>,
+    ) -> BTreeMap<PodId, Vec<Duration>> {
+        let mut hosts: BTreeMap<(PodId, &str), Duration> = BTreeMap::new();
+        for (member, &age) in culprits.iter().map(|(node, age)| (&self.map.members[node], age)) {
+            let oldest = hosts.entry((member.pod, &member.profile.host)).or_default();
+            *oldest = age.max(*oldest);
+        }
+        let mut pods: BTreeMap<PodId, Vec<Duration>> = BTreeMap::new();
+        hosts.into_iter().for_each(|((pod, _), age)| pods.entry(pod).or_default().push(age));
+        pods.values_mut().for_each(|ages| ages.sort_by_key(|&age| Reverse(age)));
+        pods
+    }
+
+    /// Few nodes that between them explain the stalls among those `in_play`, each with the age of
+    /// its oldest. Of two ends, the one that is unheard or has fewer `lanes` is the cheaper to lose.
+    pub fn culprits(
+        &self,
+        in_play: impl Fn(NodeId) -> bool,
+        lanes: &BTreeMap<NodeId, usize>,
+    ) -> BTreeMap<NodeId, Duration> {
+        let stalls = self.stalls.iter().filter(|stall| stall.ends().into_iter().all(&in_play));
+        let cheapness = |node| (!self.heard.contains_key(&node), Reverse(lanes.get(&node)));
+        blame::culprits(stalls.copied(), cheapness)
+    }
+
+    /// For members that the map calls away, the oldest stall between them and one `in_play`.
+    pub fn lingering(&self, in_play: impl Fn(NodeId) -> bool) -> BTreeMap<NodeId, Duration> {
+        let mut lingering: BTreeMap<NodeId, Duration> = BTreeMap::new();
+        for stall in &self.stalls {
+            for (end, other) in [(stall.reporter, stall.peer), (stall.peer, stall.reporter)] {
+                if !in_play(end)
+                    && in_play(other)
+                    && !self.is_up(end)
+                    && self.heard.contains_key(&other)
+                {
+                    let oldest = lingering.entry(end).or_default();
+                    *oldest = stall.age.max(*oldest);
+                }
+            }
+        }
+        lingering
+    }
+
+    pub fn pod(&self, node: NodeId) -> PodId {
+        self.map.members[&node].pod
+    }
+
+    fn stalls_towards(&self, node: NodeId) -> &[Stall] {
+        let first = self.stalls.partition_point(|stall| stall.peer < node);
+        &self.stalls[first..self.stalls.partition_point(|stall| stall.peer <= node)]
+    }
+}

@@ -1,0 +1,129 @@
+//! Whom to ask about whom. Nodes send no heartbeats to each other, so an idle link tells nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cluster::{Instant, NodeId, PodId};
+
+use crate::detector::Detector;
+use crate::evidence::Evidence;
+use crate::plan::{PATIENCE, Standing};
+
+/// This much silence prompts a probe: one beat has been missed, and the next is due.
+const UNEASE: Duration = Duration::from_millis(200);
+/// How often one node is probed while it stays in doubt.
+const PROBE_GAP: Duration = Duration::from_millis(250);
+/// How many peers are asked about a node that is in doubt.
+const PROBERS: usize = 3;
+/// The most links that are tried of a node that wants to come back.
+const TRIAL_LINKS: usize = 48;
+
+/// `prober` is to send `peer` something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Probe {
+    pub prober: NodeId,
+    pub peer: NodeId,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Inquiry {
+    probed_at: BTreeMap<NodeId, Instant>,
+}
+
+/// Why a member's links are to be tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Doubt {
+    /// Do its peers hear it?
+    Unheard,
+    /// One of its links has stalled. Have the others?
+    Stalled,
+    /// It beats again. Are all its links good?
+    Returning,
+}
+
+impl Inquiry {
+    /// The probes that are due.
+    pub fn probes(&mut self, evidence: &Evidence, detector: &Detector) -> BTreeSet<Probe> {
+        self.probed_at.retain(|_, &mut at| evidence.now - at < PROBE_GAP);
+        let mut doubts = doubts(evidence, detector);
+        doubts.retain(|(node, _)| !self.probed_at.contains_key(node));
+        let mut probes = BTreeSet::new();
+        if doubts.is_empty() {
+            return probes;
+        }
+
+        let panel = Panel::of(evidence);
+        for (node, doubt) in doubts {
+            self.probed_at.insert(node, evidence.now);
+            for other in panel.choose(node, doubt) {
+                probes.insert(Probe { prober: other, peer: node });
+                probes.extend(
+                    (doubt != Doubt::Unheard).then_some(Probe { prober: node, peer: other }),
+                );
+            }
+        }
+        probes
+    }
+}
+
+fn doubts(evidence: &Evidence, detector: &Detector) -> Vec<(NodeId, Doubt)> {
+    let is_living = |node| detector.standing(node) == Standing::Living;
+    let stalls = evidence.stalls.iter().map(|stall| stall.ends());
+    let stalled: BTreeSet<_> =
+        stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().collect();
+    let doubt = |node| match detector.standing(node) {
+        Standing::Dead { .. } => None,
+        _ if evidence.has_hung_up(node) || evidence.silence(node) >= UNEASE => Some(Doubt::Unheard),
+        _ if !evidence.heard.contains_key(&node) => None,
+        _ if !evidence.is_up(node) => Some(Doubt::Returning),
+        _ => stalled.contains(&node).then_some(Doubt::Stalled),
+    };
+    evidence.map.members.keys().filter_map(|&node| Some((node, doubt(node)?))).collect()
+}
+
+/// The members that can be asked.
+struct Panel<'a> {
+    evidence: &'a Evidence<'a>,
+    everyone: Vec<NodeId>,
+    by_pod: BTreeMap<PodId, Vec<NodeId>>,
+}
+
+impl<'a> Panel<'a> {
+    fn of(evidence: &'a Evidence<'a>) -> Self {
+        let heard = evidence.heard.keys().copied();
+        let mut everyone: Vec<_> = heard.clone().filter(|&node| evidence.is_up(node)).collect();
+        if everyone.is_empty() {
+            everyone = heard.collect();
+        }
+        everyone.retain(|&node| evidence.silence(node) < UNEASE);
+        let mut by_pod: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for &node in &everyone {
+            by_pod.entry(evidence.map.members[&node].pod).or_default().push(node);
+        }
+        Self { evidence, everyone, by_pod }
+    }
+
+    /// Pod-mates already have links to the node. Others are asked only once those have had time
+    /// to speak up, and always the same ones, so that probing opens few connections.
+    fn choose(&self, node: NodeId, doubt: Doubt) -> Vec<NodeId> {
+        let members = &self.evidence.map.members;
+        let mates = self.by_pod.get(&members[&node].pod).map_or(&[][..], Vec::as_slice);
+        if doubt == Doubt::Returning {
+            return following(mates, node).take(TRIAL_LINKS).collect();
+        }
+        let is_apart = |other: &NodeId| members[other].profile.host != members[&node].profile.host;
+        let mut chosen: Vec<_> = following(mates, node).filter(is_apart).take(PROBERS).collect();
+        if self.evidence.silence(node) >= PATIENCE {
+            let others = following(&self.everyone, node).filter(|other| !chosen.contains(other));
+            let others: Vec<_> = others.take(PROBERS - chosen.len()).collect();
+            chosen.extend(others);
+        }
+        chosen
+    }
+}
+
+/// The rest of a sorted ring of nodes, starting after `node`.
+fn following(ring: &[NodeId], node: NodeId) -> impl Iterator<Item = NodeId> {
+    let (before, after) = ring.split_at(ring.partition_point(|&other| other < node));
+    after.iter().chain(before).copied().filter(move |&other| other != node)
+}

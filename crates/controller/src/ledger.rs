@@ -1,0 +1,265 @@
+//! A controller's dealings with the store, which may fail, lose a race, or forget.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{Change, Instant, Map, MapLog, Now, Rejection, Update, Version};
+use probes::Rare;
+use tracing::{error, info, warn};
+
+use crate::plan::lot;
+use crate::{StoreReply, StoreRequest};
+
+/// Requests begin at least this far apart, so that one read serves many beats.
+const READ_GAP: Duration = Duration::from_millis(10);
+/// The store is read this often even if nobody asks.
+const IDLE_READ_GAP: Duration = Duration::from_millis(250);
+/// A store that has been out of sight for this long may have moved on and been restored.
+const BLIND_SPELL: Duration = Duration::from_secs(1);
+/// A new run of versions starts up to this far ahead, by lot, so that even controllers whose
+/// clocks are behind do not pick the same numbers.
+const JUMP_SPREAD: u64 = 1 << 24;
+
+const TRIES_REMEMBERED: usize = 16;
+
+/// Counts the requests to the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Round(u64);
+
+impl Round {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// How the store stands to this controller's map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Accord {
+    /// It must be read.
+    Unknown,
+    /// It held this map when it last answered, or neither has one.
+    Agreed,
+    /// It holds this other version, or none, and must be given this map.
+    Behind(Option<Version>),
+}
+
+/// What a reply has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    /// Nothing that can be relied on.
+    Nothing,
+    /// The store held this controller's map, or none if it has none, during the round.
+    Agreed(Round),
+    /// The same, because this controller's change was stored.
+    Committed(Round),
+}
+
+pub(crate) struct Ledger {
+    log: MapLog,
+    accord: Accord,
+    under_way: Option<StoreRequest>,
+    round: Round,
+    begun_at: Instant,
+    /// Something waits for the next round.
+    wanted: bool,
+    agreed_at: Option<Instant>,
+    /// Rises whenever the map at hand may be one that some node has left behind.
+    doubts: u64,
+    /// The latest version, if this controller wrote it and has tried no other since.
+    written: Option<Version>,
+    /// The last few that it has tried. A swap that seemed to fail may have taken place.
+    tried: VecDeque<Version>,
+    failing: bool,
+    seed: u64,
+}
+
+impl Ledger {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            log: MapLog::default(),
+            accord: Accord::Unknown,
+            under_way: None,
+            round: Round::default(),
+            begun_at: Instant::default(),
+            wanted: true,
+            agreed_at: None,
+            doubts: 0,
+            written: None,
+            tried: VecDeque::new(),
+            failing: false,
+            seed,
+        }
+    }
+
+    pub fn log(&self) -> &MapLog {
+        &self.log
+    }
+
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.log.map()
+    }
+
+    pub fn doubts(&self) -> u64 {
+        self.doubts
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.failing
+    }
+
+    pub fn is_agreed(&self) -> bool {
+        self.accord == Accord::Agreed
+    }
+
+    pub fn can_swap(&self) -> bool {
+        self.is_agreed() && self.under_way.is_none()
+    }
+
+    pub fn wrote_latest(&self) -> bool {
+        self.written.is_some() && self.written == self.version()
+    }
+
+    /// Asks for a round that begins after this moment.
+    pub fn request_round(&mut self) -> Round {
+        self.wanted = true;
+        self.round.next()
+    }
+
+    /// The number for the next version. See [`History`](cluster::History).
+    pub fn next_version(&self, now: Now) -> Version {
+        match self.version() {
+            Some(latest) if self.wrote_latest() => Version(latest.0 + 1),
+            latest => self.jump_from(latest.unwrap_or(Version(0)), now),
+        }
+    }
+
+    /// The start of a new run of versions.
+    pub fn jump_from(&self, latest: Version, now: Now) -> Version {
+        Version(latest.0.max(now.unix_us) + 2 + lot((self.seed, self.round.0)) % JUMP_SPREAD)
+    }
+
+    /// Tries to store the next version.
+    pub fn swap(&mut self, map: Map, change: Option<Change>, now: Instant) -> StoreRequest {
+        assert!(self.can_swap(), "a change rests on the store's own map");
+        self.written = None;
+        self.tried.push_front(map.version());
+        self.tried.truncate(TRIES_REMEMBERED);
+        self.begin(StoreRequest::Swap { expected: self.version(), map: Arc::new(map), change }, now)
+    }
+
+    /// The read, or the repair of the store, that is due.
+    pub fn poll(&mut self, now: Instant) -> Option<StoreRequest> {
+        if self.deadline()? > now {
+            return None;
+        }
+        let request = match (self.accord, self.map()) {
+            (Accord::Behind(expected), Some(map)) => {
+                StoreRequest::Swap { expected, map: map.clone(), change: None }
+            }
+            _ => StoreRequest::Read { known: self.version() },
+        };
+        Some(self.begin(request, now))
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let gap = if self.wanted || !self.is_agreed() { READ_GAP } else { IDLE_READ_GAP };
+        let due = if self.round == Round::default() { self.begun_at } else { self.begun_at + gap };
+        self.under_way.is_none().then_some(due)
+    }
+
+    pub fn handle_reply(&mut self, reply: StoreReply, now: Instant) -> Finding {
+        let Some(request) = self.under_way.take() else { return Finding::Nothing };
+        self.note_failure(matches!(reply, StoreReply::Failed));
+        let (before, is_swapped) = (self.version(), matches!(reply, StoreReply::Swapped));
+        self.accord = match (reply, request) {
+            (StoreReply::Unchanged, StoreRequest::Read { known }) => self.compare(known),
+            (StoreReply::Empty, _) => self.compare(None),
+            (StoreReply::Found(map), _) => self.take_found(map),
+            (StoreReply::Swapped, StoreRequest::Swap { map, .. }) => self.take_found(map),
+            (StoreReply::Conflict, _) => {
+                probes::reach(Rare::SwapLost);
+                Accord::Unknown
+            }
+            _ => Accord::Unknown,
+        };
+        if !self.is_agreed() {
+            return Finding::Nothing;
+        }
+        let was_blind = self.agreed_at.replace(now).is_none_or(|at| now - at > BLIND_SPELL);
+        self.doubts += u64::from(was_blind);
+        let is_new = self.version() != before;
+        if is_new {
+            self.written = self.version().filter(|version| self.tried.contains(version));
+            self.tried.clear();
+        }
+        if is_new && is_swapped && self.wrote_latest() {
+            Finding::Committed(self.round)
+        } else {
+            Finding::Agreed(self.round)
+        }
+    }
+
+    /// Takes a node's map, if it is the future of this one. Nodes have only what was once stored.
+    pub fn adopt(&mut self, map: Arc<Map>) -> Result<(), Rejection> {
+        if self.log.apply(Update::Whole(map))? {
+            probes::reach(Rare::MapAdopted);
+            self.accord = Accord::Unknown;
+            self.doubts += 1;
+        }
+        Ok(())
+    }
+
+    /// Tries to store a map that is not one step on from this one.
+    pub fn overwrite(&mut self, map: Arc<Map>, now: Instant) -> StoreRequest {
+        self.begin(StoreRequest::Swap { expected: self.version(), map, change: None }, now)
+    }
+
+    fn version(&self) -> Option<Version> {
+        self.map().map(|map| map.version())
+    }
+
+    fn begin(&mut self, request: StoreRequest, now: Instant) -> StoreRequest {
+        self.under_way = Some(request.clone());
+        (self.round, self.begun_at, self.wanted) = (self.round.next(), now, false);
+        request
+    }
+
+    fn note_failure(&mut self, failed: bool) {
+        match (std::mem::replace(&mut self.failing, failed), failed) {
+            (false, true) => warn!("the store does not answer"),
+            (true, false) => info!("the store answers again"),
+            _ => {}
+        }
+    }
+
+    /// `stored` is this map's version or one of its past.
+    fn compare(&mut self, stored: Option<Version>) -> Accord {
+        if stored == self.version() {
+            return Accord::Agreed;
+        }
+        probes::reach(Rare::StoreRewritten);
+        warn!("the store has lost the latest map: writing it back");
+        self.doubts += 1;
+        self.written = None;
+        Accord::Behind(stored)
+    }
+
+    fn take_found(&mut self, map: Arc<Map>) -> Accord {
+        match self.log.apply(Update::Whole(map.clone())) {
+            Ok(_) => self.compare(Some(map.version())),
+            Err(Rejection::OtherCluster | Rejection::Unrelated) if map.validate().is_ok() => {
+                warn!(version = %map.version(), "the store is on another timeline: following it");
+                self.log = MapLog::default();
+                self.doubts += 1;
+                self.take_found(map)
+            }
+            Err(_) => {
+                error!(
+                    "the stored map is malformed: empty the store, and the nodes will refill it"
+                );
+                Accord::Unknown
+            }
+        }
+    }
+}

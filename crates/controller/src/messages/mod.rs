@@ -1,0 +1,8 @@
+//! What a controller exchanges with operators and with the map's store. Its messages to and from
+//! nodes are in `cluster`, since nodes must know them too.
+
+mod order;
+mod store;
+
+pub use order::{Order, Reply, Ticket};
+pub use store::{StoreReply, StoreRequest};

@@ -1,0 +1,41 @@
+//! All that a controller asks of the place where the map is kept.
+
+use std::sync::Arc;
+
+use cluster::{Change, Map, Version};
+
+/// A linearizable operation on the store. A controller has one under way at a time.
+#[derive(Clone, Debug)]
+pub enum StoreRequest {
+    /// Reads the map.
+    Read {
+        /// The version at hand, which need not be sent again.
+        known: Option<Version>,
+    },
+    /// Writes the map, if the store is as expected.
+    Swap {
+        /// The version that the store must hold, or `None` if it must be empty.
+        expected: Option<Version>,
+        /// The new map.
+        map: Arc<Map>,
+        /// The step from `expected` to it, if it is one step. A store may write just this.
+        change: Option<Change>,
+    },
+}
+
+/// What came of a [`StoreRequest`].
+#[derive(Clone, Debug)]
+pub enum StoreReply {
+    /// The store holds the known version.
+    Unchanged,
+    /// The store holds this other map, which may be older.
+    Found(Arc<Map>),
+    /// The store holds no map.
+    Empty,
+    /// The swap took place.
+    Swapped,
+    /// The store was not as expected.
+    Conflict,
+    /// No answer came in time. A swap may have taken place, or may yet.
+    Failed,
+}

@@ -1,0 +1,140 @@
+//! Operators' orders, from their arrival until the store has them.
+
+use std::time::Duration;
+
+use cluster::{Instant, Map, NodeId, Presence};
+
+use crate::ledger::Round;
+use crate::plan::{self, Draft, Outlook};
+use crate::{Order, Reply, Ticket};
+
+/// An order that is not in the store by then is refused.
+const TIME_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+struct Pending {
+    ticket: Ticket,
+    order: Order,
+    given_at: Instant,
+    /// It is judged against a map that the store held after it was given.
+    round: Round,
+    /// The reply that is due if the latest draft is stored.
+    reply: Option<Reply>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Orders {
+    pending: Vec<Pending>,
+    checked: Round,
+}
+
+impl Orders {
+    pub fn add(&mut self, ticket: Ticket, order: Order, round: Round, now: Instant) {
+        self.pending.push(Pending { ticket, order, given_at: now, round, reply: None });
+    }
+
+    /// Notes that the store agreed with the map in `round`.
+    pub fn check(&mut self, round: Round) {
+        self.checked = round;
+    }
+
+    pub fn any_ready(&self) -> bool {
+        self.pending.iter().any(|it| it.round <= self.checked)
+    }
+
+    pub fn any_accepts_loss(&self) -> bool {
+        self.pending.iter().any(|it| it.round <= self.checked && it.order == Order::AcceptLoss)
+    }
+
+    /// Writes every order into the draft. One that is refused leaves no trace there.
+    pub fn carry_out(&mut self, draft: &mut Draft, outlook: &Outlook) {
+        for pending in self.pending.iter_mut().filter(|it| it.round <= self.checked) {
+            let mut trial = draft.clone();
+            pending.reply = Some(match pending.carry_out(&mut trial, outlook) {
+                Ok(reply) => {
+                    *draft = trial;
+                    reply
+                }
+                Err(reason) => Reply::Refused(reason),
+            });
+        }
+    }
+
+    /// Writes only an accepted loss into the draft, and tells whether there was any. The other
+    /// orders wait, and so does this one if nothing is yet known to be lost.
+    pub fn accept_loss_alone(&mut self, draft: &mut Draft, outlook: &Outlook) -> bool {
+        let lost = plan::accept_loss(draft, outlook).filter(|slots| !slots.is_empty());
+        for pending in &mut self.pending {
+            let slots = lost.as_ref().filter(|_| pending.order == Order::AcceptLoss);
+            pending.reply = slots.cloned().map(Reply::LossAccepted);
+        }
+        lost.is_some()
+    }
+
+    /// The replies that are due, since the latest draft is in the store.
+    pub fn take_done(&mut self) -> Vec<(Ticket, Reply)> {
+        let done = self.pending.extract_if(.., |it| it.reply.is_some());
+        done.filter_map(|it| Some((it.ticket, it.reply?))).collect()
+    }
+
+    /// The orders that have run out of time, and whether each may yet turn up in the store.
+    pub fn take_overdue(&mut self, now: Instant) -> Vec<(Ticket, bool)> {
+        let overdue = self.pending.extract_if(.., |it| now - it.given_at > TIME_LIMIT);
+        overdue.map(|it| (it.ticket, it.reply.is_some())).collect()
+    }
+}
+
+impl Pending {
+    /// An earlier try may have been stored without the store saying so.
+    fn carry_out(&self, draft: &mut Draft, outlook: &Outlook) -> Result<Reply, String> {
+        match &self.order {
+            Order::Status => unreachable!("the status is given at once"),
+            Order::Scrub => {
+                let round = &mut draft.map.settings.scrub_round;
+                let is_begun =
+                    matches!(self.reply, Some(Reply::Scrubbing { round: it }) if it <= *round);
+                *round = round.saturating_add(u64::from(!is_begun));
+                Ok(Reply::Scrubbing { round: *round })
+            }
+            Order::SetRepairRate { bytes_per_s: 0 } => {
+                Err("the repair rate must be above zero, or nothing is ever rebuilt".to_owned())
+            }
+            Order::SetRepairRate { bytes_per_s } => {
+                draft.map.settings.repair_bytes_per_s = *bytes_per_s;
+                Ok(Reply::Done)
+            }
+            Order::Drain { address } => drain(address, draft, outlook),
+            Order::CancelDrain { address } => {
+                set_draining(&mut draft.map, address, false).map(|_| Reply::Done)
+            }
+            Order::AcceptLoss => match (plan::accept_loss(draft, outlook), &self.reply) {
+                (None, _) => Err("no node is up to take the lost lanes: start some".to_owned()),
+                (Some(none), Some(tried @ Reply::LossAccepted(_))) if none.is_empty() => {
+                    Ok(tried.clone())
+                }
+                (Some(slots), _) => Ok(Reply::LossAccepted(slots)),
+            },
+        }
+    }
+}
+
+fn drain(address: &str, draft: &mut Draft, outlook: &Outlook) -> Result<Reply, String> {
+    let node = set_draining(&mut draft.map, address, true)?;
+    plan::check_drains(draft, outlook).map_err(|lane| {
+        format!(
+            "draining {address} would cost protection: lane {lane} has nowhere to go, since every \
+             other node is away, full, or shares a host or rack with its stripe. Add a node first"
+        )
+    })?;
+    let lanes = draft.map.lane_counts().get(&node).copied().unwrap_or(0);
+    Ok(Reply::Draining { node, lanes })
+}
+
+fn set_draining(map: &mut Map, address: &str, draining: bool) -> Result<NodeId, String> {
+    let named = map.members.iter_mut().filter(|(_, it)| it.profile.client_address == address);
+    let (&node, member) = named
+        .min_by_key(|(_, member)| member.presence != Presence::Up)
+        .ok_or_else(|| format!("no node takes clients at {address}: see `stripewell status`"))?;
+    member.draining = draining;
+    Ok(node)
+}

@@ -1,0 +1,65 @@
+//! Failure domains: whether some nodes can hold a stripe, and how thinly they can spread it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{Code, Profile};
+
+use super::Unfit;
+
+/// How far from even a node may be pushed for the sake of a thinner spread over racks.
+const SKEW: f64 = 0.07;
+
+/// A rack. A host that names none is a rack of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rack<'a> {
+    Named(&'a str),
+    OfHost(&'a str),
+}
+
+impl<'a> Rack<'a> {
+    pub fn of(profile: &'a Profile) -> Self {
+        profile.rack.as_deref().map_or(Self::OfHost(&profile.host), Self::Named)
+    }
+}
+
+#[derive(Default)]
+struct Tenants<'a> {
+    hosts: BTreeSet<&'a str>,
+    nodes: usize,
+}
+
+/// The most lanes of one stripe that a rack need hold among these nodes: never over m, and as few
+/// as leaves the nodes evenly loaded.
+pub(super) fn lanes_per_rack<'a>(
+    nodes: impl IntoIterator<Item = &'a Profile>,
+    code: Code,
+) -> Result<usize, Unfit> {
+    let mut racks: BTreeMap<Rack, Tenants> = BTreeMap::new();
+    for profile in nodes {
+        let rack = racks.entry(Rack::of(profile)).or_default();
+        rack.hosts.insert(&profile.host);
+        rack.nodes += 1;
+    }
+    let hosts = racks.values().flat_map(|rack| &rack.hosts).collect::<BTreeSet<_>>().len();
+    let places = |cap: usize| racks.values().map(|rack| rack.hosts.len().min(cap)).sum::<usize>();
+    let m = usize::from(code.m);
+    if hosts < code.width() {
+        return Err(Unfit::Hosts { code, hosts });
+    }
+    if places(m) < code.width() {
+        return Err(Unfit::Racks { code, racks: racks.len(), places: places(m) });
+    }
+
+    let nodes: usize = racks.values().map(|rack| rack.nodes).sum();
+    let share = |rack: &Tenants| (rack.nodes * code.width()) as f64 / nodes as f64;
+    let shares: Vec<f64> = racks.values().map(share).collect();
+    Ok((1..m).find(|&cap| places(cap) >= code.width() && stays_even(&shares, cap)).unwrap_or(m))
+}
+
+/// Whether racks that are due these `shares` of a stripe stay near them when none may exceed `cap`.
+fn stays_even(shares: &[f64], cap: usize) -> bool {
+    let cap = cap as f64;
+    let spilled: f64 = shares.iter().map(|share| (share - cap).max(0.0)).sum();
+    let absorbing: f64 = shares.iter().filter(|&&share| share < cap).sum();
+    shares.iter().all(|share| share * (1.0 - SKEW) <= cap) && spilled <= absorbing * SKEW
+}

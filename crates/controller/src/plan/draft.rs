@@ -1,0 +1,66 @@
+//! The next version of the map, while it is being decided.
+
+use cluster::{Change, Holder, LaneId, Map, NodeId, Presence, Stripe, StripeId, Version};
+use probes::{Rare, Rule};
+
+/// The next version of the map, while it is being decided.
+#[derive(Clone)]
+pub(crate) struct Draft {
+    pub map: Map,
+    version: Version,
+}
+
+impl Draft {
+    pub fn new(map: Map, version: Version) -> Self {
+        Self { map, version }
+    }
+
+    pub fn stripe_ids(&self) -> impl Iterator<Item = StripeId> + use<> {
+        (0..self.map.stripes.len() as u16).map(StripeId)
+    }
+
+    /// A stripe that is about to be altered, and so enters a new epoch.
+    pub fn alter(&mut self, id: StripeId) -> &mut Stripe {
+        let stripe = &mut self.map.stripes[usize::from(id.0)];
+        stripe.epoch = self.version;
+        stripe
+    }
+
+    /// A tenure that begins with this version, and has yet to be filled.
+    pub fn tenure(&self, node: NodeId) -> Holder {
+        Holder { node, incarnation: self.version, whole: false, stand_in: false }
+    }
+
+    pub fn is_away(&self, node: NodeId) -> bool {
+        self.map.members[&node].presence != Presence::Up
+    }
+
+    /// Gives a place to another holder, or to none. That ends any planned move in the stripe.
+    pub fn seat(&mut self, lane: LaneId, holder: Option<Holder>) {
+        let (k, version) = (usize::from(self.map.code.k), self.version);
+        let stripe = self.alter(lane.stripe);
+        stripe.incoming = None;
+        stripe.places[usize::from(lane.place)] = holder;
+
+        if usize::from(lane.place) < k && probes::keeps(Rule::RestartParity) {
+            let unfinished = stripe.places[k..].iter_mut().flatten().filter(|it| !it.whole);
+            for parity in unfinished.filter(|it| it.incarnation != version) {
+                probes::reach(Rare::ParityRestarted);
+                parity.incarnation = version;
+            }
+        }
+    }
+
+    /// The new map and the step to it, unless it is no different from `old`.
+    pub fn finish(self, old: &Map) -> Option<(Map, Change)> {
+        let mut map = self.map;
+        if (map.settings, &map.members, &map.stripes) == (old.settings, &old.members, &old.stripes)
+        {
+            return None;
+        }
+        map.history = old.history.continued(&[], self.version).expect("versions only rise");
+        assert_eq!(map.validate(), Ok(()), "no controller may store a malformed map");
+        let change = Change::leading(old, &map);
+        Some((map, change))
+    }
+}

@@ -1,0 +1,169 @@
+//! The first map of a cluster.
+
+use std::collections::BTreeMap;
+
+use cluster::{
+    ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence, Profile,
+    Settings, Slot, SlotRange, Stripe, StripeId, Version,
+};
+
+use super::domains::lanes_per_rack;
+use super::{Draft, Layout, Outlook, Report, lot, migration, moves, pods};
+
+/// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, one lane is
+/// more than the tenth by which a node may differ from the mean.
+const DATA_LANES_PER_NODE: usize = 80;
+const REPAIR_BYTES_PER_S: u64 = 300 << 20;
+/// Dealing leaves a few nodes a lane or two from even. This many rounds of moves settle that.
+const POLISHING_ROUNDS: usize = 16;
+const SLOTS: usize = Slot::COUNT as usize;
+
+/// How to form the cluster, if there is none yet.
+#[derive(Clone, Debug)]
+pub struct Founding {
+    /// The shape of the stripes.
+    pub code: Code,
+    /// How many nodes to wait for.
+    pub nodes: usize,
+    /// How many stripes to make, if not the default for that many nodes.
+    pub stripes: Option<u16>,
+    /// About how many hosts make a pod.
+    pub pod_hosts: usize,
+    /// Becomes [`Map::seed`]. It must be random, and drawn apart from every other number.
+    pub hash_key: u64,
+}
+
+/// Why some nodes cannot make a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message explains its variant")]
+pub enum Unfit {
+    #[error(
+        "a {code} stripe needs {} hosts, and the nodes are on {hosts}: add hosts, name them with \
+         --host, or choose a narrower --code",
+        code.width()
+    )]
+    Hosts { code: Code, hosts: usize },
+    #[error(
+        "a rack may hold {} of a {code} stripe's lanes, so the {racks} named have room for only \
+         {places}: use more racks, or leave out --rack",
+        code.m
+    )]
+    Racks { code: Code, racks: usize, places: usize },
+    #[error("every data lane needs a slot, so --stripes must be from 1 to {most}")]
+    Stripes { most: usize },
+}
+
+impl Founding {
+    /// Whether these nodes can make a cluster.
+    pub fn check(&self, nodes: &BTreeMap<NodeId, Profile>) -> Result<(), Unfit> {
+        lanes_per_rack(nodes.values(), self.code)?;
+        self.stripe_count(nodes.len()).map(drop)
+    }
+
+    /// The first map of a cluster of these nodes. `seed` must be random, and is no secret: the
+    /// cluster's name and its placement follow from it.
+    pub fn form(
+        &self,
+        nodes: &BTreeMap<NodeId, Profile>,
+        seed: u64,
+        version: Version,
+    ) -> Result<Map, Unfit> {
+        self.check(nodes)?;
+        let stripes = self.stripe_count(nodes.len())?;
+        let pods = pods::deal_hosts(nodes.values(), self.code, self.pod_hosts);
+        let member = |profile: &Profile| Member {
+            profile: profile.clone(),
+            pod: pods[profile.host.as_str()],
+            presence: Presence::Up,
+            draining: false,
+        };
+        let places = vec![None; self.code.width()];
+        let vacant =
+            Stripe { epoch: version, pod: PodId(0), places, incoming: None, halted: false };
+        let map = Map {
+            cluster: ClusterId(lot((seed, version))),
+            history: History::starting_at(version),
+            code: self.code,
+            seed: self.hash_key,
+            settings: Settings { repair_bytes_per_s: REPAIR_BYTES_PER_S, scrub_round: 0 },
+            members: nodes.iter().map(|(&node, profile)| (node, member(profile))).collect(),
+            stripes: vec![vacant; stripes],
+            slots: lay_slots(share_slots(stripes, self.code.k)),
+        };
+
+        let reports = nodes.keys().map(|&node| (node, Report::NEWCOMER)).collect();
+        let outlook = Outlook { reports, ..Outlook::default() };
+        let mut draft = Draft::new(map, version);
+        migration::deal_stripes(&mut draft.map);
+        deal_lanes(&mut draft, &outlook);
+        polish(&mut draft, &outlook);
+        gather_slots(&mut draft.map);
+        Ok(draft.map)
+    }
+
+    fn stripe_count(&self, nodes: usize) -> Result<usize, Unfit> {
+        let most = SLOTS / usize::from(self.code.k);
+        // A whole number of slots to a lane makes all lanes alike, so any can stand for another.
+        let slots_per_lane = (SLOTS / (DATA_LANES_PER_NODE * nodes)).max(1);
+        let stripes = self.stripes.map_or(most / slots_per_lane, usize::from);
+        (1..=most).contains(&stripes).then_some(stripes).ok_or(Unfit::Stripes { most })
+    }
+}
+
+/// Each data lane's number of slots. Those left over go to whole stripes, since a parity lane is as
+/// long as its longest data lane.
+fn share_slots(stripes: usize, k: u8) -> Vec<(LaneId, usize)> {
+    let lanes = stripes * usize::from(k);
+    let ids = (0..stripes as u16).map(StripeId);
+    let ids = ids.flat_map(|stripe| (0..k).map(move |place| LaneId { stripe, place }));
+    ids.zip(0..).map(|(lane, n)| (lane, SLOTS / lanes + usize::from(n < SLOTS % lanes))).collect()
+}
+
+fn lay_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
+    let mut next = 0;
+    let range = |(lane, slots)| {
+        let first = Slot(next);
+        next += slots as u16;
+        SlotRange { first, last: Slot(next - 1), lane }
+    };
+    shares.into_iter().map(range).collect()
+}
+
+fn deal_lanes(draft: &mut Draft, outlook: &Outlook) {
+    let mut layout = Layout::of(&draft.map, outlook);
+    for id in draft.stripe_ids() {
+        // Parities first: they are fewer, so each one that strays from even counts for more.
+        for place in (0..draft.map.code.width() as u8).rev() {
+            let (lane, stripe) = (LaneId { stripe: id, place }, draft.map.stripe(id));
+            let node = layout.replacement(lane, stripe).expect("the domains have been checked");
+            layout.book(node, lane, stripe);
+            draft.seat(lane, Some(Holder { whole: true, ..draft.tenure(node) }));
+        }
+    }
+}
+
+/// Makes at once the moves that the new cluster would otherwise begin its life with.
+fn polish(draft: &mut Draft, outlook: &Outlook) {
+    for _ in 0..POLISHING_ROUNDS {
+        moves::start_moves(draft, outlook);
+        let moving = draft.map.each_stripe().filter_map(|(id, it)| Some((id, it.incoming?)));
+        let moving: Vec<_> = moving.collect();
+        if moving.is_empty() {
+            return;
+        }
+        for (stripe, incoming) in moving {
+            let holder = Holder { whole: true, ..incoming.holder };
+            draft.seat(LaneId { stripe, place: incoming.place }, Some(holder));
+        }
+    }
+}
+
+/// Lays each node's slots side by side, which keeps `CLUSTER SLOTS` small.
+fn gather_slots(map: &mut Map) {
+    let mut shares: Vec<_> = map.slots.iter().map(|range| (range.lane, range.count())).collect();
+    shares.sort_by_cached_key(|&(lane, _)| {
+        let node = map.owner(lane).node;
+        (&map.members[&node].profile.client_address, node)
+    });
+    map.slots = lay_slots(shares);
+}

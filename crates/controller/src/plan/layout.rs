@@ -1,0 +1,340 @@
+//! How much each node holds, and so where a lane should go.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, Hash};
+
+use cluster::{Code, LaneId, Map, NodeId, PodId, Stripe, StripeId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::Outlook;
+use super::domains::{Rack, lanes_per_rack};
+
+/// Data and parity are evened out apart: one costs requests, and the other deltas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Data,
+    Parity,
+}
+
+/// One member, as a place to put lanes. Loads are in slots: see [`Layout::weight`].
+#[derive(Clone, Debug)]
+pub(super) struct Site {
+    pub node: NodeId,
+    pub pod: PodId,
+    host: usize,
+    rack: usize,
+    pub living: bool,
+    pub draining: bool,
+    /// Its load of each [`Kind`] from its own pod's stripes, once the moves under way are over.
+    loads: [u32; 2],
+    /// Its load from other pods' stripes.
+    guests: u32,
+    room_bytes: u64,
+    /// The planned moves to it and from it.
+    pub moves: usize,
+}
+
+/// The members of one pod that can take lanes.
+#[derive(Clone, Debug)]
+pub(super) struct Pod {
+    pub nodes: Vec<NodeId>,
+    /// See [`lanes_per_rack`]. There is none if they cannot hold a stripe by themselves.
+    pub lanes_per_rack: Option<usize>,
+}
+
+/// How much each node holds. Whoever alters the draft keeps this in step, by [`Self::book`].
+#[derive(Clone)]
+pub(crate) struct Layout {
+    code: Code,
+    seed: u64,
+    sites: FxHashMap<NodeId, Site>,
+    pub(super) pods: BTreeMap<PodId, Pod>,
+    weights: Vec<u32>,
+    /// The longest lane reported of each stripe. Lanes of a stripe are of about one length.
+    lane_bytes: Vec<u64>,
+}
+
+/// The hosts and racks of a stripe's lanes, bar the one that is to be placed.
+struct Neighbours(Vec<(usize, usize)>);
+
+impl Neighbours {
+    fn on_host(&self, site: &Site) -> usize {
+        self.0.iter().filter(|&&(host, _)| host == site.host).count()
+    }
+
+    fn in_rack(&self, site: &Site) -> usize {
+        self.0.iter().filter(|&&(_, rack)| rack == site.rack).count()
+    }
+
+    fn admit(&self, site: &Site, lanes_per_rack: usize) -> bool {
+        self.on_host(site) == 0 && self.in_rack(site) < lanes_per_rack
+    }
+}
+
+impl Site {
+    pub fn load(&self, kind: Kind) -> u32 {
+        self.loads[kind as usize]
+    }
+
+    /// Of two sites in a pod, the one where this is less is given the next lane of this kind.
+    pub fn burden(&self, kind: Kind) -> (u32, usize, u32) {
+        (self.load(kind), self.moves, self.total())
+    }
+
+    pub fn total(&self) -> u32 {
+        self.loads[0] + self.loads[1] + self.guests
+    }
+}
+
+impl Layout {
+    pub fn of(map: &Map, outlook: &Outlook) -> Self {
+        let mut layout = Self {
+            code: map.code,
+            seed: map.cluster.0,
+            pods: survey_pods(map),
+            sites: survey_sites(map, outlook),
+            weights: weigh_stripes(map),
+            lane_bytes: vec![0; map.stripes.len()],
+        };
+        for (id, stripe) in map.each_stripe() {
+            layout.count_stripe(id, stripe);
+        }
+        if layout.sites.values().any(|site| site.room_bytes != u64::MAX) {
+            layout.reserve_room(map, outlook);
+        }
+        layout
+    }
+
+    /// The same, for placing lanes that start empty and so fit anywhere.
+    pub(super) fn without_data(mut self) -> Self {
+        self.lane_bytes.fill(0);
+        self
+    }
+
+    pub(super) fn site(&self, node: NodeId) -> &Site {
+        &self.sites[&node]
+    }
+
+    /// The slots of each data lane of the stripe. That is its share of keys and of requests, and
+    /// unlike bytes it never changes, so that no lane is moved to and fro.
+    pub(super) fn weight(&self, stripe: StripeId) -> u32 {
+        self.weights[usize::from(stripe.0)]
+    }
+
+    pub(super) fn kind(&self, place: u8) -> Kind {
+        if place < self.code.k { Kind::Data } else { Kind::Parity }
+    }
+
+    /// Notes that `node` is to hold `lane`.
+    pub(super) fn book(&mut self, node: NodeId, lane: LaneId, stripe: &Stripe) {
+        let (weight, bytes) = (self.weight(lane.stripe), self.bytes(lane));
+        *self.load_mut(node, lane.place, stripe.pod) += weight;
+        let site = self.site_mut(node);
+        site.room_bytes = site.room_bytes.saturating_sub(bytes);
+    }
+
+    /// Notes that `lane` is to be moved.
+    pub(super) fn book_move(&mut self, from: NodeId, to: NodeId, lane: LaneId, stripe: &Stripe) {
+        let weight = self.weight(lane.stripe);
+        *self.load_mut(from, lane.place, stripe.pod) -= weight;
+        self.book(to, lane, stripe);
+        self.site_mut(from).moves += 1;
+        self.site_mut(to).moves += 1;
+    }
+
+    /// The best node to protect `lane`. Protection counts for more than pods and drains do, so a
+    /// pod that has none borrows.
+    pub(super) fn replacement(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
+        let neighbours = self.neighbours(lane, stripe, true);
+        let (most, wanted) = (usize::from(self.code.m), self.lanes_per_rack(stripe));
+        let fits = |site: &&Site| self.can_take(site, lane, stripe) && neighbours.admit(site, most);
+        let rank = |site: &&Site| {
+            (site.draining, !neighbours.admit(site, wanted), self.rank(site, lane, stripe))
+        };
+        let at_home = self.pod_sites(stripe.pod).filter(fits).min_by_key(rank);
+        at_home.or_else(|| self.sites.values().filter(fits).min_by_key(rank)).map(|site| site.node)
+    }
+
+    /// The best node to serve reads of a data lane that has no [`Self::replacement`].
+    pub(super) fn stand_in(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
+        let neighbours = self.neighbours(lane, stripe, true);
+        let able = self.sites.values().filter(|site| site.living && self.has_room(site, lane));
+        let rank = |site: &&Site| (neighbours.on_host(site), self.rank(site, lane, stripe));
+        able.min_by_key(rank).map(|site| site.node)
+    }
+
+    /// The best node for `lane` among those where it would be well placed.
+    pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&Site> {
+        let neighbours = self.neighbours(lane, stripe, true);
+        let wanted = self.lanes_per_rack(stripe);
+        self.pod_sites(stripe.pod)
+            .filter(|site| self.can_take(site, lane, stripe) && neighbours.admit(site, wanted))
+            .min_by_key(|site| (site.burden(self.kind(lane.place)), self.lot(site, lane)))
+    }
+
+    /// The first of these sites of its pod where `lane` would be well placed.
+    pub(super) fn first_fit<'a>(
+        &self,
+        mut sites: impl Iterator<Item = &'a Site>,
+        lane: LaneId,
+        stripe: &Stripe,
+    ) -> Option<&'a Site> {
+        let (neighbours, wanted) =
+            (self.neighbours(lane, stripe, true), self.lanes_per_rack(stripe));
+        sites.find(|site| neighbours.admit(site, wanted) && self.can_take(site, lane, stripe))
+    }
+
+    /// Whether `node` is in the stripe's pod, and in a rack that is not crowded.
+    pub(super) fn is_well_placed(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
+        let (site, wanted) = (self.site(node), self.lanes_per_rack(stripe));
+        site.pod == stripe.pod && self.neighbours(lane, stripe, false).admit(site, wanted)
+    }
+
+    /// Whether `node` no longer shares a failure domain with the stripe's proper holders.
+    pub(super) fn stands_apart(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
+        self.neighbours(lane, stripe, false).admit(self.site(node), usize::from(self.code.m))
+    }
+
+    pub(super) fn pod_sites(&self, pod: PodId) -> impl Iterator<Item = &Site> {
+        self.pods.get(&pod).into_iter().flat_map(|pod| &pod.nodes).map(|&node| self.site(node))
+    }
+
+    fn lanes_per_rack(&self, stripe: &Stripe) -> usize {
+        let wanted = self.pods.get(&stripe.pod).and_then(|pod| pod.lanes_per_rack);
+        wanted.unwrap_or(usize::from(self.code.m))
+    }
+
+    fn neighbours(&self, lane: LaneId, stripe: &Stripe, with_stand_ins: bool) -> Neighbours {
+        let others = stripe.placed().filter(|&(place, _)| place != lane.place);
+        let counted = others.filter(|(_, holder)| with_stand_ins || !holder.stand_in);
+        let sites = counted.map(|(_, holder)| self.site(holder.node));
+        Neighbours(sites.map(|site| (site.host, site.rack)).collect())
+    }
+
+    fn can_take(&self, site: &Site, lane: LaneId, stripe: &Stripe) -> bool {
+        let holder = stripe.places[usize::from(lane.place)];
+        site.living && self.has_room(site, lane) && holder.is_none_or(|it| it.node != site.node)
+    }
+
+    fn has_room(&self, site: &Site, lane: LaneId) -> bool {
+        site.room_bytes >= self.bytes(lane)
+    }
+
+    fn bytes(&self, lane: LaneId) -> u64 {
+        self.lane_bytes[usize::from(lane.stripe.0)]
+    }
+
+    /// Lightest first. Ties fall as if by lot, which spreads a node's stripe-mates over its pod.
+    /// Loads count in whole lanes, or a slot more or less would settle every tie the same way.
+    fn rank(&self, site: &Site, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
+        let is_guest = site.pod != stripe.pod;
+        let load = if is_guest { site.total() } else { site.load(self.kind(lane.place)) };
+        let weight = self.weight(lane.stripe);
+        let [load, total] = [load, site.total()].map(|slots| (slots + weight / 2) / weight);
+        (is_guest, load, site.moves, total, self.lot(site, lane))
+    }
+
+    fn lot(&self, site: &Site, lane: LaneId) -> (u64, NodeId) {
+        (lot((self.seed, lane, site.node)), site.node)
+    }
+
+    fn site_mut(&mut self, node: NodeId) -> &mut Site {
+        self.sites.get_mut(&node).expect("every holder is a member")
+    }
+
+    fn load_mut(&mut self, node: NodeId, place: u8, pod: PodId) -> &mut u32 {
+        let kind = self.kind(place);
+        let site = self.site_mut(node);
+        if site.pod == pod { &mut site.loads[kind as usize] } else { &mut site.guests }
+    }
+
+    fn count_stripe(&mut self, id: StripeId, stripe: &Stripe) {
+        for (place, holder) in stripe.placed() {
+            let lane = LaneId { stripe: id, place };
+            self.book(holder.node, lane, stripe);
+            if let Some(incoming) = stripe.incoming.filter(|incoming| incoming.place == place) {
+                self.book_move(holder.node, incoming.holder.node, lane, stripe);
+            }
+        }
+    }
+
+    /// Learns the lanes' lengths, and sets aside what nodes have been given but do not yet show.
+    fn reserve_room(&mut self, map: &Map, outlook: &Outlook) {
+        let mut shown = FxHashMap::default();
+        for (&node, report) in &outlook.reports {
+            for &(lane, bytes) in report.vitals.iter().flat_map(|vitals| &vitals.lane_bytes) {
+                let Some(longest) = self.lane_bytes.get_mut(usize::from(lane.stripe.0)) else {
+                    continue;
+                };
+                *longest = u64::from(bytes).max(*longest);
+                shown.insert((node, lane), u64::from(bytes));
+            }
+        }
+        for (id, stripe) in map.each_stripe() {
+            for (place, holder) in stripe.holders() {
+                let lane = LaneId { stripe: id, place };
+                let owed = match shown.get(&(holder.node, lane)) {
+                    Some(_) if holder.whole => 0,
+                    held => self.bytes(lane) - held.unwrap_or(&0),
+                };
+                let site = self.site_mut(holder.node);
+                site.room_bytes = site.room_bytes.saturating_sub(owed);
+            }
+        }
+    }
+}
+
+/// A number that looks random, and is the same on every controller.
+pub(crate) fn lot(of: impl Hash) -> u64 {
+    // One round of this hash is linear, which would deal the same hands again and again.
+    let rough = FxBuildHasher.hash_one(of);
+    FxBuildHasher.hash_one(rough ^ (rough >> 29))
+}
+
+fn survey_sites(map: &Map, outlook: &Outlook) -> FxHashMap<NodeId, Site> {
+    fn number<T: Ord>(names: &mut BTreeMap<T, usize>, name: T) -> usize {
+        let next = names.len();
+        *names.entry(name).or_insert(next)
+    }
+    let (mut hosts, mut racks) = (BTreeMap::new(), BTreeMap::new());
+    let sites = map.members.iter().map(|(&node, member)| {
+        let room = outlook.reports.get(&node).and_then(|report| report.vitals?.memory.room);
+        let site = Site {
+            node,
+            pod: member.pod,
+            host: number(&mut hosts, &member.profile.host),
+            rack: number(&mut racks, Rack::of(&member.profile)),
+            living: outlook.is_living(node),
+            draining: member.draining,
+            loads: [0; 2],
+            guests: 0,
+            room_bytes: room.or(member.profile.memory_bytes).unwrap_or(u64::MAX),
+            moves: 0,
+        };
+        (node, site)
+    });
+    sites.collect()
+}
+
+fn survey_pods(map: &Map) -> BTreeMap<PodId, Pod> {
+    let mut pods: BTreeMap<PodId, Vec<NodeId>> = BTreeMap::new();
+    for (&node, member) in &map.members {
+        if member.is_willing() {
+            pods.entry(member.pod).or_default().push(node);
+        }
+    }
+    let describe = |nodes: Vec<NodeId>| {
+        let profiles = nodes.iter().map(|node| &map.members[node].profile);
+        Pod { lanes_per_rack: lanes_per_rack(profiles, map.code).ok(), nodes }
+    };
+    pods.into_iter().map(|(id, nodes)| (id, describe(nodes))).collect()
+}
+
+/// See [`Layout::weight`].
+pub(super) fn weigh_stripes(map: &Map) -> Vec<u32> {
+    let mut slots = vec![0; map.stripes.len()];
+    for range in &map.slots {
+        slots[usize::from(range.lane.stripe.0)] += range.count() as u32;
+    }
+    slots.into_iter().map(|slots: u32| slots.div_ceil(u32::from(map.code.k)).max(1)).collect()
+}

@@ -1,0 +1,75 @@
+//! Gives up what cannot be rebuilt, on an operator's word.
+
+use std::collections::BTreeSet;
+
+use cluster::{Holder, LaneId, NodeId, Presence, SlotRange, Stripe, StripeId};
+use probes::Rare;
+
+use super::repair::heir;
+use super::{Draft, Layout, Outlook};
+
+/// Reopens every lost lane, empty, and returns the slots of those. It returns nothing, and leaves
+/// the draft unfit for use, if there is no node to put them on.
+pub(crate) fn accept_loss(draft: &mut Draft, outlook: &Outlook) -> Option<Vec<SlotRange>> {
+    bury(outlook.unwitnessed.iter().copied(), draft, outlook);
+    let reporting = outlook.reports.values().filter(|report| report.heard);
+    let vitals = reporting.filter_map(|report| report.vitals);
+    let undecodable: BTreeSet<LaneId> =
+        vitals.flat_map(|it| &it.undecodable_lanes).copied().collect();
+
+    let mut layout = Layout::of(&draft.map, outlook).without_data();
+    let (mut lost, mut mourned) = (BTreeSet::new(), BTreeSet::new());
+    for id in draft.stripe_ids() {
+        let stripe = draft.map.stripe(id).clone();
+        let is_intact = |&(place, holder): &(u8, Holder)| {
+            let lane = LaneId { stripe: id, place };
+            holder.whole && !draft.is_away(holder.node) && !undecodable.contains(&lane)
+        };
+        let intact: Vec<u8> = stripe.placed().filter(is_intact).map(|(place, _)| place).collect();
+        let k = draft.map.code.k;
+        let is_damaged = (0..k).any(|place| undecodable.contains(&LaneId { stripe: id, place }));
+        if intact.len() < usize::from(k) || is_damaged {
+            let emptied: Vec<u8> = (0..k).filter(|place| !intact.contains(place)).collect();
+            mourned.extend(stripe.placed().map(|(_, it)| it.node).filter(|&it| draft.is_away(it)));
+            reopen(id, &stripe, &emptied, draft, &mut layout)?;
+            lost.extend(emptied.into_iter().map(|place| LaneId { stripe: id, place }));
+        }
+    }
+    bury(mourned, draft, outlook);
+    Some(draft.map.slots.iter().filter(|range| lost.contains(&range.lane)).copied().collect())
+}
+
+/// Starts the `emptied` data lanes from nothing, and every parity afresh from the data.
+fn reopen(
+    id: StripeId,
+    was: &Stripe,
+    emptied: &[u8],
+    draft: &mut Draft,
+    layout: &mut Layout,
+) -> Option<()> {
+    probes::reach(Rare::LossAccepted);
+    let code = draft.map.code;
+    let renewed = || emptied.iter().copied().chain(code.k..code.width() as u8);
+    for place in renewed() {
+        let kept = was.places[usize::from(place)].filter(|holder| !draft.is_away(holder.node));
+        let kept = kept.map(|it| Holder { stand_in: it.stand_in, ..draft.tenure(it.node) });
+        draft.alter(id).places[usize::from(place)] = kept;
+    }
+    for place in renewed() {
+        let lane = LaneId { stripe: id, place };
+        let holder = draft.map.stripe(id).places[usize::from(place)];
+        let holder = holder.or_else(|| heir(lane, layout, draft));
+        let holder = if place < code.k { Some(Holder { whole: true, ..holder? }) } else { holder };
+        draft.seat(lane, holder);
+    }
+    draft.alter(id).halted = false;
+    Some(())
+}
+
+/// The operator's word is as good as proof, so no other stripe need wait for these nodes.
+fn bury(nodes: impl IntoIterator<Item = NodeId>, draft: &mut Draft, outlook: &Outlook) {
+    let is_heard = |node: &NodeId| outlook.reports.get(node).is_some_and(|report| report.heard);
+    for node in nodes.into_iter().filter(|node| !is_heard(node)) {
+        draft.map.members.entry(node).and_modify(|member| member.presence = Presence::Dead);
+    }
+}

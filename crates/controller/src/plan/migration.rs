@@ -1,0 +1,136 @@
+//! Which pod each stripe belongs in. Planned moves then bring its lanes after it.
+
+use std::collections::BTreeMap;
+
+use cluster::{Map, PodId, Presence, Stripe, StripeId};
+
+use super::layout::weigh_stripes;
+use super::pods::{holds_stripes, staying};
+use super::{Draft, Outlook, moves};
+
+/// Stripes migrate when a pod's nodes are this far from the cluster's mean. It is just more than
+/// the loss of one host in 24 brings about, which a new host will soon undo.
+const TOLERANCE: f64 = 0.05;
+/// How far from even a node may be in all. Where one lane is much of that, pods are given less.
+const UNEVENNESS: f64 = 0.1;
+
+/// What the stripes of one pod weigh, and how many nodes bear that.
+#[derive(Clone, Copy, Default)]
+struct Burden {
+    weight: u32,
+    nodes: usize,
+}
+
+impl Burden {
+    fn per_node(self, extra: f64) -> f64 {
+        (f64::from(self.weight) + extra) / self.nodes as f64
+    }
+}
+
+/// The pod that one more stripe of this weight would burden least.
+fn lightest(burdens: &BTreeMap<PodId, Burden>, weight: u32) -> Option<PodId> {
+    let with = |burden: &Burden| burden.per_node(f64::from(weight) / 2.0);
+    burdens.iter().min_by(|a, b| with(a.1).total_cmp(&with(b.1))).map(|(&pod, _)| pod)
+}
+
+/// Shares the stripes of a new cluster among its pods.
+pub(super) fn deal_stripes(map: &mut Map) {
+    let mut burdens: BTreeMap<PodId, Burden> = BTreeMap::new();
+    for member in map.members.values() {
+        burdens.entry(member.pod).or_default().nodes += 1;
+    }
+    for (weight, stripe) in weigh_stripes(map).into_iter().zip(&mut map.stripes) {
+        stripe.pod = lightest(&burdens, weight).expect("a cluster has a pod");
+        burdens.entry(stripe.pod).or_default().weight += weight;
+    }
+}
+
+/// Gives the stripes of pods that are no more, and then some of heavy pods, to light ones.
+pub(crate) fn migrate(draft: &mut Draft, outlook: &Outlook) {
+    let mut migration = Migration::survey(&draft.map);
+    for id in draft.stripe_ids() {
+        let stripe = draft.map.stripe(id);
+        if !migration.burdens.contains_key(&stripe.pod)
+            && moves::is_calm(stripe, outlook)
+            && let Some(to) = lightest(&migration.burdens, migration.weight(id))
+        {
+            migration.send(id, to, draft);
+        }
+    }
+    migration.leave_out_unsettled(&draft.map, outlook);
+    while let Some((id, to)) = migration.next(&draft.map, outlook) {
+        migration.send(id, to, draft);
+    }
+}
+
+struct Migration {
+    /// Of the pods that take part.
+    burdens: BTreeMap<PodId, Burden>,
+    weights: Vec<u32>,
+}
+
+impl Migration {
+    fn survey(map: &Map) -> Self {
+        let pods = staying(map).into_iter().filter(|(_, it)| holds_stripes(it, map.code));
+        let mut burdens: BTreeMap<_, _> =
+            pods.map(|(pod, it)| (pod, Burden { weight: 0, nodes: it.len() })).collect();
+        let weights = weigh_stripes(map);
+        for (stripe, weight) in map.stripes.iter().zip(&weights) {
+            burdens.entry(stripe.pod).and_modify(|burden| burden.weight += weight);
+        }
+        Self { burdens, weights }
+    }
+
+    fn weight(&self, id: StripeId) -> u32 {
+        self.weights[usize::from(id.0)]
+    }
+
+    fn send(&mut self, id: StripeId, to: PodId, draft: &mut Draft) {
+        let (from, weight) = (std::mem::replace(&mut draft.alter(id).pod, to), self.weight(id));
+        self.burdens.entry(from).and_modify(|burden| burden.weight -= weight);
+        self.burdens.entry(to).and_modify(|burden| burden.weight += weight);
+    }
+
+    /// A pod that is rebuilding or congested has better things to do, and one with a silent node
+    /// does not yet know its size.
+    fn leave_out_unsettled(&mut self, map: &Map, outlook: &Outlook) {
+        let silent = map.members.values().filter(|it| it.presence == Presence::Silent);
+        let rebuilding = map.stripes.iter().filter(|it| it.placed().any(|(_, it)| !it.whole));
+        let busy = rebuilding.map(|it| it.pod).chain(outlook.congested.iter().copied());
+        for pod in silent.map(|it| it.pod).chain(busy) {
+            self.burdens.remove(&pod);
+        }
+    }
+
+    /// The heaviest pod and the lightest, if either is too far from the mean.
+    fn extremes(&self, map: &Map) -> Option<(PodId, PodId)> {
+        let levels = || self.burdens.iter().map(|(&pod, burden)| (pod, burden.per_node(0.0)));
+        let (from, high) = levels().max_by(|a, b| a.1.total_cmp(&b.1))?;
+        let (to, low) = levels().min_by(|a, b| a.1.total_cmp(&b.1))?;
+        let weight: u32 = self.burdens.values().map(|burden| burden.weight).sum();
+        let nodes: usize = self.burdens.values().map(|burden| burden.nodes).sum();
+        let mean = f64::from(weight) / nodes as f64;
+
+        let scarcer_lanes = map.stripes.len() * usize::from(map.code.m.min(map.code.k));
+        let one_lane = map.members.len() as f64 / scarcer_lanes as f64;
+        let tolerance = TOLERANCE.min(UNEVENNESS - one_lane);
+        ((high - mean).max(mean - low) > mean * tolerance).then_some((from, to))
+    }
+
+    /// The stripe that is cheapest to send next, and where to. Each that is sent lowers the sum of
+    /// the squares of the nodes' loads, so they cannot go round in a circle.
+    fn next(&self, map: &Map, outlook: &Outlook) -> Option<(StripeId, PodId)> {
+        let (from, to) = self.extremes(map)?;
+        let helps = |id| {
+            let half = f64::from(self.weight(id)) / 2.0;
+            self.burdens[&to].per_node(half) < self.burdens[&from].per_node(-half)
+        };
+        let lanes_in = |stripe: &Stripe, pod| {
+            stripe.placed().filter(|(_, it)| map.members[&it.node].pod == pod).count() as isize
+        };
+        let stripes = map.each_stripe().filter(|&(id, stripe)| stripe.pod == from && helps(id));
+        let calm = stripes.filter(|(_, stripe)| moves::is_calm(stripe, outlook));
+        let (id, _) = calm.max_by_key(|(_, it)| lanes_in(it, to) - lanes_in(it, from))?;
+        Some((id, to))
+    }
+}

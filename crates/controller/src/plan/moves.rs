@@ -1,0 +1,193 @@
+//! Which planned moves to start: off stand-ins and draining nodes, into place, and towards even.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use cluster::{Holder, Incoming, LaneId, NodeId, PodId, Stripe};
+
+use super::layout::{Kind, Site};
+use super::{Draft, Layout, Outlook};
+
+/// The most moves that a node takes part in at once. Each costs a copy of a lane.
+const MOVES_PER_NODE: usize = 4;
+/// The most that one change starts, so that planning it holds up no failover.
+const MOVES_PER_CHANGE: usize = 512;
+/// A node this near to its pod's mean is left alone.
+const TOLERANCE: f64 = 0.03;
+
+/// Whether a move may start in the stripe.
+pub(super) fn is_calm(stripe: &Stripe, outlook: &Outlook) -> bool {
+    let is_sound = |holder: Holder| holder.whole && outlook.is_living(holder.node);
+    !stripe.halted && stripe.incoming.is_none() && stripe.placed().all(|(_, it)| is_sound(it))
+}
+
+/// Starts as many moves as are called for and allowed.
+pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
+    let mut mover = Mover { layout: Layout::of(&draft.map, outlook), draft, started: 0 };
+    let mut movable: BTreeMap<NodeId, Vec<LaneId>> = BTreeMap::new();
+    let mut troubled = outlook.congested.clone();
+    for id in mover.draft.stripe_ids() {
+        let stripe = mover.draft.map.stripe(id);
+        if is_calm(stripe, outlook) {
+            for (place, holder) in stripe.placed() {
+                movable.entry(holder.node).or_default().push(LaneId { stripe: id, place });
+            }
+        } else if stripe.incoming.is_none() && !stripe.halted {
+            troubled.insert(stripe.pod);
+        }
+    }
+
+    for (&node, lanes) in &movable {
+        lanes.iter().for_each(|&lane| mover.correct(node, lane));
+    }
+    // Evenness can wait until a pod has its protection back, and a calm network.
+    let pods = mover.layout.pods.keys().filter(|pod| !troubled.contains(pod));
+    for pod in pods.copied().collect::<Vec<_>>() {
+        mover.even_out(pod, Reach::AcrossMean, &movable);
+        if mover.layout.pod_sites(pod).all(|site| site.moves == 0) {
+            mover.even_out(pod, Reach::Anywhere, &movable);
+        }
+    }
+}
+
+/// Finds a lane of a draining node that has nowhere to go, if there is one.
+pub(crate) fn check_drains(draft: &Draft, outlook: &Outlook) -> Result<(), LaneId> {
+    let mut layout = Layout::of(&draft.map, outlook);
+    for (id, stripe) in draft.map.each_stripe() {
+        let mut drained = stripe.clone();
+        for (place, holder) in stripe.placed() {
+            if layout.site(holder.node).draining {
+                let lane = LaneId { stripe: id, place };
+                let heir = layout.replacement(lane, &drained);
+                let heir = heir.filter(|&node| !layout.site(node).draining).ok_or(lane)?;
+                layout.book(heir, lane, &drained);
+                drained.places[usize::from(place)] = Some(draft.tenure(heir));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Each node's lanes that have yet to be considered. One that has nowhere to go is not considered
+/// again before the next change, or a wide pod would be searched once for every move.
+type Untried = BTreeMap<NodeId, std::vec::IntoIter<LaneId>>;
+
+/// Between which nodes lanes are moved for evenness.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    /// From above their pod's mean to below it.
+    AcrossMean,
+    /// From any to a lighter one. This is for when no other move is left, or a light node would
+    /// give in place of a busy one and later have to take.
+    Anywhere,
+}
+
+struct Move {
+    lane: LaneId,
+    from: NodeId,
+    to: NodeId,
+}
+
+struct Mover<'a> {
+    draft: &'a mut Draft,
+    layout: Layout,
+    started: usize,
+}
+
+impl Mover<'_> {
+    /// Moves a lane that is where it should not be.
+    fn correct(&mut self, from: NodeId, lane: LaneId) {
+        let (stripe, site) = (self.draft.map.stripe(lane.stripe), self.layout.site(from));
+        if stripe.incoming.is_some() || !is_free(site) || !self.may_start() {
+            return;
+        }
+        let is_stand_in = stripe.places[usize::from(lane.place)].is_some_and(|it| it.stand_in);
+        let to = if is_stand_in || site.draining {
+            self.layout.replacement(lane, stripe).map(|node| self.layout.site(node))
+        } else if !self.layout.is_well_placed(from, lane, stripe) {
+            self.layout.destination(lane, stripe)
+        } else {
+            None
+        };
+        if let Some(to) = to.filter(|to| is_free(to) && (is_stand_in || !to.draining)) {
+            self.start(Move { lane, from, to: to.node });
+        }
+    }
+
+    fn even_out(&mut self, pod: PodId, reach: Reach, movable: &BTreeMap<NodeId, Vec<LaneId>>) {
+        for kind in [Kind::Data, Kind::Parity] {
+            let mut untried = self.lanes_of(pod, kind, movable);
+            while self.may_start()
+                && let Some(next) = self.evening_move(pod, kind, reach, &mut untried)
+            {
+                self.start(next);
+            }
+        }
+    }
+
+    fn lanes_of(&self, pod: PodId, kind: Kind, movable: &BTreeMap<NodeId, Vec<LaneId>>) -> Untried {
+        let lanes = |site: &Site| {
+            let mut lanes = movable.get(&site.node)?.clone();
+            lanes.retain(|lane| self.layout.kind(lane.place) == kind);
+            Some((site.node, lanes.into_iter()))
+        };
+        self.layout.pod_sites(pod).filter_map(lanes).collect()
+    }
+
+    /// A move from a heavy node to a light one.
+    ///
+    /// Each such move lowers the sum of the squares of this kind's loads, or keeps that and lowers
+    /// the same of the totals, so they come to an end.
+    fn evening_move(
+        &self,
+        pod: PodId,
+        kind: Kind,
+        reach: Reach,
+        untried: &mut Untried,
+    ) -> Option<Move> {
+        let mut sites: Vec<_> = self.layout.pod_sites(pod).collect();
+        sites.sort_by_key(|site| site.burden(kind));
+        let load = |site: &Site| f64::from(site.load(kind));
+        let mean = sites.iter().map(|site| load(site)).sum::<f64>() / sites.len() as f64;
+        let is_worth = |from: &Site, to: &Site, lane: LaneId| {
+            let weight = self.layout.weight(lane.stripe);
+            (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
+                && (load(from) - mean).max(mean - load(to)) > mean * TOLERANCE
+        };
+        let is_anywhere = reach == Reach::Anywhere;
+        let may_take = |site: &Site| is_free(site) && (is_anywhere || load(site) < mean);
+        let may_give = |site: &&Site| is_free(site) && (is_anywhere || load(site) > mean);
+        sites.iter().find(|site| may_take(site))?;
+        let mut givers: Vec<_> = sites.iter().copied().filter(may_give).collect();
+        givers.sort_by_key(|site| Reverse((site.load(kind), site.total())));
+
+        givers.into_iter().find_map(|from| {
+            untried.get_mut(&from.node)?.find_map(|lane| {
+                let stripe = self.draft.map.stripe(lane.stripe);
+                let is_open = stripe.incoming.is_none() && stripe.pod == pod;
+                let lighter = sites.iter().copied().take_while(|to| load(to) < load(from));
+                // The first that fits is as good as the destination, which is dearer to find.
+                let best = is_open.then(|| self.layout.first_fit(lighter, lane, stripe))??;
+                let is_due = may_take(best) && is_worth(from, best, lane);
+                let to = is_due.then(|| self.layout.destination(lane, stripe))??;
+                Some(Move { lane, from: from.node, to: to.node })
+            })
+        })
+    }
+
+    fn may_start(&self) -> bool {
+        self.started < MOVES_PER_CHANGE
+    }
+
+    fn start(&mut self, Move { lane, from, to }: Move) {
+        self.started += 1;
+        let incoming = Incoming { place: lane.place, holder: self.draft.tenure(to) };
+        let stripe = self.draft.alter(lane.stripe);
+        stripe.incoming = Some(incoming);
+        self.layout.book_move(from, to, lane, stripe);
+    }
+}
+
+fn is_free(site: &Site) -> bool {
+    site.moves < MOVES_PER_NODE
+}

@@ -1,0 +1,111 @@
+//! Which hosts make a pod.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{Code, Map, Member, PodId, Presence, Profile};
+use probes::Rare;
+
+use super::domains::{Rack, lanes_per_rack};
+
+/// The pod of each host of a new cluster. Dealing them out rack by rack makes each pod span racks.
+pub(super) fn deal_hosts<'a>(
+    nodes: impl Iterator<Item = &'a Profile> + Clone,
+    code: Code,
+    pod_hosts: usize,
+) -> BTreeMap<&'a str, PodId> {
+    let racks: BTreeMap<_, _> = nodes.clone().map(|it| (it.host.as_str(), Rack::of(it))).collect();
+    let hosts: BTreeSet<_> = racks.into_iter().map(|(host, rack)| (rack, host)).collect();
+    let deal = |pods: u16| -> BTreeMap<_, _> {
+        hosts.iter().map(|&(_, host)| host).zip((0..pods).map(PodId).cycle()).collect()
+    };
+    let holds_stripes = |pods: u16| {
+        let dealt = deal(pods);
+        let of = |pod| nodes.clone().filter(|it| dealt[&*it.host].0 == pod).collect::<Vec<_>>();
+        (0..pods).rev().all(|pod| lanes_per_rack(of(pod), code).is_ok())
+    };
+    let pod_hosts = pod_hosts.clamp(code.width(), usize::from(u16::MAX));
+    let wanted = ((hosts.len() + pod_hosts / 2) / pod_hosts) as u16;
+    deal((2..=wanted).rev().find(|&pods| holds_stripes(pods)).unwrap_or(1))
+}
+
+/// The pod for a node that joins: that of its host, or else the one with the least of its rack.
+pub(super) fn pod_for(map: &Map, profile: &Profile) -> PodId {
+    if let Some(mate) = map.members.values().find(|it| it.profile.host == profile.host) {
+        return mate.pod;
+    }
+    let crowding = |members: &[&Member]| {
+        let in_rack = members.iter().filter(|it| it.profile.rack == profile.rack).count();
+        (in_rack, hosts_of(members).len())
+    };
+    let smallest = staying(map).into_iter().min_by_key(|(_, members)| crowding(members));
+    smallest.map_or(PodId(0), |(pod, _)| pod)
+}
+
+/// Splits a pod that has outgrown `pod_hosts`, or merges one that can no longer hold a stripe.
+pub(crate) fn regroup(map: &mut Map, pod_hosts: usize) {
+    if let Some((hosts, pod)) = merger(map).or_else(|| split(map, pod_hosts)) {
+        let moved = map.members.values_mut().filter(|it| hosts.contains(&it.profile.host));
+        moved.for_each(|member| member.pod = pod);
+    }
+}
+
+/// The members of each pod that are not on their way out.
+pub(super) fn staying(map: &Map) -> BTreeMap<PodId, Vec<&Member>> {
+    let mut pods: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for member in map.members.values().filter(|it| it.presence != Presence::Dead && !it.draining) {
+        pods.entry(member.pod).or_default().push(member);
+    }
+    pods
+}
+
+fn hosts_of<'a>(members: &[&'a Member]) -> BTreeSet<&'a str> {
+    members.iter().map(|member| member.profile.host.as_str()).collect()
+}
+
+pub(super) fn holds_stripes(members: &[&Member], code: Code) -> bool {
+    lanes_per_rack(members.iter().map(|member| &member.profile), code).is_ok()
+}
+
+fn merger(map: &Map) -> Option<(BTreeSet<String>, PodId)> {
+    let pods = staying(map);
+    let (&small, members) = pods.iter().find(|(_, it)| !holds_stripes(it, map.code))?;
+    let others = pods.iter().filter(|&(&pod, _)| pod != small);
+    let (&into, _) = others.min_by_key(|(_, members)| members.len())?;
+    probes::reach(Rare::PodsMerged);
+    Some((hosts_of(members).into_iter().map(str::to_owned).collect(), into))
+}
+
+fn split(map: &Map, pod_hosts: usize) -> Option<(BTreeSet<String>, PodId)> {
+    let pods = staying(map);
+    let is_wide =
+        |members: &&Vec<&Member>| 2 * hosts_of(members).len() > pod_hosts.saturating_mul(3);
+    let hosts = pods.values().filter(is_wide).find_map(|members| halve(members, map))?;
+    let is_unused = |pod: &PodId| map.members.values().all(|member| member.pod != *pod);
+    probes::reach(Rare::PodSplit);
+    Some((hosts, (0..=u16::MAX).map(PodId).find(is_unused)?))
+}
+
+/// Half of the hosts of each rack, if both halves can hold stripes. It takes those with the fewest
+/// lanes, since a host that has just joined can leave without any being moved.
+fn halve(members: &[&Member], map: &Map) -> Option<BTreeSet<String>> {
+    if members.len() < 2 * map.code.width() {
+        return None;
+    }
+    let mut lanes: BTreeMap<&str, usize> = BTreeMap::new();
+    for (node, held) in map.lane_counts() {
+        *lanes.entry(&map.members[&node].profile.host).or_default() += held;
+    }
+    let mut racks: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for Profile { host, rack, .. } in members.iter().map(|member| &member.profile) {
+        racks.entry(rack).or_default().insert((lanes.get(host.as_str()), host));
+    }
+    let (mut leaving, mut seen) = (BTreeSet::new(), 0);
+    for hosts in racks.values() {
+        seen += hosts.len();
+        let share = seen / 2 - leaving.len();
+        leaving.extend(hosts.iter().take(share).map(|&(_, host)| host.clone()));
+    }
+    let (go, stay): (Vec<_>, Vec<_>) =
+        members.iter().partition(|it| leaving.contains(&it.profile.host));
+    (holds_stripes(&go, map.code) && holds_stripes(&stay, map.code)).then_some(leaving)
+}

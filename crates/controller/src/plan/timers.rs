@@ -1,0 +1,90 @@
+//! How long each stripe has been in a state to lose a lane.
+
+use std::time::Duration;
+
+use cluster::{Instant, Map, StripeId};
+use probes::Rule;
+
+/// How long silence lasts before it costs a lane.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(500);
+/// How long it lasts before it costs a stripe its last slack.
+const LONG_PATIENCE: Duration = Duration::from_secs(10);
+/// That wait goes on through a spell this short in which the stripe cannot be decoded. On a busy
+/// machine some holder is late every few seconds, and the wait would never end.
+const LAPSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct StripeTimers {
+    /// Since when it has had k whole lanes on living nodes.
+    decodable_since: Option<Instant>,
+    /// Since when it has had more.
+    slack_since: Option<Instant>,
+    /// Since when it has been decodable but for lapses.
+    steady_since: Option<Instant>,
+    /// Since when it has not been decodable.
+    lapsed_since: Option<Instant>,
+}
+
+/// One controller's timers for every stripe.
+#[derive(Debug, Default)]
+pub(crate) struct Timers {
+    stripes: Vec<StripeTimers>,
+    /// The earliest moment at which something that had to wait falls due.
+    wake_at: Option<Instant>,
+}
+
+impl Timers {
+    pub fn new(map: &Map) -> Self {
+        Self { stripes: vec![StripeTimers::default(); map.stripes.len()], wake_at: None }
+    }
+
+    /// Forgets how long the stripes have been sound, since the controller was not watching.
+    pub fn restart(&mut self) {
+        self.stripes.fill(StripeTimers::default());
+    }
+
+    /// When to plan again, if anything had to wait.
+    pub fn take_wake(&mut self) -> Option<Instant> {
+        self.wake_at.take()
+    }
+
+    /// Notes how many whole lanes beyond k the stripe has on living nodes.
+    pub(super) fn observe(&mut self, id: StripeId, spare: Option<usize>, now: Instant) {
+        let timers = &mut self.stripes[usize::from(id.0)];
+        let since = |since: Option<Instant>, holds: bool| holds.then(|| since.unwrap_or(now));
+        timers.decodable_since = since(timers.decodable_since, spare.is_some());
+        timers.slack_since = since(timers.slack_since, spare > Some(0));
+        let is_lapse_brief = timers.lapsed_since.is_none_or(|lapsed| now - lapsed < LAPSE);
+        timers.steady_since =
+            timers.steady_since.filter(|_| is_lapse_brief).or(timers.decodable_since);
+        timers.lapsed_since = since(timers.lapsed_since, spare.is_none());
+    }
+
+    /// Whether a holder that has been absent `since` has been waited for long enough.
+    pub(super) fn may_give_up(
+        &mut self,
+        id: StripeId,
+        is_whole: bool,
+        since: Instant,
+        now: Instant,
+    ) -> bool {
+        let timers = self.stripes[usize::from(id.0)];
+        let due = match (timers.slack_since, timers.decodable_since) {
+            (_, None) => return !probes::keeps(Rule::EvictAtMostM),
+            (_, Some(decodable)) if !is_whole => decodable + PATIENCE,
+            (Some(slack), _) => slack + PATIENCE,
+            (None, Some(decodable)) => {
+                let steady = timers.steady_since.unwrap_or(decodable);
+                (steady.max(since) + LONG_PATIENCE).max(decodable + PATIENCE)
+            }
+        };
+        self.is_due(due, now)
+    }
+
+    fn is_due(&mut self, due: Instant, now: Instant) -> bool {
+        if due > now {
+            self.wake_at = Some(self.wake_at.map_or(due, |wake| wake.min(due)));
+        }
+        due <= now
+    }
+}

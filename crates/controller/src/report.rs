@@ -1,0 +1,102 @@
+//! The status, as one controller sees it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cluster::{Instant, Map};
+use status::{Health, News, Status, count};
+
+use crate::roster::Footing;
+use crate::{Controller, Mandate};
+
+/// A controller that has been listening for less than this has not heard from everyone yet.
+const SETTLING: Duration = Duration::from_secs(1);
+
+impl Controller {
+    /// Says whether trial writes to the store succeed. Only the status depends on it.
+    pub fn set_store_writable(&mut self, is_writable: bool) {
+        self.is_store_writable = is_writable;
+    }
+
+    /// How the cluster is, as of the latest event.
+    pub fn status(&self) -> Status {
+        let mut status = match self.map() {
+            Some(map) => self.status_of(map),
+            None => Status {
+                summary: self.awaited(),
+                code: Some(self.founding.code),
+                ..Status::default()
+            },
+        };
+        status.brake = self.hindrance();
+        status.waiting =
+            self.outsiders().map(|(_, it)| it.profile.client_address.clone()).collect();
+        status.waiting.sort();
+        status
+    }
+
+    fn status_of(&self, map: &Map) -> Status {
+        let heard = self.roster.heard(Instant::default(), self.now);
+        let footings: BTreeMap<_, _> =
+            heard.map(|(node, it)| (node, it.footing(Some(map)))).collect();
+        let mut status = Status::compose(map, |node| News {
+            heard: match footings.get(&node) {
+                Some(Footing::Ours(_)) => true,
+                Some(Footing::Ahead(_)) => !self.timeline.is_store_behind(),
+                Some(Footing::Blank | Footing::Forked) | None => false,
+            },
+            pulse: self.roster.contacts.get(&node).and_then(|contact| contact.pulse.as_ref()),
+        });
+
+        let is_blank = |node| footings.get(node) == Some(&Footing::Blank);
+        let is_early = self.now - self.awake_since < SETTLING || map.members.keys().any(is_blank);
+        let is_loss_known = map.stripes.iter().any(|stripe| stripe.halted)
+            || !status.scrub.undecodable_lanes.is_empty();
+        if status.health == Health::Unavailable && is_early && !is_loss_known {
+            (status.health, status.lost_slots) = (Health::Degraded, Vec::new());
+            status.summary = "This controller has yet to hear from some nodes.".to_owned();
+        }
+        for (node, _) in footings.iter().filter(|(_, footing)| **footing == Footing::Forked) {
+            let address = &self.roster.contacts[node].profile.client_address;
+            let warning =
+                format!("{address} has the map of another cluster or timeline: restart it.");
+            status.warnings.push(warning);
+        }
+        status
+    }
+
+    fn awaited(&self) -> String {
+        let (heard, wanted) = (self.outsiders().count(), count(self.founding.nodes, "node"));
+        match self.unfit {
+            Some(unfit) => format!("Cannot form a cluster yet: {unfit}."),
+            None => format!("Waiting for {wanted} to form a cluster: {heard} so far."),
+        }
+    }
+
+    /// What keeps this controller from changing the map as it otherwise would.
+    pub(crate) fn hindrance(&self) -> Option<String> {
+        let census = self.detector.census();
+        let hears =
+            |of| format!("this controller hears only {} of {}", census.heard, count(of, "node"));
+        if self.ledger.is_failing() {
+            Some("the store does not answer, so nothing can be repaired".into())
+        } else if !self.is_store_writable {
+            Some("the store cannot be written, so nothing can be repaired: see this controller's log".into())
+        } else if self.timeline.is_store_behind() {
+            Some("a node has a later map than the store, and has been asked for it".into())
+        } else if self.map().is_none() {
+            None
+        } else if self.mandate == Mandate::Sought {
+            Some(format!(
+                "{}, too few to be sure that its map is the latest",
+                hears(census.expected)
+            ))
+        } else if self.detector.is_overruled() {
+            Some(format!("{}, and defers to one that hears more", hears(census.needed)))
+        } else if census.is_minority() {
+            Some(format!("{}, and evicts none for silence", hears(census.needed)))
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The log: a few lines for each version of the map, which together tell a failover's story.
+
+use std::collections::BTreeSet;
+
+use cluster::{Holder, Instant, Map, Member, NodeId, Presence, Stripe};
+use status::count;
+use tracing::{debug, error, info, warn};
+
+use crate::plan::{Absence, Standing};
+
+#[derive(Debug, Default)]
+pub(crate) struct Story {
+    /// Since when some lane has been missing or unfinished.
+    exposed_since: Option<Instant>,
+    /// How many lanes have been moved since none was on the move.
+    moved: usize,
+}
+
+/// What one step did to the stripes.
+#[derive(Debug, Default)]
+struct Tally {
+    data: usize,
+    parity: usize,
+    stand_ins: usize,
+    vacated: usize,
+    emptied: usize,
+    halted: usize,
+    resumed: usize,
+    moved: usize,
+    heirs: BTreeSet<NodeId>,
+}
+
+impl Story {
+    pub fn begin(&mut self, map: &Map, is_own: bool, now: Instant) {
+        let pods = map.members.values().map(|member| member.pod).collect::<BTreeSet<_>>().len();
+        info!(
+            cluster = %map.cluster,
+            version = %map.version(),
+            "{}: {} in {}, with {} at {}",
+            if is_own { "formed the cluster" } else { "loaded the map" },
+            count(map.members.len(), "node"),
+            count(pods, "pod"),
+            count(map.stripes.len(), "stripe"),
+            map.code,
+        );
+        *self = Self { exposed_since: (!is_whole(map)).then_some(now), moved: 0 };
+    }
+
+    pub fn tell(
+        &mut self,
+        old: &Map,
+        new: &Map,
+        standing: impl Fn(NodeId) -> Standing,
+        now: Instant,
+    ) {
+        debug!(version = %new.version(), "the map has changed");
+        for (&node, member) in &new.members {
+            tell_of_member(old.members.get(&node), member, standing(node));
+        }
+        for (_, member) in old.members.iter().filter(|(node, _)| !new.members.contains_key(node)) {
+            debug!("dropped {} from the map", member.profile.client_address);
+        }
+        if old.settings != new.settings {
+            info!(settings = ?new.settings, "the settings have changed");
+        }
+
+        let mut tally = Tally::default();
+        for (was, is) in old.stripes.iter().zip(&new.stripes).filter(|(a, b)| a.epoch != b.epoch) {
+            tally.add(was, is, usize::from(new.code.k));
+        }
+        tally.tell();
+        self.moved += tally.moved;
+        if self.moved > 0 && new.stripes.iter().all(|stripe| stripe.incoming.is_none()) {
+            info!("moved {}", count(std::mem::take(&mut self.moved), "lane"));
+        }
+        if !is_whole(new) {
+            self.exposed_since.get_or_insert(now);
+        } else if let Some(since) = self.exposed_since.take() {
+            info!("protected again after {:.2?}: every lane is whole", now - since);
+        }
+    }
+}
+
+fn is_whole(map: &Map) -> bool {
+    let is_sound =
+        |it: Holder| it.whole && !it.stand_in && map.members[&it.node].presence == Presence::Up;
+    map.stripes.iter().flat_map(|stripe| &stripe.places).all(|place| place.is_some_and(is_sound))
+}
+
+fn tell_of_member(was: Option<&Member>, is: &Member, standing: Standing) {
+    let (address, host, pod) = (&is.profile.client_address, &is.profile.host, is.pod);
+    let Some(was) = was else { return info!(%host, %pod, "{address} has joined") };
+    match (is.presence, standing) {
+        _ if is.presence == was.presence => {}
+        (Presence::Up, _) => info!(%host, "{address} is back"),
+        (Presence::Dead, _) => warn!(%host, "{address} is dead"),
+        (Presence::Silent, Standing::Absent { cause: Absence::Blamed, .. }) => {
+            warn!(%host, "{address} is cut off from some of its peers");
+        }
+        (Presence::Silent, Standing::Absent { cause: Absence::Forked, .. }) => {
+            warn!(%host, "{address} has a map that the store has lost and moved on from");
+        }
+        (Presence::Silent, _) => warn!(%host, "{address} is silent, to its peers too"),
+    }
+    if was.draining != is.draining {
+        info!("{address} is {}", if is.draining { "draining" } else { "no longer draining" });
+    }
+    if was.pod != is.pod {
+        debug!("{address} is now in pod {pod}");
+    }
+}
+
+impl Tally {
+    fn add(&mut self, was: &Stripe, is: &Stripe, k: usize) {
+        self.halted += usize::from(is.halted && !was.halted);
+        self.resumed += usize::from(was.halted && !is.halted);
+        for (place, (before, after)) in was.places.iter().zip(&is.places).enumerate() {
+            match *after {
+                None => self.vacated += usize::from(before.is_some()),
+                Some(it) if before.is_some_and(|before| before.node == it.node) => {}
+                Some(it) if it.whole && it.incarnation == is.epoch => self.emptied += 1,
+                Some(it) if it.whole => self.moved += 1,
+                Some(it) => {
+                    *if place < k { &mut self.data } else { &mut self.parity } += 1;
+                    self.stand_ins += usize::from(it.stand_in);
+                    self.heirs.insert(it.node);
+                }
+            }
+        }
+    }
+
+    fn tell(&self) {
+        if self.emptied > 0 {
+            error!("accepted the loss of {}", count(self.emptied, "data lane"));
+        }
+        if !self.heirs.is_empty() {
+            let heirs = count(self.heirs.len(), "node");
+            info!("rebuilding {} data and {} parity lanes on {heirs}", self.data, self.parity);
+        }
+        if self.stand_ins + self.vacated > 0 {
+            warn!(
+                "no spare host for {} data and {} parity lanes, so their writes are refused: add a node",
+                self.stand_ins, self.vacated
+            );
+        }
+        if self.halted > 0 {
+            error!(
+                "halted {}: too many lanes are away to rebuild any",
+                count(self.halted, "stripe")
+            );
+        }
+        if self.resumed > 0 {
+            info!("resumed {}", count(self.resumed, "stripe"));
+        }
+    }
+}

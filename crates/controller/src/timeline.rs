@@ -1,0 +1,151 @@
+//! Whether this controller's map is the latest. The store says so, but it may have been restored
+//! from an old copy, and then only the nodes know better.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{Instant, Map, NodeId, Presence, Version};
+use probes::Rare;
+use tracing::warn;
+
+use crate::ledger::Round;
+use crate::plan::Merge;
+use crate::roster::{Contact, Footing, Roster};
+
+/// How long a node has to show its map before another is asked.
+const SHOWING_TIME: Duration = Duration::from_millis(500);
+/// How often a rival map is weighed.
+const RECONCILE_GAP: Duration = Duration::from_millis(100);
+/// How long a rival map that cannot be merged is weighed, while its nodes make themselves known.
+const RIVAL_GRACE: Duration = Duration::from_millis(235);
+/// How long a claim holds everything up once its node has fallen silent.
+const CLAIM_LIFE: Duration = Duration::from_secs(10);
+
+/// A node's word that there is a version which this map lacks.
+#[derive(Clone, Copy, Debug)]
+struct Claim {
+    version: Version,
+    /// The round that will tell whether the store lacks it too.
+    round: Round,
+    asked_at: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Timeline {
+    claims: BTreeMap<NodeId, Claim>,
+    /// The latest round in which the store agreed with this map.
+    checked: Round,
+    /// The last map that a node showed of another timeline.
+    rival: Option<Arc<Map>>,
+    rival_since: Instant,
+    /// When to try again to reconcile it with this one.
+    reconcile_at: Instant,
+}
+
+impl Timeline {
+    pub fn note_claim(&mut self, node: NodeId, version: Version, round: Round) {
+        self.claims.entry(node).or_insert(Claim { version, round, asked_at: None });
+    }
+
+    pub fn note_rival(&mut self, rival: Arc<Map>, now: Instant) {
+        (self.rival, self.rival_since, self.reconcile_at) = (Some(rival), now, now);
+    }
+
+    /// Drops the claims that are answered, now that the store has agreed with `map` in `round`.
+    pub fn check(&mut self, round: Round, map: Option<&Map>, roster: &mut Roster, now: Instant) {
+        self.checked = round;
+        // Only one rival is kept, so nodes on a third timeline must show their maps again.
+        if self.rival.take_if(|rival| map.is_some_and(|map| map.descends_from(rival))).is_some() {
+            roster.contacts.values_mut().for_each(|contact| contact.is_forked = false);
+        }
+        self.claims.retain(|node, claim| {
+            let Some(contact) = roster.contacts.get_mut(node) else { return false };
+            let Footing::Ahead(latest) = contact.footing(map) else { return false };
+            if map.is_some_and(|map| map.history.includes(claim.version)) {
+                *claim = Claim { version: latest, round: round.next(), asked_at: None };
+            }
+            contact.is_forked = claim.round <= round && follows(self.rival.as_deref(), contact);
+            !contact.is_forked && now - contact.spoke_at < CLAIM_LIFE
+        });
+    }
+
+    /// Whether no node has spoken of a version that this map lacks.
+    pub fn is_unchallenged(&self) -> bool {
+        self.claims.is_empty()
+    }
+
+    /// Whether some node has a version that the store lacks too.
+    pub fn is_store_behind(&self) -> bool {
+        self.claims.values().any(|claim| claim.round <= self.checked)
+    }
+
+    /// The node to ask for its map. They are asked one at a time, since most have the same.
+    pub fn poll_showing(
+        &mut self,
+        is_heard: impl Fn(NodeId) -> bool,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let mut asked = self.claims.values().filter_map(|claim| claim.asked_at);
+        if asked.any(|at| now - at < SHOWING_TIME) {
+            return None;
+        }
+        let open = self
+            .claims
+            .iter_mut()
+            .filter(|(node, it)| it.round <= self.checked && is_heard(**node));
+        let (&node, claim) = open.max_by_key(|(_, it)| (Reverse(it.asked_at), it.version))?;
+        claim.asked_at = Some(now);
+        Some(node)
+    }
+
+    /// A map to store in place of `map`, that the nodes on the rival's timeline can take: one that
+    /// merges the two, or else the rival itself if no majority will ever stand behind `map`.
+    pub fn reconcile(
+        &mut self,
+        map: &Map,
+        roster: &Roster,
+        version_after: impl Fn(Version) -> Version,
+        now: Instant,
+    ) -> Option<Arc<Map>> {
+        self.rival.take_if(|rival| rival.cluster != map.cluster || map.descends_from(rival));
+        let rival = self.rival.as_ref().filter(|_| self.reconcile_at <= now)?;
+        self.reconcile_at = now + RECONCILE_GAP;
+        let version = version_after(map.version().max(rival.version()));
+        if let Some(merged) = (Merge { ours: map, theirs: rival, version }).map() {
+            probes::reach(Rare::TimelinesMerged);
+            warn!("some nodes are on a timeline that the store has lost: merging it in");
+            return Some(Arc::new(merged));
+        }
+        (now - self.rival_since >= RIVAL_GRACE && prevails(rival, map, roster)).then(|| {
+            warn!("most nodes are on a timeline that the store has lost: writing it back");
+            rival.clone()
+        })
+    }
+
+    /// Whether a merge may be at hand, which any other change would only make harder.
+    pub fn is_reconciling(&self, now: Instant) -> bool {
+        self.rival.is_some() && now - self.rival_since < RIVAL_GRACE + 2 * RECONCILE_GAP
+    }
+}
+
+/// Each timeline may have most of its own members, so the rival must also outnumber `map`'s nodes.
+fn prevails(rival: &Map, map: &Map, roster: &Roster) -> bool {
+    let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
+    let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
+    let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
+    let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
+    let is_loyal = |it: &&Contact| {
+        let is_ours = matches!(it.footing(Some(map)), Footing::Ours(_));
+        it.line.is_some() && is_ours && !follows(Some(rival), it)
+    };
+    2 * followers > living().count()
+        && followers > roster.contacts.values().filter(is_loyal).count()
+}
+
+fn follows(rival: Option<&Map>, contact: &Contact) -> bool {
+    rival.zip(contact.claim).is_some_and(|(rival, (cluster, version))| {
+        rival.cluster == cluster && rival.history.includes(version)
+    })
+}

@@ -1,0 +1,100 @@
+//! How long the controller's turns take, and how even it keeps the nodes, for `journal/031`:
+//! `cargo test --release -p stripewell-controller figures -- --ignored --nocapture --test-threads 1`.
+
+use cluster::*;
+
+use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::*;
+
+const SIX_TWO: Code = Code { k: 6, m: 2 };
+const RACKS: usize = 12;
+
+#[test]
+#[ignore = "a measurement"]
+fn longest_turns() {
+    for (nodes, per_host) in [(240, 1), (240, 20), (1000, 1), (1000, 20)] {
+        let at = |n| profile(n, per_host, Some(RACKS));
+        let in_rack = |rack| (0..nodes).filter(move |n| n / per_host % RACKS == rack);
+        let mut rig = Rig::formed(SIX_TWO, (0..nodes).map(at));
+        print!("{nodes} nodes, {per_host} a host: formed {:.0?}", rig.longest_turn);
+        let mut time = |what: &str, event: &dyn Fn(&mut Rig)| {
+            (rig.longest_turn, rig.stored) = (ms(0), rig.stored.split_off(rig.stored.len() - 1));
+            event(&mut rig);
+            rig.settle();
+            print!(", {what} {:.0?} in {} changes", rig.longest_turn, rig.stored.len() - 1);
+        };
+        time("calm", &|_| {});
+        time("a rack dies", &|rig| rig.set(in_rack(0), Killed));
+        time("comes back", &|rig| in_rack(0).for_each(|n| rig.restart(n)));
+        time("a rack pauses", &|rig| {
+            rig.set(in_rack(1), Paused);
+            rig.run(ms(2000));
+            rig.set(in_rack(1), Running);
+        });
+        time("every link stalls", &|rig| {
+            let map = rig.map();
+            for &node in map.members.keys() {
+                map.mates(node).iter().for_each(|mate| rig.cut(node.0 as usize, mate.0 as usize));
+            }
+            rig.run(ms(2000));
+            rig.heal();
+        });
+        println!();
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn unevenness_on_the_way_to_eightfold() {
+    for (code, founders, racks) in [
+        (FOUR_TWO, 6, None),
+        (FOUR_TWO, 8, None),
+        (FOUR_TWO, 12, None),
+        (SIX_TWO, 12, None),
+        (SIX_TWO, 12, Some(6)),
+        (SIX_TWO, 24, Some(12)),
+    ] {
+        let mut rig = Rig::formed(code, (0..founders).map(|n| profile(n, 1, racks)));
+        let mut seen = Vec::new();
+        for n in founders..8 * founders {
+            rig.start(profile(n, 1, racks));
+            rig.settle();
+            seen.push(Unevenness::of(&rig.map()));
+        }
+        for n in 0..founders / 2 {
+            rig.set([n], Killed);
+            rig.settle();
+            seen.push(Unevenness::of(&rig.map()));
+        }
+        report(&format!("{code} from {founders} nodes, in {racks:?} racks"), &seen);
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn unevenness_with_no_host_to_spare() {
+    for code in [FOUR_TWO, SIX_TWO] {
+        for (how, gap) in [("at once", ms(0)), ("in turn", ms(3000))] {
+            let nodes = code.width() + 2;
+            let pairs = (0..nodes).flat_map(|a| (0..a).map(move |b| (a, b)));
+            let lose = |(a, b)| {
+                let mut rig = Rig::formed(code, (0..nodes).map(|n| profile(n, 1, None)));
+                rig.set([a], Killed);
+                rig.run(gap);
+                rig.set([b], Killed);
+                rig.settle();
+                Unevenness::of(&rig.map())
+            };
+            report(&format!("{code}, any two lost {how}"), &pairs.map(lose).collect::<Vec<_>>());
+        }
+    }
+}
+
+fn report(what: &str, seen: &[Unevenness]) {
+    let worst = |of: fn(&Unevenness) -> f64| {
+        let over = seen.iter().filter(|it| of(it) > 0.1).count();
+        let worst = 100.0 * seen.iter().map(of).fold(0.0, f64::max);
+        format!("{worst:.1}% ({over} of {} over 10%)", seen.len())
+    };
+    println!("{what}: slots {}, memory {}", worst(|it| it.slots), worst(|it| it.memory));
+}

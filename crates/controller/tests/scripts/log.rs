@@ -1,0 +1,99 @@
+//! A map only moves forward, and no update can leave it malformed.
+
+use std::sync::Arc;
+
+use cluster::*;
+use proptest::prelude::*;
+use status::*;
+use stripewell_controller::*;
+
+use crate::rig::State::Killed;
+use crate::rig::*;
+
+/// The versions of a small map, through a crash and a join.
+fn versions() -> Vec<Arc<Map>> {
+    let mut rig = Rig::new(Founding { stripes: Some(2), ..founding(Code { k: 2, m: 1 }, 3) });
+    (0..3).for_each(|_| rig.join());
+    rig.settle();
+    rig.set([0], Killed);
+    rig.run(ms(6000));
+    rig.join();
+    rig.settle();
+    rig.stored.into_iter().map(|(_, map)| map).collect()
+}
+
+fn log_of(maps: &[Arc<Map>]) -> MapLog {
+    let mut log = MapLog::default();
+    maps.iter().for_each(|map| assert_eq!(log.apply(Update::Whole(map.clone())), Ok(true)));
+    log
+}
+
+#[test]
+fn changes_bring_any_earlier_version_up_to_date() {
+    let maps = versions();
+    let ahead = log_of(&maps);
+    for map in &maps[..maps.len() - 1] {
+        let mut behind = log_of(std::slice::from_ref(map));
+        let update = ahead.update_from(Some(map.version())).unwrap();
+        assert!(matches!(update, Update::Changes(_)));
+        assert_eq!(behind.apply(update.clone()), Ok(true));
+        assert_eq!(behind.apply(update), Ok(false));
+        assert_eq!(behind.map(), ahead.map());
+    }
+}
+
+#[test]
+fn a_map_never_goes_back_or_aside() {
+    let maps = versions();
+    let mut log = log_of(&maps);
+    let mut fork = (*maps[0]).clone();
+    let to = Version(fork.version().0 + 1000);
+    fork.apply(&Change { to, ..Change::leading(&fork, &fork) }).unwrap();
+    let foreign = Map { cluster: ClusterId(1), ..fork.clone() };
+
+    assert_eq!(log.apply(Update::Whole(maps[0].clone())), Ok(false));
+    assert_eq!(log.apply(Update::Whole(fork.into())), Err(Rejection::Unrelated));
+    assert_eq!(log.apply(Update::Whole(foreign.into())), Err(Rejection::OtherCluster));
+    assert_eq!((log.map(), log.update_from(Some(to))), (maps.last(), None));
+}
+
+#[test]
+fn one_who_is_far_behind_gets_the_whole_map() {
+    let maps = versions();
+    let mut log = log_of(&maps);
+    for _ in 0..200 {
+        let map = log.map().unwrap();
+        let change = Change { to: Version(map.version().0 + 1), ..Change::leading(map, map) };
+        assert_eq!(log.apply(Update::Changes(vec![change.into()])), Ok(true));
+    }
+    assert!(matches!(log.update_from(Some(maps[0].version())), Some(Update::Whole(_))));
+}
+
+#[test]
+fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
+    let maps = versions();
+    let damage = prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 1..4);
+    let config = ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(20_000) };
+    proptest!(config, |(step in 1..maps.len(), whole: bool, damage in damage)| {
+        let change = Change::leading(&maps[step - 1], &maps[step]);
+        let update = if whole { Update::Whole(maps[step].clone()) } else { Update::Changes(vec![change.into()]) };
+        let mut bytes = Vec::new();
+        wire::encode(&update, &mut bytes);
+        damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes[4..]) = byte);
+
+        let mut log = log_of(&maps[step - 1..step]);
+        if let Ok(Some((update, _))) = wire::decode(&bytes) && log.apply(update) == Ok(true) {
+            let map = log.map().unwrap();
+            prop_assert_eq!(map.validate(), Ok(()));
+            prop_assert_eq!(Status::of_map(map).stripes.len(), 2);
+        } else {
+            prop_assert_eq!(log.map(), Some(&maps[step - 1]));
+        }
+    });
+}
+
+#[test]
+fn a_code_reads_as_it_is_written() {
+    assert_eq!("10+3".parse::<Code>().map(|code| code.to_string()), Ok("10+3".to_owned()));
+    assert!(["4", "1+1", "11+2", "4+0", "4+4", "a+b"].iter().all(|it| it.parse::<Code>().is_err()));
+}

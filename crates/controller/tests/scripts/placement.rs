@@ -1,0 +1,134 @@
+//! Where a new cluster's lanes go.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::*;
+use status::*;
+use stripewell_controller::*;
+
+use crate::rig::*;
+
+fn form_with(founding: Founding, per_host: usize, racks: Option<usize>) -> Result<Map, Unfit> {
+    let nodes = (0..founding.nodes).map(|n| (NodeId(n as u64), profile(n, per_host, racks)));
+    founding.form(&nodes.collect(), 7, Version(1))
+}
+
+fn form(nodes: usize, per_host: usize, racks: Option<usize>) -> Map {
+    form_with(founding(FOUR_TWO, nodes), per_host, racks).unwrap()
+}
+
+#[test]
+fn nothing_else_in_a_map_or_its_status_depends_on_the_hash_key() {
+    let [one, other] = [0x1234_5678, 0x8765_4321].map(|hash_key| {
+        let map = form_with(Founding { hash_key, ..founding(FOUR_TWO, 12) }, 1, None).unwrap();
+        assert_eq!(map.seed, hash_key);
+        map
+    });
+    assert_eq!(Status::of_map(&one), Status::of_map(&other));
+    assert_eq!(Map { seed: other.seed, ..one }, other);
+}
+
+#[test]
+fn every_size_is_even_and_spread_over_its_racks() {
+    let fleets = [
+        // Nodes, nodes to a host, racks, and the most lanes of a stripe in one rack.
+        (6, 1, None, 1),
+        (6, 1, Some(3), 2),
+        (7, 1, None, 1),
+        (8, 1, None, 1),
+        (8, 1, Some(4), 2),
+        (24, 1, Some(6), 1),
+        (24, 1, Some(7), 1),
+        (24, 4, None, 1),
+        (25, 1, Some(6), 2),
+        (240, 1, Some(12), 1),
+        (240, 4, Some(5), 2),
+        (1000, 1, None, 1),
+        (1000, 1, Some(20), 1),
+        (1000, 4, Some(10), 1),
+    ];
+    for (nodes, per_host, racks, per_rack) in fleets {
+        println!("{nodes} nodes, {per_host} to a host, in {racks:?} racks");
+        let map = form(nodes, per_host, racks);
+        assert_eq!(map.validate(), Ok(()));
+        assert_eq!(Status::of_map(&map).health, Health::Protected);
+        assert_even(&map);
+        assert_spread(&map, per_rack);
+    }
+}
+
+#[test]
+fn every_code_is_even_with_and_without_spare_nodes() {
+    for (k, m, spare) in
+        (2..=10).flat_map(|k| (1..=3).flat_map(move |m| [0, 2].map(|it| (k, m, it))))
+    {
+        let code = Code { k, m };
+        println!("{code} with {spare} spare");
+        assert_even(&form_with(founding(code, code.width() + spare), 1, None).unwrap());
+    }
+}
+
+#[test]
+fn pods_have_about_the_hosts_that_were_asked_for() {
+    let mut pods: BTreeMap<PodId, BTreeSet<_>> = BTreeMap::new();
+    for member in form(1000, 4, Some(10)).members.into_values() {
+        pods.entry(member.pod).or_default().insert(member.profile.host);
+    }
+    assert_eq!(pods.values().map(BTreeSet::len).collect::<Vec<_>>(), [25; 10]);
+}
+
+#[test]
+fn a_nodes_slots_are_one_range() {
+    let map = form(240, 1, Some(12));
+    let ranges = map.slots.chunk_by(|a, b| map.owner(a.lane).node == map.owner(b.lane).node);
+    assert_eq!(ranges.count(), 240);
+}
+
+#[test]
+fn the_lanes_of_all_but_one_stripe_have_equal_slots() {
+    let map = form_with(founding(Code { k: 6, m: 2 }, 24), 1, None).unwrap();
+    let mut counts: BTreeMap<StripeId, BTreeSet<usize>> = BTreeMap::new();
+    for range in &map.slots {
+        counts.entry(range.lane.stripe).or_default().insert(range.count());
+    }
+    assert!(counts.values().filter(|counts| counts.len() > 1).count() <= 1);
+}
+
+#[test]
+fn a_node_shares_stripes_with_its_whole_pod_and_with_none_unduly() {
+    let map = form(240, 1, None);
+    let mut shared: BTreeMap<(NodeId, NodeId), usize> = BTreeMap::new();
+    for stripe in &map.stripes {
+        for (_, a) in stripe.placed() {
+            for (_, b) in stripe.placed().filter(|(_, b)| a.node < b.node) {
+                *shared.entry((a.node, b.node)).or_default() += 1;
+            }
+        }
+    }
+    let mean = shared.values().sum::<usize>() / shared.len();
+    assert_eq!(shared.len(), 240 * 23 / 2);
+    assert!(shared.values().all(|&stripes| stripes <= 2 * mean));
+}
+
+#[test]
+fn a_layout_that_cannot_protect_is_refused_with_the_reason() {
+    let refusal = |per_host, racks| form_with(founding(FOUR_TWO, 8), per_host, racks).unwrap_err();
+    assert_eq!(refusal(2, None), Unfit::Hosts { code: FOUR_TWO, hosts: 4 });
+    assert_eq!(refusal(1, Some(2)), Unfit::Racks { code: FOUR_TWO, racks: 2, places: 4 });
+
+    let crowded = Founding { stripes: Some(5000), ..founding(FOUR_TWO, 8) };
+    assert_eq!(form_with(crowded, 1, None), Err(Unfit::Stripes { most: 4096 }));
+}
+
+#[test]
+fn formation_waits_for_a_layout_that_can_protect() {
+    let mut rig = Rig::new(founding(FOUR_TWO, 6));
+    (0..6).for_each(|n| rig.start(profile(n, 2, None)));
+    rig.run(ms(1000));
+    assert_eq!(rig.status().health, Health::Forming);
+    assert!(rig.status().summary.contains("needs 6 hosts"));
+
+    (6..12).for_each(|n| rig.start(profile(n, 2, None)));
+    rig.settle();
+    assert_even(&rig.map());
+}

@@ -1,0 +1,311 @@
+//! Real controllers, a store and pretend nodes, on a clock that the test winds.
+
+mod measures;
+mod node;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::*;
+use status::*;
+use stripewell_controller::*;
+
+pub use measures::{
+    Unevenness, assert_even, assert_spread, assert_within_a_tenth, check_step, holders_where,
+};
+use node::Echo;
+pub use node::{Node, State};
+
+const STEP: Duration = Duration::from_millis(5);
+pub const FOUR_TWO: Code = Code { k: 4, m: 2 };
+
+pub fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Node `n` of a fleet with this many nodes to a host, whose hosts are dealt out over `racks`.
+pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> Profile {
+    Profile {
+        client_address: format!("n{n}:7000"),
+        peer_address: format!("n{n}:17000"),
+        host: format!("h{}", n / per_host),
+        rack: racks.map(|racks| format!("r{}", n / per_host % racks)),
+        memory_bytes: None,
+    }
+}
+
+pub fn founding(code: Code, nodes: usize) -> Founding {
+    Founding { code, nodes, stripes: None, pod_hosts: 24, hash_key: 1 }
+}
+
+pub struct Seat {
+    pub controller: Controller,
+    pub paused: bool,
+    /// The nodes that cannot reach it.
+    pub deaf_to: BTreeSet<usize>,
+    greeted: BTreeSet<usize>,
+    request: Option<StoreRequest>,
+}
+
+pub struct Rig {
+    pub now: Now,
+    pub nodes: Vec<Node>,
+    pub seats: Vec<Seat>,
+    pub store: Option<Arc<Map>>,
+    pub store_is_down: bool,
+    /// Swaps take place, but are answered as failed.
+    pub store_is_slow: bool,
+    /// Every version that was stored, and when.
+    pub stored: Vec<(Instant, Arc<Map>)>,
+    pub conflicts: usize,
+    /// The most real time that a controller has taken over one step.
+    pub longest_turn: Duration,
+    founding: Founding,
+    cuts: BTreeSet<(usize, usize)>,
+    replies: Vec<Reply>,
+}
+
+impl Rig {
+    /// A settled 4+2 cluster, each node its own host.
+    pub fn of(nodes: usize) -> Self {
+        Self::formed(FOUR_TWO, (0..nodes).map(|n| profile(n, 1, None)))
+    }
+
+    pub fn formed(code: Code, profiles: impl ExactSizeIterator<Item = Profile>) -> Self {
+        let mut rig = Self::new(founding(code, profiles.len()));
+        profiles.for_each(|profile| rig.start(profile));
+        rig.settle();
+        rig.run(ms(600));
+        rig
+    }
+
+    pub fn new(founding: Founding) -> Self {
+        let mut rig = Self {
+            now: Now { instant: Instant(1_000_000), unix_us: 1_800_000_000_000_000 },
+            nodes: Vec::new(),
+            seats: Vec::new(),
+            store: None,
+            store_is_down: false,
+            store_is_slow: false,
+            stored: Vec::new(),
+            conflicts: 0,
+            longest_turn: Duration::ZERO,
+            founding,
+            cuts: BTreeSet::new(),
+            replies: Vec::new(),
+        };
+        rig.add_controller();
+        rig
+    }
+
+    pub fn add_controller(&mut self) {
+        let seed = self.now.unix_us + self.seats.len() as u64;
+        let controller = Controller::new(self.founding.clone(), seed, self.now);
+        let (deaf_to, greeted) = Default::default();
+        self.seats.push(Seat { controller, paused: false, deaf_to, greeted, request: None });
+    }
+
+    pub fn restart_controllers(&mut self) {
+        self.seats.clear();
+        self.add_controller();
+    }
+
+    pub fn start(&mut self, profile: Profile) {
+        let mut node = Node::new(NodeId(self.nodes.len() as u64), profile);
+        node.beat_at = self.now.instant + STEP * (self.nodes.len() % 20) as u32;
+        self.nodes.push(node);
+    }
+
+    /// Starts one more node, on a host of its own.
+    pub fn join(&mut self) {
+        self.start(profile(self.nodes.len(), 1, None));
+    }
+
+    /// Starts a new process where a killed one was.
+    pub fn restart(&mut self, node: usize) {
+        self.start(self.nodes[node].profile.clone());
+    }
+
+    pub fn set(&mut self, nodes: impl IntoIterator<Item = usize>, state: State) {
+        nodes.into_iter().for_each(|node| self.nodes[node].state = state);
+    }
+
+    /// Breaks a link that both ends are using.
+    pub fn cut(&mut self, a: usize, b: usize) {
+        for (from, to) in [(a, b), (b, a)] {
+            self.cuts.insert((from, to));
+            self.nodes[from].send_to(NodeId(to as u64), self.now.instant);
+        }
+    }
+
+    pub fn mend(&mut self, a: usize, b: usize) {
+        self.cuts.retain(|&link| link != (a, b) && link != (b, a));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    pub fn hold_rebuilds(&mut self, held: bool) {
+        self.nodes.iter_mut().for_each(|node| node.rebuilds = !held);
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.store.clone().expect("the cluster has formed")
+    }
+
+    pub fn status(&self) -> Status {
+        self.seats[0].controller.status()
+    }
+
+    pub fn lanes(&self, node: usize) -> usize {
+        holders_where(&self.map(), |holder| holder.node == self.nodes[node].id)
+    }
+
+    pub fn presence(&self, node: usize) -> Option<Presence> {
+        self.map().members.get(&self.nodes[node].id).map(|member| member.presence)
+    }
+
+    /// Whether a node has the stored map, and the controller is sure enough of that map to act.
+    pub fn is_in_step(&self, node: usize) -> bool {
+        self.nodes[node].log.map() == Some(&self.map()) && self.status().brake.is_none()
+    }
+
+    pub fn order(&mut self, order: Order) -> Reply {
+        self.seats[0].controller.handle_order(Ticket(0), order, self.now);
+        self.until("the order is answered", |rig| !rig.replies.is_empty());
+        self.replies.remove(0)
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now.instant + span;
+        while self.now.instant < end {
+            self.step();
+        }
+    }
+
+    /// Runs until the condition holds, and tells how long that took.
+    #[track_caller]
+    pub fn until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now.instant;
+        while !holds(self) {
+            let is_late = self.now.instant - start > Duration::from_secs(120);
+            assert!(!is_late, "never came true: {what}. {}", self.status().summary);
+            self.step();
+        }
+        self.now.instant - start
+    }
+
+    /// Runs until the map has stood still for a while, and then expects full protection.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.run(ms(1500));
+        self.until("the map stands still", |rig| {
+            rig.stored.last().is_some_and(|&(at, _)| rig.now.instant - at > ms(1500))
+        });
+        assert_eq!(self.status().health, Health::Protected, "{}", self.status().summary);
+    }
+
+    fn step(&mut self) {
+        self.now.instant = self.now.instant + STEP;
+        self.now.unix_us += STEP.as_micros() as u64;
+        let beats = self.beats();
+        for seat in (0..self.seats.len()).filter(|&it| !self.seats[it].paused).collect::<Vec<_>>() {
+            let reply = self.serve_store(seat);
+            #[allow(clippy::disallowed_methods, reason = "only figures are made of it")]
+            let began = std::time::Instant::now();
+            if let Some(reply) = reply {
+                self.seats[seat].controller.handle_store(reply, self.now);
+            }
+            self.deliver(seat, &beats);
+            self.seats[seat].controller.handle_turn(self.now);
+            self.longest_turn = self.longest_turn.max(began.elapsed());
+            while let Some(output) = self.seats[seat].controller.poll_output() {
+                self.carry_out(seat, output);
+            }
+        }
+    }
+
+    fn beats(&mut self) -> BTreeMap<usize, Beat> {
+        let (now, states) =
+            (self.now.instant, self.nodes.iter().map(|it| it.state).collect::<Vec<_>>());
+        let due = self
+            .nodes
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, it)| it.state == State::Running && it.beat_at <= now);
+        due.map(|(from, node)| {
+            let echo = |NodeId(to)| match states[to as usize] {
+                _ if self.cuts.contains(&(from, to as usize)) => Echo::Nothing,
+                State::Running => Echo::Answer,
+                State::Paused => Echo::Nothing,
+                State::Killed => Echo::Refusal,
+            };
+            node.beat_at = now + BEAT;
+            (from, node.beat(echo, now))
+        })
+        .collect()
+    }
+
+    fn deliver(&mut self, seat: usize, beats: &BTreeMap<usize, Beat>) {
+        let Seat { controller, deaf_to, greeted, .. } = &mut self.seats[seat];
+        let is_lost = |&n: &usize| match self.nodes[n].state {
+            State::Killed => true,
+            _ => deaf_to.contains(&n),
+        };
+        for n in greeted.extract_if(.., is_lost) {
+            controller.handle_close(Session(n as u64), self.now);
+        }
+        for (&n, beat) in beats.iter().filter(|(n, _)| !deaf_to.contains(n)) {
+            let mut say = |message| controller.handle_message(Session(n as u64), message, self.now);
+            let node = &self.nodes[n];
+            if greeted.insert(n) {
+                say(FromNode::Hello { node: node.id, profile: node.profile.clone() });
+            }
+            say(FromNode::Beat(beat.clone()));
+            say(FromNode::Vitals(Box::new(node.vitals.clone())));
+        }
+    }
+
+    fn serve_store(&mut self, seat: usize) -> Option<StoreReply> {
+        let request = self.seats[seat].request.take()?;
+        let held = self.store.as_ref().map(|map| map.version());
+        Some(match request {
+            _ if self.store_is_down => StoreReply::Failed,
+            StoreRequest::Read { known } => match &self.store {
+                None => StoreReply::Empty,
+                Some(_) if known == held => StoreReply::Unchanged,
+                Some(map) => StoreReply::Found(map.clone()),
+            },
+            StoreRequest::Swap { expected, .. } if expected != held => {
+                self.conflicts += 1;
+                StoreReply::Conflict
+            }
+            StoreRequest::Swap { map, change, .. } => {
+                if let Some(change) = change {
+                    check_step(&self.map(), &change, &map);
+                }
+                self.stored.push((self.now.instant, map.clone()));
+                self.store = Some(map);
+                if self.store_is_slow { StoreReply::Failed } else { StoreReply::Swapped }
+            }
+        })
+    }
+
+    fn carry_out(&mut self, seat: usize, output: Output) {
+        let Seat { controller, request, greeted, .. } = &mut self.seats[seat];
+        match output {
+            Output::Store(next) => assert!(request.replace(next).is_none(), "one at a time"),
+            Output::Reply(_, reply) => self.replies.push(reply),
+            Output::Close(Session(n)) => drop(greeted.remove(&(n as usize))),
+            Output::Send(session, message) => {
+                let node = &mut self.nodes[session.0 as usize];
+                if let (ToNode::ShowMap, Some(map)) = (&message, node.log.map()) {
+                    controller.handle_message(session, FromNode::Map(map.clone()), self.now);
+                }
+                node.hear(message, self.now.instant);
+            }
+        }
+    }
+}

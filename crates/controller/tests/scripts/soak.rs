@@ -1,0 +1,114 @@
+//! Whatever has happened, the controllers restore protection once it stops, and then keep still.
+
+use cluster::*;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use status::*;
+use stripewell_controller::*;
+
+use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::*;
+
+/// Nodes and controllers are numbered modulo how many there are.
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    Pause(usize),
+    Resume(usize),
+    Replace(usize),
+    Join,
+    Cut(usize, usize),
+    Deafen(usize, usize),
+    Heal,
+    Drain(usize),
+    HoldRebuilds(bool),
+    PauseController(usize),
+    RestartControllers,
+    StoreDown(bool),
+    RestoreStore(usize),
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    (0..13, 0..1000usize, 0..1000usize, any::<bool>()).prop_map(|(kind, a, b, on)| match kind {
+        0 => Event::Pause(a),
+        1 => Event::Resume(a),
+        2 => Event::Replace(a),
+        3 => Event::Join,
+        4 => Event::Cut(a, b),
+        5 => Event::Deafen(a, b),
+        6 => Event::Heal,
+        7 => Event::Drain(a),
+        8 => Event::HoldRebuilds(on),
+        9 => Event::PauseController(a),
+        10 => Event::RestartControllers,
+        11 => Event::StoreDown(on),
+        _ => Event::RestoreStore(a),
+    })
+}
+
+fn happen(event: Event, rig: &mut Rig) {
+    let alive: Vec<_> = (0..rig.nodes.len()).filter(|&n| rig.nodes[n].state != Killed).collect();
+    let (node, seats) = (|n: usize| alive[n % alive.len()], rig.seats.len());
+    match event {
+        Event::Pause(n) => rig.set([node(n)], Paused),
+        Event::Resume(n) => rig.set([node(n)], Running),
+        Event::Replace(n) => {
+            rig.set([node(n)], Killed);
+            rig.restart(node(n));
+        }
+        Event::Join => rig.join(),
+        Event::Cut(a, b) => rig.cut(node(a), node(b)),
+        Event::Deafen(seat, n) => drop(rig.seats[seat % seats].deaf_to.insert(node(n))),
+        Event::Heal => {
+            rig.heal();
+            rig.set(alive.iter().copied(), Running);
+            for seat in &mut rig.seats {
+                (seat.paused, seat.deaf_to) = Default::default();
+            }
+        }
+        Event::Drain(n) => {
+            let order = Order::Drain { address: rig.nodes[node(n)].profile.client_address.clone() };
+            rig.seats[0].paused = false;
+            rig.order(order);
+        }
+        Event::HoldRebuilds(held) => rig.hold_rebuilds(held),
+        Event::PauseController(seat) => rig.seats[seat % seats].paused = true,
+        Event::RestartControllers => {
+            rig.restart_controllers();
+            rig.add_controller();
+        }
+        Event::StoreDown(down) => rig.store_is_down = down,
+        Event::RestoreStore(n) => rig.store = Some(rig.stored[n % rig.stored.len()].1.clone()),
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn protection_returns_after_any_faults(
+        (k, m, spare) in (2..5u8, 1..4u8, 0..12usize),
+        events in prop::collection::vec((event(), prop_oneof![0..100u64, 0..2000u64, 0..12_000u64]), 1..24),
+    ) {
+        let code = Code { k, m };
+        let nodes = code.width() + spare;
+        let mut rig = Rig::new(Founding { code, nodes, stripes: Some(24), pod_hosts: 7, hash_key: 1 });
+        (0..nodes).for_each(|_| rig.join());
+        rig.add_controller();
+        rig.settle();
+        for (event, pause) in events {
+            happen(event, &mut rig);
+            rig.run(ms(pause));
+        }
+
+        for event in [Event::Heal, Event::HoldRebuilds(false), Event::StoreDown(false)] {
+            happen(event, &mut rig);
+        }
+        rig.run(ms(12_000));
+        let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();
+        if rig.status().health == Health::Unavailable {
+            prop_assert!(crashes > 0, "data is lost though no node crashed");
+            rig.order(Order::AcceptLoss);
+        }
+        rig.settle();
+    }
+}

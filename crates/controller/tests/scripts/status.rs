@@ -1,0 +1,79 @@
+//! What operators are told.
+
+use cluster::*;
+use status::*;
+use stripewell_controller::*;
+
+use crate::rig::State::Killed;
+use crate::rig::*;
+
+#[test]
+fn a_crash_is_never_called_protected_before_it_is_repaired() {
+    let mut rig = Rig::of(8);
+    let (lost, stripes) = (rig.lanes(0), rig.map().stripes.len());
+    rig.hold_rebuilds(true);
+    rig.set([0], Killed);
+    rig.run(ms(5));
+    assert_eq!(rig.status().health, Health::Degraded);
+
+    rig.run(ms(100));
+    let status = rig.status();
+    assert_eq!((status.health, status.slack, status.repair.lanes), (Health::Repairing, 1, lost));
+    assert_eq!(status.stripe_counts.by_slack, [0, lost, stripes - lost]);
+}
+
+#[test]
+fn a_scrub_is_over_when_the_last_node_says_so() {
+    let mut rig = Rig::of(8);
+    assert_eq!(rig.order(Order::Scrub), Reply::Scrubbing { round: 1 });
+    for node in 0..8 {
+        assert_eq!(
+            (rig.status().scrub.finished_round, rig.status().scrub.pending_nodes),
+            (0, 8 - node)
+        );
+        rig.nodes[node].vitals.scrub_round = 1;
+        rig.run(BEAT);
+    }
+    assert_eq!(rig.status().scrub.finished_round, 1);
+}
+
+#[test]
+fn the_time_left_follows_from_the_pace() {
+    let mut rig = Rig::of(8);
+    assert_eq!(rig.order(Order::SetRepairRate { bytes_per_s: 1000 }), Reply::Done);
+    for done in [0, 100, 200] {
+        rig.nodes[0].vitals.repair_done_bytes = done;
+        rig.nodes[0].vitals.repair_pending_bytes = 5200 - done;
+        rig.run(BEAT);
+    }
+    let repair = rig.status().repair;
+    assert_eq!((repair.done_bytes, repair.bytes_per_s, repair.seconds_left), (200, 1000, Some(5)));
+    assert_eq!(repair.limit_bytes_per_s, 1000);
+}
+
+#[test]
+fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() {
+    let warning = |raw: u64, overhead_percent: u64| {
+        let mut rig = Rig::of(8);
+        let records = raw + raw * overhead_percent / 100;
+        rig.nodes[0].vitals.memory = MemoryUse { raw, records, ..MemoryUse::default() };
+        rig.run(BEAT);
+        rig.status().memory.warning
+    };
+    assert!(warning(1 << 30, 16).is_some_and(|it| it.contains("--code 5+2")));
+    assert_eq!(warning(1 << 30, 4), None);
+    assert_eq!(warning(1 << 20, 300), None);
+}
+
+#[test]
+fn data_under_a_few_hash_tags_gets_a_warning_too() {
+    let warning = |parity| {
+        let mut rig = Rig::of(8);
+        rig.nodes[0].vitals.memory =
+            MemoryUse { raw: 1 << 30, records: 1 << 30, parity, ..MemoryUse::default() };
+        rig.run(BEAT);
+        rig.status().memory.warning
+    };
+    assert!(warning(2 << 30).is_some_and(|it| it.contains("hash tags")));
+    assert_eq!(warning(1 << 29), None);
+}

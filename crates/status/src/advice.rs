@@ -1,0 +1,91 @@
+//! The sentences of a status: why the cluster is as it is, and what an operator should do.
+
+use std::fmt;
+
+use cluster::{Code, MemoryUse, SlotRange};
+
+use crate::figures::is_telling;
+use crate::{Health, Memory, Status};
+
+/// The promised bound on memory over raw data.
+const PROMISED_RATIO: f64 = 1.7;
+/// What holes and buffers add to records and index, at the least, in a cluster under load.
+const HEADROOM: f64 = 1.02;
+/// Parity beyond this many times its share tells of uneven lanes.
+const UNEVEN: f64 = 1.25;
+
+impl Status {
+    /// The reason for its health, and what to do.
+    pub(crate) fn summarize(&self) -> String {
+        let slack = format!("Every stripe survives {}.", count(self.slack, "more failure"));
+        let away = self.nodes.iter().filter(|node| !node.living && node.lanes() > 0).count();
+        let lost: usize = self.lost_slots.iter().map(SlotRange::count).sum();
+        match self.health {
+            Health::Protected => format!("Every lane is whole. {slack}"),
+            Health::Repairing => {
+                format!("Rebuilding {}. {slack}", count(self.repair.lanes, "lane"))
+            }
+            Health::Degraded if away > 0 => {
+                format!("Waiting for {} to answer or be replaced. {slack}", count(away, "node"))
+            }
+            Health::Degraded
+                if self.stripes.iter().any(|it| it.health == Health::Degraded && it.moving) =>
+            {
+                format!("Moving lanes off their stand-ins, which refuse writes meanwhile. {slack}")
+            }
+            Health::Degraded => format!(
+                "No host with room is free for {}, where writes are refused: add a node. {slack}",
+                count(self.stripe_counts.degraded, "stripe")
+            ),
+            Health::Unavailable if away > 0 => format!(
+                "The keys of {} are refused: bring back {}, or give them up with \
+                 `stripewell accept-loss`.",
+                count(lost, "slot"),
+                count(away, "node")
+            ),
+            Health::Unavailable => format!("Keys in {} are refused.", count(lost, "slot")),
+            Health::Forming => String::new(),
+        }
+    }
+}
+
+impl Memory {
+    /// A parity is as long as its longest data lane, so uneven lanes cost more than their share.
+    pub(crate) fn warn_of_skew(&self, code: Code) -> Option<String> {
+        let data = (self.records + self.index + self.holes) as f64;
+        let excess = self.parity as f64 / (data * f64::from(code.m) / f64::from(code.k));
+        let ratio = (data + self.parity as f64) / self.raw as f64;
+        (ratio >= PROMISED_RATIO && excess > UNEVEN).then(|| {
+            format!(
+                "A few slots hold much of the data, so parity takes {excess:.1}x its share and the \
+                 whole {ratio:.2}x, over the {PROMISED_RATIO}x promised: use more hash tags, with \
+                 less under each."
+            )
+        })
+    }
+}
+
+/// Says so, with the remedy, if the data in this many lanes cannot stay under 1.7x at `code`.
+pub fn memory_warning(memory: &MemoryUse, code: Code, data_lanes: u64) -> Option<String> {
+    let stored = HEADROOM * (memory.records as f64 + memory.index as f64) / memory.raw as f64;
+    let least = |code: Code| stored * code.width() as f64 / f64::from(code.k);
+    if !is_telling(memory.raw, data_lanes) || least(code) < PROMISED_RATIO {
+        return None;
+    }
+    let mut wider = (code.k..=Code::MAX_K).map(|k| Code { k, ..code });
+    let remedy = match wider.find(|&wider| least(wider) < PROMISED_RATIO) {
+        Some(it) => format!("a cluster formed with `--code {it}` would take {:.2}x", least(it)),
+        None => "no code is wide enough, so pack small values together in hashes".to_owned(),
+    };
+    Some(format!(
+        "At {code} this data takes at least {:.2}x its size, over the {PROMISED_RATIO}x \
+             promised: {remedy}.",
+        least(code)
+    ))
+}
+
+/// `1 lane`, `2 lanes`.
+pub fn count(number: impl fmt::Display, noun: &str) -> String {
+    let number = number.to_string();
+    format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
+}

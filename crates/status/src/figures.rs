@@ -1,0 +1,256 @@
+//! The nodes' vitals, added up.
+
+use std::time::Duration;
+
+use cluster::{Instant, LaneId, Latencies, Map, MemoryUse, Vitals};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeStatus, memory_warning};
+
+/// Below this much raw data a lane, the ratio tells of fixed costs and not of the data.
+const TELLING_BYTES_PER_LANE: u64 = 64 << 10;
+
+/// A node's latest vitals, and what happened between those and the ones before.
+#[derive(Debug)]
+pub struct Pulse {
+    /// The latest vitals.
+    pub vitals: Vitals,
+    /// When they arrived.
+    pub at: Instant,
+    span: Duration,
+    reads: Latencies,
+    writes: Latencies,
+    refusals: u64,
+    repaired_bytes: u64,
+    /// Its `repair_done_bytes` when it last had nothing to repair.
+    repair_base_bytes: u64,
+}
+
+impl Pulse {
+    /// The pulse that follows `last` when `vitals` arrive.
+    pub fn after(last: Option<&Self>, vitals: Vitals, at: Instant) -> Self {
+        let before = last.map_or(&vitals, |last| &last.vitals);
+        let is_idle = |it: &Vitals| it.repair_pending_bytes == 0;
+        let under_way = last.filter(|last| !is_idle(&last.vitals) || !is_idle(&vitals));
+        Self {
+            at,
+            span: last.map_or(Duration::ZERO, |last| at - last.at),
+            reads: vitals.reads.since(&before.reads),
+            writes: vitals.writes.since(&before.writes),
+            refusals: vitals.refusals.saturating_sub(before.refusals),
+            repaired_bytes: vitals.repair_done_bytes.saturating_sub(before.repair_done_bytes),
+            repair_base_bytes: under_way
+                .map_or(vitals.repair_done_bytes, |it| it.repair_base_bytes),
+            vitals,
+        }
+    }
+
+    fn per_s(&self, count: u64) -> u64 {
+        (count as f64 / self.span.as_secs_f64().max(0.1)).round() as u64
+    }
+}
+
+fn sum(pulses: &[&Pulse], figure: impl Fn(&Pulse) -> u64) -> u64 {
+    pulses.iter().fold(0, |sum, pulse| sum.saturating_add(figure(pulse)))
+}
+
+/// What clients are doing, over the last second or so.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Open connections.
+    pub clients: u64,
+    /// Keys stored.
+    pub keys: u64,
+    /// Reads.
+    pub reads_per_s: u64,
+    /// Writes.
+    pub writes_per_s: u64,
+    /// Requests that were refused, or whose outcome is unknown.
+    pub refusals_per_s: u64,
+    /// How long reads stayed in their node, if there were any.
+    pub read_latency: Option<Percentiles>,
+    /// How long writes did.
+    pub write_latency: Option<Percentiles>,
+}
+
+impl Traffic {
+    pub(crate) fn of(pulses: &[&Pulse]) -> Self {
+        Self {
+            clients: sum(pulses, |it| it.vitals.clients),
+            keys: sum(pulses, |it| it.vitals.keys),
+            reads_per_s: sum(pulses, |it| it.per_s(it.reads.count())),
+            writes_per_s: sum(pulses, |it| it.per_s(it.writes.count())),
+            refusals_per_s: sum(pulses, |it| it.per_s(it.refusals)),
+            read_latency: Percentiles::of(pulses.iter().map(|it| &it.reads).sum()),
+            write_latency: Percentiles::of(pulses.iter().map(|it| &it.writes).sum()),
+        }
+    }
+}
+
+/// Upper bounds, each a power of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Percentiles {
+    /// Half took less.
+    pub p50_us: u64,
+    /// 99% took less.
+    pub p99_us: u64,
+    /// 99.9% took less.
+    pub p999_us: u64,
+}
+
+impl Percentiles {
+    fn of(latencies: Latencies) -> Option<Self> {
+        Some(Self {
+            p50_us: latencies.bound_us(0.5)?,
+            p99_us: latencies.bound_us(0.99)?,
+            p999_us: latencies.bound_us(0.999)?,
+        })
+    }
+}
+
+/// Rebuilds and planned moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repair {
+    /// Lanes that are not yet whole.
+    pub lanes: usize,
+    /// Planned moves under way.
+    pub moves: usize,
+    /// What has been decoded or folded since this repair began.
+    pub done_bytes: u64,
+    /// What is left.
+    pub pending_bytes: u64,
+    /// The pace of all nodes together.
+    pub bytes_per_s: u64,
+    /// The time left at that pace.
+    pub seconds_left: Option<u64>,
+    /// The most that one node may send.
+    pub limit_bytes_per_s: u64,
+}
+
+impl Repair {
+    pub(crate) fn of(map: &Map, pulses: &[&Pulse]) -> Self {
+        let holders = map.stripes.iter().flat_map(|stripe| stripe.placed());
+        let pending_bytes = sum(pulses, |it| it.vitals.repair_pending_bytes);
+        let bytes_per_s = sum(pulses, |it| it.per_s(it.repaired_bytes));
+        let done = |it: &Pulse| it.vitals.repair_done_bytes.saturating_sub(it.repair_base_bytes);
+        Self {
+            lanes: holders.filter(|(_, holder)| !holder.whole).count(),
+            moves: map.stripes.iter().filter(|stripe| stripe.incoming.is_some()).count(),
+            done_bytes: sum(pulses, done),
+            pending_bytes,
+            bytes_per_s,
+            seconds_left: (pending_bytes > 0 && bytes_per_s > 0)
+                .then(|| pending_bytes.div_ceil(bytes_per_s)),
+            limit_bytes_per_s: map.settings.repair_bytes_per_s,
+        }
+    }
+}
+
+/// The scrub, and what it has found. Finds count from each living node's start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrub {
+    /// The latest round that was ordered.
+    pub round: u64,
+    /// The latest round that every holder of a parity lane has finished.
+    pub finished_round: u64,
+    /// How many of those have yet to finish `round`.
+    pub pending_nodes: usize,
+    /// What they have yet to check.
+    pub pending_bytes: u64,
+    /// Data pages that failed their checksums, and were decoded again.
+    pub damaged_data_pages: u64,
+    /// Parity pages that disagreed with the data, and were corrected.
+    pub damaged_parity_pages: u64,
+    /// Data lanes that have a page which cannot be repaired.
+    pub undecodable_lanes: Vec<LaneId>,
+}
+
+impl Scrub {
+    pub(crate) fn of<'a>(
+        round: u64,
+        holders: impl Iterator<Item = &'a NodeStatus>,
+        pulses: &[&Pulse],
+    ) -> Self {
+        let finished = |node: &NodeStatus| node.vitals.as_ref().map_or(0, |it| it.scrub_round);
+        let rounds: Vec<_> = holders.map(finished).collect();
+        let undecodable = pulses.iter().flat_map(|it| &it.vitals.undecodable_lanes);
+        Self {
+            round,
+            finished_round: rounds.iter().copied().min().unwrap_or(round),
+            pending_nodes: rounds.iter().filter(|&&finished| finished < round).count(),
+            pending_bytes: sum(pulses, |it| it.vitals.scrub_pending_bytes),
+            damaged_data_pages: sum(pulses, |it| it.vitals.damaged_data_pages),
+            damaged_parity_pages: sum(pulses, |it| it.vitals.damaged_parity_pages),
+            undecodable_lanes: undecodable.copied().collect(),
+        }
+    }
+}
+
+/// Where the living nodes' memory goes, in bytes. The parts are those of
+/// [`MemoryUse`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Memory {
+    /// Live keys and values. These lie within the records.
+    pub raw: u64,
+    /// Records.
+    pub records: u64,
+    /// Indexes and page checksums.
+    pub index: u64,
+    /// Free space within data lanes.
+    pub holes: u64,
+    /// Parity lanes, and copies for planned moves.
+    pub parity: u64,
+    /// Connections, unsaved deltas and scratches.
+    pub buffers: u64,
+    /// What the operating system counts beyond all those.
+    pub other: u64,
+    /// What the operating system counts.
+    pub resident: u64,
+    /// `resident` over `raw`, if there is any data.
+    pub ratio: Option<f64>,
+    /// Whether there is enough data for the ratio to tell of it, rather than of fixed costs.
+    pub telling: bool,
+    /// Says so, with the remedy, if this data cannot stay under 1.7x at this code.
+    pub warning: Option<String>,
+}
+
+impl Memory {
+    /// Where the memory goes, by name.
+    pub fn parts(&self) -> [(&'static str, u64); 6] {
+        [
+            ("records", self.records),
+            ("index", self.index),
+            ("holes", self.holes),
+            ("parity", self.parity),
+            ("buffers", self.buffers),
+            ("other", self.other),
+        ]
+    }
+
+    pub(crate) fn of(map: &Map, pulses: &[&Pulse]) -> Self {
+        let mut memory = Self {
+            raw: sum(pulses, |it| it.vitals.memory.raw),
+            records: sum(pulses, |it| it.vitals.memory.records),
+            index: sum(pulses, |it| it.vitals.memory.index),
+            holes: sum(pulses, |it| it.vitals.memory.holes),
+            parity: sum(pulses, |it| it.vitals.memory.parity),
+            buffers: sum(pulses, |it| it.vitals.memory.buffers),
+            resident: sum(pulses, |it| it.vitals.memory.resident),
+            ..Self::default()
+        };
+        let parts = [memory.records, memory.index, memory.holes, memory.parity, memory.buffers];
+        memory.other = parts.into_iter().fold(memory.resident, u64::saturating_sub);
+        memory.ratio = (memory.raw > 0).then(|| memory.resident as f64 / memory.raw as f64);
+        let data_lanes = map.stripes.len() as u64 * u64::from(map.code.k);
+        memory.telling = is_telling(memory.raw, data_lanes);
+        let Self { raw, records, index, telling, .. } = memory;
+        let data = MemoryUse { raw, records, index, ..MemoryUse::default() };
+        let skew = || telling.then(|| memory.warn_of_skew(map.code)).flatten();
+        memory.warning = memory_warning(&data, map.code, data_lanes).or_else(skew);
+        memory
+    }
+}
+
+pub(crate) fn is_telling(raw: u64, data_lanes: u64) -> bool {
+    raw >= data_lanes.max(1) * TELLING_BYTES_PER_LANE
+}

@@ -1,0 +1,233 @@
+//! How a cluster is, for people: all that `status`, `scrub`, `drain` and the page show.
+//!
+//! A controller composes a [`Status`] from the map and the nodes' vitals. A node composes one from
+//! its map alone, for when no controller answers. No decision and no stored key depends on it.
+
+mod advice;
+mod figures;
+mod stripes;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+pub use advice::{count, memory_warning};
+pub use figures::{Memory, Percentiles, Pulse, Repair, Scrub, Traffic};
+use serde::{Deserialize, Serialize};
+pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
+
+use cluster::{Code, Map, NodeId, PodId, Presence, SlotRange, Version, Vitals};
+
+/// The answer to "is my data safe?", from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Every lane is whole, on a living node of its own.
+    Protected,
+    /// Some lanes are being rebuilt.
+    Repairing,
+    /// Some lanes cannot be repaired now.
+    Degraded,
+    /// Some keys are refused.
+    Unavailable,
+    /// There is no map yet.
+    #[default]
+    Forming,
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.pad(match self {
+            Self::Protected => "protected",
+            Self::Repairing => "repairing",
+            Self::Degraded => "degraded",
+            Self::Unavailable => "unavailable",
+            Self::Forming => "forming",
+        })
+    }
+}
+
+/// How the cluster is. The default is that of a cluster that has yet to form.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// That of the worst stripe.
+    pub health: Health,
+    /// The reason for it, and what to do, in a sentence or two.
+    pub summary: String,
+    /// Why the controller is changing nothing, if it has put the brake on.
+    pub brake: Option<String>,
+    /// Whatever else an operator should know.
+    pub warnings: Vec<String>,
+    /// The cluster's name, once it has formed.
+    pub cluster: Option<String>,
+    /// The version of the map.
+    pub version: Option<Version>,
+    /// The shape of the stripes.
+    pub code: Option<Code>,
+    /// How many more failures the weakest stripe survives. Below zero, it has had too many.
+    pub slack: i8,
+    /// The slots whose keys are refused, in order.
+    pub lost_slots: Vec<SlotRange>,
+    /// The client addresses of nodes that have called, but are not members.
+    pub waiting: Vec<String>,
+    /// The members, by pod, rack, host and address.
+    pub nodes: Vec<NodeStatus>,
+    /// How many stripes are in each state.
+    pub stripe_counts: StripeCounts,
+    /// Every stripe, by [`StripeId`](cluster::StripeId).
+    pub stripes: Vec<StripeStatus>,
+    /// Rebuilds and planned moves.
+    pub repair: Repair,
+    /// The scrub, and what it has found.
+    pub scrub: Scrub,
+    /// Where the nodes' memory goes.
+    pub memory: Memory,
+    /// What clients are doing.
+    pub traffic: Traffic,
+}
+
+/// How one member is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its [`NodeId`], as it is written in logs.
+    pub id: String,
+    /// Where clients reach it.
+    pub address: String,
+    /// Where other nodes reach it.
+    pub peer_address: String,
+    /// Its host.
+    pub host: String,
+    /// Its rack.
+    pub rack: Option<String>,
+    /// Its pod.
+    pub pod: PodId,
+    /// What the map says of it.
+    pub presence: Presence,
+    /// Whether it is up, and has been heard in the last moments.
+    pub living: bool,
+    /// Whether an operator has asked for it to be emptied.
+    pub draining: bool,
+    /// The data lanes that it owns.
+    pub data_lanes: usize,
+    /// The parity lanes that it holds.
+    pub parity_lanes: usize,
+    /// Those of either kind that are not yet whole.
+    pub unfinished_lanes: usize,
+    /// The lanes that are being moved to it.
+    pub incoming_lanes: usize,
+    /// The slots of its data lanes.
+    pub slots: usize,
+    /// The bound on its memory.
+    pub memory_bytes: Option<u64>,
+    /// What its clients are doing.
+    pub traffic: Traffic,
+    /// Its latest figures, without the length of each lane.
+    pub vitals: Option<Vitals>,
+}
+
+impl NodeStatus {
+    /// The lanes that it holds, or is being given.
+    pub fn lanes(&self) -> usize {
+        self.data_lanes + self.parity_lanes + self.incoming_lanes
+    }
+
+    /// Whether it has been emptied, and can be stopped.
+    pub fn is_drained(&self) -> bool {
+        self.draining && self.lanes() == 0
+    }
+}
+
+/// What a controller knows of a member beyond the map.
+#[derive(Clone, Copy)]
+pub struct News<'a> {
+    /// Whether the controller has heard from it lately.
+    pub heard: bool,
+    /// Its latest figures.
+    pub pulse: Option<&'a Pulse>,
+}
+
+impl Status {
+    /// What the map alone tells. It takes the map's word for who is up, and has no figures.
+    pub fn of_map(map: &Map) -> Self {
+        Self::compose(map, |_| News { heard: true, pulse: None })
+    }
+
+    /// What the map tells, together with a controller's `news` of each member.
+    pub fn compose<'a>(map: &Map, news: impl Fn(NodeId) -> News<'a>) -> Self {
+        let nodes = describe_members(map, &news);
+        let living = || nodes.iter().filter(|(_, node)| node.living);
+        let pulses: Vec<_> = living().filter_map(|(&id, _)| news(id).pulse).collect();
+        let holders = nodes.values().filter(|node| node.parity_lanes > 0);
+        let scrub = Scrub::of(map.settings.scrub_round, holders, &pulses);
+
+        let survey = stripes::survey(map, |node| nodes[&node].living, &scrub.undecodable_lanes);
+        let counts = StripeCounts::of(&survey.stripes, map.code);
+        let mut status = Self {
+            health: survey.stripes.iter().map(|it| it.health).max().unwrap_or_default(),
+            cluster: Some(map.cluster.to_string()),
+            version: Some(map.version()),
+            code: Some(map.code),
+            slack: survey.stripes.iter().map(|it| it.slack).min().unwrap_or(0),
+            lost_slots: survey.lost_slots,
+            stripe_counts: counts,
+            stripes: survey.stripes,
+            repair: Repair::of(map, &pulses),
+            scrub,
+            memory: Memory::of(map, &pulses),
+            traffic: Traffic::of(&pulses),
+            nodes: nodes.into_values().collect(),
+            ..Self::default()
+        };
+        status.nodes.sort_by_cached_key(|it| {
+            (it.pod, it.rack.clone(), it.host.clone(), it.address.clone())
+        });
+        status.warnings.extend(status.memory.warning.clone());
+        status.summary = status.summarize();
+        status
+    }
+}
+
+fn describe_members<'a>(
+    map: &Map,
+    news: impl Fn(NodeId) -> News<'a>,
+) -> BTreeMap<NodeId, NodeStatus> {
+    let describe = |id: NodeId| {
+        let (member, News { heard, pulse }) = (&map.members[&id], news(id));
+        NodeStatus {
+            id: id.to_string(),
+            address: member.profile.client_address.clone(),
+            peer_address: member.profile.peer_address.clone(),
+            host: member.profile.host.clone(),
+            rack: member.profile.rack.clone(),
+            pod: member.pod,
+            presence: member.presence,
+            living: heard && member.presence == Presence::Up,
+            draining: member.draining,
+            data_lanes: 0,
+            parity_lanes: 0,
+            unfinished_lanes: 0,
+            incoming_lanes: 0,
+            slots: 0,
+            memory_bytes: member.profile.memory_bytes,
+            traffic: Traffic::of(pulse.filter(|_| heard).as_slice()),
+            vitals: pulse.map(|it| Vitals { lane_bytes: Vec::new(), ..it.vitals.clone() }),
+        }
+    };
+    let mut nodes: BTreeMap<_, _> = map.members.keys().map(|&id| (id, describe(id))).collect();
+    let mut tally = |id, add: &dyn Fn(&mut NodeStatus)| nodes.get_mut(&id).map(add);
+    for stripe in &map.stripes {
+        for (place, holder) in stripe.placed() {
+            tally(holder.node, &|node| {
+                node.data_lanes += usize::from(place < map.code.k);
+                node.parity_lanes += usize::from(place >= map.code.k);
+                node.unfinished_lanes += usize::from(!holder.whole);
+            });
+        }
+        if let Some(incoming) = stripe.incoming {
+            tally(incoming.holder.node, &|node| node.incoming_lanes += 1);
+        }
+    }
+    for range in &map.slots {
+        tally(map.owner(range.lane).node, &|node| node.slots += range.count());
+    }
+    nodes
+}
