@@ -9,8 +9,6 @@ mod logging;
 mod metrics;
 mod operator;
 mod process;
-#[cfg(test)]
-mod samples;
 mod serve;
 mod settings;
 mod up;

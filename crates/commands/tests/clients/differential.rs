@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::Context;
 use resp::{Reply, encode_request};
-use torture::rig::{PATIENCE, Port, Process, wait_for};
+use testkit::{PATIENCE, Port, Process, wait_for};
 
 use crate::desk::Desk;
 use crate::host::Upset;

@@ -1,22 +1,22 @@
 //! A real controller on real sockets, under a thousand nodes that do nothing but beat.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use cluster::{BEAT, Beat, FromNode, ToNode, Update};
 use rustix::time::{ClockId, clock_gettime};
+use testkit::{PATIENCE, samples};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use torture::rig::PATIENCE;
 
 use super::*;
 use crate::door::{Handshake, Keys, Role};
 use crate::frames::{Frames, encode};
-use crate::samples;
 
 const NODES: usize = 1000;
 

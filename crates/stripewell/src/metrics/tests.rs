@@ -2,9 +2,9 @@ use std::process::Command;
 
 use cluster::{Instant, MemoryUse, Vitals};
 use status::{Memory, Status};
+use testkit::samples;
 
 use super::*;
-use crate::samples;
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 

@@ -256,8 +256,9 @@ fn tint(condition: Condition) -> Style {
 
 #[cfg(test)]
 mod tests {
+    use testkit::samples;
+
     use super::*;
-    use crate::samples;
 
     fn lines(status: &Status, all: bool) -> Vec<String> {
         let report = Report { status, all, second_hand: false }.to_string();

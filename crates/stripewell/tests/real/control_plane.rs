@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use status::{Health, Status};
-use torture::rig::{Cluster, Part, Plan, Store};
+use testkit::{Cluster, Part, Plan, Store};
 
 use crate::ledger::Ledger;
 use crate::program::BINARY;

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
-use torture::rig::{Cluster, PATIENCE, Part, Plan, Process, wait_for};
+use testkit::program::wait_to_print;
+use testkit::raw_client::{Client, connect, read_until_closed};
+use testkit::{Cluster, PATIENCE, Part, Plan, Process, wait_for};
 
-use crate::client::{Client, connect, read_until_closed};
-use crate::program::{small_plan, wait_to_print};
+use crate::program::small_plan;
 
 const MIB: usize = 1 << 20;
 

@@ -6,10 +6,11 @@ use std::process::Command;
 
 use anyhow::Result;
 use ring::{digest, hmac};
-use torture::rig::{Cluster, Part, Plan, Port};
+use testkit::program::{Run, expect_failure, wait_to_print};
+use testkit::raw_client::{Client, connect, read_until_closed};
+use testkit::{Cluster, Part, Plan, Port};
 
-use crate::client::{Client, connect, read_until_closed};
-use crate::program::{Run, expect_failure, small_plan, stripewell, wait_to_print};
+use crate::program::{small_plan, stripewell};
 
 const SECRET: &str = "the secret of the cluster";
 pub const PASSWORD: &str = "the password of its clients";

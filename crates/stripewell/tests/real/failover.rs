@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Connection, Value, cmd};
-use torture::rig::{Cluster, Lane, PATIENCE, Part, Plan, Status, Stripe, wait_for};
-use torture::{Client, Miss, Slot, judge};
+use testkit::{
+    Client, Cluster, Lane, Miss, PATIENCE, Part, Plan, Slot, Status, Stripe, judge, wait_for,
+};
 
 use crate::loaded::{await_writes, under_load};
 use crate::program::BINARY;

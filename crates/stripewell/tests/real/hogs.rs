@@ -1,9 +1,9 @@
 //! Requests that are legal, but as slow or as large as they may be.
 
 use anyhow::{Result, ensure};
-use torture::rig::{Cluster, Plan};
+use testkit::raw_client::Client;
+use testkit::{Cluster, Plan};
 
-use crate::client::Client;
 use crate::program::{BINARY, small_plan};
 use crate::scene::play;
 

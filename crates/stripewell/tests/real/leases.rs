@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use torture::rig::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
+use testkit::raw_client::Client;
+use testkit::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
 
-use crate::client::Client;
 use crate::ledger::{KEYS, name};
 use crate::program::BINARY;
 use crate::scene::play;

@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use torture::rig::{Cluster, PATIENCE, wait_for};
-
-use crate::client::Client;
+use testkit::raw_client::Client;
+use testkit::{Cluster, PATIENCE, wait_for};
 
 pub const KEYS: usize = 600;
 const NOT_APPLIED: [&str; 4] = ["-TRYAGAIN", "-CLUSTERDOWN", "-NOREPLICAS", "-OOM"];

@@ -5,10 +5,10 @@ use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Value, cmd};
-use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
-use torture::{Client, Miss, Slot};
+use testkit::program::Run;
+use testkit::{Client, Cluster, Miss, PATIENCE, Part, Plan, Slot, wait_for};
 
-use crate::program::{BINARY, Run, stripewell};
+use crate::program::{BINARY, stripewell};
 
 const MEMORY_BYTES: u64 = 96 << 20;
 const KEYS_PER_BATCH: u64 = 32;

@@ -1,7 +1,7 @@
 //! A cluster under the torture load, for tests that choose their own faults.
 
 use anyhow::{Result, ensure};
-use torture::rig::{Cluster, PATIENCE, Plan, wait_for};
+use testkit::{Cluster, PATIENCE, Plan, wait_for};
 use torture::{ExcusedDamage, Load, Record, Workload};
 
 /// Plays a scene under load. Afterwards the cluster must return to `protected`, every history must

@@ -1,6 +1,5 @@
 //! Tests of real processes on real sockets. They share one binary, which is linked once.
 
-mod client;
 mod control_plane;
 mod crowds;
 mod doors;

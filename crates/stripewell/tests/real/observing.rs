@@ -1,7 +1,7 @@
 //! Metrics, health checks and the page's figures, from running processes.
 
 use anyhow::ensure;
-use torture::rig::{Cluster, Part, Plan, Store};
+use testkit::{Cluster, Part, Plan, Store};
 
 use crate::ledger::KEYS;
 use crate::program::small_plan;

@@ -7,11 +7,12 @@ use anyhow::{Context, Result, ensure};
 use cluster::SlotRange;
 use serde_json::Value;
 use status::{Health, Status};
-use torture::rig::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
+use testkit::program::expect_failure;
+use testkit::raw_client::Client;
+use testkit::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
 
-use crate::client::Client;
 use crate::ledger::{KEYS, Ledger, name};
-use crate::program::{BINARY, expect_failure, small_plan, stripewell};
+use crate::program::{BINARY, small_plan, stripewell};
 use crate::scene::{await_status, lose, member, play};
 
 /// `stripewell WORDS --at` a running node.

@@ -1,10 +1,8 @@
 //! The program under test, run one process at a time.
 
-use std::process::{Command, ExitStatus};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
-use tempfile::NamedTempFile;
-use torture::rig::{PATIENCE, Plan, Process, wait_for};
+use testkit::Plan;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_stripewell");
 
@@ -18,55 +16,4 @@ pub fn stripewell(words: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.args(words.split_whitespace());
     command
-}
-
-/// A process, and all that it prints.
-pub struct Run {
-    pub process: Process,
-    _output: NamedTempFile,
-}
-
-impl Run {
-    pub fn start(command: Command) -> Result<Self> {
-        let output = NamedTempFile::new()?;
-        Ok(Self { process: Process::spawn(command, output.path())?, _output: output })
-    }
-
-    /// Waits until it has printed `text`, and returns all that it has printed.
-    pub fn wait_for(&self, text: &str) -> Result<String> {
-        wait_to_print(&self.process, text)
-    }
-
-    pub fn finish(&mut self) -> Result<ExitStatus> {
-        wait_for("the process to end", PATIENCE, || {
-            self.process.ended().with_context(|| self.process.log())
-        })
-    }
-}
-
-pub fn wait_to_print(process: &Process, text: &str) -> Result<String> {
-    wait_for(&format!("`{text}`"), PATIENCE, || {
-        let printed = process.log();
-        ensure!(printed.contains(text), "it has printed:\n{printed}");
-        Ok(printed)
-    })
-}
-
-/// Runs a command that must end in an error, not a crash, and give this advice.
-pub fn expect_failure(command: Command, advice: &str) -> Result<String> {
-    let mut run = Run::start(command)?;
-    let (status, printed) = (run.finish()?, run.process.log());
-    ensure!(matches!(status.code(), Some(1 | 2)), "it ended with {status}:\n{printed}");
-    ensure!(printed.contains(advice), "it does not say `{advice}`:\n{printed}");
-    Ok(printed)
-}
-
-/// What `redis-cli -c` prints for these commands, a line for each reply.
-pub fn redis_cli(port: u16, flags: &[&str], commands: &[String]) -> Result<Vec<String>> {
-    let script = NamedTempFile::new()?;
-    std::fs::write(&script, commands.join("\n") + "\n")?;
-    let mut command = Command::new("redis-cli");
-    command.args(["-c", "-p", &port.to_string()]).args(flags).stdin(script.reopen()?);
-    let printed = String::from_utf8(command.output().context("cannot run redis-cli")?.stdout)?;
-    Ok(printed.lines().filter(|line| !line.starts_with("-> ")).map(str::to_owned).collect())
 }

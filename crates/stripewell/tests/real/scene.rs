@@ -4,9 +4,8 @@ use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
 use status::{Health, NodeStatus, Status};
-use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+use testkit::{Cluster, PATIENCE, Part, Plan, raw_client, wait_for};
 
-use crate::client;
 use crate::ledger::Ledger;
 
 /// Plays a scene on a new cluster. If it fails, the logs are shown.
@@ -51,9 +50,9 @@ pub fn lose(cluster: &mut Cluster, node: usize) -> Result<Status> {
 
 /// The whole response to a GET of `path`.
 pub fn fetch(cluster: &Cluster, part: Part, path: &str) -> Result<String> {
-    let mut socket = client::connect(cluster.seat(part).http.address())?;
+    let mut socket = raw_client::connect(cluster.seat(part).http.address())?;
     socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())?;
-    Ok(String::from_utf8(client::read_until_closed(socket)?)?)
+    Ok(String::from_utf8(raw_client::read_until_closed(socket)?)?)
 }
 
 pub fn await_response(cluster: &Cluster, part: Part, path: &str, text: &str) -> Result<String> {

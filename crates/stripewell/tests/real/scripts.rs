@@ -2,10 +2,11 @@
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use torture::rig::{Plan, Port};
+use testkit::program::Run;
+use testkit::raw_client::Client;
+use testkit::{Plan, Port};
 
-use crate::client::Client;
-use crate::program::{Run, small_plan, stripewell};
+use crate::program::{small_plan, stripewell};
 use crate::scene::play;
 
 const ENDLESS_GSUB: &str = "return ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))";

@@ -5,9 +5,10 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tempfile::{NamedTempFile, TempDir};
-use torture::rig::{PATIENCE, Port, wait_for};
+use testkit::program::{Run, expect_failure};
+use testkit::{PATIENCE, Port, wait_for};
 
-use crate::program::{Run, expect_failure, stripewell};
+use crate::program::stripewell;
 
 const NODE: &str = "node --listen 0 --controller 127.0.0.1:1";
 

@@ -11,9 +11,10 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use torture::rig::{Cluster, PATIENCE, Part, Plan, wait_for};
+use testkit::program::Run;
+use testkit::{Cluster, PATIENCE, Part, Plan, wait_for};
 
-use crate::program::{BINARY, Run, small_plan};
+use crate::program::{BINARY, small_plan};
 
 /// Enough that every node has dozens.
 const KEYS: usize = 200;

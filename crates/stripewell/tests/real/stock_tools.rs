@@ -3,9 +3,10 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use torture::rig::{Cluster, PATIENCE, Part, wait_for};
+use testkit::program::{Run, redis_cli};
+use testkit::{Cluster, PATIENCE, Part, wait_for};
 
-use crate::program::{Run, redis_cli, small_plan, stripewell};
+use crate::program::{small_plan, stripewell};
 
 const VICTIM: Part = Part::Node(3);
 

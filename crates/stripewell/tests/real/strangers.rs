@@ -10,13 +10,14 @@ use anyhow::{Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
-use torture::rig::{Cluster, PATIENCE, Part, Plan};
+use testkit::program::{Run, wait_to_print};
+use testkit::raw_client::{Client, connect, read_until_closed};
+use testkit::{Cluster, PATIENCE, Part, Plan};
 
-use crate::client::{Client, connect, read_until_closed};
 use crate::crowds::open_files;
 use crate::doors::{PASSWORD, locked_plan};
 use crate::flood::during_flood;
-use crate::program::{BINARY, Run, stripewell, wait_to_print};
+use crate::program::{BINARY, stripewell};
 use crate::scene::fetch;
 
 const NODE: Part = Part::Node(0);

@@ -9,11 +9,12 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tempfile::TempDir;
-use torture::rig::{Cluster, PATIENCE, Part, Plan, Port, wait_for};
+use testkit::program::{Run, expect_failure, redis_cli};
+use testkit::raw_client::{Client, connect, read_until_closed};
+use testkit::{Cluster, PATIENCE, Part, Plan, Port, wait_for};
 
-use crate::client::{Client, connect, read_until_closed};
 use crate::flood::during_flood;
-use crate::program::{Run, expect_failure, redis_cli, small_plan, stripewell};
+use crate::program::{small_plan, stripewell};
 
 /// An authority, and a certificate that it has signed.
 struct Papers {

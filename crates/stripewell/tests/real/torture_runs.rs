@@ -5,9 +5,10 @@ use std::process::{Command, Output};
 
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
-use torture::rig::{Cluster, Part, Plan};
+use testkit::program::Run;
+use testkit::{Cluster, Part, Plan};
 
-use crate::program::{BINARY, Run, stripewell};
+use crate::program::{BINARY, stripewell};
 
 /// Light enough for two cores that run other tests too.
 const LOAD: &str = "--rate 3000 --crews 24 --ballast 16 --stall-limit 60s";
@@ -65,7 +66,7 @@ fn data_that_vanishes_behind_its_back_fails_the_run() -> Result<()> {
     let (cluster, out) = (Cluster::start(Plan::new(BINARY))?, TempDir::new()?);
     let mut run = Run::start(torture(&format!("--at {} --duration 1h", cluster.address(0)), &out))?;
     run.wait_for("faults may begin")?;
-    crate::client::Client::connect(cluster.address(0))?.call(&["FLUSHALL"])?;
+    testkit::raw_client::Client::connect(cluster.address(0))?.call(&["FLUSHALL"])?;
     ensure!(!run.finish()?.success(), "{}", run.process.log());
     let log = run.process.log();
     ensure!(log.contains("is missing") || log.contains("not linearizable"), "{log}");

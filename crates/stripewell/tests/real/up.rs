@@ -6,10 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use torture::rig::{Operator, PATIENCE, Port, wait_for};
+use testkit::program::{Run, expect_failure, redis_cli};
+use testkit::raw_client::Client;
+use testkit::{Operator, PATIENCE, Port, wait_for};
 
-use crate::client::Client;
-use crate::program::{BINARY, Run, expect_failure, redis_cli, stripewell};
+use crate::program::{BINARY, stripewell};
 
 const SMALL: &str = "--nodes 3 --code 2+1";
 

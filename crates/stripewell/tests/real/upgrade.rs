@@ -3,11 +3,12 @@
 
 use anyhow::{Result, ensure};
 use status::{Health, NodeStatus, Status};
+use testkit::program::{expect_failure, wait_to_print};
+use testkit::{Cluster, Part, Plan, Store};
 use torture::Load;
-use torture::rig::{Cluster, Part, Plan, Store};
 
 use crate::loaded::{await_writes, under_load};
-use crate::program::{BINARY, expect_failure, wait_to_print};
+use crate::program::BINARY;
 use crate::scene::{await_status, member};
 
 const VERSIONS: &str = "STRIPEWELL_PRETEND_VERSIONS";

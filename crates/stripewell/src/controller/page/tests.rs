@@ -4,9 +4,9 @@ use std::process::Command;
 
 use cluster::Map;
 use status::{Memory, Percentiles, Repair, Traffic};
+use testkit::samples;
 
 use super::*;
-use crate::samples;
 
 /// The document once its script has run, as a browser shows `status` after a minute of it.
 fn browse(name: &str, status: Status) -> String {

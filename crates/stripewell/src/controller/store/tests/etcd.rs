@@ -3,13 +3,13 @@ use std::process::Command;
 
 use clap::Parser;
 use etcd_client::{Client, DeleteOptions, GetOptions};
-use torture::rig::{self, Cluster, Part, Plan, Port, Process};
+use testkit::{self, Cluster, Part, Plan, Port, Process};
 
 use super::*;
 
 /// Three members, and nothing else.
 pub fn etcd() -> Cluster {
-    let store = rig::Store::Etcd { controllers: 0 };
+    let store = testkit::Store::Etcd { controllers: 0 };
     Cluster::launch(Plan { nodes: 0, store, ..Plan::new("") }).unwrap()
 }
 

@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use etcd_client::{Client, ConnectOptions};
-use torture::rig::Part;
+use testkit::Part;
 
 use super::etcd::{etcd, open, open_with};
 use super::*;

@@ -8,10 +8,8 @@ async fn a_directory_keeps_the_contract() {
     let dir = tempfile::tempdir().unwrap();
     // A child that another test has forked holds the lock until it calls exec.
     let open = || FileStore::open(dir.path());
-    keeps_the_contract(|| {
-        torture::rig::wait_for("the lock", Duration::from_secs(9), open).unwrap()
-    })
-    .await;
+    keeps_the_contract(|| testkit::wait_for("the lock", Duration::from_secs(9), open).unwrap())
+        .await;
 }
 
 #[test]

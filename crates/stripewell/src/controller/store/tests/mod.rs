@@ -6,8 +6,9 @@ mod file;
 
 use std::time::Duration;
 
+use testkit::samples;
+
 use super::*;
-use crate::samples;
 
 /// Reads until the store answers, as a controller does.
 async fn read(store: &mut impl Store) -> Option<Arc<Map>> {
@@ -15,7 +16,7 @@ async fn read(store: &mut impl Store) -> Option<Arc<Map>> {
     loop {
         match store.read().await {
             Ok(map) => return map,
-            Err(error) => assert!(start.elapsed() < torture::rig::PATIENCE, "{error:#}"),
+            Err(error) => assert!(start.elapsed() < testkit::PATIENCE, "{error:#}"),
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
     }

@@ -1,0 +1,84 @@
+//! Runs `stripewell bench` against a cluster, on the load's cores.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bench::{PhaseReport, Report};
+use tempfile::NamedTempFile;
+use testkit::Process;
+
+use crate::experiment::{Contender, Seating};
+use crate::servers::Servers;
+
+/// Kestrel's requests a second for each node.
+pub const NODE_RATE: usize = 22_000;
+/// A 24 B key, and a value whose length is log-uniform from 100 B to 4 KB.
+pub const MEAN_PAIR_BYTES: u64 = 1100;
+/// How many such pairs surely make a gigabyte.
+pub const KEYS_PER_GB: u64 = 1_005_000_000 / MEAN_PAIR_BYTES;
+
+const POLL_GAP: Duration = Duration::from_millis(20);
+
+/// A benchmark under way.
+pub struct Load {
+    process: Process,
+    _output: NamedTempFile,
+}
+
+impl Load {
+    /// `flags` are split at spaces.
+    pub fn start(servers: &Servers, flags: &str) -> anyhow::Result<Self> {
+        let trial = servers.trial;
+        let cores = trial.load_cores.count();
+        let is_open_loop = flags.contains("--rate");
+        if is_open_loop {
+            servers.spread_out()?;
+        }
+        let threads = match trial.seating {
+            // Threads that spin on a schedule need only be enough to keep it.
+            _ if is_open_loop => cores.div_ceil(4).min(4),
+            Seating::Pinned => cores,
+            Seating::WholeMachine => cores.div_ceil(4),
+            Seating::SideBySide { .. } => cores.div_ceil(8),
+        };
+        let mut command = trial.load_cores.command(trial.bench);
+        command.args(["bench", "--json", "--at", &servers.address()]);
+        command.args(flags.split_whitespace());
+        if !flags.contains("--threads") {
+            command.args(["--threads", &threads.to_string()]);
+        }
+        if trial.contender == Contender::RedisWait {
+            command.args(["--wait", "2"]);
+        }
+        if let Some(certificate) = &servers.certificate {
+            command.arg("--tls-ca").arg(certificate);
+        }
+        let output = NamedTempFile::new_in(servers.dir.path())?;
+        Ok(Self { process: Process::spawn(command, output.path())?, _output: output })
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.process.ended().is_some()
+    }
+
+    /// Fails unless every request got a right answer.
+    pub fn finish(mut self) -> anyhow::Result<Report> {
+        while !self.has_ended() {
+            thread::sleep(POLL_GAP);
+        }
+        let printed = self.process.log();
+        let report: Report = serde_json::from_str(&printed).ok().context(printed)?;
+        let total = report.total();
+        ensure!(total.wrong == 0, "{} WRONG answers: {:?}", total.wrong, total.wrong_examples);
+        ensure!(total.unanswered == 0, "{} never answered: {:?}", total.unanswered, total.errors);
+        Ok(report)
+    }
+}
+
+impl Servers<'_> {
+    /// Runs a benchmark to its end, and returns its last phase.
+    pub fn bench(&self, flags: &str) -> anyhow::Result<PhaseReport> {
+        Load::start(self, flags)?.finish()?.phases.pop().context("the report has no phase")
+    }
+}

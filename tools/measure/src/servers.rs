@@ -1,0 +1,173 @@
+//! A contender's running cluster.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use status::{Health, Status};
+use tempfile::TempDir;
+use testkit::{Operator, Port, Process, wait_for};
+
+use crate::experiment::{Contender, Seating};
+use crate::lab::Trial;
+use crate::machine::Family;
+use crate::redis_cluster;
+
+const PORTS: Range<u16> = 18_000..20_000;
+const START_LIMIT: Duration = Duration::from_secs(180);
+
+/// Redis takes only the number of nodes from this.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub nodes: usize,
+    pub code: &'static str,
+    pub stripes: Option<usize>,
+    pub pod_hosts: Option<usize>,
+}
+
+impl Shape {
+    pub const USUAL: Self = Self { nodes: 8, code: "4+2", stripes: None, pod_hosts: None };
+}
+
+/// Dropping it ends every process.
+pub struct Servers<'a> {
+    pub trial: &'a Trial<'a>,
+    pub family: Family,
+    pub took_to_start: Duration,
+    /// What clients must trust, if they need TLS.
+    pub certificate: Option<PathBuf>,
+    shape: Shape,
+    operator: Operator,
+    processes: Vec<Process>,
+    /// The first is always a living master's, since it is never a victim.
+    ports: Vec<Port>,
+    pub dir: TempDir,
+}
+
+impl<'a> Servers<'a> {
+    /// Returns when the cluster is ready.
+    pub fn start(trial: &'a Trial, shape: Shape) -> anyhow::Result<Self> {
+        let dir = TempDir::with_prefix("stripewell-measure-")?;
+        let secure = trial.contender == Contender::StripewellTls;
+        let certificate = secure.then(|| certify(dir.path())).transpose()?;
+        let trust =
+            certificate.iter().map(|it| ("STRIPEWELL_TLS_CA".into(), it.display().to_string()));
+        let operator = Operator { binary: trial.stripewell.into(), env: trust.collect() };
+
+        let redis_copies = match trial.contender {
+            Contender::Redis => Some(1),
+            Contender::RedisWait => Some(3),
+            Contender::Stripewell | Contender::StripewellTls | Contender::Baseline => None,
+        };
+        let port_count = shape.nodes * redis_copies.map_or(1, |copies| 2 * copies);
+        let ports = Port::reserve_run_within(PORTS, port_count as u16)?;
+        let start = Instant::now();
+        let processes = match redis_copies {
+            Some(_) => redis_cluster::start(trial, shape.nodes, &ports, dir.path())?,
+            None => {
+                let mut up = spawn_up(trial, shape, &ports[0], certificate.as_deref(), dir.path())?;
+                wait_until_protected(&mut up, &operator, &ports[0])?;
+                vec![up]
+            }
+        };
+        Ok(Self {
+            took_to_start: start.elapsed(),
+            family: Family::of(&processes.iter().map(Process::id).collect::<Vec<_>>())?,
+            processes,
+            trial,
+            certificate,
+            shape,
+            operator,
+            ports,
+            dir,
+        })
+    }
+
+    /// Gives each node or master a core of its own, if there are enough. A scheduler that packs
+    /// light loads onto few cores adds milliseconds to the tail, whoever is being measured.
+    pub fn spread_out(&self) -> anyhow::Result<()> {
+        let cores = self.trial.server_cores;
+        if self.trial.seating == Seating::Pinned && self.shape.nodes <= cores.count() {
+            self.family.deal_to(cores)?;
+        }
+        Ok(())
+    }
+
+    pub fn address(&self) -> String {
+        self.ports[0].to_string()
+    }
+
+    pub fn status(&self) -> anyhow::Result<Status> {
+        Ok(serde_json::from_value(self.operator.status(&self.address())?)?)
+    }
+
+    /// The addresses of two nodes that own data in one stripe, which is the worst pair to lose.
+    pub fn victims(&self) -> anyhow::Result<[String; 2]> {
+        let status = self.status()?;
+        let places = status.stripes.iter().take(1).flat_map(|it| it.places.iter().flatten());
+        let mut others = places.map(|it| it.address.clone()).filter(|it| *it != self.address());
+        others.next().zip(others.next()).map(Into::into).context("the cluster has no stripe")
+    }
+
+    pub fn signal(&self, node: &str, signal: Signal) -> anyhow::Result<()> {
+        let pid = self.family.started_with("--listen", node).and_then(Pid::from_raw);
+        Ok(kill_process(pid.with_context(|| format!("no node listens at {node}"))?, signal)?)
+    }
+}
+
+impl Drop for Servers<'_> {
+    /// Children die a moment after their parent, and the next run should have their memory.
+    fn drop(&mut self) {
+        self.processes.clear();
+        let ended = || (self.family.resident_bytes() == 0).then_some(()).context("some still run");
+        _ = wait_for("the servers to end", START_LIMIT, ended);
+    }
+}
+
+fn spawn_up(
+    trial: &Trial,
+    shape: Shape,
+    first: &Port,
+    certificate: Option<&Path>,
+    dir: &Path,
+) -> anyhow::Result<Process> {
+    let Shape { nodes, code, stripes, pod_hosts } = shape;
+    let mut command = trial.server_cores.command(trial.stripewell);
+    let words = format!("up --nodes {nodes} --code {code} --port {}", first.number());
+    command.args(words.split(' ')).arg("--dir").arg(dir);
+    for (flag, count) in [("--stripes", stripes), ("--pod-hosts", pod_hosts)] {
+        command.args(count.iter().flat_map(|count| [flag.to_owned(), count.to_string()]));
+    }
+    if let Some(certificate) = certificate {
+        command.arg("--tls-ca").arg(certificate).arg("--tls-cert").arg(certificate);
+        command.arg("--tls-key").arg(certificate.with_extension("key"));
+    }
+    Process::spawn(command, &dir.join("up.log"))
+}
+
+fn wait_until_protected(up: &mut Process, operator: &Operator, at: &Port) -> anyhow::Result<()> {
+    let ended = wait_for("the cluster to form", START_LIMIT, || {
+        if up.ended().is_some() {
+            return Ok(true);
+        }
+        let status: Status = serde_json::from_value(operator.status(&at.to_string())?)?;
+        ensure!(status.health == Health::Protected, "{}", status.summary);
+        Ok(false)
+    })?;
+    if ended {
+        bail!("`stripewell up` ended: {}", up.log());
+    }
+    Ok(())
+}
+
+/// Writes a certificate for loopback that is its own authority, with its key beside it.
+fn certify(dir: &Path) -> anyhow::Result<PathBuf> {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let path = dir.join("loopback.pem");
+    fs::write(&path, made.cert.pem())?;
+    fs::write(path.with_extension("key"), made.signing_key.serialize_pem())?;
+    Ok(path)
+}

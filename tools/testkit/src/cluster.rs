@@ -1,0 +1,287 @@
+//! A cluster of real processes, and what can be done to them.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::{
+    Member, Network, Operator, PATIENCE, Part, Plan, Process, Seat, State, Status, Store, Target,
+    etcd, wait_for,
+};
+
+const LOG_LINES_SHOWN: usize = 25;
+
+/// A cluster of real processes on loopback. Dropping it kills them; if the thread is panicking,
+/// it also shows the end of each log and keeps them all.
+pub struct Cluster {
+    plan: Plan,
+    seats: BTreeMap<Part, Seat>,
+    network: Option<Network>,
+    dir: TempDir,
+}
+
+impl Cluster {
+    /// Starts a cluster, and waits until it is protected.
+    pub fn start(plan: Plan) -> Result<Self> {
+        let mut cluster = Self::launch(plan)?;
+        cluster.wait_until("protected").inspect_err(|_| cluster.show_logs())?;
+        Ok(cluster)
+    }
+
+    /// Starts the processes, and waits for nothing.
+    pub fn launch(plan: Plan) -> Result<Self> {
+        let members = if plan.store == Store::File { 0 } else { etcd::MEMBERS };
+        let parts: Vec<_> = ((0..members).map(Part::Etcd))
+            .chain((0..plan.controllers()).map(Part::Controller))
+            .chain((0..plan.nodes).map(Part::Node))
+            .collect();
+        let gated = |part| plan.breakable_links && !matches!(part, Part::Etcd(_));
+        let seats = parts.iter().map(|&part| Ok((part, Seat::new(gated(part))?)));
+        let mut cluster = Self {
+            seats: seats.collect::<Result<_>>()?,
+            network: plan.breakable_links.then(Network::new).transpose()?,
+            dir: TempDir::with_prefix("stripewell-")?,
+            plan,
+        };
+        parts.into_iter().try_for_each(|part| cluster.restart(part))?;
+        Ok(cluster)
+    }
+
+    /// What it was started from.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// Sets an environment variable for the processes and commands that start from now on.
+    pub fn set_env(&mut self, name: &str, value: &str) {
+        self.plan.env.retain(|(known, _)| known != name);
+        self.plan.env.push((name.to_owned(), value.to_owned()));
+    }
+
+    /// Where the logs are, with the file store in `map` and etcd's data in `etcd0` and so on.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// One process and its addresses.
+    pub fn seat(&self, part: Part) -> &Seat {
+        &self.seats[&part]
+    }
+
+    /// Every part that there has been.
+    pub fn parts(&self) -> Vec<Part> {
+        self.seats.keys().copied().collect()
+    }
+
+    /// Every node that there has been.
+    pub fn nodes(&self) -> std::ops::Range<usize> {
+        0..self.seats.keys().filter(|part| matches!(part, Part::Node(_))).count()
+    }
+
+    /// The nodes that are neither killed nor paused.
+    pub fn running_nodes(&self) -> Vec<usize> {
+        self.nodes().filter(|&node| self.seat(Part::Node(node)).state == State::Running).collect()
+    }
+
+    /// A node's client address.
+    pub fn address(&self, node: usize) -> String {
+        self.seat(Part::Node(node)).client.to_string()
+    }
+
+    /// Every node's client address.
+    pub fn addresses(&self) -> Vec<String> {
+        self.nodes().map(|node| self.address(node)).collect()
+    }
+
+    /// The node that has this client address.
+    pub fn node_at(&self, address: &str) -> Option<usize> {
+        self.nodes().find(|&node| self.address(node) == address)
+    }
+
+    /// How clients reach it.
+    pub fn target(&self) -> Target {
+        let password = self.plan.env.iter().find(|(name, _)| name == "STRIPEWELL_PASSWORD");
+        Target { addresses: self.addresses(), password: password.map(|(_, value)| value.clone()) }
+    }
+
+    /// The links, which the plan must have made breakable.
+    pub fn network(&self) -> &Network {
+        self.network.as_ref().expect("the plan asks for breakable links")
+    }
+
+    /// The member of etcd that leads, if any does.
+    pub fn etcd_leader(&self) -> Option<Part> {
+        let mut members = self.seats.iter().filter(|(part, _)| matches!(part, Part::Etcd(_)));
+        members.find(|(_, seat)| etcd::leads(seat).unwrap_or(false)).map(|(&part, _)| part)
+    }
+
+    /// Kills a process, as `kill -9` does.
+    pub fn kill(&mut self, part: Part) {
+        self.change(part, State::Killed, Process::kill);
+        if let Some(network) = &mut self.network {
+            network.close_gate(part);
+        }
+    }
+
+    /// Freezes a process.
+    pub fn pause(&mut self, part: Part) {
+        self.change(part, State::Paused, Process::pause);
+    }
+
+    /// Lets a frozen process run.
+    pub fn resume(&mut self, part: Part) {
+        self.change(part, State::Running, Process::resume);
+    }
+
+    /// Starts a new process at the same addresses, killing the old one if it lives.
+    pub fn restart(&mut self, part: Part) -> Result<()> {
+        self.kill(part);
+        let (command, log) = (self.command_for(part), self.log_path(part));
+        let seat = self.seats.get_mut(&part).expect("it was just killed");
+        if let (Some(network), Some(gate)) = (&mut self.network, &seat.gate) {
+            network.open_gate(part, gate.address(), seat.peer.address())?;
+        }
+        let process = Process::spawn(command, &log)?;
+        if let Some(network) = &self.network {
+            network.admit(part, process.id());
+        }
+        (seat.process, seat.state) = (Some(process), State::Running);
+        seat.starts += 1;
+        Ok(())
+    }
+
+    /// Starts one more node, with `flags` beside the plan's, and returns its number.
+    pub fn add_node(&mut self, flags: &[&str]) -> Result<usize> {
+        let node = self.nodes().end;
+        let mut seat = Seat::new(self.plan.breakable_links)?;
+        seat.flags = flags.iter().map(ToString::to_string).collect();
+        self.seats.insert(Part::Node(node), seat);
+        self.restart(Part::Node(node))?;
+        Ok(node)
+    }
+
+    fn change(&mut self, part: Part, state: State, act: fn(&mut Process)) {
+        let seat = self.seats.get_mut(&part).unwrap_or_else(|| panic!("there is no {part}"));
+        seat.process.as_mut().map(act);
+        seat.state = state;
+    }
+
+    /// Runs commands with the plan's binary and environment.
+    pub fn operator(&self) -> Operator {
+        Operator { binary: self.plan.binary.clone(), env: self.plan.env.clone() }
+    }
+
+    /// Runs `stripewell WORDS --at` a running node. It must succeed; returns what it printed.
+    pub fn run(&self, words: &[&str]) -> Result<String> {
+        self.operator().run(words, &self.any_address()?)
+    }
+
+    /// What a running node says to `status --json`.
+    pub fn status(&self) -> Result<Value> {
+        self.operator().status(&self.any_address()?)
+    }
+
+    fn any_address(&self) -> Result<String> {
+        Ok(self.address(*self.running_nodes().first().context("no node runs")?))
+    }
+
+    /// The same, as far as the rig understands it.
+    pub fn survey(&self) -> Result<Status> {
+        Ok(serde_json::from_value(self.status()?)?)
+    }
+
+    /// Waits until `status` reports this health. `protected` counts only once it is news: when no
+    /// lane is still put down to a process that was killed or paused.
+    pub fn wait_until(&mut self, health: &str) -> Result<()> {
+        self.watch(&format!("the cluster to be {health}"), PATIENCE, |cluster| {
+            cluster.check_health(health).map(drop)
+        })
+    }
+
+    /// Like [`wait_for`], but gives up at once if a process ends by itself.
+    pub fn watch<T>(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut attempt: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
+        wait_for(what, limit, || match self.check_alive() {
+            Ok(()) => attempt(self).map(Ok),
+            Err(crash) => Ok(Err(crash)),
+        })
+        .context("stall")?
+    }
+
+    /// The status, if it has this health now, as [`Self::wait_until`] means it.
+    pub fn check_health(&self, health: &str) -> Result<Status> {
+        let status = self.survey()?;
+        ensure!(status.health == health, "it is {}. {}", status.health, status.summary);
+        if health == "protected" {
+            let mut holders = status.nodes.iter().filter(|member| member.lanes() > 0);
+            holders.try_for_each(|member| self.check_is_running(member))?;
+        }
+        Ok(status)
+    }
+
+    fn check_is_running(&self, member: &Member) -> Result<()> {
+        let Some(node) = self.node_at(&member.address) else { return Ok(()) };
+        let seat = self.seat(Part::Node(node));
+        ensure!(seat.state == State::Running, "node{node} is {:?}, and has lanes", seat.state);
+        if seat.starts > 1 {
+            let mut connection = self.target().connect(&member.address, Duration::from_secs(1))?;
+            let id: String = redis::cmd("CLUSTER").arg("MYID").query(&mut connection)?;
+            ensure!(id.contains(&member.id), "the former node{node} has lanes");
+        }
+        Ok(())
+    }
+
+    /// Fails if any process has ended by itself.
+    pub fn check_alive(&mut self) -> Result<()> {
+        for (part, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.state != State::Killed) {
+            if let Some(ending) = seat.process.as_mut().and_then(Process::ended) {
+                bail!("{part} ended by itself ({ending}):\n{}", tail(&seat.process().log()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies every log into `folder`.
+    pub fn save_logs(&self, folder: &Path) -> Result<()> {
+        for part in self.parts() {
+            fs::copy(self.log_path(part), folder.join(format!("{part}.log")))?;
+        }
+        Ok(())
+    }
+
+    fn log_path(&self, part: Part) -> PathBuf {
+        self.dir().join(format!("{part}.log"))
+    }
+
+    fn show_logs(&mut self) {
+        for (part, seat) in &self.seats {
+            let log = seat.process.as_ref().map(Process::log).unwrap_or_default();
+            eprintln!("---- {part} ({:?}) ----\n{}", seat.state, tail(&log));
+        }
+        self.dir.disable_cleanup(true);
+        eprintln!("the whole logs are in {}", self.dir().display());
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.show_logs();
+        }
+    }
+}
+
+/// The end of a log, without the backtrace that would crowd out the reason for it.
+fn tail(log: &str) -> String {
+    let lines: Vec<_> = log.lines().filter(|line| !line.starts_with("  ")).collect();
+    lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+}

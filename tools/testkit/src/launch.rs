@@ -1,0 +1,60 @@
+//! The command line of each process.
+
+use std::process::Command;
+
+use crate::{Cluster, Part, Seat, Store, etcd};
+
+impl Cluster {
+    pub(crate) fn command_for(&self, part: Part) -> Command {
+        let mut command = match part {
+            Part::Node(index) => self.node_command(index),
+            Part::Controller(index) => self.controller_command(index),
+            Part::Etcd(index) => etcd::command(index, &self.etcd_members(), self.dir()),
+        };
+        command.args(&self.seat(part).flags);
+        command
+    }
+
+    /// The client URLs of etcd's members, with commas between.
+    pub fn etcd_urls(&self) -> String {
+        let urls = self.etcd_members().into_iter().map(|seat| format!("http://{}", seat.client));
+        urls.collect::<Vec<_>>().join(",")
+    }
+
+    fn etcd_members(&self) -> Vec<&Seat> {
+        (0..etcd::MEMBERS).map(|index| self.seat(Part::Etcd(index))).collect()
+    }
+
+    fn node_command(&self, index: usize) -> Command {
+        let (plan, seat) = (self.plan(), self.seat(Part::Node(index)));
+        let controllers: Vec<_> = (0..plan.controllers())
+            .map(|index| self.seat(Part::Controller(index)).advertised().to_string())
+            .collect();
+        let mut command = self.operator().command(&["node"]);
+        command.args(["--listen", &seat.client.to_string()]);
+        command.args(["--peer-listen", &seat.peer.to_string()]);
+        command.args(["--peer-advertise", &seat.advertised().to_string()]);
+        command.args(["--http", &seat.http.to_string()]);
+        command.args(["--controller", &controllers.join(",")]);
+        command.args(["--host", &format!("host{}", plan.host_of(index))]);
+        if let Some(rack) = plan.rack_of(index) {
+            command.args(["--rack", &format!("rack{rack}")]);
+        }
+        command.args(&plan.node_flags);
+        command
+    }
+
+    fn controller_command(&self, index: usize) -> Command {
+        let (plan, seat) = (self.plan(), self.seat(Part::Controller(index)));
+        let mut command = self.operator().command(&["controller"]);
+        command.args(["--listen", &seat.peer.to_string(), "--http", &seat.http.to_string()]);
+        command.args(["--code", &format!("{}+{}", plan.k, plan.m)]);
+        command.args(["--nodes", &plan.nodes.to_string()]);
+        match plan.store {
+            Store::File => command.arg("--dir").arg(self.dir().join("map")),
+            Store::Etcd { .. } => command.args(["--etcd", &self.etcd_urls()]),
+        };
+        command.args(&plan.controller_flags);
+        command
+    }
+}

@@ -1,0 +1,71 @@
+//! What the tests of real processes, `torture` and `measure` share. Linux only.
+//!
+//! There are two clients: [`Client`] follows a cluster's routes and says whether a request may have
+//! been applied, and [`raw_client`] speaks to one socket. A [`Cluster`] is a cluster of real
+//! processes, which can be broken on request:
+//!
+//! ```no_run
+//! use stripewell_testkit::{Cluster, Part, Plan};
+//!
+//! let mut cluster = Cluster::start(Plan { nodes: 9, ..Plan::new("stripewell") })?;
+//! cluster.kill(Part::Node(3));
+//! cluster.wait_until("protected")?;
+//! # anyhow::Ok(())
+//! ```
+
+mod caller;
+mod client;
+mod cluster;
+mod etcd;
+mod launch;
+mod network;
+mod operator;
+mod plan;
+mod port;
+mod process;
+pub mod program;
+pub mod raw_client;
+pub mod samples;
+mod seat;
+mod slot;
+mod status;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+pub use self::cluster::Cluster;
+pub use client::{Client, Miss, Routes, Target, judge};
+pub use network::{Network, Passage};
+pub use operator::Operator;
+pub use plan::{Plan, Store};
+pub use port::Port;
+pub use process::Process;
+pub use seat::{Part, Seat, State};
+pub use slot::{Slot, Slots};
+pub use status::{Lane, Member, Status, Stripe};
+
+/// How long to wait for what should take moments, on a machine that may be very busy.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Tries `attempt` until it succeeds. After `limit`, fails with its latest error.
+pub fn wait_for<T>(
+    what: &str,
+    limit: Duration,
+    mut attempt: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match attempt() {
+            Ok(value) => return Ok(value),
+            Err(error) if start.elapsed() > limit => {
+                return Err(error.context(format!("waited {limit:?} for {what}")));
+            }
+            Err(_) => thread::sleep((start.elapsed() / 8).clamp(SHORTEST_NAP, LONGEST_NAP)),
+        }
+    }
+}
+
+const SHORTEST_NAP: Duration = Duration::from_millis(1);
+const LONGEST_NAP: Duration = Duration::from_millis(50);

@@ -1,0 +1,272 @@
+//! A network that can be broken for each pair of processes and each direction, without root.
+//!
+//! Each process is reached through a *gate*: a proxy on the address that it advertises, which asks
+//! the kernel who is calling. Nodes take a refused port as proof of death, so a gate listens
+//! exactly while its process lives.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::Result;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::{mpsc, watch};
+use tokio::task::{self, JoinHandle};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Part;
+use crate::caller::Socket;
+
+const CHUNK_BYTES: usize = 64 << 10;
+const CHUNKS_IN_FLIGHT: usize = 256;
+
+/// What becomes of the bytes that one process sends another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Passage {
+    /// They pass.
+    #[default]
+    Clear,
+    /// They pass this much later.
+    Lagging(Duration),
+    /// They wait until the link heals, as TCP makes them when every packet is dropped.
+    Cut,
+}
+
+/// One direction between two processes.
+#[derive(Clone, Copy, Default)]
+struct Link {
+    passage: Passage,
+    /// Raising this breaks the connections that are open.
+    resets: u64,
+}
+
+/// What the gates share.
+#[derive(Default)]
+struct Wiring {
+    links: Mutex<BTreeMap<(Part, Part), watch::Sender<Link>>>,
+    pids: Mutex<BTreeMap<Part, u32>>,
+}
+
+/// The links between nodes, and between nodes and controllers. Clients bypass it.
+pub struct Network {
+    wiring: Arc<Wiring>,
+    gates: BTreeMap<Part, JoinHandle<()>>,
+    runtime: Runtime,
+}
+
+impl Network {
+    pub(crate) fn new() -> Result<Self> {
+        let runtime =
+            runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
+        Ok(Self { wiring: Arc::default(), gates: BTreeMap::new(), runtime })
+    }
+
+    /// Sets what becomes of all that `from` sends to `to`, whichever of them dialled.
+    pub fn set(&self, from: Part, to: Part, passage: Passage) {
+        self.wiring.link(from, to).send_modify(|link| link.passage = passage);
+    }
+
+    /// Breaks the connections between two processes, and loses whatever was in flight.
+    pub fn reset(&self, one: Part, other: Part) {
+        for (from, to) in [(one, other), (other, one)] {
+            self.wiring.link(from, to).send_modify(|link| link.resets += 1);
+        }
+    }
+
+    /// Clears every link.
+    pub fn heal(&self) {
+        for link in self.wiring.links.lock().unwrap().values() {
+            link.send_modify(|link| link.passage = Passage::Clear);
+        }
+    }
+
+    /// Opens a gate at `front` for a process that is about to listen at `back`. The
+    /// gate comes first, or the process could advertise a port that refuses.
+    pub(crate) fn open_gate(
+        &mut self,
+        part: Part,
+        front: SocketAddr,
+        back: SocketAddr,
+    ) -> Result<()> {
+        let listener = self.runtime.block_on(TcpListener::bind(front))?;
+        let gate = self.runtime.spawn(keep_gate(self.wiring.clone(), part, listener, back));
+        self.gates.insert(part, gate);
+        Ok(())
+    }
+
+    /// Learns which process plays `part`.
+    pub(crate) fn admit(&self, part: Part, pid: u32) {
+        self.wiring.pids.lock().unwrap().insert(part, pid);
+    }
+
+    /// Closes the gate of a process that has died. What it sent before may still arrive.
+    pub(crate) fn close_gate(&mut self, part: Part) {
+        self.wiring.pids.lock().unwrap().remove(&part);
+        if let Some(gate) = self.gates.remove(&part) {
+            gate.abort();
+            self.runtime.block_on(gate).ok();
+        }
+    }
+}
+
+impl Wiring {
+    fn link(&self, from: Part, to: Part) -> watch::Sender<Link> {
+        self.links.lock().unwrap().entry((from, to)).or_default().clone()
+    }
+
+    fn caller(&self, from: SocketAddr, to: SocketAddr) -> Option<Part> {
+        let socket = Socket::that_dialled(from.port(), to.port())?;
+        let pids = self.pids.lock().unwrap().clone();
+        pids.into_iter().find(|&(_, pid)| socket.is_held_by(pid)).map(|(part, _)| part)
+    }
+
+    /// Whether the process has ended by itself, and nobody has noticed yet.
+    fn has_ended(&self, part: Part) -> bool {
+        let Some(pid) = self.pids.lock().unwrap().get(&part).copied() else { return false };
+        fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
+    }
+}
+
+async fn keep_gate(wiring: Arc<Wiring>, part: Part, listener: TcpListener, back: SocketAddr) {
+    loop {
+        let accepted = listener.accept().await;
+        if wiring.has_ended(part) {
+            return;
+        }
+        match accepted {
+            Ok((near, _)) => drop(task::spawn(relay(wiring.clone(), part, near, back))),
+            Err(_) => sleep(Duration::from_millis(10)).await,
+        }
+    }
+}
+
+/// Carries one connection. That of a stranger, such as an operator's command, is never disturbed.
+async fn relay(
+    wiring: Arc<Wiring>,
+    callee: Part,
+    mut near: TcpStream,
+    back: SocketAddr,
+) -> io::Result<()> {
+    let (from, to, finder) = (near.peer_addr()?, near.local_addr()?, wiring.clone());
+    let (there, home) = match task::spawn_blocking(move || finder.caller(from, to)).await? {
+        Some(caller) => (wiring.link(caller, callee), wiring.link(callee, caller)),
+        None => Default::default(),
+    };
+    let (mut resets, opened) = (there.subscribe(), there.borrow().resets);
+
+    let mut far = TcpStream::connect(back).await?;
+    near.set_nodelay(true)?;
+    far.set_nodelay(true)?;
+    let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
+    let both =
+        async { tokio::join!(pump(from_near, to_far, &there), pump(from_far, to_near, &home)) };
+    tokio::select! {
+        _ = resets.wait_for(|link| link.resets != opened) => {}
+        _ = both => {}
+    }
+    Ok(())
+}
+
+/// Carries one direction. The end of the stream is an empty chunk, and is delayed like any other.
+async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &watch::Sender<Link>) {
+    let (flight, mut arrivals) = mpsc::channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT);
+    let take = async move {
+        let mut buffer = vec![0; CHUNK_BYTES];
+        loop {
+            let length = from.read(&mut buffer).await.unwrap_or(0);
+            let sent = flight.send((Instant::now(), buffer[..length].to_vec())).await;
+            if length == 0 || sent.is_err() {
+                return;
+            }
+        }
+    };
+    let give = async move {
+        let mut link = link.subscribe();
+        while let Some((sent, chunk)) = arrivals.recv().await {
+            hold(&mut link, sent).await;
+            if chunk.is_empty() || to.write_all(&chunk).await.is_err() {
+                break;
+            }
+        }
+        to.shutdown().await.ok();
+    };
+    tokio::join!(take, give);
+}
+
+/// Waits until bytes that were sent at `sent` may arrive.
+async fn hold(link: &mut watch::Receiver<Link>, sent: Instant) {
+    loop {
+        let passage = link.borrow_and_update().passage;
+        match passage {
+            Passage::Clear => return,
+            Passage::Cut => drop(link.changed().await),
+            Passage::Lagging(lag) => tokio::select! {
+                () = sleep_until(sent + lag) => return,
+                _ = link.changed() => {}
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{ErrorKind, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::Port;
+
+    const CALLER: Part = Part::Node(0);
+    const CALLEE: Part = Part::Node(1);
+
+    /// The network, the gate's port, and the caller's and the callee's ends of a connection.
+    fn connected() -> (Network, Port, TcpStream, TcpStream) {
+        let (mut network, gate) = (Network::new().unwrap(), Port::reserve().unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        network.admit(CALLER, std::process::id());
+        network.open_gate(CALLEE, gate.address(), listener.local_addr().unwrap()).unwrap();
+        let caller = TcpStream::connect(gate.address()).unwrap();
+        (network, gate, caller, listener.accept().unwrap().0)
+    }
+
+    #[test]
+    fn a_cut_holds_one_direction_until_it_heals() {
+        let (network, _gate, mut caller, mut callee) = connected();
+        network.set(CALLER, CALLEE, Passage::Cut);
+        caller.write_all(b"a").unwrap();
+        callee.write_all(b"b").unwrap();
+        caller.read_exact(&mut [0]).unwrap();
+        callee.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        assert_eq!(callee.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+
+        network.heal();
+        callee.set_read_timeout(None).unwrap();
+        callee.read_exact(&mut [0]).unwrap();
+    }
+
+    #[test]
+    fn a_reset_loses_what_was_in_flight() {
+        let (network, _gate, mut caller, mut callee) = connected();
+        network.set(CALLER, CALLEE, Passage::Cut);
+        caller.write_all(b"a").unwrap();
+        network.reset(CALLEE, CALLER);
+        assert_eq!(callee.read(&mut [0]).unwrap_or(0), 0);
+    }
+
+    #[test]
+    fn a_gate_refuses_only_once_it_is_closed() {
+        let (mut network, gate, ..) = connected();
+        network.set(CALLER, CALLEE, Passage::Cut);
+        TcpStream::connect(gate.address()).unwrap();
+        network.close_gate(CALLEE);
+        assert_eq!(
+            TcpStream::connect(gate.address()).unwrap_err().kind(),
+            ErrorKind::ConnectionRefused
+        );
+    }
+}

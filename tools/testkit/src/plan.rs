@@ -1,0 +1,79 @@
+//! What to start.
+
+use std::path::PathBuf;
+
+/// Where the controllers keep the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Store {
+    /// In a file, for one controller.
+    File,
+    /// In an etcd of three members. `etcd` must be on the path.
+    Etcd {
+        /// How many controllers share it.
+        controllers: usize,
+    },
+}
+
+/// What to start. Begin with [`Plan::new`], and change what the test is about.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The `stripewell` program.
+    pub binary: PathBuf,
+    /// How many nodes found the cluster.
+    pub nodes: usize,
+    /// Data lanes in a stripe.
+    pub k: usize,
+    /// Parity lanes in a stripe.
+    pub m: usize,
+    /// Where the map is kept.
+    pub store: Store,
+    /// How many nodes in a row share a host label.
+    pub nodes_per_host: usize,
+    /// How many racks the hosts are dealt to, in turn.
+    pub racks: Option<usize>,
+    /// Whether nodes and controllers talk through a [`Network`](crate::Network).
+    pub breakable_links: bool,
+    /// More flags for every node.
+    pub node_flags: Vec<String>,
+    /// More flags for every controller.
+    pub controller_flags: Vec<String>,
+    /// More environment for nodes, controllers and operator commands.
+    pub env: Vec<(String, String)>,
+}
+
+impl Plan {
+    /// Eight nodes at 4+2, each its own host, under one controller.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            nodes: 8,
+            k: 4,
+            m: 2,
+            store: Store::File,
+            nodes_per_host: 1,
+            racks: None,
+            breakable_links: false,
+            node_flags: Vec::new(),
+            controller_flags: Vec::new(),
+            env: Vec::new(),
+        }
+    }
+
+    /// How many controllers there are.
+    pub fn controllers(&self) -> usize {
+        match self.store {
+            Store::File => 1,
+            Store::Etcd { controllers } => controllers,
+        }
+    }
+
+    /// The host that a node is on.
+    pub fn host_of(&self, node: usize) -> usize {
+        node / self.nodes_per_host
+    }
+
+    /// The rack that a node is in.
+    pub fn rack_of(&self, node: usize) -> Option<usize> {
+        self.racks.map(|racks| self.host_of(node) % racks)
+    }
+}

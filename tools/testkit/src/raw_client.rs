@@ -1,0 +1,88 @@
+//! A client with nothing between it and the socket, for tests of the socket itself.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+
+use anyhow::{Context, Result, bail, ensure};
+use resp::Reply;
+
+use crate::PATIENCE;
+
+/// A connection on which no read or write waits for ever.
+pub fn connect(address: impl ToSocketAddrs) -> Result<TcpStream> {
+    let socket = TcpStream::connect(address)?;
+    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_write_timeout(Some(PATIENCE))?;
+    Ok(socket)
+}
+
+/// All that comes until the other end closes the connection, which it must.
+pub fn read_until_closed(mut socket: impl Read) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    match socket.read_to_end(&mut bytes) {
+        Err(error) if error.kind() != ErrorKind::ConnectionReset => bail!("still open: {error}"),
+        _ => Ok(bytes),
+    }
+}
+
+/// Speaks RESP on one connection, and follows no redirection.
+pub struct Client<Stream = TcpStream> {
+    /// The connection.
+    pub stream: Stream,
+    input: Vec<u8>,
+}
+
+impl Client {
+    /// Connects over TCP.
+    pub fn connect(address: impl ToSocketAddrs) -> Result<Self> {
+        Ok(Self::over(connect(address)?))
+    }
+}
+
+impl<Stream: Read + Write> Client<Stream> {
+    /// Uses a connection that is already open.
+    pub fn over(stream: Stream) -> Self {
+        Self { stream, input: Vec::new() }
+    }
+
+    /// Sends one request, and returns its [reply](Self::reply).
+    pub fn call(&mut self, words: &[&str]) -> Result<String> {
+        self.send(words, 1)?;
+        self.reply()
+    }
+
+    /// Sends a request `times` times in one write, and reads nothing.
+    pub fn send(&mut self, words: &[&str], times: usize) -> Result<()> {
+        let mut request = Vec::new();
+        resp::encode_request(&mut request, words);
+        self.stream.write_all(&request.repeat(times))?;
+        Ok(self.stream.flush()?)
+    }
+
+    /// The next reply, as text. An error starts with `-`.
+    pub fn reply(&mut self) -> Result<String> {
+        let mut chunk = vec![0; 1 << 16];
+        loop {
+            if let Some((reply, length)) = Reply::parse(&self.input)? {
+                let text = match reply {
+                    Reply::Error(error) => format!("-{}", String::from_utf8_lossy(error)),
+                    Reply::Simple(text) | Reply::Bulk(text) => String::from_utf8_lossy(text).into(),
+                    Reply::Integer(number) => number.to_string(),
+                    other => format!("{other:?}"),
+                };
+                self.input.drain(..length);
+                return Ok(text);
+            }
+            let length = self.stream.read(&mut chunk)?;
+            ensure!(length > 0, "the node hung up");
+            self.input.extend(&chunk[..length]);
+        }
+    }
+
+    /// A key that this node serves, and that does not exist.
+    pub fn own_key(&mut self) -> Result<String> {
+        let mut keys = (0..1000).map(|number| format!("own:{number}"));
+        let own = keys.find(|key| self.call(&["EXISTS", key]).is_ok_and(|reply| reply == "0"));
+        own.context("the node serves no key")
+    }
+}

@@ -1,0 +1,92 @@
+//! Made-up maps and statuses, of any size, for tests that need no running cluster.
+
+use std::sync::Arc;
+
+use cluster::{
+    Change, ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence,
+    Profile, Settings, Slot, SlotRange, Stripe, StripeId, Version,
+};
+
+const POD_NODES: usize = 25;
+/// Versions are Unix times, and so take eight bytes each.
+const FOUNDED: Version = Version(1_800_000_000_000_000);
+
+/// The id of the member with this index.
+pub fn node_id(index: usize) -> NodeId {
+    NodeId((index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+/// A protected cluster at 4+2.
+pub fn map(nodes: usize, stripes: usize) -> Map {
+    let (code, pod_nodes) = (Code { k: 4, m: 2 }, nodes.min(POD_NODES));
+    let stripe = |index: usize| {
+        let pod = index * (nodes / pod_nodes) / stripes;
+        let holder = |place| Holder {
+            node: node_id(pod * pod_nodes + (index + place) % pod_nodes),
+            incarnation: FOUNDED,
+            whole: true,
+            stand_in: false,
+        };
+        let places = (0..code.width()).map(holder).map(Some).collect();
+        Stripe { epoch: FOUNDED, pod: PodId(0), places, incoming: None, halted: false }
+    };
+    let start = |lane: usize| (lane * usize::from(Slot::COUNT) / (4 * stripes)) as u16;
+    let range = |lane| SlotRange {
+        first: Slot(start(lane)),
+        last: Slot(start(lane + 1) - 1),
+        lane: LaneId { stripe: StripeId((lane / 4) as u16), place: (lane % 4) as u8 },
+    };
+    Map {
+        cluster: ClusterId(0x5712_19e3_e11a_c0de),
+        history: History::starting_at(FOUNDED),
+        code,
+        seed: 1,
+        settings: Settings { repair_bytes_per_s: 256 << 20, scrub_round: 0 },
+        members: (0..nodes).map(|index| (node_id(index), member(index))).collect(),
+        stripes: (0..stripes).map(stripe).collect(),
+        slots: (0..4 * stripes).map(range).collect(),
+    }
+}
+
+/// A member that is up, on a host of its own.
+pub fn member(index: usize) -> Member {
+    let address = |port| format!("10.0.{}.{}:{port}", index / 250, index % 250);
+    let profile = Profile {
+        client_address: address(7000),
+        peer_address: address(17000),
+        host: format!("host-{index:04}"),
+        rack: None,
+        memory_bytes: None,
+    };
+    let pod = PodId((index / POD_NODES) as u16);
+    Member { profile, pod, presence: Presence::Up, draining: false }
+}
+
+/// The map after a change that puts `mark` in its settings and restarts one parity lane.
+pub fn step(map: &Map, mark: u64) -> (Arc<Map>, Change) {
+    let to = Version(map.version().0 + 1 + mark);
+    let id = StripeId((mark % map.stripes.len() as u64) as u16);
+    let mut stripe = Stripe { epoch: to, ..map.stripe(id).clone() };
+    stripe.places[5] = stripe.places[5].map(|it| Holder { incarnation: to, whole: false, ..it });
+    let change = Change {
+        to,
+        settings: Some(Settings { scrub_round: mark, ..map.settings }),
+        stripes: vec![(id, stripe)],
+        between: Vec::new(),
+        ..Change::leading(map, map)
+    };
+    let mut next = map.clone();
+    next.apply(&change).unwrap();
+    (Arc::new(next), change)
+}
+
+/// Kills the first `dead` nodes, and has a rebuild under way on the last.
+pub fn troubled(mut map: Map, dead: usize) -> Map {
+    for index in 0..dead {
+        map.members.get_mut(&node_id(index)).unwrap().presence = Presence::Dead;
+    }
+    let last = node_id(map.members.len() - 1);
+    let holders = map.stripes.iter_mut().flat_map(|stripe| &mut stripe.places).flatten();
+    holders.filter(|holder| holder.node == last).for_each(|holder| holder.whole = false);
+    map
+}

@@ -1,0 +1,53 @@
+//! Faults of the control plane, alone and in the middle of a failover.
+
+use anyhow::{Context, Result};
+use testkit::Part;
+
+use super::stage::Stage;
+
+impl Stage<'_> {
+    /// A controller dies or freezes, perhaps just as it is replacing a node.
+    pub fn controller_loss(&mut self) -> Result<()> {
+        let controller = self.rng.choice(self.controllers()).context("there is a controller")?;
+        self.amid_a_failover(&[controller]);
+        Ok(())
+    }
+
+    /// Every controller does.
+    pub fn control_plane_loss(&mut self) -> Result<()> {
+        self.amid_a_failover(&self.controllers());
+        Ok(())
+    }
+
+    /// The leader of etcd does, or now and then all of etcd.
+    pub fn etcd_loss(&mut self) -> Result<()> {
+        let leader =
+            self.cluster.watch("etcd to have a leader", self.stall_limit(), |cluster| {
+                cluster.etcd_leader().context("it has none")
+            })?;
+        let all = self.rng.u8(..4) == 0;
+        let members = self.cluster.parts().into_iter().filter(|part| matches!(part, Part::Etcd(_)));
+        self.amid_a_failover(
+            &members.filter(|&member| all || member == leader).collect::<Vec<_>>(),
+        );
+        Ok(())
+    }
+
+    fn amid_a_failover(&mut self, parts: &[Part]) {
+        let (node, order) = (self.victim(), self.rng.u8(..3));
+        if order == 0 {
+            self.fail_somehow(node);
+            self.let_run(0..40);
+        }
+        if self.rng.bool() {
+            self.kill(parts);
+        } else {
+            self.pause(parts);
+        }
+        if order == 1 {
+            self.let_run(0..500);
+            self.fail_somehow(node);
+        }
+        self.let_run(300..1300);
+    }
+}

@@ -1,0 +1,38 @@
+//! The pages that nodes have found damaged. One that no flip explains is a torn stripe, even
+//! though it has been repaired.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use testkit::{Cluster, Status};
+
+/// How many damaged pages each member may have found, by its id.
+#[derive(Debug, Default)]
+pub struct ExcusedDamage(BTreeMap<String, u64>);
+
+impl ExcusedDamage {
+    /// Excuses all that has been found so far.
+    pub fn excuse(&mut self, status: &Status) {
+        self.0 = status.nodes.iter().map(|it| (it.id.clone(), it.damaged_pages())).collect();
+    }
+
+    /// Fails if any more has been found.
+    pub fn check(&self, status: &Status) -> Result<()> {
+        for member in &status.nodes {
+            let (found, excused) =
+                (member.damaged_pages(), self.0.get(&member.id).copied().unwrap_or(0));
+            let address = &member.address;
+            ensure!(
+                found <= excused,
+                "damage: {address} found {found} bad pages; flips explain {excused}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Scrubs the cluster, which must find nothing more.
+    pub fn scrub(&self, cluster: &Cluster) -> Result<()> {
+        cluster.run(&["scrub"])?;
+        self.check(&cluster.survey()?)
+    }
+}

@@ -1,0 +1,86 @@
+//! Links that lag, drop or work one way. Clients still reach every node.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use testkit::Passage;
+
+use super::stage::Stage;
+
+impl Stage<'_> {
+    /// Up to m nodes are cut off, and go on taking requests.
+    pub fn partition(&mut self) -> Result<()> {
+        let count = self.rng.usize(1..=self.m());
+        let victims = self.victims(count);
+        self.isolate(&victims);
+        self.let_run(200..1800);
+        if self.rng.bool() {
+            self.reset(&victims, &self.nodes_but(&victims));
+        }
+        Ok(())
+    }
+
+    /// A node is deaf or mute: to its peers, to the controllers, or to both.
+    pub fn one_way(&mut self) -> Result<()> {
+        let victim = [self.victim()];
+        let (peers, controllers) = (self.nodes_but(&victim), self.controllers());
+        let others = match self.rng.u8(..3) {
+            0 => peers,
+            1 => controllers,
+            _ => [peers, controllers].concat(),
+        };
+        if self.rng.bool() {
+            self.disturb(&victim, &others, Passage::Cut);
+        } else {
+            self.disturb(&others, &victim, Passage::Cut);
+        }
+        self.let_run(200..1500);
+        Ok(())
+    }
+
+    /// A few links fail one way, while all the rest work.
+    pub fn partial_partition(&mut self) -> Result<()> {
+        for _ in 0..self.rng.usize(1..=3) {
+            let pair = self.stripe_mates(2);
+            self.disturb(&pair[..1], &pair[1..], Passage::Cut);
+            self.let_run(0..200);
+        }
+        self.let_run(200..1300);
+        Ok(())
+    }
+
+    /// What a node sends or hears is slow, and meanwhile another may die.
+    pub fn slow_links(&mut self) -> Result<()> {
+        let (victims, lag) = (self.victims(2), Duration::from_millis(2 << self.rng.u8(..9)));
+        let (slow, others) =
+            (&victims[..1], [self.nodes_but(&victims[..1]), self.controllers()].concat());
+        if self.rng.bool() {
+            self.disturb(slow, &others, Passage::Lagging(lag));
+        } else {
+            self.disturb(&others, slow, Passage::Lagging(lag));
+        }
+        self.let_run(100..600);
+        if self.m() > 1 && self.rng.bool() {
+            self.kill(&victims[1..]);
+        }
+        self.let_run(200..700);
+        Ok(())
+    }
+
+    /// A node's connections break again and again with deltas and acknowledgements in flight.
+    pub fn flapping(&mut self) -> Result<()> {
+        let victim = [self.victim()];
+        let others = [self.nodes_but(&victim), self.controllers()].concat();
+        let lag = Passage::Lagging(Duration::from_millis(20));
+        if self.rng.bool() {
+            self.disturb(&victim, &others, lag);
+        } else {
+            self.disturb(&others, &victim, lag);
+        }
+        for _ in 0..self.rng.usize(1..=3) {
+            self.let_run(60..250);
+            self.reset(&victim, &others);
+        }
+        Ok(())
+    }
+}

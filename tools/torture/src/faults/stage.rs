@@ -1,0 +1,192 @@
+//! The single faults that episodes are made of. Each is marked on the timeline, and lasts until
+//! everything is healed.
+
+use std::ops::Range;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use fastrand::Rng;
+use testkit::{Client, Cluster, Part, Passage, Routes, State, Status};
+
+use super::ExcusedDamage;
+use crate::Load;
+use crate::history::NEVER;
+use crate::timeline::{Family, Mark};
+
+/// How long the stage's own requests wait.
+pub const PROBE_WAIT: Duration = Duration::from_millis(500);
+
+/// A cluster under load, and the means to hurt it.
+pub struct Stage<'a> {
+    pub cluster: &'a mut Cluster,
+    pub load: &'a Load,
+    pub rng: Rng,
+    pub client: Client,
+    /// The status from just before this episode: protected, with every node living.
+    pub calm: Status,
+    /// The node that has been drained and stopped, and is the next to join.
+    pub spare: Option<usize>,
+    /// The rate of repair to go back to, while repair is slowed.
+    pub usual_repair_rate: Option<u64>,
+    pub excused_damage: ExcusedDamage,
+}
+
+impl Stage<'_> {
+    /// How many failures a stripe survives.
+    pub fn m(&self) -> usize {
+        self.cluster.plan().m
+    }
+
+    pub fn stall_limit(&self) -> Duration {
+        self.load.workload().stall_limit
+    }
+
+    pub fn running(&self) -> Vec<Part> {
+        self.cluster.running_nodes().into_iter().map(Part::Node).collect()
+    }
+
+    /// `count` running nodes, as far as possible owners of data lanes.
+    pub fn victims(&mut self, count: usize) -> Vec<Part> {
+        let mut nodes = self.cluster.running_nodes();
+        self.rng.shuffle(&mut nodes);
+        let data_lanes =
+            |node| self.calm.living_at(&self.cluster.address(node)).map_or(0, |it| it.data_lanes);
+        nodes.sort_by_key(|&node| data_lanes(node) == 0);
+        nodes.into_iter().take(count).map(Part::Node).collect()
+    }
+
+    pub fn victim(&mut self) -> Part {
+        self.victims(1)[0]
+    }
+
+    /// The holders of any one stripe: k owners, then m parities.
+    pub fn any_stripe(&mut self) -> Vec<Part> {
+        let stripe = self.rng.choice(&self.calm.stripes).expect("a cluster has stripes");
+        let holders =
+            stripe.places.iter().flatten().filter_map(|lane| self.cluster.node_at(&lane.address));
+        holders.map(Part::Node).collect()
+    }
+
+    /// `count` holders of one stripe.
+    pub fn stripe_mates(&mut self, count: usize) -> Vec<Part> {
+        let holders = self.any_stripe();
+        let mut mates = self.rng.choose_multiple(holders, count);
+        self.rng.shuffle(&mut mates);
+        mates
+    }
+
+    /// The nodes, but for `these`.
+    pub fn nodes_but(&self, these: &[Part]) -> Vec<Part> {
+        self.cluster.nodes().map(Part::Node).filter(|part| !these.contains(part)).collect()
+    }
+
+    pub fn controllers(&self) -> Vec<Part> {
+        (0..self.cluster.plan().controllers()).map(Part::Controller).collect()
+    }
+
+    pub fn address(&self, part: Part) -> String {
+        self.cluster.seat(part).client.to_string()
+    }
+
+    /// Who owns each slot, as `witness` has it.
+    pub fn routes_at(&mut self, witness: Part) -> Result<Routes> {
+        let (address, what) = (self.address(witness), format!("{witness} to tell its routes"));
+        self.cluster.watch(&what, self.stall_limit(), |_| self.client.routes_at(&address))
+    }
+
+    /// Lets the load run for some number of milliseconds.
+    pub fn let_run(&mut self, millis: Range<u64>) {
+        thread::sleep(Duration::from_millis(self.rng.u64(millis)));
+    }
+
+    pub fn kill(&mut self, parts: &[Part]) {
+        // Frozen first, so that they fail at one moment.
+        parts.iter().for_each(|&part| self.cluster.pause(part));
+        self.mark(self.family_of(parts, Family::Kill), format!("kill {}", list(parts)));
+        parts.iter().for_each(|&part| self.cluster.kill(part));
+    }
+
+    pub fn pause(&mut self, parts: &[Part]) {
+        parts.iter().for_each(|&part| self.cluster.pause(part));
+        self.mark(self.family_of(parts, Family::Pause), format!("pause {}", list(parts)));
+    }
+
+    /// Disturbs all that `senders` send to `receivers`.
+    pub fn disturb(&mut self, senders: &[Part], receivers: &[Part], passage: Passage) {
+        for (from, to) in pairs(senders, receivers) {
+            self.cluster.network().set(from, to, passage);
+        }
+        self.mark(
+            Family::Link,
+            format!("{passage:?} from {} to {}", list(senders), list(receivers)),
+        );
+    }
+
+    /// Cuts every link between two sides, both ways.
+    pub fn part(&mut self, these: &[Part], those: &[Part]) {
+        for (from, to) in pairs(these, those).chain(pairs(those, these)) {
+            self.cluster.network().set(from, to, Passage::Cut);
+        }
+        self.mark(
+            self.family_of(these, Family::Link),
+            format!("part {} from {}", list(these), list(those)),
+        );
+    }
+
+    /// Cuts `these` off from all but the clients.
+    pub fn isolate(&mut self, these: &[Part]) {
+        self.part(these, &[self.nodes_but(these), self.controllers()].concat());
+    }
+
+    /// Breaks the connections between two sides.
+    pub fn reset(&mut self, these: &[Part], those: &[Part]) {
+        pairs(these, those).for_each(|(one, other)| self.cluster.network().reset(one, other));
+        self.mark(Family::Link, format!("reset {} to {}", list(these), list(those)));
+    }
+
+    /// Undoes every fault: links clear, the frozen run, and the killed start again, empty.
+    pub fn heal(&mut self) -> Result<()> {
+        self.cluster.network().heal();
+        for part in self.cluster.parts() {
+            match self.cluster.seat(part).state() {
+                State::Paused => self.cluster.resume(part),
+                State::Killed if Some(part) != self.spare.map(Part::Node) => {
+                    self.cluster.restart(part)?
+                }
+                State::Killed | State::Running => {}
+            }
+        }
+        self.end_marks();
+        Ok(())
+    }
+
+    pub fn mark(&self, family: Family, label: String) {
+        let record = self.load.record();
+        record.timeline().marks.push(Mark { span: record.now()..NEVER, family, label });
+    }
+
+    pub fn end_marks(&self) {
+        let (now, mut timeline) = (self.load.record().now(), self.load.record().timeline());
+        let open = timeline.marks.iter_mut().rev().take_while(|mark| mark.span.end == NEVER);
+        open.for_each(|mark| mark.span.end = now);
+    }
+
+    fn family_of(&self, parts: &[Part], usual: Family) -> Family {
+        let racks = || parts.iter().filter_map(|part| self.cluster.plan().rack_of(part.node()?));
+        let is_one_rack = racks().min().is_some() && racks().min() == racks().max();
+        match parts[0] {
+            Part::Node(_) if parts.len() > self.m() && !is_one_rack => Family::Beyond,
+            Part::Node(_) => usual,
+            Part::Controller(_) | Part::Etcd(_) => Family::Control,
+        }
+    }
+}
+
+fn pairs<'a>(these: &'a [Part], those: &'a [Part]) -> impl Iterator<Item = (Part, Part)> + 'a {
+    these.iter().flat_map(|&one| those.iter().map(move |&other| (one, other)))
+}
+
+fn list(parts: &[Part]) -> String {
+    parts.iter().map(Part::to_string).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,52 @@
+//! Faults piled on each other, with no time to recover between them.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use testkit::{Part, Passage};
+
+use super::stage::Stage;
+
+impl Stage<'_> {
+    /// Any number of nodes freeze and lose links, and one may die. No data may be lost however
+    /// these fall, since mere suspicion never spends a stripe's last slack.
+    pub fn storm(&mut self) -> Result<()> {
+        self.perhaps_slow_repair()?;
+        let blows = self.rng.usize(4..9);
+        let lethal = self.rng.usize(..2 * blows);
+        for blow in 0..blows {
+            if self.rng.u8(..3) == 0 || self.running().len() <= self.cluster.plan().k {
+                self.heal()?;
+            }
+            if blow == lethal {
+                let victim = self.victim();
+                self.kill(&[victim]);
+            } else {
+                self.harass();
+            }
+            self.let_run(0..600);
+        }
+        Ok(())
+    }
+
+    fn harass(&mut self) {
+        let count = self.rng.usize(1..=2);
+        let victims = self.victims(count);
+        let mut others = [self.nodes_but(&victims), self.controllers()].concat();
+        self.rng.shuffle(&mut others);
+        others.truncate(self.rng.usize(1..=others.len()));
+        let lag = Passage::Lagging(Duration::from_millis(self.rng.u64(5..300)));
+        match self.rng.u8(..8) {
+            0 | 1 => self.pause(&victims),
+            2 => self.isolate(&victims),
+            3 => self.disturb(&victims, &others, Passage::Cut),
+            4 => self.disturb(&others, &victims, Passage::Cut),
+            5 => self.disturb(&victims, &others, lag),
+            6 => self.reset(&victims, &others),
+            _ => {
+                let controller = self.rng.usize(..self.cluster.plan().controllers());
+                self.pause(&[Part::Controller(controller)]);
+            }
+        }
+    }
+}

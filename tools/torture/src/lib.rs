@@ -1,0 +1,20 @@
+//! Real processes under real faults, with every answer checked.
+//!
+//! It knows a cluster only from outside: by the command line, `status --json` and the Redis
+//! protocol. The `testkit` runs the processes, `faults` hurts them, the [`Load`] records what
+//! clients see, `history` judges it, and [`run`] puts the four together.
+
+mod args;
+mod faults;
+mod history;
+mod load;
+mod record;
+mod report;
+pub mod timeline;
+mod trial;
+
+pub use args::Args;
+pub use faults::ExcusedDamage;
+pub use load::{Ballast, Batch, Kind, Load, Workload};
+pub use record::{Failure, Record};
+pub use trial::run;

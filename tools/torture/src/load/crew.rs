@@ -1,0 +1,144 @@
+//! A crew: four clients of different tempers, who contend for one key at a time.
+//!
+//! Crews share nothing, so a frozen node holds up only those whose keys are on it, and the other
+//! lanes keep writing. A key retires while its history is still small enough to search.
+
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use fastrand::Rng;
+use testkit::{Client, Miss, Slot};
+
+use super::request::{self, Key};
+use super::{Kind, Scene};
+use crate::history::{Answer, Entry, Op, Stamp};
+
+const MOST_ENTRIES: usize = 400;
+/// Each write of unknown outcome can double the search.
+const MOST_OPEN_WRITES: usize = 4;
+/// How long most clients wait for a reply.
+pub const SHORT_WAIT: Duration = Duration::from_millis(400);
+/// How long a patient one does.
+pub const LONG_WAIT: Duration = Duration::from_secs(20);
+const BACK_OFF: Duration = Duration::from_millis(15);
+
+/// How a client behaves when its node fails it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Temper {
+    /// Soon gives up and asks for new routes: the first to reach a new owner.
+    Eager,
+    /// Keeps its request waiting: a former owner that wakes finds a write that it must not save.
+    Patient,
+    /// Only reads, and leaves a node only when sent away: a former owner that wakes finds a read
+    /// that began after its successor's writes.
+    Loyal,
+}
+
+impl Temper {
+    /// The members of a crew.
+    pub const CREW: [Self; 4] = [Self::Eager, Self::Eager, Self::Patient, Self::Loyal];
+}
+
+/// A key, and its history so far.
+pub struct Subject {
+    pub key: Key,
+    pub kind: Kind,
+    pub entries: Mutex<Vec<Entry>>,
+}
+
+impl Subject {
+    fn new(scene: &Scene, rng: &mut Rng, slot: Slot) -> Arc<Self> {
+        let kind = *rng.choice(&scene.workload.kinds).expect("a workload has a kind of key");
+        let name = slot.key(&format!("{}:{kind:?}:{}", scene.prefix, scene.stamp().0));
+        Arc::new(Self { key: Key { slot, name }, kind, entries: Mutex::default() })
+    }
+
+    /// Performs `op`, and records what came of it.
+    pub fn undergo(&self, scene: &Scene, client: &mut Client, op: Op) -> Entry {
+        let node = client.route(self.key.slot);
+        let start = scene.record.now();
+        let outcome = request::perform(client, &node, &self.key, op);
+        let mut entries = self.entries.lock().unwrap();
+        let entry = Entry { span: start..scene.record.now(), node, op, outcome };
+        entries.push(entry.clone());
+        drop(entries);
+        scene.record.timeline().add_request(&entry);
+        entry
+    }
+
+    fn latest_value(&self) -> Option<Stamp> {
+        self.entries.lock().unwrap().iter().rev().find_map(|entry| {
+            match (entry.op, &entry.outcome) {
+                (_, Ok(Answer::Value(value))) => Some(*value),
+                (Op::SetIfEqual { value, .. }, Ok(Answer::Done(true))) => Some(Some(value)),
+                _ => None,
+            }
+        })?
+    }
+
+    /// Where the crew goes next, if this key is spent. It stays in a slot that is in trouble.
+    fn next_slot(&self, rng: &mut Rng) -> Option<Slot> {
+        let entries = self.entries.lock().unwrap();
+        if entries.iter().filter(|entry| entry.is_open()).count() >= MOST_OPEN_WRITES {
+            return Some(self.key.slot);
+        }
+        (entries.len() >= MOST_ENTRIES).then(|| Slot(rng.u16(..Slot::COUNT)))
+    }
+}
+
+/// The key that a crew is working on.
+pub struct Crew(Mutex<Arc<Subject>>);
+
+impl Crew {
+    pub fn new(scene: &Scene, rng: &mut Rng) -> Self {
+        let slot = Slot(rng.u16(..Slot::COUNT));
+        Self(Mutex::new(Subject::new(scene, rng, slot)))
+    }
+
+    /// Plays one member until the load stops.
+    pub fn work(&self, scene: &Scene, temper: Temper, mut rng: Rng) {
+        let wait = if temper == Temper::Patient { LONG_WAIT } else { SHORT_WAIT };
+        let mut client = Client::new(&scene.target, wait);
+        while scene.is_running() {
+            thread::sleep(scene.workload.mean_pause().mul_f64(2.0 * rng.f64()));
+            let Some(subject) = self.subject(scene, &mut rng) else { continue };
+            let op = if temper == Temper::Loyal || rng.u8(..4) == 0 {
+                subject.kind.read()
+            } else {
+                subject.kind.write(&mut rng, scene.stamp(), subject.latest_value())
+            };
+            let entry = subject.undergo(scene, &mut client, op);
+            match (&entry.outcome, temper) {
+                (Ok(_), _) | (Err(Miss::TimedOut), Temper::Loyal) => {}
+                (Err(Miss::Refused(why)), _) if why.starts_with("MOVED") => {}
+                (Err(Miss::TimedOut), Temper::Patient) => scene.record.add_hang(entry),
+                (Err(Miss::Refused(_) | Miss::Unknown(_)), Temper::Patient | Temper::Loyal) => {
+                    thread::sleep(BACK_OFF);
+                }
+                (Err(_), _) => {
+                    thread::sleep(BACK_OFF);
+                    client.refresh();
+                }
+            }
+        }
+    }
+
+    /// The key to work on, or none while too many keys wait to be checked.
+    fn subject(&self, scene: &Scene, rng: &mut Rng) -> Option<Arc<Subject>> {
+        let mut current = self.0.lock().unwrap();
+        if let Some(slot) = current.next_slot(rng) {
+            if scene.retired.is_full() {
+                return None;
+            }
+            let spent = std::mem::replace(&mut *current, Subject::new(scene, rng, slot));
+            scene.retired.push(spent, scene.record.now());
+        }
+        Some(current.clone())
+    }
+
+    /// Retires its last key.
+    pub fn disband(&self, scene: &Scene) {
+        scene.retired.push(self.0.lock().unwrap().clone(), scene.record.now());
+    }
+}

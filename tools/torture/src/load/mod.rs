@@ -1,0 +1,172 @@
+//! The load: clients whose every request is recorded, and checked while the run goes on.
+
+mod ballast;
+mod crew;
+mod kind;
+mod request;
+mod retired;
+mod value;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use fastrand::Rng;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use testkit::{Slots, Target};
+
+use crate::Record;
+use crate::history::Stamp;
+pub use ballast::{Ballast, Batch};
+use crew::{Crew, Temper};
+pub use kind::Kind;
+use retired::Retired;
+
+const PATROLS: usize = 2;
+
+/// How much load, and of what.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// Picks the requests.
+    pub seed: u64,
+    /// How many keys are in use at once, each by four clients.
+    pub crews: usize,
+    /// About how many requests all clients send in a second, if none has to wait.
+    pub rate: u32,
+    /// The kinds of key.
+    pub kinds: Vec<Kind>,
+    /// How much cold data lies beside them.
+    pub ballast_bytes: u64,
+    /// How far the nodes' clocks may be from each other, for judging expiry.
+    pub clock_error: Duration,
+    /// How long a cluster with no fault in force may keep a key from its clients.
+    pub stall_limit: Duration,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            seed: fastrand::u64(..),
+            crews: 24,
+            rate: 5000,
+            kinds: Kind::value_variants().to_vec(),
+            ballast_bytes: 32 << 20,
+            clock_error: Duration::from_millis(5),
+            stall_limit: Duration::from_secs(30),
+        }
+    }
+}
+
+impl Workload {
+    fn mean_pause(&self) -> Duration {
+        Duration::from_secs((self.crews * Temper::CREW.len()) as u64) / self.rate
+    }
+}
+
+/// What all the threads of a load share.
+struct Scene {
+    target: Target,
+    workload: Workload,
+    record: Record,
+    /// Keeps this run's keys apart from any other's.
+    prefix: String,
+    stamps: AtomicU64,
+    retired: Retired,
+    running: AtomicBool,
+}
+
+impl Scene {
+    fn stamp(&self) -> Stamp {
+        Stamp(self.stamps.fetch_add(1, Ordering::Relaxed))
+    }
+
+    fn is_running(&self) -> bool {
+        self.running.load(Ordering::Relaxed)
+    }
+}
+
+/// Clients at work on a cluster.
+pub struct Load {
+    scene: Arc<Scene>,
+    crews: Vec<Arc<Crew>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Load {
+    /// Writes the ballast, and sets the clients going.
+    pub fn start(target: Target, workload: Workload, record: Record) -> Result<Self> {
+        allow_many_connections()?;
+        let mut rng = Rng::with_seed(workload.seed);
+        let (stamps, retired) = Default::default();
+        let prefix = format!("torture:{:08x}", fastrand::u32(..));
+        let scene =
+            Scene { target, workload, record, prefix, stamps, retired, running: true.into() };
+        let mut load = Self { scene: Arc::new(scene), crews: Vec::new(), threads: Vec::new() };
+        load.ballast().fill(&Slots::all())?;
+
+        for _ in 0..load.workload().crews {
+            let crew = Arc::new(Crew::new(&load.scene, &mut rng));
+            for temper in Temper::CREW {
+                let (crew, rng) = (crew.clone(), rng.fork());
+                load.spawn(move |scene| crew.work(scene, temper, rng));
+            }
+            load.crews.push(crew);
+        }
+        for rng in [(); PATROLS].map(|()| rng.fork()) {
+            load.spawn(|scene| Ballast(scene).patrol(rng));
+        }
+        load.spawn(|scene| scene.retired.check_as_due(scene));
+        Ok(load)
+    }
+
+    fn spawn(&mut self, work: impl FnOnce(&Scene) + Send + 'static) {
+        let scene = self.scene.clone();
+        self.threads.push(thread::spawn(move || work(&scene)));
+    }
+
+    /// The cluster that it loads.
+    pub fn target(&self) -> &Target {
+        &self.scene.target
+    }
+
+    /// What it was started with.
+    pub fn workload(&self) -> &Workload {
+        &self.scene.workload
+    }
+
+    /// What has happened so far.
+    pub fn record(&self) -> &Record {
+        &self.scene.record
+    }
+
+    /// Its cold data.
+    pub fn ballast(&self) -> Ballast<'_> {
+        Ballast(&self.scene)
+    }
+
+    /// Stops the clients, reads every key back and checks what is left. The record has the verdict.
+    pub fn finish(&mut self) {
+        self.scene.running.store(false, Ordering::Relaxed);
+        for thread in self.threads.drain(..) {
+            thread.join().expect("a client panicked");
+        }
+        self.crews.drain(..).for_each(|crew| crew.disband(&self.scene));
+        self.scene.retired.check_the_rest(&self.scene);
+        self.record().require(|| self.ballast().read_back().context("stall"));
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.scene.running.store(false, Ordering::Relaxed);
+    }
+}
+
+fn allow_many_connections() -> Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(setrlimit(Resource::Nofile, limit)?)
+}

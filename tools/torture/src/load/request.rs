@@ -1,0 +1,141 @@
+//! Turns an operation into commands, and their replies into an answer.
+
+use redis::{Cmd, Value, cmd};
+use testkit::{Client, Miss, Slot};
+
+use super::value::{decode, encode, ordinary};
+use crate::history::{Answer, Item, Means, Op};
+
+const MINT: &str = "\
+    if redis.call('HEXISTS', KEYS[2], ARGV[1]) == 1 then return 0 end
+    return redis.call('HSETNX', KEYS[1], ARGV[1], ARGV[2])";
+const MOVE: &str = "\
+    local item = redis.call('HGET', KEYS[1], ARGV[1])
+    if not item then return 0 end
+    redis.call('HDEL', KEYS[1], ARGV[1])
+    return redis.call('HSET', KEYS[2], ARGV[1], item)";
+
+/// A key, or for items a pair of keys in one slot.
+#[derive(Clone, Debug)]
+pub struct Key {
+    pub slot: Slot,
+    pub name: String,
+}
+
+impl Key {
+    fn bag(&self, index: usize) -> String {
+        format!("{}:{index}", self.name)
+    }
+
+    /// The command that deletes all that there is of it.
+    pub fn removal(&self) -> Cmd {
+        cmd("DEL").arg(&self.name).arg(self.bag(0)).arg(self.bag(1)).clone()
+    }
+}
+
+/// Performs `op` at `node`, once.
+pub fn perform(client: &mut Client, node: &str, key: &Key, op: Op) -> Result<Answer, Miss> {
+    if let Op::Move { item, from, by: Means::Transaction } = op {
+        return trade(client, node, key, item, from).inspect_err(|_| client.hang_up(node));
+    }
+    let reply = client.send_to(node, &commands(key, op))?;
+    Ok(understand(op, &reply).unwrap_or_else(|| nonsense(&reply)))
+}
+
+fn commands(key: &Key, op: Op) -> Vec<Cmd> {
+    let on_key = |name| cmd(name).arg(&key.name).clone();
+    let set = |value| on_key("SET").arg(encode(value)).clone();
+    let script = |text, from: usize, item: Item| {
+        cmd("EVAL").arg(text).arg(2).arg(key.bag(from)).arg(key.bag(1 - from)).arg(item.0).clone()
+    };
+    let contents = |bag| cmd("HGETALL").arg(key.bag(bag)).clone();
+    vec![match op {
+        Op::Get | Op::Count => on_key("GET"),
+        Op::Set(value) => set(value),
+        Op::Swap(value) => set(value).arg("GET").clone(),
+        Op::SetIfAbsent(value) => set(value).arg("NX").clone(),
+        Op::SetIfEqual { expected, value } => set(value).arg("IFEQ").arg(encode(expected)).clone(),
+        Op::Delete => on_key("DEL"),
+        Op::DeleteIfEqual(expected) => on_key("DELIFEQ").arg(encode(expected)).clone(),
+        Op::LogIn(value, life) => {
+            set(value).arg("NX").arg("PX").arg(life.as_millis() as u64).clone()
+        }
+        Op::Renew(_, life) => on_key("PEXPIRE").arg(life.as_millis() as u64).clone(),
+        Op::Persist => on_key("PERSIST"),
+        Op::Add(amount) => on_key("INCRBY").arg(amount).clone(),
+        Op::Mint(item) => script(MINT, 0, item).arg(body(item)).clone(),
+        Op::Move { item, from, .. } => script(MOVE, from, item),
+        Op::Look => return vec![cmd("MULTI"), contents(0), contents(1), cmd("EXEC")],
+        Op::Expire(_) | Op::Wipe => unreachable!("no client asks for {op:?}"),
+    }]
+}
+
+/// Moves an item as a careful application would. Only `WATCH` keeps it from being duplicated.
+fn trade(
+    client: &mut Client,
+    node: &str,
+    key: &Key,
+    item: Item,
+    from: usize,
+) -> Result<Answer, Miss> {
+    let (source, sink) = (key.bag(from), key.bag(1 - from));
+    let mut prepare = |command: &mut Cmd| {
+        client.send_to(node, std::slice::from_ref(command)).map_err(|miss| match miss {
+            Miss::Refused(_) => miss,
+            _ => Miss::Unsent(format!("before EXEC, {miss}")),
+        })
+    };
+    match (prepare(cmd("WATCH").arg(&source))?, prepare(cmd("HEXISTS").arg(&source).arg(item.0))?) {
+        (Value::Okay, Value::Int(1)) => {}
+        (Value::Okay, Value::Int(0)) => {
+            return prepare(&mut cmd("UNWATCH")).map(|_| Answer::Done(false));
+        }
+        (watch, exists) => return Ok(nonsense(&Value::Array(vec![watch, exists]))),
+    }
+    let take = cmd("HDEL").arg(&source).arg(item.0).clone();
+    let give = cmd("HSET").arg(&sink).arg(item.0).arg(body(item)).clone();
+    match client.send_to(node, &[cmd("MULTI"), take, give, cmd("EXEC")])? {
+        Value::Nil => Ok(Answer::Interrupted),
+        Value::Array(replies) if replies == [Value::Int(1), Value::Int(1)] => {
+            Ok(Answer::Done(true))
+        }
+        reply => Ok(nonsense(&reply)),
+    }
+}
+
+fn body(item: Item) -> Vec<u8> {
+    encode(ordinary(item.0.into()))
+}
+
+fn understand(op: Op, reply: &Value) -> Option<Answer> {
+    Some(match (op, reply) {
+        (Op::Get | Op::Swap(_), Value::Nil) => Answer::Value(None),
+        (Op::Get | Op::Swap(_), Value::BulkString(bytes)) => Answer::Value(Some(decode(bytes)?)),
+        (Op::Count, Value::Nil) => Answer::Number(0),
+        (Op::Count, Value::BulkString(digits)) => Answer::Number(number(digits)?),
+        (Op::Add(_), Value::Int(count)) => Answer::Number(*count),
+        (Op::Look, Value::Array(bags)) => {
+            Answer::Bags([items(bags.first()?)?, items(bags.get(1)?)?])
+        }
+        (_, Value::Okay | Value::Int(1)) => Answer::Done(true),
+        (_, Value::Nil | Value::Int(0)) => Answer::Done(false),
+        _ => return None,
+    })
+}
+
+/// The items in a bag, unless one is corrupt.
+fn items(bag: &Value) -> Option<u8> {
+    bag.as_map_iter()?.try_fold(0, |bits, pair| {
+        let (Value::BulkString(field), Value::BulkString(bytes)) = pair else { return None };
+        let item = Item(number(field).filter(|&index| index < Item::COUNT)?);
+        (*bytes == body(item) && bits & item.bit() == 0).then_some(bits | item.bit())
+    })
+}
+
+fn number<N: std::str::FromStr>(digits: &[u8]) -> Option<N> {
+    str::from_utf8(digits).ok()?.parse().ok()
+}
+
+fn nonsense(reply: &Value) -> Answer {
+    Answer::Nonsense(format!("{reply:?}").chars().take(200).collect())
+}

@@ -1,0 +1,124 @@
+//! What a run has seen so far: its clock, its timeline, and every broken promise.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use testkit::{Slot, Slots};
+
+use crate::history::{Entry, NEVER};
+use crate::timeline::Timeline;
+
+/// More than this many failures tell nothing new.
+const MOST_FAILURES: usize = 20;
+
+/// A broken promise.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// When it was found, in the time of the run.
+    pub at: Duration,
+    /// What went wrong.
+    pub headline: String,
+    /// The whole history of the key concerned, if there is one.
+    pub story: String,
+}
+
+/// What a run has seen so far. Clones share it.
+#[derive(Clone)]
+pub struct Record {
+    start: Instant,
+    timeline: Arc<Mutex<Timeline>>,
+    findings: Arc<Mutex<Findings>>,
+}
+
+#[derive(Default)]
+struct Findings {
+    failures: Vec<Failure>,
+    checked_keys: u64,
+    hangs: Vec<Entry>,
+    losses: Vec<(Slots, Range<Duration>)>,
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self { start: Instant::now(), timeline: Arc::default(), findings: Arc::default() }
+    }
+}
+
+impl Record {
+    /// The time of the run.
+    pub fn now(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    /// Its requests and faults, over time.
+    pub fn timeline(&self) -> MutexGuard<'_, Timeline> {
+        self.timeline.lock().unwrap()
+    }
+
+    fn findings(&self) -> MutexGuard<'_, Findings> {
+        self.findings.lock().unwrap()
+    }
+
+    /// The promises that were broken.
+    pub fn failures(&self) -> Vec<Failure> {
+        self.findings().failures.clone()
+    }
+
+    /// Whether any was.
+    pub fn has_failed(&self) -> bool {
+        !self.findings().failures.is_empty()
+    }
+
+    /// How many keys have had their histories found linearizable.
+    pub fn checked_keys(&self) -> u64 {
+        self.findings().checked_keys
+    }
+
+    pub(crate) fn count_checked_key(&self) {
+        self.findings().checked_keys += 1;
+    }
+
+    /// Takes a step that must succeed, unless the run has failed already.
+    pub(crate) fn require(&self, step: impl FnOnce() -> anyhow::Result<()>) {
+        if !self.has_failed()
+            && let Err(error) = step()
+        {
+            self.fail(format!("{error:#}"));
+        }
+    }
+
+    pub(crate) fn fail(&self, headline: String) {
+        self.fail_with_story(headline, "");
+    }
+
+    pub(crate) fn fail_with_story(&self, headline: String, story: &str) {
+        let failures = &mut self.findings().failures;
+        if failures.len() < MOST_FAILURES {
+            failures.push(Failure { at: self.now(), headline, story: story.to_owned() });
+        }
+    }
+
+    /// Notes a request that outlasted the most patient client.
+    pub(crate) fn add_hang(&self, entry: Entry) {
+        self.findings().hangs.push(entry);
+    }
+
+    pub(crate) fn hangs(&self) -> Vec<Entry> {
+        self.findings().hangs.clone()
+    }
+
+    /// Lets the keys of `slots` vanish while `accept` runs.
+    pub(crate) fn excuse_loss<T>(&self, slots: &Slots, accept: impl FnOnce() -> T) -> T {
+        self.findings().losses.push((slots.clone(), self.now()..NEVER));
+        let outcome = accept();
+        self.findings().losses.last_mut().expect("it was just added").1.end = self.now();
+        outcome
+    }
+
+    /// The spans in which the keys of `slot` were allowed to vanish.
+    pub(crate) fn losses_of(&self, slot: Slot) -> Vec<Range<Duration>> {
+        let losses = &self.findings().losses;
+        losses.iter().filter(|(slots, _)| slots.contains(slot)).map(|it| it.1.clone()).collect()
+    }
+}

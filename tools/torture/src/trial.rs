@@ -1,0 +1,171 @@
+//! A whole run, from the first request to the verdict.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use redis::{Value, cmd};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use testkit::{Client, Cluster, Operator, Slot, Target, wait_for};
+
+use crate::faults::Director;
+use crate::{Args, Kind, Load, Record, Workload, report};
+
+const NEWS_INTERVAL: Duration = Duration::from_secs(5);
+/// A request may go unanswered for as long as its node is frozen, and a little more.
+const HANG_MARGIN: Duration = Duration::from_secs(8);
+
+/// Runs `stripewell torture`. The exit code is 0 if every promise held.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let workload = args.workload();
+    let out = args.out.clone().unwrap_or_else(|| format!("torture-{}", workload.seed).into());
+    fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
+    let trial =
+        Trial { args, workload, out, record: Record::default(), interrupted: Arc::default() };
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, trial.interrupted.clone())?;
+        signal_hook::flag::register(signal, trial.interrupted.clone())?;
+    }
+    let setting = match trial.args.outside() {
+        Some(target) => trial.watch(target)?,
+        None => trial.torture()?,
+    };
+    report::deliver(&trial.record, &setting, &trial.out)?;
+    Ok(if trial.record.has_failed() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+struct Trial {
+    args: Args,
+    workload: Workload,
+    out: PathBuf,
+    record: Record,
+    interrupted: Arc<AtomicBool>,
+}
+
+impl Trial {
+    /// Starts a cluster and hurts it. Returns a description of the cluster.
+    fn torture(&self) -> Result<String> {
+        let (seed, plan) = (self.workload.seed, self.args.plan(self.workload.seed)?);
+        let flags: String = plan.node_flags.iter().map(|flag| format!(" {flag}")).collect();
+        let setting = format!("{} nodes at {}+{}{flags}, seed {seed}", plan.nodes, plan.k, plan.m);
+        println!("Starting {setting}");
+        let mut cluster = Cluster::start(plan)?;
+        self.record.require(|| self.direct(&mut cluster));
+        if self.record.has_failed() {
+            if let Err(crash) = cluster.check_alive() {
+                self.record.fail(format!("{crash:#}"));
+            }
+            let status =
+                cluster.status().map_or_else(|error| format!("{error:#}"), |it| format!("{it:#}"));
+            fs::write(self.out.join("status.json"), status)?;
+            cluster.save_logs(&self.out)?;
+        }
+        Ok(setting)
+    }
+
+    fn direct(&self, cluster: &mut Cluster) -> Result<()> {
+        let mut load = Load::start(cluster.target(), self.workload.clone(), self.record.clone())?;
+        let mut director = Director::new(cluster, &load, &self.args.episodes())?;
+        let end = self.record.now() + self.args.duration;
+        while self.goes_on(end) {
+            self.record.require(|| {
+                let (name, recovery) = director.play_next()?;
+                let news = format!("{name:<19} recovered in {:4.1} s", recovery.as_secs_f64());
+                println!("{}", report::progress(&self.record, &news));
+                Ok(())
+            });
+        }
+        let excused = director.into_excused_damage();
+        println!("Reading everything back");
+        load.finish();
+        self.record.require(|| self.check_hangs());
+        self.record.require(|| excused.scrub(cluster));
+        Ok(())
+    }
+
+    /// Loads a cluster while someone else hurts it. Returns a description of the cluster.
+    fn watch(&self, target: Target) -> Result<String> {
+        let mut workload = self.workload.clone();
+        let is_stripewell = self.is_stripewell(&target)?;
+        if !is_stripewell {
+            println!("This is not Stripewell, so there will be no compare-and-set and no scrub");
+            workload.kinds.retain(|&kind| kind != Kind::Guarded);
+            ensure!(!workload.kinds.is_empty(), "no kind of key is left");
+        }
+        let setting = format!("the cluster at {}, seed {}", target.addresses[0], workload.seed);
+        println!("Loading {setting}");
+        let mut load = Load::start(target, workload, self.record.clone())?;
+        println!("The load is on: faults may begin");
+        let (end, mut news_due) = (self.record.now() + self.args.duration, self.record.now());
+        while self.goes_on(end) {
+            thread::sleep(NEWS_INTERVAL / 50);
+            if self.record.now() >= news_due + NEWS_INTERVAL {
+                news_due += NEWS_INTERVAL;
+                println!("{}", report::progress(&self.record, ""));
+            }
+        }
+        println!("Reading everything back");
+        load.finish();
+        if is_stripewell {
+            self.record.require(|| self.scrub_outside(load.target()));
+        }
+        self.record.require(|| load.ballast().remove());
+        Ok(setting)
+    }
+
+    fn is_stripewell(&self, target: &Target) -> Result<bool> {
+        let mut client = Client::new(target, Duration::from_secs(2));
+        let question = cmd("STRIPEWELL").arg("CONTROLLERS").clone();
+        let reply = wait_for("any node to answer", self.workload.stall_limit, || {
+            Ok(client.ask(Slot(0), &question)?)
+        })?;
+        match reply {
+            Value::ServerError(error) => {
+                ensure!(error.code() != "NOAUTH", "give the password in STRIPEWELL_PASSWORD");
+                Ok(false)
+            }
+            _ => Ok(true),
+        }
+    }
+
+    fn scrub_outside(&self, target: &Target) -> Result<()> {
+        let operator = Operator { binary: std::env::current_exe()?, env: Vec::new() };
+        let mut addresses = target.addresses.iter().cycle();
+        let at = wait_for("full protection", self.workload.stall_limit, || {
+            let at = addresses.next().expect("a target has an address");
+            let status = operator.status(at)?;
+            ensure!(status["health"] == "protected", "{}", status["summary"]);
+            Ok(at)
+        });
+        let at = at.context("stall")?;
+        print!("{}", operator.run(&["scrub"], at)?);
+        let found = &operator.status(at)?["scrub"];
+        ensure!(
+            found["damaged_data_pages"] == 0 && found["damaged_parity_pages"] == 0,
+            "damage: {found}"
+        );
+        Ok(())
+    }
+
+    fn goes_on(&self, end: Duration) -> bool {
+        self.record.now() < end
+            && !self.record.has_failed()
+            && !self.interrupted.load(Ordering::Relaxed)
+    }
+
+    /// A request that was never answered is a stall, unless one fault lasted nearly as long.
+    fn check_hangs(&self) -> Result<()> {
+        let marks = self.record.timeline().marks.clone();
+        for hang in self.record.hangs() {
+            let (start, end) = (hang.span.start + HANG_MARGIN, hang.span.end - HANG_MARGIN);
+            let is_excused =
+                marks.iter().any(|mark| mark.span.start <= start && end <= mark.span.end);
+            ensure!(is_excused, "stall: a request was never answered\n{hang}");
+        }
+        Ok(())
+    }
+}
