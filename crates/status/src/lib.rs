@@ -6,6 +6,7 @@
 mod advice;
 mod figures;
 mod stripes;
+pub mod words;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,22 +1,11 @@
-//! The command line. Here the passive crates meet clocks, sockets and threads.
+//! The command line. Each command lives in a crate of its own, but for `up`, which runs this program.
 
-mod clock;
-mod controller;
-mod door;
-mod frames;
-mod http;
-mod logging;
-mod metrics;
-mod operator;
-mod process;
-mod serve;
-mod settings;
 mod up;
-mod words;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use runtime::{logging, process, settings};
 
 /// An in-memory key-value store that survives crashes with parity instead of copies.
 #[derive(Parser)]
@@ -32,10 +21,10 @@ enum Command {
     Up(up::Args),
 
     /// Run one node, which holds data and serves Redis clients
-    Node(serve::Args),
+    Node(node_server::Args),
 
     /// Run a controller, which keeps the map and replaces the lanes of failed nodes
-    Controller(Box<controller::Args>),
+    Controller(Box<controller_server::Args>),
 
     #[command(flatten)]
     Operator(operator::Command),
@@ -60,8 +49,8 @@ fn run() -> anyhow::Result<ExitCode> {
     process::prepare()?;
     match command {
         Command::Up(args) => up::run(args).map(|()| ExitCode::SUCCESS),
-        Command::Node(args) => serve::run(args).map(|()| ExitCode::SUCCESS),
-        Command::Controller(args) => controller::run(*args).map(|()| ExitCode::SUCCESS),
+        Command::Node(args) => node_server::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Controller(args) => controller_server::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Operator(command) => operator::run(command),
         Command::Bench(args) => bench::run(args),
         Command::Torture(args) => torture::run(args),

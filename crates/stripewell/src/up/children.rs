@@ -9,13 +9,13 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::Context;
+use runtime::{logging, process, settings};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::home::Home;
-use crate::{door, logging, process, settings};
 
 /// The variables that children inherit. Any other of ours was meant for `up` itself.
-const PASSED_ON: [&str; 4] = [door::SECRET, door::PASSWORD, logging::FILTER, process::PLANT];
+const PASSED_ON: [&str; 4] = [auth::SECRET, auth::PASSWORD, logging::FILTER, process::PLANT];
 const LAST_WORDS_LINES: usize = 4;
 
 /// The living children, by name.

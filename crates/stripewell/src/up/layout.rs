@@ -9,7 +9,6 @@ use socket2::Socket;
 
 use super::home::Home;
 use super::{Args, DEFAULT_PORT};
-use crate::door;
 
 /// The controller's port and the page's, for the cluster at the default port. Any other cluster's
 /// are left to the system, as every peer port is: no rule could keep clear of all its neighbours.
@@ -34,11 +33,11 @@ impl<'a> Layout<'a> {
         check_domains(args)?;
         let last = u16::try_from(usize::from(args.port).saturating_add(args.nodes - 1)).ok();
         let last = last.context("the last node's port would be above 65535: lower --port")?;
-        let client_ports = (args.port..=last).map(|port| door::reserve(loopback(port), "--port"));
+        let client_ports = (args.port..=last).map(|port| auth::reserve(loopback(port), "--port"));
         let client_ports = client_ports.collect::<anyhow::Result<_>>()?;
 
         let [controller, page] = FRIENDLY_PORTS.map(|friendly| {
-            let reserve = |port| door::reserve(loopback(port), "--port");
+            let reserve = |port| auth::reserve(loopback(port), "--port");
             reserve(if args.port == DEFAULT_PORT { friendly } else { 0 }).or_else(|_| reserve(0))
         });
         let (controller, page) = (controller?, page?);

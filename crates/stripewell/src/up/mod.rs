@@ -9,7 +9,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use auth::{self, Keys};
 use cluster::Code;
+use runtime::process;
+use runtime::settings::values;
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
@@ -18,9 +21,6 @@ use self::children::Children;
 use self::home::Home;
 use self::layout::Layout;
 use self::summary::say;
-use crate::door::{self, Keys};
-use crate::settings::values;
-use crate::{operator, process};
 
 const DEFAULT_PORT: u16 = 7000;
 const POLL: Duration = Duration::from_millis(25);
@@ -67,7 +67,7 @@ pub struct Args {
     #[arg(long)]
     no_scripts: bool,
     #[command(flatten)]
-    door: door::Args,
+    door: auth::Args,
 }
 
 /// Runs a cluster until it is told to stop.
@@ -137,7 +137,7 @@ async fn wait_for_controller(address: &str, keys: &Keys) -> anyhow::Result<()> {
     while TcpStream::connect(address).await.is_err() {
         sleep(POLL).await;
     }
-    door::connect(address, keys).await.map(drop)
+    auth::connect(address, keys).await.map(drop)
 }
 
 async fn wait_for_protection(controller: &str, keys: &Keys, home: &Home) -> anyhow::Result<()> {

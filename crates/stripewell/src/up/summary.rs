@@ -4,11 +4,11 @@ use std::io::Write;
 use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
+use auth::Keys;
 
 use super::DEFAULT_PORT;
 use super::home::Home;
 use super::layout::Layout;
-use crate::door::Keys;
 
 const GOOD: Style = AnsiColor::Green.on_default().bold();
 const HEADING: Style = Style::new().bold();

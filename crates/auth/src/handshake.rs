@@ -1,0 +1,339 @@
+//! How two processes agree on a protocol version, and show each other the cluster secret without
+//! sending it. It touches no socket.
+//!
+//! ```text
+//! dialer                                  listener        hello:  8 B  "STRIPEWL"
+//!    | ------------- hello -----------------> |                   2 B  oldest version
+//!    | <------------ hello ------------------ |                   2 B  newest version
+//!    | ---- proof, address dialled ---------> |                   1 B  role
+//!    | <--- ADMITTED, proof   or   DENIED --- |                  32 B  nonce
+//! ```
+//!
+//! A proof is an HMAC of the prover's side, the TLS session, both hellos and the SHA-256 of the
+//! address that was dialled. The side defeats reflection, and the nonces replay. The address keeps a
+//! call that was meant for one node from being passed on to another, which answers `MISDIRECTED`.
+//! The dialer goes first, so a stranger who dials is given nothing to try guesses against. The layout
+//! of a hello never changes: any two releases can read each other's.
+
+use std::fmt;
+
+use ring::{digest, hmac};
+use runtime::process;
+
+use crate::Keys;
+use crate::session_tls::SessionKey;
+
+const MAGIC: &[u8; 8] = b"STRIPEWL";
+const HELLO_BYTES: usize = MAGIC.len() + 2 + 2 + 1 + 32;
+const PROOF_BYTES: usize = 32;
+const ADDRESS_BYTES: usize = 32;
+const ADMITTED: u8 = 1;
+const DENIED: u8 = 0;
+const MISDIRECTED: u8 = 2;
+/// Takes the place of a [`Side`] in the HMAC that makes the session's key.
+const SESSION_KEY: u8 = 3;
+
+/// The versions that this release speaks, of peer, control and operator messages alike. A release
+/// that changes any of them raises `newest` and keeps the version before, so that it can be rolled out.
+const SPOKEN: Versions = Versions { oldest: 3, newest: 3 };
+
+/// In builds with debug assertions, this environment variable has a process announce other
+/// versions, such as `1-2`, and so stand for another release.
+const PRETENCE: &str = "STRIPEWELL_PRETEND_VERSIONS";
+
+/// A range of protocol versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    oldest: u16,
+    newest: u16,
+}
+
+impl Versions {
+    fn announced() -> Self {
+        let pretended = || {
+            let range = std::env::var(PRETENCE).ok()?;
+            let (oldest, newest) = range.split_once('-')?;
+            Some(Self { oldest: oldest.parse().ok()?, newest: newest.parse().ok()? })
+        };
+        probes::ENABLED.then(pretended).flatten().unwrap_or(SPOKEN)
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} to {}", self.oldest, self.newest)
+    }
+}
+
+/// What a process is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It holds lanes.
+    Node = 1,
+    /// It keeps the map. It never dials.
+    Controller = 2,
+    /// A command such as `status`. It dials only controllers.
+    Operator = 3,
+}
+
+/// Why the other end was turned away, or turned us away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// It sent something else.
+    #[error("it does not speak Stripewell's cluster protocol: check the port")]
+    Garbage,
+    /// It sent a TLS record.
+    #[error("it speaks TLS and this end does not: give both the same --tls-ca")]
+    Tls,
+    /// No version is common to both.
+    #[error(
+        "it speaks protocol versions {theirs} and this end {ours}: upgrade the older of the two, \
+         one release at a time"
+    )]
+    Incompatible {
+        /// This end's.
+        ours: Versions,
+        /// The other's.
+        theirs: Versions,
+    },
+    /// It has no business at this door, or is not what was dialled.
+    #[error("it is in the wrong role ({0:?}) for this connection: check the port")]
+    WrongRole(Role),
+    /// One end lacks the other's secret.
+    #[error("its cluster secret differs: give both the same --secret-file or STRIPEWELL_SECRET")]
+    WrongSecret,
+    /// The call reached a node other than the one that advertises the address dialled.
+    #[error("the call was for another address: check --peer-advertise, and what listens there")]
+    Misdirected,
+    /// The handshake went well, but what followed did not come from a holder of the secret.
+    #[error("something between the two ends tried to take the connection over")]
+    Intercepted,
+}
+
+/// Who got through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pass {
+    /// What the other end is.
+    pub role: Role,
+    /// The highest version that both speak.
+    pub version: u16,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Dialer = 1,
+    Listener = 2,
+}
+
+#[derive(Clone, Copy)]
+enum Awaiting {
+    Hello,
+    Verdict(Pass),
+    Proof(Pass),
+}
+
+/// One end of a handshake.
+pub struct Handshake {
+    side: Side,
+    role: Role,
+    welcome: &'static [Role],
+    versions: Versions,
+    secret: hmac::Key,
+    /// The address that a dialer dialled, or the one that a listener insists on.
+    address: Option<digest::Digest>,
+    /// Whether there is a secret, and no TLS as yet, to protect what follows.
+    needs_tls: bool,
+    /// The TLS session's binding, each hello in the order sent, and the address dialled.
+    transcript: Vec<u8>,
+    awaiting: Awaiting,
+    partial: Vec<u8>,
+}
+
+impl Handshake {
+    /// Starts as the `role` that dialled a `target` at `address`, by appending to `output`.
+    pub fn dial(
+        role: Role,
+        target: Role,
+        address: &str,
+        keys: &Keys,
+        binding: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Self {
+        let welcome = if target == Role::Node { &[Role::Node] } else { &[Role::Controller] };
+        let mut dialer = Self::new(Side::Dialer, role, welcome, keys.secret(), binding);
+        (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(keys));
+        dialer.say_hello(output);
+        dialer
+    }
+
+    /// Starts as the `role` that accepted. A node gives the `address` that it advertises. A
+    /// controller advertises none, and may be reached by many.
+    pub fn accept(role: Role, address: Option<&str>, keys: &Keys, binding: &[u8]) -> Self {
+        let welcome: &[Role] =
+            if role == Role::Node { &[Role::Node] } else { &[Role::Node, Role::Operator] };
+        let listener = Self::new(Side::Listener, role, welcome, keys.secret(), binding);
+        Self { address: address.map(digest_of), needs_tls: needs_tls(keys), ..listener }
+    }
+
+    fn new(
+        side: Side,
+        role: Role,
+        welcome: &'static [Role],
+        secret: hmac::Key,
+        tls: &[u8],
+    ) -> Self {
+        Self {
+            side,
+            role,
+            welcome,
+            versions: Versions::announced(),
+            secret,
+            address: None,
+            needs_tls: false,
+            transcript: tls.to_vec(),
+            awaiting: Awaiting::Hello,
+            partial: Vec::new(),
+        }
+    }
+
+    /// Once it has passed: the key with which to start TLS, before anything else is believed.
+    pub fn session_key(&self) -> Option<SessionKey> {
+        let seed = || hmac::sign(&self.secret, &[&[SESSION_KEY], &self.transcript[..]].concat());
+        self.needs_tls.then(|| SessionKey::from_seed(seed().as_ref()))
+    }
+
+    /// How many more bytes complete the message that is awaited.
+    pub fn wanted(&self) -> usize {
+        let length = match self.awaiting {
+            Awaiting::Hello => HELLO_BYTES,
+            Awaiting::Verdict(_) => 1,
+            Awaiting::Proof(_) if self.side == Side::Dialer => PROOF_BYTES,
+            Awaiting::Proof(_) => PROOF_BYTES + ADDRESS_BYTES,
+        };
+        length - self.partial.len()
+    }
+
+    /// Takes from `input` what belongs to the handshake, and appends any answer to `output`. Send
+    /// that even after a refusal: it tells the other end why.
+    pub fn handle_bytes(
+        &mut self,
+        input: &mut &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<Pass>, Refusal> {
+        loop {
+            let (taken, rest) = input.split_at(self.wanted().min(input.len()));
+            self.partial.extend(taken);
+            *input = rest;
+            if let Awaiting::Hello = self.awaiting {
+                self.check_magic(output)?;
+            }
+            if self.wanted() > 0 {
+                return Ok(None);
+            }
+            let message = std::mem::take(&mut self.partial);
+            self.awaiting = match self.awaiting {
+                Awaiting::Hello => self.handle_hello(&message, output)?,
+                Awaiting::Verdict(pass) if message == [ADMITTED] => Awaiting::Proof(pass),
+                Awaiting::Verdict(_) if message == [MISDIRECTED] => {
+                    return Err(Refusal::Misdirected);
+                }
+                Awaiting::Verdict(_) => return Err(Refusal::WrongSecret),
+                Awaiting::Proof(pass) => {
+                    return self.handle_proof(&message, output).map(|()| Some(pass));
+                }
+            };
+        }
+    }
+
+    /// Judges a hello by as much as has come, so that a stranger is not waited for.
+    fn check_magic(&self, output: &mut Vec<u8>) -> Result<(), Refusal> {
+        match &self.partial[..] {
+            [0x15 | 0x16, ..] => {
+                // Any answer that is not TLS shows the other end what is wrong.
+                output.extend(MAGIC);
+                Err(Refusal::Tls)
+            }
+            start if start.iter().zip(MAGIC).all(|(got, due)| got == due) => Ok(()),
+            _ => Err(Refusal::Garbage),
+        }
+    }
+
+    fn say_hello(&mut self, output: &mut Vec<u8>) {
+        let Versions { oldest, newest } = self.versions;
+        let (oldest, newest) = (oldest.to_le_bytes(), newest.to_le_bytes());
+        let nonce = process::random::<32>();
+        let hello = [&MAGIC[..], &oldest, &newest, &[self.role as u8], &nonce].concat();
+        self.transcript.extend(&hello);
+        output.extend(hello);
+    }
+
+    fn handle_hello(&mut self, hello: &[u8], output: &mut Vec<u8>) -> Result<Awaiting, Refusal> {
+        self.transcript.extend(hello);
+        if self.side == Side::Listener {
+            self.say_hello(output);
+        }
+        let pass = self.agree(&hello[MAGIC.len()..])?;
+        if self.side == Side::Listener {
+            return Ok(Awaiting::Proof(pass));
+        }
+        let address = self.address.expect("a dialer knows what it dialled");
+        self.transcript.extend(address.as_ref());
+        self.prove(output);
+        output.extend(address.as_ref());
+        Ok(Awaiting::Verdict(pass))
+    }
+
+    fn agree(&self, fields: &[u8]) -> Result<Pass, Refusal> {
+        let number = |at: usize| u16::from_le_bytes([fields[at], fields[at + 1]]);
+        let (ours, theirs) = (self.versions, Versions { oldest: number(0), newest: number(2) });
+        let version = ours.newest.min(theirs.newest);
+        if version < ours.oldest.max(theirs.oldest) {
+            return Err(Refusal::Incompatible { ours, theirs });
+        }
+        let roles = [Role::Node, Role::Controller, Role::Operator];
+        match roles.into_iter().find(|&role| role as u8 == fields[4]) {
+            Some(role) if self.welcome.contains(&role) => Ok(Pass { role, version }),
+            Some(role) => Err(Refusal::WrongRole(role)),
+            None => Err(Refusal::Garbage),
+        }
+    }
+
+    fn handle_proof(&mut self, message: &[u8], output: &mut Vec<u8>) -> Result<(), Refusal> {
+        let (proof, dialled) = message.split_at(PROOF_BYTES);
+        if self.side == Side::Dialer {
+            return self.verify(Side::Listener, proof);
+        }
+        self.transcript.extend(dialled);
+        self.verify(Side::Dialer, proof).inspect_err(|_| output.push(DENIED))?;
+        if self.address.is_some_and(|ours| ours.as_ref() != dialled) {
+            output.push(MISDIRECTED);
+            return Err(Refusal::Misdirected);
+        }
+        output.push(ADMITTED);
+        self.prove(output);
+        Ok(())
+    }
+
+    fn verify(&self, prover: Side, proof: &[u8]) -> Result<(), Refusal> {
+        hmac::verify(&self.secret, &self.claim(prover), proof).map_err(|_| Refusal::WrongSecret)
+    }
+
+    fn prove(&self, output: &mut Vec<u8>) {
+        output.extend(hmac::sign(&self.secret, &self.claim(self.side)).as_ref());
+    }
+
+    fn claim(&self, prover: Side) -> Vec<u8> {
+        [&[prover as u8], &self.transcript[..]].concat()
+    }
+}
+
+fn digest_of(address: &str) -> digest::Digest {
+    digest::digest(&digest::SHA256, address.as_bytes())
+}
+
+fn needs_tls(keys: &Keys) -> bool {
+    keys.has_secret() && keys.tls().is_none()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,82 @@
+//! What strangers may take at each port.
+//!
+//! A node divides its files so: 1/2 for clients, 1/8 for strangers at each of its two ports, 1/16
+//! for `--http` and 1/32 for clients that are leaving. The rest are for its peers.
+
+use std::time::Duration;
+
+use runtime::process;
+
+/// How long the other end has to finish TLS and the handshake.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a client has to finish TLS and give the password.
+const AUTH_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an HTTP client has to send its request and take the response.
+const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
+/// All that a node reads from a stranger. It has room for a TLS handshake and one whole record.
+pub const MAX_STRANGER_BYTES: usize = 24 << 10;
+/// That, and the state of TLS.
+const STRANGER_MEMORY_BYTES: u64 = 32 << 10;
+const MAX_IDLE: usize = 1024;
+/// Those beyond [`MAX_IDLE`] wait to be read. Their input is still in the kernel.
+const MAX_TOTAL: usize = 8192;
+
+/// The bounds of one port's [`PendingConnections`](crate::PendingConnections).
+#[derive(Clone, Copy)]
+pub struct PortLimits {
+    /// What the log calls it.
+    pub port: &'static str,
+    /// The most pending connections of every kind together.
+    pub total: usize,
+    /// The most that have sent nothing.
+    pub silent: usize,
+    /// The most that have been read, and so may hold memory.
+    pub started: usize,
+    /// How long a connection may stay pending.
+    pub timeout: Duration,
+    /// How long strangers may be served at a time, however little else there is to do.
+    pub min_slice: Duration,
+}
+
+impl PortLimits {
+    /// Strangers here may also use the files of the clients' free places, since real clients can
+    /// open thousands of connections before they give the password on any.
+    pub fn client_port(memory_bytes: Option<u64>) -> Self {
+        let started = started_within(memory_bytes);
+        Self { started, timeout: AUTH_TIMEOUT, ..Self::within_files("the client port", 8) }
+    }
+
+    /// The bounds of a node's peer port, given the bound on the node's memory.
+    pub fn peer_port(memory_bytes: Option<u64>) -> Self {
+        let limits = Self::within_files("the peer port", 8);
+        Self { started: limits.started.min(started_within(memory_bytes)), ..limits }
+    }
+
+    /// The bounds of the port at which a controller takes nodes and operators.
+    pub fn controller_port() -> Self {
+        Self::within_files("the controller's port", 4)
+    }
+
+    /// It has a thread of its own, and no other work to make way for.
+    pub fn http_port() -> Self {
+        let min_slice = Duration::from_millis(10);
+        Self { timeout: HTTP_TIMEOUT, min_slice, ..Self::within_files("--http", 16) }
+    }
+
+    /// How many of a node's clients may be on their way out.
+    pub fn leaving_clients() -> usize {
+        MAX_IDLE.min(process::file_limit() / 32)
+    }
+
+    fn within_files(port: &'static str, divisor: usize) -> Self {
+        let total = MAX_TOTAL.min(process::file_limit() / divisor);
+        let (idle, min_slice) = (total.min(MAX_IDLE), Duration::from_micros(250));
+        Self { port, total, silent: idle, started: idle, timeout: HANDSHAKE_TIMEOUT, min_slice }
+    }
+}
+
+/// As many as fit into a 64th of a node's memory, but enough to outlast a round trip in a flood.
+fn started_within(memory_bytes: Option<u64>) -> usize {
+    let fit = memory_bytes.unwrap_or(u64::MAX) / 64 / STRANGER_MEMORY_BYTES;
+    fit.clamp(256, MAX_TOTAL as u64) as usize
+}

@@ -1,0 +1,184 @@
+//! The connections at one port that have yet to show a credential, or at `--http` to be answered.
+//!
+//! Anyone can open these, so all that they take is bounded: files, memory, time at the port, and
+//! their share of the loop. A bound must not become a way to keep others out, so a newcomer is
+//! never refused because others came first. Instead the source that has the most connections loses
+//! one, and sources take turns to be read. This touches no socket, so every port can use it.
+//!
+//! ```text
+//!  insert --> silent --input--> ready --read--> started --> remove
+//!                                 ^----input-------'
+//! ```
+//!
+//! The silent and the started have separate bounds. A silent connection costs only a file, and a
+//! flood of them must not displace a handshake that is under way.
+
+mod fair_queue;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use cluster::Instant;
+use runtime::logging::Throttle;
+
+use self::fair_queue::{FairQueue, Source};
+use crate::limits::PortLimits;
+
+/// The longest slice, unless the port's shortest is longer.
+const MAX_SLICE: Duration = Duration::from_millis(2);
+/// A connection's next few reads after its first go ahead of its source's newcomers. Under a flood
+/// it then waits in line once, and not once for each step of its handshake.
+const PROMPT_READS: std::ops::RangeInclusive<u32> = 1..=5;
+/// Once a source's first newcomer has waited this long, its last is read instead (adaptive LIFO).
+/// In order of arrival, everyone behind a standing flood would wait until they had given up.
+const MAX_WAIT_IN_ORDER: Duration = Duration::from_millis(500);
+/// Added to a position, this puts it behind all those that are prompt.
+const BEHIND: u64 = 1 << 63;
+
+/// Connections are named by numbers, which must rise with the time of their arrival.
+pub struct PendingConnections {
+    limits: PortLimits,
+    entries: BTreeMap<usize, Entry>,
+    /// Those that have sent nothing, oldest first.
+    silent: FairQueue,
+    /// Those that have been read, and so may hold memory, least recently read first.
+    started: FairQueue,
+    /// Those that have input. One that has started is in both queues.
+    ready: FairQueue,
+    next_position: u64,
+    slice_ends: Option<Instant>,
+    last_slice_ended: Instant,
+    warnings: Throttle,
+}
+
+struct Entry {
+    source: Source,
+    arrived: Instant,
+    reads: u32,
+    /// Its position among the silent until it has input, and among the started once it is read.
+    position: Option<u64>,
+    ready_position: Option<u64>,
+}
+
+impl PendingConnections {
+    /// A port with no connections yet.
+    pub fn new(limits: PortLimits) -> Self {
+        Self {
+            limits,
+            entries: BTreeMap::new(),
+            silent: FairQueue::default(),
+            started: FairQueue::default(),
+            ready: FairQueue::default(),
+            next_position: 0,
+            slice_ends: None,
+            last_slice_ended: Instant::default(),
+            warnings: Throttle::default(),
+        }
+    }
+
+    /// Adds a connection. Call [`Self::next_to_close`] before the next is added.
+    pub fn insert(&mut self, id: usize, from: IpAddr, now: Instant) {
+        let source = Source::of(from);
+        self.next_position += 1;
+        self.silent.insert(source, self.next_position, id);
+        let position = Some(self.next_position);
+        self.entries
+            .insert(id, Entry { source, arrived: now, reads: 0, position, ready_position: None });
+    }
+
+    /// Forgets a connection, if it is here.
+    pub fn remove(&mut self, id: usize) {
+        let Some(entry) = self.entries.remove(&id) else { return };
+        let queue = if entry.reads == 0 { &mut self.silent } else { &mut self.started };
+        queue.remove(entry.source, entry.position);
+        self.ready.remove(entry.source, entry.ready_position);
+    }
+
+    /// Puts a connection in line to be read, if it is here and not in line already.
+    pub fn mark_ready(&mut self, id: usize) {
+        let entry = self.entries.get_mut(&id).filter(|entry| entry.ready_position.is_none());
+        let Some(entry) = entry else { return };
+        if entry.reads == 0 {
+            self.silent.remove(entry.source, entry.position.take());
+        }
+        self.next_position += 1;
+        let offset = if PROMPT_READS.contains(&entry.reads) { 0 } else { BEHIND };
+        let position = *entry.ready_position.insert(self.next_position + offset);
+        self.ready.insert(entry.source, position, id);
+    }
+
+    /// The next connection to read. `None` ends the slice: do the loop's other work first.
+    ///
+    /// A slice lasts half as long as that other work did. So a flood adds little to the latency of
+    /// a loop with short turns, and one with long turns still lets many callers in at a time.
+    pub fn next_ready(&mut self, now: Instant) -> Option<usize> {
+        let share = ((now - self.last_slice_ended) / 2).min(MAX_SLICE).max(self.limits.min_slice);
+        let has_time = now < *self.slice_ends.get_or_insert(now + share);
+        let Some((first, last)) = has_time.then(|| self.ready.next_in_turn()).flatten() else {
+            (self.slice_ends, self.last_slice_ended) = (None, now);
+            return None;
+        };
+        let Entry { reads, arrived, .. } = self.entries[&first];
+        let id = if reads == 0 && now - arrived > MAX_WAIT_IN_ORDER { last } else { first };
+        let entry = self.entries.get_mut(&id).expect("every queued connection has an entry");
+        self.ready.remove(entry.source, entry.ready_position.take());
+        self.started.remove(entry.source, entry.position);
+        self.next_position += 1;
+        self.started.insert(entry.source, self.next_position, id);
+        (entry.position, entry.reads) = (Some(self.next_position), entry.reads.saturating_add(1));
+        Some(id)
+    }
+
+    /// A connection to close, and then remove: it is out of time, or a bound has been passed.
+    /// `spare_files` are those that the port may use for now, beyond its own.
+    pub fn next_to_close(&mut self, now: Instant, spare_files: usize) -> Option<usize> {
+        let (&oldest, entry) = self.entries.first_key_value()?;
+        if entry.arrived + self.limits.timeout <= now {
+            return Some(oldest);
+        }
+        let PortLimits { port, total, silent, started, .. } = self.limits;
+        let id = if self.silent.len() > silent + spare_files {
+            self.silent.first_of_largest()
+        } else if self.started.len() > started {
+            self.started.first_of_largest()
+        } else if self.entries.len() > total + spare_files {
+            self.most_expendable()
+        } else {
+            None
+        }?;
+        if self.warnings.allows(now) {
+            let source = self.entries[&id].source;
+            tracing::warn!("too many unfinished connections at {port}: closing some from {source}");
+        }
+        Some(id)
+    }
+
+    /// A connection to close because the process is out of files, if there are enough here to be
+    /// the cause of that.
+    pub fn surplus(&self) -> Option<usize> {
+        self.most_expendable().filter(|_| self.entries.len() > fair_queue::USUAL_BURST)
+    }
+
+    /// When there is next something to do. It has passed if a connection is ready.
+    pub fn deadline(&self) -> Option<Instant> {
+        let (_, oldest) = self.entries.first_key_value()?;
+        Some(if self.ready.len() > 0 {
+            Instant::default()
+        } else {
+            oldest.arrived + self.limits.timeout
+        })
+    }
+
+    /// Among the ready it is the last that goes, since the first may be a handshake under way.
+    fn most_expendable(&self) -> Option<usize> {
+        let candidates = [
+            (&self.ready, self.ready.last_of_largest()),
+            (&self.started, self.started.first_of_largest()),
+            (&self.silent, self.silent.first_of_largest()),
+        ];
+        candidates.into_iter().max_by_key(|(queue, _)| (queue.largest_bursts(), queue.len()))?.1
+    }
+}

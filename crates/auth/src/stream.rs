@@ -1,0 +1,168 @@
+//! The doors on tokio, for controllers and operator commands.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Mutex;
+
+use anyhow::Context;
+use runtime::clock;
+use runtime::logging::Throttle;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::handshake::Pass;
+use crate::{
+    HANDSHAKE_TIMEOUT, Handshake, Keys, PortLimits, Refusal, Role, accept_all, binding, explain,
+};
+
+/// A connection, with or without TLS. Flush it after writing.
+pub type Stream = Box<dyn Duplex>;
+
+/// Bytes both ways.
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
+
+/// A connection that has shown the cluster secret.
+pub struct Admitted {
+    /// A node or an operator.
+    pub role: Role,
+    /// Where it came from.
+    pub address: SocketAddr,
+    /// What follows the handshake.
+    pub stream: Stream,
+}
+
+/// A controller's door.
+pub struct Listener {
+    socket: TcpListener,
+    keys: Keys,
+}
+
+impl Listener {
+    /// Listens, if the credentials allow it there.
+    pub fn bind(address: SocketAddr, keys: Keys) -> anyhow::Result<Self> {
+        keys.guard_with_secret(address)?;
+        Ok(Self { socket: TcpListener::from_std(super::listen(address, "--listen")?)?, keys })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Passes on each that gets through, for ever. The rest are logged and closed.
+    pub async fn run<F: Future<Output = ()>>(self, pass_on: impl Fn(Admitted) -> F) {
+        let (keys, pass_on, warnings) = (&self.keys, &pass_on, &Mutex::new(Throttle::default()));
+        let serve = |socket, address| async move {
+            let error = match admit(socket, address, keys).await {
+                Ok(admitted) => return pass_on(admitted).await,
+                Err(error) => error,
+            };
+            let mut warnings = warnings.lock().expect("nothing panics under this lock");
+            if !has_hung_up(&error) && warnings.allows(clock::instant()) {
+                tracing::warn!("turned away {address}: {error:#}");
+            }
+        };
+        accept_all(self.socket, PortLimits::controller_port(), serve).await;
+    }
+}
+
+/// One that merely hangs up is a port probe, or a node that has gone.
+fn has_hung_up(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| {
+        matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
+    })
+}
+
+async fn admit(socket: TcpStream, address: SocketAddr, keys: &Keys) -> anyhow::Result<Admitted> {
+    let (binding, mut stream): (Vec<u8>, Stream) = match keys.tls() {
+        Some(tls) => {
+            let stream = TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explained)?;
+            (binding(stream.get_ref().1)?.into(), Box::new(stream))
+        }
+        None => (Vec::new(), Box::new(socket)),
+    };
+    let mut handshake = Handshake::accept(Role::Controller, None, keys, &binding);
+    let role = finish(&mut handshake, Vec::new(), &mut stream).await?;
+    if let Some(key) = handshake.session_key() {
+        stream =
+            Box::new(TlsAcceptor::from(key.server()).accept(stream).await.map_err(intercepted)?);
+    }
+    Ok(Admitted { role, address, stream })
+}
+
+/// Connects to a controller, as an operator.
+pub async fn connect(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
+    let connected = patiently(async {
+        let (binding, mut stream) = dial(address, keys).await?;
+        let mut hello = Vec::new();
+        let mut handshake =
+            Handshake::dial(Role::Operator, Role::Controller, address, keys, &binding, &mut hello);
+        finish(&mut handshake, hello, &mut stream).await?;
+        if let Some((config, name)) = handshake.session_key().map(|key| key.client()) {
+            let secured = TlsConnector::from(config).connect(name, stream).await;
+            stream = Box::new(secured.map_err(intercepted)?);
+        }
+        Ok(stream)
+    });
+    connected.await.with_context(|| format!("cannot talk to the controller at {address}"))
+}
+
+/// Connects to a node's client port. `AUTH` is left to the caller.
+pub async fn connect_as_client(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
+    let connected = patiently(dial(address, keys)).await;
+    Ok(connected.with_context(|| format!("cannot talk to the node at {address}"))?.1)
+}
+
+async fn dial(address: &str, keys: &Keys) -> anyhow::Result<(Vec<u8>, Stream)> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let Some(tls) = keys.tls() else { return Ok((Vec::new(), Box::new(socket))) };
+    let (config, name) = tls.client(address)?;
+    let stream = TlsConnector::from(config).connect(name, socket).await.map_err(explained)?;
+    Ok((binding(stream.get_ref().1)?.into(), Box::new(stream)))
+}
+
+fn explained(error: io::Error) -> anyhow::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(cause) => anyhow::Error::msg(explain(cause)),
+        None => error.into(),
+    }
+}
+
+fn intercepted(error: io::Error) -> anyhow::Error {
+    let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
+    if is_tls { Refusal::Intercepted.into() } else { error.into() }
+}
+
+/// Reads no further than the handshake goes, so that nothing need be handed on.
+async fn finish(
+    handshake: &mut Handshake,
+    mut output: Vec<u8>,
+    stream: &mut Stream,
+) -> anyhow::Result<Role> {
+    let mut outcome = Ok(None);
+    loop {
+        let sent = async { stream.write_all(&output).await.and(stream.flush().await) }.await;
+        output.clear();
+        let pass: Option<Pass> = outcome?;
+        sent?;
+        if let Some(pass) = pass {
+            return Ok(pass.role);
+        }
+        let mut input = vec![0; handshake.wanted()];
+        let length = stream.read(&mut input).await?;
+        if length == 0 {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it hung up").into());
+        }
+        outcome = handshake.handle_bytes(&mut &input[..length], &mut output);
+    }
+}
+
+async fn patiently<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let outcome = timeout(HANDSHAKE_TIMEOUT, work).await.ok();
+    outcome.with_context(|| format!("no answer in {HANDSHAKE_TIMEOUT:?}"))?
+}

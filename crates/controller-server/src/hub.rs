@@ -1,0 +1,152 @@
+//! The controller's loop: gather events, take one turn, carry out what it decided.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use auth::{self, Admitted, Role};
+use cluster::{Instant, Now, ToNode, Update};
+use controller::{Controller, Output, Reply, Session, Ticket};
+use runtime::clock;
+use runtime::frames::{self, Frame};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+use tracing::warn;
+
+use crate::page::Page;
+use crate::session::{self, Event, Line};
+use crate::store::Desk;
+
+/// Beyond this many waiting events, connections are no longer read.
+pub const MAX_EVENTS: usize = 4096;
+const PUBLISH_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Hub {
+    controller: Controller,
+    store: Desk,
+    page: Option<Page>,
+    publish_at: Instant,
+    lines: HashMap<Session, Line>,
+    orders: HashMap<Ticket, oneshot::Sender<Reply>>,
+    /// Numbers sessions and tickets.
+    serial: u64,
+    /// An update goes to every node, so it is encoded once and its bytes are shared.
+    last_update: Option<(ToNode, Frame)>,
+}
+
+impl Hub {
+    pub fn new(controller: Controller, store: Desk, page: Option<Page>) -> Self {
+        Self {
+            controller,
+            store,
+            page,
+            publish_at: Instant::default(),
+            lines: HashMap::new(),
+            orders: HashMap::new(),
+            serial: 0,
+            last_update: None,
+        }
+    }
+
+    pub async fn run(mut self, listener: auth::Listener) -> anyhow::Result<()> {
+        let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
+        tokio::spawn(session::keep_door(listener, events));
+        loop {
+            self.turn();
+            let idle = (self.controller.deadline() - clock::instant()).min(PUBLISH_EVERY);
+            tokio::select! {
+                reply = self.store.reply() => self.controller.handle_store(reply, clock::now()),
+                Some(event) = inbox.recv() => self.handle(event, clock::now()),
+                () = sleep(idle) => {}
+            }
+            while let Ok(event) = inbox.try_recv() {
+                self.handle(event, clock::now());
+            }
+        }
+    }
+
+    fn admit(&mut self, Admitted { role, address, stream }: Admitted, events: mpsc::Sender<Event>) {
+        if role == Role::Operator {
+            tokio::spawn(session::serve_operator(stream, events));
+        } else {
+            self.serial += 1;
+            let session = Session(self.serial);
+            self.lines.insert(session, Line::open(session, address, stream, events));
+        }
+    }
+
+    fn handle(&mut self, event: Event, now: Now) {
+        match event {
+            Event::Admitted(admitted, events) => self.admit(admitted, events),
+            Event::Message(session, message) if self.lines.contains_key(&session) => {
+                self.controller.handle_message(session, message, now);
+            }
+            Event::Message(..) => {}
+            Event::Closed(session) => {
+                self.lines.remove(&session);
+                self.controller.handle_close(session, now);
+            }
+            Event::Order(order, reply) => {
+                self.serial += 1;
+                self.orders.insert(Ticket(self.serial), reply);
+                self.controller.handle_order(Ticket(self.serial), order, now);
+            }
+        }
+    }
+
+    fn turn(&mut self) {
+        let now = clock::now();
+        self.controller.set_store_writable(self.store.is_writable(now.instant));
+        self.controller.handle_turn(now);
+        while let Some(output) = self.controller.poll_output() {
+            match output {
+                Output::Send(session, message) => self.send(session, message),
+                Output::Close(session) => drop(self.lines.remove(&session)),
+                Output::Store(request) => self.store.ask(request),
+                Output::Reply(ticket, reply) => {
+                    // The operator may have stopped waiting.
+                    let _ = self.orders.remove(&ticket).map(|operator| operator.send(reply));
+                }
+            }
+        }
+        self.last_update = None;
+        if let Some(page) = self.page.as_ref().filter(|_| now.instant >= self.publish_at) {
+            self.publish_at = now.instant + PUBLISH_EVERY;
+            page.publish(self.controller.status(), self.store.vitals(now.instant), now);
+        }
+    }
+
+    fn send(&mut self, session: Session, message: ToNode) {
+        let frame = self.encode(message);
+        if self.lines.get(&session).is_some_and(|line| !line.offer(frame)) {
+            let line = self.lines.remove(&session).expect("it was just there");
+            warn!("hanging up on the node at {}, which has stopped reading", line.cut());
+            self.controller.handle_close(session, clock::now());
+        }
+    }
+
+    fn encode(&mut self, message: ToNode) -> Frame {
+        if let Some((last, frame)) = &self.last_update
+            && is_same(last, &message)
+        {
+            return frame.clone();
+        }
+        let frame = frames::encode(&message);
+        if matches!(message, ToNode::Update(_)) {
+            self.last_update = Some((message, frame.clone()));
+        }
+        frame
+    }
+}
+
+fn is_same(one: &ToNode, other: &ToNode) -> bool {
+    match (one, other) {
+        (ToNode::Update(Update::Whole(one)), ToNode::Update(Update::Whole(other))) => {
+            Arc::ptr_eq(one, other)
+        }
+        (ToNode::Update(Update::Changes(one)), ToNode::Update(Update::Changes(other))) => {
+            one.iter().map(Arc::as_ptr).eq(other.iter().map(Arc::as_ptr))
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,116 @@
+//! A controller's process: sockets, a store and a page around the passive [`Controller`].
+
+mod hub;
+pub mod metrics;
+mod page;
+mod session;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use cluster::Code;
+use controller::{Controller, Founding};
+use hub::Hub;
+use monitoring::http::Hosts;
+use page::Page;
+use runtime::settings::values;
+use runtime::{clock, process};
+use store::{Desk, EtcdArgs, EtcdStore, FileStore};
+use tokio::runtime::{Builder, Runtime};
+use tracing::info;
+
+/// How to run a controller.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where nodes and operator commands reach it
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:6999", value_parser = values::listen)]
+    listen: SocketAddr,
+    /// Serve the page, /metrics, /healthz and /readyz here, to anyone who asks
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    http: Option<SocketAddr>,
+    /// More names by which --http is reached, beside the machine's
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = values::label)]
+    http_host: Vec<String>,
+    /// Keep the map in this directory, as the only controller [default: stripewell-map]
+    #[arg(long, conflicts_with = "etcd")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    founding: FoundingArgs,
+    #[command(flatten)]
+    etcd: EtcdArgs,
+    #[command(flatten)]
+    door: auth::Args,
+}
+
+#[derive(clap::Args)]
+#[command(
+    next_help_heading = "The cluster's shape (all but --pod-hosts are fixed once it has formed)"
+)]
+struct FoundingArgs {
+    /// Data and parity lanes in a stripe. 6+2 stays under 1.7x for values from 100 B up
+    #[arg(long, value_name = "K+M", default_value = "6+2")]
+    code: Code,
+    /// How many nodes to wait for [default: K+M]
+    #[arg(long, value_name = "N")]
+    nodes: Option<usize>,
+    /// How many stripes to make, which bounds growth [default: about 80 data lanes a node]
+    #[arg(long, value_name = "N")]
+    stripes: Option<u16>,
+    /// About how many hosts share stripes, and so share a rebuild
+    #[arg(long, value_name = "N", default_value_t = 24)]
+    pod_hosts: usize,
+}
+
+impl FoundingArgs {
+    fn check(&self) -> anyhow::Result<Founding> {
+        let Self { code, stripes, pod_hosts, .. } = *self;
+        let (width, nodes) = (code.width(), self.nodes.unwrap_or(code.width()));
+        for (flag, given) in [("--nodes", nodes), ("--pod-hosts", pod_hosts)] {
+            ensure!(
+                given >= width,
+                "a stripe of {code} needs {width} hosts: raise {flag}, or choose a narrower --code"
+            );
+        }
+        let most = cluster::Slot::COUNT / u16::from(code.k);
+        ensure!(
+            stripes.is_none_or(|stripes| (1..=most).contains(&stripes)),
+            "every data lane needs a slot, so at {code} --stripes must be from 1 to {most}"
+        );
+        Ok(Founding { code, nodes, stripes, pod_hosts, hash_key: process::seed() })
+    }
+}
+
+/// Every connection that has input is read between two turns. By default only 61 would be, so slow
+/// turns would leave beats unread, and silent-looking nodes would make the turns slower still.
+fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_current_thread()
+        .event_interval(hub::MAX_EVENTS as u32)
+        .max_io_events_per_tick(hub::MAX_EVENTS)
+        .enable_all()
+        .build()
+}
+
+/// Runs until the process is killed, which is always safe: the map is in the store.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    runtime()?.block_on(async {
+        let controller = Controller::new(args.founding.check()?, process::seed(), clock::now());
+        let listener = auth::Listener::bind(args.listen, args.door.load()?)?;
+        let store = if args.etcd.etcd.is_empty() {
+            Desk::open(FileStore::open(&args.dir.unwrap_or("stripewell-map".into()))?)
+        } else {
+            Desk::open(EtcdStore::open(&args.etcd)?)
+        };
+        let page = args.http.map(|address| auth::listen(address, "--http")).transpose()?;
+        info!("controller listening on {}", listener.address()?);
+        if let Some(page) = &page {
+            info!("its page is at http://{}", page.local_addr()?);
+        }
+        let hosts = Hosts::new(args.http_host.iter().map(String::as_str));
+        let page = page.map(|listener| Page::serve(listener, hosts)).transpose()?;
+        Hub::new(controller, store, page).run(listener).await
+    })
+}

@@ -1,0 +1,98 @@
+//! A controller's metrics: the cluster as it sees it, and its own dealings with the store.
+
+use std::time::Duration;
+
+use cluster::{Instant, Latencies, SlotRange};
+use controller::StoreReply;
+use monitoring::metrics::Sheet;
+use status::{Health, Memory, Status};
+
+/// Longer than an election in etcd.
+pub(crate) const STORE_DOWN_AFTER: Duration = Duration::from_secs(3);
+
+/// How the map's store has answered.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreVitals {
+    requests: Latencies,
+    swaps: u64,
+    failures: u64,
+    answered_at: Option<Instant>,
+    failed_last: bool,
+    is_writable: bool,
+}
+
+impl StoreVitals {
+    pub(crate) fn record(&mut self, reply: &StoreReply, took: Duration, now: Instant) {
+        self.requests.record(took.as_micros() as u64, 1);
+        self.swaps += u64::from(matches!(reply, StoreReply::Swapped));
+        self.failed_last = matches!(reply, StoreReply::Failed);
+        self.failures += u64::from(self.failed_last);
+        self.answered_at = if self.failed_last { self.answered_at } else { Some(now) };
+    }
+
+    pub(crate) fn with_writable(self, is_writable: bool) -> Self {
+        Self { is_writable, ..self }
+    }
+
+    pub(crate) fn answers(&self, now: Instant) -> bool {
+        self.answered_at.is_some_and(|at| !self.failed_last || now - at < STORE_DOWN_AFTER)
+    }
+}
+
+/// The body of a controller's `/metrics`.
+pub fn of_controller(status: &Status, store: &StoreVitals, now: Instant) -> String {
+    let mut sheet = Sheet::new("stripewell");
+    add_safety(&mut sheet, status);
+    add_work(&mut sheet, status);
+    add_memory(&mut sheet, &status.memory);
+    let is_up = store.answers(now) && store.is_writable;
+    sheet.gauge("store_up", "Whether the map's store can be read and written", is_up.into());
+    sheet.counter("store_swaps", "Changes that this controller made to the map", store.swaps);
+    sheet.counter("store_failures", "Requests to the store that got no answer", store.failures);
+    sheet.histogram("store_request_seconds", "How long the store took", store.requests);
+    sheet.render()
+}
+
+fn add_safety(sheet: &mut Sheet, status: &Status) {
+    use Health::{Degraded, Forming, Protected, Repairing, Unavailable};
+    let healths = [Protected, Repairing, Degraded, Unavailable, Forming];
+    let current = healths.map(|health| (health, u64::from(health == status.health)));
+    sheet.gauges("health", "1 for the cluster's health, and 0 for the others", "health", current);
+    let braking = status.brake.is_some();
+    sheet.gauge("braking", "Whether this controller holds back evictions", braking.into());
+    if status.version.is_none() {
+        return;
+    }
+    let counts = &status.stripe_counts;
+    let counts = [counts.protected, counts.repairing, counts.degraded, counts.unavailable];
+    let counts = healths.into_iter().zip(counts.map(|count| count as u64));
+    sheet.gauges("stripes", "Stripes by health", "health", counts);
+    sheet.gauge("slack", "How many more failures the weakest stripe survives", status.slack.into());
+    let lost: usize = status.lost_slots.iter().map(SlotRange::count).sum();
+    sheet.gauge("lost_slots", "Slots whose keys are refused", lost as f64);
+    let living = status.nodes.iter().filter(|node| node.living).count() as u64;
+    let nodes = [("living", living), ("away", status.nodes.len() as u64 - living)];
+    sheet.gauges("nodes", "Members of the cluster", "state", nodes);
+}
+
+fn add_work(sheet: &mut Sheet, Status { repair, traffic, .. }: &Status) {
+    for (name, help, value) in [
+        ("repair_lanes", "Lanes that are not yet whole", repair.lanes as u64),
+        ("repair_moves", "Planned moves under way", repair.moves as u64),
+        ("repair_pending_bytes", "What is left to decode or fold", repair.pending_bytes),
+        ("repair_limit_bytes_per_second", "The most that one node sends", repair.limit_bytes_per_s),
+        ("keys", "Keys on living nodes", traffic.keys),
+    ] {
+        sheet.gauge(name, help, value as f64);
+    }
+}
+
+fn add_memory(sheet: &mut Sheet, memory: &Memory) {
+    let parts = memory.parts();
+    sheet.gauges("memory_bytes", "Where the living nodes' memory goes", "part", parts);
+    sheet.gauge("raw_bytes", "Live keys and values", memory.raw as f64);
+    sheet.gauge("resident_bytes", "The living nodes' resident memory", memory.resident as f64);
+    if let Some(ratio) = memory.ratio.filter(|_| memory.telling) {
+        sheet.gauge("memory_ratio", "Resident over raw, once there is enough data to tell", ratio);
+    }
+}

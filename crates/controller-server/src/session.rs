@@ -1,0 +1,159 @@
+//! The connections of nodes and operators, each a task that turns bytes into events.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use auth::{Admitted, Listener, Stream};
+use cluster::FromNode;
+use controller::{Order, Reply, Session};
+use runtime::frames::{Frame, Frames};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+/// A node that lets this many messages wait, or one of them for this long, is hung up on. It calls
+/// again when it can, and is told only what it then lacks.
+const MAX_QUEUED: usize = 1024;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Closing with input unread resets the connection, which could cost the node our last words.
+const LINGER: Duration = Duration::from_secs(1);
+/// Enough to send a few small changes together. Larger frames pass straight through.
+const WRITE_BUFFER_BYTES: usize = 512;
+
+pub enum Event {
+    /// A new connection, and where its own events are to go.
+    Admitted(Admitted, mpsc::Sender<Event>),
+    Message(Session, FromNode),
+    Closed(Session),
+    Order(Order, oneshot::Sender<Reply>),
+}
+
+/// The way to one node. Dropping it closes the connection, once what was offered has gone.
+pub struct Line {
+    address: SocketAddr,
+    queue: mpsc::Sender<Frame>,
+    task: AbortHandle,
+}
+
+impl Line {
+    pub fn open(
+        session: Session,
+        address: SocketAddr,
+        stream: Stream,
+        events: mpsc::Sender<Event>,
+    ) -> Self {
+        let (queue, frames) = mpsc::channel(MAX_QUEUED);
+        let task = tokio::spawn(async move {
+            let (input, output) = tokio::io::split(stream);
+            let ending = tokio::select! {
+                ending = listen(session, input, &events) => ending,
+                ending = speak(output, frames) => ending,
+            };
+            tracing::debug!("the connection from {address} has ended: {ending:?}");
+            let _ = events.send(Event::Closed(session)).await;
+        });
+        Self { address, queue, task: task.abort_handle() }
+    }
+
+    /// Queues a frame, unless the node is too far behind.
+    pub fn offer(&self, frame: Frame) -> bool {
+        !matches!(self.queue.try_send(frame), Err(TrySendError::Full(_)))
+    }
+
+    /// Closes the connection at once, with no event, and tells where it came from.
+    pub fn cut(self) -> SocketAddr {
+        self.task.abort();
+        self.address
+    }
+}
+
+async fn listen(
+    session: Session,
+    input: impl AsyncRead + Unpin,
+    events: &mpsc::Sender<Event>,
+) -> io::Result<()> {
+    let mut input = Frames::new(input);
+    while events.send(Event::Message(session, input.receive().await?)).await.is_ok() {}
+    Ok(())
+}
+
+async fn speak(
+    output: impl AsyncWrite + Unpin,
+    mut frames: mpsc::Receiver<Frame>,
+) -> io::Result<()> {
+    let mut output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, output);
+    while let Some(frame) = frames.recv().await {
+        let write = async {
+            output.write_all(&frame).await?;
+            if frames.is_empty() { output.flush().await } else { Ok(()) }
+        };
+        timeout(WRITE_TIMEOUT, write).await??;
+    }
+    timeout(WRITE_TIMEOUT, output.shutdown()).await??;
+    sleep(LINGER).await;
+    Ok(())
+}
+
+/// Lets callers in as fast as they come. At one for each of the hub's turns, a thousand nodes would
+/// give up and call again before they were reached.
+pub async fn keep_door(listener: Listener, events: mpsc::Sender<Event>) {
+    let pass_on = |admitted| async {
+        // This fails only once the hub has ended.
+        let _ = events.send(Event::Admitted(admitted, events.clone())).await;
+    };
+    listener.run(pass_on).await;
+}
+
+/// Takes an operator's orders, one at a time.
+pub async fn serve_operator(stream: Stream, events: mpsc::Sender<Event>) -> anyhow::Result<()> {
+    let mut operator = Frames::new(stream);
+    loop {
+        let (sender, reply) = oneshot::channel();
+        events.send(Event::Order(operator.receive().await?, sender)).await?;
+        timeout(WRITE_TIMEOUT, operator.send(&reply.await?)).await??;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::ToNode;
+    use runtime::frames::encode;
+    use tokio::io::{DuplexStream, duplex};
+
+    use super::*;
+
+    fn connected() -> (Line, DuplexStream, mpsc::Receiver<Event>) {
+        let ((near, far), (events, inbox)) = (duplex(64), mpsc::channel(1));
+        (Line::open(Session(1), ([127, 0, 0, 1], 1).into(), Box::new(near), events), far, inbox)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_stops_reading_has_a_bounded_queue_and_is_hung_up_on() {
+        let (line, _node, mut inbox) = connected();
+        let frame = Frame::from([0; 1000]);
+        let taken = (0..2 * MAX_QUEUED).filter(|_| line.offer(frame.clone())).count();
+        assert_eq!(taken, MAX_QUEUED);
+        assert!(matches!(inbox.recv().await, Some(Event::Closed(Session(1)))));
+    }
+
+    #[tokio::test]
+    async fn last_words_arrive_before_the_close() {
+        let (line, node, _inbox) = connected();
+        let words = ToNode::Rejected("no ".repeat(100));
+        assert!(line.offer(encode(&words)));
+        drop(line);
+        let mut node = Frames::new(node);
+        assert_eq!(node.receive::<ToNode>().await.unwrap(), words);
+        assert!(node.receive::<ToNode>().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn garbage_closes_the_connection() {
+        let (_line, mut node, mut inbox) = connected();
+        node.write_all(&[0xff; 8]).await.unwrap();
+        assert!(matches!(inbox.recv().await, Some(Event::Closed(Session(1)))));
+    }
+}

@@ -1,0 +1,96 @@
+//! How to reach etcd.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+
+const PASSWORD_VARIABLE: &str = "STRIPEWELL_ETCD_PASSWORD";
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Keeping the map in etcd")]
+pub struct EtcdArgs {
+    /// The client URLs of etcd's members
+    #[arg(long, value_name = "URLS", value_delimiter = ',', value_parser = url)]
+    pub etcd: Vec<String>,
+    /// Where this cluster's keys lie in etcd
+    #[arg(long, value_name = "KEY", default_value = "/stripewell")]
+    pub etcd_prefix: String,
+    /// Never compact etcd's history, because it has other users or compacts by itself
+    #[arg(long)]
+    pub etcd_keep_history: bool,
+    /// The authority that signed etcd's certificates, in PEM
+    #[arg(long, value_name = "FILE")]
+    pub etcd_ca: Option<PathBuf>,
+    /// The certificate to show etcd, in PEM
+    #[arg(long, value_name = "FILE", requires_all = ["etcd_key", "etcd_ca"])]
+    pub etcd_cert: Option<PathBuf>,
+    /// That certificate's key, in PEM
+    #[arg(long, value_name = "FILE", requires = "etcd_cert")]
+    pub etcd_key: Option<PathBuf>,
+    /// The user to log in as
+    #[arg(long, value_name = "NAME")]
+    pub etcd_user: Option<String>,
+    /// That user's password, if it is not in STRIPEWELL_ETCD_PASSWORD
+    #[arg(long, value_name = "FILE", requires = "etcd_user")]
+    pub etcd_password_file: Option<PathBuf>,
+}
+
+impl EtcdArgs {
+    pub(super) fn connect_options(&self) -> anyhow::Result<ConnectOptions> {
+        // Pings find a connection that a partition has left half open. etcd allows one in 5 s.
+        let mut options = ConnectOptions::new()
+            .with_connect_timeout(Duration::from_secs(1))
+            .with_keep_alive(Duration::from_secs(6), Duration::from_secs(2))
+            .with_keep_alive_while_idle(false)
+            .with_require_leader(true);
+        if let Some(tls) = self.tls()? {
+            options = options.with_tls(tls);
+        }
+        if let Some(user) = &self.etcd_user {
+            options = options.with_user(user, self.password()?);
+        }
+        Ok(options)
+    }
+
+    fn tls(&self) -> anyhow::Result<Option<TlsOptions>> {
+        ensure!(
+            self.etcd.iter().all(|url| url.starts_with("https://") == self.etcd_ca.is_some()),
+            "give --etcd-ca and only https:// URLs to --etcd, or no --etcd-ca and only http:// URLs"
+        );
+        let Some(authority) = &self.etcd_ca else { return Ok(None) };
+        let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read(authority)?));
+        if let (Some(certificate), Some(key)) = (&self.etcd_cert, &self.etcd_key) {
+            tls = tls.identity(Identity::from_pem(read(certificate)?, read_credential(key)?));
+        }
+        Ok(Some(tls))
+    }
+
+    fn password(&self) -> anyhow::Result<String> {
+        match &self.etcd_password_file {
+            Some(path) => Ok(read_credential(path)?.trim_end().to_owned()),
+            None => std::env::var(PASSWORD_VARIABLE).ok().with_context(|| {
+                format!("--etcd-user needs --etcd-password-file or {PASSWORD_VARIABLE}")
+            }),
+        }
+    }
+}
+
+fn read_credential(path: &Path) -> anyhow::Result<String> {
+    auth::warn_if_public(path);
+    read(path)
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn url(text: &str) -> Result<String, &'static str> {
+    match text.split_once("://") {
+        Some(("http" | "https", address)) if !address.is_empty() => Ok(text.to_owned()),
+        None if !text.is_empty() => Ok(format!("http://{text}")),
+        _ => Err("expected a URL such as https://etcd-1:2379"),
+    }
+}

@@ -1,0 +1,123 @@
+//! Where the map is kept: a directory for one controller, or etcd for several.
+
+mod etcd;
+mod file;
+mod record;
+#[cfg(test)]
+mod tests;
+mod write_probe;
+
+use std::mem;
+use std::sync::Arc;
+
+use cluster::{Change, Instant, Map, Version};
+use controller::{StoreReply, StoreRequest};
+pub use etcd::{EtcdArgs, EtcdStore};
+pub use file::FileStore;
+use runtime::clock;
+use runtime::logging::Throttle;
+use tokio::sync::mpsc;
+use tracing::warn;
+use write_probe::WriteProbe;
+
+use crate::metrics::StoreVitals;
+
+/// A linearizable register that holds the map. Every call returns within a few seconds.
+pub trait Store: Send + 'static {
+    /// The map as it is now.
+    fn read(&mut self) -> impl Future<Output = anyhow::Result<Option<Arc<Map>>>> + Send;
+
+    /// Writes `map` if the store is at `expected`, and tells whether it was. After an error the
+    /// swap may have taken place, or may yet.
+    fn swap(
+        &mut self,
+        expected: Option<Version>,
+        map: Arc<Map>,
+        change: Option<Change>,
+    ) -> impl Future<Output = anyhow::Result<bool>> + Send;
+
+    /// A write that changes nothing, and fails when a swap would. It may take any time, and runs
+    /// beside the other calls.
+    fn trial_write(&self) -> impl Future<Output = anyhow::Result<()>> + Send + use<Self>;
+}
+
+/// Where the controller hands in its requests, one at a time, to a store that runs beside it.
+pub struct Desk {
+    requests: mpsc::Sender<StoreRequest>,
+    outcomes: mpsc::Receiver<anyhow::Result<StoreReply>>,
+    asked_at: Instant,
+    vitals: StoreVitals,
+    write_probe: WriteProbe,
+    complaints: Throttle,
+    failing: bool,
+}
+
+impl Desk {
+    pub fn open(mut store: impl Store) -> Self {
+        let (requests, mut inbox) = mpsc::channel(1);
+        let (outbox, outcomes) = mpsc::channel(1);
+        let write_probe = WriteProbe::default();
+        let probe = write_probe.clone();
+        tokio::spawn(async move {
+            let mut trial = tokio::spawn(probe.clone().run(store.trial_write()));
+            loop {
+                tokio::select! {
+                    _ = &mut trial => trial = tokio::spawn(probe.clone().run(store.trial_write())),
+                    request = inbox.recv() => {
+                        let Some(request) = request else { return };
+                        // If the desk has gone, the inbox says so next.
+                        let _ = outbox.send(answer(&mut store, request).await).await;
+                    }
+                }
+            }
+        });
+        let (asked_at, vitals, complaints) = Default::default();
+        Self { requests, outcomes, asked_at, vitals, write_probe, complaints, failing: false }
+    }
+
+    pub fn ask(&mut self, request: StoreRequest) {
+        self.asked_at = clock::instant();
+        self.requests.try_send(request).expect("a controller has one request under way at a time");
+    }
+
+    /// The next reply. Cancelling this loses nothing.
+    pub async fn reply(&mut self) -> StoreReply {
+        let outcome = self.outcomes.recv().await.expect("the store outlives its desk");
+        let now = clock::instant();
+        let was_failing = mem::replace(&mut self.failing, outcome.is_err());
+        if let Err(error) = &outcome
+            && !was_failing
+            && self.complaints.allows(now)
+        {
+            warn!("the store failed: {error:#}");
+        }
+        let reply = outcome.unwrap_or(StoreReply::Failed);
+        self.vitals.record(&reply, now - self.asked_at, now);
+        reply
+    }
+
+    pub fn is_writable(&self, now: Instant) -> bool {
+        self.write_probe.is_writable(now)
+    }
+
+    pub fn vitals(&self, now: Instant) -> StoreVitals {
+        self.vitals.with_writable(self.is_writable(now))
+    }
+}
+
+async fn answer(store: &mut impl Store, request: StoreRequest) -> anyhow::Result<StoreReply> {
+    Ok(match request {
+        StoreRequest::Read { known } => match store.read().await? {
+            Some(map) if Some(map.version()) == known => StoreReply::Unchanged,
+            Some(map) => StoreReply::Found(map),
+            None => StoreReply::Empty,
+        },
+        StoreRequest::Swap { expected, map, change } => {
+            if store.swap(expected, map, change).await? {
+                StoreReply::Swapped
+            } else {
+                StoreReply::Conflict
+            }
+        }
+    })
+}

@@ -1,0 +1,56 @@
+//! Finding out that the store cannot be written, before a failover needs it.
+//!
+//! A healthy cluster's map may not change for months, and a full disk still answers reads. So a
+//! trial write is made every few seconds. It runs beside the controller's requests and delays none.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use cluster::Instant;
+use runtime::clock;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use crate::metrics::STORE_DOWN_AFTER;
+
+/// Short enough that one failed trial is followed by another within [`STORE_DOWN_AFTER`].
+const TRIAL_GAP: Duration = Duration::from_secs(2);
+
+/// What the trial writes have shown. Clones share it.
+#[derive(Clone, Default)]
+pub struct WriteProbe(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    /// When the first trial since the last success began. A trial that hangs counts as failing.
+    unproven_since: Option<Instant>,
+    has_warned: bool,
+}
+
+impl WriteProbe {
+    pub fn is_writable(&self, now: Instant) -> bool {
+        self.state().unproven_since.is_none_or(|since| now - since < STORE_DOWN_AFTER)
+    }
+
+    /// Makes one trial, and returns when the next is due.
+    pub async fn run(self, trial: impl Future<Output = anyhow::Result<()>>) {
+        self.state().unproven_since.get_or_insert_with(clock::instant);
+        let outcome = trial.await;
+        self.record(outcome);
+        sleep(TRIAL_GAP).await;
+    }
+
+    fn record(&self, outcome: anyhow::Result<()>) {
+        let mut state = self.state();
+        match (&outcome, std::mem::replace(&mut state.has_warned, outcome.is_err())) {
+            (Err(error), false) => warn!("the store cannot be written: {error:#}"),
+            (Ok(()), true) => info!("the store can be written again"),
+            _ => {}
+        }
+        state.unproven_since.take_if(|_| outcome.is_ok());
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}

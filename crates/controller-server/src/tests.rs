@@ -1,0 +1,147 @@
+//! A real controller on real sockets, under a thousand nodes that do nothing but beat.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use auth::{Handshake, Keys, Role};
+use cluster::{BEAT, Beat, FromNode, ToNode, Update};
+use runtime::frames::{Frames, encode};
+use rustix::time::{ClockId, clock_gettime};
+use testkit::{PATIENCE, samples};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::*;
+
+const NODES: usize = 1000;
+
+#[derive(Default)]
+struct Tally {
+    nodes_with_map: AtomicUsize,
+    beats: AtomicUsize,
+}
+
+/// Where a question for the controller's thread goes: how much CPU time has it used?
+type Meter = tokio::sync::mpsc::Sender<oneshot::Sender<Duration>>;
+
+/// The controller runs until its meter is dropped.
+fn start_controller(stripes: Option<u16>, keys: Keys) -> (SocketAddr, Meter) {
+    let (tell, address) = mpsc::channel();
+    let (meter, mut questions): (Meter, _) = tokio::sync::mpsc::channel(1);
+    let serve = async move {
+        let founding = Founding {
+            code: Code { k: 4, m: 2 },
+            nodes: NODES,
+            stripes,
+            pod_hosts: 24,
+            hash_key: 1,
+        };
+        let listener = auth::Listener::bind(([127, 0, 0, 1], 0).into(), keys).unwrap();
+        tell.send(listener.address().unwrap()).unwrap();
+        let controller = Controller::new(founding, 1, clock::now());
+        let hub = Hub::new(controller, Desk::open(FileStore::on(|_| Ok(()))), None);
+        let answer = async {
+            while let Some(question) = questions.recv().await {
+                question.send(clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()).unwrap();
+            }
+        };
+        tokio::select! { _ = hub.run(listener) => {}, () = answer => {} }
+    };
+    thread::spawn(|| runtime().unwrap().block_on(serve));
+    (address.recv().unwrap(), meter)
+}
+
+async fn dial(controller: SocketAddr, keys: &Keys) -> anyhow::Result<TcpStream> {
+    let (mut socket, mut output) = (TcpStream::connect(controller).await?, Vec::new());
+    socket.set_nodelay(true)?;
+    let mut handshake = Handshake::dial(Role::Node, Role::Controller, "", keys, &[], &mut output);
+    loop {
+        socket.write_all(&std::mem::take(&mut output)).await?;
+        let mut input = vec![0; handshake.wanted()];
+        socket.read_exact(&mut input).await?;
+        if handshake.handle_bytes(&mut &input[..], &mut output)?.is_some() {
+            return Ok(socket);
+        }
+    }
+}
+
+async fn act_as_node(index: usize, socket: TcpStream, tally: Arc<Tally>) -> anyhow::Result<()> {
+    let (input, mut output) = socket.into_split();
+    let (mut map, mut input) = (None, Frames::new(input));
+    let hello =
+        FromNode::Hello { node: samples::node_id(index), profile: samples::member(index).profile };
+    output.write_all(&encode(&hello)).await?;
+    sleep(BEAT * index as u32 / NODES as u32).await;
+    let mut beats = interval(BEAT);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        tokio::select! {
+            _ = beats.tick() => {
+                let beat = Beat { map, whole: vec![], suspects: vec![] };
+                output.write_all(&encode(&FromNode::Beat(beat))).await?;
+                tally.beats.fetch_add(1, Relaxed);
+            }
+            message = input.receive() => match message? {
+                ToNode::Update(Update::Whole(new)) => {
+                    tally.nodes_with_map.fetch_add(usize::from(map.is_none()), Relaxed);
+                    map = Some((new.cluster, new.version()));
+                }
+                ToNode::Update(Update::Changes(new)) => map = new.last().map(|it| (it.cluster, it.to)).or(map),
+                _ => {}
+            },
+        }
+    }
+}
+
+/// Returns once every node has a map.
+async fn gather_nodes(stripes: Option<u16>) -> (Arc<Tally>, Meter) {
+    process::raise_file_limit();
+    let keys = auth::Args::default().load().unwrap();
+    let (controller, meter) = start_controller(stripes, keys.clone());
+    let tally = Arc::<Tally>::default();
+    for index in 0..NODES {
+        let (keys, tally) = (keys.clone(), tally.clone());
+        tokio::spawn(
+            async move { act_as_node(index, dial(controller, &keys).await?, tally).await },
+        );
+    }
+    let all_have_map = async {
+        while tally.nodes_with_map.load(Relaxed) < NODES {
+            sleep(BEAT).await;
+        }
+    };
+    timeout(PATIENCE, all_have_map).await.expect("every node gets the map");
+    (tally, meter)
+}
+
+#[tokio::test]
+async fn a_thousand_nodes_that_call_at_once_each_get_the_map() {
+    gather_nodes(Some(256)).await;
+}
+
+/// For `journal/014`: `cargo test --bin stripewell cost_of -- --ignored --nocapture`.
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn the_cost_of_a_thousand_nodes() {
+    let (tally, meter) = gather_nodes(None).await;
+    let read = async |after_s| {
+        sleep(Duration::from_secs(after_s)).await;
+        let (question, cpu) = oneshot::channel();
+        meter.send(question).await.unwrap();
+        (cpu.await.unwrap(), tally.beats.swap(0, Relaxed))
+    };
+    let ((before, ..), (after, beats)) = (read(2).await, read(5).await);
+    println!("in 5 s: {:.2?} of CPU, {beats} beats", after - before);
+}
+
+#[test]
+fn each_controller_draws_a_hash_key_of_its_own() {
+    let args =
+        FoundingArgs { code: Code { k: 4, m: 2 }, nodes: None, stripes: None, pod_hosts: 24 };
+    assert_ne!(args.check().unwrap().hash_key, args.check().unwrap().hash_key);
+}

@@ -1,0 +1,83 @@
+//! Figures for Prometheus. Nothing is counted for its sake: a scrape renders the latest snapshot.
+
+use std::fmt;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use cluster::Latencies;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+/// The media type of what [`Sheet::render`] gives.
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A loop that publishes every second is taken to be stuck after this long.
+pub const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// The metrics of one scrape.
+pub struct Sheet(Registry);
+
+impl Sheet {
+    /// An empty sheet, whose metrics' names will start with `prefix`.
+    pub fn new(prefix: &str) -> Self {
+        Self(Registry::with_prefix(prefix))
+    }
+
+    /// Adds a gauge with no labels.
+    pub fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    /// The name gains `_total`.
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    /// One gauge for each value of `label`.
+    pub fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (impl ToString, u64)>,
+    ) {
+        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        for (key, value) in values {
+            family.get_or_create(&[(label, key.to_string())]).set(value as f64);
+        }
+        self.0.register(name, help, family);
+    }
+
+    /// Adds a histogram, in seconds.
+    pub fn histogram(&mut self, name: &str, help: &str, latencies: Latencies) {
+        self.0.register(name, help, Histogram(latencies));
+    }
+
+    /// The sheet in the OpenMetrics text format.
+    pub fn render(&self) -> String {
+        let mut out = String::new();
+        text::encode(&mut out, &self.0).expect("a string takes any text");
+        out
+    }
+}
+
+/// Only the counts are known, so the sum takes each request to lie in the middle of its bucket.
+#[derive(Debug)]
+struct Histogram(Latencies);
+
+impl EncodeMetric for Histogram {
+    fn encode(&self, mut encoder: MetricEncoder<'_>) -> fmt::Result {
+        let bounds = (0..).map(|bucket| f64::from(1u32 << bucket) / 1e6);
+        let mut buckets: Vec<_> = bounds.zip(self.0.0).collect();
+        let sum = buckets.iter().map(|&(bound, count)| 0.75 * bound * count as f64).sum();
+        buckets.last_mut().expect("there are buckets").0 = f64::INFINITY;
+        encoder.encode_histogram::<NoLabelSet>(sum, self.0.count(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}

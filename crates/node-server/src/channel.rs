@@ -1,0 +1,252 @@
+//! A socket that never blocks, with or without TLS.
+//!
+//! The poller reports only edges, so each socket is registered once and its readiness is kept
+//! here. A short read has emptied the socket and a short write has filled it: no system call is
+//! spent on hearing so.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use auth::{self, Refusal};
+use mio::event::Event;
+use mio::net::TcpStream;
+use socket2::SockRef;
+
+/// Why a connection is of no more use.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// A dial was answered: nothing listens there.
+    #[error("nothing listens there")]
+    Refused,
+    /// The network failed, or the other end hung up.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// TLS failed.
+    #[error("{}", auth::explain(.0))]
+    Tls(#[from] rustls::Error),
+    /// The handshake failed.
+    #[error(transparent)]
+    Door(#[from] Refusal),
+}
+
+/// Where every channel's input lands, one read at a time.
+pub struct Landing {
+    raw: Box<[u8]>,
+    decrypted: Vec<u8>,
+}
+
+impl Landing {
+    /// Room for reads of up to `bytes`. Only the pages that reads reach become resident.
+    pub fn new(bytes: usize) -> Self {
+        Self { raw: vec![0; bytes].into(), decrypted: Vec::new() }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Intake {
+    /// Nothing to read until the next event.
+    Dry,
+    /// There may be bytes.
+    Flowing,
+    /// The end has been announced and will not be again, so reads go on until they meet it.
+    Ending,
+    /// The other end has sent all that it will.
+    Ended,
+}
+
+/// A socket, and what is known of its readiness.
+pub struct Channel {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    intake: Intake,
+    writable: bool,
+    /// All that has been read from the socket.
+    received_bytes: usize,
+}
+
+impl Channel {
+    /// A channel that waits for its first event.
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, tls: None, intake: Intake::Dry, writable: false, received_bytes: 0 }
+    }
+
+    /// Speaks TLS from here on.
+    pub fn start_tls(&mut self, session: impl Into<rustls::Connection>) {
+        self.tls = Some(Box::new(session.into()));
+    }
+
+    pub fn received_bytes(&self) -> usize {
+        self.received_bytes
+    }
+
+    /// Whether TLS has something that the socket has yet to take.
+    pub fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// The socket, to register it.
+    pub fn socket(&mut self) -> &mut TcpStream {
+        &mut self.socket
+    }
+
+    /// Has the system drop what is unsent when the socket closes. A link sends that again by its
+    /// next connection, and the copy would only crowd a network that may be why this one failed.
+    pub fn abandon_output(&self) {
+        let _ = SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
+    }
+
+    /// Notes an event. Returns whether it is now writable, and was not.
+    pub fn handle_event(&mut self, event: &Event) -> bool {
+        self.intake = match self.intake {
+            Intake::Ended => Intake::Ended,
+            _ if event.is_read_closed() || event.is_error() => Intake::Ending,
+            Intake::Dry if event.is_readable() => Intake::Flowing,
+            unchanged => unchanged,
+        };
+        let freed = !self.writable && (event.is_writable() || event.is_write_closed());
+        self.writable |= freed;
+        freed
+    }
+
+    /// Whether a dial has gone through.
+    pub fn is_connected(&self) -> Result<bool, Fault> {
+        self.socket.take_error()?.map_or(Ok(self.writable), |error| Err(Fault::of_dial(error)))
+    }
+
+    /// Whether a read may yield something.
+    pub fn is_readable(&self) -> bool {
+        matches!(self.intake, Intake::Flowing | Intake::Ending)
+    }
+
+    /// Whether the other end has sent all that it will.
+    pub fn has_ended(&self) -> bool {
+        self.intake == Intake::Ended
+    }
+
+    /// Whether TLS, if any, is set up.
+    pub fn is_secured(&self) -> bool {
+        self.tls.as_ref().is_none_or(|tls| !tls.is_handshaking())
+    }
+
+    /// What ties a proof to this connection's TLS session.
+    pub fn binding(&self) -> io::Result<Vec<u8>> {
+        Ok(match self.tls.as_deref() {
+            Some(rustls::Connection::Client(session)) => auth::binding(session)?.into(),
+            Some(rustls::Connection::Server(session)) => auth::binding(session)?.into(),
+            None => Vec::new(),
+        })
+    }
+
+    /// Reads once, up to `limit` bytes.
+    pub fn receive<'a>(
+        &mut self,
+        landing: &'a mut Landing,
+        limit: usize,
+    ) -> Result<&'a [u8], Fault> {
+        let length = self.read(&mut landing.raw[..limit])?;
+        let Some(tls) = &mut self.tls else { return Ok(&landing.raw[..length]) };
+        let decrypted = decrypt(tls, &landing.raw[..length], &mut landing.decrypted);
+        // TLS may have something of its own to say, such as why it failed.
+        let flushed = self.flush();
+        if decrypted? == Intake::Ended {
+            self.intake = Intake::Ended;
+        }
+        flushed?;
+        Ok(&landing.decrypted)
+    }
+
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.is_readable() || buffer.is_empty() {
+            return Ok(0);
+        }
+        let (length, intake) = match self.socket.read(buffer) {
+            Ok(0) => (0, Intake::Ended),
+            Ok(length) if length < buffer.len() && self.intake == Intake::Flowing => {
+                (length, Intake::Dry)
+            }
+            Ok(length) => (length, self.intake),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => (0, Intake::Dry),
+            Err(error) => return Err(error),
+        };
+        self.intake = intake;
+        self.received_bytes = self.received_bytes.saturating_add(length);
+        Ok(length)
+    }
+
+    /// Takes as much of `bytes` as it can. After taking none, it waits to be writable.
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if !self.flush()? || !self.writable || bytes.is_empty() {
+            return Ok(0);
+        }
+        if let Some(tls) = &mut self.tls {
+            let taken = tls.writer().write(bytes)?;
+            return self.flush().map(|_| taken);
+        }
+        let taken = unless_full(self.socket.write(bytes))?;
+        self.writable = taken == bytes.len();
+        Ok(taken)
+    }
+
+    /// Sends a few short messages, for which a socket has room unless the other end never reads.
+    pub fn send_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.send(bytes)? < bytes.len() { Err(ErrorKind::WriteZero.into()) } else { Ok(()) }
+    }
+
+    /// Sends what TLS holds. Returns whether all has gone.
+    pub fn flush(&mut self) -> io::Result<bool> {
+        let Some(tls) = &mut self.tls else { return Ok(true) };
+        while self.writable && tls.wants_write() {
+            self.writable = unless_full(tls.write_tls(&mut self.socket))? > 0;
+        }
+        Ok(!tls.wants_write())
+    }
+
+    /// Says that nothing more will be sent. Call it until it returns that this has gone out.
+    pub fn finish(&mut self) -> io::Result<bool> {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+        }
+        let flushed = self.flush()?;
+        if flushed {
+            self.socket.shutdown(Shutdown::Write)?;
+        }
+        Ok(flushed)
+    }
+}
+
+impl Fault {
+    /// A refusal is taken as proof of death, so no other error may pass for one.
+    pub fn of_dial(error: io::Error) -> Self {
+        if error.kind() == ErrorKind::ConnectionRefused { Self::Refused } else { Self::Io(error) }
+    }
+
+    /// Whether it shows that the process that was dialled is no longer at its address.
+    pub fn proves_absence(&self) -> bool {
+        matches!(self, Self::Refused | Self::Door(Refusal::Misdirected))
+    }
+}
+
+fn unless_full(written: io::Result<usize>) -> io::Result<usize> {
+    written.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}
+
+/// Leaves no whole record inside `tls`, where no event would announce it.
+fn decrypt(
+    tls: &mut rustls::Connection,
+    mut raw: &[u8],
+    decrypted: &mut Vec<u8>,
+) -> Result<Intake, Fault> {
+    decrypted.clear();
+    while !raw.is_empty() {
+        tls.read_tls(&mut raw)?;
+        let state = tls.process_new_packets()?;
+        let start = decrypted.len();
+        decrypted.resize(start + state.plaintext_bytes_to_read(), 0);
+        tls.reader().read_exact(&mut decrypted[start..])?;
+        if state.peer_has_closed() {
+            return Ok(Intake::Ended);
+        }
+    }
+    Ok(Intake::Flowing)
+}

@@ -1,0 +1,228 @@
+//! One connection, from its first packet to its last. The node knows it only while it is open.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use auth::{Handshake, Keys, MAX_STRANGER_BYTES, Refusal, Role, SessionKey};
+use cluster::Instant;
+use mio::net::TcpStream;
+use node::{ConnId, Party};
+use rustls::{ClientConnection, ServerConnection};
+
+use crate::channel::{Channel, Fault, Landing};
+use crate::lobby::Ticket;
+use crate::login::Login;
+
+/// The most that is read from a client in one turn.
+const CLIENT_READ_BYTES: usize = 64 << 10;
+/// The most from a peer, which speaks for many clients.
+pub const PEER_READ_BYTES: usize = 256 << 10;
+
+/// How far a connection has come. Each stage leads to the next.
+pub enum Stage {
+    /// A dial is under way.
+    Connecting,
+    /// It has come in, and sent nothing. It is given no TLS session until it does.
+    Accepted,
+    /// TLS, if any, is being set up.
+    Securing,
+    /// The two ends are showing the cluster secret. Clients skip this.
+    Proving(Box<Handshake>),
+    /// They are setting up TLS with a key from that handshake, if they had none before it.
+    Encrypting,
+    /// A client has yet to give the password, if there is one.
+    Authenticating(Box<Login>),
+    /// Its bytes are the node's.
+    Open,
+    /// The node is done with it, but the last reply has yet to leave TLS.
+    Leaving,
+    /// Its input is thrown away until it ends. Closing a socket with input unread sends a reset,
+    /// and a client that is still sending would never see the error that explains it.
+    Lingering,
+}
+
+/// One connection.
+pub struct Connection {
+    /// Its socket.
+    pub channel: Channel,
+    /// Who is at the other end, or should be.
+    pub party: Party,
+    /// Where the other end is.
+    pub address: String,
+    /// The node's name for it. A dial has one from the start, and the rest once they are open.
+    pub id: Option<ConnId>,
+    /// How far it has come.
+    pub stage: Stage,
+    /// Its place in the lobby, if it is a dial that is not yet open or a client that has left.
+    pub ticket: Option<Ticket>,
+    /// Whether it is in line to be read.
+    pub queued: bool,
+}
+
+impl Connection {
+    /// One that has just been accepted.
+    pub fn accepted(socket: TcpStream, from: SocketAddr, party: Party) -> Self {
+        let (channel, address, stage) = (Channel::new(socket), from.to_string(), Stage::Accepted);
+        Self { channel, party, address, id: None, stage, ticket: None, queued: false }
+    }
+
+    /// Starts to connect to `target`, for which `dial.address` stands.
+    pub fn dial(dial: Dial, target: SocketAddr, keys: &Keys) -> Result<Self, Fault> {
+        let Dial { id, party, address } = dial;
+        let tls = keys.tls().map(|tls| tls.client(&address)).transpose()?;
+        let tls = tls.map(|(config, name)| ClientConnection::new(config, name)).transpose()?;
+        let socket = TcpStream::connect(target).map_err(Fault::of_dial)?;
+        socket.set_nodelay(true)?;
+        let (mut channel, stage) = (Channel::new(socket), Stage::Connecting);
+        if let Some(session) = tls {
+            channel.start_tls(session);
+        }
+        Ok(Self { channel, party, address, id: Some(id), stage, ticket: None, queued: false })
+    }
+
+    /// The node's name for it, if it is open.
+    pub fn open(&self) -> Option<ConnId> {
+        self.id.filter(|_| matches!(self.stage, Stage::Open))
+    }
+
+    /// Whether it came in, and has never been open.
+    pub fn is_stranger(&self) -> bool {
+        self.id.is_none() && self.ticket.is_none()
+    }
+
+    /// Whether it is waiting for having given a wrong password.
+    pub fn is_delayed(&self, now: Instant) -> bool {
+        matches!(&self.stage, Stage::Authenticating(login) if login.is_delayed(now))
+    }
+
+    /// Whether it is a stranger from which nothing more will be read.
+    pub fn has_sent_too_much(&self) -> bool {
+        self.is_stranger()
+            && !self.is_leaving()
+            && self.channel.received_bytes() == MAX_STRANGER_BYTES
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        matches!(self.stage, Stage::Leaving | Stage::Lingering)
+    }
+
+    /// Whether it may be read: until a dial has gone through, a read would swallow its error.
+    pub fn is_connected(&mut self) -> Result<bool, Fault> {
+        if let Stage::Connecting = self.stage {
+            if !self.channel.is_connected()? {
+                return Ok(false);
+            }
+            self.stage = Stage::Securing;
+        }
+        Ok(true)
+    }
+
+    /// Reads once.
+    pub fn receive<'a>(
+        &mut self,
+        landing: &'a mut Landing,
+        keys: &Keys,
+    ) -> Result<&'a [u8], Fault> {
+        if let Stage::Accepted = self.stage {
+            self.stage = Stage::Securing;
+            if let Some(tls) = keys.tls() {
+                self.channel.start_tls(ServerConnection::new(tls.server())?);
+            }
+        }
+        let limit = match self.stage {
+            Stage::Leaving | Stage::Lingering => CLIENT_READ_BYTES,
+            _ if self.is_stranger() => MAX_STRANGER_BYTES - self.channel.received_bytes(),
+            _ if self.party == Party::Client => CLIENT_READ_BYTES,
+            _ => PEER_READ_BYTES,
+        };
+        self.channel.receive(landing, limit).map_err(|fault| match (fault, &self.stage) {
+            (Fault::Tls(_), Stage::Encrypting) => Refusal::Intercepted.into(),
+            (fault, _) => fault,
+        })
+    }
+
+    /// Goes as far as `input` allows, up to being open or to needing the password, and leaves in it
+    /// what follows that. `own_address` is where other nodes dial this one.
+    pub fn advance(
+        &mut self,
+        input: &mut &[u8],
+        keys: &Keys,
+        own_address: &str,
+    ) -> Result<(), Fault> {
+        let mut output = Vec::new();
+        if matches!(self.stage, Stage::Securing) && self.channel.is_secured() {
+            self.stage = self.after_securing(keys, own_address, &mut output)?;
+        }
+        if let Stage::Proving(handshake) = &mut self.stage {
+            let outcome = handshake.handle_bytes(input, &mut output);
+            let sent = self.channel.send_all(&output);
+            let has_passed = outcome?.is_some();
+            sent?;
+            if has_passed {
+                let key = handshake.session_key();
+                self.stage = Stage::Encrypting;
+                key.map_or(Ok(()), |key| self.encrypt(key, input))?;
+            }
+        }
+        if matches!(self.stage, Stage::Encrypting) && self.channel.is_secured() {
+            self.stage = Stage::Open;
+        }
+        let is_through = matches!(self.stage, Stage::Open | Stage::Authenticating(_));
+        if self.channel.has_ended() && !is_through {
+            return Err(io::Error::from(ErrorKind::UnexpectedEof).into());
+        }
+        Ok(())
+    }
+
+    fn after_securing(
+        &self,
+        keys: &Keys,
+        own_address: &str,
+        output: &mut Vec<u8>,
+    ) -> io::Result<Stage> {
+        let target = match self.party {
+            Party::Client if keys.password().is_none() => return Ok(Stage::Open),
+            Party::Client => return Ok(Stage::Authenticating(Box::default())),
+            Party::Peer => Role::Node,
+            Party::Controller => Role::Controller,
+        };
+        let binding = self.channel.binding()?;
+        Ok(Stage::Proving(Box::new(match self.id {
+            Some(_) => Handshake::dial(Role::Node, target, &self.address, keys, &binding, output),
+            None => Handshake::accept(Role::Node, Some(own_address), keys, &binding),
+        })))
+    }
+
+    /// Neither end sends anything between its proof and TLS, so any `input` left is a relay's own.
+    fn encrypt(&mut self, key: SessionKey, input: &[u8]) -> Result<(), Fault> {
+        if !input.is_empty() {
+            return Err(Refusal::Intercepted.into());
+        }
+        if self.is_stranger() {
+            self.channel.start_tls(ServerConnection::new(key.server())?);
+        } else {
+            let (config, name) = key.client();
+            self.channel.start_tls(ClientConnection::new(config, name)?);
+        }
+        Ok(self.channel.flush().map(drop)?)
+    }
+
+    /// Sees a client out. Returns whether the socket can be closed.
+    pub fn leave(&mut self) -> io::Result<bool> {
+        if matches!(self.stage, Stage::Leaving) && self.channel.finish()? {
+            self.stage = Stage::Lingering;
+        }
+        Ok(matches!(self.stage, Stage::Lingering) && self.channel.has_ended())
+    }
+}
+
+/// A connection that the node has asked for.
+#[derive(Clone)]
+pub struct Dial {
+    /// Its name.
+    pub id: ConnId,
+    /// Who should be there.
+    pub party: Party,
+    /// Where, as `host:port`.
+    pub address: String,
+}

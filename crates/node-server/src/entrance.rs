@@ -1,0 +1,65 @@
+//! A listening port.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use auth::ACCEPT_RETRY;
+use cluster::Instant;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use runtime::clock;
+use runtime::logging::Throttle;
+
+/// A listening port.
+pub struct Entrance {
+    listener: TcpListener,
+    /// When to accept. There is only one event, however many are waiting.
+    due: Option<Instant>,
+    complaints: Throttle,
+}
+
+impl Entrance {
+    /// Starts to watch a port.
+    pub fn new(listener: std::net::TcpListener, poll: &Registry, token: Token) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(listener);
+        poll.register(&mut listener, token, Interest::READABLE)?;
+        Ok(Self { listener, due: None, complaints: Throttle::default() })
+    }
+
+    /// Someone has arrived.
+    pub fn handle_event(&mut self) {
+        self.due.get_or_insert_default();
+    }
+
+    /// When to call [`Self::accept`] if nothing happens.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due
+    }
+
+    /// The next arrival. After an error, `recover` tells whether it has made room for one.
+    pub fn accept(
+        &mut self,
+        mut recover: impl FnMut(&io::Error) -> bool,
+    ) -> Option<(TcpStream, SocketAddr)> {
+        let (due, now) = (self.due?, clock::instant());
+        if now < due {
+            return None;
+        }
+        let outcome = match self.listener.accept() {
+            Err(error) if recover(&error) => self.listener.accept(),
+            outcome => outcome,
+        };
+        match outcome {
+            Ok(arrival) => return Some(arrival),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                if self.complaints.allows(now) {
+                    tracing::warn!("cannot accept a connection: {error}");
+                }
+                self.due = Some(now + ACCEPT_RETRY);
+            }
+        }
+        None
+    }
+}

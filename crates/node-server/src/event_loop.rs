@@ -1,0 +1,151 @@
+//! The loop: wait, read, let the node take its turn, write.
+//!
+//! System calls are most of a node's cost. A turn makes one to wait, and then one read and one
+//! write for each connection that has something to say or to hear.
+
+use std::io::{self, ErrorKind};
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::bail;
+use auth::{ACCEPTS_PER_TURN, Keys};
+use cluster::{Instant, Map, Profile};
+use mio::{Events, Interest, Poll, Token, Waker};
+use node::{Node, Party};
+use runtime::{clock, process};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook_mio::v1_0::Signals;
+
+use crate::complaints::Complaints;
+use crate::entrance::Entrance;
+use crate::metrics::NodeBoard;
+use crate::resolver::Resolver;
+use crate::sockets::Sockets;
+
+const CLIENTS: Token = Token(0);
+const PEERS: Token = Token(1);
+const SIGNALS: Token = Token(2);
+const RESOLVER: Token = Token(3);
+
+/// How often figures are published and free memory is given back.
+const CHORES: Duration = Duration::from_secs(1);
+
+/// A node, and all that connects it to the world.
+pub struct EventLoop {
+    node: Node,
+    poll: Poll,
+    events: Events,
+    signals: Signals,
+    clients: Entrance,
+    peers: Entrance,
+    sockets: Sockets,
+    board: Option<NodeBoard>,
+    chores_due: Instant,
+    /// When the last wait ended.
+    woke: Instant,
+}
+
+impl EventLoop {
+    /// Readies a node to take clients and peers at these ports.
+    pub fn new(
+        node: Node,
+        clients: TcpListener,
+        peers: TcpListener,
+        keys: Keys,
+        profile: &Profile,
+        controllers: &[String],
+        board: Option<NodeBoard>,
+    ) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let registry = poll.registry().try_clone()?;
+        let mut signals = Signals::new([SIGINT, SIGTERM])?;
+        registry.register(&mut signals, SIGNALS, Interest::READABLE)?;
+        let resolver = Resolver::new(Waker::new(&registry, RESOLVER)?);
+        Ok(Self {
+            node,
+            poll,
+            events: Events::with_capacity(1024),
+            signals,
+            clients: Entrance::new(clients, &registry, CLIENTS)?,
+            peers: Entrance::new(peers, &registry, PEERS)?,
+            sockets: Sockets::new(registry, keys, profile, resolver, Complaints::new(controllers)),
+            board,
+            chores_due: Instant::default(),
+            woke: clock::instant(),
+        })
+    }
+
+    /// Runs until a signal ends it, or the cluster will not have the node.
+    pub fn run(mut self) -> anyhow::Result<()> {
+        loop {
+            self.wait()?;
+            self.woke = clock::instant();
+            if self.sort_events() {
+                tracing::info!("node stopped by a signal");
+                return Ok(());
+            }
+            self.accept();
+            self.sockets.deliver(&mut self.node);
+            let now = clock::now();
+            self.node.handle_turn(now);
+            self.sockets.carry_out(&mut self.node);
+
+            if let Some(reason) = self.node.rejection().or(self.sockets.complaints.fatal()) {
+                bail!("this node cannot join: {reason}");
+            }
+            if now.instant >= self.chores_due {
+                self.chores_due = now.instant + CHORES;
+                self.do_chores();
+            }
+        }
+    }
+
+    fn wait(&mut self) -> io::Result<()> {
+        let mut now = clock::instant();
+        self.node.handle_busy(now - self.woke, now);
+        let others = [self.sockets.deadline(), self.clients.deadline(), self.peers.deadline()];
+        let deadline = others.into_iter().flatten().fold(self.node.deadline(), Instant::min);
+        loop {
+            match self.poll.poll(&mut self.events, Some(deadline - now)) {
+                // After a pause, the node must hear what has arrived before it looks at its timers.
+                Err(error) if error.kind() == ErrorKind::Interrupted => now = clock::instant(),
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns whether the node has been told to stop.
+    fn sort_events(&mut self) -> bool {
+        for event in &self.events {
+            match event.token() {
+                CLIENTS => self.clients.handle_event(),
+                PEERS => self.peers.handle_event(),
+                SIGNALS if self.signals.pending().next().is_some() => return true,
+                SIGNALS | RESOLVER => {}
+                _ => self.sockets.handle_event(event),
+            }
+        }
+        false
+    }
+
+    fn accept(&mut self) {
+        let entrances = [(&mut self.peers, Party::Peer), (&mut self.clients, Party::Client)];
+        for (entrance, party) in entrances {
+            for _ in 0..ACCEPTS_PER_TURN {
+                let arrival = entrance.accept(|error| self.sockets.recovers_from(error));
+                let Some((socket, from)) = arrival else { break };
+                self.sockets.handle_arrival(socket, from, party, &mut self.node);
+            }
+        }
+    }
+
+    fn do_chores(&mut self) {
+        if let Some(board) = &self.board {
+            let is_member = |map: &Map| map.members.contains_key(&self.node.id());
+            let ready = self.node.map().is_some_and(is_member);
+            board.publish(self.node.vitals(), ready);
+        }
+        self.sockets.shrink();
+        process::trim_heap();
+    }
+}

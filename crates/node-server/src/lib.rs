@@ -1,0 +1,157 @@
+//! `stripewell node`: one [`Node`] on real sockets, in one thread.
+
+mod channel;
+mod complaints;
+mod connection;
+mod entrance;
+mod event_loop;
+mod lobby;
+mod login;
+pub mod metrics;
+mod pallbearers;
+mod resolver;
+mod sockets;
+mod strangers;
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+use cluster::Profile;
+use commands::RequestLimits;
+use monitoring::http::Hosts;
+use node::{Node, Scale};
+use runtime::settings::values;
+use runtime::{clock, process};
+
+use self::event_loop::EventLoop;
+use crate::metrics::NodeBoard;
+
+/// How to run a node.
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// Every controller's address
+    #[arg(long, value_name = "HOST:PORT,...", required = true)]
+    #[arg(value_delimiter = ',', value_parser = values::address)]
+    controller: Vec<String>,
+    /// Where to take clients
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7000")]
+    #[arg(value_parser = values::listen)]
+    listen: SocketAddr,
+    /// Where to take other nodes [default: a free port beside --listen]
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    peer_listen: Option<SocketAddr>,
+    /// Where clients reach this node [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    advertise: Option<String>,
+    /// Where other nodes reach this node [default: --peer-listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    peer_advertise: Option<String>,
+    /// Nodes with the same host fail together [default: the machine's name]
+    #[arg(long, value_name = "NAME", value_parser = values::label)]
+    host: Option<String>,
+    /// Hosts with the same rack may fail together
+    #[arg(long, value_name = "NAME", value_parser = values::label)]
+    rack: Option<String>,
+    /// The bound on the process's memory, such as 2GiB [default: none]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
+    memory: Option<u64>,
+    /// The most client connections
+    #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = values::count)]
+    max_clients: usize,
+    /// Where to serve /metrics, /healthz and /readyz
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    http: Option<SocketAddr>,
+    /// More names by which --http is reached, beside the machine's and those advertised
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = values::label)]
+    http_host: Vec<String>,
+    /// Confirm every request with other nodes of its stripe, and so trust no clock
+    #[arg(long)]
+    confirm_reads: bool,
+    /// Check the pages of every read against their checksums
+    #[arg(long)]
+    verify_reads: bool,
+    /// Refuse EVAL, EVALSHA and SCRIPT LOAD
+    #[arg(long)]
+    no_scripts: bool,
+    #[command(flatten)]
+    door: auth::Args,
+}
+
+/// Runs a node until it is told to stop.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let keys = args.door.load()?;
+    let peer_listen = args.peer_listen.unwrap_or(SocketAddr::new(args.listen.ip(), 0));
+    keys.guard_with_password(args.listen)?;
+    keys.guard_with_secret(peer_listen)?;
+    ensure!(
+        peer_listen != args.listen || peer_listen.port() == 0,
+        "clients and peers cannot share {peer_listen}: change --peer-listen"
+    );
+    let clients = auth::listen(args.listen, "--listen")?;
+    let peers = auth::listen(peer_listen, "--peer-listen")?;
+    let profile = args.profile(clients.local_addr()?, peers.local_addr()?)?;
+    let advertised = [&profile.client_address, &profile.peer_address].map(String::as_str);
+    let hosts = Hosts::new(args.http_host.iter().map(String::as_str).chain(advertised));
+    let board = args.http.map(|address| NodeBoard::serve(address, hosts)).transpose()?;
+    tracing::info!(
+        clients = %profile.client_address,
+        peers = %profile.peer_address,
+        host = %profile.host,
+        "node started"
+    );
+    pallbearers::appoint();
+    let node = Node::new(args.settings(profile.clone(), &keys), clock::now());
+    EventLoop::new(node, clients, peers, keys, &profile, &args.controller, board)?.run()
+}
+
+impl Args {
+    fn profile(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<Profile> {
+        let reachable = |bound: SocketAddr| Some(bound).filter(|at| !at.ip().is_unspecified());
+        let client_address = (self.advertise.clone())
+            .or_else(|| Some(reachable(clients)?.to_string()))
+            .with_context(|| format!("clients cannot be sent to {clients}: give --advertise"))?;
+        let (host, _) = client_address.rsplit_once(':').expect("an address has a port");
+        let peer_address = (self.peer_advertise.clone())
+            .or_else(|| Some(reachable(peers)?.to_string()))
+            .unwrap_or_else(|| format!("{host}:{}", peers.port()));
+        Ok(Profile {
+            client_address,
+            peer_address,
+            host: self.host.clone().unwrap_or_else(process::host_name),
+            rack: self.rack.clone(),
+            memory_bytes: self.memory,
+        })
+    }
+
+    fn settings(&self, profile: Profile, keys: &auth::Keys) -> node::Settings {
+        node::Settings {
+            profile,
+            controllers: self.controller.clone(),
+            seed: process::seed(),
+            confirm_reads: self.confirm_reads,
+            verify_reads: self.verify_reads,
+            max_clients: self.clients_that_fit(),
+            commands: commands::Settings {
+                password: keys.password().map(str::to_owned),
+                limits: self.memory.map_or(RequestLimits::FULL, RequestLimits::within),
+                scripts_enabled: !self.no_scripts,
+                process_id: std::process::id(),
+                seed: process::seed(),
+                stopwatch_us: || clock::instant().0,
+                cpu_time_us: clock::cpu_time_us,
+            },
+            resident_bytes: process::resident_bytes,
+            scale: Scale::Real,
+        }
+    }
+
+    /// Clients get half the files at most. A node that they could leave unable to dial would be
+    /// evicted.
+    fn clients_that_fit(&self) -> usize {
+        let fit = process::file_limit() / 2;
+        if fit < self.max_clients {
+            tracing::warn!("taking only {fit} clients: for more, raise the limit on open files");
+        }
+        fit.min(self.max_clients)
+    }
+}

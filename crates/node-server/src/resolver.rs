@@ -1,0 +1,67 @@
+//! Looks names up, off the loop: the system's resolver may block for many seconds.
+//!
+//! Each look-up has a thread that ends with it, so a slow name delays no other, and a node that is
+//! given only numbers never has a second thread.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
+
+use mio::Waker;
+use node::ConnId;
+use runtime::settings::values;
+
+use crate::connection::Dial;
+
+const MAX_THREADS: usize = 256;
+
+type Answer = (ConnId, io::Result<SocketAddr>);
+
+/// The look-ups under way.
+pub struct Resolver {
+    waiting: Vec<Dial>,
+    threads: usize,
+    waker: Arc<Waker>,
+    answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
+}
+
+impl Resolver {
+    /// It uses `waker` when it has an answer.
+    pub fn new(waker: Waker) -> Self {
+        Self { waiting: Vec::new(), threads: 0, waker: Arc::new(waker), answers: mpsc::channel() }
+    }
+
+    /// Starts to look up where a dial goes.
+    pub fn start(&mut self, dial: Dial) -> io::Result<()> {
+        if self.threads == MAX_THREADS {
+            return Err(io::Error::other("too many names are being looked up"));
+        }
+        let (id, address) = (dial.id, dial.address.clone());
+        let (answers, waker) = (self.answers.0.clone(), self.waker.clone());
+        std::thread::Builder::new().name("resolver".into()).spawn(move || {
+            if answers.send((id, values::resolve(&address))).is_ok() {
+                waker.wake().expect("the poller is open");
+            }
+        })?;
+        self.threads += 1;
+        self.waiting.push(dial);
+        Ok(())
+    }
+
+    /// Forgets a dial.
+    pub fn cancel(&mut self, id: ConnId) {
+        self.waiting.retain(|dial| dial.id != id);
+    }
+
+    /// The next dial that has its answer.
+    pub fn poll(&mut self) -> Option<(Dial, io::Result<SocketAddr>)> {
+        while self.threads > 0 {
+            let (id, answer) = self.answers.1.try_recv().ok()?;
+            self.threads -= 1;
+            if let Some(at) = self.waiting.iter().position(|dial| dial.id == id) {
+                return Some((self.waiting.swap_remove(at), answer));
+            }
+        }
+        None
+    }
+}

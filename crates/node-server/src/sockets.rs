@@ -1,0 +1,438 @@
+//! Every connection of a node, and the moving of bytes between them and it.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use auth::{self, Keys};
+use cluster::{Instant, Now, Profile};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use node::{Action, ConnId, Ending, Node, Party};
+use runtime::clock;
+use rustc_hash::FxHashMap;
+
+use crate::channel::{Fault, Landing};
+use crate::complaints::Complaints;
+use crate::connection::{Connection, Dial, PEER_READ_BYTES, Stage};
+use crate::lobby::{Lobby, Room};
+use crate::login::Outcome;
+use crate::resolver::Resolver;
+use crate::strangers::Strangers;
+
+/// Tokens below this are the loop's own.
+const FIRST_TOKEN: Token = Token(8);
+/// How long a turn may spend reading clients. The rest keep their places in line. However many
+/// there are, acknowledgements and beats go out on time: overload is not death.
+const SLICE: Duration = Duration::from_millis(2);
+
+/// How long a turn may spend writing to clients, thousands of which may be owed megabytes each.
+const WRITE_SLICE: Duration = Duration::from_millis(4);
+
+/// The lines in which all but strangers wait to be read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Line {
+    Cluster,
+    Clients,
+}
+
+/// Every connection of a node.
+pub struct Sockets {
+    registry: Registry,
+    keys: Keys,
+    /// Where other nodes dial this one.
+    own_address: String,
+    /// No token is used twice, so one that outlives its connection in a queue finds nothing.
+    connections: FxHashMap<Token, Connection>,
+    next_token: Token,
+    tokens: FxHashMap<ConnId, Token>,
+    lines: [VecDeque<Token>; 2],
+    /// Those that have become able to take output.
+    writable: Vec<Token>,
+    /// The clients that were left with output when a turn's time for writing ran out.
+    unwritten: VecDeque<Token>,
+    landing: Landing,
+    lobby: Lobby,
+    strangers: Strangers,
+    resolver: Resolver,
+    /// What has gone wrong at the doors.
+    pub complaints: Complaints,
+    /// The node has heard of an ending since its turn, and is owed another.
+    owes_turn: bool,
+}
+
+impl Sockets {
+    /// No connections yet.
+    pub fn new(
+        registry: Registry,
+        keys: Keys,
+        profile: &Profile,
+        resolver: Resolver,
+        complaints: Complaints,
+    ) -> Self {
+        Self {
+            registry,
+            keys,
+            own_address: profile.peer_address.clone(),
+            connections: FxHashMap::default(),
+            next_token: FIRST_TOKEN,
+            tokens: FxHashMap::default(),
+            lines: Default::default(),
+            writable: Vec::new(),
+            unwritten: VecDeque::new(),
+            landing: Landing::new(PEER_READ_BYTES),
+            lobby: Lobby::new(),
+            strangers: Strangers::new(profile.memory_bytes),
+            resolver,
+            complaints,
+            owes_turn: false,
+        }
+    }
+
+    /// When there is next something to do, if nothing happens.
+    pub fn deadline(&self) -> Option<Instant> {
+        let busy = self.owes_turn
+            || !self.unwritten.is_empty()
+            || self.lines.iter().any(|line| !line.is_empty());
+        let waits = [self.lobby.deadline(), self.strangers.deadline()];
+        if busy { Some(Instant::default()) } else { waits.into_iter().flatten().min() }
+    }
+
+    /// Takes a connection that has come to one of the node's ports.
+    pub fn handle_arrival(
+        &mut self,
+        socket: TcpStream,
+        from: SocketAddr,
+        party: Party,
+        node: &mut Node,
+    ) {
+        let mut connection = Connection::accepted(socket, from, party);
+        let token = match self.register(&mut connection) {
+            Ok(token) => token,
+            Err(error) => return self.complaints.about_arrival(&connection.address, &error.into()),
+        };
+        self.connections.insert(token, connection);
+        if party == Party::Client && self.keys.password().is_none() && self.keys.tls().is_none() {
+            return self.admit(token, node, clock::now());
+        }
+        self.strangers.insert(party, token, from.ip(), clock::instant());
+        self.enforce_limits(node);
+    }
+
+    /// Closes a stranger, if the error is for want of a file. Returns whether to try again.
+    pub fn recovers_from(&mut self, error: &io::Error) -> bool {
+        let surplus = self.strangers.surplus().filter(|_| auth::is_out_of_files(error));
+        surplus.map(|token| self.remove(token)).is_some()
+    }
+
+    /// Notes that a socket is ready.
+    pub fn handle_event(&mut self, event: &Event) {
+        let token = event.token();
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        let freed = connection.channel.handle_event(event);
+        let open = connection.open().is_some();
+        if freed && open {
+            self.writable.push(token);
+        }
+        let is_readable = connection.channel.is_readable();
+        if connection.is_stranger() {
+            if is_readable || freed && connection.channel.has_unsent() {
+                self.strangers.mark_ready(connection.party, token);
+            }
+        } else if is_readable || !open {
+            enqueue(&mut self.lines, connection, token);
+        }
+    }
+
+    /// Tells the node what has happened.
+    pub fn deliver(&mut self, node: &mut Node) {
+        self.read_line(Line::Cluster, node);
+        for party in [Party::Peer, Party::Client] {
+            while let Some(token) = self.strangers.next_ready(party, clock::instant()) {
+                self.read_or_fail(token, node);
+            }
+        }
+        self.read_line(Line::Clients, node);
+        while let Some((dial, target)) = self.resolver.poll() {
+            self.connect(dial, target, node);
+        }
+        self.enforce_limits(node);
+        self.owes_turn = false;
+    }
+
+    /// Does what the node wants done.
+    pub fn carry_out(&mut self, node: &mut Node) {
+        let until = clock::instant() + WRITE_SLICE;
+        for token in std::mem::take(&mut self.unwritten) {
+            self.write(token, until, node);
+        }
+        while let Some(token) = self.writable.pop() {
+            self.write(token, until, node);
+        }
+        while let Some(action) = node.poll_action() {
+            match action {
+                Action::Dial { conn: id, party, address } => {
+                    self.dial(Dial { id, party, address }, node);
+                }
+                Action::Write(id) => {
+                    if let Some(&token) = self.tokens.get(&id) {
+                        self.write(token, until, node);
+                    }
+                }
+                Action::Read(id) => {
+                    if let Some(&token) = self.tokens.get(&id) {
+                        self.read_again(token);
+                    }
+                }
+                Action::Close(id) => self.close(id),
+            }
+        }
+        if !self.unwritten.is_empty() {
+            node.handle_unwritten_replies();
+        }
+    }
+
+    /// Gives back the memory that a crowd has left behind.
+    pub fn shrink(&mut self) {
+        let roomy = 2 * self.connections.len();
+        self.connections.shrink_to(roomy);
+        self.tokens.shrink_to(roomy);
+        self.lines.iter_mut().for_each(|line| line.shrink_to(roomy));
+    }
+
+    /// Reads once from each connection in a line, as time allows.
+    fn read_line(&mut self, line: Line, node: &mut Node) {
+        let waiting = self.lines[line as usize].len();
+        let until = (waiting > 1 && line != Line::Cluster).then(|| clock::instant() + SLICE);
+        for _ in 0..waiting {
+            let token = self.lines[line as usize].pop_front().expect("they were counted");
+            self.read_or_fail(token, node);
+            if until.is_some_and(|until| clock::instant() >= until) {
+                break;
+            }
+        }
+    }
+
+    fn enforce_limits(&mut self, node: &mut Node) {
+        let now = clock::instant();
+        while let Some(token) = self.lobby.unwelcome(now) {
+            self.fail(token, io::Error::from(ErrorKind::TimedOut).into(), node);
+        }
+        while let Some(token) = self.strangers.next_to_close(node, now) {
+            self.remove(token);
+        }
+    }
+
+    fn read_or_fail(&mut self, token: Token, node: &mut Node) {
+        if let Err(fault) = self.read(token, node) {
+            self.fail(token, fault, node);
+        }
+    }
+
+    fn read(&mut self, token: Token, node: &mut Node) -> Result<(), Fault> {
+        let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
+        connection.queued = false;
+        let Some(id) = connection.open() else { return self.read_unopened(token, node) };
+        if connection.channel.has_ended() || !node.wants_input(id) {
+            return Ok(());
+        }
+        let input = connection.receive(&mut self.landing, &self.keys)?;
+        // Only now: a lease must be seen to hold after the request has arrived.
+        pass_on(connection, input, node, clock::now());
+        if connection.channel.is_readable() {
+            enqueue(&mut self.lines, connection, token);
+        }
+        Ok(())
+    }
+
+    /// Reads from a connection that is on its way in or out.
+    fn read_unopened(&mut self, token: Token, node: &mut Node) -> Result<(), Fault> {
+        let connection = self.connections.get_mut(&token).expect("it was just found");
+        if connection.is_delayed(clock::instant()) || !connection.is_connected()? {
+            return Ok(());
+        }
+        let mut input = connection.receive(&mut self.landing, &self.keys)?;
+        let now = clock::now();
+        if !connection.is_leaving() {
+            connection.advance(&mut input, &self.keys, &self.own_address)?;
+        }
+        let first_input = match &mut connection.stage {
+            Stage::Open => Some(input.to_vec()),
+            Stage::Authenticating(login) => match login.handle_bytes(input, node, now.instant) {
+                Outcome::Continue(replies) if !connection.channel.has_ended() => {
+                    connection.channel.send_all(&replies)?;
+                    None
+                }
+                Outcome::Continue(replies) | Outcome::Close(replies) => {
+                    connection.stage = Stage::Leaving;
+                    connection.channel.send_all(&replies)?;
+                    None
+                }
+                Outcome::WrongPassword(replies) => {
+                    self.complaints.about_password(&connection.address);
+                    self.strangers.delay(token, now.instant);
+                    return Ok(connection.channel.send_all(&replies)?);
+                }
+                Outcome::Passed { replies, input } => {
+                    connection.channel.send_all(&replies)?;
+                    Some(input)
+                }
+            },
+            _ => None,
+        };
+        if connection.is_leaving() && connection.leave()? {
+            self.remove(token);
+            return Ok(());
+        }
+        if let Some(input) = first_input {
+            self.admit(token, node, now);
+            pass_on(&self.connections[&token], &input, node, now);
+        } else if connection.has_sent_too_much() {
+            return Err(io::Error::from(ErrorKind::QuotaExceeded).into());
+        }
+        self.read_again(token);
+        Ok(())
+    }
+
+    /// Gives a connection to the node.
+    fn admit(&mut self, token: Token, node: &mut Node, now: Now) {
+        let connection = self.connections.get_mut(&token).expect("it has just come through");
+        let accept = || node.handle_accept(connection.party, &connection.address, now);
+        self.tokens.insert(*connection.id.get_or_insert_with(accept), token);
+        connection.stage = Stage::Open;
+        match connection.ticket.take() {
+            Some(ticket) => self.lobby.leave(ticket, token),
+            None => self.strangers.remove(connection.party, token),
+        }
+        self.complaints.handle_open(connection.party, &connection.address);
+        self.writable.push(token);
+    }
+
+    /// Puts a connection in line, if it may have more input.
+    fn read_again(&mut self, token: Token) {
+        match self.connections.get_mut(&token).filter(|it| it.channel.is_readable()) {
+            Some(it) if it.is_stranger() => self.strangers.mark_ready(it.party, token),
+            Some(connection) => enqueue(&mut self.lines, connection, token),
+            None => {}
+        }
+    }
+
+    fn write(&mut self, token: Token, until: Instant, node: &mut Node) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        let Some(id) = connection.open() else { return };
+        loop {
+            let output = node.output(id);
+            if connection.party == Party::Client && !output.is_empty() && clock::instant() >= until
+            {
+                return self.unwritten.push_back(token);
+            }
+            match connection.channel.send(output) {
+                Ok(0) => return,
+                Ok(taken) => node.handle_written(id, taken),
+                Err(error) => return self.fail(token, error.into(), node),
+            }
+        }
+    }
+
+    fn dial(&mut self, dial: Dial, node: &mut Node) {
+        if let Ok(target) = dial.address.parse() {
+            self.connect(dial, Ok(target), node);
+        } else if let Err(error) = self.resolver.start(dial.clone()) {
+            self.connect(dial, Err(error), node);
+        }
+    }
+
+    fn connect(&mut self, dial: Dial, target: io::Result<SocketAddr>, node: &mut Node) {
+        let added = target.map_err(Fault::Io).and_then(|target| {
+            let mut connection = loop {
+                match Connection::dial(dial.clone(), target, &self.keys) {
+                    Err(Fault::Io(error)) if self.recovers_from(&error) => {}
+                    outcome => break outcome?,
+                }
+            };
+            let token = self.register(&mut connection)?;
+            connection.ticket = Some(self.lobby.enter(Room::Dials, token, clock::instant()));
+            self.tokens.insert(dial.id, token);
+            self.connections.insert(token, connection);
+            Ok(())
+        });
+        if let Err(fault) = added {
+            self.complaints.about_dial(dial.party, &dial.address, &fault);
+            self.report(dial.id, &fault, node);
+        }
+    }
+
+    fn close(&mut self, id: ConnId) {
+        let Some(token) = self.tokens.remove(&id) else { return self.resolver.cancel(id) };
+        let connection = self.connections.get_mut(&token).expect("a name has its connection");
+        if connection.party != Party::Client {
+            if connection.party == Party::Peer {
+                connection.channel.abandon_output();
+            }
+            self.remove(token);
+            return;
+        }
+        (connection.id, connection.stage) = (None, Stage::Leaving);
+        connection.ticket = Some(self.lobby.enter(Room::Leaving, token, clock::instant()));
+        enqueue(&mut self.lines, connection, token);
+    }
+
+    fn fail(&mut self, token: Token, fault: Fault, node: &mut Node) {
+        let Connection { party, address, id, stage, .. } = self.remove(token);
+        match (stage, id) {
+            (Stage::Open | Stage::Leaving | Stage::Lingering, _) => {}
+            (_, Some(_)) => self.complaints.about_dial(party, &address, &fault),
+            (_, None) => self.complaints.about_arrival(&address, &fault),
+        }
+        if let Some(id) = id {
+            self.report(id, &fault, node);
+        }
+    }
+
+    fn report(&mut self, id: ConnId, fault: &Fault, node: &mut Node) {
+        let ending = if fault.proves_absence() { Ending::Refused } else { Ending::Broken };
+        node.handle_close(id, ending, clock::now());
+        self.owes_turn = true;
+    }
+
+    fn register(&mut self, connection: &mut Connection) -> io::Result<Token> {
+        let token = self.next_token;
+        self.next_token.0 += 1;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(connection.channel.socket(), token, interest)?;
+        Ok(token)
+    }
+
+    /// Dropping the connection closes its socket, which also takes it off the poller.
+    fn remove(&mut self, token: Token) -> Connection {
+        let connection = self.connections.remove(&token).expect("it is removed once");
+        if let Some(ticket) = connection.ticket {
+            self.lobby.leave(ticket, token);
+        }
+        self.strangers.remove(connection.party, token);
+        if let Some(id) = connection.id {
+            self.tokens.remove(&id);
+        }
+        connection
+    }
+}
+
+/// Tells the node what a read from an open connection gave.
+fn pass_on(connection: &Connection, input: &[u8], node: &mut Node, now: Now) {
+    let id = connection.open().expect("it is open");
+    if !input.is_empty() {
+        node.handle_bytes(id, input, now);
+    }
+    if connection.channel.has_ended() {
+        node.handle_close(id, Ending::Finished, now);
+    }
+}
+
+fn enqueue(lines: &mut [VecDeque<Token>; 2], connection: &mut Connection, token: Token) {
+    let line = if connection.party == Party::Client { Line::Clients } else { Line::Cluster };
+    if !std::mem::replace(&mut connection.queued, true) {
+        lines[line as usize].push_back(token);
+    }
+}

@@ -1,0 +1,74 @@
+//! The connections at a node's two ports that have yet to show a credential.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use auth::{PendingConnections, PortLimits};
+use cluster::Instant;
+use mio::Token;
+use node::{Node, Party};
+
+use crate::login::WRONG_PASSWORD_DELAY;
+
+/// Each port has its own bounds, so that a flood at one displaces nobody at the other.
+pub struct Strangers {
+    clients: PendingConnections,
+    peers: PendingConnections,
+    /// The clients that gave a wrong password, and when to go on with each.
+    delayed: VecDeque<(Instant, Token)>,
+}
+
+impl Strangers {
+    pub fn new(memory_bytes: Option<u64>) -> Self {
+        Self {
+            clients: PendingConnections::new(PortLimits::client_port(memory_bytes)),
+            peers: PendingConnections::new(PortLimits::peer_port(memory_bytes)),
+            delayed: VecDeque::new(),
+        }
+    }
+
+    pub fn insert(&mut self, party: Party, token: Token, from: IpAddr, now: Instant) {
+        self.at(party).insert(token.0, from, now);
+    }
+
+    pub fn remove(&mut self, party: Party, token: Token) {
+        self.at(party).remove(token.0);
+    }
+
+    pub fn mark_ready(&mut self, party: Party, token: Token) {
+        self.at(party).mark_ready(token.0);
+    }
+
+    /// Has a client read again once it has waited for giving a wrong password.
+    pub fn delay(&mut self, token: Token, now: Instant) {
+        self.delayed.push_back((now + WRONG_PASSWORD_DELAY, token));
+    }
+
+    /// The next to read at a port, until its share of this turn is spent.
+    pub fn next_ready(&mut self, party: Party, now: Instant) -> Option<Token> {
+        while let Some((_, token)) = self.delayed.pop_front_if(|(until, _)| *until <= now) {
+            self.clients.mark_ready(token.0);
+        }
+        self.at(party).next_ready(now).map(Token)
+    }
+
+    /// One that is out of time, or over a bound.
+    pub fn next_to_close(&mut self, node: &Node, now: Instant) -> Option<Token> {
+        let client = self.clients.next_to_close(now, node.free_client_places());
+        client.or_else(|| self.peers.next_to_close(now, 0)).map(Token)
+    }
+
+    /// One to close because the process is out of files.
+    pub fn surplus(&self) -> Option<Token> {
+        self.clients.surplus().or_else(|| self.peers.surplus()).map(Token)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let delay = self.delayed.front().map(|&(until, _)| until);
+        [self.clients.deadline(), self.peers.deadline(), delay].into_iter().flatten().min()
+    }
+
+    fn at(&mut self, party: Party) -> &mut PendingConnections {
+        if party == Party::Client { &mut self.clients } else { &mut self.peers }
+    }
+}

@@ -1,0 +1,75 @@
+//! The operator's commands. Each finds a controller by way of any node, and gives it orders.
+
+mod drain;
+mod inquiry;
+mod loss;
+mod report;
+mod scrub;
+mod set;
+mod status;
+mod switchboard;
+mod vigil;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use ::status::Health;
+use auth::{self, Keys};
+use runtime::settings::values;
+use switchboard::Switchboard;
+
+/// What an operator can ask of a running cluster.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Tell whether the data is safe, and how the cluster is doing
+    Status(status::Args),
+    /// Check every page against its checksum and its parity, and repair what is wrong
+    Scrub(scrub::Args),
+    /// Move every lane off a node, so that it can be stopped
+    Drain(drain::Args),
+    /// Give up the keys of lanes that cannot be rebuilt, and reopen their slots
+    AcceptLoss(loss::Args),
+    /// Change a setting of the running cluster
+    Set(set::Args),
+}
+
+/// Which cluster.
+#[derive(clap::Args)]
+struct Target {
+    /// The client address of any node
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    at: Option<String>,
+    /// Go straight to these controllers
+    #[arg(long, value_name = "ADDRS", value_delimiter = ',', value_parser = values::address)]
+    controller: Vec<String>,
+    #[command(flatten)]
+    door: auth::Args,
+}
+
+/// Runs one command to its end.
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Status(args) => status::run(args).await,
+            Command::Scrub(args) => scrub::run(args).await,
+            Command::Drain(args) => drain::run(args).await,
+            Command::AcceptLoss(args) => loss::run(args).await,
+            Command::Set(args) => set::run(args).await,
+        }
+    });
+    // A look-up of a name that was given up on may still be running.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Whether the cluster of this controller has formed, and is protected.
+pub async fn is_protected(controller: &str, keys: &Keys) -> anyhow::Result<bool> {
+    let mut switchboard = Switchboard::new(vec![controller.to_owned()], keys.clone());
+    Ok(switchboard.status().await?.health == Health::Protected)
+}
+
+/// Prints, and minds no reader that has gone, as `head` does.
+fn say(text: impl std::fmt::Display) {
+    let _ = writeln!(io::stdout(), "{text}");
+}

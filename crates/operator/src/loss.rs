@@ -1,0 +1,80 @@
+//! `stripewell accept-loss`.
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+
+use anyhow::bail;
+use cluster::{Presence, SlotRange};
+use controller::{Order, Reply};
+use status::{Status, StripeStatus, words};
+
+use crate::switchboard::unexpected;
+use crate::{Target, say};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Do it. Without this, it only tells what would be given up
+    #[arg(long)]
+    yes: bool,
+    /// Vouch that the nodes which are only silent are switched off, and will not wake up
+    #[arg(long, requires = "yes")]
+    silent_nodes_are_stopped: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut switchboard = args.target.switchboard().await?;
+    let status = switchboard.status().await?;
+    if status.lost_slots.is_empty() {
+        say(format!("No slot is lost, so nothing was changed. {}", status.summary));
+        return Ok(ExitCode::SUCCESS);
+    }
+    if !args.yes {
+        say(format!("This would give up, for good, every key in {}", describe(&status.lost_slots)));
+        let away = status.nodes.iter().filter(|node| !node.living && node.lanes() > 0);
+        let away: Vec<_> = away.map(|node| &*node.address).collect();
+        if !away.is_empty() {
+            say(format!(
+                "\nIf these nodes are only paused or cut off, their keys return with them:\n  {}\n",
+                away.join(", ")
+            ));
+        }
+        bail!("nothing was changed: to accept the loss, run it again with --yes");
+    }
+    let silent = nodes_that_may_still_serve(&status);
+    if !silent.is_empty() && !args.silent_nodes_are_stopped {
+        bail!(
+            "nothing was changed: {} are silent, but not known to be dead. If they are only paused \
+             or cut off, they are enough to go on answering with the old keys. Stop them, and run \
+             this again. If they cannot be reached because they are switched off, add \
+             --silent-nodes-are-stopped",
+            Vec::from_iter(silent).join(", ")
+        );
+    }
+    match switchboard.order(Order::AcceptLoss).await? {
+        Reply::LossAccepted(slots) => say(format!("Reopened, empty, {}", describe(&slots))),
+        other => return Err(unexpected(&other)),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The silent nodes, if they could be enough to grant each other leases in a lost stripe. Those that
+/// have been replaced count too, since they and the others may not have heard of that.
+fn nodes_that_may_still_serve(status: &Status) -> BTreeSet<&str> {
+    let silent = status.nodes.iter().filter(|it| !it.living && it.presence != Presence::Dead);
+    let silent: BTreeSet<&str> = silent.map(|node| &*node.address).collect();
+    let may_serve = |stripe: &StripeStatus| {
+        let holders = || stripe.places.iter().flatten().map(|lane| &*lane.address);
+        let silent_lanes = holders().filter(|it| silent.contains(it)).count();
+        let replaced = silent.iter().filter(|&&node| holders().all(|it| it != node)).count();
+        let quorum = status.code.map_or(0, |code| code.lease_quorum(holders().count()));
+        stripe.slack < 0 && silent_lanes > 0 && silent_lanes + replaced >= quorum
+    };
+    if status.stripes.iter().any(may_serve) { silent } else { BTreeSet::new() }
+}
+
+fn describe(slots: &[SlotRange]) -> String {
+    let total = slots.iter().map(SlotRange::count).sum();
+    format!("{}:\n  {}", words::count(total, "slot"), words::slots(slots, usize::MAX))
+}

@@ -1,0 +1,285 @@
+//! A [`Status`] for the terminal: the verdict first, and a screen in all at any size of cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display, Formatter};
+
+use cluster::SlotRange;
+use console::{Alignment, Style, measure_text_width, pad_str, style};
+use indicatif::HumanCount;
+use status::words::{self, Condition, amount, bytes, count, micros};
+use status::{Health, NodeStatus, Percentiles, Status};
+
+/// A cluster of more nodes than this lists only those that need attention, and not all of those.
+const MAX_NODES: usize = 24;
+const MAX_TROUBLED_NODES: usize = 10;
+const MAX_SLOT_RANGES: usize = 24;
+const BAR_CELLS: u64 = 24;
+const PROSE_COLUMNS: usize = 76;
+
+pub struct Report<'a> {
+    pub status: &'a Status,
+    /// Whether it comes from a node's map, which knows of no failure since a controller wrote it.
+    pub second_hand: bool,
+    /// Whether to leave nothing out.
+    pub all: bool,
+}
+
+impl Display for Report<'_> {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.verdict(out)?;
+        if self.status.version.is_none() {
+            return Ok(());
+        }
+        self.shape(out)?;
+        self.repair(out)?;
+        if self.status.memory.resident > 0 {
+            self.memory(out)?;
+            self.traffic(out)?;
+        }
+        self.nodes(out)
+    }
+}
+
+impl Report<'_> {
+    fn verdict(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let status = self.status;
+        let badge = format!(" {} ", status.health).to_uppercase();
+        let (colour, verdict) = if self.second_hand && status.health == Health::Protected {
+            (Style::new().yellow(), "Your data was safe when a controller last looked.")
+        } else {
+            (colour(status.health), words::verdict(status))
+        };
+        writeln!(out, "{} {}\n", colour.reverse().bold().apply_to(badge), style(verdict).bold())?;
+        prose(out, " ", &status.summary)?;
+        if !status.lost_slots.is_empty() {
+            let total = count(status.lost_slots.iter().map(SlotRange::count).sum(), "slot");
+            let most = if self.all { usize::MAX } else { MAX_SLOT_RANGES };
+            let slots = words::slots(&status.lost_slots, most);
+            writeln!(out)?;
+            prose(out, style("✗").red().bold(), &format!("{total} refused: {slots}"))?;
+        }
+        for warning in status.brake.iter().chain(&status.warnings) {
+            writeln!(out)?;
+            prose(out, style("!").yellow().bold(), warning)?;
+        }
+        writeln!(out)
+    }
+
+    fn shape(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Status { nodes, stripes, stripe_counts: counts, code, .. } = self.status;
+        let mut conditions = BTreeMap::new();
+        for node in nodes {
+            *conditions.entry(Condition::of(node)).or_insert(0) += 1;
+        }
+        let conditions = conditions.iter().rev().map(|(it, &n)| (n, it.name(), tint(*it)));
+        let hosts: BTreeSet<_> = nodes.iter().map(|node| &node.host).collect();
+        let pods: BTreeSet<_> = nodes.iter().map(|node| node.pod).collect();
+        let spread = format!("on {} in {}", count(hosts.len(), "host"), count(pods.len(), "pod"));
+        row(out, "Nodes", format!("{}  {}", tally(conditions), style(spread).dim()))?;
+
+        let healths = [
+            (counts.protected, Health::Protected),
+            (counts.repairing, Health::Repairing),
+            (counts.degraded, Health::Degraded),
+            (counts.unavailable, Health::Unavailable),
+        ];
+        let healths = tally(healths.map(|(n, health)| (n, health, colour(health))));
+        let code = code.map(|code| format!("coded {code}")).unwrap_or_default();
+        row(out, "Stripes", format!("{healths}  {}", style(code).dim()))?;
+        match counts.by_slack.first() {
+            Some(&bare) if bare > 0 && !stripes.is_empty() => {
+                row(out, "", style(format!("{} with no slack left", count(bare, "stripe"))).red())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn repair(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let repair = self.status.repair;
+        let (label, lanes) = match (repair.lanes, repair.moves) {
+            (0, 0) => return Ok(()),
+            (0, moves) => ("Moving", count(moves, "lane")),
+            (lanes, _) => ("Rebuild", count(lanes, "lane")),
+        };
+        let total = repair.done_bytes + repair.pending_bytes;
+        if total == 0 {
+            return row(out, label, lanes);
+        }
+        let filled = (repair.done_bytes * BAR_CELLS / total) as usize;
+        let done = style("━".repeat(filled)).cyan();
+        let rest = style("─".repeat(BAR_CELLS as usize - filled)).dim();
+        let left = repair.seconds_left.map(|it| format!(", about {} left", words::seconds(it)));
+        let percent = repair.done_bytes * 100 / total;
+        row(out, label, format!("{done}{rest} {percent}%{}", left.unwrap_or_default()))?;
+        let [pending, pace, limit] =
+            [repair.pending_bytes, repair.bytes_per_s, repair.limit_bytes_per_s].map(bytes);
+        let detail = format!("{pending} to go in {lanes}, at {pace}/s (limit {limit}/s a node)");
+        row(out, "", style(detail).dim())
+    }
+
+    fn memory(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let memory = &self.status.memory;
+        let (resident, raw) = (bytes(memory.resident), bytes(memory.raw));
+        let keys = amount(self.status.traffic.keys);
+        let sizes = format!("{resident} resident for {raw} in {keys} keys");
+        let Some(ratio) = memory.ratio.filter(|_| memory.telling) else {
+            return row(out, "Memory", format!("{sizes}  {}", style("too few for a ratio").dim()));
+        };
+        row(out, "Memory", format!("{}  {sizes}", style(format!("{ratio:.2}x")).bold()))?;
+        let share =
+            |(name, size): (&str, u64)| format!("{name} {:.2}", size as f64 / memory.raw as f64);
+        let shares = memory.parts().map(share);
+        row(out, "", style(format!("= {}", shares[..3].join(" + "))).dim())?;
+        row(out, "", style(format!("+ {}", shares[3..].join(" + "))).dim())
+    }
+
+    fn traffic(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let traffic = self.status.traffic;
+        let flow = |per_s, latency: Option<Percentiles>| {
+            let bounds = latency.map(|it| {
+                let [p50, p99, p999] = [it.p50_us, it.p99_us, it.p999_us].map(micros);
+                format!("  in the node: p50 < {p50}, p99 < {p99}, p99.9 < {p999}")
+            });
+            format!("{:7}{}", amount(per_s) + "/s", style(bounds.unwrap_or_default()).dim())
+        };
+        row(out, "Reads", flow(traffic.reads_per_s, traffic.read_latency))?;
+        row(out, "Writes", flow(traffic.writes_per_s, traffic.write_latency))?;
+        if traffic.refusals_per_s > 0 {
+            row(out, "Refused", style(amount(traffic.refusals_per_s) + "/s").red())?;
+        }
+        let scrub = &self.status.scrub;
+        match scrub.damaged_data_pages + scrub.damaged_parity_pages {
+            0 => Ok(()),
+            pages => {
+                row(out, "Scrub", format!("has found {}", count(pages as usize, "damaged page")))
+            }
+        }
+    }
+
+    fn nodes(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let mut shown: Vec<_> = self.status.nodes.iter().collect();
+        if !self.all && shown.len() > MAX_NODES {
+            shown.retain(|node| Condition::of(node) != Condition::Up);
+            shown.sort_by_key(|node| Condition::of(node));
+            shown.truncate(MAX_TROUBLED_NODES);
+        }
+        if !shown.is_empty() {
+            writeln!(out)?;
+            table(out, &shown)?;
+        }
+        match self.status.nodes.len() - shown.len() {
+            0 => Ok(()),
+            rest => {
+                let note = format!("{} not listed: --all lists them.", count(rest, "node"));
+                writeln!(out, "\n  {}", style(note).dim())
+            }
+        }
+    }
+}
+
+fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
+    const WORDY_COLUMNS: usize = 3;
+    let heads = ["NODE", "HOST", "STATE", "LANES", "KEYS", "MEMORY", "OPS/S"];
+    let heads = heads.map(|head| style(head).dim().to_string());
+    let rows: Vec<_> = [heads].into_iter().chain(nodes.iter().map(|node| cells(node))).collect();
+    let width = |column: usize| rows.iter().map(|row| measure_text_width(&row[column])).max();
+    let widths: Vec<_> = (0..rows[0].len()).filter_map(width).collect();
+    for row in &rows {
+        for (column, cell) in row.iter().enumerate() {
+            let side = if column < WORDY_COLUMNS { Alignment::Left } else { Alignment::Right };
+            write!(out, "  {}", pad_str(cell, widths[column], side, None))?;
+        }
+        writeln!(out)?;
+    }
+    Ok(())
+}
+
+fn cells(node: &NodeStatus) -> [String; 7] {
+    let condition = Condition::of(node);
+    let vitals = node.vitals.as_ref().filter(|_| node.living);
+    let requests = node.traffic.reads_per_s + node.traffic.writes_per_s;
+    let [keys, memory, requests] = vitals.map_or(["-"; 3].map(String::from), |it| {
+        [amount(it.keys), bytes(it.memory.resident), amount(requests)]
+    });
+    let host = node.rack.iter().fold(node.host.clone(), |host, rack| format!("{rack}/{host}"));
+    let state = tint(condition).apply_to(condition.name()).to_string();
+    [node.address.clone(), host, state, node.lanes().to_string(), keys, memory, requests]
+}
+
+fn row(out: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {
+    writeln!(out, "  {}{}", style(format!("{label:9}")).bold(), text.to_string().trim_end())
+}
+
+/// A paragraph, wrapped, that hangs from a mark.
+fn prose(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fmt::Result {
+    write!(out, "{mark}")?;
+    let mut column = 0;
+    for word in text.split_whitespace() {
+        if column > 0 && column + word.len() > PROSE_COLUMNS {
+            write!(out, "\n ")?;
+            column = 0;
+        }
+        write!(out, " {word}")?;
+        column += word.len() + 1;
+    }
+    writeln!(out)
+}
+
+/// `6 up, 2 dead`.
+fn tally(counts: impl IntoIterator<Item = (usize, impl Display, Style)>) -> String {
+    let some = counts.into_iter().filter(|&(number, ..)| number > 0);
+    let spell = |(number, name, style): (_, _, Style)| {
+        style.apply_to(format!("{} {name}", HumanCount(number as u64))).to_string()
+    };
+    some.map(spell).collect::<Vec<_>>().join(", ")
+}
+
+fn colour(health: Health) -> Style {
+    match health {
+        Health::Protected => Style::new().green(),
+        Health::Repairing => Style::new().cyan(),
+        Health::Degraded | Health::Forming => Style::new().yellow(),
+        Health::Unavailable => Style::new().red(),
+    }
+}
+
+fn tint(condition: Condition) -> Style {
+    match condition {
+        Condition::Up => Style::new().green(),
+        Condition::Rebuilding => Style::new().cyan(),
+        Condition::Filling | Condition::Draining | Condition::Drained => Style::new().magenta(),
+        Condition::Silent => Style::new().yellow(),
+        Condition::Dead => Style::new().red(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use testkit::samples;
+
+    use super::*;
+
+    fn lines(status: &Status, all: bool) -> Vec<String> {
+        let report = Report { status, all, second_hand: false }.to_string();
+        console::strip_ansi_codes(&report).lines().map(Into::into).collect()
+    }
+
+    #[test]
+    fn the_first_line_tells_whether_the_data_is_safe() {
+        let first = |map| lines(&Status::of_map(&map), false).remove(0);
+        assert_eq!(first(samples::map(8, 8)), " PROTECTED  Your data is safe.");
+        assert!(first(samples::troubled(samples::map(8, 8), 1)).contains("one more failure"));
+        assert!(first(samples::troubled(samples::map(8, 8), 3)).contains("cannot be reached"));
+    }
+
+    #[test]
+    fn a_thousand_nodes_in_trouble_fit_on_a_screen() {
+        let status = Status::of_map(&samples::troubled(samples::map(1000, 4096), 24));
+        let report = lines(&status, false);
+        assert!(report.len() <= 40, "{report:#?}");
+        assert!(report.iter().all(|line| line.chars().count() <= 80), "{report:#?}");
+        assert!(report.iter().any(|line| line.contains("slots refused: 0-")));
+        assert!(report.iter().any(|line| line.contains("975 up, 1 rebuilding, 24 dead")));
+        assert!(lines(&status, true).len() > 1000);
+    }
+}

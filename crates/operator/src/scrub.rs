@@ -1,0 +1,158 @@
+//! `stripewell scrub`.
+
+use std::fmt;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use cluster::Vitals;
+use controller::{Order, Reply};
+use serde::Serialize;
+use status::{Health, Status, words};
+
+use crate::switchboard::unexpected;
+use crate::vigil::{self, Patience, Progress};
+use crate::{Target, say};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print the findings as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Findings {
+    stripes: usize,
+    seconds: f64,
+    /// Found and repaired while this scrub ran.
+    #[serde(flatten)]
+    found: Damage,
+    /// Found before it, by reads or by the slow scrub, since the nodes started.
+    earlier: Damage,
+    /// The nodes that held the pages of `found`.
+    nodes: Vec<String>,
+    undecodable_lanes: Vec<String>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize)]
+struct Damage {
+    damaged_data_pages: u64,
+    damaged_parity_pages: u64,
+}
+
+/// Succeeds if all the data is sound at the end, whether or not any had to be repaired.
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let start = Instant::now();
+    let mut switchboard = args.target.switchboard().await?;
+    let before = switchboard.status().await?;
+    can_finish(&before)?;
+    let round = match switchboard.order(Order::Scrub).await? {
+        Reply::Scrubbing { round } => round,
+        other => return Err(unexpected(&other)),
+    };
+    let judge = |status: &Status| can_finish(status).map(|()| progress(status, round));
+    let work = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
+    let after = vigil::keep(&mut switchboard, args.patience, work, judge).await;
+    let findings = Findings::between(&before, &after.context("the scrub did not finish")?, start);
+    say(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
+    Ok(if findings.undecodable_lanes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn can_finish(status: &Status) -> anyhow::Result<()> {
+    let has_all = status.health != Health::Forming && status.slack >= 0;
+    ensure!(has_all, "a cluster that is {} cannot be scrubbed. {}", status.health, status.summary);
+    Ok(())
+}
+
+fn progress(status: &Status, round: u64) -> Progress {
+    // A lane that is being rebuilt has not been checked.
+    if status.scrub.finished_round >= round && status.repair.lanes == 0 {
+        return Progress::Finished;
+    }
+    let busy = status.nodes.iter().filter_map(|node| node.vitals.as_ref());
+    Progress::Left(busy.filter(|it| it.scrub_round < round).map(|it| it.scrub_pending_bytes).sum())
+}
+
+impl Findings {
+    fn between(before: &Status, after: &Status, start: Instant) -> Self {
+        let (mut found, mut earlier, mut nodes) =
+            (Damage::default(), Damage::default(), Vec::new());
+        for node in &after.nodes {
+            let was = before.nodes.iter().find(|was| was.id == node.id);
+            let was = Damage::of(was.and_then(|was| was.vitals.as_ref()));
+            let new = Damage::of(node.vitals.as_ref()).merge(was, u64::saturating_sub);
+            found = found.merge(new, u64::saturating_add);
+            earlier = earlier.merge(was, u64::saturating_add);
+            nodes.extend(new.is_any().then(|| node.address.clone()));
+        }
+        Self {
+            stripes: after.stripes.len(),
+            seconds: start.elapsed().as_secs_f64(),
+            found,
+            earlier,
+            nodes,
+            undecodable_lanes: after
+                .scrub
+                .undecodable_lanes
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
+        }
+    }
+}
+
+impl Damage {
+    fn of(vitals: Option<&Vitals>) -> Self {
+        vitals.map_or_else(Self::default, |it| Self {
+            damaged_data_pages: it.damaged_data_pages,
+            damaged_parity_pages: it.damaged_parity_pages,
+        })
+    }
+
+    fn merge(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
+        Self {
+            damaged_data_pages: by(self.damaged_data_pages, other.damaged_data_pages),
+            damaged_parity_pages: by(self.damaged_parity_pages, other.damaged_parity_pages),
+        }
+    }
+
+    fn is_any(self) -> bool {
+        self != Self::default()
+    }
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let data = words::count(self.damaged_data_pages as usize, "data page");
+        write!(
+            out,
+            "{data} and {}",
+            words::count(self.damaged_parity_pages as usize, "parity page")
+        )
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "Checked {} in {:.1} s", words::count(self.stripes, "stripe"), self.seconds)?;
+        let (found, nodes) = (self.found, self.nodes.join(", "));
+        match (found.is_any(), self.undecodable_lanes.is_empty()) {
+            (false, true) => write!(out, ": every page is sound.")?,
+            (true, true) => write!(out, ": found and repaired {found}, on {nodes}.")?,
+            (_, false) => write!(
+                out,
+                ": these lanes have pages that cannot be repaired, whose keys are refused: {}.",
+                self.undecodable_lanes.join(", ")
+            )?,
+        }
+        if self.earlier.is_any() {
+            write!(out, "\nBefore this scrub, the running nodes had found {}.", self.earlier)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! `stripewell status`.
+
+use std::process::ExitCode;
+
+use serde::Serialize;
+use status::Status;
+
+use crate::report::Report;
+use crate::{Target, inquiry, say};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print everything, as JSON
+    #[arg(long)]
+    json: bool,
+    /// List every node and every refused slot, however many there are
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Answer {
+    #[serde(flatten)]
+    status: Status,
+    /// The controller that answered. Without one, this is what a node's map tells.
+    controller: Option<String>,
+}
+
+/// Succeeds if there is an answer, however bad the news.
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let answer = ask(&args.target).await?;
+    if args.json {
+        say(serde_json::to_string(&answer)?);
+    } else {
+        say(Report {
+            status: &answer.status,
+            second_hand: answer.controller.is_none(),
+            all: args.all,
+        });
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn ask(target: &Target) -> anyhow::Result<Answer> {
+    let mut switchboard = target.switchboard().await?;
+    let answer = (switchboard.status().await)
+        .map(|status| Answer { status, controller: switchboard.controller().map(Into::into) });
+    let trouble = match &answer {
+        Ok(Answer { status, .. }) if status.version.is_some() => return answer,
+        Ok(_) => "no controller has the map".to_owned(),
+        Err(error) => format!("{error:#}"),
+    };
+    let Some(at) = target.node() else { return answer };
+    match inquiry::status(at, switchboard.keys()).await {
+        Ok(mut status) if status.version.is_some() => {
+            status.warnings.push(format!(
+                "This is only what the map of the node at {at} tells, because {trouble}. Without a \
+                 controller, reads and writes go on, but a failure is neither shown here nor repaired."
+            ));
+            Ok(Answer { status, controller: None })
+        }
+        _ => answer,
+    }
+}

@@ -1,0 +1,82 @@
+//! Waiting on the cluster behind a progress bar, for as long as the work moves.
+
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use status::{NodeStatus, Status};
+use tokio::time::sleep;
+
+use crate::switchboard::Switchboard;
+
+const POLL: Duration = Duration::from_millis(200);
+/// Nodes send their vitals every second.
+const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Patience {
+    /// Fail after this long without progress
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    patience: u64,
+}
+
+pub enum Progress {
+    Finished,
+    /// This much is left, in the units of the bar.
+    Left(u64),
+}
+
+/// Asks `judge` about each new status until the work is finished, and returns a status whose
+/// figures all date from after that. `units` is the part of the bar's template that counts.
+pub async fn keep(
+    switchboard: &mut Switchboard,
+    Patience { patience }: Patience,
+    (work, units): (&str, &str),
+    mut judge: impl FnMut(&Status) -> anyhow::Result<Progress>,
+) -> anyhow::Result<Status> {
+    let template = format!("{work} {{wide_bar:.cyan/dim}} {units}, {{eta}} left");
+    let style = ProgressStyle::with_template(&template)?.progress_chars("━╸─");
+    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    let (mut last_left, mut moved_at) = (None, Instant::now());
+    loop {
+        let obstacle = match switchboard.status().await {
+            Ok(status) => {
+                let Progress::Left(left) = judge(&status)? else {
+                    return Ok(refreshed(switchboard, status).await);
+                };
+                // The work may be waiting its turn behind a rebuild.
+                if last_left.replace(left) != Some(left) || status.repair.bytes_per_s > 0 {
+                    moved_at = Instant::now();
+                }
+                let total = bar.length().unwrap_or(0).max(left);
+                bar.set_length(total);
+                bar.set_position(total - left);
+                describe(&status)
+            }
+            Err(error) => format!("{error:#}"),
+        };
+        if moved_at.elapsed() > Duration::from_secs(patience) {
+            bail!("no progress in {patience} s, though the order still stands: {obstacle}");
+        }
+        sleep(POLL).await;
+    }
+}
+
+fn describe(status: &Status) -> String {
+    let remarks = [&status.summary].into_iter().chain(&status.brake).chain(&status.warnings);
+    let start = format!("the cluster is {}.", status.health);
+    remarks.fold(start, |text, remark| format!("{text} {remark}"))
+}
+
+async fn refreshed(switchboard: &mut Switchboard, mut status: Status) -> Status {
+    let stamp = |node: &NodeStatus| Some((node.id.clone(), node.vitals.as_ref()?.uptime_s));
+    let stale: std::collections::HashSet<_> = status.nodes.iter().filter_map(stamp).collect();
+    let is_stale =
+        |node: &NodeStatus| node.living && stamp(node).is_some_and(|it| stale.contains(&it));
+    let start = Instant::now();
+    while status.nodes.iter().any(is_stale) && start.elapsed() < FRESHNESS_TIMEOUT {
+        sleep(POLL).await;
+        status = switchboard.status().await.unwrap_or(status);
+    }
+    status
+}

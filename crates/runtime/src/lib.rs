@@ -1,0 +1,8 @@
+//! What every command needs from a real process: clocks, logs, settings, the operating system, and
+//! control messages on a stream. It knows nothing of the protocol.
+
+pub mod clock;
+pub mod frames;
+pub mod logging;
+pub mod process;
+pub mod settings;

@@ -1,0 +1,105 @@
+//! What this process asks of the operating system, apart from sockets and clocks.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
+
+use anyhow::{Context, ensure};
+use ring::rand::{SecureRandom, SystemRandom};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
+
+/// The environment variable by which `up` gives its children its process id.
+pub const PARENT: &str = "STRIPEWELL_PARENT";
+/// The environment variable that plants a bug, in builds with debug assertions.
+pub const PLANT: &str = "STRIPEWELL_PLANT";
+
+/// Readies the process for any command. Bugs are planted on the calling thread alone.
+pub fn prepare() -> anyhow::Result<()> {
+    abort_on_panic();
+    raise_file_limit();
+    end_with_parent()?;
+    plant_bug()
+}
+
+/// A broken invariant on any thread stops the process: parity covers a dead node, not a lying one.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// Raises the limit on open files as far as the system allows.
+pub fn raise_file_limit() {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    // If this is refused, the limit at hand must do.
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+fn end_with_parent() -> anyhow::Result<()> {
+    let Ok(parent) = std::env::var(PARENT) else { return Ok(()) };
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    let parent = parent.parse().ok().and_then(Pid::from_raw);
+    ensure!(rustix::process::getppid() == parent, "the process that started this one has ended");
+    Ok(())
+}
+
+fn plant_bug() -> anyhow::Result<()> {
+    if let (true, Ok(name)) = (probes::ENABLED, std::env::var(PLANT)) {
+        let rule = probes::Rule::named(&name);
+        probes::plant(Some(rule.with_context(|| format!("{PLANT}: no rule is named `{name}`"))?));
+        tracing::warn!("a bug is planted: this process breaks the rule `{name}`");
+    }
+    Ok(())
+}
+
+/// Puts a child ahead of others when cores are short, if this user may.
+pub fn favour(child: u32) {
+    let _ = rustix::process::setpriority_process(Pid::from_raw(child as i32), -10);
+}
+
+/// How many files the process may have open.
+pub fn file_limit() -> usize {
+    let limit = rustix::process::getrlimit(Resource::Nofile).current;
+    limit.map_or(usize::MAX, |files| files as usize)
+}
+
+/// Bytes that nobody can guess.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    SystemRandom::new().fill(&mut bytes).expect("the kernel gives random bytes");
+    bytes
+}
+
+/// A seed for a passive crate.
+pub fn seed() -> u64 {
+    u64::from_le_bytes(random())
+}
+
+/// The machine's name.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// The process's resident memory, or 0 if the system does not say.
+pub fn resident_bytes() -> u64 {
+    // Kept open, so that it can be read when no file can be opened.
+    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let pages = || {
+        let mut text = [0; 128];
+        let length = STATM.as_ref()?.read_at(&mut text, 0).ok()?;
+        str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
+    };
+    pages().unwrap_or(0) * rustix::param::page_size() as u64
+}
+
+/// Gives the heap's free pages back to the system. Left alone, glibc returns only those at the top.
+#[allow(unsafe_code)]
+pub fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}

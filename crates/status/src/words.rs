@@ -1,0 +1,156 @@
+//! How states and figures are put to people, alike in the terminal and on the page.
+
+use cluster::{Presence, SlotRange};
+
+use crate::{Health, NodeStatus, Status};
+
+/// The answer to "is my data safe?".
+pub fn verdict(status: &Status) -> &'static str {
+    match status.health {
+        Health::Protected => "Your data is safe.",
+        Health::Repairing | Health::Degraded if status.slack <= 0 => {
+            "Nothing is lost, but one more failure could lose data."
+        }
+        Health::Repairing => "Your data is safe, and full protection is coming back.",
+        Health::Degraded => "Nothing is lost, but protection is reduced.",
+        Health::Unavailable => "Some of your data cannot be reached.",
+        Health::Forming => "There is no cluster yet.",
+    }
+}
+
+/// A node in one word, from the most pressing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    /// Its process has ended.
+    Dead,
+    /// It is not heard, but may come back with its data.
+    Silent,
+    /// Some of its lanes are not yet whole.
+    Rebuilding,
+    /// It is giving its lanes away.
+    Draining,
+    /// It has given them all away, and can be stopped.
+    Drained,
+    /// Lanes are being moved to it.
+    Filling,
+    /// None of the above.
+    Up,
+}
+
+impl Condition {
+    /// The most pressing condition that `node` is in.
+    pub fn of(node: &NodeStatus) -> Self {
+        match node {
+            _ if node.presence == Presence::Dead => Self::Dead,
+            _ if !node.living => Self::Silent,
+            _ if node.is_drained() => Self::Drained,
+            _ if node.draining => Self::Draining,
+            _ if node.unfinished_lanes > 0 => Self::Rebuilding,
+            _ if node.incoming_lanes > 0 => Self::Filling,
+            _ => Self::Up,
+        }
+    }
+
+    /// The word that is shown.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Dead => "dead",
+            Self::Silent => "silent",
+            Self::Rebuilding => "rebuilding",
+            Self::Draining => "draining",
+            Self::Drained => "drained",
+            Self::Filling => "filling",
+            Self::Up => "up",
+        }
+    }
+}
+
+/// `0-63, 128, 200-255`, with neighbours joined and no more than `most` ranges spelled out.
+pub fn slots(ranges: &[SlotRange], most: usize) -> String {
+    let runs = ranges.chunk_by(|one, next| one.last.0 + 1 == next.first.0);
+    let spell = |run: &[SlotRange]| match (run[0].first, run[run.len() - 1].last) {
+        (first, last) if first == last => first.to_string(),
+        (first, last) => format!("{first}-{last}"),
+    };
+    let listed = runs.clone().take(most).map(spell).collect::<Vec<_>>().join(", ");
+    match runs.count().saturating_sub(most) {
+        0 => listed,
+        rest => format!("{listed} and {}", count(rest, "more range")),
+    }
+}
+
+/// `1 lane`, `4,096 lanes`.
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{} {noun}{}", with_commas(number), if number == 1 { "" } else { "s" })
+}
+
+fn with_commas(number: usize) -> String {
+    match number / 1000 {
+        0 => number.to_string(),
+        thousands => format!("{},{:03}", with_commas(thousands), number % 1000),
+    }
+}
+
+/// `950`, `17.2k`, `4.00M`.
+pub fn amount(number: u64) -> String {
+    scaled(number, 1000.0, &["", "k", "M", "G", "T"])
+}
+
+/// `512 B`, `1.50 GiB`.
+pub fn bytes(number: u64) -> String {
+    scaled(number, 1024.0, &[" B", " KiB", " MiB", " GiB", " TiB", " PiB"])
+}
+
+/// `64 µs`, `2.05 ms`.
+pub fn micros(number: u64) -> String {
+    scaled(number, 1000.0, &[" µs", " ms", " s"])
+}
+
+/// `40 s`, `12 min`, `3.5 h`.
+pub fn seconds(number: u64) -> String {
+    match number {
+        ..120 => format!("{number} s"),
+        120..7200 => format!("{} min", number.div_ceil(60)),
+        _ => format!("{:.1} h", number as f64 / 3600.0),
+    }
+}
+
+/// Three significant digits of the largest unit that fits.
+fn scaled(number: u64, step: f64, units: &[&str]) -> String {
+    let (mut value, mut unit) = (number as f64, 0);
+    while value >= 999.5 && unit + 1 < units.len() {
+        (value, unit) = (value / step, unit + 1);
+    }
+    let decimals =
+        if unit == 0 { 0 } else { usize::from(value < 99.95) + usize::from(value < 9.995) };
+    format!("{value:.decimals$}{}", units[unit])
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{LaneId, Slot, StripeId};
+
+    use super::*;
+
+    #[test]
+    fn figures_keep_three_digits() {
+        let spelled = [0, 999, 1000, 17_249, 999_499, 999_500].map(amount);
+        assert_eq!(spelled, ["0", "999", "1.00k", "17.2k", "999k", "1.00M"]);
+        assert_eq!(bytes(3 << 29), "1.50 GiB");
+    }
+
+    #[test]
+    fn counts_are_grouped_in_thousands() {
+        let spelled = [1, 999, 4096, 1_000_020].map(|number| count(number, "lane"));
+        assert_eq!(spelled, ["1 lane", "999 lanes", "4,096 lanes", "1,000,020 lanes"]);
+    }
+
+    #[test]
+    fn neighbouring_slots_are_joined() {
+        let lane = LaneId { stripe: StripeId(0), place: 0 };
+        let range = |(first, last)| SlotRange { first: Slot(first), last: Slot(last), lane };
+        let ranges = [(0, 3), (4, 9), (11, 11), (20, 29)].map(range);
+        assert_eq!(slots(&ranges, 3), "0-9, 11, 20-29");
+        assert_eq!(slots(&ranges, 2), "0-9, 11 and 1 more range");
+    }
+}
