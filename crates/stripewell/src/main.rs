@@ -31,9 +31,6 @@ enum Command {
 
     /// Load any Redis Cluster, check every answer, and report throughput and latency
     Bench(bench::Args),
-
-    /// Inject faults into a cluster under load, and check every answer for linearizability
-    Torture(torture::Args),
 }
 
 fn main() -> ExitCode {
@@ -53,6 +50,5 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Controller(args) => controller_server::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Operator(command) => operator::run(command),
         Command::Bench(args) => bench::run(args),
-        Command::Torture(args) => torture::run(args),
     }
 }

@@ -1,9 +1,9 @@
-//! The command line of `stripewell torture`.
+//! The command line of `torture`.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use testkit::{Plan, Store, Target};
@@ -30,6 +30,9 @@ pub struct Args {
     /// How long recovery may take, once a fault is healed
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     stall_limit: Duration,
+    /// The `stripewell` program, for its servers and its commands [default: beside this program]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
 
     /// How many nodes
     #[arg(long, default_value_t = 12, help_heading = OWN)]
@@ -96,6 +99,15 @@ impl Args {
             .then(|| Target { addresses: self.at.clone(), password: self.password.clone() })
     }
 
+    pub(crate) fn binary(&self) -> Result<PathBuf> {
+        let binary = match &self.binary {
+            Some(binary) => binary.clone(),
+            None => std::env::current_exe()?.with_file_name("stripewell"),
+        };
+        ensure!(binary.is_file(), "there is no {}: build it, or give --binary", binary.display());
+        Ok(std::path::absolute(binary)?)
+    }
+
     pub(crate) fn plan(&self, seed: u64) -> Result<Plan> {
         let (k, m) = self.code;
         if self.nodes <= k + m {
@@ -122,7 +134,7 @@ impl Args {
                 .iter()
                 .map(|it| ("STRIPEWELL_PASSWORD".into(), it.clone()))
                 .collect(),
-            ..Plan::new(std::env::current_exe().context("cannot find this program")?)
+            ..Plan::new(self.binary()?)
         })
     }
 }

@@ -19,7 +19,7 @@ const NEWS_INTERVAL: Duration = Duration::from_secs(5);
 /// A request may go unanswered for as long as its node is frozen, and a little more.
 const HANG_MARGIN: Duration = Duration::from_secs(8);
 
-/// Runs `stripewell torture`. The exit code is 0 if every promise held.
+/// Runs `torture`. The exit code is 0 if every promise held.
 pub fn run(args: Args) -> Result<ExitCode> {
     let workload = args.workload();
     let out = args.out.clone().unwrap_or_else(|| format!("torture-{}", workload.seed).into());
@@ -96,6 +96,7 @@ impl Trial {
             workload.kinds.retain(|&kind| kind != Kind::Guarded);
             ensure!(!workload.kinds.is_empty(), "no kind of key is left");
         }
+        let binary = is_stripewell.then(|| self.args.binary()).transpose()?;
         let setting = format!("the cluster at {}, seed {}", target.addresses[0], workload.seed);
         println!("Loading {setting}");
         let mut load = Load::start(target, workload, self.record.clone())?;
@@ -110,8 +111,9 @@ impl Trial {
         }
         println!("Reading everything back");
         load.finish();
-        if is_stripewell {
-            self.record.require(|| self.scrub_outside(load.target()));
+        if let Some(binary) = binary {
+            let operator = Operator { binary, env: Vec::new() };
+            self.record.require(|| self.scrub_outside(&operator, load.target()));
         }
         self.record.require(|| load.ballast().remove());
         Ok(setting)
@@ -132,8 +134,7 @@ impl Trial {
         }
     }
 
-    fn scrub_outside(&self, target: &Target) -> Result<()> {
-        let operator = Operator { binary: std::env::current_exe()?, env: Vec::new() };
+    fn scrub_outside(&self, operator: &Operator, target: &Target) -> Result<()> {
         let mut addresses = target.addresses.iter().cycle();
         let at = wait_for("full protection", self.workload.stall_limit, || {
             let at = addresses.next().expect("a target has an address");

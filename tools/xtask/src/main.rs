@@ -4,6 +4,7 @@ mod clients;
 mod install;
 mod shell;
 
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, ExitCode};
 
@@ -34,6 +35,12 @@ enum Chore {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Inject faults into real processes under load, and check every answer
+    #[command(disable_help_flag = true)]
+    Torture {
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
     /// Attack nodes with well-formed but hostile commands and scripts, or replay one seed
     #[command(disable_help_flag = true)]
     Hostile {
@@ -56,6 +63,7 @@ fn run(chore: Chore) -> anyhow::Result<()> {
         Chore::Install => install(),
         Chore::Measure { words } => measure(&words),
         Chore::Sim { words } => run_checker("stripewell-sim", &words),
+        Chore::Torture { words } => torture(&words),
         Chore::Hostile { words } => run_checker("stripewell-hostile", &words),
     }
 }
@@ -68,6 +76,8 @@ fn install() -> anyhow::Result<()> {
 fn test() -> anyhow::Result<()> {
     install()?;
     lint()?;
+    // The tests would build it themselves, but while others of them are timing real processes.
+    cargo("build --locked --package stripewell-torture")?;
     cargo("test --workspace --locked --no-fail-fast")?;
     eprintln!("\nEvery check passed.");
     Ok(())
@@ -93,4 +103,12 @@ fn run_checker(package: &str, words: &[String]) -> anyhow::Result<()> {
     let status = command.args(["run", "--package", package, "--"]).args(words).status()?;
     ensure!(status.success(), "{package} failed");
     Ok(())
+}
+
+/// In the dev profile, in which bits can be flipped. Torture takes this process's place, so that it
+/// can answer Ctrl-C with a verdict before the shell's prompt returns.
+fn torture(words: &[String]) -> anyhow::Result<()> {
+    cargo("build --package stripewell")?;
+    let run = ["run", "--quiet", "--package", "stripewell-torture", "--"];
+    Err(Command::new("cargo").args(run).args(words).exec().into())
 }

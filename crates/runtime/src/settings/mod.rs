@@ -13,9 +13,9 @@ use clap::builder::BoolishValueParser;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command, Parser, value_parser};
 
-/// These take flags alone. They start clusters of their own, which a stray variable must not alter.
-const TOOLS: [&str; 2] = ["bench", "torture"];
-/// So do these: consent is given each time.
+/// These commands take flags alone, so that a stray variable cannot alter a measurement.
+const TOOLS: [&str; 1] = ["bench"];
+/// These settings are flags alone too: consent is given each time.
 const FLAGS_ONLY: [&str; 2] = ["yes", "json"];
 /// What the name of every environment variable starts with.
 pub const PREFIX: &str = "STRIPEWELL_";

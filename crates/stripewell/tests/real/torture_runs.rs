@@ -1,21 +1,36 @@
-//! `stripewell torture` passes on the real thing, and fails when a rule of the design is dropped.
+//! `torture` passes on the real thing, and fails when a rule of the design is dropped.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Command, Output};
+use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
+use serde_json::Value;
 use tempfile::TempDir;
 use testkit::program::Run;
 use testkit::{Cluster, Part, Plan};
 
-use crate::program::{BINARY, stripewell};
+use crate::program::BINARY;
 
 /// Light enough for two cores that run other tests too.
 const LOAD: &str = "--rate 3000 --crews 24 --ballast 16 --stall-limit 60s";
 const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
 
+/// Cargo builds only a package's own programs for its tests, so this one has to be asked for.
+static TORTURE: LazyLock<PathBuf> = LazyLock::new(|| {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["build", "--package", "stripewell-torture", "--message-format", "json"]);
+    let output = cargo.output().expect("cargo can be run");
+    assert!(output.status.success(), "{}", printed(&output));
+    let mut messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    let program = messages.find_map(|message| Some(message.ok()?["executable"].as_str()?.into()));
+    program.expect("the package has a program")
+});
+
 fn torture(flags: &str, out: &TempDir) -> Command {
-    let mut command = stripewell(&format!("torture {LOAD} {flags}"));
+    let mut command = Command::new(&*TORTURE);
+    command.args(format!("{LOAD} {flags}").split_whitespace()).args(["--binary", BINARY]);
     command.arg("--out").arg(out.path());
     command
 }
