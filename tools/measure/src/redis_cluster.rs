@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use redis::Connection;
-use testkit::{PATIENCE, Port, Process, wait_for};
+use testkit::raw_client::Client;
+use testkit::{PATIENCE, Port, Process, redis_server, wait_for};
 
 use crate::lab::Trial;
 
@@ -20,7 +20,7 @@ pub fn start(
     let (pairs, _) = ports.as_chunks();
     let processes = pairs.iter().map(|pair| spawn(trial, pair, dir));
     let processes = processes.collect::<anyhow::Result<Vec<_>>>()?;
-    let nodes = pairs.iter().map(|[client, _]| connect(client));
+    let nodes = pairs.iter().map(|[client, _]| Client::connect(client.address()));
     let mut nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
 
     for (index, node) in nodes.iter_mut().enumerate() {
@@ -41,22 +41,15 @@ pub fn start(
     Ok(processes)
 }
 
-fn spawn(trial: &Trial, [client, bus]: &[Port; 2], dir: &Path) -> anyhow::Result<Process> {
-    let (client, bus) = (client.number(), bus.number());
+fn spawn(trial: &Trial, ports: &[Port; 2], dir: &Path) -> anyhow::Result<Process> {
     // The short timeout hastens gossip while the cluster forms. Replicas must stay where they are
     // put, or some master would never have the two that WAIT asks for.
-    let flags = format!(
-        "--bind 127.0.0.1 --port {client} --cluster-port {bus} --cluster-enabled yes \
-         --cluster-config-file {client}.conf --dbfilename {client}.rdb \
-         --repl-diskless-sync-delay 0 --cluster-node-timeout 1000 \
-         --cluster-allow-replica-migration no --cluster-replica-no-failover yes"
-    );
-    let mut command = trial.server_cores.command("redis-server");
-    command.args(flags.split(' ')).args(["--save", ""]).current_dir(dir);
-    Process::spawn(command, &dir.join(format!("{client}.log")))
+    let flags = "--repl-diskless-sync-delay 0 --cluster-node-timeout 1000 \
+                 --cluster-allow-replica-migration no --cluster-replica-no-failover yes";
+    redis_server::start(trial.server_cores.command("redis-server"), ports, dir, flags)
 }
 
-fn replicate(nodes: &mut [Connection], masters: usize) -> anyhow::Result<()> {
+fn replicate(nodes: &mut [Client], masters: usize) -> anyhow::Result<()> {
     let (masters, replicas) = nodes.split_at_mut(masters);
     let replicas_each = replicas.len() / masters.len();
     for (index, replica) in replicas.iter_mut().enumerate() {
@@ -70,13 +63,8 @@ fn replicate(nodes: &mut [Connection], masters: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn connect(port: &Port) -> anyhow::Result<Connection> {
-    let client = redis::Client::open(format!("redis://{port}"))?;
-    wait_for("redis-server to listen", PATIENCE, || Ok(client.get_connection()?))
-}
-
 fn wait_to_hear(
-    node: &mut Connection,
+    node: &mut Client,
     question: &str,
     phrase: &str,
     times: usize,
@@ -88,6 +76,8 @@ fn wait_to_hear(
     })
 }
 
-fn call(node: &mut Connection, words: &str) -> anyhow::Result<String> {
-    Ok(redis::Cmd::new().arg(words.split(' ').collect::<Vec<_>>()).query(node)?)
+fn call(node: &mut Client, words: &str) -> anyhow::Result<String> {
+    let reply = node.call(&words.split(' ').collect::<Vec<_>>())?;
+    ensure!(!reply.starts_with('-'), "Redis answers `{words}` with {reply}");
+    Ok(reply)
 }

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
-use status::{Health, Status};
+use status::Status;
 use tempfile::TempDir;
-use testkit::{Operator, Port, Process, wait_for};
+use testkit::{Operator, Port, Process, up, wait_for};
 
 use crate::experiment::{Contender, Seating};
 use crate::lab::Trial;
@@ -68,9 +68,7 @@ impl<'a> Servers<'a> {
         let processes = match redis_copies {
             Some(_) => redis_cluster::start(trial, shape.nodes, &ports, dir.path())?,
             None => {
-                let mut up = spawn_up(trial, shape, &ports[0], certificate.as_deref(), dir.path())?;
-                wait_until_protected(&mut up, &operator, &ports[0])?;
-                vec![up]
+                vec![start_up(trial, shape, &ports[0], certificate.as_deref(), dir.path())?]
             }
         };
         Ok(Self {
@@ -127,7 +125,7 @@ impl Drop for Servers<'_> {
     }
 }
 
-fn spawn_up(
+fn start_up(
     trial: &Trial,
     shape: Shape,
     first: &Port,
@@ -135,9 +133,8 @@ fn spawn_up(
     dir: &Path,
 ) -> anyhow::Result<Process> {
     let Shape { nodes, code, stripes, pod_hosts } = shape;
-    let mut command = trial.server_cores.command(trial.stripewell);
-    let words = format!("up --nodes {nodes} --code {code} --port {}", first.number());
-    command.args(words.split(' ')).arg("--dir").arg(dir);
+    let mut command = up::command(trial.server_cores.command(trial.stripewell), first, dir);
+    command.args(["--nodes", &nodes.to_string(), "--code", code]);
     for (flag, count) in [("--stripes", stripes), ("--pod-hosts", pod_hosts)] {
         command.args(count.iter().flat_map(|count| [flag.to_owned(), count.to_string()]));
     }
@@ -145,22 +142,9 @@ fn spawn_up(
         command.arg("--tls-ca").arg(certificate).arg("--tls-cert").arg(certificate);
         command.arg("--tls-key").arg(certificate.with_extension("key"));
     }
-    Process::spawn(command, &dir.join("up.log"))
-}
-
-fn wait_until_protected(up: &mut Process, operator: &Operator, at: &Port) -> anyhow::Result<()> {
-    let ended = wait_for("the cluster to form", START_LIMIT, || {
-        if up.ended().is_some() {
-            return Ok(true);
-        }
-        let status: Status = serde_json::from_value(operator.status(&at.to_string())?)?;
-        ensure!(status.health == Health::Protected, "{}", status.summary);
-        Ok(false)
-    })?;
-    if ended {
-        bail!("`stripewell up` ended: {}", up.log());
-    }
-    Ok(())
+    let mut process = Process::spawn(command, &dir.join("up.log"))?;
+    up::wait_until_protected(&mut process, START_LIMIT)?;
+    Ok(process)
 }
 
 /// Writes a certificate for loopback that is its own authority, with its key beside it.

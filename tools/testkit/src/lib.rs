@@ -25,10 +25,12 @@ mod port;
 mod process;
 pub mod program;
 pub mod raw_client;
+pub mod redis_server;
 pub mod samples;
 mod seat;
 mod slot;
 mod status;
+pub mod up;
 
 use std::thread;
 use std::time::{Duration, Instant};

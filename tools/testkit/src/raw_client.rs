@@ -59,19 +59,30 @@ impl<Stream: Read + Write> Client<Stream> {
         Ok(self.stream.flush()?)
     }
 
+    /// Sends a request that is already encoded, and returns the bytes of its reply.
+    pub fn exchange(&mut self, request: &[u8]) -> Result<Vec<u8>> {
+        self.stream.write_all(request)?;
+        self.stream.flush()?;
+        self.next_reply(|_, bytes| bytes.to_vec())
+    }
+
     /// The next reply, as text. An error starts with `-`.
     pub fn reply(&mut self) -> Result<String> {
+        self.next_reply(|reply, _| match reply {
+            Reply::Error(error) => format!("-{}", String::from_utf8_lossy(error)),
+            Reply::Simple(text) | Reply::Bulk(text) => String::from_utf8_lossy(text).into(),
+            Reply::Integer(number) => number.to_string(),
+            other => format!("{other:?}"),
+        })
+    }
+
+    fn next_reply<T>(&mut self, convert: impl FnOnce(Reply<'_>, &[u8]) -> T) -> Result<T> {
         let mut chunk = vec![0; 1 << 16];
         loop {
             if let Some((reply, length)) = Reply::parse(&self.input)? {
-                let text = match reply {
-                    Reply::Error(error) => format!("-{}", String::from_utf8_lossy(error)),
-                    Reply::Simple(text) | Reply::Bulk(text) => String::from_utf8_lossy(text).into(),
-                    Reply::Integer(number) => number.to_string(),
-                    other => format!("{other:?}"),
-                };
+                let converted = convert(reply, &self.input[..length]);
                 self.input.drain(..length);
-                return Ok(text);
+                return Ok(converted);
             }
             let length = self.stream.read(&mut chunk)?;
             ensure!(length > 0, "the node hung up");

@@ -1,13 +1,13 @@
 //! The same requests go to a real Redis and to us, and the replies must be the same bytes, though
 //! our transactions keep being halted, rolled back and offered again.
 
-use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use anyhow::Context;
 use resp::{Reply, encode_request};
-use testkit::{PATIENCE, Port, Process, wait_for};
+use testkit::raw_client::Client;
+use testkit::{PATIENCE, Port, Process, redis_server, wait_for};
 
 use crate::desk::Desk;
 use crate::host::Upset;
@@ -16,7 +16,7 @@ use crate::requests::{Requests, Words};
 const ROUNDS: usize = 30_000;
 
 struct Redis {
-    connections: [UnixStream; 2],
+    connections: [Client<UnixStream>; 2],
     _process: Process,
     _ports: [Port; 2],
     _dir: tempfile::TempDir,
@@ -26,19 +26,13 @@ impl Redis {
     fn start() -> Self {
         let (dir, ports) =
             (tempfile::tempdir().unwrap(), [(); 2].map(|()| Port::reserve().unwrap()));
-        let mut command = Command::new("redis-server");
-        let flags = format!(
-            "--bind 127.0.0.1 --port {} --cluster-port {} --unixsocket socket --cluster-enabled yes \
-             --hash-max-listpack-entries 10000 --hash-max-listpack-value 100000",
-            ports[0].number(),
-            ports[1].number(),
-        );
-        command.current_dir(&dir).args(flags.split(' ')).args(["--save", ""]);
-        let process =
-            Process::spawn(command, &dir.path().join("log")).expect("redis-server is installed");
+        let flags = "--unixsocket socket --hash-max-listpack-entries 10000 \
+                     --hash-max-listpack-value 100000";
+        let process = redis_server::start(Command::new("redis-server"), &ports, dir.path(), flags)
+            .expect("redis-server is installed");
         let connect = || {
             wait_for("Redis to listen", PATIENCE, || {
-                Ok(UnixStream::connect(dir.path().join("socket"))?)
+                Ok(Client::over(UnixStream::connect(dir.path().join("socket"))?))
             })
             .unwrap()
         };
@@ -59,15 +53,8 @@ impl Redis {
     }
 
     fn exchange(&mut self, client: usize, request: &[u8]) -> Vec<u8> {
-        let (connection, mut reply) = (&mut self.connections[client], Vec::new());
-        connection.write_all(request).unwrap();
-        while Reply::parse(&reply).unwrap().is_none() {
-            let mut chunk = [0; 4096];
-            let length = connection.read(&mut chunk).unwrap();
-            assert!(length > 0, "Redis hung up on {}", request.escape_ascii());
-            reply.extend(&chunk[..length]);
-        }
-        reply
+        let reply = self.connections[client].exchange(request);
+        reply.unwrap_or_else(|error| panic!("{error:#}, on {}", request.escape_ascii()))
     }
 
     fn unix_us(&mut self) -> u64 {

@@ -2,13 +2,14 @@
 
 use std::net::TcpListener;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use testkit::program::{Run, expect_failure, redis_cli};
 use testkit::raw_client::Client;
-use testkit::{Operator, PATIENCE, Port, wait_for};
+use testkit::{Operator, PATIENCE, Port, up, wait_for};
 
 use crate::program::{BINARY, stripewell};
 
@@ -21,12 +22,14 @@ struct Up {
 
 impl Up {
     fn start(ports: &[Port], dir: &Path, flags: &str) -> Result<Self> {
-        let run = Run::start(Self::command(ports, dir, flags))?;
-        Ok(Self { summary: run.wait_for("Ctrl-C")?, run })
+        let mut run = Run::start(Self::command(ports, dir, flags))?;
+        Ok(Self { summary: up::wait_until_protected(&mut run.process, PATIENCE)?, run })
     }
 
-    fn command(ports: &[Port], dir: &Path, flags: &str) -> std::process::Command {
-        stripewell(&format!("up --port {} --dir {} {flags}", ports[0].number(), dir.display()))
+    fn command(ports: &[Port], dir: &Path, flags: &str) -> Command {
+        let mut command = up::command(Command::new(BINARY), &ports[0], dir);
+        command.args(flags.split_whitespace());
+        command
     }
 
     fn children(&self) -> Result<Vec<i32>> {

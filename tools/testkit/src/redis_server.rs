@@ -1,0 +1,29 @@
+//! A real Redis, to compare replies and figures with.
+
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::{PATIENCE, Port, Process, wait_for};
+
+/// Runs `redis_server`, which may be wrapped in another program, in cluster mode and with no
+/// persistence, and waits until it listens. The ports are for clients and for gossip. Several
+/// servers may share `dir`. The `flags` are split at spaces.
+pub fn start(
+    mut redis_server: Command,
+    [client, bus]: &[Port; 2],
+    dir: &Path,
+    flags: &str,
+) -> Result<Process> {
+    let (port, bus) = (client.number(), bus.number());
+    let flags = format!(
+        "--bind 127.0.0.1 --port {port} --cluster-port {bus} --cluster-enabled yes \
+         --cluster-config-file {port}.conf --dbfilename {port}.rdb {flags}"
+    );
+    redis_server.args(flags.split_whitespace()).args(["--save", ""]).current_dir(dir);
+    let process = Process::spawn(redis_server, &dir.join(format!("{port}.log")))?;
+    wait_for("redis-server to listen", PATIENCE, || Ok(TcpStream::connect(client.address())?))?;
+    Ok(process)
+}
