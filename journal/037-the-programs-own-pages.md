@@ -14,7 +14,7 @@ what a node runs lay scattered among TLS, etcd's client, the benchmark and the r
 | that, with fat LTO | 7.0 | 197 s |
 | a linker script that sets cold code aside, and packed relocations | **6.1** | as it was |
 
-The script is kept (`crates/stripewell/layout.ld`). It names crates and words, not functions, so a change of code can make it
+The script was kept until [047](047-the-layout.md), which found that it saved little physical memory. It names crates and words, not functions, so a change of code can make it
 less useful but never wrong. It works with lld and GNU ld, and is left out when flags might have chosen another linker.
 
 That is 0.008 of the figure. These pages are shared and clean, so a machine that runs many nodes gains far less than the
