@@ -131,3 +131,32 @@ fn loopback(port: u16) -> SocketAddr {
 fn address_of(socket: &Socket) -> anyhow::Result<SocketAddr> {
     socket.local_addr()?.as_socket().context("a TCP socket has an IP address")
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::{Cli, Command};
+
+    /// The servers declare their flags in other crates, where one could be renamed unnoticed.
+    #[test]
+    fn the_servers_accept_every_flag_that_up_can_give_them() -> anyhow::Result<()> {
+        let ports = testkit::Port::reserve_run(3)?;
+        let words = format!(
+            "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
+             --pod-hosts 3 --confirm-reads --verify-reads --secret-file a --password-file b \
+             --tls-ca c --tls-cert d --tls-key e",
+            ports[0].number()
+        );
+        let Command::Up(args) = Cli::try_parse_from(words.split(' '))?.command else {
+            unreachable!("the command is `up`");
+        };
+        let dir = tempfile::tempdir()?;
+        let (layout, home) = (Layout::reserve(&args)?, Home::claim(Some(dir.path()))?);
+        for words in [layout.controller_words(&home), layout.node_words(0)] {
+            Cli::try_parse_from(std::iter::once("stripewell".into()).chain(words))?;
+        }
+        Ok(())
+    }
+}
