@@ -1,5 +1,5 @@
-//! What every process of a cluster shares: the map and how it changes, the messages between nodes
-//! and controllers, and the terms of a lease. It knows nothing of keys or pages, and decides nothing.
+//! What every process of a cluster shares: the map and how it changes, and the messages between
+//! nodes and controllers. It knows nothing of keys or pages, and decides nothing.
 
 mod change;
 mod control;
