@@ -79,11 +79,11 @@ groups:
           summary: "No controller can read and write the map. Clients are served, but a failure would not be repaired."
 
       - alert: StripewellControllerCutOff
-        expr: stripewell_braking == 1
+        expr: stripewell_evictions_suspended == 1
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} has its brake on, and evicts nobody. Check its network."
+          summary: "{{ $labels.instance }} has suspended evictions. Check its network."
 
       - alert: StripewellProcessDown
         expr: up{job=~"stripewell-(node|controller)"} == 0

@@ -13,4 +13,4 @@ mod clocks;
 #[path = "../../crates/commands/tests/clients/host.rs"]
 mod host;
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| abuse::withstand(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| abuse::check_input(bytes));

@@ -7,7 +7,7 @@ mod siege;
 libfuzzer_sys::fuzz_target!(|blows: Vec<(u8, &[u8])>| {
     let mut siege = siege::Siege::new();
     for (disguise, bytes) in blows {
-        siege.strike(disguise.into(), bytes);
+        siege.feed(disguise.into(), bytes);
     }
-    siege.assert_standing();
+    siege.assert_healthy();
 });

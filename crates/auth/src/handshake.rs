@@ -128,7 +128,7 @@ enum Side {
 #[derive(Clone, Copy)]
 enum Awaiting {
     Hello,
-    Verdict(Pass),
+    Result(Pass),
     Proof(Pass),
 }
 
@@ -136,7 +136,7 @@ enum Awaiting {
 pub struct Handshake {
     side: Side,
     role: Role,
-    welcome: &'static [Role],
+    accepted_roles: &'static [Role],
     versions: Versions,
     secret: hmac::Key,
     /// The address that a dialer dialled, or the one that a listener insists on.
@@ -162,7 +162,7 @@ impl Handshake {
         let welcome = if target == Role::Node { &[Role::Node] } else { &[Role::Controller] };
         let mut dialer = Self::new(Side::Dialer, role, welcome, keys.secret(), binding);
         (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(keys));
-        dialer.say_hello(output);
+        dialer.send_hello(output);
         dialer
     }
 
@@ -185,7 +185,7 @@ impl Handshake {
         Self {
             side,
             role,
-            welcome,
+            accepted_roles: welcome,
             versions: Versions::announced(),
             secret,
             address: None,
@@ -203,10 +203,10 @@ impl Handshake {
     }
 
     /// How many more bytes complete the message that is awaited.
-    pub fn wanted(&self) -> usize {
+    pub fn bytes_needed(&self) -> usize {
         let length = match self.awaiting {
             Awaiting::Hello => HELLO_BYTES,
-            Awaiting::Verdict(_) => 1,
+            Awaiting::Result(_) => 1,
             Awaiting::Proof(_) if self.side == Side::Dialer => PROOF_BYTES,
             Awaiting::Proof(_) => PROOF_BYTES + ADDRESS_BYTES,
         };
@@ -221,23 +221,23 @@ impl Handshake {
         output: &mut Vec<u8>,
     ) -> Result<Option<Pass>, Refusal> {
         loop {
-            let (taken, rest) = input.split_at(self.wanted().min(input.len()));
+            let (taken, rest) = input.split_at(self.bytes_needed().min(input.len()));
             self.partial.extend(taken);
             *input = rest;
             if let Awaiting::Hello = self.awaiting {
                 self.check_magic(output)?;
             }
-            if self.wanted() > 0 {
+            if self.bytes_needed() > 0 {
                 return Ok(None);
             }
             let message = std::mem::take(&mut self.partial);
             self.awaiting = match self.awaiting {
                 Awaiting::Hello => self.handle_hello(&message, output)?,
-                Awaiting::Verdict(pass) if message == [ADMITTED] => Awaiting::Proof(pass),
-                Awaiting::Verdict(_) if message == [MISDIRECTED] => {
+                Awaiting::Result(pass) if message == [ADMITTED] => Awaiting::Proof(pass),
+                Awaiting::Result(_) if message == [MISDIRECTED] => {
                     return Err(Refusal::Misdirected);
                 }
-                Awaiting::Verdict(_) => return Err(Refusal::WrongSecret),
+                Awaiting::Result(_) => return Err(Refusal::WrongSecret),
                 Awaiting::Proof(pass) => {
                     return self.handle_proof(&message, output).map(|()| Some(pass));
                 }
@@ -258,7 +258,7 @@ impl Handshake {
         }
     }
 
-    fn say_hello(&mut self, output: &mut Vec<u8>) {
+    fn send_hello(&mut self, output: &mut Vec<u8>) {
         let Versions { oldest, newest } = self.versions;
         let (oldest, newest) = (oldest.to_le_bytes(), newest.to_le_bytes());
         let nonce = process::random::<32>();
@@ -270,9 +270,9 @@ impl Handshake {
     fn handle_hello(&mut self, hello: &[u8], output: &mut Vec<u8>) -> Result<Awaiting, Refusal> {
         self.transcript.extend(hello);
         if self.side == Side::Listener {
-            self.say_hello(output);
+            self.send_hello(output);
         }
-        let pass = self.agree(&hello[MAGIC.len()..])?;
+        let pass = self.negotiate_version(&hello[MAGIC.len()..])?;
         if self.side == Side::Listener {
             return Ok(Awaiting::Proof(pass));
         }
@@ -280,10 +280,10 @@ impl Handshake {
         self.transcript.extend(address.as_ref());
         self.prove(output);
         output.extend(address.as_ref());
-        Ok(Awaiting::Verdict(pass))
+        Ok(Awaiting::Result(pass))
     }
 
-    fn agree(&self, fields: &[u8]) -> Result<Pass, Refusal> {
+    fn negotiate_version(&self, fields: &[u8]) -> Result<Pass, Refusal> {
         let number = |at: usize| u16::from_le_bytes([fields[at], fields[at + 1]]);
         let (ours, theirs) = (self.versions, Versions { oldest: number(0), newest: number(2) });
         let version = ours.newest.min(theirs.newest);
@@ -292,7 +292,7 @@ impl Handshake {
         }
         let roles = [Role::Node, Role::Controller, Role::Operator];
         match roles.into_iter().find(|&role| role as u8 == fields[4]) {
-            Some(role) if self.welcome.contains(&role) => Ok(Pass { role, version }),
+            Some(role) if self.accepted_roles.contains(&role) => Ok(Pass { role, version }),
             Some(role) => Err(Refusal::WrongRole(role)),
             None => Err(Refusal::Garbage),
         }

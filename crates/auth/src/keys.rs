@@ -138,7 +138,7 @@ impl Keys {
     }
 
     /// Fails unless a door that the cluster secret opens may be at `address`.
-    pub fn guard_with_secret(&self, address: SocketAddr) -> anyhow::Result<()> {
+    pub fn require_secret(&self, address: SocketAddr) -> anyhow::Result<()> {
         if let Some(tls) = &self.tls {
             ensure!(tls.can_accept(), "to listen with TLS, give --tls-cert and --tls-key too");
         }
@@ -152,7 +152,7 @@ impl Keys {
     }
 
     /// Fails unless a door that the client password opens may be at `address`.
-    pub fn guard_with_password(&self, address: SocketAddr) -> anyhow::Result<()> {
+    pub fn require_password(&self, address: SocketAddr) -> anyhow::Result<()> {
         if self.password.is_none() && self.exposes(address) {
             bail!(
                 "anyone who can reach {address} could read and write every key: \

@@ -33,7 +33,7 @@ pub use limits::{HANDSHAKE_TIMEOUT, MAX_STRANGER_BYTES, PortLimits};
 pub use pending::PendingConnections;
 pub use session_tls::SessionKey;
 pub use stream::{Admitted, Listener, Stream, connect, connect_as_client};
-pub use tls::{binding, explain};
+pub use tls::{channel_binding, explain};
 
 /// The most connections that one port takes in one turn of its loop.
 pub const ACCEPTS_PER_TURN: usize = 64;

@@ -14,7 +14,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::handshake::Pass;
 use crate::{
-    HANDSHAKE_TIMEOUT, Handshake, Keys, PortLimits, Refusal, Role, accept_all, binding, explain,
+    HANDSHAKE_TIMEOUT, Handshake, Keys, PortLimits, Refusal, Role, accept_all, channel_binding,
+    explain,
 };
 
 /// A connection, with or without TLS. Flush it after writing.
@@ -38,14 +39,17 @@ pub struct Admitted {
 /// A controller's door.
 pub struct Listener {
     socket: TcpListener,
-    keys: Keys,
+    credentials: Keys,
 }
 
 impl Listener {
     /// Listens, if the credentials allow it there.
     pub fn bind(address: SocketAddr, keys: Keys) -> anyhow::Result<Self> {
-        keys.guard_with_secret(address)?;
-        Ok(Self { socket: TcpListener::from_std(super::listen(address, "--listen")?)?, keys })
+        keys.require_secret(address)?;
+        Ok(Self {
+            socket: TcpListener::from_std(super::listen(address, "--listen")?)?,
+            credentials: keys,
+        })
     }
 
     /// Where it listens.
@@ -55,9 +59,10 @@ impl Listener {
 
     /// Passes on each that gets through, for ever. The rest are logged and closed.
     pub async fn run<F: Future<Output = ()>>(self, pass_on: impl Fn(Admitted) -> F) {
-        let (keys, pass_on, warnings) = (&self.keys, &pass_on, &Mutex::new(Throttle::default()));
+        let (keys, pass_on, warnings) =
+            (&self.credentials, &pass_on, &Mutex::new(Throttle::default()));
         let serve = |socket, address| async move {
-            let error = match admit(socket, address, keys).await {
+            let error = match authenticate(socket, address, keys).await {
                 Ok(admitted) => return pass_on(admitted).await,
                 Err(error) => error,
             };
@@ -77,11 +82,15 @@ fn has_hung_up(error: &anyhow::Error) -> bool {
     })
 }
 
-async fn admit(socket: TcpStream, address: SocketAddr, keys: &Keys) -> anyhow::Result<Admitted> {
+async fn authenticate(
+    socket: TcpStream,
+    address: SocketAddr,
+    keys: &Keys,
+) -> anyhow::Result<Admitted> {
     let (binding, mut stream): (Vec<u8>, Stream) = match keys.tls() {
         Some(tls) => {
             let stream = TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explained)?;
-            (binding(stream.get_ref().1)?.into(), Box::new(stream))
+            (channel_binding(stream.get_ref().1)?.into(), Box::new(stream))
         }
         None => (Vec::new(), Box::new(socket)),
     };
@@ -96,7 +105,7 @@ async fn admit(socket: TcpStream, address: SocketAddr, keys: &Keys) -> anyhow::R
 
 /// Connects to a controller, as an operator.
 pub async fn connect(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
-    let connected = patiently(async {
+    let connected = with_handshake_timeout(async {
         let (binding, mut stream) = dial(address, keys).await?;
         let mut hello = Vec::new();
         let mut handshake =
@@ -113,7 +122,7 @@ pub async fn connect(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
 
 /// Connects to a node's client port. `AUTH` is left to the caller.
 pub async fn connect_as_client(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
-    let connected = patiently(dial(address, keys)).await;
+    let connected = with_handshake_timeout(dial(address, keys)).await;
     Ok(connected.with_context(|| format!("cannot talk to the node at {address}"))?.1)
 }
 
@@ -123,7 +132,7 @@ async fn dial(address: &str, keys: &Keys) -> anyhow::Result<(Vec<u8>, Stream)> {
     let Some(tls) = keys.tls() else { return Ok((Vec::new(), Box::new(socket))) };
     let (config, name) = tls.client(address)?;
     let stream = TlsConnector::from(config).connect(name, socket).await.map_err(explained)?;
-    Ok((binding(stream.get_ref().1)?.into(), Box::new(stream)))
+    Ok((channel_binding(stream.get_ref().1)?.into(), Box::new(stream)))
 }
 
 fn explained(error: io::Error) -> anyhow::Error {
@@ -153,7 +162,7 @@ async fn finish(
         if let Some(pass) = pass {
             return Ok(pass.role);
         }
-        let mut input = vec![0; handshake.wanted()];
+        let mut input = vec![0; handshake.bytes_needed()];
         let length = stream.read(&mut input).await?;
         if length == 0 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it hung up").into());
@@ -162,7 +171,9 @@ async fn finish(
     }
 }
 
-async fn patiently<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+async fn with_handshake_timeout<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
     let outcome = timeout(HANDSHAKE_TIMEOUT, work).await.ok();
     outcome.with_context(|| format!("no answer in {HANDSHAKE_TIMEOUT:?}"))?
 }

@@ -27,7 +27,7 @@ impl Tls {
         for authority in certificates(ca, "--tls-ca")? {
             roots.add(authority).context("--tls-ca holds a certificate that cannot be used")?;
         }
-        // Clients may speak TLS 1.2, but we never dial with it: only in 1.3 is `binding` sound.
+        // Clients may speak TLS 1.2, but we never dial with it: only in 1.3 is `channel_binding` sound.
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
@@ -83,7 +83,7 @@ fn certificates(file: &Path, flag: &str) -> anyhow::Result<Vec<CertificateDer<'s
 
 /// What only the two ends of this session know (RFC 9266). A proof that covers it is of no use to
 /// someone in the middle, even one with a good certificate.
-pub fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
+pub fn channel_binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
     let exported = session.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
     exported.map_err(io::Error::other)
 }

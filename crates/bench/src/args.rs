@@ -131,7 +131,7 @@ pub(crate) struct ClientArgs {
     pub timeout: Duration,
     /// Give up on a request after this long
     #[arg(long, default_value = "15s", value_parser = parse_duration)]
-    pub patience: Duration,
+    pub give_up_after: Duration,
     /// A file that holds the clients' password [default: $STRIPEWELL_PASSWORD]
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,

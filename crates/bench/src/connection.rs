@@ -125,7 +125,7 @@ impl Connection {
             Awaited::Greeting | Awaited::Wait { .. } => None,
         });
         let applied = self.unconfirmed.into_iter().map(|(attempt, _)| attempt);
-        applied.chain(sent).for_each(|attempt| examiner.handle_silence(attempt, cause));
+        applied.chain(sent).for_each(|attempt| examiner.handle_timeout(attempt, cause));
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -181,7 +181,7 @@ impl Connection {
                         if reply.as_integer() >= Some(replicas) {
                             examiner.handle_reply(write, &applied, now);
                         } else {
-                            examiner.handle_silence(write, "too few replicas");
+                            examiner.handle_timeout(write, "too few replicas");
                         }
                     }
                 }

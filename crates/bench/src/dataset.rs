@@ -77,7 +77,7 @@ impl Dataset {
     }
 
     /// A number from 0 to 1 that is fixed for the key and unrelated to its length.
-    pub fn lot(&self, key: Key) -> f64 {
+    pub fn stable_hash(&self, key: Key) -> f64 {
         fraction(mix(!self.identity(key)))
     }
 

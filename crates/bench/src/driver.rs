@@ -67,7 +67,7 @@ impl Driver<'_> {
     fn gather(&self, intervals: Receiver<Interval>, start: Instant) -> Vec<Tally> {
         let bar = self.progress_bar();
         let (mut timeline, mut answered) = (Vec::new(), 0);
-        for Interval { index, tally } in intervals {
+        for Interval { index, stats: tally } in intervals {
             add_at(&mut timeline, index, &tally);
             answered += tally.answered();
             let elapsed_ms = start.elapsed().as_millis() as u64;

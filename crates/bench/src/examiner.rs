@@ -47,7 +47,7 @@ pub(crate) struct Retry {
 
 pub(crate) struct Examiner<'a> {
     pub workload: &'a Workload,
-    pub tally: Tally,
+    pub stats: Tally,
     pub retries: Vec<Retry>,
     /// Requests that are neither answered nor given up.
     pub open: usize,
@@ -61,7 +61,7 @@ impl<'a> Examiner<'a> {
     pub fn new(workload: &'a Workload) -> Self {
         Self {
             workload,
-            tally: Tally::default(),
+            stats: Tally::default(),
             retries: Vec::new(),
             open: 0,
             has_given_up: false,
@@ -78,13 +78,13 @@ impl<'a> Examiner<'a> {
     }
 
     pub fn encode(&mut self, request: Request, now: Instant, out: &mut Vec<u8>) -> Attempt {
-        let Workload { dataset, ledger, expiry, .. } = self.workload;
+        let Workload { dataset, oracle: ledger, expiry, .. } = self.workload;
         let key = request.key;
         let name = dataset.name(key, &mut self.name);
         match request.operation {
             Operation::Get => {
                 encode_request(out, &[b"GET", name]);
-                Attempt::Read(request, ledger.floor(key))
+                Attempt::Read(request, ledger.min_version(key))
             }
             Operation::Set => {
                 let write = ledger.begin(key, self.workload.present_until(now));
@@ -109,7 +109,7 @@ impl<'a> Examiner<'a> {
         let (request, verdict) = match attempt {
             Attempt::Read(request, floor) => (request, self.judge(request.key, floor, reply, now)),
             Attempt::Write(request, write) => {
-                self.workload.ledger.settle(request.key, write, Fate::Saved);
+                self.workload.oracle.settle(request.key, write, Fate::Saved);
                 let sound = matches!(
                     (request.operation, reply),
                     (Operation::Set, Reply::Simple(b"OK"))
@@ -120,26 +120,26 @@ impl<'a> Examiner<'a> {
         };
         if let Err(wrong) = verdict {
             let name = self.workload.dataset.name(request.key, &mut self.name);
-            self.tally.count_wrong(format!("{}: {wrong}", String::from_utf8_lossy(name)));
+            self.stats.count_wrong(format!("{}: {wrong}", String::from_utf8_lossy(name)));
         }
         let waited = self.close(request, now);
         self.record(request, waited);
     }
 
     /// No answer will come, so a write may or may not have been applied.
-    pub fn handle_silence(&mut self, attempt: Attempt, cause: &str) {
+    pub fn handle_timeout(&mut self, attempt: Attempt, cause: &str) {
         self.retry(attempt, Fate::Unknown, cause, None);
     }
 
     pub fn give_up(&mut self, request: Request, now: Instant) {
-        self.tally.unanswered += 1;
+        self.stats.unanswered += 1;
         self.has_given_up = true;
         self.close(request, now);
     }
 
     /// Drops a request that was never sent.
     pub fn skip(&mut self) {
-        self.tally.count_errors("skipped", 1);
+        self.stats.count_errors("skipped", 1);
         self.open -= 1;
     }
 
@@ -154,33 +154,33 @@ impl<'a> Examiner<'a> {
     fn retry(&mut self, attempt: Attempt, fate: Fate, kind: &str, moved_to: Option<Address>) {
         let (Attempt::Read(mut request, _) | Attempt::Write(mut request, _)) = attempt;
         if let Attempt::Write(_, write) = attempt {
-            self.workload.ledger.settle(request.key, write, fate);
+            self.workload.oracle.settle(request.key, write, fate);
         }
-        self.tally.count_errors(kind, 1);
+        self.stats.count_errors(kind, 1);
         request.failures += 1;
         self.retries.push(Retry { request, moved_to });
     }
 
     fn judge(&mut self, key: Key, floor: Floor, reply: &Reply, now: Instant) -> Result<(), Wrong> {
-        let Workload { dataset, ledger, .. } = self.workload;
+        let Workload { dataset, oracle: ledger, .. } = self.workload;
         let found = match reply {
             Reply::Null => None,
             Reply::Bulk(value) => {
-                self.tally.found += 1;
-                self.tally.found_bytes += (dataset.key_bytes() + value.len()) as u64;
+                self.stats.found += 1;
+                self.stats.found_bytes += (dataset.key_bytes() + value.len()) as u64;
                 Some(dataset.version_of(key, value).ok_or(Wrong::Corrupt)?)
             }
             _ => return Err(Wrong::Corrupt),
         };
-        ledger.judge(key, floor, found, self.workload.millis(now))
+        ledger.check(key, floor, found, self.workload.millis(now))
     }
 
     fn close(&mut self, request: Request, now: Instant) -> Duration {
         self.open -= 1;
         let waited = now - request.due;
         let outage_ms = match request.operation {
-            Operation::Get => &mut self.tally.read_outage_ms,
-            Operation::Set | Operation::Delete => &mut self.tally.write_outage_ms,
+            Operation::Get => &mut self.stats.read_outage_ms,
+            Operation::Set | Operation::Delete => &mut self.stats.write_outage_ms,
         };
         *outage_ms = outage_ms.max(waited.as_micros() as f64 / 1e3);
         waited
@@ -189,10 +189,10 @@ impl<'a> Examiner<'a> {
     fn record(&mut self, request: Request, waited: Duration) {
         let hot = self.workload.hot_key == Some(request.key);
         match (request.operation, hot) {
-            (Operation::Get, false) => self.tally.reads.record(waited),
-            (Operation::Get, true) => self.tally.hot_reads.record(waited),
-            (_, false) => self.tally.writes.record(waited),
-            (_, true) => self.tally.hot_writes.record(waited),
+            (Operation::Get, false) => self.stats.reads.record(waited),
+            (Operation::Get, true) => self.stats.hot_reads.record(waited),
+            (_, false) => self.stats.writes.record(waited),
+            (_, true) => self.stats.hot_writes.record(waited),
         }
     }
 }

@@ -123,12 +123,12 @@ impl Ledger {
     }
 
     /// Call before sending a read.
-    pub fn floor(&self, key: Key) -> Floor {
+    pub fn min_version(&self, key: Key) -> Floor {
         Floor::unpack(self.floors[key.0 as usize].load(SeqCst))
     }
 
     /// Judges a read that was sent at `floor`, and answered by `now`.
-    pub fn judge(
+    pub fn check(
         &self,
         key: Key,
         floor: Floor,
@@ -166,7 +166,7 @@ mod tests {
     }
 
     fn may_find(ledger: &Ledger, found: Option<Version>) -> bool {
-        ledger.judge(KEY, ledger.floor(KEY), found, Millis(100)).is_ok()
+        ledger.check(KEY, ledger.min_version(KEY), found, Millis(100)).is_ok()
     }
 
     #[test]
@@ -186,9 +186,9 @@ mod tests {
     fn a_read_may_miss_a_write_saved_after_it_was_sent() {
         let ledger = Ledger::new(1, Millis::START);
         let first = write(&ledger, Millis::FOREVER, Fate::Saved);
-        let floor = ledger.floor(KEY);
+        let floor = ledger.min_version(KEY);
         write(&ledger, Millis::FOREVER, Fate::Saved);
-        assert_eq!(ledger.judge(KEY, floor, first, Millis(100)), Ok(()));
+        assert_eq!(ledger.check(KEY, floor, first, Millis(100)), Ok(()));
     }
 
     #[test]

@@ -67,7 +67,7 @@ impl MapWatch {
     }
 
     /// Asks for a fresh map, without waiting for it.
-    pub fn doubt(&self) {
+    pub fn request_refresh(&self) {
         _ = self.doubts.try_send(());
     }
 }

@@ -18,13 +18,13 @@ pub(crate) enum Pace {
     /// Each key once, as fast as may be.
     Sweep,
     /// A new request for each answer, in whole batches.
-    Closed,
+    ClosedLoop,
     /// On a schedule, whatever the answers do.
-    Open { thread_rate: f64 },
+    OpenLoop { thread_rate: f64 },
 }
 
 pub(crate) struct Plan {
-    pub pace: Pace,
+    pub mode: Pace,
     pub threads: usize,
     /// In each pool of each thread.
     pub connections: usize,
@@ -33,7 +33,7 @@ pub(crate) struct Plan {
     /// memory in the order in which it was filled, and flatter any allocator.
     pub stride: u64,
     pub timeout: Duration,
-    pub patience: Duration,
+    pub give_up_after: Duration,
     pub interval: Duration,
     pub wait: Option<Wait>,
     pub dialer: Arc<Dialer>,
@@ -48,21 +48,25 @@ impl Plan {
         let connections = given(client.connections, (2048 / nodes).clamp(1, 64)).div_ceil(threads);
 
         let (pace, connections, pipeline) = match (phase, traffic.rate) {
-            (Phase::Run, None) => (Pace::Closed, connections, given(traffic.pipeline, 1)),
+            (Phase::Run, None) => (Pace::ClosedLoop, connections, given(traffic.pipeline, 1)),
             (Phase::Run, Some(rate)) => {
                 let thread_rate = f64::from(rate.get()) / threads as f64;
-                (Pace::Open { thread_rate }, connections.div_ceil(2), given(traffic.pipeline, 128))
+                (
+                    Pace::OpenLoop { thread_rate },
+                    connections.div_ceil(2),
+                    given(traffic.pipeline, 128),
+                )
             }
             _ => (Pace::Sweep, connections.min(2), 64),
         };
         Self {
-            pace,
+            mode: pace,
             threads,
             connections,
             pipeline,
             stride: coprime_to(args.data.keys.get().into()),
             timeout: client.timeout,
-            patience: client.patience,
+            give_up_after: client.give_up_after,
             interval: output.interval,
             wait: client.wait.map(|replicas| Wait::new(replicas, client.timeout / 2)),
             dialer,
@@ -71,16 +75,16 @@ impl Plan {
 
     /// An open loop measures latency, so there a read must never queue behind a write that is held.
     pub fn pools_per_node(&self) -> usize {
-        if matches!(self.pace, Pace::Open { .. }) { 2 } else { 1 }
+        if matches!(self.mode, Pace::OpenLoop { .. }) { 2 } else { 1 }
     }
 
     /// How many requests a thread may have open on this many pools.
     pub fn window(&self, pools: usize) -> usize {
         let full = pools * self.connections * self.pipeline;
-        match self.pace {
+        match self.mode {
             Pace::Sweep => full.min(SWEEP_WINDOW),
-            Pace::Closed => full,
-            Pace::Open { .. } => OPEN_WINDOW,
+            Pace::ClosedLoop => full,
+            Pace::OpenLoop { .. } => OPEN_WINDOW,
         }
     }
 }

@@ -26,7 +26,7 @@ pub(crate) struct Pool<'a> {
     pub queue: VecDeque<Request>,
     /// Whether the map gives its node any slot.
     pub in_map: bool,
-    /// As of the latest [`Pool::tend`].
+    /// As of the latest [`Pool::check_timeouts`].
     pub stalled: bool,
     heard: Instant,
     next_dial: Instant,
@@ -85,7 +85,7 @@ impl<'a> Pool<'a> {
     }
 
     /// Does all that depends on time passing.
-    pub fn tend(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
+    pub fn check_timeouts(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
         self.stalled = self.is_stalled(now);
         for index in 0..self.connections.len() {
             let Some(connection) = &self.connections[index] else { continue };
@@ -98,7 +98,7 @@ impl<'a> Pool<'a> {
         if self.in_map && now >= self.next_dial {
             self.dial(registry, examiner, now);
         }
-        let patience = self.plan.patience;
+        let patience = self.plan.give_up_after;
         while let Some(request) = self.queue.pop_front_if(|it| now - it.due > patience) {
             examiner.give_up(request, now);
         }
@@ -119,7 +119,7 @@ impl<'a> Pool<'a> {
             let token = Token(self.first_token + index);
             match Connection::open(&self.address, &self.plan.dialer, registry, token) {
                 Ok(connection) => *place = Some(connection),
-                Err(_) => return examiner.tally.count_errors("cannot connect", 1),
+                Err(_) => return examiner.stats.count_errors("cannot connect", 1),
             }
         }
     }
@@ -128,7 +128,7 @@ impl<'a> Pool<'a> {
         let connection = self.connections[index].take().expect("only an open connection closes");
         self.idle.retain(|&idle| idle != index);
         if !connection.is_greeted() {
-            examiner.tally.count_errors("cannot connect", 1);
+            examiner.stats.count_errors("cannot connect", 1);
         }
         connection.abandon(cause, examiner);
     }

@@ -66,8 +66,8 @@ impl<'a> Router<'a> {
         self.stirred.push(place);
     }
 
-    pub fn tend(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
-        self.pools.iter_mut().for_each(|pool| pool.tend(registry, examiner, now));
+    pub fn check_timeouts(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
+        self.pools.iter_mut().for_each(|pool| pool.check_timeouts(registry, examiner, now));
     }
 
     pub fn redirect(&mut self, slot: Slot, owner: &Address) {

@@ -52,11 +52,12 @@ impl<'a> Source<'a> {
             Phase::Load => Self::Sweep(Operation::Set, Box::new(keys)),
             Phase::Verify => Self::Sweep(Operation::Get, Box::new(keys)),
             Phase::Delete => {
-                let doomed = keys.filter(move |&key| workload.dataset.lot(key) < delete_share);
+                let doomed =
+                    keys.filter(move |&key| workload.dataset.stable_hash(key) < delete_share);
                 Self::Sweep(Operation::Delete, Box::new(doomed))
             }
             Phase::Run => Self::Mix(Mix {
-                pace: plan.pace,
+                pace: plan.mode,
                 popularity: Zipf::new(args.data.keys.get().into(), args.traffic.zipf)
                     .context("--zipf must be 0 or more")?,
                 read_share: args.traffic.read_share,
@@ -80,14 +81,14 @@ impl<'a> Source<'a> {
 
 impl Mix {
     fn next(&mut self, now: Instant) -> Next {
-        let due = if self.pace == Pace::Closed { now } else { self.next_due };
+        let due = if self.pace == Pace::ClosedLoop { now } else { self.next_due };
         if due >= self.end {
             return Next::Done;
         }
         if due > now {
             return Next::NotBefore(due);
         }
-        if let Pace::Open { thread_rate } = self.pace {
+        if let Pace::OpenLoop { thread_rate } = self.pace {
             // Independent players arrive as a Poisson process.
             self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / thread_rate);
         }

@@ -24,7 +24,7 @@ const SPIN_BELOW: Duration = Duration::from_millis(2);
 /// One thread's requests that ended in one interval of the timeline.
 pub(crate) struct Interval {
     pub index: usize,
-    pub tally: Tally,
+    pub stats: Tally,
 }
 
 /// Why no more requests were made in this turn.
@@ -91,14 +91,14 @@ impl<'a> Worker<'a> {
             }
             self.retry(now);
             let pause = self.make_requests(&mut source, now);
-            let whole_batches = self.plan.pace == Pace::Closed && pause != Pause::Done;
+            let whole_batches = self.plan.mode == Pace::ClosedLoop && pause != Pause::Done;
             let least = if whole_batches { self.plan.pipeline } else { 1 };
             self.router.send(least, &mut self.examiner, now);
 
             let finished = pause == Pause::Done && self.examiner.open == 0;
             let current = (now - start).div_duration_f64(self.plan.interval) as usize;
             if finished || current != index {
-                _ = out.send(Interval { index, tally: std::mem::take(&mut self.examiner.tally) });
+                _ = out.send(Interval { index, stats: std::mem::take(&mut self.examiner.stats) });
                 index = current;
             }
             match pause {
@@ -112,7 +112,7 @@ impl<'a> Worker<'a> {
 
     fn make_requests(&mut self, source: &mut Source, now: Instant) -> Pause {
         // The sweep has failed, and to wait out each window of the rest could take hours.
-        if self.plan.pace == Pace::Sweep && self.examiner.has_given_up {
+        if self.plan.mode == Pace::Sweep && self.examiner.has_given_up {
             return Pause::Done;
         }
         for _ in self.examiner.open..self.window {
@@ -122,7 +122,7 @@ impl<'a> Worker<'a> {
                 Next::Done => return Pause::Done,
             };
             // Else a closed loop's whole window would soon be waiting on the one dead node.
-            if self.plan.pace == Pace::Closed && self.router.is_stalled(&request) {
+            if self.plan.mode == Pace::ClosedLoop && self.router.is_stalled(&request) {
                 self.examiner.skip();
             } else {
                 self.router.enqueue(request);
@@ -133,11 +133,11 @@ impl<'a> Worker<'a> {
 
     fn retry(&mut self, now: Instant) {
         for Retry { request, moved_to } in std::mem::take(&mut self.examiner.retries) {
-            self.watch.doubt();
+            self.watch.request_refresh();
             if let Some(owner) = moved_to {
                 self.router.redirect(request.slot, &owner);
             }
-            if now - request.due > self.plan.patience {
+            if now - request.due > self.plan.give_up_after {
                 self.examiner.give_up(request, now);
             } else if request.failures == 1 {
                 self.router.enqueue(request);
@@ -153,20 +153,20 @@ impl<'a> Worker<'a> {
     fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
         self.router.adopt(self.watch.latest());
-        self.router.tend(self.poll.registry(), &mut self.examiner, now);
+        self.router.check_timeouts(self.poll.registry(), &mut self.examiner, now);
 
         let pools = || self.router.pools.iter().filter(|pool| pool.in_map);
         let stalled = || pools().filter(|pool| pool.stalled);
         if stalled().next().is_some() {
-            self.watch.doubt();
+            self.watch.request_refresh();
         }
-        self.window = match self.plan.pace {
+        self.window = match self.plan.mode {
             // What is stuck on a stalled node is left out of the count.
-            Pace::Closed => {
+            Pace::ClosedLoop => {
                 let flowing = (pools().count() - stalled().count()).max(1);
                 self.plan.window(flowing) + stalled().map(|pool| pool.load()).sum::<usize>()
             }
-            Pace::Sweep | Pace::Open { .. } => self.plan.window(pools().count()),
+            Pace::Sweep | Pace::OpenLoop { .. } => self.plan.window(pools().count()),
         };
     }
 

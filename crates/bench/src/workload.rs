@@ -11,7 +11,7 @@ const CLOCK_SLACK: Duration = Duration::from_millis(250);
 
 pub(crate) struct Workload {
     pub dataset: Dataset,
-    pub ledger: Ledger,
+    pub oracle: Ledger,
     pub expiry: Expiry,
     pub hot_key: Option<Key>,
     began: Instant,
@@ -46,7 +46,7 @@ impl Workload {
         };
         Ok(Self {
             dataset: Dataset::new(data)?,
-            ledger: Ledger::new(keys, if data.loaded { Millis::FOREVER } else { Millis::START }),
+            oracle: Ledger::new(keys, if data.loaded { Millis::FOREVER } else { Millis::START }),
             expiry,
             // The coldest, so that the others keep their popularity.
             hot_key: (traffic.hot_share > 0.0).then_some(Key(keys - 1)),

@@ -154,6 +154,6 @@ fn failed_writes_are_sent_again() {
 
 #[test]
 fn a_load_that_is_refused_stops_early() {
-    let load = bench(Vice::IsFull, "--phases load --keys 100000 --patience 50ms");
+    let load = bench(Vice::IsFull, "--phases load --keys 100000 --give-up-after 50ms");
     assert!((1..1000).contains(&load.unanswered), "{} were given up", load.unanswered);
 }

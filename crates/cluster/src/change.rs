@@ -44,14 +44,14 @@ fn require(rule: bool) -> Result<(), Rejection> {
 
 impl Change {
     /// The step from `old` to `new`, which descends from it.
-    pub fn leading(old: &Map, new: &Map) -> Self {
+    pub fn diff(old: &Map, new: &Map) -> Self {
         let dropped = old.members.keys().filter(|id| !new.members.contains_key(id));
         let altered = new.members.iter().filter(|&(id, now)| old.members.get(id) != Some(now));
         let mut members: Vec<_> = altered.map(|(&id, now)| (id, Some(now.clone()))).collect();
         members.extend(dropped.map(|&id| (id, None)));
         members.sort_by_key(|&(id, _)| id);
 
-        let stripes = new.each_stripe().filter(|&(id, stripe)| old.stripe(id) != stripe);
+        let stripes = new.stripes_with_ids().filter(|&(id, stripe)| old.stripe(id) != stripe);
         Self {
             cluster: new.cluster,
             from: old.version(),
@@ -130,7 +130,7 @@ impl Map {
             return Ok(());
         }
         let is_altered = |id| change.stripes.binary_search_by_key(&id, |&(id, _)| id).is_ok();
-        let unaltered = self.each_stripe().filter(|&(id, _)| !is_altered(id));
+        let unaltered = self.stripes_with_ids().filter(|&(id, _)| !is_altered(id));
         require(unaltered.flat_map(|(_, it)| it.holders()).all(|(_, it)| is_member(it.node)))
     }
 

@@ -18,10 +18,10 @@ pub enum FromNode {
         profile: Profile,
     },
     /// Sent every [`BEAT`](crate::BEAT), and at once when there is news.
-    Beat(Beat),
+    Heartbeat(Beat),
     /// Sent about once a second.
-    Vitals(Box<Vitals>),
-    /// The answer to [`ToNode::ShowMap`].
+    Stats(Box<Vitals>),
+    /// The answer to [`ToNode::RequestMap`].
     Map(Arc<Map>),
 }
 
@@ -53,7 +53,7 @@ pub enum ToNode {
     /// Send this peer something, so that it becomes a suspect if it does not answer.
     Probe(NodeId),
     /// The store lacks the node's version of the map: send it.
-    ShowMap,
+    RequestMap,
     /// The node cannot join, for this reason.
     Rejected(String),
 }

@@ -19,7 +19,7 @@ pub enum Update {
     /// is sent the same.
     Changes(Vec<Arc<Change>>),
     /// The whole map, for one who is too far behind.
-    Whole(Arc<Map>),
+    Snapshot(Arc<Map>),
 }
 
 /// A map that only ever moves forward, with its latest changes for those who are behind.
@@ -40,7 +40,7 @@ impl MapLog {
     /// means that the map did not move.
     pub fn apply(&mut self, update: Update) -> Result<bool, Rejection> {
         let changes = match update {
-            Update::Whole(map) => return self.replace(map),
+            Update::Snapshot(map) => return self.replace(map),
             Update::Changes(changes) => changes,
         };
         let mut moved = false;
@@ -62,7 +62,7 @@ impl MapLog {
         }
         Some(match self.changes.iter().rposition(|change| Some(change.from) == version) {
             Some(first) => Update::Changes(self.changes.range(first..).cloned().collect()),
-            None => Update::Whole(map.clone()),
+            None => Update::Snapshot(map.clone()),
         })
     }
 
@@ -93,7 +93,7 @@ impl MapLog {
         }
         new.validate()?;
         let Some(old) = self.map.replace(new.clone()) else { return Ok(true) };
-        let change = Change::leading(&old, &new);
+        let change = Change::diff(&old, &new);
         if old.history.continued(&change.between, change.to).as_ref() == Ok(&new.history) {
             self.record(Arc::new(change));
         } else {

@@ -71,7 +71,7 @@ pub struct Member {
     /// Its pod.
     pub pod: PodId,
     /// Whether the controllers can reach it.
-    pub presence: Presence,
+    pub state: Presence,
     /// Whether an operator has asked for it to be emptied.
     pub draining: bool,
 }
@@ -161,8 +161,8 @@ impl Profile {
 
 impl Member {
     /// Whether it is up, and not draining.
-    pub fn is_willing(&self) -> bool {
-        self.presence == Presence::Up && !self.draining
+    pub fn accepts_lanes(&self) -> bool {
+        self.state == Presence::Up && !self.draining
     }
 }
 
@@ -196,7 +196,7 @@ impl Map {
     }
 
     /// Every stripe, in order.
-    pub fn each_stripe(&self) -> impl Iterator<Item = (StripeId, &Stripe)> {
+    pub fn stripes_with_ids(&self) -> impl Iterator<Item = (StripeId, &Stripe)> {
         (0..).map(StripeId).zip(&self.stripes)
     }
 
@@ -215,7 +215,7 @@ impl Map {
     }
 
     /// The nodes that share a stripe with `node`, which is among them if it holds a lane.
-    pub fn mates(&self, node: NodeId) -> BTreeSet<NodeId> {
+    pub fn stripe_peers(&self, node: NodeId) -> BTreeSet<NodeId> {
         let shared = self.stripes.iter().filter(|it| it.holders().any(|(_, h)| h.node == node));
         shared.flat_map(Stripe::holders).map(|(_, holder)| holder.node).collect()
     }
@@ -239,7 +239,7 @@ impl Map {
     /// Where the clients of a data lane belong.
     pub fn route(&self, lane: LaneId) -> Route {
         let owner = self.owner(lane).node;
-        if self.stripe(lane.stripe).halted && self.members[&owner].presence != Presence::Up {
+        if self.stripe(lane.stripe).halted && self.members[&owner].state != Presence::Up {
             Route::Lost
         } else {
             Route::Owner(owner)

@@ -31,7 +31,7 @@ pub fn coefficient(row: usize, lane: usize) -> u8 {
 /// parity `rows`: the lane is the sum of each residual times its factor here.
 ///
 /// The factors are in the order of `rows`, and the rest are zero.
-pub fn recovery(rows: &[usize], absent: &[usize], wanted: usize) -> [u8; MAX_M] {
+pub fn recovery_factors(rows: &[usize], absent: &[usize], wanted: usize) -> [u8; MAX_M] {
     assert_eq!(rows.len(), absent.len(), "one residual for each absent lane");
     assert!(absent.contains(&wanted), "only an absent lane is recovered");
 
@@ -79,7 +79,7 @@ mod tests {
     fn assert_recovers(rows: &[usize], absent: &[usize]) {
         for &wanted in absent {
             let mut recovered = [0; 40];
-            for (&row, factor) in rows.iter().zip(recovery(rows, absent, wanted)) {
+            for (&row, factor) in rows.iter().zip(recovery_factors(rows, absent, wanted)) {
                 let mut residual = [0; 40];
                 for &index in absent {
                     mul_add(&mut residual, coefficient(row, index), &lane(index));

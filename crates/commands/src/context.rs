@@ -112,7 +112,7 @@ impl Context<'_> {
                 random: &mut shared.random,
                 scripts: &shared.scripts,
             });
-            if let Ok(()) | Err(Failure::Error(_)) = outcome
+            if let Ok(()) | Err(Failure::Reply(_)) = outcome
                 && let Err(excess) = meter.reserve_for_commit(space.transaction_size())
             {
                 outcome = Err(excess);
@@ -122,8 +122,8 @@ impl Context<'_> {
                 space.depend_on_all();
             }
             match outcome {
-                Err(Failure::Halt(halt)) => Err(halt),
-                Err(Failure::Excess(_) | Failure::Yield) => {
+                Err(Failure::Abort(halt)) => Err(halt),
+                Err(Failure::LimitExceeded(_) | Failure::Yield) => {
                     has_changed = space.transaction_size().changed_bytes > 0;
                     Err(Halt::Full)
                 }
@@ -132,11 +132,11 @@ impl Context<'_> {
         };
         let ending = match place {
             Some((slot, lane)) => {
-                host.transact(lane, &mut work).map_err(|stop| Failure::stopped(stop, slot))
+                host.transact(lane, &mut work).map_err(|stop| Failure::from_host_error(stop, slot))
             }
             None => {
                 work(&mut Keyspace::new(&mut PlainMemory::default(), Superblock::new(0..=0, 0), 0))
-                    .map_err(Failure::Halt)
+                    .map_err(Failure::Abort)
             }
         };
         match (ending, outcome) {
@@ -146,7 +146,7 @@ impl Context<'_> {
             }
             // If the host wants another try, the excess may have come of a stale view.
             (Err(Failure::Wait), _) => Err(Failure::Wait),
-            (Err(_), Err(failure @ (Failure::Excess(_) | Failure::Yield))) => {
+            (Err(_), Err(failure @ (Failure::LimitExceeded(_) | Failure::Yield))) => {
                 if let Some((map, (_, lane))) = host.map().zip(place).filter(|_| has_changed) {
                     let is_whole = map.owner(lane).whole;
                     reach(if is_whole {
@@ -155,7 +155,11 @@ impl Context<'_> {
                         Rare::WriteOverLimitInRebuild
                     });
                 }
-                Err(if let Failure::Excess(error) = failure { error.into() } else { failure })
+                Err(if let Failure::LimitExceeded(error) = failure {
+                    error.into()
+                } else {
+                    failure
+                })
             }
             (Err(failure), _) => Err(failure),
         }

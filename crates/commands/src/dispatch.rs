@@ -50,20 +50,20 @@ pub fn step(
 
     let mut context = Context { shared, meter, host, client, reply, now_us, closing: false };
     let outcome = match command {
-        Ok(command) if queueing && !command.is(Flag::Unqueued) => {
+        Ok(command) if queueing && !command.has_flag(Flag::Unqueued) => {
             family::enqueue(&mut context, command, args)
         }
-        Ok(command) if command.is(Flag::Fast) => run(&mut context, command, args),
+        Ok(command) if command.has_flag(Flag::Fast) => run(&mut context, command, args),
         Ok(command) => run_timed(&mut context, command, args),
         Err(failure) => reject(&mut context, args, failure),
     };
-    conclude(&mut context, outcome, start, consumed)
+    finish_request(&mut context, outcome, start, consumed)
 }
 
 #[inline]
 fn admit(args: Args<'_>, authenticated: bool) -> Outcome<&'static Command> {
     let command = table::resolve(args)?;
-    if !authenticated && !command.is(Flag::NoAuth) {
+    if !authenticated && !command.has_flag(Flag::NoAuth) {
         return fail("NOAUTH Authentication required.");
     }
     Ok(command)
@@ -71,9 +71,9 @@ fn admit(args: Args<'_>, authenticated: bool) -> Outcome<&'static Command> {
 
 #[inline]
 fn run(context: &mut Context<'_>, command: &Command, args: Args<'_>) -> Outcome {
-    match command.run {
+    match command.handler {
         Run::Data(handler) => {
-            if command.is(Flag::Write) {
+            if command.has_flag(Flag::Write) {
                 context.host.expect_write();
             }
             context.transact(command.slot(args)?, |txn| handler.run(txn, args))
@@ -88,17 +88,17 @@ fn run_timed(context: &mut Context<'_>, command: &Command, args: Args<'_>) -> Ou
     let outcome = run(context, command, args);
     let took_us = context.meter.elapsed_us();
     let shared = &mut *context.shared;
-    shared.slowlog.consider(args, took_us, context.now_us, &shared.sessions[&context.client]);
+    shared.slowlog.record_if_slow(args, took_us, context.now_us, &shared.sessions[&context.client]);
     outcome
 }
 
 #[cold]
 fn reject(context: &mut Context<'_>, args: Args<'_>, failure: Failure) -> Outcome {
     // A web page can make a browser send HTTP to loopback, with commands in its body.
-    context.closing = args[0].is("post") || args[0].is("host:");
-    family::spoil(context);
+    context.closing = args[0].is_keyword("post") || args[0].is_keyword("host:");
+    family::mark_dirty(context);
     match failure {
-        Failure::Error(error) if args[0].is("exec") => {
+        Failure::Reply(error) if args[0].is_keyword("exec") => {
             context.shared.end_transaction(context.client);
             let error = error.trim_start_matches("ERR ");
             fail(format!("EXECABORT Transaction discarded because of: {error}"))
@@ -108,7 +108,12 @@ fn reject(context: &mut Context<'_>, args: Args<'_>, failure: Failure) -> Outcom
 }
 
 #[inline]
-fn conclude(context: &mut Context<'_>, outcome: Outcome, start: usize, consumed: usize) -> Step {
+fn finish_request(
+    context: &mut Context<'_>,
+    outcome: Outcome,
+    start: usize,
+    consumed: usize,
+) -> Step {
     if let Err(failure) = outcome {
         context.reply.rewind(start);
         if let Failure::Wait | Failure::Yield = failure {
@@ -117,9 +122,9 @@ fn conclude(context: &mut Context<'_>, outcome: Outcome, start: usize, consumed:
         match failure {
             Failure::Wait => return Step::Waiting,
             Failure::Yield => return Step::Yielded,
-            Failure::Error(error) => context.reply.error(&*error),
-            Failure::Excess(error) => context.reply.error(error),
-            Failure::Halt(_) => unreachable!("a halt ends with its transaction"),
+            Failure::Reply(error) => context.reply.error(&*error),
+            Failure::LimitExceeded(error) => context.reply.error(error),
+            Failure::Abort(_) => unreachable!("a halt ends with its transaction"),
         }
         context.shared.errors += 1;
     }

@@ -14,11 +14,11 @@ pub type Outcome<T = ()> = Result<T, Failure>;
 pub enum Failure {
     /// An error for the client, starting with its code. As in Redis, the transaction goes on, so a
     /// command checks everything before it changes anything.
-    Error(Cow<'static, str>),
+    Reply(Cow<'static, str>),
     /// The transaction asked too much. All of it is rolled back, and this error is its reply.
-    Excess(&'static str),
+    LimitExceeded(&'static str),
     /// The lane cannot go on. The host rolls the transaction back, and says what happens next.
-    Halt(Halt),
+    Abort(Halt),
     /// The request will be offered again.
     Wait,
     /// The request has had its share of time, and goes on when others have had their turn.
@@ -35,7 +35,7 @@ pub const NOT_FORMED: &str = "CLUSTERDOWN The cluster has not formed yet";
 
 /// Fails with an error for the client.
 pub fn fail<T>(error: impl Into<Cow<'static, str>>) -> Outcome<T> {
-    Err(Failure::Error(error.into()))
+    Err(Failure::Reply(error.into()))
 }
 
 /// Fails because `command` was given too few words, or too many.
@@ -45,7 +45,7 @@ pub fn wrong_arity<T>(command: &str) -> Outcome<T> {
 
 impl Failure {
     /// What a client hears when the host stops a transaction on `slot`.
-    pub fn stopped(stop: Stop, slot: cluster::Slot) -> Self {
+    pub fn from_host_error(stop: Stop, slot: cluster::Slot) -> Self {
         match stop {
             Stop::Wait => Self::Wait,
             Stop::Refused(error) => error.into(),
@@ -57,18 +57,18 @@ impl Failure {
 
 impl From<&'static str> for Failure {
     fn from(error: &'static str) -> Self {
-        Self::Error(error.into())
+        Self::Reply(error.into())
     }
 }
 
 impl From<String> for Failure {
     fn from(error: String) -> Self {
-        Self::Error(error.into())
+        Self::Reply(error.into())
     }
 }
 
 impl From<Halt> for Failure {
     fn from(halt: Halt) -> Self {
-        Self::Halt(halt)
+        Self::Abort(halt)
     }
 }

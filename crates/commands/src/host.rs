@@ -28,7 +28,7 @@ pub trait Host {
 
     /// Makes this request's transactions see every write that has run here. Otherwise one that
     /// changes nothing may be ordered before writes that are not yet saved.
-    fn insist_on_latest(&mut self) {}
+    fn forbid_look_back(&mut self) {}
 
     /// Says that this request will probably write, so that it need not run only to find that
     /// writes must wait.
@@ -36,7 +36,7 @@ pub trait Host {
 
     /// A number that stays the same for as long as only this node's transactions alter the lane's
     /// keys, or `None` if the lane is not here.
-    fn tenure(&self, lane: LaneId) -> Option<u64>;
+    fn lane_generation(&self, lane: LaneId) -> Option<u64>;
 
     /// The map, once the cluster has formed.
     fn map(&self) -> Option<&Map>;
@@ -45,7 +45,7 @@ pub trait Host {
     fn id(&self) -> NodeId;
 
     /// The node's figures, for `INFO`.
-    fn vitals(&mut self) -> Vitals;
+    fn stats(&mut self) -> Vitals;
 
     /// The controllers' addresses.
     fn controllers(&self) -> &[String];

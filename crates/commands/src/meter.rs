@@ -69,16 +69,16 @@ pub struct RequestLimits {
 
 impl RequestLimits {
     /// For a node with no bound on its memory.
-    pub const FULL: Self = Self { bytes: 64 << 20, unchecked_work_ns: 32_000 };
+    pub const MAX: Self = Self { bytes: 64 << 20, unchecked_work_ns: 32_000 };
 
     /// For the simulator, whose small requests must meet the clock at every step.
-    pub const MINIATURE: Self = Self { unchecked_work_ns: 0, ..Self::FULL };
+    pub const MINIATURE: Self = Self { unchecked_work_ns: 0, ..Self::MAX };
 
     /// For a node with this much memory. A write takes several times its size while it is being
     /// saved, and there must always be enough to rewrite the longest value.
-    pub fn within(memory_bytes: u64) -> Self {
-        let bytes = ((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::FULL.bytes);
-        Self { bytes, ..Self::FULL }
+    pub fn for_memory(memory_bytes: u64) -> Self {
+        let bytes = ((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::MAX.bytes);
+        Self { bytes, ..Self::MAX }
     }
 }
 
@@ -220,14 +220,14 @@ impl RequestMeter {
     pub fn reserve_for_commit(&self, size: TransactionSize) -> Outcome {
         self.check_size(size.changed_bytes)?;
         if size.changed_bytes > MAX_CHANGED_BYTES {
-            return Err(Failure::Excess(TOO_MANY_CHANGES));
+            return Err(Failure::LimitExceeded(TOO_MANY_CHANGES));
         }
         if size.changed_bytes >= LARGE_WRITE_BYTES {
             self.deserves_retry.set(true);
         }
         let commit_ns = size.touched_pages * COMMIT_NS_PER_PAGE
             + size.changed_bytes / 1024 * COMMIT_NS_PER_KIB
-            + if size.changed_bytes > 0 { size.touches * COMMIT_NS_PER_TOUCH } else { 0 };
+            + if size.changed_bytes > 0 { size.key_accesses * COMMIT_NS_PER_TOUCH } else { 0 };
         let reserved_us = commit_ns as u64 / 1000;
         let added_us = reserved_us.saturating_sub(self.reserved_us.replace(reserved_us));
         self.charge(added_us as usize * 1000)
@@ -236,13 +236,13 @@ impl RequestMeter {
     /// Fails if something that the request holds has grown to this size.
     #[inline]
     pub fn check_size(&self, bytes: usize) -> Outcome {
-        if bytes > self.limits.bytes { Err(Failure::Excess(TOO_LARGE)) } else { Ok(()) }
+        if bytes > self.limits.bytes { Err(Failure::LimitExceeded(TOO_LARGE)) } else { Ok(()) }
     }
 
     /// Fails if the reply has passed the limit, and so may have been cut short.
     #[inline]
     pub fn check_reply(&self, reply: &Writer<'_>) -> Outcome {
-        if reply.has_overflowed() { Err(Failure::Excess(TOO_LARGE)) } else { Ok(()) }
+        if reply.has_overflowed() { Err(Failure::LimitExceeded(TOO_LARGE)) } else { Ok(()) }
     }
 
     /// Counts one more member of a reply that a loop is writing.
@@ -284,7 +284,7 @@ impl RequestMeter {
         if self.elapsed_us() <= SHORT_RUN_US {
             return Ok(());
         }
-        reach(Rare::SweepYielded);
+        reach(Rare::ScanYielded);
         self.retries.set(0);
         Err(Failure::Yield)
     }
@@ -303,7 +303,7 @@ impl RequestMeter {
             return Failure::Yield;
         }
         reach(Rare::RequestOutOfTime);
-        Failure::Excess(OUT_OF_TIME)
+        Failure::LimitExceeded(OUT_OF_TIME)
     }
 
     fn read_stopwatch(&self) -> u64 {
@@ -330,5 +330,5 @@ impl RequestMeter {
 
 #[inline]
 fn check_words(words: usize) -> Outcome {
-    if words > MAX_WORDS { Err(Failure::Excess(TOO_MANY_WORDS)) } else { Ok(()) }
+    if words > MAX_WORDS { Err(Failure::LimitExceeded(TOO_MANY_WORDS)) } else { Ok(()) }
 }

@@ -23,29 +23,31 @@ pub type Stage<'a> = &'a mut dyn FnMut(Slot, Work<'_>) -> ControlFlow<()>;
 
 impl Clients {
     /// Offers the requests in `input` to `stage`, each on its own. Nothing is answered or counted.
-    pub fn rehearse(&mut self, input: &[u8], now_us: u64, stage: Stage<'_>) {
+    pub fn dry_run(&mut self, input: &[u8], now_us: u64, stage: Stage<'_>) {
         let Self { parser, meter, shared } = self;
         meter.start(0);
         meter.start_clock();
-        skim(parser, input, |command, args| rehearse(shared, meter, command, args, now_us, stage));
+        for_each_request(parser, input, |command, args| {
+            dry_run_request(shared, meter, command, args, now_us, stage)
+        });
     }
 
     /// Shows the keys of the requests in `input`, and whether each may be written, until `visit`
     /// has had enough. Tells the length of the requests that it has been through.
     #[inline]
-    pub fn preview(
+    pub fn peek_keys(
         &mut self,
         input: &[u8],
         mut visit: impl FnMut(&[u8], bool) -> ControlFlow<()>,
     ) -> usize {
-        skim(&mut self.parser, input, |command, args| {
-            command.keys_in(args).try_for_each(|key| visit(key, command.is(Flag::Write)))
+        for_each_request(&mut self.parser, input, |command, args| {
+            command.keys_in(args).try_for_each(|key| visit(key, command.has_flag(Flag::Write)))
         })
     }
 }
 
 #[inline]
-fn skim(
+fn for_each_request(
     parser: &mut Parser,
     input: &[u8],
     mut visit: impl FnMut(&Command, Args<'_>) -> ControlFlow<()>,
@@ -67,7 +69,7 @@ fn skim(
 
 /// A write needs more than its keys' pages: those of the room that it takes and leaves. Only running
 /// it can tell which. A script may run for long, so like a read it only has its keys looked up.
-fn rehearse(
+fn dry_run_request(
     shared: &mut Shared,
     meter: &RequestMeter,
     command: &Command,
@@ -75,9 +77,9 @@ fn rehearse(
     now_us: u64,
     stage: Stage<'_>,
 ) -> ControlFlow<()> {
-    let is_plain_write = command.is(Flag::Write) && command.keys != KeyWords::Counted;
+    let is_plain_write = command.has_flag(Flag::Write) && command.keys != KeyWords::Counted;
     let (Run::Data(handler), Ok(Some(slot)), true) =
-        (command.run, command.slot(args), is_plain_write)
+        (command.handler, command.slot(args), is_plain_write)
     else {
         let mut keys = command.keys_in(args);
         return keys.try_for_each(|key| stage(slot_of(key), &mut |keys| keys.get(key).map(drop)));
@@ -94,6 +96,6 @@ fn rehearse(
             random: &mut shared.random,
             scripts: &shared.scripts,
         };
-        if let Err(Failure::Halt(halt)) = handler.run(&mut txn, args) { Err(halt) } else { Ok(()) }
+        if let Err(Failure::Abort(halt)) = handler.run(&mut txn, args) { Err(halt) } else { Ok(()) }
     })
 }

@@ -18,7 +18,7 @@ pub struct Session {
     pub queue: Option<Queue>,
     pub watches: SessionWatches,
     /// How far a request over many lanes had got when it had to wait or yield.
-    pub sweep: Option<Box<Sweep>>,
+    pub scan: Option<Box<Sweep>>,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
     pub latest_command: &'static str,
@@ -41,7 +41,7 @@ pub struct Queue {
     open: Chunk,
     len: usize,
     /// One was refused, so none may run.
-    pub spoiled: bool,
+    pub dirty: bool,
 }
 
 #[derive(Default)]
@@ -104,6 +104,6 @@ impl Session {
     pub fn held_bytes(&self) -> usize {
         self.queue.as_ref().map_or(0, Queue::held_bytes)
             + self.watches.held_bytes()
-            + self.sweep.as_ref().map_or(0, |sweep| sweep.held_bytes())
+            + self.scan.as_ref().map_or(0, |sweep| sweep.held_bytes())
     }
 }

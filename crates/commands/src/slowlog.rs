@@ -29,7 +29,13 @@ pub struct SlowCommand {
 }
 
 impl Slowlog {
-    pub fn consider(&mut self, args: Args<'_>, took_us: u64, unix_us: u64, session: &Session) {
+    pub fn record_if_slow(
+        &mut self,
+        args: Args<'_>,
+        took_us: u64,
+        unix_us: u64,
+        session: &Session,
+    ) {
         if took_us < THRESHOLD_US {
             return;
         }
@@ -38,7 +44,7 @@ impl Slowlog {
             id: self.next_id,
             unix_s: unix_us / 1_000_000,
             took_us,
-            words: abridge(args),
+            words: truncate_words(args),
             address: session.address.clone(),
             name: session.name.clone(),
         }));
@@ -58,7 +64,7 @@ impl SlowCommand {
     }
 }
 
-fn abridge(args: Args<'_>) -> Vec<Vec<u8>> {
+fn truncate_words(args: Args<'_>) -> Vec<Vec<u8>> {
     let shorten = |word: &[u8]| match word.split_at_checked(MAX_WORD_BYTES) {
         None | Some((_, [])) => word.to_vec(),
         Some((kept, rest)) => {

@@ -64,7 +64,7 @@ pub fn node_name(node: NodeId) -> String {
 /// Many clients refuse to start unless they can reach a master for every slot. So lost slots are
 /// shown at a living node, which refuses their keys and lets the client use the rest.
 pub fn masters(map: &Map) -> Vec<Master<'_>> {
-    let living = || map.members.iter().filter(|(_, member)| member.presence == Presence::Up);
+    let living = || map.members.iter().filter(|(_, member)| member.state == Presence::Up);
     let refuge = living().next().map(|(node, _)| *node);
     let mut ranges: BTreeMap<_, Vec<(Slot, Slot)>> =
         living().map(|(node, _)| (*node, vec![])).collect();

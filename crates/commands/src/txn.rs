@@ -105,7 +105,7 @@ impl<'t, 'm> Keys<'t, 'm> {
     pub fn put(&mut self, key: &[u8], entry: Entry<'_>) -> Outcome {
         check_value_length(entry.value.len())?;
         self.meter.charge_bytes(key.len() + entry.value.len())?;
-        self.watches.note_write(key);
+        self.watches.record_write(key);
         Ok(self.access(key)?.put(key, entry)?)
     }
 
@@ -116,7 +116,7 @@ impl<'t, 'm> Keys<'t, 'm> {
 
     pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Outcome {
         if self.access(key)?.set_expiry(key, expires_at_ms)? {
-            self.watches.note_write(key);
+            self.watches.record_write(key);
         }
         Ok(())
     }
@@ -125,7 +125,7 @@ impl<'t, 'm> Keys<'t, 'm> {
     pub fn remove(&mut self, key: &[u8]) -> Outcome<bool> {
         let existed = self.access(key)?.remove(key)?;
         if existed {
-            self.watches.note_write(key);
+            self.watches.record_write(key);
         }
         Ok(existed)
     }

@@ -14,7 +14,7 @@ const OVERHEAD_BYTES: usize = 128;
 
 /// One client's watch on one key.
 pub struct Watch {
-    pub tenure: Option<u64>,
+    pub generation: Option<u64>,
     pub existed: bool,
     hash: u64,
     writes: u64,
@@ -76,7 +76,7 @@ impl Watches {
         let hash = self.hasher.hash(key);
         let watched = self.keys.entry(hash).or_default();
         watched.watchers += 1;
-        place.insert(Watch { tenure, existed, hash, writes: watched.writes });
+        place.insert(Watch { generation: tenure, existed, hash, writes: watched.writes });
         own.key_bytes += key.len();
     }
 
@@ -99,7 +99,7 @@ impl Watches {
 
     /// The running transaction wrote `key`.
     #[inline]
-    pub fn note_write(&mut self, key: &[u8]) {
+    pub fn record_write(&mut self, key: &[u8]) {
         if !self.keys.is_empty() {
             let hash = self.hasher.hash(key);
             self.uncommitted.extend(self.keys.contains_key(&hash).then_some(hash));

@@ -7,7 +7,7 @@ use crate::failure::{NOT_INTEGER, Outcome};
 /// What commands ask of their words.
 pub trait Word {
     /// Whether it is this keyword, in either case.
-    fn is(&self, keyword: &str) -> bool;
+    fn is_keyword(&self, keyword: &str) -> bool;
 
     /// Its value, or Redis's usual error.
     fn integer(&self) -> Outcome<i64>;
@@ -18,7 +18,7 @@ pub trait Word {
 
 impl Word for [u8] {
     #[inline]
-    fn is(&self, keyword: &str) -> bool {
+    fn is_keyword(&self, keyword: &str) -> bool {
         self.eq_ignore_ascii_case(keyword.as_bytes())
     }
 

@@ -41,7 +41,7 @@ fn a_halted_script_unwinds_cheaply() {
     let request = b"eval \"return redis.call('incr', KEYS[1])\" 1 k\r\n";
     clients.step(client, request, &mut host, &mut Vec::new());
 
-    host.upsets = vec![host::Upset::AbsentAfter(0)];
+    host.faults = vec![host::Upset::AbsentAfter(0)];
     let halted = allocation_counter::measure(|| {
         assert_eq!(clients.step(client, request, &mut host, &mut Vec::new()), Step::Waiting);
     });
@@ -50,7 +50,7 @@ fn a_halted_script_unwinds_cheaply() {
 
 #[test]
 fn scripts_hold_a_small_share_of_a_small_node_between_requests() {
-    let settings = Settings { limits: RequestLimits::within(128 << 20), ..host::SETTINGS };
+    let settings = Settings { limits: RequestLimits::for_memory(128 << 20), ..host::SETTINGS };
     let (mut host, mut clients) = (host::TestHost::default(), Clients::new(settings));
     let client = clients.open("", 0);
     let mut held_by = |words: &dyn Fn(usize) -> String, requests| {

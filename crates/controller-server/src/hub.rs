@@ -24,12 +24,12 @@ const PUBLISH_EVERY: Duration = Duration::from_secs(1);
 pub struct Hub {
     controller: Controller,
     store: Desk,
-    page: Option<Page>,
+    dashboard: Option<Page>,
     publish_at: Instant,
-    lines: HashMap<Session, Line>,
-    orders: HashMap<Ticket, oneshot::Sender<Reply>>,
+    sessions: HashMap<Session, Line>,
+    admin_requests: HashMap<Ticket, oneshot::Sender<Reply>>,
     /// Numbers sessions and tickets.
-    serial: u64,
+    next_id: u64,
     /// An update goes to every node, so it is encoded once and its bytes are shared.
     last_update: Option<(ToNode, Frame)>,
 }
@@ -39,18 +39,18 @@ impl Hub {
         Self {
             controller,
             store,
-            page,
+            dashboard: page,
             publish_at: Instant::default(),
-            lines: HashMap::new(),
-            orders: HashMap::new(),
-            serial: 0,
+            sessions: HashMap::new(),
+            admin_requests: HashMap::new(),
+            next_id: 0,
             last_update: None,
         }
     }
 
     pub async fn run(mut self, listener: auth::Listener) -> anyhow::Result<()> {
         let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
-        tokio::spawn(session::keep_door(listener, events));
+        tokio::spawn(session::accept_loop(listener, events));
         loop {
             self.turn();
             let idle = (self.controller.deadline() - clock::instant()).min(PUBLISH_EVERY);
@@ -69,27 +69,27 @@ impl Hub {
         if role == Role::Operator {
             tokio::spawn(session::serve_operator(stream, events));
         } else {
-            self.serial += 1;
-            let session = Session(self.serial);
-            self.lines.insert(session, Line::open(session, address, stream, events));
+            self.next_id += 1;
+            let session = Session(self.next_id);
+            self.sessions.insert(session, Line::open(session, address, stream, events));
         }
     }
 
     fn handle(&mut self, event: Event, now: Now) {
         match event {
             Event::Admitted(admitted, events) => self.admit(admitted, events),
-            Event::Message(session, message) if self.lines.contains_key(&session) => {
+            Event::Message(session, message) if self.sessions.contains_key(&session) => {
                 self.controller.handle_message(session, message, now);
             }
             Event::Message(..) => {}
             Event::Closed(session) => {
-                self.lines.remove(&session);
+                self.sessions.remove(&session);
                 self.controller.handle_close(session, now);
             }
-            Event::Order(order, reply) => {
-                self.serial += 1;
-                self.orders.insert(Ticket(self.serial), reply);
-                self.controller.handle_order(Ticket(self.serial), order, now);
+            Event::AdminRequest(order, reply) => {
+                self.next_id += 1;
+                self.admin_requests.insert(Ticket(self.next_id), reply);
+                self.controller.handle_admin_request(Ticket(self.next_id), order, now);
             }
         }
     }
@@ -101,26 +101,27 @@ impl Hub {
         while let Some(output) = self.controller.poll_output() {
             match output {
                 Output::Send(session, message) => self.send(session, message),
-                Output::Close(session) => drop(self.lines.remove(&session)),
-                Output::Store(request) => self.store.ask(request),
+                Output::Close(session) => drop(self.sessions.remove(&session)),
+                Output::Store(request) => self.store.submit(request),
                 Output::Reply(ticket, reply) => {
                     // The operator may have stopped waiting.
-                    let _ = self.orders.remove(&ticket).map(|operator| operator.send(reply));
+                    let _ =
+                        self.admin_requests.remove(&ticket).map(|operator| operator.send(reply));
                 }
             }
         }
         self.last_update = None;
-        if let Some(page) = self.page.as_ref().filter(|_| now.instant >= self.publish_at) {
+        if let Some(page) = self.dashboard.as_ref().filter(|_| now.instant >= self.publish_at) {
             self.publish_at = now.instant + PUBLISH_EVERY;
-            page.publish(self.controller.status(), self.store.vitals(now.instant), now);
+            page.publish(self.controller.status(), self.store.stats(now.instant), now);
         }
     }
 
     fn send(&mut self, session: Session, message: ToNode) {
         let frame = self.encode(message);
-        if self.lines.get(&session).is_some_and(|line| !line.offer(frame)) {
-            let line = self.lines.remove(&session).expect("it was just there");
-            warn!("hanging up on the node at {}, which has stopped reading", line.cut());
+        if self.sessions.get(&session).is_some_and(|line| !line.try_send(frame)) {
+            let line = self.sessions.remove(&session).expect("it was just there");
+            warn!("hanging up on the node at {}, which has stopped reading", line.abort());
             self.controller.handle_close(session, clock::now());
         }
     }
@@ -141,7 +142,7 @@ impl Hub {
 
 fn is_same(one: &ToNode, other: &ToNode) -> bool {
     match (one, other) {
-        (ToNode::Update(Update::Whole(one)), ToNode::Update(Update::Whole(other))) => {
+        (ToNode::Update(Update::Snapshot(one)), ToNode::Update(Update::Snapshot(other))) => {
             Arc::ptr_eq(one, other)
         }
         (ToNode::Update(Update::Changes(one)), ToNode::Update(Update::Changes(other))) => {

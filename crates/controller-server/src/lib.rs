@@ -39,11 +39,11 @@ pub struct Args {
     #[arg(long, conflicts_with = "etcd")]
     dir: Option<PathBuf>,
     #[command(flatten)]
-    founding: FoundingArgs,
+    bootstrap: FoundingArgs,
     #[command(flatten)]
     etcd: EtcdArgs,
     #[command(flatten)]
-    door: auth::Args,
+    auth: auth::Args,
 }
 
 #[derive(clap::Args)]
@@ -97,8 +97,8 @@ fn runtime() -> std::io::Result<Runtime> {
 /// Runs until the process is killed, which is always safe: the map is in the store.
 pub fn run(args: Args) -> anyhow::Result<()> {
     runtime()?.block_on(async {
-        let controller = Controller::new(args.founding.check()?, process::seed(), clock::now());
-        let listener = auth::Listener::bind(args.listen, args.door.load()?)?;
+        let controller = Controller::new(args.bootstrap.check()?, process::seed(), clock::now());
+        let listener = auth::Listener::bind(args.listen, args.auth.load()?)?;
         let store = if args.etcd.etcd.is_empty() {
             Desk::open(FileStore::open(&args.dir.unwrap_or("stripewell-map".into()))?)
         } else {

@@ -58,8 +58,12 @@ fn add_safety(sheet: &mut Sheet, status: &Status) {
     let healths = [Protected, Repairing, Degraded, Unavailable, Forming];
     let current = healths.map(|health| (health, u64::from(health == status.health)));
     sheet.gauges("health", "1 for the cluster's health, and 0 for the others", "health", current);
-    let braking = status.brake.is_some();
-    sheet.gauge("braking", "Whether this controller holds back evictions", braking.into());
+    let suspended = status.suspended_reason.is_some();
+    sheet.gauge(
+        "evictions_suspended",
+        "Whether this controller holds back evictions",
+        suspended.into(),
+    );
     if status.version.is_none() {
         return;
     }
@@ -92,7 +96,7 @@ fn add_memory(sheet: &mut Sheet, memory: &Memory) {
     sheet.gauges("memory_bytes", "Where the living nodes' memory goes", "part", parts);
     sheet.gauge("raw_bytes", "Live keys and values", memory.raw as f64);
     sheet.gauge("resident_bytes", "The living nodes' resident memory", memory.resident as f64);
-    if let Some(ratio) = memory.ratio.filter(|_| memory.telling) {
+    if let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) {
         sheet.gauge("memory_ratio", "Resident over raw, once there is enough data to tell", ratio);
     }
 }

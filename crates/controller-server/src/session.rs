@@ -28,7 +28,7 @@ pub enum Event {
     Admitted(Admitted, mpsc::Sender<Event>),
     Message(Session, FromNode),
     Closed(Session),
-    Order(Order, oneshot::Sender<Reply>),
+    AdminRequest(Order, oneshot::Sender<Reply>),
 }
 
 /// The way to one node. Dropping it closes the connection, once what was offered has gone.
@@ -49,8 +49,8 @@ impl Line {
         let task = tokio::spawn(async move {
             let (input, output) = tokio::io::split(stream);
             let ending = tokio::select! {
-                ending = listen(session, input, &events) => ending,
-                ending = speak(output, frames) => ending,
+                ending = read_messages(session, input, &events) => ending,
+                ending = write_messages(output, frames) => ending,
             };
             tracing::debug!("the connection from {address} has ended: {ending:?}");
             let _ = events.send(Event::Closed(session)).await;
@@ -59,18 +59,18 @@ impl Line {
     }
 
     /// Queues a frame, unless the node is too far behind.
-    pub fn offer(&self, frame: Frame) -> bool {
+    pub fn try_send(&self, frame: Frame) -> bool {
         !matches!(self.queue.try_send(frame), Err(TrySendError::Full(_)))
     }
 
     /// Closes the connection at once, with no event, and tells where it came from.
-    pub fn cut(self) -> SocketAddr {
+    pub fn abort(self) -> SocketAddr {
         self.task.abort();
         self.address
     }
 }
 
-async fn listen(
+async fn read_messages(
     session: Session,
     input: impl AsyncRead + Unpin,
     events: &mpsc::Sender<Event>,
@@ -80,7 +80,7 @@ async fn listen(
     Ok(())
 }
 
-async fn speak(
+async fn write_messages(
     output: impl AsyncWrite + Unpin,
     mut frames: mpsc::Receiver<Frame>,
 ) -> io::Result<()> {
@@ -99,7 +99,7 @@ async fn speak(
 
 /// Lets callers in as fast as they come. At one for each of the hub's turns, a thousand nodes would
 /// give up and call again before they were reached.
-pub async fn keep_door(listener: Listener, events: mpsc::Sender<Event>) {
+pub async fn accept_loop(listener: Listener, events: mpsc::Sender<Event>) {
     let pass_on = |admitted| async {
         // This fails only once the hub has ended.
         let _ = events.send(Event::Admitted(admitted, events.clone())).await;
@@ -112,7 +112,7 @@ pub async fn serve_operator(stream: Stream, events: mpsc::Sender<Event>) -> anyh
     let mut operator = Frames::new(stream);
     loop {
         let (sender, reply) = oneshot::channel();
-        events.send(Event::Order(operator.receive().await?, sender)).await?;
+        events.send(Event::AdminRequest(operator.receive().await?, sender)).await?;
         timeout(WRITE_TIMEOUT, operator.send(&reply.await?)).await??;
     }
 }
@@ -134,7 +134,7 @@ mod tests {
     async fn a_node_that_stops_reading_has_a_bounded_queue_and_is_hung_up_on() {
         let (line, _node, mut inbox) = connected();
         let frame = Frame::from([0; 1000]);
-        let taken = (0..2 * MAX_QUEUED).filter(|_| line.offer(frame.clone())).count();
+        let taken = (0..2 * MAX_QUEUED).filter(|_| line.try_send(frame.clone())).count();
         assert_eq!(taken, MAX_QUEUED);
         assert!(matches!(inbox.recv().await, Some(Event::Closed(Session(1)))));
     }
@@ -143,7 +143,7 @@ mod tests {
     async fn last_words_arrive_before_the_close() {
         let (line, node, _inbox) = connected();
         let words = ToNode::Rejected("no ".repeat(100));
-        assert!(line.offer(encode(&words)));
+        assert!(line.try_send(encode(&words)));
         drop(line);
         let mut node = Frames::new(node);
         assert_eq!(node.receive::<ToNode>().await.unwrap(), words);

@@ -23,7 +23,7 @@ const NODES: usize = 1000;
 #[derive(Default)]
 struct Tally {
     nodes_with_map: AtomicUsize,
-    beats: AtomicUsize,
+    heartbeats: AtomicUsize,
 }
 
 /// Where a question for the controller's thread goes: how much CPU time has it used?
@@ -62,7 +62,7 @@ async fn dial(controller: SocketAddr, keys: &Keys) -> anyhow::Result<TcpStream> 
     let mut handshake = Handshake::dial(Role::Node, Role::Controller, "", keys, &[], &mut output);
     loop {
         socket.write_all(&std::mem::take(&mut output)).await?;
-        let mut input = vec![0; handshake.wanted()];
+        let mut input = vec![0; handshake.bytes_needed()];
         socket.read_exact(&mut input).await?;
         if handshake.handle_bytes(&mut &input[..], &mut output)?.is_some() {
             return Ok(socket);
@@ -83,11 +83,11 @@ async fn act_as_node(index: usize, socket: TcpStream, tally: Arc<Tally>) -> anyh
         tokio::select! {
             _ = beats.tick() => {
                 let beat = Beat { map, whole: vec![], suspects: vec![] };
-                output.write_all(&encode(&FromNode::Beat(beat))).await?;
-                tally.beats.fetch_add(1, Relaxed);
+                output.write_all(&encode(&FromNode::Heartbeat(beat))).await?;
+                tally.heartbeats.fetch_add(1, Relaxed);
             }
             message = input.receive() => match message? {
-                ToNode::Update(Update::Whole(new)) => {
+                ToNode::Update(Update::Snapshot(new)) => {
                     tally.nodes_with_map.fetch_add(usize::from(map.is_none()), Relaxed);
                     map = Some((new.cluster, new.version()));
                 }
@@ -133,7 +133,7 @@ async fn the_cost_of_a_thousand_nodes() {
         sleep(Duration::from_secs(after_s)).await;
         let (question, cpu) = oneshot::channel();
         meter.send(question).await.unwrap();
-        (cpu.await.unwrap(), tally.beats.swap(0, Relaxed))
+        (cpu.await.unwrap(), tally.heartbeats.swap(0, Relaxed))
     };
     let ((before, ..), (after, beats)) = (read(2).await, read(5).await);
     println!("in 5 s: {:.2?} of CPU, {beats} beats", after - before);

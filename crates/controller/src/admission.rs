@@ -17,9 +17,9 @@ const GRACE: Duration = Duration::from_secs(2);
 impl Controller {
     /// Whether some node has a map, or has called and is about to say whether it has.
     pub(crate) fn may_know_a_map(&self) -> bool {
-        self.roster.contacts.values().any(|contact| {
-            let is_mute = contact.line.is_some_and(|line| line.beat_at.is_none());
-            contact.claim.is_some() || is_mute && self.now - contact.spoke_at < GRACE
+        self.nodes.records.values().any(|contact| {
+            let is_mute = contact.session.is_some_and(|line| line.heartbeat_at.is_none());
+            contact.claim.is_some() || is_mute && self.now - contact.last_heard_at < GRACE
         })
     }
 
@@ -27,16 +27,16 @@ impl Controller {
     ///
     /// A name that was dropped must never return, since peers have forgotten their links to it. A
     /// node that has seen the latest drop and keeps its name was not the one dropped.
-    pub(crate) fn applicants(&self) -> BTreeMap<NodeId, Profile> {
+    pub(crate) fn join_candidates(&self) -> BTreeMap<NodeId, Profile> {
         let map = self.map().map(Arc::as_ref);
-        let may_join = |contact: &Contact| match contact.footing(map) {
-            Footing::Blank => true,
+        let may_join = |contact: &Contact| match contact.map_relation(map) {
+            Footing::NoMap => true,
             Footing::Ours(version) => version >= self.last_drop,
             Footing::Ahead(_) | Footing::Forked => false,
         };
         let mut by_address = BTreeMap::new();
-        for (node, contact) in self.outsiders().filter(|(_, it)| may_join(it)) {
-            if self.occupant(&contact.profile).is_none() {
+        for (node, contact) in self.non_members().filter(|(_, it)| may_join(it)) {
+            if self.member_at_same_address(&contact.profile).is_none() {
                 let rival =
                     by_address.entry(&contact.profile.peer_address).or_insert((node, contact));
                 if rival.1.steady_since < contact.steady_since {
@@ -48,28 +48,28 @@ impl Controller {
     }
 
     /// The nodes that beat, but are not members.
-    pub(crate) fn outsiders(&self) -> impl Iterator<Item = (NodeId, &Contact)> {
+    pub(crate) fn non_members(&self) -> impl Iterator<Item = (NodeId, &Contact)> {
         let is_member = |node| self.map().is_some_and(|map| map.members.contains_key(&node));
-        self.roster.heard(self.awake_since, self.now).filter(move |&(node, _)| !is_member(node))
+        self.nodes.heard(self.awake_since, self.now).filter(move |&(node, _)| !is_member(node))
     }
 
     /// The member that has this node's address, and is not known to be dead.
-    fn occupant(&self, profile: &Profile) -> Option<NodeId> {
+    fn member_at_same_address(&self, profile: &Profile) -> Option<NodeId> {
         let members = self.map()?.members.iter();
         let same = members.filter(|(_, it)| it.profile.peer_address == profile.peer_address);
         let mut same = same.map(|(&node, _)| node);
-        same.find(|&node| !matches!(self.detector.standing(node), Standing::Dead { .. }))
+        same.find(|&node| !matches!(self.detector.liveness(node), Standing::Dead { .. }))
     }
 
     /// Sees to the nodes that are not members.
-    pub(crate) fn review_callers(&mut self) {
-        self.roster.forget_departed(self.ledger.map().map(Arc::as_ref), self.now);
-        if !self.applicants().is_empty() {
-            self.agenda.plan_soon(self.pace());
+    pub(crate) fn review_non_members(&mut self) {
+        self.nodes.forget_departed(self.store.map().map(Arc::as_ref), self.now);
+        if !self.join_candidates().is_empty() {
+            self.plan_timer.plan_soon(self.batch_delay());
         }
-        let doubles = self.outsiders().filter(|(_, contact)| self.is_double(contact));
-        let doubles =
-            doubles.filter_map(|(_, it)| Some((it.line?.session, it.profile.peer_address.clone())));
+        let doubles = self.non_members().filter(|(_, contact)| self.is_duplicate(contact));
+        let doubles = doubles
+            .filter_map(|(_, it)| Some((it.session?.session, it.profile.peer_address.clone())));
         for (session, address) in doubles.collect::<Vec<_>>() {
             self.reject(
                 session,
@@ -79,9 +79,11 @@ impl Controller {
     }
 
     /// Whether the node has nothing to lose, and an address at which a member goes on beating.
-    fn is_double(&self, contact: &Contact) -> bool {
-        let occupant = self.occupant(&contact.profile).and_then(|it| self.roster.contacts.get(&it));
+    fn is_duplicate(&self, contact: &Contact) -> bool {
+        let occupant = self
+            .member_at_same_address(&contact.profile)
+            .and_then(|it| self.nodes.records.get(&it));
         contact.claim.is_none()
-            && occupant.is_some_and(|it| it.spoke_at >= contact.steady_since + GRACE)
+            && occupant.is_some_and(|it| it.last_heard_at >= contact.steady_since + GRACE)
     }
 }

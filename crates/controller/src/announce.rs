@@ -15,18 +15,18 @@ impl Controller {
     /// Sends a new map to every node at once.
     pub(crate) fn announce_map(&mut self) {
         if std::mem::take(&mut self.is_map_unannounced) {
-            for node in self.roster.contacts.keys().copied().collect::<Vec<_>>() {
+            for node in self.nodes.records.keys().copied().collect::<Vec<_>>() {
                 self.bring_up_to_date(node);
             }
         }
     }
 
     /// Answers a beat with the changes that its node lacks, or now and then with none.
-    pub(crate) fn answer_beat(&mut self, node: NodeId) {
-        if self.ledger.is_agreed() {
+    pub(crate) fn answer_heartbeat(&mut self, node: NodeId) {
+        if self.store.is_in_sync() {
             self.bring_up_to_date(node);
         }
-        let line = self.roster.contacts.get_mut(&node).and_then(|contact| contact.line.as_mut());
+        let line = self.nodes.records.get_mut(&node).and_then(|contact| contact.session.as_mut());
         if let Some(line) = line.filter(|line| self.now - line.answered_at >= KEEPALIVE_INTERVAL) {
             line.answered_at = self.now;
             let keepalive = ToNode::Update(Update::Changes(Vec::new()));
@@ -34,32 +34,30 @@ impl Controller {
         }
     }
 
-    pub(crate) fn ask_for_maps(&mut self) {
+    pub(crate) fn request_maps(&mut self) {
         let is_heard = |node| {
-            self.roster
-                .contacts
-                .get(&node)
-                .is_some_and(|it| it.is_heard(self.awake_since, self.now))
+            self.nodes.records.get(&node).is_some_and(|it| it.is_heard(self.awake_since, self.now))
         };
-        if let Some(node) = self.timeline.poll_showing(is_heard, self.now) {
-            let session = self.roster.session(node);
-            self.outputs.extend(session.map(|it| Output::Send(it, ToNode::ShowMap)));
+        if let Some(node) = self.timeline.poll_map_request(is_heard, self.now) {
+            let session = self.nodes.session(node);
+            self.outputs.extend(session.map(|it| Output::Send(it, ToNode::RequestMap)));
         }
     }
 
     /// Sends a node what it lacks, if it is on this timeline. One that has been
     /// dropped is told too, so that it starts afresh; one that has yet to join is not.
     fn bring_up_to_date(&mut self, node: NodeId) {
-        let map = self.ledger.map().map(Arc::as_ref);
-        let Some(contact) = self.roster.contacts.get_mut(&node) else { return };
-        let may_follow = match contact.footing(map) {
+        let map = self.store.map().map(Arc::as_ref);
+        let Some(contact) = self.nodes.records.get_mut(&node) else { return };
+        let may_follow = match contact.map_relation(map) {
             Footing::Ours(_) => true,
-            Footing::Blank => map.is_some_and(|map| map.members.contains_key(&node)),
+            Footing::NoMap => map.is_some_and(|map| map.members.contains_key(&node)),
             Footing::Ahead(_) | Footing::Forked => false,
         };
-        let line = contact.line.as_mut().filter(|line| may_follow && line.beat_at.is_some());
+        let line =
+            contact.session.as_mut().filter(|line| may_follow && line.heartbeat_at.is_some());
         let Some(line) = line else { return };
-        if let Some(update) = self.ledger.log().update_from(line.sent) {
+        if let Some(update) = self.store.log().update_from(line.sent) {
             line.sent = map.map(|map| map.version());
             self.outputs.push_back(Output::Send(line.session, ToNode::Update(update)));
         }

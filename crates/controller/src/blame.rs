@@ -33,14 +33,14 @@ pub(crate) fn culprits<C: Ord>(
         match ends[at].unexplained {
             0 => {}
             left if left < count => queue.push((left, cheapness, node, at)),
-            _ => drop(culprits.insert(node, accuse(&mut ends, at))),
+            _ => drop(culprits.insert(node, assign_blame(&mut ends, at))),
         }
     }
     culprits
 }
 
 /// Puts the links of one end down to it, and tells the age of the oldest that it explains.
-fn accuse(ends: &mut [End], at: usize) -> Duration {
+fn assign_blame(ends: &mut [End], at: usize) -> Duration {
     ends[at].is_culprit = true;
     let mut oldest = Duration::ZERO;
     for (other, age) in std::mem::take(&mut ends[at].links) {

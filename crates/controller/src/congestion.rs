@@ -40,7 +40,7 @@ impl Congestion {
     }
 
     /// Notes that the link between two members has recovered by itself.
-    pub fn note_recovery(&mut self, ends: [&Member; 2], now: Instant) {
+    pub fn record_recovery(&mut self, ends: [&Member; 2], now: Instant) {
         let (pod, hosts) = (ends[0].pod, ends.map(|end| &end.profile.host));
         let recoveries = self.recoveries.entry(pod).or_default();
         recoveries.retain(|it| now - it.at < MEMORY);
@@ -57,7 +57,7 @@ impl Congestion {
         }
     }
 
-    pub fn forget_past(&mut self, now: Instant) {
+    pub fn expire(&mut self, now: Instant) {
         for (pod, _) in self.found_at.extract_if(.., |_, at| now - *at >= MEMORY) {
             info!("the network of pod {pod} is calm again");
         }

@@ -9,7 +9,7 @@ use tracing::error;
 
 use crate::detector::Detector;
 use crate::evidence::Evidence;
-use crate::plan::{self, Draft, Outlook, Report, Standing, lot};
+use crate::plan::{self, Draft, Outlook, Report, Standing, stable_hash};
 use crate::roster::{Contact, Roster};
 use crate::{Controller, Mandate, Output, Reply};
 
@@ -56,105 +56,112 @@ impl Agenda {
 }
 
 impl Controller {
-    pub(crate) fn pace(&self) -> Duration {
+    pub(crate) fn batch_delay(&self) -> Duration {
         PACE + PACE_PER_NODE * self.map().map_or(0, |map| map.members.len() as u32)
     }
 
     /// An operator who accepts a loss vouches for the map in place of the nodes that are gone.
     pub(crate) fn may_plan(&self) -> bool {
-        let has_mandate = self.mandate == Mandate::Given;
-        self.ledger.can_swap()
+        let has_mandate = self.map_quorum == Mandate::Confirmed;
+        self.store.can_swap()
             && self.timeline.is_unchallenged()
             && !self.timeline.is_reconciling(self.now)
             && !self.detector.is_overruled()
-            && (has_mandate || self.map().is_none() || self.orders.any_accepts_loss())
+            && (has_mandate || self.map().is_none() || self.admin_requests.any_accepts_loss())
     }
 
     pub(crate) fn decide(&mut self, now: Now) {
-        if !self.may_plan() || self.agenda.due_at > self.now {
+        if !self.may_plan() || self.plan_timer.due_at > self.now {
             return;
         }
-        (self.agenda.planned_at, self.agenda.due_at) = (self.now, self.now + IDLE_PLAN_GAP);
+        (self.plan_timer.planned_at, self.plan_timer.due_at) = (self.now, self.now + IDLE_PLAN_GAP);
         match self.map().cloned() {
-            Some(map) => self.amend(&map, now),
-            None => self.form(now),
+            Some(map) => self.propose_change(&map, now),
+            None => self.bootstrap(now),
         }
     }
 
-    fn form(&mut self, now: Now) {
-        let nodes = self.applicants();
-        let is_quorate = nodes.len() >= self.founding.nodes.max(1) && !self.may_know_a_map();
-        let verdict = is_quorate.then(|| self.founding.check(&nodes));
+    fn bootstrap(&mut self, now: Now) {
+        let nodes = self.join_candidates();
+        let is_quorate =
+            nodes.len() >= self.bootstrap_config.nodes.max(1) && !self.may_know_a_map();
+        let verdict = is_quorate.then(|| self.bootstrap_config.check(&nodes));
         let unfit = verdict.and_then(Result::err);
-        if let Some(unfit) = unfit.filter(|&unfit| self.unfit != Some(unfit)) {
+        if let Some(unfit) = unfit.filter(|&unfit| self.bootstrap_error != Some(unfit)) {
             error!("cannot form a cluster yet: {unfit}");
         }
-        self.unfit = unfit;
+        self.bootstrap_error = unfit;
         if verdict == Some(Ok(()))
-            && self.now - *self.agenda.wanting_since.get_or_insert(self.now) >= LAST_CALL
+            && self.now - *self.plan_timer.wanting_since.get_or_insert(self.now) >= LAST_CALL
         {
-            let map = self.founding.form(&nodes, lot(self.seed), self.ledger.next_version(now));
+            let map = self.bootstrap_config.first_map(
+                &nodes,
+                stable_hash(self.seed),
+                self.store.next_version(now),
+            );
             let map = map.expect("the nodes have been checked");
-            self.outputs.push_back(Output::Store(self.ledger.swap(map, None, self.now)));
+            self.outputs.push_back(Output::Store(self.store.swap(map, None, self.now)));
         }
     }
 
-    fn amend(&mut self, map: &Arc<Map>, now: Now) {
-        let draft = self.draft(map, now);
+    fn propose_change(&mut self, map: &Arc<Map>, now: Now) {
+        let draft = self.build_next_map(map, now);
         let wake_at = self.timers.take_wake();
         let Some((next, change)) = draft.finish(map) else {
-            self.agenda.wanting_since = None;
-            wake_at.into_iter().for_each(|at| self.agenda.plan_at(at));
-            return self.answer_orders();
+            self.plan_timer.wanting_since = None;
+            wake_at.into_iter().for_each(|at| self.plan_timer.plan_at(at));
+            return self.answer_admin_requests();
         };
-        let turn_at = *self.agenda.wanting_since.get_or_insert(self.now) + self.hang_back();
+        let turn_at = *self.plan_timer.wanting_since.get_or_insert(self.now) + self.back_off();
         if turn_at > self.now {
-            self.agenda.plan_at(turn_at);
+            self.plan_timer.plan_at(turn_at);
         } else {
-            self.outputs.push_back(Output::Store(self.ledger.swap(next, Some(change), self.now)));
+            self.outputs.push_back(Output::Store(self.store.swap(next, Some(change), self.now)));
         }
     }
 
-    fn hang_back(&self) -> Duration {
-        if self.ledger.wrote_latest() || self.orders.any_ready() {
+    fn back_off(&self) -> Duration {
+        if self.store.wrote_latest() || self.admin_requests.any_ready() {
             return Duration::ZERO;
         }
-        self.pace() + HANG_BACK + HANG_BACK * (lot(self.seed) % 64) as u32 / 64
+        self.batch_delay() + HANG_BACK + HANG_BACK * (stable_hash(self.seed) % 64) as u32 / 64
     }
 
-    fn draft(&mut self, map: &Map, now: Now) -> Draft {
-        let version = self.ledger.next_version(now);
-        let applicants = self.applicants();
-        let evidence = Evidence::gather(map, &self.roster, self.awake_since, self.now);
-        let mut outlook = outlook(&evidence, &self.detector, &self.roster);
+    fn build_next_map(&mut self, map: &Map, now: Now) -> Draft {
+        let version = self.store.next_version(now);
+        let applicants = self.join_candidates();
+        let evidence = Evidence::gather(map, &self.nodes, self.awake_since, self.now);
+        let mut outlook = plan_input(&evidence, &self.detector, &self.nodes);
         let mut draft = Draft::new(map.clone(), version);
 
-        plan::mark_presence(&mut draft, &outlook);
+        plan::update_member_states(&mut draft, &outlook);
         for (node, profile) in applicants.into_iter().take(JOINS_PER_CHANGE) {
-            outlook.reports.insert(node, report(Standing::Living, self.roster.contacts.get(&node)));
+            outlook
+                .reports
+                .insert(node, member_report(Standing::Living, self.nodes.records.get(&node)));
             plan::admit(&mut draft, node, profile);
         }
-        if self.mandate == Mandate::Sought {
-            let is_accepted = self.orders.accept_loss_alone(&mut draft, &outlook);
+        if self.map_quorum == Mandate::Awaited {
+            let is_accepted = self.admin_requests.accept_loss_alone(&mut draft, &outlook);
             return if is_accepted { draft } else { Draft::new(map.clone(), version) };
         }
         plan::repair(&mut draft, &outlook, &mut self.timers);
-        self.orders.carry_out(&mut draft, &outlook);
+        self.admin_requests.apply(&mut draft, &outlook);
         plan::drop_departed(&mut draft, &outlook);
-        plan::regroup(&mut draft.map, self.founding.pod_hosts);
+        plan::regroup(&mut draft.map, self.bootstrap_config.pod_hosts);
         plan::migrate(&mut draft, &outlook);
         plan::start_moves(&mut draft, &outlook);
         draft
     }
 
-    pub(crate) fn answer_orders(&mut self) {
-        let done = self.orders.take_done().into_iter();
+    pub(crate) fn answer_admin_requests(&mut self) {
+        let done = self.admin_requests.take_done().into_iter();
         self.outputs.extend(done.map(|(ticket, reply)| Output::Reply(ticket, reply)));
     }
 
-    pub(crate) fn refuse_overdue_orders(&mut self) {
-        for (ticket, was_tried) in self.orders.take_overdue(self.now) {
-            let reason = match self.hindrance() {
+    pub(crate) fn refuse_overdue_admin_requests(&mut self) {
+        for (ticket, was_tried) in self.admin_requests.take_overdue(self.now) {
+            let reason = match self.suspended_reason() {
                 _ if was_tried => {
                     "the store did not confirm it, so it may or may not be done".into()
                 }
@@ -166,26 +173,26 @@ impl Controller {
     }
 }
 
-fn outlook<'a>(evidence: &Evidence, detector: &Detector, roster: &'a Roster) -> Outlook<'a> {
-    let braked = detector.census().is_minority();
+fn plan_input<'a>(evidence: &Evidence, detector: &Detector, roster: &'a Roster) -> Outlook<'a> {
+    let braked = detector.quorum().is_minority();
     if braked {
-        probes::reach(Rare::BrakeApplied);
+        probes::reach(Rare::EvictionsSuspended);
     }
     let describe = |&node: &NodeId| {
-        let report = report(detector.standing(node), roster.contacts.get(&node));
+        let report = member_report(detector.liveness(node), roster.records.get(&node));
         (node, Report { heard: evidence.heard.contains_key(&node), ..report })
     };
     let reports = evidence.map.members.keys().map(describe).collect();
     let (congested, unwitnessed) =
         (detector.congestion.pods().collect(), detector.unwitnessed(evidence));
-    Outlook { now: evidence.now, braked, congested, reports, unwitnessed }
+    Outlook { now: evidence.now, evictions_suspended: braked, congested, reports, unwitnessed }
 }
 
-fn report(standing: Standing, contact: Option<&Contact>) -> Report<'_> {
+fn member_report(standing: Standing, contact: Option<&Contact>) -> Report<'_> {
     Report {
-        standing,
+        liveness: standing,
         heard: true,
         whole: contact.map_or(&[], |contact| &contact.whole),
-        vitals: contact.and_then(|contact| contact.pulse.as_ref()).map(|pulse| &pulse.vitals),
+        stats: contact.and_then(|contact| contact.stats.as_ref()).map(|pulse| &pulse.stats),
     }
 }

@@ -28,13 +28,13 @@ const UNWITNESSED_SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 struct Watch {
-    standing: Standing,
+    liveness: Standing,
     /// When it was first found absent or dead, if it has not been living since.
-    out_since: Option<Instant>,
+    down_since: Option<Instant>,
     /// Since when it has beaten with no link stalled, while the map says that it is away.
-    clean_since: Option<Instant>,
+    healthy_since: Option<Instant>,
     /// When the map last said that it had gone, and how often it did shortly before.
-    relapses: Option<(Instant, u32)>,
+    flaps: Option<(Instant, u32)>,
     /// When another controller last brought it back. It may have yet to call this one.
     vouched_at: Option<Instant>,
 }
@@ -42,10 +42,10 @@ struct Watch {
 impl Default for Watch {
     fn default() -> Self {
         Self {
-            standing: Standing::Unsure,
-            out_since: None,
-            clean_since: None,
-            relapses: None,
+            liveness: Standing::Unknown,
+            down_since: None,
+            healthy_since: None,
+            flaps: None,
             vouched_at: None,
         }
     }
@@ -84,9 +84,9 @@ impl Census {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Shift {
     None,
-    Slight,
+    Minor,
     /// A member is newly absent or dead, so clients may be waiting.
-    Grave,
+    Major,
 }
 
 /// Where the evidence of one moment points, before any timer has had its say.
@@ -94,27 +94,27 @@ struct Findings {
     dead: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
     blamed: BTreeSet<NodeId>,
-    /// See [`Evidence::lingering`].
+    /// See [`Evidence::lingering_stalls`].
     lingering: BTreeMap<NodeId, Duration>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Detector {
     pub congestion: Congestion,
-    watches: BTreeMap<NodeId, Watch>,
+    members: BTreeMap<NodeId, Watch>,
     /// How many lanes each member holds, if any.
     lanes: BTreeMap<NodeId, usize>,
-    census: Census,
+    quorum: Census,
     overruled_at: Option<Instant>,
 }
 
 impl Detector {
-    pub fn standing(&self, node: NodeId) -> Standing {
-        self.watches.get(&node).map_or(Standing::Unsure, |watch| watch.standing)
+    pub fn liveness(&self, node: NodeId) -> Standing {
+        self.members.get(&node).map_or(Standing::Unknown, |watch| watch.liveness)
     }
 
-    pub fn census(&self) -> Census {
-        self.census
+    pub fn quorum(&self) -> Census {
+        self.quorum
     }
 
     pub fn holds_lanes(&self, node: NodeId) -> bool {
@@ -128,27 +128,27 @@ impl Detector {
 
     /// Forgets how long members have been out, since the controller was not watching.
     pub fn restart(&mut self) {
-        for watch in self.watches.values_mut() {
-            (watch.out_since, watch.clean_since) = (None, None);
+        for watch in self.members.values_mut() {
+            (watch.down_since, watch.healthy_since) = (None, None);
         }
     }
 
     /// Notes a new map, which another controller wrote unless it `is_own`.
-    pub fn follow(&mut self, old: Option<&Map>, new: &Map, is_own: bool, now: Instant) {
+    pub fn handle_new_map(&mut self, old: Option<&Map>, new: &Map, is_own: bool, now: Instant) {
         self.lanes = new.lane_counts();
-        self.watches.retain(|node, _| new.members.contains_key(node));
+        self.members.retain(|node, _| new.members.contains_key(node));
         for (node, member) in &new.members {
-            let watch = self.watches.entry(*node).or_default();
+            let watch = self.members.entry(*node).or_default();
             let Some(was) = old.and_then(|old| old.members.get(node)) else { continue };
-            let is_contradicted = match (was.presence, member.presence) {
+            let is_contradicted = match (was.state, member.state) {
                 (Presence::Up, Presence::Silent) => {
-                    let recent = watch.relapses.filter(|&(at, _)| now - at < FORGIVENESS);
-                    watch.relapses = Some((now, recent.map_or(0, |(_, count)| count + 1)));
-                    watch.standing == Standing::Living
+                    let recent = watch.flaps.filter(|&(at, _)| now - at < FORGIVENESS);
+                    watch.flaps = Some((now, recent.map_or(0, |(_, count)| count + 1)));
+                    watch.liveness == Standing::Living
                 }
                 (Presence::Silent, Presence::Up) => {
                     watch.vouched_at = (!is_own).then_some(now);
-                    matches!(watch.standing, Standing::Absent { cause: Absence::Silent, .. })
+                    matches!(watch.liveness, Standing::Absent { cause: Absence::Silent, .. })
                 }
                 _ => false,
             };
@@ -160,24 +160,23 @@ impl Detector {
 
     /// Judges every member afresh, and tells what has changed.
     pub fn assess(&mut self, evidence: &Evidence) -> Shift {
-        self.congestion.forget_past(evidence.now);
+        self.congestion.expire(evidence.now);
         let dead = evidence.proven_dead();
-        let census = self.count(evidence, &dead);
-        let was = (std::mem::replace(&mut self.census, census), self.overruled_at);
+        let census = self.count_quorum(evidence, &dead);
+        let was = (std::mem::replace(&mut self.quorum, census), self.overruled_at);
         let hears_most = 2 * census.heard > census.needed;
         self.overruled_at.take_if(|at| hears_most || evidence.now - *at > DEFERENCE);
 
-        let findings = self.weigh(evidence, dead);
-        let mut shift =
-            if was == (census, self.overruled_at) { Shift::None } else { Shift::Slight };
-        for (&node, watch) in &mut self.watches {
-            let standing = watch.judge(node, evidence, &findings, self.lanes.contains_key(&node));
+        let findings = self.find_failures(evidence, dead);
+        let mut shift = if was == (census, self.overruled_at) { Shift::None } else { Shift::Minor };
+        for (&node, watch) in &mut self.members {
+            let standing = watch.update(node, evidence, &findings, self.lanes.contains_key(&node));
             shift = shift.max(match standing {
-                _ if standing == watch.standing => Shift::None,
-                Standing::Living | Standing::Unsure => Shift::Slight,
-                Standing::Absent { .. } | Standing::Dead { .. } => Shift::Grave,
+                _ if standing == watch.liveness => Shift::None,
+                Standing::Living | Standing::Unknown => Shift::Minor,
+                Standing::Absent { .. } | Standing::Dead { .. } => Shift::Major,
             });
-            watch.standing = standing;
+            watch.liveness = standing;
         }
         shift
     }
@@ -187,11 +186,11 @@ impl Detector {
         if !evidence.heard.is_empty() {
             return Vec::new();
         }
-        let members = self.watches.keys().copied();
+        let members = self.members.keys().copied();
         members.filter(|&node| evidence.silence(node) >= UNWITNESSED_SILENCE).collect()
     }
 
-    fn count(&self, evidence: &Evidence, dead: &BTreeSet<NodeId>) -> Census {
+    fn count_quorum(&self, evidence: &Evidence, dead: &BTreeSet<NodeId>) -> Census {
         let mut census = Census { dead: dead.len(), ..Census::default() };
         for &node in evidence.map.members.keys().filter(|node| !dead.contains(node)) {
             let is_heard = evidence.heard.contains_key(&node);
@@ -203,22 +202,22 @@ impl Detector {
         census
     }
 
-    fn weigh(&self, evidence: &Evidence, dead: BTreeSet<NodeId>) -> Findings {
+    fn find_failures(&self, evidence: &Evidence, dead: BTreeSet<NodeId>) -> Findings {
         // Evicting a node that is merely slow adds a rebuild to the load that slowed it.
-        let (late, is_minority) = (evidence.late_neighbours(), self.census.is_minority());
+        let (late, is_minority) = (evidence.late_neighbours(), self.quorum.is_minority());
         let is_congested = |node| self.congestion.affects(evidence.pod(node));
         let patience = |node| match is_congested(node) {
             true => CONGESTED_PATIENCE,
-            false => stretched(late(node) + 2 * usize::from(is_minority)),
+            false => scaled_timeout(late(node) + 2 * usize::from(is_minority)),
         };
 
-        let is_unreachable = evidence.witnesses();
+        let is_unreachable = evidence.peers_confirm_silence();
         let is_silent =
             |&node: &NodeId| evidence.silence(node) >= patience(node) && is_unreachable(node);
         let unheard = evidence.map.members.keys().filter(|it| !evidence.heard.contains_key(it));
         let silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).collect();
 
-        let members = evidence.map.members.iter().filter(|(_, it)| it.presence == Presence::Up);
+        let members = evidence.map.members.iter().filter(|(_, it)| it.state == Presence::Up);
         let is_out = |node| [&dead, &silent, &evidence.forked].iter().any(|it| it.contains(node));
         let in_play: FxHashSet<NodeId> =
             members.map(|(node, _)| node).filter(|it| !is_out(it)).copied().collect();
@@ -227,20 +226,20 @@ impl Detector {
         let ages = evidence.ages_by_host(&culprits);
         let tolerance = |node| {
             let ages = ages.get(&evidence.pod(node)).map_or(&[][..], Vec::as_slice);
-            patience(node).max(tolerance(ages, is_congested(node)))
+            patience(node).max(stall_threshold(ages, is_congested(node)))
         };
         let blamed = culprits.iter().filter(|&(&node, &age)| age >= tolerance(node));
         let blamed = blamed.map(|(&node, _)| node).collect();
 
         // Under congestion some link is always stalled, and a node that is away would never return.
-        let mut lingering = evidence.lingering(|node| in_play.contains(&node));
+        let mut lingering = evidence.lingering_stalls(|node| in_play.contains(&node));
         lingering.retain(|&node, age| !is_congested(node) || *age >= CONGESTED_PATIENCE);
         Findings { dead, silent, blamed, lingering }
     }
 }
 
 /// The patience that is due with this many signs that the trouble is not one node's.
-fn stretched(signs: usize) -> Duration {
+fn scaled_timeout(signs: usize) -> Duration {
     PATIENCE * signs.clamp(1, MAX_PATIENCE_FACTOR) as u32
 }
 
@@ -248,15 +247,15 @@ fn stretched(signs: usize) -> Duration {
 ///
 /// Stalls that take many hosts to explain are more likely congestion than broken links. Where that
 /// is known, only those count that stand out, and two hosts' at most can.
-fn tolerance(ages: &[Duration], is_congested: bool) -> Duration {
+fn stall_threshold(ages: &[Duration], is_congested: bool) -> Duration {
     match ages.get(2) {
         Some(&usual) if is_congested => 2 * usual,
-        _ => stretched(ages.len()),
+        _ => scaled_timeout(ages.len()),
     }
 }
 
 impl Watch {
-    fn judge(
+    fn update(
         &mut self,
         node: NodeId,
         evidence: &Evidence,
@@ -266,35 +265,35 @@ impl Watch {
         let (now, is_heard) = (evidence.now, evidence.heard.contains_key(&node));
         let lingering = findings.lingering.get(&node);
         let is_clean = is_heard && !evidence.is_up(node) && lingering.is_none();
-        self.clean_since = is_clean.then(|| self.clean_since.unwrap_or(now));
+        self.healthy_since = is_clean.then(|| self.healthy_since.unwrap_or(now));
 
         if findings.dead.contains(&node) {
-            Standing::Dead { since: *self.out_since.get_or_insert(now) }
+            Standing::Dead { since: *self.down_since.get_or_insert(now) }
         } else if evidence.forked.contains(&node) {
             self.absent(Absence::Forked, now)
         } else if !is_heard && self.vouched_at.is_some_and(|at| now - at < PATIENCE) {
-            Standing::Unsure
+            Standing::Unknown
         } else if findings.silent.contains(&node) {
             self.absent(Absence::Silent, now)
         } else if findings.blamed.contains(&node) || is_heard && lingering >= Some(&PATIENCE) {
             probes::reach(Rare::NodeBlamed);
             self.absent(Absence::Blamed, now)
         } else if is_heard && evidence.is_up(node)
-            || is_clean && (holds_lanes || self.has_served(now))
+            || is_clean && (holds_lanes || self.has_passed_probation(now))
         {
-            self.out_since = None;
+            self.down_since = None;
             Standing::Living
         } else {
-            Standing::Unsure
+            Standing::Unknown
         }
     }
 
     fn absent(&mut self, cause: Absence, now: Instant) -> Standing {
-        Standing::Absent { since: *self.out_since.get_or_insert(now), cause }
+        Standing::Absent { since: *self.down_since.get_or_insert(now), cause }
     }
 
-    fn has_served(&self, now: Instant) -> bool {
-        let doublings = self.relapses.map_or(0, |(_, count)| count.min(MAX_DOUBLINGS));
-        self.clean_since.is_some_and(|since| now - since >= PROBATION * (1 << doublings))
+    fn has_passed_probation(&self, now: Instant) -> bool {
+        let doublings = self.flaps.map_or(0, |(_, count)| count.min(MAX_DOUBLINGS));
+        self.healthy_since.is_some_and(|since| now - since >= PROBATION * (1 << doublings))
     }
 }

@@ -36,7 +36,7 @@ impl Stall {
 pub(crate) struct Evidence<'a> {
     pub map: &'a Map,
     pub now: Instant,
-    roster: &'a Roster,
+    nodes: &'a Roster,
     awake_since: Instant,
     /// The members that beat, and are not known to be on another timeline.
     pub heard: BTreeMap<NodeId, &'a Contact>,
@@ -49,10 +49,9 @@ pub(crate) struct Evidence<'a> {
 impl<'a> Evidence<'a> {
     pub fn gather(map: &'a Map, roster: &'a Roster, awake_since: Instant, now: Instant) -> Self {
         let (mut heard, mut forked) = (BTreeMap::new(), BTreeSet::new());
-        for (&node, contact) in
-            roster.contacts.iter().filter(|(it, _)| map.members.contains_key(it))
+        for (&node, contact) in roster.records.iter().filter(|(it, _)| map.members.contains_key(it))
         {
-            if contact.footing(Some(map)) == Footing::Forked {
+            if contact.map_relation(Some(map)) == Footing::Forked {
                 forked.insert(node);
             } else if contact.is_heard(awake_since, now) {
                 heard.insert(node, contact);
@@ -72,43 +71,44 @@ impl<'a> Evidence<'a> {
             }
         }
         let stalls = map.members.keys().flat_map(|node| &towards[node].1).copied().collect();
-        Self { map, now, roster, awake_since, heard, forked, stalls }
+        Self { map, now, nodes: roster, awake_since, heard, forked, stalls }
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.map.members[&node].presence == Presence::Up
+        self.map.members[&node].state == Presence::Up
     }
 
     /// For how long the controller has listened to the node in vain.
     pub fn silence(&self, node: NodeId) -> Duration {
-        let spoke_at = self.roster.contacts.get(&node).map(|contact| contact.spoke_at);
+        let spoke_at = self.nodes.records.get(&node).map(|contact| contact.last_heard_at);
         self.now - spoke_at.unwrap_or_default().max(self.awake_since)
     }
 
-    pub fn has_hung_up(&self, node: NodeId) -> bool {
-        self.roster.contacts.get(&node).is_some_and(|contact| contact.line.is_none())
+    pub fn has_disconnected(&self, node: NodeId) -> bool {
+        self.nodes.records.get(&node).is_some_and(|contact| contact.session.is_none())
     }
 
     /// The members whose port is closed or has passed to another node, and which do not beat.
     pub fn proven_dead(&self) -> BTreeSet<NodeId> {
-        let has_stopped = |node| self.has_hung_up(node) || self.silence(node) >= EARSHOT;
+        let has_stopped = |node| self.has_disconnected(node) || self.silence(node) >= EARSHOT;
         let mut stopped =
             self.map.members.iter().filter(|&(&node, _)| has_stopped(node)).peekable();
         if stopped.peek().is_none() {
             return BTreeSet::new();
         }
-        let callers = self.roster.heard(self.awake_since, self.now);
+        let callers = self.nodes.heard(self.awake_since, self.now);
         let mut latest = BTreeMap::new();
         for (_, contact) in callers {
-            let spoke_at = latest.entry(&contact.profile.peer_address).or_insert(contact.spoke_at);
-            *spoke_at = contact.spoke_at.max(*spoke_at);
+            let spoke_at =
+                latest.entry(&contact.profile.peer_address).or_insert(contact.last_heard_at);
+            *spoke_at = contact.last_heard_at.max(*spoke_at);
         }
         // One that spoke from there only before the member did may be its late predecessor.
         let is_taken = |node, address| {
             latest.get(address).is_some_and(|&at| self.now - at <= self.silence(node))
         };
         let proven = stopped.filter(|&(&node, member)| {
-            member.presence == Presence::Dead
+            member.state == Presence::Dead
                 || is_taken(node, &member.profile.peer_address)
                 || self.stalls_towards(node).iter().any(|stall| stall.is_gone)
         });
@@ -117,7 +117,7 @@ impl<'a> Evidence<'a> {
 
     /// Tells whether a node's peers cannot reach it either. Those that are up speak for all, unless
     /// none of them is heard.
-    pub fn witnesses(&self) -> impl Fn(NodeId) -> bool {
+    pub fn peers_confirm_silence(&self) -> impl Fn(NodeId) -> bool {
         let up = self.heard.keys().filter(|&&node| self.is_up(node)).count();
         let needed = if up > 0 { up } else { self.heard.len() }.clamp(1, WITNESSES);
         let is_credible = move |stall: &&Stall| {
@@ -169,7 +169,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// For members that the map calls away, the oldest stall between them and one `in_play`.
-    pub fn lingering(&self, in_play: impl Fn(NodeId) -> bool) -> BTreeMap<NodeId, Duration> {
+    pub fn lingering_stalls(&self, in_play: impl Fn(NodeId) -> bool) -> BTreeMap<NodeId, Duration> {
         let mut lingering: BTreeMap<NodeId, Duration> = BTreeMap::new();
         for stall in &self.stalls {
             for (end, other) in [(stall.reporter, stall.peer), (stall.peer, stall.reporter)] {

@@ -43,9 +43,9 @@ enum Doubt {
 
 impl Inquiry {
     /// The probes that are due.
-    pub fn probes(&mut self, evidence: &Evidence, detector: &Detector) -> BTreeSet<Probe> {
+    pub fn due_probes(&mut self, evidence: &Evidence, detector: &Detector) -> BTreeSet<Probe> {
         self.probed_at.retain(|_, &mut at| evidence.now - at < PROBE_GAP);
-        let mut doubts = doubts(evidence, detector);
+        let mut doubts = probe_reasons(evidence, detector);
         doubts.retain(|(node, _)| !self.probed_at.contains_key(node));
         let mut probes = BTreeSet::new();
         if doubts.is_empty() {
@@ -66,14 +66,16 @@ impl Inquiry {
     }
 }
 
-fn doubts(evidence: &Evidence, detector: &Detector) -> Vec<(NodeId, Doubt)> {
-    let is_living = |node| detector.standing(node) == Standing::Living;
+fn probe_reasons(evidence: &Evidence, detector: &Detector) -> Vec<(NodeId, Doubt)> {
+    let is_living = |node| detector.liveness(node) == Standing::Living;
     let stalls = evidence.stalls.iter().map(|stall| stall.ends());
     let stalled: BTreeSet<_> =
         stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().collect();
-    let doubt = |node| match detector.standing(node) {
+    let doubt = |node| match detector.liveness(node) {
         Standing::Dead { .. } => None,
-        _ if evidence.has_hung_up(node) || evidence.silence(node) >= UNEASE => Some(Doubt::Unheard),
+        _ if evidence.has_disconnected(node) || evidence.silence(node) >= UNEASE => {
+            Some(Doubt::Unheard)
+        }
         _ if !evidence.heard.contains_key(&node) => None,
         _ if !evidence.is_up(node) => Some(Doubt::Returning),
         _ => stalled.contains(&node).then_some(Doubt::Stalled),
@@ -109,12 +111,12 @@ impl<'a> Panel<'a> {
         let members = &self.evidence.map.members;
         let mates = self.by_pod.get(&members[&node].pod).map_or(&[][..], Vec::as_slice);
         if doubt == Doubt::Returning {
-            return following(mates, node).take(TRIAL_LINKS).collect();
+            return ring_after(mates, node).take(TRIAL_LINKS).collect();
         }
         let is_apart = |other: &NodeId| members[other].profile.host != members[&node].profile.host;
-        let mut chosen: Vec<_> = following(mates, node).filter(is_apart).take(PROBERS).collect();
+        let mut chosen: Vec<_> = ring_after(mates, node).filter(is_apart).take(PROBERS).collect();
         if self.evidence.silence(node) >= PATIENCE {
-            let others = following(&self.everyone, node).filter(|other| !chosen.contains(other));
+            let others = ring_after(&self.everyone, node).filter(|other| !chosen.contains(other));
             let others: Vec<_> = others.take(PROBERS - chosen.len()).collect();
             chosen.extend(others);
         }
@@ -123,7 +125,7 @@ impl<'a> Panel<'a> {
 }
 
 /// The rest of a sorted ring of nodes, starting after `node`.
-fn following(ring: &[NodeId], node: NodeId) -> impl Iterator<Item = NodeId> {
+fn ring_after(ring: &[NodeId], node: NodeId) -> impl Iterator<Item = NodeId> {
     let (before, after) = ring.split_at(ring.partition_point(|&other| other < node));
     after.iter().chain(before).copied().filter(move |&other| other != node)
 }

@@ -8,7 +8,7 @@ use cluster::{Change, Instant, Map, MapLog, Now, Rejection, Update, Version};
 use probes::Rare;
 use tracing::{error, info, warn};
 
-use crate::plan::lot;
+use crate::plan::stable_hash;
 use crate::{StoreReply, StoreRequest};
 
 /// Requests begin at least this far apart, so that one read serves many beats.
@@ -39,7 +39,7 @@ enum Accord {
     /// It must be read.
     Unknown,
     /// It held this map when it last answered, or neither has one.
-    Agreed,
+    InSync,
     /// It holds this other version, or none, and must be given this map.
     Behind(Option<Version>),
 }
@@ -50,22 +50,22 @@ pub(crate) enum Finding {
     /// Nothing that can be relied on.
     Nothing,
     /// The store held this controller's map, or none if it has none, during the round.
-    Agreed(Round),
+    InSync(Round),
     /// The same, because this controller's change was stored.
     Committed(Round),
 }
 
 pub(crate) struct Ledger {
     log: MapLog,
-    accord: Accord,
-    under_way: Option<StoreRequest>,
+    state: Accord,
+    in_flight: Option<StoreRequest>,
     round: Round,
     begun_at: Instant,
     /// Something waits for the next round.
     wanted: bool,
-    agreed_at: Option<Instant>,
+    in_sync_at: Option<Instant>,
     /// Rises whenever the map at hand may be one that some node has left behind.
-    doubts: u64,
+    resync_count: u64,
     /// The latest version, if this controller wrote it and has tried no other since.
     written: Option<Version>,
     /// The last few that it has tried. A swap that seemed to fail may have taken place.
@@ -78,13 +78,13 @@ impl Ledger {
     pub fn new(seed: u64) -> Self {
         Self {
             log: MapLog::default(),
-            accord: Accord::Unknown,
-            under_way: None,
+            state: Accord::Unknown,
+            in_flight: None,
             round: Round::default(),
             begun_at: Instant::default(),
             wanted: true,
-            agreed_at: None,
-            doubts: 0,
+            in_sync_at: None,
+            resync_count: 0,
             written: None,
             tried: VecDeque::new(),
             failing: false,
@@ -100,20 +100,20 @@ impl Ledger {
         self.log.map()
     }
 
-    pub fn doubts(&self) -> u64 {
-        self.doubts
+    pub fn resync_count(&self) -> u64 {
+        self.resync_count
     }
 
     pub fn is_failing(&self) -> bool {
         self.failing
     }
 
-    pub fn is_agreed(&self) -> bool {
-        self.accord == Accord::Agreed
+    pub fn is_in_sync(&self) -> bool {
+        self.state == Accord::InSync
     }
 
     pub fn can_swap(&self) -> bool {
-        self.is_agreed() && self.under_way.is_none()
+        self.is_in_sync() && self.in_flight.is_none()
     }
 
     pub fn wrote_latest(&self) -> bool {
@@ -136,7 +136,9 @@ impl Ledger {
 
     /// The start of a new run of versions.
     pub fn jump_from(&self, latest: Version, now: Now) -> Version {
-        Version(latest.0.max(now.unix_us) + 2 + lot((self.seed, self.round.0)) % JUMP_SPREAD)
+        Version(
+            latest.0.max(now.unix_us) + 2 + stable_hash((self.seed, self.round.0)) % JUMP_SPREAD,
+        )
     }
 
     /// Tries to store the next version.
@@ -153,7 +155,7 @@ impl Ledger {
         if self.deadline()? > now {
             return None;
         }
-        let request = match (self.accord, self.map()) {
+        let request = match (self.state, self.map()) {
             (Accord::Behind(expected), Some(map)) => {
                 StoreRequest::Swap { expected, map: map.clone(), change: None }
             }
@@ -163,16 +165,16 @@ impl Ledger {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let gap = if self.wanted || !self.is_agreed() { READ_GAP } else { IDLE_READ_GAP };
+        let gap = if self.wanted || !self.is_in_sync() { READ_GAP } else { IDLE_READ_GAP };
         let due = if self.round == Round::default() { self.begun_at } else { self.begun_at + gap };
-        self.under_way.is_none().then_some(due)
+        self.in_flight.is_none().then_some(due)
     }
 
     pub fn handle_reply(&mut self, reply: StoreReply, now: Instant) -> Finding {
-        let Some(request) = self.under_way.take() else { return Finding::Nothing };
-        self.note_failure(matches!(reply, StoreReply::Failed));
+        let Some(request) = self.in_flight.take() else { return Finding::Nothing };
+        self.record_failure(matches!(reply, StoreReply::Failed));
         let (before, is_swapped) = (self.version(), matches!(reply, StoreReply::Swapped));
-        self.accord = match (reply, request) {
+        self.state = match (reply, request) {
             (StoreReply::Unchanged, StoreRequest::Read { known }) => self.compare(known),
             (StoreReply::Empty, _) => self.compare(None),
             (StoreReply::Found(map), _) => self.take_found(map),
@@ -183,11 +185,11 @@ impl Ledger {
             }
             _ => Accord::Unknown,
         };
-        if !self.is_agreed() {
+        if !self.is_in_sync() {
             return Finding::Nothing;
         }
-        let was_blind = self.agreed_at.replace(now).is_none_or(|at| now - at > BLIND_SPELL);
-        self.doubts += u64::from(was_blind);
+        let was_blind = self.in_sync_at.replace(now).is_none_or(|at| now - at > BLIND_SPELL);
+        self.resync_count += u64::from(was_blind);
         let is_new = self.version() != before;
         if is_new {
             self.written = self.version().filter(|version| self.tried.contains(version));
@@ -196,16 +198,16 @@ impl Ledger {
         if is_new && is_swapped && self.wrote_latest() {
             Finding::Committed(self.round)
         } else {
-            Finding::Agreed(self.round)
+            Finding::InSync(self.round)
         }
     }
 
     /// Takes a node's map, if it is the future of this one. Nodes have only what was once stored.
     pub fn adopt(&mut self, map: Arc<Map>) -> Result<(), Rejection> {
-        if self.log.apply(Update::Whole(map))? {
+        if self.log.apply(Update::Snapshot(map))? {
             probes::reach(Rare::MapAdopted);
-            self.accord = Accord::Unknown;
-            self.doubts += 1;
+            self.state = Accord::Unknown;
+            self.resync_count += 1;
         }
         Ok(())
     }
@@ -220,12 +222,12 @@ impl Ledger {
     }
 
     fn begin(&mut self, request: StoreRequest, now: Instant) -> StoreRequest {
-        self.under_way = Some(request.clone());
+        self.in_flight = Some(request.clone());
         (self.round, self.begun_at, self.wanted) = (self.round.next(), now, false);
         request
     }
 
-    fn note_failure(&mut self, failed: bool) {
+    fn record_failure(&mut self, failed: bool) {
         match (std::mem::replace(&mut self.failing, failed), failed) {
             (false, true) => warn!("the store does not answer"),
             (true, false) => info!("the store answers again"),
@@ -236,22 +238,22 @@ impl Ledger {
     /// `stored` is this map's version or one of its past.
     fn compare(&mut self, stored: Option<Version>) -> Accord {
         if stored == self.version() {
-            return Accord::Agreed;
+            return Accord::InSync;
         }
         probes::reach(Rare::StoreRewritten);
         warn!("the store has lost the latest map: writing it back");
-        self.doubts += 1;
+        self.resync_count += 1;
         self.written = None;
         Accord::Behind(stored)
     }
 
     fn take_found(&mut self, map: Arc<Map>) -> Accord {
-        match self.log.apply(Update::Whole(map.clone())) {
+        match self.log.apply(Update::Snapshot(map.clone())) {
             Ok(_) => self.compare(Some(map.version())),
             Err(Rejection::OtherCluster | Rejection::Unrelated) if map.validate().is_ok() => {
                 warn!(version = %map.version(), "the store is on another timeline: following it");
                 self.log = MapLog::default();
-                self.doubts += 1;
+                self.resync_count += 1;
                 self.take_found(map)
             }
             Err(_) => {

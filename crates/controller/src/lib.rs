@@ -73,34 +73,34 @@ pub enum Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Mandate {
     /// A majority has yet to be heard.
-    Sought,
-    Given,
+    Awaited,
+    Confirmed,
 }
 
 /// One controller. All that it must not lose is in the store.
 pub struct Controller {
-    founding: Founding,
+    bootstrap_config: Founding,
     seed: u64,
     /// Why the nodes at hand cannot form a cluster.
-    unfit: Option<Unfit>,
+    bootstrap_error: Option<Unfit>,
     now: Instant,
     /// Only beats from this moment on count.
     awake_since: Instant,
     reviewed_at: Instant,
     review_at: Instant,
-    mandate: Mandate,
+    map_quorum: Mandate,
     /// The latest version that may have dropped a member.
     last_drop: Version,
-    ledger: Ledger,
+    store: Ledger,
     timeline: Timeline,
-    roster: Roster,
+    nodes: Roster,
     is_map_unannounced: bool,
     detector: Detector,
-    inquiry: Inquiry,
+    prober: Inquiry,
     timers: Timers,
-    agenda: Agenda,
-    orders: Orders,
-    story: Story,
+    plan_timer: Agenda,
+    admin_requests: Orders,
+    change_logger: Story,
     is_store_writable: bool,
     outputs: VecDeque<Output>,
 }
@@ -109,25 +109,25 @@ impl Controller {
     /// A controller that has read nothing yet. `seed` must be random.
     pub fn new(founding: Founding, seed: u64, now: Now) -> Self {
         Self {
-            founding,
+            bootstrap_config: founding,
             seed,
-            unfit: None,
+            bootstrap_error: None,
             now: now.instant,
             awake_since: now.instant,
             reviewed_at: now.instant,
             review_at: now.instant,
-            mandate: Mandate::Sought,
+            map_quorum: Mandate::Awaited,
             last_drop: Version(0),
-            ledger: Ledger::new(seed),
+            store: Ledger::new(seed),
             timeline: Timeline::default(),
-            roster: Roster::default(),
+            nodes: Roster::default(),
             is_map_unannounced: false,
             detector: Detector::default(),
-            inquiry: Inquiry::default(),
+            prober: Inquiry::default(),
             timers: Timers::default(),
-            agenda: Agenda::default(),
-            orders: Orders::default(),
-            story: Story::default(),
+            plan_timer: Agenda::default(),
+            admin_requests: Orders::default(),
+            change_logger: Story::default(),
             is_store_writable: true,
             outputs: VecDeque::new(),
         }
@@ -136,14 +136,14 @@ impl Controller {
     /// A node has said something. A session begins with its first message.
     pub fn handle_message(&mut self, session: Session, message: FromNode, now: Now) {
         self.advance(now);
-        match (message, self.roster.caller(session)) {
+        match (message, self.nodes.node_of(session)) {
             (FromNode::Hello { node, profile }, _) => self.handle_hello(session, node, profile),
             (_, None) => self.outputs.push_back(Output::Close(session)),
-            (FromNode::Beat(beat), Some(_)) => self.handle_beat(session, beat),
-            (FromNode::Map(map), Some((node, _))) => self.handle_shown(node, map),
-            (FromNode::Vitals(vitals), Some((node, contact))) => {
-                contact.note_vitals(*vitals, self.now);
-                contact.forget_past_tenures(node, self.ledger.map().map(Arc::as_ref));
+            (FromNode::Heartbeat(beat), Some(_)) => self.handle_heartbeat(session, beat),
+            (FromNode::Map(map), Some((node, _))) => self.handle_node_map(node, map),
+            (FromNode::Stats(vitals), Some((node, contact))) => {
+                contact.record_stats(*vitals, self.now);
+                contact.forget_past_incarnations(node, self.store.map().map(Arc::as_ref));
             }
         }
     }
@@ -151,38 +151,43 @@ impl Controller {
     /// A node's connection has ended.
     pub fn handle_close(&mut self, session: Session, now: Now) {
         self.advance(now);
-        self.roster.close(session);
+        self.nodes.close(session);
         self.review_at = self.now;
     }
 
     /// The store has replied.
     pub fn handle_store(&mut self, reply: StoreReply, now: Now) {
         self.advance(now);
-        let (before, doubts) = (self.map().cloned(), self.ledger.doubts());
-        let finding = self.ledger.handle_reply(reply, self.now);
-        self.follow(before.as_deref(), doubts);
+        let (before, doubts) = (self.map().cloned(), self.store.resync_count());
+        let finding = self.store.handle_reply(reply, self.now);
+        self.catch_up_with_store(before.as_deref(), doubts);
 
-        let (Finding::Agreed(round) | Finding::Committed(round)) = finding else {
-            return self.agenda.plan_at(self.now);
+        let (Finding::InSync(round) | Finding::Committed(round)) = finding else {
+            return self.plan_timer.plan_at(self.now);
         };
-        self.timeline.check(round, self.ledger.map().map(Arc::as_ref), &mut self.roster, self.now);
-        self.orders.check(round);
+        self.timeline.confirm_round(
+            round,
+            self.store.map().map(Arc::as_ref),
+            &mut self.nodes,
+            self.now,
+        );
+        self.admin_requests.confirm_round(round);
         if finding == Finding::Committed(round) {
-            self.answer_orders();
+            self.answer_admin_requests();
         }
-        if self.orders.any_ready() {
-            self.agenda.plan_at(self.now);
+        if self.admin_requests.any_ready() {
+            self.plan_timer.plan_at(self.now);
         }
         self.announce_map();
     }
 
     /// An operator has asked for something. One [`Output::Reply`] will bear the ticket.
-    pub fn handle_order(&mut self, ticket: Ticket, order: Order, now: Now) {
+    pub fn handle_admin_request(&mut self, ticket: Ticket, order: Order, now: Now) {
         self.advance(now);
         if order == Order::Status {
             self.outputs.push_back(Output::Reply(ticket, Reply::Status(Box::new(self.status()))));
         } else {
-            self.orders.add(ticket, order, self.ledger.request_round(), self.now);
+            self.admin_requests.add(ticket, order, self.store.request_round(), self.now);
         }
     }
 
@@ -192,14 +197,14 @@ impl Controller {
         if self.review_at <= self.now {
             (self.reviewed_at, self.review_at) = (self.now, self.now + TICK);
             self.review_members();
-            self.review_callers();
+            self.review_non_members();
 
-            self.refuse_overdue_orders();
+            self.refuse_overdue_admin_requests();
         }
-        self.ask_for_maps();
+        self.request_maps();
         self.review_timeline(now);
         self.decide(now);
-        self.outputs.extend(self.ledger.poll(self.now).map(Output::Store));
+        self.outputs.extend(self.store.poll(self.now).map(Output::Store));
     }
 
     /// The next thing to do.
@@ -209,31 +214,31 @@ impl Controller {
 
     /// When to call [`Self::handle_turn`] if nothing happens.
     pub fn deadline(&self) -> Instant {
-        let planning = self.may_plan().then(|| self.agenda.deadline());
-        [self.ledger.deadline(), planning].into_iter().flatten().fold(self.review_at, Instant::min)
+        let planning = self.may_plan().then(|| self.plan_timer.deadline());
+        [self.store.deadline(), planning].into_iter().flatten().fold(self.review_at, Instant::min)
     }
 
     /// Its map, once it has one.
     pub fn map(&self) -> Option<&Arc<Map>> {
-        self.ledger.map()
+        self.store.map()
     }
 
     fn advance(&mut self, now: Now) {
         let gap = now.instant - self.now;
         self.now = now.instant;
         if gap >= STALL {
-            probes::reach(Rare::ControllerStalled);
+            probes::reach(Rare::ControllerResumedFromPause);
             warn!("this controller was stalled for {gap:.2?}: restarting its timers");
-            self.listen_afresh();
+            self.reset_silence_timers();
         }
     }
 
     fn review_soon(&mut self) {
-        let gap = REVIEW_GAP_PER_NODE * self.roster.contacts.len() as u32;
+        let gap = REVIEW_GAP_PER_NODE * self.nodes.records.len() as u32;
         self.review_at = self.review_at.min(self.reviewed_at + gap);
     }
 
-    fn listen_afresh(&mut self) {
+    fn reset_silence_timers(&mut self) {
         (self.awake_since, self.review_at) = (self.now, self.now);
         self.detector.restart();
         self.timers.restart();
@@ -243,95 +248,95 @@ impl Controller {
         if let Err(reason) = profile.validate() {
             return self.reject(session, reason);
         }
-        let former = self.roster.greet(session, node, profile, self.now);
+        let former = self.nodes.register(session, node, profile, self.now);
         self.outputs.extend(former.map(Output::Close));
     }
 
-    fn handle_beat(&mut self, session: Session, beat: Beat) {
-        let Some((node, contact)) = self.roster.caller(session) else { return };
-        let round = self.ledger.request_round();
-        let news = contact.note(beat, self.awake_since, self.now);
-        if let Footing::Ahead(version) = contact.footing(self.ledger.map().map(Arc::as_ref)) {
-            self.timeline.note_claim(node, version, round);
+    fn handle_heartbeat(&mut self, session: Session, beat: Beat) {
+        let Some((node, contact)) = self.nodes.node_of(session) else { return };
+        let round = self.store.request_round();
+        let news = contact.record_heartbeat(beat, self.awake_since, self.now);
+        if let Footing::Ahead(version) = contact.map_relation(self.store.map().map(Arc::as_ref)) {
+            self.timeline.record_claim(node, version, round);
         }
-        self.answer_beat(node);
-        self.note_recoveries(node, &news.withdrawn);
-        if news.of_death {
+        self.answer_heartbeat(node);
+        self.record_recoveries(node, &news.withdrawn);
+        if news.death {
             self.review_at = self.now;
-        } else if news.of_health {
+        } else if news.health {
             self.review_soon();
         }
-        if news.of_lanes {
-            self.agenda.plan_soon(self.pace());
+        if news.lanes {
+            self.plan_timer.plan_soon(self.batch_delay());
         }
     }
 
     /// A stall that has ended speaks of the network if neither end has missed a beat since it began.
     /// Once a pod is congested its beats are late too, and any recovery will do.
-    fn note_recoveries(&mut self, reporter: NodeId, withdrawn: &[Suspicion]) {
-        let Some(map) = self.ledger.map() else { return };
+    fn record_recoveries(&mut self, reporter: NodeId, withdrawn: &[Suspicion]) {
+        let Some(map) = self.store.map() else { return };
         for stall in withdrawn {
             let witness = |node| {
-                let (member, contact) = (map.members.get(&node)?, self.roster.contacts.get(&node)?);
+                let (member, contact) = (map.members.get(&node)?, self.nodes.records.get(&node)?);
                 let is_steady = contact.is_heard(self.awake_since, self.now)
                     && stall.since - contact.steady_since >= EARSHOT;
                 (is_steady || self.detector.congestion.affects(member.pod)).then_some(member)
             };
             if let (Some(one), Some(other)) = (witness(reporter), witness(stall.peer)) {
-                self.detector.congestion.note_recovery([one, other], self.now);
+                self.detector.congestion.record_recovery([one, other], self.now);
             }
         }
     }
 
     /// A node has shown the map that the store lacks.
-    fn handle_shown(&mut self, node: NodeId, shown: Arc<Map>) {
-        let (before, doubts) = (self.map().cloned(), self.ledger.doubts());
-        if self.ledger.adopt(shown.clone()).is_err() {
-            self.roster.contacts.entry(node).and_modify(|contact| contact.is_forked = true);
+    fn handle_node_map(&mut self, node: NodeId, shown: Arc<Map>) {
+        let (before, doubts) = (self.map().cloned(), self.store.resync_count());
+        if self.store.adopt(shown.clone()).is_err() {
+            self.nodes.records.entry(node).and_modify(|contact| contact.is_forked = true);
             self.review_at = self.now;
             if shown.validate().is_ok() {
-                self.timeline.note_rival(shown, self.now);
+                self.timeline.record_rival(shown, self.now);
             }
         }
-        self.follow(before.as_deref(), doubts);
+        self.catch_up_with_store(before.as_deref(), doubts);
     }
 
     /// Catches up with whatever the ledger has done since it had the map `before`, and `doubts`.
-    fn follow(&mut self, before: Option<&Map>, doubts: u64) {
-        if self.ledger.doubts() != doubts {
-            self.mandate = Mandate::Sought;
-            self.listen_afresh();
+    fn catch_up_with_store(&mut self, before: Option<&Map>, doubts: u64) {
+        if self.store.resync_count() != doubts {
+            self.map_quorum = Mandate::Awaited;
+            self.reset_silence_timers();
         }
-        let Some(map) = self.ledger.map().cloned() else { return };
+        let Some(map) = self.store.map().cloned() else { return };
         if before.is_some_and(|before| before.version() == map.version()) {
             return;
         }
         let before = before.filter(|before| map.descends_from(before));
-        let is_own = self.ledger.wrote_latest();
+        let is_own = self.store.wrote_latest();
         match before {
-            Some(before) => self.follow_step(before, &map),
+            Some(before) => self.handle_map_change(before, &map),
             None => self.begin_timeline(&map, is_own),
         }
-        self.detector.follow(before, &map, is_own, self.now);
+        self.detector.handle_new_map(before, &map, is_own, self.now);
         self.is_map_unannounced = true;
-        self.agenda.note_new_map(self.now, self.pace());
+        self.plan_timer.note_new_map(self.now, self.batch_delay());
         self.review_at = self.now;
     }
 
     fn begin_timeline(&mut self, map: &Map, is_own: bool) {
-        self.story.begin(map, is_own, self.now);
+        self.change_logger.begin(map, is_own, self.now);
         self.timers = Timers::new(map);
         self.last_drop = map.version();
-        self.roster.contacts.values_mut().for_each(roster::Contact::forget_timeline);
+        self.nodes.records.values_mut().for_each(roster::Contact::forget_timeline);
         if is_own {
-            self.mandate = Mandate::Given;
+            self.map_quorum = Mandate::Confirmed;
         }
     }
 
-    fn follow_step(&mut self, old: &Map, new: &Map) {
-        self.story.tell(old, new, |node| self.detector.standing(node), self.now);
-        for (&node, contact) in &mut self.roster.contacts {
-            contact.forget_past_tenures(node, Some(new));
+    fn handle_map_change(&mut self, old: &Map, new: &Map) {
+        self.change_logger.log(old, new, |node| self.detector.liveness(node), self.now);
+        for (&node, contact) in &mut self.nodes.records {
+            contact.forget_past_incarnations(node, Some(new));
         }
         let skipped = !new.history.between(old.version()).is_empty();
         if skipped || old.members.keys().any(|node| !new.members.contains_key(node)) {
@@ -340,37 +345,37 @@ impl Controller {
     }
 
     fn review_members(&mut self) {
-        let Some(map) = self.ledger.map() else { return self.agenda.plan_at(self.now) };
-        let evidence = Evidence::gather(map, &self.roster, self.awake_since, self.now);
+        let Some(map) = self.store.map() else { return self.plan_timer.plan_at(self.now) };
+        let evidence = Evidence::gather(map, &self.nodes, self.awake_since, self.now);
         match self.detector.assess(&evidence) {
-            Shift::Grave => self.agenda.plan_at(self.now),
-            Shift::Slight => self.agenda.plan_soon(self.pace()),
+            Shift::Major => self.plan_timer.plan_at(self.now),
+            Shift::Minor => self.plan_timer.plan_soon(self.batch_delay()),
             Shift::None => {}
         }
-        if self.detector.census().has_majority(map.code)
-            && self.ledger.is_agreed()
+        if self.detector.quorum().has_majority(map.code)
+            && self.store.is_in_sync()
             && self.timeline.is_unchallenged()
         {
-            self.mandate = Mandate::Given;
+            self.map_quorum = Mandate::Confirmed;
         }
-        for Probe { prober, peer } in self.inquiry.probes(&evidence, &self.detector) {
-            let session = self.roster.session(prober);
+        for Probe { prober, peer } in self.prober.due_probes(&evidence, &self.detector) {
+            let session = self.nodes.session(prober);
             self.outputs.extend(session.map(|it| Output::Send(it, ToNode::Probe(peer))));
         }
     }
 
     /// Brings back the nodes that have gone a way which the store has lost.
     fn review_timeline(&mut self, now: Now) {
-        let Some(map) = self.ledger.map().filter(|_| self.ledger.can_swap()) else { return };
-        let version_after = |latest| self.ledger.jump_from(latest, now);
-        if let Some(next) = self.timeline.reconcile(map, &self.roster, version_after, self.now) {
-            self.outputs.push_back(Output::Store(self.ledger.overwrite(next, self.now)));
+        let Some(map) = self.store.map().filter(|_| self.store.can_swap()) else { return };
+        let version_after = |latest| self.store.jump_from(latest, now);
+        if let Some(next) = self.timeline.reconcile(map, &self.nodes, version_after, self.now) {
+            self.outputs.push_back(Output::Store(self.store.overwrite(next, self.now)));
         }
     }
 
     fn reject(&mut self, session: Session, reason: String) {
         warn!("turned a node away: {reason}");
-        self.roster.close(session);
+        self.nodes.close(session);
         self.outputs.push_back(Output::Send(session, ToNode::Rejected(reason)));
         self.outputs.push_back(Output::Close(session));
     }

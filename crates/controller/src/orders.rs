@@ -13,9 +13,9 @@ const TIME_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 struct Pending {
-    ticket: Ticket,
-    order: Order,
-    given_at: Instant,
+    id: Ticket,
+    request: Order,
+    received_at: Instant,
     /// It is judged against a map that the store held after it was given.
     round: Round,
     /// The reply that is due if the latest draft is stored.
@@ -25,32 +25,40 @@ struct Pending {
 #[derive(Debug, Default)]
 pub(crate) struct Orders {
     pending: Vec<Pending>,
-    checked: Round,
+    confirmed_round: Round,
 }
 
 impl Orders {
     pub fn add(&mut self, ticket: Ticket, order: Order, round: Round, now: Instant) {
-        self.pending.push(Pending { ticket, order, given_at: now, round, reply: None });
+        self.pending.push(Pending {
+            id: ticket,
+            request: order,
+            received_at: now,
+            round,
+            reply: None,
+        });
     }
 
     /// Notes that the store agreed with the map in `round`.
-    pub fn check(&mut self, round: Round) {
-        self.checked = round;
+    pub fn confirm_round(&mut self, round: Round) {
+        self.confirmed_round = round;
     }
 
     pub fn any_ready(&self) -> bool {
-        self.pending.iter().any(|it| it.round <= self.checked)
+        self.pending.iter().any(|it| it.round <= self.confirmed_round)
     }
 
     pub fn any_accepts_loss(&self) -> bool {
-        self.pending.iter().any(|it| it.round <= self.checked && it.order == Order::AcceptLoss)
+        self.pending
+            .iter()
+            .any(|it| it.round <= self.confirmed_round && it.request == Order::AcceptLoss)
     }
 
     /// Writes every order into the draft. One that is refused leaves no trace there.
-    pub fn carry_out(&mut self, draft: &mut Draft, outlook: &Outlook) {
-        for pending in self.pending.iter_mut().filter(|it| it.round <= self.checked) {
+    pub fn apply(&mut self, draft: &mut Draft, outlook: &Outlook) {
+        for pending in self.pending.iter_mut().filter(|it| it.round <= self.confirmed_round) {
             let mut trial = draft.clone();
-            pending.reply = Some(match pending.carry_out(&mut trial, outlook) {
+            pending.reply = Some(match pending.apply(&mut trial, outlook) {
                 Ok(reply) => {
                     *draft = trial;
                     reply
@@ -65,7 +73,7 @@ impl Orders {
     pub fn accept_loss_alone(&mut self, draft: &mut Draft, outlook: &Outlook) -> bool {
         let lost = plan::accept_loss(draft, outlook).filter(|slots| !slots.is_empty());
         for pending in &mut self.pending {
-            let slots = lost.as_ref().filter(|_| pending.order == Order::AcceptLoss);
+            let slots = lost.as_ref().filter(|_| pending.request == Order::AcceptLoss);
             pending.reply = slots.cloned().map(Reply::LossAccepted);
         }
         lost.is_some()
@@ -74,20 +82,20 @@ impl Orders {
     /// The replies that are due, since the latest draft is in the store.
     pub fn take_done(&mut self) -> Vec<(Ticket, Reply)> {
         let done = self.pending.extract_if(.., |it| it.reply.is_some());
-        done.filter_map(|it| Some((it.ticket, it.reply?))).collect()
+        done.filter_map(|it| Some((it.id, it.reply?))).collect()
     }
 
     /// The orders that have run out of time, and whether each may yet turn up in the store.
     pub fn take_overdue(&mut self, now: Instant) -> Vec<(Ticket, bool)> {
-        let overdue = self.pending.extract_if(.., |it| now - it.given_at > TIME_LIMIT);
-        overdue.map(|it| (it.ticket, it.reply.is_some())).collect()
+        let overdue = self.pending.extract_if(.., |it| now - it.received_at > TIME_LIMIT);
+        overdue.map(|it| (it.id, it.reply.is_some())).collect()
     }
 }
 
 impl Pending {
     /// An earlier try may have been stored without the store saying so.
-    fn carry_out(&self, draft: &mut Draft, outlook: &Outlook) -> Result<Reply, String> {
-        match &self.order {
+    fn apply(&self, draft: &mut Draft, outlook: &Outlook) -> Result<Reply, String> {
+        match &self.request {
             Order::Status => unreachable!("the status is given at once"),
             Order::Scrub => {
                 let round = &mut draft.map.settings.scrub_round;
@@ -133,7 +141,7 @@ fn drain(address: &str, draft: &mut Draft, outlook: &Outlook) -> Result<Reply, S
 fn set_draining(map: &mut Map, address: &str, draining: bool) -> Result<NodeId, String> {
     let named = map.members.iter_mut().filter(|(_, it)| it.profile.client_address == address);
     let (&node, member) = named
-        .min_by_key(|(_, member)| member.presence != Presence::Up)
+        .min_by_key(|(_, member)| member.state != Presence::Up)
         .ok_or_else(|| format!("no node takes clients at {address}: see `stripewell status`"))?;
     member.draining = draining;
     Ok(node)

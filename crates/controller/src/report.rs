@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cluster::{Instant, Map};
-use status::{Health, News, Status, count};
+use status::{Health, News, Status, pluralize};
 
 use crate::roster::Footing;
 use crate::{Controller, Mandate};
@@ -23,32 +23,32 @@ impl Controller {
         let mut status = match self.map() {
             Some(map) => self.status_of(map),
             None => Status {
-                summary: self.awaited(),
-                code: Some(self.founding.code),
+                summary: self.waiting_addresses(),
+                code: Some(self.bootstrap_config.code),
                 ..Status::default()
             },
         };
-        status.brake = self.hindrance();
+        status.suspended_reason = self.suspended_reason();
         status.waiting =
-            self.outsiders().map(|(_, it)| it.profile.client_address.clone()).collect();
+            self.non_members().map(|(_, it)| it.profile.client_address.clone()).collect();
         status.waiting.sort();
         status
     }
 
     fn status_of(&self, map: &Map) -> Status {
-        let heard = self.roster.heard(Instant::default(), self.now);
+        let heard = self.nodes.heard(Instant::default(), self.now);
         let footings: BTreeMap<_, _> =
-            heard.map(|(node, it)| (node, it.footing(Some(map)))).collect();
+            heard.map(|(node, it)| (node, it.map_relation(Some(map)))).collect();
         let mut status = Status::compose(map, |node| News {
             heard: match footings.get(&node) {
                 Some(Footing::Ours(_)) => true,
                 Some(Footing::Ahead(_)) => !self.timeline.is_store_behind(),
-                Some(Footing::Blank | Footing::Forked) | None => false,
+                Some(Footing::NoMap | Footing::Forked) | None => false,
             },
-            pulse: self.roster.contacts.get(&node).and_then(|contact| contact.pulse.as_ref()),
+            stats: self.nodes.records.get(&node).and_then(|contact| contact.stats.as_ref()),
         });
 
-        let is_blank = |node| footings.get(node) == Some(&Footing::Blank);
+        let is_blank = |node| footings.get(node) == Some(&Footing::NoMap);
         let is_early = self.now - self.awake_since < SETTLING || map.members.keys().any(is_blank);
         let is_loss_known = map.stripes.iter().any(|stripe| stripe.halted)
             || !status.scrub.undecodable_lanes.is_empty();
@@ -57,7 +57,7 @@ impl Controller {
             status.summary = "This controller has yet to hear from some nodes.".to_owned();
         }
         for (node, _) in footings.iter().filter(|(_, footing)| **footing == Footing::Forked) {
-            let address = &self.roster.contacts[node].profile.client_address;
+            let address = &self.nodes.records[node].profile.client_address;
             let warning =
                 format!("{address} has the map of another cluster or timeline: restart it.");
             status.warnings.push(warning);
@@ -65,20 +65,22 @@ impl Controller {
         status
     }
 
-    fn awaited(&self) -> String {
-        let (heard, wanted) = (self.outsiders().count(), count(self.founding.nodes, "node"));
-        match self.unfit {
+    fn waiting_addresses(&self) -> String {
+        let (heard, wanted) =
+            (self.non_members().count(), pluralize(self.bootstrap_config.nodes, "node"));
+        match self.bootstrap_error {
             Some(unfit) => format!("Cannot form a cluster yet: {unfit}."),
             None => format!("Waiting for {wanted} to form a cluster: {heard} so far."),
         }
     }
 
     /// What keeps this controller from changing the map as it otherwise would.
-    pub(crate) fn hindrance(&self) -> Option<String> {
-        let census = self.detector.census();
-        let hears =
-            |of| format!("this controller hears only {} of {}", census.heard, count(of, "node"));
-        if self.ledger.is_failing() {
+    pub(crate) fn suspended_reason(&self) -> Option<String> {
+        let census = self.detector.quorum();
+        let hears = |of| {
+            format!("this controller hears only {} of {}", census.heard, pluralize(of, "node"))
+        };
+        if self.store.is_failing() {
             Some("the store does not answer, so nothing can be repaired".into())
         } else if !self.is_store_writable {
             Some("the store cannot be written, so nothing can be repaired: see this controller's log".into())
@@ -86,7 +88,7 @@ impl Controller {
             Some("a node has a later map than the store, and has been asked for it".into())
         } else if self.map().is_none() {
             None
-        } else if self.mandate == Mandate::Sought {
+        } else if self.map_quorum == Mandate::Awaited {
             Some(format!(
                 "{}, too few to be sure that its map is the latest",
                 hears(census.expected)

@@ -26,7 +26,7 @@ pub(crate) struct Suspicion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Footing {
     /// It has none.
-    Blank,
+    NoMap,
     /// It is this map, or of its past.
     Ours(Version),
     /// It may be of this map's future.
@@ -40,7 +40,7 @@ pub(crate) enum Footing {
 pub(crate) struct Line {
     pub session: Session,
     /// When it last carried a beat.
-    pub beat_at: Option<Instant>,
+    pub heartbeat_at: Option<Instant>,
     /// The version that the node has, or will have once it has read what was sent.
     pub sent: Option<Version>,
     /// When the node was last given a sign of life.
@@ -52,9 +52,9 @@ pub(crate) struct Line {
 #[derive(Debug)]
 pub(crate) struct Contact {
     pub profile: Profile,
-    pub line: Option<Line>,
+    pub session: Option<Line>,
     /// Its last beat, or else its hello.
-    pub spoke_at: Instant,
+    pub last_heard_at: Instant,
     /// Since when it has beaten without a break.
     pub steady_since: Instant,
     /// When it last ended a break that was of its own making.
@@ -63,17 +63,17 @@ pub(crate) struct Contact {
     pub is_forked: bool,
     pub whole: Vec<(LaneId, Version)>,
     pub suspicions: Vec<Suspicion>,
-    pub pulse: Option<Pulse>,
+    pub stats: Option<Pulse>,
     /// A version that it had reached when it took its pulse.
-    pulse_version: Option<Version>,
+    stats_version: Option<Version>,
 }
 
 /// What in a beat calls for a fresh look.
 #[derive(Debug)]
 pub(crate) struct News {
-    pub of_death: bool,
-    pub of_health: bool,
-    pub of_lanes: bool,
+    pub death: bool,
+    pub health: bool,
+    pub lanes: bool,
     /// The complaints of the last beat that this one no longer makes.
     pub withdrawn: Vec<Suspicion>,
 }
@@ -82,27 +82,27 @@ impl Contact {
     fn new(profile: Profile, now: Instant) -> Self {
         Self {
             profile,
-            line: None,
-            spoke_at: now,
+            session: None,
+            last_heard_at: now,
             steady_since: now,
             late_at: None,
             claim: None,
             is_forked: false,
             whole: Vec::new(),
             suspicions: Vec::new(),
-            pulse: None,
-            pulse_version: None,
+            stats: None,
+            stats_version: None,
         }
     }
 
     /// Whether it has beaten in the last moments, and not before `since`.
     pub fn is_heard(&self, since: Instant, now: Instant) -> bool {
-        let beat_at = self.line.and_then(|line| line.beat_at);
+        let beat_at = self.session.and_then(|line| line.heartbeat_at);
         beat_at.is_some_and(|at| at >= since && now - at < EARSHOT)
     }
 
-    pub fn footing(&self, map: Option<&Map>) -> Footing {
-        let Some((cluster, version)) = self.claim else { return Footing::Blank };
+    pub fn map_relation(&self, map: Option<&Map>) -> Footing {
+        let Some((cluster, version)) = self.claim else { return Footing::NoMap };
         match map {
             Some(map) if map.cluster != cluster => Footing::Forked,
             Some(map) if map.history.includes(version) => Footing::Ours(version),
@@ -114,13 +114,13 @@ impl Contact {
     /// The controller has changed timelines, so what it made of this node's map no longer holds.
     pub fn forget_timeline(&mut self) {
         self.is_forked = false;
-        if let Some(line) = &mut self.line {
+        if let Some(line) = &mut self.session {
             line.sent = self.claim.map(|(_, version)| version);
         }
     }
 
     /// Takes a beat. The controller has been listening since `awake_since`.
-    pub fn note(&mut self, beat: Beat, awake_since: Instant, now: Instant) -> News {
+    pub fn record_heartbeat(&mut self, beat: Beat, awake_since: Instant, now: Instant) -> News {
         let was_heard = self.is_heard(awake_since, now);
         let suspicions = self.suspicions_of(&beat, now);
         let gist = |it: &Suspicion| (it.peer, it.is_gone);
@@ -128,37 +128,40 @@ impl Contact {
         let is_withdrawn =
             |old: &Suspicion| suspicions.binary_search_by_key(&old.peer, |it| it.peer).is_err();
         let news = News {
-            of_death: gone(&suspicions) > gone(&self.suspicions),
-            of_health: !was_heard
-                || !suspicions.iter().map(gist).eq(self.suspicions.iter().map(gist)),
-            of_lanes: !beat.whole.is_empty() && beat.whole != self.whole,
+            death: gone(&suspicions) > gone(&self.suspicions),
+            health: !was_heard || !suspicions.iter().map(gist).eq(self.suspicions.iter().map(gist)),
+            lanes: !beat.whole.is_empty() && beat.whole != self.whole,
             withdrawn: self.suspicions.iter().copied().filter(is_withdrawn).collect(),
         };
-        if let Some(line) = &mut self.line {
-            if !was_heard && line.beat_at.is_some_and(|at| at >= awake_since) {
+        if let Some(line) = &mut self.session {
+            if !was_heard && line.heartbeat_at.is_some_and(|at| at >= awake_since) {
                 self.late_at = Some(now);
             }
-            line.note(beat.map.map(|(_, version)| version), beat.map == self.claim, now);
+            line.record_heartbeat(
+                beat.map.map(|(_, version)| version),
+                beat.map == self.claim,
+                now,
+            );
         }
         if !was_heard {
             self.steady_since = now;
         }
-        (self.spoke_at, self.claim) = (now, beat.map);
+        (self.last_heard_at, self.claim) = (now, beat.map);
         (self.whole, self.suspicions) = (beat.whole, suspicions);
         news
     }
 
-    pub fn note_vitals(&mut self, vitals: Vitals, now: Instant) {
-        self.pulse = Some(Pulse::after(self.pulse.as_ref(), vitals, now));
-        self.pulse_version = self.claim.map(|(_, version)| version);
+    pub fn record_stats(&mut self, vitals: Vitals, now: Instant) {
+        self.stats = Some(Pulse::after(self.stats.as_ref(), vitals, now));
+        self.stats_version = self.claim.map(|(_, version)| version);
     }
 
     /// Drops word of damage in lanes that have since begun anew, or a loss could be accepted twice.
-    pub fn forget_past_tenures(&mut self, node: NodeId, map: Option<&Map>) {
-        let Some(pulse) = &mut self.pulse else { return };
-        pulse.vitals.undecodable_lanes.retain(|&lane| {
+    pub fn forget_past_incarnations(&mut self, node: NodeId, map: Option<&Map>) {
+        let Some(pulse) = &mut self.stats else { return };
+        pulse.stats.undecodable_lanes.retain(|&lane| {
             let holder = map.and_then(|map| map.holder(lane));
-            holder.is_some_and(|it| it.node == node && Some(it.incarnation) <= self.pulse_version)
+            holder.is_some_and(|it| it.node == node && Some(it.incarnation) <= self.stats_version)
         });
     }
 
@@ -176,26 +179,26 @@ impl Contact {
 impl Line {
     /// Another controller may have left the node between the two ends of a step that this one
     /// sent, where the step is of no use. So a node that stands still is sent what it lacks again.
-    fn note(&mut self, version: Option<Version>, stands_still: bool, now: Instant) {
-        let is_due = self.beat_at.is_some_and(|at| now - at >= cluster::BEAT / 2);
-        if self.beat_at.is_none() || version > self.sent {
+    fn record_heartbeat(&mut self, version: Option<Version>, stands_still: bool, now: Instant) {
+        let is_due = self.heartbeat_at.is_some_and(|at| now - at >= cluster::BEAT / 2);
+        if self.heartbeat_at.is_none() || version > self.sent {
             self.sent = version;
         } else if version < self.sent && stands_still && is_due && self.resent_from != version {
             (self.sent, self.resent_from) = (version, version);
         }
-        self.beat_at = Some(now);
+        self.heartbeat_at = Some(now);
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Roster {
-    pub contacts: BTreeMap<NodeId, Contact>,
+    pub records: BTreeMap<NodeId, Contact>,
     sessions: BTreeMap<Session, NodeId>,
 }
 
 impl Roster {
     /// Takes a hello, and returns the node's former session if that is still open.
-    pub fn greet(
+    pub fn register(
         &mut self,
         session: Session,
         node: NodeId,
@@ -204,39 +207,40 @@ impl Roster {
     ) -> Option<Session> {
         self.close(session);
         self.sessions.insert(session, node);
-        let contact = self.contacts.entry(node).or_insert_with(|| Contact::new(profile, now));
-        let line = Line { session, beat_at: None, sent: None, answered_at: now, resent_from: None };
-        let former = contact.line.replace(line)?.session;
+        let contact = self.records.entry(node).or_insert_with(|| Contact::new(profile, now));
+        let line =
+            Line { session, heartbeat_at: None, sent: None, answered_at: now, resent_from: None };
+        let former = contact.session.replace(line)?.session;
         self.sessions.remove(&former);
         Some(former)
     }
 
     pub fn close(&mut self, session: Session) {
-        if let Some((_, contact)) = self.caller(session) {
-            contact.line = None;
+        if let Some((_, contact)) = self.node_of(session) {
+            contact.session = None;
         }
         self.sessions.remove(&session);
     }
 
-    pub fn caller(&mut self, session: Session) -> Option<(NodeId, &mut Contact)> {
+    pub fn node_of(&mut self, session: Session) -> Option<(NodeId, &mut Contact)> {
         let node = *self.sessions.get(&session)?;
-        Some((node, self.contacts.get_mut(&node)?))
+        Some((node, self.records.get_mut(&node)?))
     }
 
     pub fn session(&self, node: NodeId) -> Option<Session> {
-        Some(self.contacts.get(&node)?.line?.session)
+        Some(self.records.get(&node)?.session?.session)
     }
 
     /// The nodes that have beaten in the last moments, and not before `since`.
     pub fn heard(&self, since: Instant, now: Instant) -> impl Iterator<Item = (NodeId, &Contact)> {
-        let contacts = self.contacts.iter().map(|(&node, contact)| (node, contact));
+        let contacts = self.records.iter().map(|(&node, contact)| (node, contact));
         contacts.filter(move |(_, contact)| contact.is_heard(since, now))
     }
 
     pub fn forget_departed(&mut self, map: Option<&Map>, now: Instant) {
-        self.contacts.retain(|node, contact| {
-            contact.line.is_some()
-                || now - contact.spoke_at < MEMORY
+        self.records.retain(|node, contact| {
+            contact.session.is_some()
+                || now - contact.last_heard_at < MEMORY
                 || map.is_some_and(|map| map.members.contains_key(node))
         });
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cluster::{Holder, Instant, Map, Member, NodeId, Presence, Stripe};
-use status::count;
+use status::pluralize;
 use tracing::{debug, error, info, warn};
 
 use crate::plan::{Absence, Standing};
@@ -11,7 +11,7 @@ use crate::plan::{Absence, Standing};
 #[derive(Debug, Default)]
 pub(crate) struct Story {
     /// Since when some lane has been missing or unfinished.
-    exposed_since: Option<Instant>,
+    unprotected_since: Option<Instant>,
     /// How many lanes have been moved since none was on the move.
     moved: usize,
 }
@@ -27,7 +27,7 @@ struct Tally {
     halted: usize,
     resumed: usize,
     moved: usize,
-    heirs: BTreeSet<NodeId>,
+    successors: BTreeSet<NodeId>,
 }
 
 impl Story {
@@ -38,15 +38,15 @@ impl Story {
             version = %map.version(),
             "{}: {} in {}, with {} at {}",
             if is_own { "formed the cluster" } else { "loaded the map" },
-            count(map.members.len(), "node"),
-            count(pods, "pod"),
-            count(map.stripes.len(), "stripe"),
+            pluralize(map.members.len(), "node"),
+            pluralize(pods, "pod"),
+            pluralize(map.stripes.len(), "stripe"),
             map.code,
         );
-        *self = Self { exposed_since: (!is_whole(map)).then_some(now), moved: 0 };
+        *self = Self { unprotected_since: (!is_whole(map)).then_some(now), moved: 0 };
     }
 
-    pub fn tell(
+    pub fn log(
         &mut self,
         old: &Map,
         new: &Map,
@@ -55,7 +55,7 @@ impl Story {
     ) {
         debug!(version = %new.version(), "the map has changed");
         for (&node, member) in &new.members {
-            tell_of_member(old.members.get(&node), member, standing(node));
+            log_member_change(old.members.get(&node), member, standing(node));
         }
         for (_, member) in old.members.iter().filter(|(node, _)| !new.members.contains_key(node)) {
             debug!("dropped {} from the map", member.profile.client_address);
@@ -68,14 +68,14 @@ impl Story {
         for (was, is) in old.stripes.iter().zip(&new.stripes).filter(|(a, b)| a.epoch != b.epoch) {
             tally.add(was, is, usize::from(new.code.k));
         }
-        tally.tell();
+        tally.log();
         self.moved += tally.moved;
         if self.moved > 0 && new.stripes.iter().all(|stripe| stripe.incoming.is_none()) {
-            info!("moved {}", count(std::mem::take(&mut self.moved), "lane"));
+            info!("moved {}", pluralize(std::mem::take(&mut self.moved), "lane"));
         }
         if !is_whole(new) {
-            self.exposed_since.get_or_insert(now);
-        } else if let Some(since) = self.exposed_since.take() {
+            self.unprotected_since.get_or_insert(now);
+        } else if let Some(since) = self.unprotected_since.take() {
             info!("protected again after {:.2?}: every lane is whole", now - since);
         }
     }
@@ -83,15 +83,15 @@ impl Story {
 
 fn is_whole(map: &Map) -> bool {
     let is_sound =
-        |it: Holder| it.whole && !it.stand_in && map.members[&it.node].presence == Presence::Up;
+        |it: Holder| it.whole && !it.stand_in && map.members[&it.node].state == Presence::Up;
     map.stripes.iter().flat_map(|stripe| &stripe.places).all(|place| place.is_some_and(is_sound))
 }
 
-fn tell_of_member(was: Option<&Member>, is: &Member, standing: Standing) {
+fn log_member_change(was: Option<&Member>, is: &Member, standing: Standing) {
     let (address, host, pod) = (&is.profile.client_address, &is.profile.host, is.pod);
     let Some(was) = was else { return info!(%host, %pod, "{address} has joined") };
-    match (is.presence, standing) {
-        _ if is.presence == was.presence => {}
+    match (is.state, standing) {
+        _ if is.state == was.state => {}
         (Presence::Up, _) => info!(%host, "{address} is back"),
         (Presence::Dead, _) => warn!(%host, "{address} is dead"),
         (Presence::Silent, Standing::Absent { cause: Absence::Blamed, .. }) => {
@@ -123,18 +123,18 @@ impl Tally {
                 Some(it) => {
                     *if place < k { &mut self.data } else { &mut self.parity } += 1;
                     self.stand_ins += usize::from(it.stand_in);
-                    self.heirs.insert(it.node);
+                    self.successors.insert(it.node);
                 }
             }
         }
     }
 
-    fn tell(&self) {
+    fn log(&self) {
         if self.emptied > 0 {
-            error!("accepted the loss of {}", count(self.emptied, "data lane"));
+            error!("accepted the loss of {}", pluralize(self.emptied, "data lane"));
         }
-        if !self.heirs.is_empty() {
-            let heirs = count(self.heirs.len(), "node");
+        if !self.successors.is_empty() {
+            let heirs = pluralize(self.successors.len(), "node");
             info!("rebuilding {} data and {} parity lanes on {heirs}", self.data, self.parity);
         }
         if self.stand_ins + self.vacated > 0 {
@@ -146,11 +146,11 @@ impl Tally {
         if self.halted > 0 {
             error!(
                 "halted {}: too many lanes are away to rebuild any",
-                count(self.halted, "stripe")
+                pluralize(self.halted, "stripe")
             );
         }
         if self.resumed > 0 {
-            info!("resumed {}", count(self.resumed, "stripe"));
+            info!("resumed {}", pluralize(self.resumed, "stripe"));
         }
     }
 }

@@ -36,7 +36,7 @@ struct Claim {
 pub(crate) struct Timeline {
     claims: BTreeMap<NodeId, Claim>,
     /// The latest round in which the store agreed with this map.
-    checked: Round,
+    confirmed_round: Round,
     /// The last map that a node showed of another timeline.
     rival: Option<Arc<Map>>,
     rival_since: Instant,
@@ -45,29 +45,35 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
-    pub fn note_claim(&mut self, node: NodeId, version: Version, round: Round) {
+    pub fn record_claim(&mut self, node: NodeId, version: Version, round: Round) {
         self.claims.entry(node).or_insert(Claim { version, round, asked_at: None });
     }
 
-    pub fn note_rival(&mut self, rival: Arc<Map>, now: Instant) {
+    pub fn record_rival(&mut self, rival: Arc<Map>, now: Instant) {
         (self.rival, self.rival_since, self.reconcile_at) = (Some(rival), now, now);
     }
 
     /// Drops the claims that are answered, now that the store has agreed with `map` in `round`.
-    pub fn check(&mut self, round: Round, map: Option<&Map>, roster: &mut Roster, now: Instant) {
-        self.checked = round;
+    pub fn confirm_round(
+        &mut self,
+        round: Round,
+        map: Option<&Map>,
+        roster: &mut Roster,
+        now: Instant,
+    ) {
+        self.confirmed_round = round;
         // Only one rival is kept, so nodes on a third timeline must show their maps again.
         if self.rival.take_if(|rival| map.is_some_and(|map| map.descends_from(rival))).is_some() {
-            roster.contacts.values_mut().for_each(|contact| contact.is_forked = false);
+            roster.records.values_mut().for_each(|contact| contact.is_forked = false);
         }
         self.claims.retain(|node, claim| {
-            let Some(contact) = roster.contacts.get_mut(node) else { return false };
-            let Footing::Ahead(latest) = contact.footing(map) else { return false };
+            let Some(contact) = roster.records.get_mut(node) else { return false };
+            let Footing::Ahead(latest) = contact.map_relation(map) else { return false };
             if map.is_some_and(|map| map.history.includes(claim.version)) {
                 *claim = Claim { version: latest, round: round.next(), asked_at: None };
             }
             contact.is_forked = claim.round <= round && follows(self.rival.as_deref(), contact);
-            !contact.is_forked && now - contact.spoke_at < CLAIM_LIFE
+            !contact.is_forked && now - contact.last_heard_at < CLAIM_LIFE
         });
     }
 
@@ -78,11 +84,11 @@ impl Timeline {
 
     /// Whether some node has a version that the store lacks too.
     pub fn is_store_behind(&self) -> bool {
-        self.claims.values().any(|claim| claim.round <= self.checked)
+        self.claims.values().any(|claim| claim.round <= self.confirmed_round)
     }
 
     /// The node to ask for its map. They are asked one at a time, since most have the same.
-    pub fn poll_showing(
+    pub fn poll_map_request(
         &mut self,
         is_heard: impl Fn(NodeId) -> bool,
         now: Instant,
@@ -94,7 +100,7 @@ impl Timeline {
         let open = self
             .claims
             .iter_mut()
-            .filter(|(node, it)| it.round <= self.checked && is_heard(**node));
+            .filter(|(node, it)| it.round <= self.confirmed_round && is_heard(**node));
         let (&node, claim) = open.max_by_key(|(_, it)| (Reverse(it.asked_at), it.version))?;
         claim.asked_at = Some(now);
         Some(node)
@@ -132,16 +138,15 @@ impl Timeline {
 
 /// Each timeline may have most of its own members, so the rival must also outnumber `map`'s nodes.
 fn prevails(rival: &Map, map: &Map, roster: &Roster) -> bool {
-    let living = || rival.members.iter().filter(|(_, it)| it.presence != Presence::Dead);
-    let contacts = living().filter_map(|(node, _)| roster.contacts.get(node));
-    let forked = contacts.filter(|it| it.footing(Some(map)) == Footing::Forked);
+    let living = || rival.members.iter().filter(|(_, it)| it.state != Presence::Dead);
+    let contacts = living().filter_map(|(node, _)| roster.records.get(node));
+    let forked = contacts.filter(|it| it.map_relation(Some(map)) == Footing::Forked);
     let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
     let is_loyal = |it: &&Contact| {
-        let is_ours = matches!(it.footing(Some(map)), Footing::Ours(_));
-        it.line.is_some() && is_ours && !follows(Some(rival), it)
+        let is_ours = matches!(it.map_relation(Some(map)), Footing::Ours(_));
+        it.session.is_some() && is_ours && !follows(Some(rival), it)
     };
-    2 * followers > living().count()
-        && followers > roster.contacts.values().filter(is_loyal).count()
+    2 * followers > living().count() && followers > roster.records.values().filter(is_loyal).count()
 }
 
 fn follows(rival: Option<&Map>, contact: &Contact) -> bool {

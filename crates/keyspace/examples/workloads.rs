@@ -57,10 +57,10 @@ fn row(name: &str, lane: &Lane, work: impl FnOnce(&mut Lane)) -> Lane {
     work(&mut lane);
     let elapsed = start.elapsed();
 
-    let (length, moved) = (lane.memory.bytes().len(), lane.tending.total.changed_bytes);
+    let (length, moved) = (lane.memory.bytes().len(), lane.maintenance.total.changed_bytes);
     let step = settle(&mut lane);
     let won = length - lane.memory.bytes().len();
-    let (requests, background) = (lane.requests.total, lane.tending.total.changed_bytes);
+    let (requests, background) = (lane.requests.total, lane.maintenance.total.changed_bytes);
     let each = |total: u64| total as f64 / lane.requests.transactions as f64;
     let (bytes, extents) = (each(requests.changed_bytes), each(requests.extents));
     let (pages, nanos) = (each(requests.touched_pages), each(elapsed.as_nanos() as u64));
@@ -80,7 +80,7 @@ fn settle(lane: &mut Lane) -> Duration {
     let mut steps = Vec::new();
     loop {
         let start = Instant::now();
-        let backlog = lane.tend();
+        let backlog = lane.maintain();
         steps.push(start.elapsed());
         if backlog == Backlog::Clear {
             steps.sort();

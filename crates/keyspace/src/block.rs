@@ -61,11 +61,11 @@ pub struct Span {
 }
 
 impl Span {
-    pub fn starting(start: u32, size: u32) -> Self {
+    pub fn starting_at(start: u32, size: u32) -> Self {
         Self { start, end: start + size }
     }
 
-    pub fn ending(end: u32, size: u32) -> Self {
+    pub fn ending_at(end: u32, size: u32) -> Self {
         Self { start: end - size, end }
     }
 
@@ -83,7 +83,7 @@ pub struct Block {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Content {
     Record(Shape),
-    Piece(Piece),
+    Index(Piece),
 }
 
 impl Content {
@@ -91,7 +91,7 @@ impl Content {
     pub fn size(self) -> u32 {
         match self {
             Self::Record(shape) => shape.size(),
-            Self::Piece(piece) => piece.level.size(),
+            Self::Index(piece) => piece.level.size(),
         }
     }
 }
@@ -101,7 +101,7 @@ impl Block {
     #[inline]
     pub fn decode(end: u32, trailer: [u8; TRAILER_BYTES]) -> Self {
         let content = Self::content(trailer);
-        Self { span: Span::ending(end, content.size()), content }
+        Self { span: Span::ending_at(end, content.size()), content }
     }
 
     #[inline]
@@ -112,14 +112,14 @@ impl Block {
             return Content::Record(Shape::decode(tag, bits));
         }
         let level = Level::ALL[bits.take(8) as usize % Level::ALL.len()];
-        Content::Piece(Piece { level, number: bits.take(32) as u32 })
+        Content::Index(Piece { level, number: bits.take(32) as u32 })
     }
 
     /// This block, which a slot of the index led to.
     #[inline]
     pub fn record(self) -> Record {
         let Content::Record(shape) = self.content else { panic!("the index leads to {self:?}") };
-        Record { span: self.span, shape }
+        Record { span: self.span, meta: shape }
     }
 }
 
@@ -216,16 +216,16 @@ impl Shape {
 #[derive(Clone, Copy, Debug)]
 pub struct Record {
     pub span: Span,
-    pub shape: Shape,
+    pub meta: Shape,
 }
 
 impl Record {
     pub fn value(self) -> Span {
-        Span::starting(self.span.start, self.shape.value_bytes)
+        Span::starting_at(self.span.start, self.meta.value_bytes)
     }
 
     pub fn key(self) -> Span {
-        Span::starting(self.value().end, self.shape.key_bytes)
+        Span::starting_at(self.value().end, self.meta.key_bytes)
     }
 }
 
@@ -233,7 +233,7 @@ impl Record {
 pub const PIECE_TRAILER_BYTES: u32 = 5;
 
 /// The last bytes of a piece.
-pub fn piece_trailer(piece: Piece) -> [u8; PIECE_TRAILER_BYTES as usize] {
+pub fn index_trailer(piece: Piece) -> [u8; PIECE_TRAILER_BYTES as usize] {
     let [a, b, c, d] = piece.number.to_le_bytes();
     [a, b, c, d, piece.level as u8]
 }

@@ -15,8 +15,8 @@ impl Table<'_> {
         let mut counted = Header { buckets, soonest_expiry_ms, ..Header::EMPTY };
         let mut blocks = Vec::new();
         for bucket in 0..buckets {
-            let contents = self.heap.contents(bucket)?;
-            let overflows = overflows_for(contents.slots.len());
+            let contents = self.heap.bucket_contents(bucket)?;
+            let overflows = overflows_for(contents.entries.len());
             assert_eq!(contents.overflows.len(), overflows, "a chain is dense");
             for span in self.blocks_of(bucket)? {
                 self.check_block(span, bucket, &mut counted)?;
@@ -24,7 +24,7 @@ impl Table<'_> {
             }
         }
         assert_eq!(counted, header);
-        self.check_chart(blocks);
+        self.check_free_map(blocks);
         Ok(())
     }
 
@@ -33,7 +33,7 @@ impl Table<'_> {
         assert_eq!(block.span, span, "a block tells its own size");
         match block.content {
             Content::Record(shape) => {
-                let record = Record { span, shape };
+                let record = Record { span, meta: shape };
                 let found =
                     self.heap.find(self.heap.bytes(record.key())?, self.hash_of(record)?)?;
                 assert_eq!(found.map(|found| found.record.span), Some(span), "its key finds it");
@@ -43,30 +43,30 @@ impl Table<'_> {
                 counted.record_bytes += span.size();
                 return Ok(());
             }
-            Content::Piece(Piece { level: Level::Overflow, number }) => assert_eq!(number, bucket),
-            Content::Piece(piece) => assert_eq!(self.heap.start_of(piece)?, span.start),
+            Content::Index(Piece { level: Level::Overflow, number }) => assert_eq!(number, bucket),
+            Content::Index(piece) => assert_eq!(self.heap.start_of(piece)?, span.start),
         }
-        counted.piece_bytes += span.size();
+        counted.index_bytes += span.size();
         Ok(())
     }
 
     /// Every byte under the top is in one block, or in one hole, or is uncharted and free.
-    fn check_chart(&mut self, mut blocks: Vec<Span>) {
+    fn check_free_map(&mut self, mut blocks: Vec<Span>) {
         let length = self.heap.memory.length();
-        let chart = self.heap.chart();
+        let chart = self.heap.free_map();
         let (top, holes) = (chart.top(), chart.holes());
         assert!(top <= length || length == 0, "the top is within the length");
         assert_eq!(holes.iter().map(Span::size).sum::<u32>(), holes.bytes());
-        assert_eq!(chart.uncharted().map(Span::size).sum::<u32>(), chart.uncharted_bytes());
+        assert_eq!(chart.unknown_ranges().map(Span::size).sum::<u32>(), chart.unknown_bytes());
         for hole in holes.iter() {
             assert!(hole.end < top && holes.starting_at(hole.end).is_none(), "{hole:?} is merged");
             assert_eq!(holes.ending_at(hole.end), Some(hole));
         }
         assert!(holes.fitting(0).all(|hole| holes.starting_at(hole.start) == Some(hole)));
 
-        blocks.extend(holes.iter().chain([Span::starting(top, 0)]));
+        blocks.extend(holes.iter().chain([Span::starting_at(top, 0)]));
         blocks.sort_unstable_by_key(|span| span.start);
-        let (mut reached, mut uncharted) = (FLOOR, chart.uncharted().peekable());
+        let (mut reached, mut uncharted) = (FLOOR, chart.unknown_ranges().peekable());
         for span in blocks {
             assert!(reached <= span.start, "{span:?} overlaps nothing");
             while uncharted.next_if(|run| run.end <= reached).is_some() {}

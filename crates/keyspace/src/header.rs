@@ -30,7 +30,7 @@ pub struct Header {
     pub soonest_expiry_ms: u64,
     /// Zero exactly when there are no keys.
     pub buckets: u32,
-    pub piece_bytes: u32,
+    pub index_bytes: u32,
     pub keys: u32,
     pub expiring_keys: u32,
     pub raw_bytes: u32,
@@ -41,7 +41,7 @@ impl Header {
     pub const EMPTY: Self = Self {
         soonest_expiry_ms: u64::MAX,
         buckets: 0,
-        piece_bytes: 0,
+        index_bytes: 0,
         keys: 0,
         expiring_keys: 0,
         raw_bytes: 0,
@@ -50,7 +50,7 @@ impl Header {
 
     /// The bytes of all blocks.
     pub fn used_bytes(&self) -> u32 {
-        self.record_bytes + self.piece_bytes
+        self.record_bytes + self.index_bytes
     }
 
     #[inline]

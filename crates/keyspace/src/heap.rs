@@ -19,7 +19,7 @@ pub struct Heap<'t> {
     pub memory: &'t mut dyn Memory,
     /// The working copy, which [`Self::close`] stores.
     pub header: Header,
-    stored: Header,
+    stored_header: Header,
     superblock: &'t Superblock,
 }
 
@@ -31,7 +31,7 @@ pub enum Side {
 }
 
 /// Bytes that are neither a block nor a hole, with no hole on either side. Whoever has them must
-/// pass them to [`Heap::carve`] or [`Heap::abandon`].
+/// pass them to [`Heap::carve`] or [`Heap::release_range`].
 #[must_use]
 struct Vacancy(Span);
 
@@ -39,20 +39,20 @@ impl<'t> Heap<'t> {
     #[inline]
     pub fn open(memory: &'t mut dyn Memory, superblock: &'t Superblock) -> Result<Self, Halt> {
         let header = Header::load(memory, superblock)?;
-        Ok(Self { memory, header, stored: header, superblock })
+        Ok(Self { memory, header, stored_header: header, superblock })
     }
 
     #[inline]
     pub fn close(&mut self) -> Result<(), Halt> {
-        self.header.store(&self.stored, self.superblock, self.memory)
+        self.header.store(&self.stored_header, self.superblock, self.memory)
     }
 
     /// The memory's chart, which is begun if it has been forgotten.
-    pub fn chart(&mut self) -> &mut Chart {
-        let top = if self.stored.keys == 0 { FLOOR } else { self.memory.length() };
-        let chart = self.memory.chart();
-        if !chart.is_begun() {
-            chart.begin(top);
+    pub fn free_map(&mut self) -> &mut Chart {
+        let top = if self.stored_header.keys == 0 { FLOOR } else { self.memory.length() };
+        let chart = self.memory.free_map();
+        if !chart.is_initialized() {
+            chart.initialize(top);
         }
         chart
     }
@@ -63,9 +63,9 @@ impl<'t> Heap<'t> {
     }
 
     /// Frees every block at once.
-    pub fn empty(&mut self) {
+    pub fn free_all(&mut self) {
         self.header = Header::EMPTY;
-        self.memory.chart().begin(FLOOR);
+        self.memory.free_map().initialize(FLOOR);
     }
 
     #[inline]
@@ -105,7 +105,7 @@ impl<'t> Heap<'t> {
 
     /// The smallest listed hole that has `size` bytes.
     pub fn best_fit(&mut self, size: u32) -> Option<Span> {
-        self.chart().holes().fitting(size).next()
+        self.free_map().holes().fitting(size).next()
     }
 
     /// A place for a new block, which the caller must write. With none, nothing has changed.
@@ -118,7 +118,7 @@ impl<'t> Heap<'t> {
 
     pub fn release(&mut self, block: Span) {
         let vacancy = self.vacate(block);
-        self.abandon(vacancy);
+        self.release_range(vacancy);
     }
 
     /// A place for a block that replaces `old`. A block that gets no larger needs no room.
@@ -127,24 +127,25 @@ impl<'t> Heap<'t> {
             return Ok(old);
         }
         let Vacancy(free) = self.vacate(old);
-        let is_topmost = free.end == self.chart().top();
+        let is_topmost = free.end == self.free_map().top();
         if size.abs_diff(old.size()) <= size / NUDGE
-            && (size <= free.end - old.start || is_topmost && self.reach(old.start, size)?)
+            && (size <= free.end - old.start
+                || is_topmost && self.ensure_length(old.start, size)?)
         {
-            return Ok(self.carve(Vacancy(free), Span::starting(old.start, size)));
+            return Ok(self.carve(Vacancy(free), Span::starting_at(old.start, size)));
         }
 
         let hole = self.best_fit(size);
         let is_better = |hole: Span| is_topmost || hole.size() < free.size();
         if size <= free.size() && !hole.is_some_and(is_better) {
-            return Ok(self.carve(Vacancy(free), Span::starting(free.start, size)));
+            return Ok(self.carve(Vacancy(free), Span::starting_at(free.start, size)));
         }
         let Some(hole) = hole else {
-            self.abandon(Vacancy(free));
+            self.release_range(Vacancy(free));
             return self.extend(size)?.ok_or(Halt::Full);
         };
         let place = self.occupy(hole, size, Side::Low);
-        self.abandon(Vacancy(free));
+        self.release_range(Vacancy(free));
         Ok(place)
     }
 
@@ -164,21 +165,21 @@ impl<'t> Heap<'t> {
     }
 
     fn occupy(&mut self, hole: Span, size: u32, side: Side) -> Span {
-        self.chart().remove_hole(hole);
+        self.free_map().remove_hole(hole);
         self.carve_side(Vacancy(hole), size, side)
     }
 
     fn extend(&mut self, size: u32) -> Result<Option<Span>, Halt> {
-        let top = self.chart().top();
-        if !self.reach(top, size)? {
+        let top = self.free_map().top();
+        if !self.ensure_length(top, size)? {
             return Ok(None);
         }
-        self.chart().set_top(top + size);
-        Ok(Some(Span::starting(top, size)))
+        self.free_map().set_top(top + size);
+        Ok(Some(Span::starting_at(top, size)))
     }
 
     /// Makes the memory hold `size` bytes from `start`, if it may grow that far.
-    fn reach(&mut self, start: u32, size: u32) -> Result<bool, Halt> {
+    fn ensure_length(&mut self, start: u32, size: u32) -> Result<bool, Halt> {
         let Some(end) = start.checked_add(size) else { return Ok(false) };
         if end <= self.memory.length() {
             return Ok(true);
@@ -192,17 +193,17 @@ impl<'t> Heap<'t> {
 
     /// Takes a block out of use, together with the holes beside it.
     fn vacate(&mut self, block: Span) -> Vacancy {
-        let chart = self.chart();
-        chart.strike_off(block);
+        let chart = self.free_map();
+        chart.mark_used(block);
         let (below, above) =
             (chart.holes().ending_at(block.start), chart.holes().starting_at(block.end));
         below.into_iter().chain(above).for_each(|hole| chart.remove_hole(hole));
         Vacancy(Span { start: below.unwrap_or(block).start, end: above.unwrap_or(block).end })
     }
 
-    fn abandon(&mut self, Vacancy(free): Vacancy) {
-        if free.end == self.chart().top() {
-            self.chart().set_top(free.start);
+    fn release_range(&mut self, Vacancy(free): Vacancy) {
+        if free.end == self.free_map().top() {
+            self.free_map().set_top(free.start);
         } else {
             self.add_hole(free);
         }
@@ -210,8 +211,8 @@ impl<'t> Heap<'t> {
 
     fn carve_side(&mut self, vacancy: Vacancy, size: u32, side: Side) -> Span {
         let taken = match side {
-            Side::Low => Span::starting(vacancy.0.start, size),
-            Side::High => Span::ending(vacancy.0.end, size),
+            Side::Low => Span::starting_at(vacancy.0.start, size),
+            Side::High => Span::ending_at(vacancy.0.end, size),
         };
         self.carve(vacancy, taken)
     }
@@ -221,8 +222,8 @@ impl<'t> Heap<'t> {
         if free.start < taken.start {
             self.add_hole(Span { start: free.start, end: taken.start });
         }
-        if free.end == self.chart().top() {
-            self.chart().set_top(taken.end);
+        if free.end == self.free_map().top() {
+            self.free_map().set_top(taken.end);
         } else if taken.end < free.end {
             self.add_hole(Span { start: taken.end, end: free.end });
         }
@@ -232,6 +233,6 @@ impl<'t> Heap<'t> {
     fn add_hole(&mut self, hole: Span) {
         let mean_record = self.header.record_bytes / self.header.keys.max(1);
         let least = (mean_record / CRUMB).clamp(LEAST_LISTED_BYTES, ALWAYS_LISTED_BYTES);
-        self.chart().add_hole(hole, hole.size() >= least);
+        self.free_map().add_hole(hole, hole.size() >= least);
     }
 }

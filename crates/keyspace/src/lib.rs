@@ -89,17 +89,17 @@ impl<'m> Keyspace<'m> {
 
     /// What `key` holds. A key that has expired is removed on the way.
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Entry<'_>>, Halt> {
-        let found = self.operate(|table| table.look_up_live(key))?;
+        let found = self.with_table(|table| table.look_up_live(key))?;
         let Some((_, Found { record, .. })) = found else { return Ok(None) };
-        let Shape { kind, expires_at_ms, value_bytes, .. } = record.shape;
+        let Shape { kind, expires_at_ms, value_bytes, .. } = record.meta;
         let value = self.memory.read(record.value().start, value_bytes)?;
         Ok(Some(Entry { kind, expires_at_ms, value }))
     }
 
     /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
     pub fn expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, Halt> {
-        let found = self.operate(|table| table.look_up_live(key))?;
-        Ok(found.map(|(_, found)| found.record.shape.expires_at_ms))
+        let found = self.with_table(|table| table.look_up_live(key))?;
+        Ok(found.map(|(_, found)| found.record.meta.expires_at_ms))
     }
 
     /// Makes `key` hold `entry`. That needs no room if the record gets no larger.
@@ -108,7 +108,7 @@ impl<'m> Keyspace<'m> {
     /// If the key or the value is over its limit.
     pub fn put(&mut self, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
         assert!(key.len() <= MAX_KEY_BYTES && entry.value.len() <= MAX_VALUE_BYTES);
-        self.operate(|table| match table.look_up(key)? {
+        self.with_table(|table| match table.look_up(key)? {
             (hash, Some(found)) => table.replace(hash, found, key, entry),
             (hash, None) => table.insert(hash, key, entry),
         })
@@ -116,11 +116,11 @@ impl<'m> Keyspace<'m> {
 
     /// Changes when `key` expires, and tells whether it exists. A first expiry needs room.
     pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Result<bool, Halt> {
-        self.operate(|table| {
+        self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
-            let shape = Shape { expires_at_ms, ..found.record.shape };
-            if shape.size() == found.record.shape.size() {
-                table.reshape(hash, found.record, key, shape)?;
+            let shape = Shape { expires_at_ms, ..found.record.meta };
+            if shape.size() == found.record.meta.size() {
+                table.rewrite_meta(hash, found.record, key, shape)?;
             } else {
                 let value = &table.heap.bytes(found.record.value())?.to_vec();
                 table.replace(
@@ -136,18 +136,18 @@ impl<'m> Keyspace<'m> {
 
     /// Removes `key`, and tells whether it existed. Never needs room.
     pub fn remove(&mut self, key: &[u8]) -> Result<bool, Halt> {
-        self.operate(|table| {
+        self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
             table.delete(hash, found).map(|()| true)
         })
     }
 
-    /// Removes every key by a small change. [`Self::tend`] gives the room back.
+    /// Removes every key by a small change. [`Self::maintain`] gives the room back.
     pub fn clear(&mut self) -> Result<(), Halt> {
-        self.memory.touch(Touch::ReadAll);
-        self.memory.touch(Touch::ChangedAll);
-        self.operate(|table| {
-            table.heap.empty();
+        self.memory.record_access(Touch::ReadAll);
+        self.memory.record_access(Touch::ChangedAll);
+        self.with_table(|table| {
+            table.heap.free_all();
             Ok(())
         })
     }
@@ -160,28 +160,28 @@ impl<'m> Keyspace<'m> {
         count: usize,
         visit: &mut dyn FnMut(&[u8], Kind),
     ) -> Result<u32, Halt> {
-        self.overview()?.scan(cursor, count, visit)
+        self.open_for_full_read()?.scan(cursor, count, visit)
     }
 
     /// Some key, chosen by `random`. The search is bounded, so it may miss the last few keys of a
-    /// large lane until [`Self::tend`] has cleared up after the rest.
+    /// large lane until [`Self::maintain`] has cleared up after the rest.
     pub fn random_key(&mut self, random: u64) -> Result<Option<Vec<u8>>, Halt> {
-        self.overview()?.random_key(random)
+        self.open_for_full_read()?.random_key(random)
     }
 
     /// The bytes that `key` takes, with its share of the index.
     pub fn footprint(&mut self, key: &[u8]) -> Result<Option<u64>, Halt> {
-        self.operate(|table| {
+        self.with_table(|table| {
             let Some((_, found)) = table.look_up_live(key)? else { return Ok(None) };
             let header = table.heap.header;
-            let share = header.piece_bytes / header.keys;
-            Ok(Some((found.record.shape.size() + share).into()))
+            let share = header.index_bytes / header.keys;
+            Ok(Some((found.record.meta.size() + share).into()))
         })
     }
 
     /// Where the bytes go. Reads only the header.
     pub fn usage(&mut self) -> Result<Usage, Halt> {
-        let heap = self.overview()?.heap;
+        let heap = self.open_for_full_read()?.heap;
         let (header, length, hole_bytes) = (heap.header, heap.memory.length(), heap.free_bytes());
         Ok(Usage {
             keys: header.keys.into(),
@@ -194,10 +194,10 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Does one short step of expiry, compaction and shrinking. With nothing to do, it is nearly free.
-    pub fn tend(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
+    pub fn maintain(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
         // A step that halts will run again, so it must not have moved the chores on.
         let mut advanced = chores.clone();
-        let backlog = self.open()?.tend(&mut advanced)?;
+        let backlog = self.open()?.maintain(&mut advanced)?;
         *chores = advanced;
         Ok(backlog)
     }
@@ -219,7 +219,7 @@ impl<'m> Keyspace<'m> {
     /// Makes the transaction's answer depend on every key. It then waits for all unsaved writes,
     /// and is not run a second time to be ordered before them.
     pub fn depend_on_all(&mut self) {
-        self.memory.touch(Touch::ReadAll);
+        self.memory.record_access(Touch::ReadAll);
     }
 
     fn open(&mut self) -> Result<Table<'_>, Halt> {
@@ -227,13 +227,13 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Opens the table for an answer that depends on every key.
-    fn overview(&mut self) -> Result<Table<'_>, Halt> {
+    fn open_for_full_read(&mut self) -> Result<Table<'_>, Halt> {
         self.depend_on_all();
         self.open()
     }
 
     /// Runs `operation`, and stores the header if it changed.
-    fn operate<T>(
+    fn with_table<T>(
         &mut self,
         operation: impl FnOnce(&mut Table<'_>) -> Result<T, Halt>,
     ) -> Result<T, Halt> {

@@ -38,7 +38,7 @@ pub struct TransactionSize {
     /// The bytes that it has changed, as often as it changed them.
     pub changed_bytes: usize,
     /// How many [`Touch`]es it has noted.
-    pub touches: usize,
+    pub key_accesses: usize,
 }
 
 /// One transaction on a flat range of bytes, which starts out empty.
@@ -60,10 +60,10 @@ pub trait Memory {
 
     /// What is known of the free bytes. It is rolled back with the rest, and must be forgotten if
     /// the bytes change in any other way.
-    fn chart(&mut self) -> &mut Chart;
+    fn free_map(&mut self) -> &mut Chart;
 
     /// Notes what the transaction meant by its reads and writes.
-    fn touch(&mut self, touch: Touch);
+    fn record_access(&mut self, touch: Touch);
 
     /// How large the transaction has grown. A memory whose commits are free need not count.
     fn transaction_size(&self) -> TransactionSize {

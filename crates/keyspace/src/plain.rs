@@ -13,11 +13,11 @@ pub struct PlainMemory {
     /// The length beyond which it refuses to grow.
     pub limit: Option<u32>,
     bytes: Vec<u8>,
-    chart: Chart,
-    undo: Vec<Undo>,
-    /// The bytes that `undo` restores, in its order.
+    free_map: Chart,
+    undo_log: Vec<Undo>,
+    /// The bytes that `undo_log` restores, in its order.
     former_bytes: Vec<u8>,
-    touches: Vec<Touch>,
+    accesses: Vec<Touch>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,8 +49,8 @@ impl PlainMemory {
     }
 
     /// What the transaction has noted so far.
-    pub fn touches(&self) -> &[Touch] {
-        &self.touches
+    pub fn accesses(&self) -> &[Touch] {
+        &self.accesses
     }
 
     /// What the transaction has cost so far.
@@ -59,7 +59,7 @@ impl PlainMemory {
             Undo::Write { offset, length } => Some((offset, offset + length)),
             Undo::Resize { .. } => None,
         };
-        let mut writes: Vec<_> = self.undo.iter().filter_map(written).collect();
+        let mut writes: Vec<_> = self.undo_log.iter().filter_map(written).collect();
         writes.sort_unstable();
 
         let (mut cost, mut reached) = (Cost::default(), 0);
@@ -77,16 +77,16 @@ impl PlainMemory {
 
     /// Keeps the transaction's changes.
     pub fn commit(&mut self) {
-        self.chart.commit();
-        self.undo.clear();
+        self.free_map.commit();
+        self.undo_log.clear();
         self.former_bytes.clear();
-        self.touches.clear();
+        self.accesses.clear();
     }
 
     /// Undoes the transaction's changes.
     pub fn roll_back(&mut self) {
-        self.chart.roll_back();
-        while let Some(undo) = self.undo.pop() {
+        self.free_map.roll_back();
+        while let Some(undo) = self.undo_log.pop() {
             match undo {
                 Undo::Resize { length } => self.bytes.resize(length as usize, 0),
                 Undo::Write { offset, length } => {
@@ -97,11 +97,11 @@ impl PlainMemory {
                 }
             }
         }
-        self.touches.clear();
+        self.accesses.clear();
     }
 
-    fn remember(&mut self, offset: u32, length: u32) {
-        self.undo.push(Undo::Write { offset, length });
+    fn log_undo(&mut self, offset: u32, length: u32) {
+        self.undo_log.push(Undo::Write { offset, length });
         self.former_bytes.extend_from_slice(&self.bytes[offset as usize..][..length as usize]);
     }
 }
@@ -120,7 +120,7 @@ impl Memory for PlainMemory {
         let differs = |&at: &usize| old[at] != bytes[at];
         let Some(first) = (0..bytes.len()).find(differs) else { return Ok(()) };
         let last = (first..bytes.len()).rfind(differs).unwrap_or(first);
-        self.remember(offset + first as u32, (last + 1 - first) as u32);
+        self.log_undo(offset + first as u32, (last + 1 - first) as u32);
         self.bytes[offset as usize..][..bytes.len()].copy_from_slice(bytes);
         Ok(())
     }
@@ -131,26 +131,26 @@ impl Memory for PlainMemory {
             return Err(Halt::Full);
         }
         if length < former {
-            self.remember(length, former - length);
+            self.log_undo(length, former - length);
         }
-        self.undo.push(Undo::Resize { length: former });
+        self.undo_log.push(Undo::Resize { length: former });
         self.bytes.resize(length as usize, 0);
         Ok(())
     }
 
-    fn chart(&mut self) -> &mut Chart {
-        &mut self.chart
+    fn free_map(&mut self) -> &mut Chart {
+        &mut self.free_map
     }
 
-    fn touch(&mut self, touch: Touch) {
-        self.touches.push(touch);
+    fn record_access(&mut self, touch: Touch) {
+        self.accesses.push(touch);
     }
 
     fn transaction_size(&self) -> TransactionSize {
         TransactionSize {
             touched_pages: 0,
             changed_bytes: self.former_bytes.len(),
-            touches: self.touches.len(),
+            key_accesses: self.accesses.len(),
         }
     }
 }

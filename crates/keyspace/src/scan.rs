@@ -23,12 +23,12 @@ impl Table<'_> {
             let (bucket, next) = self.heap.bucket_at(cursor);
             let records = self.records_in(bucket)?;
             looked_at += records.len().max(1);
-            for record in records.iter().filter(|record| !record.shape.has_expired(self.now_ms)) {
+            for record in records.iter().filter(|record| !record.meta.has_expired(self.now_ms)) {
                 // A cursor is a bucket's number, unless that has been merged with one before it.
                 if cursor != bucket && self.hash_of(*record)?.is_before(cursor) {
                     continue;
                 }
-                visit(self.heap.bytes(record.key())?, record.shape.kind);
+                visit(self.heap.bytes(record.key())?, record.meta.kind);
             }
             cursor = next;
             if cursor == 0 || looked_at >= count {
@@ -41,7 +41,7 @@ impl Table<'_> {
         let buckets = u64::from(self.heap.header.buckets);
         for step in 0..buckets.min(RANDOM_KEY_BUCKETS.into()) {
             let mut records = self.records_in(((random % buckets + step) % buckets) as u32)?;
-            records.retain(|record| !record.shape.has_expired(self.now_ms));
+            records.retain(|record| !record.meta.has_expired(self.now_ms));
             if let Some(rank) = (random / buckets).checked_rem(records.len() as u64) {
                 return Ok(Some(self.heap.bytes(records[rank as usize].key())?.to_vec()));
             }
@@ -50,6 +50,6 @@ impl Table<'_> {
     }
 
     pub fn records_in(&self, bucket: u32) -> Result<Vec<Record>, Halt> {
-        self.heap.records(&self.heap.contents(bucket)?.slots)
+        self.heap.records(&self.heap.bucket_contents(bucket)?.entries)
     }
 }

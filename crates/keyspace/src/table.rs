@@ -28,14 +28,14 @@ impl<'t> Table<'t> {
     /// Finds `key`, whether or not it has expired.
     pub fn look_up(&mut self, key: &[u8]) -> Result<(Hash, Option<Found>), Halt> {
         let hash = Hash::of(key, self.seed);
-        self.heap.memory.touch(Touch::Read(hash.0));
+        self.heap.memory.record_access(Touch::Read(hash.0));
         Ok((hash, self.heap.find(key, hash)?))
     }
 
     /// Finds `key`, or deletes it if it has expired.
     pub fn look_up_live(&mut self, key: &[u8]) -> Result<Option<(Hash, Found)>, Halt> {
         let (hash, Some(found)) = self.look_up(key)? else { return Ok(None) };
-        if !found.record.shape.has_expired(self.now_ms) {
+        if !found.record.meta.has_expired(self.now_ms) {
             return Ok(Some((hash, found)));
         }
         self.delete(hash, found)?;
@@ -43,62 +43,74 @@ impl<'t> Table<'t> {
     }
 
     pub fn insert(&mut self, hash: Hash, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
-        self.heap.found_index()?;
+        self.heap.create_index()?;
         let shape = Shape::of(key, entry);
         let span = self.heap.allocate(shape.size())?.ok_or(Halt::Full)?;
-        self.write_record(Record { span, shape }, key, entry.value)?;
+        self.write_record(Record { span, meta: shape }, key, entry.value)?;
         self.count_change(hash, None, Some(shape));
-        self.heap.enter(hash, span.end, self.seed)
+        self.heap.index_insert(hash, span.end, self.seed)
     }
 
     pub fn replace(
         &mut self,
         hash: Hash,
-        Found { seat, record: old }: Found,
+        Found { entry_offset: seat, record: old }: Found,
         key: &[u8],
         entry: Entry<'_>,
     ) -> Result<(), Halt> {
         let shape = Shape::of(key, entry);
-        if shape.size() == old.shape.size() && shape.value_bytes == old.shape.value_bytes {
+        if shape.size() == old.meta.size() && shape.value_bytes == old.meta.value_bytes {
             self.heap.memory.write(old.value().start, entry.value)?;
-            return self.reshape(hash, old, key, shape);
+            return self.rewrite_meta(hash, old, key, shape);
         }
         let span = self.heap.reallocate(old.span, shape.size())?;
-        self.write_record(Record { span, shape }, key, entry.value)?;
+        self.write_record(Record { span, meta: shape }, key, entry.value)?;
         if span.end != old.span.end {
             self.heap.repoint(seat, span.end)?;
         }
-        self.count_change(hash, Some(old.shape), Some(shape));
+        self.count_change(hash, Some(old.meta), Some(shape));
         Ok(())
     }
 
     /// Gives a record another shape of the same lengths. Only its last bytes change.
-    pub fn reshape(&mut self, hash: Hash, old: Record, key: &[u8], new: Shape) -> Result<(), Halt> {
-        if new != old.shape {
+    pub fn rewrite_meta(
+        &mut self,
+        hash: Hash,
+        old: Record,
+        key: &[u8],
+        new: Shape,
+    ) -> Result<(), Halt> {
+        if new != old.meta {
             self.heap.memory.write(old.key().end, &new.encode(key)[key.len()..])?;
         }
-        self.count_change(hash, Some(old.shape), Some(new));
+        self.count_change(hash, Some(old.meta), Some(new));
         Ok(())
     }
 
-    pub fn delete(&mut self, hash: Hash, Found { seat, record }: Found) -> Result<(), Halt> {
-        self.count_change(hash, Some(record.shape), None);
+    pub fn delete(
+        &mut self,
+        hash: Hash,
+        Found { entry_offset: seat, record }: Found,
+    ) -> Result<(), Halt> {
+        self.count_change(hash, Some(record.meta), None);
         if self.heap.header.keys == 0 {
-            self.heap.empty();
+            self.heap.free_all();
             return Ok(());
         }
         self.heap.release(record.span);
-        self.heap.strike(hash, seat)
+        self.heap.index_remove(hash, seat)
     }
 
     fn write_record(&mut self, record: Record, key: &[u8], value: &[u8]) -> Result<(), Halt> {
         self.heap.memory.write(record.value().start, value)?;
-        self.heap.memory.write(record.key().start, &record.shape.encode(key))
+        self.heap.memory.write(record.key().start, &record.meta.encode(key))
     }
 
     fn count_change(&mut self, hash: Hash, old: Option<Shape>, new: Option<Shape>) {
         let expired = new.is_none() && old.is_some_and(|old| old.has_expired(self.now_ms));
-        self.heap.memory.touch(if expired { Touch::Expired } else { Touch::Changed }(hash.0));
+        self.heap
+            .memory
+            .record_access(if expired { Touch::Expired } else { Touch::Changed }(hash.0));
         let header = &mut self.heap.header;
         let recount = |count: &mut u32, measure: fn(Shape) -> u32| {
             *count = *count - old.map_or(0, measure) + new.map_or(0, measure);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use cluster::{Code, Holder, Instant, LaneId, Map, NodeId, Stripe};
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use crate::LeaseMessage;
 
@@ -103,7 +103,8 @@ impl HeldLane {
     }
 
     pub fn is_recognized(&self) -> bool {
-        self.recognized_by.count_ones() == self.code.k.into() || !keeps(Rule::WholeWhenRecognized)
+        self.recognized_by.count_ones() == self.code.k.into()
+            || !follows_rule(Rule::WholeWhenRecognized)
     }
 
     /// What a whole holder tells each owner of its stripe at the start of an epoch.
@@ -140,13 +141,13 @@ impl HeldLane {
         let Some(ownership) = &mut self.ownership else {
             return;
         };
-        let ends = if keeps(Rule::OutwaitLease) { ends } else { Instant::default() };
+        let ends = if follows_rule(Rule::OutwaitLease) { ends } else { Instant::default() };
         let revocations = &mut ownership.revocations;
         revocations.retain(|&(place, _)| place != by_place);
         revocations.push((by_place, ends));
         revocations.sort_unstable_by_key(|&(_, ends)| ends);
         let k = usize::from(self.code.k);
-        let quorum = if keeps(Rule::RevokeQuorum) { k } else { k - 1 };
+        let quorum = if follows_rule(Rule::RevokeQuorum) { k } else { k - 1 };
         if let Some(&(_, ends)) = revocations.get(quorum - 1) {
             ownership.establish_by(ends);
             ownership.confirmed = Some(self.stripe.clone());
@@ -168,7 +169,7 @@ impl HeldLane {
         let Some(ownership) = &self.ownership else { return false };
         let mut ends = self.quorum_ends(&self.stripe, &held_until);
         match &ownership.confirmed {
-            _ if !keeps(Rule::LeaseConfirmedEpoch) => {}
+            _ if !follows_rule(Rule::LeaseConfirmedEpoch) => {}
             Some(confirmed) if confirmed.epoch == self.stripe.epoch => {}
             Some(confirmed) => ends = ends.min(self.quorum_ends(confirmed, &held_until)),
             None => return false,
@@ -192,13 +193,13 @@ impl HeldLane {
         for (place, holder) in voters.placed() {
             ends_by_place[usize::from(place)] = ends_of(holder);
         }
-        if let Some(incoming) = voters.incoming.filter(|_| keeps(Rule::MoveNeedsBoth)) {
+        if let Some(incoming) = voters.incoming.filter(|_| follows_rule(Rule::MoveNeedsBoth)) {
             let ends = &mut ends_by_place[usize::from(incoming.place)];
             *ends = ends_of(incoming.holder).min(*ends);
         }
         ends_by_place.sort_unstable_by_key(|&ends| Reverse(ends));
         let quorum = self.code.lease_quorum(voters.placed().count());
-        ends_by_place[if keeps(Rule::LeaseQuorum) { quorum - 1 } else { quorum - 2 }]
+        ends_by_place[if follows_rule(Rule::LeaseQuorum) { quorum - 1 } else { quorum - 2 }]
     }
 
     fn is_held_by(&self, holder: Holder) -> bool {

@@ -56,7 +56,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cluster::{Instant, LaneId, Map, NodeId};
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
 
 use self::lane::{HeldLane, Ownership};
@@ -139,7 +139,7 @@ impl Leases {
     pub fn handle_map(&mut self, map: &Map, now: Instant) {
         let mut former_lanes = std::mem::take(&mut self.lanes);
         let mut shared = BTreeMap::<NodeId, SharedEpochs>::new();
-        for (id, stripe) in map.each_stripe() {
+        for (id, stripe) in map.stripes_with_ids() {
             for (place, holder) in stripe.holders().filter(|(_, it)| it.node == self.node) {
                 let lane = LaneId { stripe: id, place };
                 let held = match former_lanes.remove(&lane) {
@@ -274,7 +274,7 @@ impl Leases {
         if !ownership.is_established {
             return false;
         }
-        if ownership.lease_ends <= arrived && keeps(Rule::LeaseNeeded) {
+        if ownership.lease_ends <= arrived && follows_rule(Rule::LeaseNeeded) {
             reach(Rare::LeaseAwaited);
             self.waiting_lanes.insert(lane);
             return false;

@@ -60,7 +60,7 @@ impl LeaseMessage {
     }
 
     /// Whether every busy node sends these all the time, so that they may share a packet with deltas.
-    pub fn is_routine(&self) -> bool {
+    pub fn can_coalesce(&self) -> bool {
         matches!(self, Self::Request { .. } | Self::Grant)
     }
 }

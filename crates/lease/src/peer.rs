@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cluster::{Instant, Version};
-use probes::{Rule, keeps};
+use probes::{Rule, follows_rule};
 
 use crate::{LeaseMessage, LeaseMode, SharedEpochs};
 
@@ -53,7 +53,7 @@ impl PeerLease {
     /// longer than it asked. A successor that is told what remains needs no further margin: its
     /// clock, too, is at most a sixth faster than the peer's.
     pub fn grant(&mut self, shared: SharedEpochs, duration_us: u32, now: Instant) -> bool {
-        let agrees = shared == self.shared || !keeps(Rule::LeaseSameEpoch);
+        let agrees = shared == self.shared || !follows_rule(Rule::LeaseSameEpoch);
         if agrees {
             self.granted_until =
                 self.granted_until.max(now + Duration::from_micros(duration_us.into()) * 7 / 6);
@@ -91,7 +91,7 @@ impl PeerLease {
         let Some(request) = self.outstanding.take() else { return };
         self.round_trip = now - request.sent_at;
         if request.shared == self.shared {
-            let start = if keeps(Rule::LeaseFromRequest) { request.sent_at } else { now };
+            let start = if follows_rule(Rule::LeaseFromRequest) { request.sent_at } else { now };
             self.held_until = self.held_until.max(start + request.duration);
             self.wanted_beyond.take_if(|wanted| *wanted < self.held_until);
         }

@@ -42,7 +42,7 @@ impl Response {
     }
 
     /// The answer to a health check, with the reason if it fails.
-    pub fn check(outcome: Result<(), &str>) -> Self {
+    pub fn health_check(outcome: Result<(), &str>) -> Self {
         match outcome {
             Ok(()) => Self::plain(OK, "ok"),
             Err(reason) => Self::plain("503 Service Unavailable", reason),
@@ -107,7 +107,7 @@ pub fn serve(
     thread::Builder::new().name("http".into()).spawn(move || {
         let server = &Server { hosts, site, cache: RefCell::default() };
         // A connection that fails is of no interest.
-        let serve = |stream, _| async move { drop(server.converse(stream).await) };
+        let serve = |stream, _| async move { drop(server.handle_connection(stream).await) };
         runtime.block_on(auth::accept_all(listener, PortLimits::http_port(), serve));
     })?;
     Ok(())
@@ -128,7 +128,7 @@ struct Request {
 }
 
 impl<Site: Fn(&str) -> Response> Server<Site> {
-    async fn converse(&self, mut stream: TcpStream) -> io::Result<()> {
+    async fn handle_connection(&self, mut stream: TcpStream) -> io::Result<()> {
         let Request { method, path, host } = read_request(&mut stream).await?;
         let response = match &*method {
             _ if host.is_some_and(|host| !self.hosts.allows(&host)) => Response::plain(

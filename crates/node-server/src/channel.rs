@@ -27,7 +27,7 @@ pub enum Fault {
     Tls(#[from] rustls::Error),
     /// The handshake failed.
     #[error(transparent)]
-    Door(#[from] Refusal),
+    Handshake(#[from] Refusal),
 }
 
 /// Where every channel's input lands, one read at a time.
@@ -46,9 +46,9 @@ impl Landing {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Intake {
     /// Nothing to read until the next event.
-    Dry,
+    Drained,
     /// There may be bytes.
-    Flowing,
+    Readable,
     /// The end has been announced and will not be again, so reads go on until they meet it.
     Ending,
     /// The other end has sent all that it will.
@@ -59,7 +59,7 @@ enum Intake {
 pub struct Channel {
     socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
-    intake: Intake,
+    read_state: Intake,
     writable: bool,
     /// All that has been read from the socket.
     received_bytes: usize,
@@ -68,7 +68,7 @@ pub struct Channel {
 impl Channel {
     /// A channel that waits for its first event.
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, tls: None, intake: Intake::Dry, writable: false, received_bytes: 0 }
+        Self { socket, tls: None, read_state: Intake::Drained, writable: false, received_bytes: 0 }
     }
 
     /// Speaks TLS from here on.
@@ -98,10 +98,10 @@ impl Channel {
 
     /// Notes an event. Returns whether it is now writable, and was not.
     pub fn handle_event(&mut self, event: &Event) -> bool {
-        self.intake = match self.intake {
+        self.read_state = match self.read_state {
             Intake::Ended => Intake::Ended,
             _ if event.is_read_closed() || event.is_error() => Intake::Ending,
-            Intake::Dry if event.is_readable() => Intake::Flowing,
+            Intake::Drained if event.is_readable() => Intake::Readable,
             unchanged => unchanged,
         };
         let freed = !self.writable && (event.is_writable() || event.is_write_closed());
@@ -116,12 +116,12 @@ impl Channel {
 
     /// Whether a read may yield something.
     pub fn is_readable(&self) -> bool {
-        matches!(self.intake, Intake::Flowing | Intake::Ending)
+        matches!(self.read_state, Intake::Readable | Intake::Ending)
     }
 
     /// Whether the other end has sent all that it will.
     pub fn has_ended(&self) -> bool {
-        self.intake == Intake::Ended
+        self.read_state == Intake::Ended
     }
 
     /// Whether TLS, if any, is set up.
@@ -130,10 +130,10 @@ impl Channel {
     }
 
     /// What ties a proof to this connection's TLS session.
-    pub fn binding(&self) -> io::Result<Vec<u8>> {
+    pub fn channel_binding(&self) -> io::Result<Vec<u8>> {
         Ok(match self.tls.as_deref() {
-            Some(rustls::Connection::Client(session)) => auth::binding(session)?.into(),
-            Some(rustls::Connection::Server(session)) => auth::binding(session)?.into(),
+            Some(rustls::Connection::Client(session)) => auth::channel_binding(session)?.into(),
+            Some(rustls::Connection::Server(session)) => auth::channel_binding(session)?.into(),
             None => Vec::new(),
         })
     }
@@ -150,7 +150,7 @@ impl Channel {
         // TLS may have something of its own to say, such as why it failed.
         let flushed = self.flush();
         if decrypted? == Intake::Ended {
-            self.intake = Intake::Ended;
+            self.read_state = Intake::Ended;
         }
         flushed?;
         Ok(&landing.decrypted)
@@ -162,14 +162,14 @@ impl Channel {
         }
         let (length, intake) = match self.socket.read(buffer) {
             Ok(0) => (0, Intake::Ended),
-            Ok(length) if length < buffer.len() && self.intake == Intake::Flowing => {
-                (length, Intake::Dry)
+            Ok(length) if length < buffer.len() && self.read_state == Intake::Readable => {
+                (length, Intake::Drained)
             }
-            Ok(length) => (length, self.intake),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => (0, Intake::Dry),
+            Ok(length) => (length, self.read_state),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => (0, Intake::Drained),
             Err(error) => return Err(error),
         };
-        self.intake = intake;
+        self.read_state = intake;
         self.received_bytes = self.received_bytes.saturating_add(length);
         Ok(length)
     }
@@ -183,7 +183,7 @@ impl Channel {
             let taken = tls.writer().write(bytes)?;
             return self.flush().map(|_| taken);
         }
-        let taken = unless_full(self.socket.write(bytes))?;
+        let taken = ignore_would_block(self.socket.write(bytes))?;
         self.writable = taken == bytes.len();
         Ok(taken)
     }
@@ -197,7 +197,7 @@ impl Channel {
     pub fn flush(&mut self) -> io::Result<bool> {
         let Some(tls) = &mut self.tls else { return Ok(true) };
         while self.writable && tls.wants_write() {
-            self.writable = unless_full(tls.write_tls(&mut self.socket))? > 0;
+            self.writable = ignore_would_block(tls.write_tls(&mut self.socket))? > 0;
         }
         Ok(!tls.wants_write())
     }
@@ -223,11 +223,11 @@ impl Fault {
 
     /// Whether it shows that the process that was dialled is no longer at its address.
     pub fn proves_absence(&self) -> bool {
-        matches!(self, Self::Refused | Self::Door(Refusal::Misdirected))
+        matches!(self, Self::Refused | Self::Handshake(Refusal::Misdirected))
     }
 }
 
-fn unless_full(written: io::Result<usize>) -> io::Result<usize> {
+fn ignore_would_block(written: io::Result<usize>) -> io::Result<usize> {
     written.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
 }
 
@@ -248,5 +248,5 @@ fn decrypt(
             return Ok(Intake::Ended);
         }
     }
-    Ok(Intake::Flowing)
+    Ok(Intake::Readable)
 }

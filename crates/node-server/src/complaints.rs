@@ -10,12 +10,12 @@ use crate::channel::Fault;
 pub struct Complaints {
     /// The controllers that have not turned the node away, until one lets it in. From then on it
     /// may hold data, and no fault of another's may end it.
-    hopes: Option<Vec<String>>,
+    remaining_controllers: Option<Vec<String>>,
     fatal: Option<String>,
     /// The controllers that are known to be out of reach, and need not be logged again.
     unreachable: Vec<String>,
     dials: Throttle,
-    arrivals: Throttle,
+    accepts: Throttle,
     passwords: Throttle,
     wrong_passwords: u64,
 }
@@ -26,11 +26,11 @@ impl Complaints {
         let (dials, arrivals, passwords) = Default::default();
         let hopes = Some(controllers.to_vec());
         Self {
-            hopes,
+            remaining_controllers: hopes,
             fatal: None,
             unreachable: Vec::new(),
             dials,
-            arrivals,
+            accepts: arrivals,
             passwords,
             wrong_passwords: 0,
         }
@@ -44,33 +44,33 @@ impl Complaints {
     /// A connection has opened.
     pub fn handle_open(&mut self, party: Party, address: &str) {
         if party == Party::Controller {
-            self.hopes = None;
+            self.remaining_controllers = None;
             self.unreachable.retain(|known| known != address);
         }
     }
 
     /// A dial has failed.
-    pub fn about_dial(&mut self, party: Party, address: &str, fault: &Fault) {
+    pub fn log_dial_error(&mut self, party: Party, address: &str, fault: &Fault) {
         let whom = if party == Party::Controller { "controller" } else { "node" };
         let complaint = format!("cannot talk to the {whom} at {address}: {fault}");
         let is_news = if is_misconfiguration(fault) {
-            self.lose_hope(address, &complaint);
+            self.mark_rejected(address, &complaint);
             self.dials.allows(clock::instant())
         } else {
-            party == Party::Controller && self.note_unreachable(address)
+            party == Party::Controller && self.mark_unreachable(address)
         };
         if is_news { tracing::warn!("{complaint}") } else { tracing::debug!("{complaint}") }
     }
 
     /// A connection to one of the node's ports has failed.
-    pub fn about_arrival(&mut self, address: &str, fault: &Fault) {
-        if is_misconfiguration(fault) && self.arrivals.allows(clock::instant()) {
+    pub fn log_accept_error(&mut self, address: &str, fault: &Fault) {
+        if is_misconfiguration(fault) && self.accepts.allows(clock::instant()) {
             tracing::warn!("turned away {address}: {fault}");
         }
     }
 
     /// A client has given a wrong password.
-    pub fn about_password(&mut self, address: &str) {
+    pub fn log_wrong_password(&mut self, address: &str) {
         self.wrong_passwords += 1;
         if self.passwords.allows(clock::instant()) {
             let count = self.wrong_passwords;
@@ -78,15 +78,15 @@ impl Complaints {
         }
     }
 
-    fn lose_hope(&mut self, address: &str, complaint: &str) {
-        let Some(hopes) = &mut self.hopes else { return };
+    fn mark_rejected(&mut self, address: &str, complaint: &str) {
+        let Some(hopes) = &mut self.remaining_controllers else { return };
         hopes.retain(|hope| hope != address);
         if hopes.is_empty() {
             self.fatal = Some(complaint.to_owned());
         }
     }
 
-    fn note_unreachable(&mut self, address: &str) -> bool {
+    fn mark_unreachable(&mut self, address: &str) -> bool {
         let is_news = !self.unreachable.iter().any(|known| known == address);
         self.unreachable.extend(is_news.then(|| address.to_owned()));
         is_news
@@ -94,5 +94,5 @@ impl Complaints {
 }
 
 fn is_misconfiguration(fault: &Fault) -> bool {
-    matches!(fault, Fault::Door(_) | Fault::Tls(_))
+    matches!(fault, Fault::Handshake(_) | Fault::Tls(_))
 }

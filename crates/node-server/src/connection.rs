@@ -25,9 +25,9 @@ pub enum Stage {
     /// It has come in, and sent nothing. It is given no TLS session until it does.
     Accepted,
     /// TLS, if any, is being set up.
-    Securing,
+    TlsHandshake,
     /// The two ends are showing the cluster secret. Clients skip this.
-    Proving(Box<Handshake>),
+    SecretHandshake(Box<Handshake>),
     /// They are setting up TLS with a key from that handshake, if they had none before it.
     Encrypting,
     /// A client has yet to give the password, if there is one.
@@ -35,7 +35,7 @@ pub enum Stage {
     /// Its bytes are the node's.
     Open,
     /// The node is done with it, but the last reply has yet to leave TLS.
-    Leaving,
+    Closing,
     /// Its input is thrown away until it ends. Closing a socket with input unread sends a reset,
     /// and a client that is still sending would never see the error that explains it.
     Lingering,
@@ -46,7 +46,7 @@ pub struct Connection {
     /// Its socket.
     pub channel: Channel,
     /// Who is at the other end, or should be.
-    pub party: Party,
+    pub kind: Party,
     /// Where the other end is.
     pub address: String,
     /// The node's name for it. A dial has one from the start, and the rest once they are open.
@@ -54,7 +54,7 @@ pub struct Connection {
     /// How far it has come.
     pub stage: Stage,
     /// Its place in the lobby, if it is a dial that is not yet open or a client that has left.
-    pub ticket: Option<Ticket>,
+    pub pending: Option<Ticket>,
     /// Whether it is in line to be read.
     pub queued: bool,
 }
@@ -63,12 +63,12 @@ impl Connection {
     /// One that has just been accepted.
     pub fn accepted(socket: TcpStream, from: SocketAddr, party: Party) -> Self {
         let (channel, address, stage) = (Channel::new(socket), from.to_string(), Stage::Accepted);
-        Self { channel, party, address, id: None, stage, ticket: None, queued: false }
+        Self { channel, kind: party, address, id: None, stage, pending: None, queued: false }
     }
 
     /// Starts to connect to `target`, for which `dial.address` stands.
     pub fn dial(dial: Dial, target: SocketAddr, keys: &Keys) -> Result<Self, Fault> {
-        let Dial { id, party, address } = dial;
+        let Dial { id, kind: party, address } = dial;
         let tls = keys.tls().map(|tls| tls.client(&address)).transpose()?;
         let tls = tls.map(|(config, name)| ClientConnection::new(config, name)).transpose()?;
         let socket = TcpStream::connect(target).map_err(Fault::of_dial)?;
@@ -77,7 +77,15 @@ impl Connection {
         if let Some(session) = tls {
             channel.start_tls(session);
         }
-        Ok(Self { channel, party, address, id: Some(id), stage, ticket: None, queued: false })
+        Ok(Self {
+            channel,
+            kind: party,
+            address,
+            id: Some(id),
+            stage,
+            pending: None,
+            queued: false,
+        })
     }
 
     /// The node's name for it, if it is open.
@@ -86,8 +94,8 @@ impl Connection {
     }
 
     /// Whether it came in, and has never been open.
-    pub fn is_stranger(&self) -> bool {
-        self.id.is_none() && self.ticket.is_none()
+    pub fn is_unauthenticated(&self) -> bool {
+        self.id.is_none() && self.pending.is_none()
     }
 
     /// Whether it is waiting for having given a wrong password.
@@ -97,13 +105,13 @@ impl Connection {
 
     /// Whether it is a stranger from which nothing more will be read.
     pub fn has_sent_too_much(&self) -> bool {
-        self.is_stranger()
-            && !self.is_leaving()
+        self.is_unauthenticated()
+            && !self.is_closing()
             && self.channel.received_bytes() == MAX_STRANGER_BYTES
     }
 
-    pub fn is_leaving(&self) -> bool {
-        matches!(self.stage, Stage::Leaving | Stage::Lingering)
+    pub fn is_closing(&self) -> bool {
+        matches!(self.stage, Stage::Closing | Stage::Lingering)
     }
 
     /// Whether it may be read: until a dial has gone through, a read would swallow its error.
@@ -112,7 +120,7 @@ impl Connection {
             if !self.channel.is_connected()? {
                 return Ok(false);
             }
-            self.stage = Stage::Securing;
+            self.stage = Stage::TlsHandshake;
         }
         Ok(true)
     }
@@ -124,15 +132,15 @@ impl Connection {
         keys: &Keys,
     ) -> Result<&'a [u8], Fault> {
         if let Stage::Accepted = self.stage {
-            self.stage = Stage::Securing;
+            self.stage = Stage::TlsHandshake;
             if let Some(tls) = keys.tls() {
                 self.channel.start_tls(ServerConnection::new(tls.server())?);
             }
         }
         let limit = match self.stage {
-            Stage::Leaving | Stage::Lingering => CLIENT_READ_BYTES,
-            _ if self.is_stranger() => MAX_STRANGER_BYTES - self.channel.received_bytes(),
-            _ if self.party == Party::Client => CLIENT_READ_BYTES,
+            Stage::Closing | Stage::Lingering => CLIENT_READ_BYTES,
+            _ if self.is_unauthenticated() => MAX_STRANGER_BYTES - self.channel.received_bytes(),
+            _ if self.kind == Party::Client => CLIENT_READ_BYTES,
             _ => PEER_READ_BYTES,
         };
         self.channel.receive(landing, limit).map_err(|fault| match (fault, &self.stage) {
@@ -150,10 +158,10 @@ impl Connection {
         own_address: &str,
     ) -> Result<(), Fault> {
         let mut output = Vec::new();
-        if matches!(self.stage, Stage::Securing) && self.channel.is_secured() {
-            self.stage = self.after_securing(keys, own_address, &mut output)?;
+        if matches!(self.stage, Stage::TlsHandshake) && self.channel.is_secured() {
+            self.stage = self.after_tls(keys, own_address, &mut output)?;
         }
-        if let Stage::Proving(handshake) = &mut self.stage {
+        if let Stage::SecretHandshake(handshake) = &mut self.stage {
             let outcome = handshake.handle_bytes(input, &mut output);
             let sent = self.channel.send_all(&output);
             let has_passed = outcome?.is_some();
@@ -174,20 +182,15 @@ impl Connection {
         Ok(())
     }
 
-    fn after_securing(
-        &self,
-        keys: &Keys,
-        own_address: &str,
-        output: &mut Vec<u8>,
-    ) -> io::Result<Stage> {
-        let target = match self.party {
+    fn after_tls(&self, keys: &Keys, own_address: &str, output: &mut Vec<u8>) -> io::Result<Stage> {
+        let target = match self.kind {
             Party::Client if keys.password().is_none() => return Ok(Stage::Open),
             Party::Client => return Ok(Stage::Authenticating(Box::default())),
             Party::Peer => Role::Node,
             Party::Controller => Role::Controller,
         };
-        let binding = self.channel.binding()?;
-        Ok(Stage::Proving(Box::new(match self.id {
+        let binding = self.channel.channel_binding()?;
+        Ok(Stage::SecretHandshake(Box::new(match self.id {
             Some(_) => Handshake::dial(Role::Node, target, &self.address, keys, &binding, output),
             None => Handshake::accept(Role::Node, Some(own_address), keys, &binding),
         })))
@@ -198,7 +201,7 @@ impl Connection {
         if !input.is_empty() {
             return Err(Refusal::Intercepted.into());
         }
-        if self.is_stranger() {
+        if self.is_unauthenticated() {
             self.channel.start_tls(ServerConnection::new(key.server())?);
         } else {
             let (config, name) = key.client();
@@ -208,8 +211,8 @@ impl Connection {
     }
 
     /// Sees a client out. Returns whether the socket can be closed.
-    pub fn leave(&mut self) -> io::Result<bool> {
-        if matches!(self.stage, Stage::Leaving) && self.channel.finish()? {
+    pub fn close_gracefully(&mut self) -> io::Result<bool> {
+        if matches!(self.stage, Stage::Closing) && self.channel.finish()? {
             self.stage = Stage::Lingering;
         }
         Ok(matches!(self.stage, Stage::Lingering) && self.channel.has_ended())
@@ -222,7 +225,7 @@ pub struct Dial {
     /// Its name.
     pub id: ConnId,
     /// Who should be there.
-    pub party: Party,
+    pub kind: Party,
     /// Where, as `host:port`.
     pub address: String,
 }

@@ -15,7 +15,7 @@ pub struct Entrance {
     listener: TcpListener,
     /// When to accept. There is only one event, however many are waiting.
     due: Option<Instant>,
-    complaints: Throttle,
+    log_throttle: Throttle,
 }
 
 impl Entrance {
@@ -23,7 +23,7 @@ impl Entrance {
     pub fn new(listener: std::net::TcpListener, poll: &Registry, token: Token) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         poll.register(&mut listener, token, Interest::READABLE)?;
-        Ok(Self { listener, due: None, complaints: Throttle::default() })
+        Ok(Self { listener, due: None, log_throttle: Throttle::default() })
     }
 
     /// Someone has arrived.
@@ -54,7 +54,7 @@ impl Entrance {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
             Err(error) => {
-                if self.complaints.allows(now) {
+                if self.log_throttle.allows(now) {
                     tracing::warn!("cannot accept a connection: {error}");
                 }
                 self.due = Some(now + ACCEPT_RETRY);

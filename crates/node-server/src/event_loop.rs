@@ -39,8 +39,8 @@ pub struct EventLoop {
     clients: Entrance,
     peers: Entrance,
     sockets: Sockets,
-    board: Option<NodeBoard>,
-    chores_due: Instant,
+    metrics: Option<NodeBoard>,
+    housekeeping_at: Instant,
     /// When the last wait ended.
     woke: Instant,
 }
@@ -69,8 +69,8 @@ impl EventLoop {
             clients: Entrance::new(clients, &registry, CLIENTS)?,
             peers: Entrance::new(peers, &registry, PEERS)?,
             sockets: Sockets::new(registry, keys, profile, resolver, Complaints::new(controllers)),
-            board,
-            chores_due: Instant::default(),
+            metrics: board,
+            housekeeping_at: Instant::default(),
             woke: clock::instant(),
         })
     }
@@ -80,7 +80,7 @@ impl EventLoop {
         loop {
             self.wait()?;
             self.woke = clock::instant();
-            if self.sort_events() {
+            if self.dispatch_events() {
                 tracing::info!("node stopped by a signal");
                 return Ok(());
             }
@@ -88,14 +88,14 @@ impl EventLoop {
             self.sockets.deliver(&mut self.node);
             let now = clock::now();
             self.node.handle_turn(now);
-            self.sockets.carry_out(&mut self.node);
+            self.sockets.run_actions(&mut self.node);
 
-            if let Some(reason) = self.node.rejection().or(self.sockets.complaints.fatal()) {
+            if let Some(reason) = self.node.rejection().or(self.sockets.errors.fatal()) {
                 bail!("this node cannot join: {reason}");
             }
-            if now.instant >= self.chores_due {
-                self.chores_due = now.instant + CHORES;
-                self.do_chores();
+            if now.instant >= self.housekeeping_at {
+                self.housekeeping_at = now.instant + CHORES;
+                self.do_housekeeping();
             }
         }
     }
@@ -115,7 +115,7 @@ impl EventLoop {
     }
 
     /// Returns whether the node has been told to stop.
-    fn sort_events(&mut self) -> bool {
+    fn dispatch_events(&mut self) -> bool {
         for event in &self.events {
             match event.token() {
                 CLIENTS => self.clients.handle_event(),
@@ -134,16 +134,16 @@ impl EventLoop {
             for _ in 0..ACCEPTS_PER_TURN {
                 let arrival = entrance.accept(|error| self.sockets.recovers_from(error));
                 let Some((socket, from)) = arrival else { break };
-                self.sockets.handle_arrival(socket, from, party, &mut self.node);
+                self.sockets.handle_accept(socket, from, party, &mut self.node);
             }
         }
     }
 
-    fn do_chores(&mut self) {
-        if let Some(board) = &self.board {
+    fn do_housekeeping(&mut self) {
+        if let Some(board) = &self.metrics {
             let is_member = |map: &Map| map.members.contains_key(&self.node.id());
             let ready = self.node.map().is_some_and(is_member);
-            board.publish(self.node.vitals(), ready);
+            board.publish(self.node.stats(), ready);
         }
         self.sockets.shrink();
         process::trim_heap();

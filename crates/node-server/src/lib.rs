@@ -74,15 +74,15 @@ pub struct Args {
     #[arg(long)]
     no_scripts: bool,
     #[command(flatten)]
-    door: auth::Args,
+    auth: auth::Args,
 }
 
 /// Runs a node until it is told to stop.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let keys = args.door.load()?;
+    let keys = args.auth.load()?;
     let peer_listen = args.peer_listen.unwrap_or(SocketAddr::new(args.listen.ip(), 0));
-    keys.guard_with_password(args.listen)?;
-    keys.guard_with_secret(peer_listen)?;
+    keys.require_password(args.listen)?;
+    keys.require_secret(peer_listen)?;
     ensure!(
         peer_listen != args.listen || peer_listen.port() == 0,
         "clients and peers cannot share {peer_listen}: change --peer-listen"
@@ -99,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         host = %profile.host,
         "node started"
     );
-    pallbearers::appoint();
+    pallbearers::spawn();
     let node = Node::new(args.settings(profile.clone(), &keys), clock::now());
     EventLoop::new(node, clients, peers, keys, &profile, &args.controller, board)?.run()
 }
@@ -133,7 +133,7 @@ impl Args {
             max_clients: self.clients_that_fit(),
             commands: commands::Settings {
                 password: keys.password().map(str::to_owned),
-                limits: self.memory.map_or(RequestLimits::FULL, RequestLimits::within),
+                limits: self.memory.map_or(RequestLimits::MAX, RequestLimits::for_memory),
                 scripts_enabled: !self.no_scripts,
                 process_id: std::process::id(),
                 seed: process::seed(),

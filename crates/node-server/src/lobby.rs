@@ -10,7 +10,7 @@ use mio::Token;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Room {
     /// Clients that the node is done with.
-    Leaving,
+    Closing,
     /// The node's own dials. It bounds their number itself.
     Dials,
 }
@@ -18,38 +18,38 @@ pub enum Room {
 /// A place in the lobby.
 #[derive(Clone, Copy)]
 pub struct Ticket {
-    room: Room,
+    class: Room,
     deadline: Instant,
 }
 
 /// The connections that wait, oldest first.
 pub struct Lobby {
-    rooms: [BTreeSet<(Instant, Token)>; 2],
+    classes: [BTreeSet<(Instant, Token)>; 2],
     capacity: usize,
 }
 
 impl Lobby {
     /// An empty lobby.
     pub fn new() -> Self {
-        Self { rooms: Default::default(), capacity: PortLimits::leaving_clients() }
+        Self { classes: Default::default(), capacity: PortLimits::leaving_clients() }
     }
 
     /// Starts a wait.
-    pub fn enter(&mut self, room: Room, token: Token, now: Instant) -> Ticket {
+    pub fn insert(&mut self, room: Room, token: Token, now: Instant) -> Ticket {
         let deadline = now + HANDSHAKE_TIMEOUT;
-        self.rooms[room as usize].insert((deadline, token));
-        Ticket { room, deadline }
+        self.classes[room as usize].insert((deadline, token));
+        Ticket { class: room, deadline }
     }
 
     /// Ends a wait.
-    pub fn leave(&mut self, ticket: Ticket, token: Token) {
-        self.rooms[ticket.room as usize].remove(&(ticket.deadline, token));
+    pub fn remove(&mut self, ticket: Ticket, token: Token) {
+        self.classes[ticket.class as usize].remove(&(ticket.deadline, token));
     }
 
     /// One that must go: it is out of time, or the oldest in a room that is overfull.
-    pub fn unwelcome(&self, now: Instant) -> Option<Token> {
-        [Room::Leaving, Room::Dials].into_iter().find_map(|room| {
-            let waiting = &self.rooms[room as usize];
+    pub fn next_expired(&self, now: Instant) -> Option<Token> {
+        [Room::Closing, Room::Dials].into_iter().find_map(|room| {
+            let waiting = &self.classes[room as usize];
             let &(deadline, token) = waiting.first()?;
             let overfull = room != Room::Dials && waiting.len() > self.capacity;
             (overfull || deadline <= now).then_some(token)
@@ -58,6 +58,6 @@ impl Lobby {
 
     /// When the next runs out of time.
     pub fn deadline(&self) -> Option<Instant> {
-        self.rooms.iter().filter_map(|waiting| Some(waiting.first()?.0)).min()
+        self.classes.iter().filter_map(|waiting| Some(waiting.first()?.0)).min()
     }
 }

@@ -13,7 +13,7 @@ pub(crate) struct NodeBoard(Arc<Mutex<Arc<Notice>>>);
 
 #[derive(Default)]
 struct Notice {
-    vitals: Vitals,
+    stats: Vitals,
     ready: bool,
     at: Instant,
 }
@@ -25,26 +25,26 @@ impl NodeBoard {
         let shared = board.0.clone();
         http::serve(auth::listen(address, "--http")?, hosts, move |path| {
             let notice = shared.lock().expect("nothing panics under this lock").clone();
-            notice.answer(path, clock::instant())
+            notice.respond(path, clock::instant())
         })?;
         Ok(board)
     }
 
     /// Call this every second. A node is `ready` once it can route clients.
     pub(crate) fn publish(&self, vitals: Vitals, ready: bool) {
-        let notice = Arc::new(Notice { vitals, ready, at: clock::instant() });
+        let notice = Arc::new(Notice { stats: vitals, ready, at: clock::instant() });
         *self.0.lock().expect("nothing panics under this lock") = notice;
     }
 }
 
 impl Notice {
-    fn answer(&self, path: &str, now: Instant) -> Response {
+    fn respond(&self, path: &str, now: Instant) -> Response {
         let alive = if now - self.at < STUCK_AFTER { Ok(()) } else { Err("its loop is stuck") };
         let joined = if self.ready { Ok(()) } else { Err("it has not joined a cluster") };
         match path {
-            "/metrics" => Response::ok(CONTENT_TYPE, of_node(&self.vitals, self.ready)),
-            "/healthz" => Response::check(alive),
-            "/readyz" => Response::check(alive.and(joined)),
+            "/metrics" => Response::ok(CONTENT_TYPE, of_node(&self.stats, self.ready)),
+            "/healthz" => Response::health_check(alive),
+            "/readyz" => Response::health_check(alive.and(joined)),
             _ => Response::not_found(),
         }
     }

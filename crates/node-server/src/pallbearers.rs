@@ -16,11 +16,11 @@ const COUNT: usize = 4;
 const STACK_BYTES: usize = 64 << 10;
 
 /// Starts them, if the system allows.
-pub fn appoint() {
+pub fn spawn() {
     for _ in 0..COUNT {
         let builder = thread::Builder::new().name("pallbearer".into()).stack_size(STACK_BYTES);
         let _ = builder.spawn(|| {
-            if withdraw().is_ok() {
+            if detach_from_files().is_ok() {
                 loop {
                     thread::park();
                 }
@@ -31,7 +31,7 @@ pub fn appoint() {
 
 /// Leaves the calling thread with no files, and deaf to the signals whose handlers would use one.
 #[allow(unsafe_code)]
-fn withdraw() -> io::Result<()> {
+fn detach_from_files() -> io::Result<()> {
     let mut signals = MaybeUninit::uninit();
     // SAFETY: the set is filled before it is read. The files are closed only in a table of this
     // thread's own, and it never uses a descriptor again.
@@ -55,7 +55,7 @@ mod tests {
         let (mut reader, mut writer) = io::pipe().unwrap();
         let (withdrawn, has_withdrawn) = mpsc::channel();
         thread::spawn(move || {
-            withdrawn.send(withdraw()).unwrap();
+            withdrawn.send(detach_from_files()).unwrap();
             loop {
                 thread::park();
             }

@@ -41,24 +41,24 @@ enum Line {
 /// Every connection of a node.
 pub struct Sockets {
     registry: Registry,
-    keys: Keys,
+    credentials: Keys,
     /// Where other nodes dial this one.
     own_address: String,
     /// No token is used twice, so one that outlives its connection in a queue finds nothing.
     connections: FxHashMap<Token, Connection>,
     next_token: Token,
     tokens: FxHashMap<ConnId, Token>,
-    lines: [VecDeque<Token>; 2],
+    read_queues: [VecDeque<Token>; 2],
     /// Those that have become able to take output.
     writable: Vec<Token>,
     /// The clients that were left with output when a turn's time for writing ran out.
     unwritten: VecDeque<Token>,
-    landing: Landing,
-    lobby: Lobby,
-    strangers: Strangers,
+    read_buffer: Landing,
+    pending: Lobby,
+    unauthenticated: Strangers,
     resolver: Resolver,
     /// What has gone wrong at the doors.
-    pub complaints: Complaints,
+    pub errors: Complaints,
     /// The node has heard of an ending since its turn, and is owed another.
     owes_turn: bool,
 }
@@ -74,19 +74,19 @@ impl Sockets {
     ) -> Self {
         Self {
             registry,
-            keys,
+            credentials: keys,
             own_address: profile.peer_address.clone(),
             connections: FxHashMap::default(),
             next_token: FIRST_TOKEN,
             tokens: FxHashMap::default(),
-            lines: Default::default(),
+            read_queues: Default::default(),
             writable: Vec::new(),
             unwritten: VecDeque::new(),
-            landing: Landing::new(PEER_READ_BYTES),
-            lobby: Lobby::new(),
-            strangers: Strangers::new(profile.memory_bytes),
+            read_buffer: Landing::new(PEER_READ_BYTES),
+            pending: Lobby::new(),
+            unauthenticated: Strangers::new(profile.memory_bytes),
             resolver,
-            complaints,
+            errors: complaints,
             owes_turn: false,
         }
     }
@@ -95,13 +95,13 @@ impl Sockets {
     pub fn deadline(&self) -> Option<Instant> {
         let busy = self.owes_turn
             || !self.unwritten.is_empty()
-            || self.lines.iter().any(|line| !line.is_empty());
-        let waits = [self.lobby.deadline(), self.strangers.deadline()];
+            || self.read_queues.iter().any(|line| !line.is_empty());
+        let waits = [self.pending.deadline(), self.unauthenticated.deadline()];
         if busy { Some(Instant::default()) } else { waits.into_iter().flatten().min() }
     }
 
     /// Takes a connection that has come to one of the node's ports.
-    pub fn handle_arrival(
+    pub fn handle_accept(
         &mut self,
         socket: TcpStream,
         from: SocketAddr,
@@ -111,19 +111,22 @@ impl Sockets {
         let mut connection = Connection::accepted(socket, from, party);
         let token = match self.register(&mut connection) {
             Ok(token) => token,
-            Err(error) => return self.complaints.about_arrival(&connection.address, &error.into()),
+            Err(error) => return self.errors.log_accept_error(&connection.address, &error.into()),
         };
         self.connections.insert(token, connection);
-        if party == Party::Client && self.keys.password().is_none() && self.keys.tls().is_none() {
+        if party == Party::Client
+            && self.credentials.password().is_none()
+            && self.credentials.tls().is_none()
+        {
             return self.admit(token, node, clock::now());
         }
-        self.strangers.insert(party, token, from.ip(), clock::instant());
+        self.unauthenticated.insert(party, token, from.ip(), clock::instant());
         self.enforce_limits(node);
     }
 
     /// Closes a stranger, if the error is for want of a file. Returns whether to try again.
     pub fn recovers_from(&mut self, error: &io::Error) -> bool {
-        let surplus = self.strangers.surplus().filter(|_| auth::is_out_of_files(error));
+        let surplus = self.unauthenticated.surplus().filter(|_| auth::is_out_of_files(error));
         surplus.map(|token| self.remove(token)).is_some()
     }
 
@@ -137,24 +140,24 @@ impl Sockets {
             self.writable.push(token);
         }
         let is_readable = connection.channel.is_readable();
-        if connection.is_stranger() {
+        if connection.is_unauthenticated() {
             if is_readable || freed && connection.channel.has_unsent() {
-                self.strangers.mark_ready(connection.party, token);
+                self.unauthenticated.mark_ready(connection.kind, token);
             }
         } else if is_readable || !open {
-            enqueue(&mut self.lines, connection, token);
+            enqueue(&mut self.read_queues, connection, token);
         }
     }
 
     /// Tells the node what has happened.
     pub fn deliver(&mut self, node: &mut Node) {
-        self.read_line(Line::Cluster, node);
+        self.read_queue(Line::Cluster, node);
         for party in [Party::Peer, Party::Client] {
-            while let Some(token) = self.strangers.next_ready(party, clock::instant()) {
+            while let Some(token) = self.unauthenticated.next_ready(party, clock::instant()) {
                 self.read_or_fail(token, node);
             }
         }
-        self.read_line(Line::Clients, node);
+        self.read_queue(Line::Clients, node);
         while let Some((dial, target)) = self.resolver.poll() {
             self.connect(dial, target, node);
         }
@@ -163,7 +166,7 @@ impl Sockets {
     }
 
     /// Does what the node wants done.
-    pub fn carry_out(&mut self, node: &mut Node) {
+    pub fn run_actions(&mut self, node: &mut Node) {
         let until = clock::instant() + WRITE_SLICE;
         for token in std::mem::take(&mut self.unwritten) {
             self.write(token, until, node);
@@ -173,8 +176,8 @@ impl Sockets {
         }
         while let Some(action) = node.poll_action() {
             match action {
-                Action::Dial { conn: id, party, address } => {
-                    self.dial(Dial { id, party, address }, node);
+                Action::Dial { conn: id, kind: party, address } => {
+                    self.dial(Dial { id, kind: party, address }, node);
                 }
                 Action::Write(id) => {
                     if let Some(&token) = self.tokens.get(&id) {
@@ -199,15 +202,15 @@ impl Sockets {
         let roomy = 2 * self.connections.len();
         self.connections.shrink_to(roomy);
         self.tokens.shrink_to(roomy);
-        self.lines.iter_mut().for_each(|line| line.shrink_to(roomy));
+        self.read_queues.iter_mut().for_each(|line| line.shrink_to(roomy));
     }
 
     /// Reads once from each connection in a line, as time allows.
-    fn read_line(&mut self, line: Line, node: &mut Node) {
-        let waiting = self.lines[line as usize].len();
+    fn read_queue(&mut self, line: Line, node: &mut Node) {
+        let waiting = self.read_queues[line as usize].len();
         let until = (waiting > 1 && line != Line::Cluster).then(|| clock::instant() + SLICE);
         for _ in 0..waiting {
-            let token = self.lines[line as usize].pop_front().expect("they were counted");
+            let token = self.read_queues[line as usize].pop_front().expect("they were counted");
             self.read_or_fail(token, node);
             if until.is_some_and(|until| clock::instant() >= until) {
                 break;
@@ -217,10 +220,10 @@ impl Sockets {
 
     fn enforce_limits(&mut self, node: &mut Node) {
         let now = clock::instant();
-        while let Some(token) = self.lobby.unwelcome(now) {
+        while let Some(token) = self.pending.next_expired(now) {
             self.fail(token, io::Error::from(ErrorKind::TimedOut).into(), node);
         }
-        while let Some(token) = self.strangers.next_to_close(node, now) {
+        while let Some(token) = self.unauthenticated.next_to_close(node, now) {
             self.remove(token);
         }
     }
@@ -238,11 +241,11 @@ impl Sockets {
         if connection.channel.has_ended() || !node.wants_input(id) {
             return Ok(());
         }
-        let input = connection.receive(&mut self.landing, &self.keys)?;
+        let input = connection.receive(&mut self.read_buffer, &self.credentials)?;
         // Only now: a lease must be seen to hold after the request has arrived.
         pass_on(connection, input, node, clock::now());
         if connection.channel.is_readable() {
-            enqueue(&mut self.lines, connection, token);
+            enqueue(&mut self.read_queues, connection, token);
         }
         Ok(())
     }
@@ -253,10 +256,10 @@ impl Sockets {
         if connection.is_delayed(clock::instant()) || !connection.is_connected()? {
             return Ok(());
         }
-        let mut input = connection.receive(&mut self.landing, &self.keys)?;
+        let mut input = connection.receive(&mut self.read_buffer, &self.credentials)?;
         let now = clock::now();
-        if !connection.is_leaving() {
-            connection.advance(&mut input, &self.keys, &self.own_address)?;
+        if !connection.is_closing() {
+            connection.advance(&mut input, &self.credentials, &self.own_address)?;
         }
         let first_input = match &mut connection.stage {
             Stage::Open => Some(input.to_vec()),
@@ -266,13 +269,13 @@ impl Sockets {
                     None
                 }
                 Outcome::Continue(replies) | Outcome::Close(replies) => {
-                    connection.stage = Stage::Leaving;
+                    connection.stage = Stage::Closing;
                     connection.channel.send_all(&replies)?;
                     None
                 }
                 Outcome::WrongPassword(replies) => {
-                    self.complaints.about_password(&connection.address);
-                    self.strangers.delay(token, now.instant);
+                    self.errors.log_wrong_password(&connection.address);
+                    self.unauthenticated.delay(token, now.instant);
                     return Ok(connection.channel.send_all(&replies)?);
                 }
                 Outcome::Passed { replies, input } => {
@@ -282,7 +285,7 @@ impl Sockets {
             },
             _ => None,
         };
-        if connection.is_leaving() && connection.leave()? {
+        if connection.is_closing() && connection.close_gracefully()? {
             self.remove(token);
             return Ok(());
         }
@@ -299,22 +302,22 @@ impl Sockets {
     /// Gives a connection to the node.
     fn admit(&mut self, token: Token, node: &mut Node, now: Now) {
         let connection = self.connections.get_mut(&token).expect("it has just come through");
-        let accept = || node.handle_accept(connection.party, &connection.address, now);
+        let accept = || node.handle_accept(connection.kind, &connection.address, now);
         self.tokens.insert(*connection.id.get_or_insert_with(accept), token);
         connection.stage = Stage::Open;
-        match connection.ticket.take() {
-            Some(ticket) => self.lobby.leave(ticket, token),
-            None => self.strangers.remove(connection.party, token),
+        match connection.pending.take() {
+            Some(ticket) => self.pending.remove(ticket, token),
+            None => self.unauthenticated.remove(connection.kind, token),
         }
-        self.complaints.handle_open(connection.party, &connection.address);
+        self.errors.handle_open(connection.kind, &connection.address);
         self.writable.push(token);
     }
 
     /// Puts a connection in line, if it may have more input.
     fn read_again(&mut self, token: Token) {
         match self.connections.get_mut(&token).filter(|it| it.channel.is_readable()) {
-            Some(it) if it.is_stranger() => self.strangers.mark_ready(it.party, token),
-            Some(connection) => enqueue(&mut self.lines, connection, token),
+            Some(it) if it.is_unauthenticated() => self.unauthenticated.mark_ready(it.kind, token),
+            Some(connection) => enqueue(&mut self.read_queues, connection, token),
             None => {}
         }
     }
@@ -324,8 +327,7 @@ impl Sockets {
         let Some(id) = connection.open() else { return };
         loop {
             let output = node.output(id);
-            if connection.party == Party::Client && !output.is_empty() && clock::instant() >= until
-            {
+            if connection.kind == Party::Client && !output.is_empty() && clock::instant() >= until {
                 return self.unwritten.push_back(token);
             }
             match connection.channel.send(output) {
@@ -347,19 +349,19 @@ impl Sockets {
     fn connect(&mut self, dial: Dial, target: io::Result<SocketAddr>, node: &mut Node) {
         let added = target.map_err(Fault::Io).and_then(|target| {
             let mut connection = loop {
-                match Connection::dial(dial.clone(), target, &self.keys) {
+                match Connection::dial(dial.clone(), target, &self.credentials) {
                     Err(Fault::Io(error)) if self.recovers_from(&error) => {}
                     outcome => break outcome?,
                 }
             };
             let token = self.register(&mut connection)?;
-            connection.ticket = Some(self.lobby.enter(Room::Dials, token, clock::instant()));
+            connection.pending = Some(self.pending.insert(Room::Dials, token, clock::instant()));
             self.tokens.insert(dial.id, token);
             self.connections.insert(token, connection);
             Ok(())
         });
         if let Err(fault) = added {
-            self.complaints.about_dial(dial.party, &dial.address, &fault);
+            self.errors.log_dial_error(dial.kind, &dial.address, &fault);
             self.report(dial.id, &fault, node);
         }
     }
@@ -367,24 +369,24 @@ impl Sockets {
     fn close(&mut self, id: ConnId) {
         let Some(token) = self.tokens.remove(&id) else { return self.resolver.cancel(id) };
         let connection = self.connections.get_mut(&token).expect("a name has its connection");
-        if connection.party != Party::Client {
-            if connection.party == Party::Peer {
+        if connection.kind != Party::Client {
+            if connection.kind == Party::Peer {
                 connection.channel.abandon_output();
             }
             self.remove(token);
             return;
         }
-        (connection.id, connection.stage) = (None, Stage::Leaving);
-        connection.ticket = Some(self.lobby.enter(Room::Leaving, token, clock::instant()));
-        enqueue(&mut self.lines, connection, token);
+        (connection.id, connection.stage) = (None, Stage::Closing);
+        connection.pending = Some(self.pending.insert(Room::Closing, token, clock::instant()));
+        enqueue(&mut self.read_queues, connection, token);
     }
 
     fn fail(&mut self, token: Token, fault: Fault, node: &mut Node) {
-        let Connection { party, address, id, stage, .. } = self.remove(token);
+        let Connection { kind: party, address, id, stage, .. } = self.remove(token);
         match (stage, id) {
-            (Stage::Open | Stage::Leaving | Stage::Lingering, _) => {}
-            (_, Some(_)) => self.complaints.about_dial(party, &address, &fault),
-            (_, None) => self.complaints.about_arrival(&address, &fault),
+            (Stage::Open | Stage::Closing | Stage::Lingering, _) => {}
+            (_, Some(_)) => self.errors.log_dial_error(party, &address, &fault),
+            (_, None) => self.errors.log_accept_error(&address, &fault),
         }
         if let Some(id) = id {
             self.report(id, &fault, node);
@@ -408,10 +410,10 @@ impl Sockets {
     /// Dropping the connection closes its socket, which also takes it off the poller.
     fn remove(&mut self, token: Token) -> Connection {
         let connection = self.connections.remove(&token).expect("it is removed once");
-        if let Some(ticket) = connection.ticket {
-            self.lobby.leave(ticket, token);
+        if let Some(ticket) = connection.pending {
+            self.pending.remove(ticket, token);
         }
-        self.strangers.remove(connection.party, token);
+        self.unauthenticated.remove(connection.kind, token);
         if let Some(id) = connection.id {
             self.tokens.remove(&id);
         }
@@ -431,7 +433,7 @@ fn pass_on(connection: &Connection, input: &[u8], node: &mut Node, now: Now) {
 }
 
 fn enqueue(lines: &mut [VecDeque<Token>; 2], connection: &mut Connection, token: Token) {
-    let line = if connection.party == Party::Client { Line::Clients } else { Line::Cluster };
+    let line = if connection.kind == Party::Client { Line::Clients } else { Line::Cluster };
     if !std::mem::replace(&mut connection.queued, true) {
         lines[line as usize].push_back(token);
     }

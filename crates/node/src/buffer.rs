@@ -5,23 +5,23 @@ use std::ops::Range;
 #[derive(Default)]
 pub struct Buffer {
     bytes: Vec<u8>,
-    used: usize,
+    consumed: usize,
 }
 
 impl Buffer {
     /// What has yet to be used.
     #[inline]
     pub fn bytes(&self) -> &[u8] {
-        &self.bytes[self.used..]
+        &self.bytes[self.consumed..]
     }
 
     pub fn bytes_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes[self.used..]
+        &mut self.bytes[self.consumed..]
     }
 
     #[inline]
     pub fn len(&self) -> usize {
-        self.bytes.len() - self.used
+        self.bytes.len() - self.consumed
     }
 
     #[inline]
@@ -35,7 +35,7 @@ impl Buffer {
 
     /// For adding to. What is there already must be left alone.
     #[inline]
-    pub fn end(&mut self) -> &mut Vec<u8> {
+    pub fn tail_mut(&mut self) -> &mut Vec<u8> {
         &mut self.bytes
     }
 
@@ -43,10 +43,10 @@ impl Buffer {
     #[inline]
     pub fn consume(&mut self, count: usize) {
         assert!(count <= self.len(), "only what is there can be used");
-        self.used += count;
-        if self.used >= self.len() {
-            self.bytes.drain(..self.used);
-            self.used = 0;
+        self.consumed += count;
+        if self.consumed >= self.len() {
+            self.bytes.drain(..self.consumed);
+            self.consumed = 0;
         }
     }
 
@@ -60,7 +60,7 @@ impl Buffer {
             edited.extend_from_slice(new);
             end = range.end;
         }
-        self.bytes.splice(self.used + start..self.used + end, edited);
+        self.bytes.splice(self.consumed + start..self.consumed + end, edited);
     }
 
     /// Lets `parse` use up what it can of this buffer followed by `fresh`, and keeps the rest.
@@ -78,9 +78,9 @@ impl Buffer {
     }
 
     /// Gives back the room that a burst left behind.
-    pub fn tidy(&mut self) {
+    pub fn shrink(&mut self) {
         if self.capacity() > 4 * self.len() {
-            *self = Self { bytes: self.bytes().to_vec(), used: 0 };
+            *self = Self { bytes: self.bytes().to_vec(), consumed: 0 };
         }
     }
 }

@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const BACKLOG_BYTES: usize = 16 << 10;
 
 pub struct Control {
-    lines: Vec<Line>,
+    conns: Vec<Line>,
 }
 
 /// The way to one controller.
@@ -31,12 +31,12 @@ struct Line {
 
 impl Control {
     pub fn new(addresses: &[String]) -> Self {
-        Self { lines: addresses.iter().cloned().map(Line::new).collect() }
+        Self { conns: addresses.iter().cloned().map(Line::new).collect() }
     }
 
     /// How many controllers have spoken on their present connections.
     pub fn heard_count(&self) -> usize {
-        self.lines.iter().filter(|line| line.has_spoken).count()
+        self.conns.iter().filter(|line| line.has_spoken).count()
     }
 
     /// Connects where it is time to, and says `hello` there. Tells whether it was time anywhere.
@@ -46,9 +46,9 @@ impl Control {
         now: Instant,
         actions: &mut Actions,
     ) -> bool {
-        let is_due = self.lines.iter().any(|line| line.dial_at <= now);
-        for line in self.lines.iter_mut().filter(|line| line.dial_at <= now) {
-            line.hang_up(actions);
+        let is_due = self.conns.iter().any(|line| line.dial_at <= now);
+        for line in self.conns.iter_mut().filter(|line| line.dial_at <= now) {
+            line.close(actions);
             line.conn = Some(actions.dial(Party::Controller, &line.address));
             line.dial_at = now + PATIENCE;
             line.send(&hello(), actions);
@@ -58,16 +58,16 @@ impl Control {
 
     /// Closes every connection.
     pub fn reset(&mut self, actions: &mut Actions) {
-        self.lines.iter_mut().for_each(|line| line.hang_up(actions));
+        self.conns.iter_mut().for_each(|line| line.close(actions));
     }
 
-    pub fn report(&mut self, message: &FromNode, actions: &mut Actions) {
-        let lines = self.lines.iter_mut().filter(|line| line.output.len() < BACKLOG_BYTES);
+    pub fn broadcast(&mut self, message: &FromNode, actions: &mut Actions) {
+        let lines = self.conns.iter_mut().filter(|line| line.output.len() < BACKLOG_BYTES);
         lines.for_each(|line| line.send(message, actions));
     }
 
     pub fn reply(&mut self, conn: ConnId, message: &FromNode, actions: &mut Actions) {
-        if let Some(line) = self.line(conn).filter(|line| line.output.len() < BACKLOG_BYTES) {
+        if let Some(line) = self.conn_mut(conn).filter(|line| line.output.len() < BACKLOG_BYTES) {
             line.send(message, actions);
         }
     }
@@ -81,7 +81,7 @@ impl Control {
         actions: &mut Actions,
     ) -> Vec<ToNode> {
         let (mut messages, mut malformed) = (Vec::new(), false);
-        let Some(line) = self.line(conn) else { return messages };
+        let Some(line) = self.conn_mut(conn) else { return messages };
         (line.dial_at, line.has_spoken) = (now + PATIENCE, true);
         line.input.feed(bytes, |input| {
             let mut used = 0;
@@ -93,7 +93,7 @@ impl Control {
             }
             used
         });
-        line.input.tidy();
+        line.input.shrink();
         if malformed {
             self.handle_close(conn, now, actions);
         }
@@ -101,27 +101,27 @@ impl Control {
     }
 
     pub fn handle_close(&mut self, conn: ConnId, now: Instant, actions: &mut Actions) {
-        if let Some(line) = self.line(conn) {
-            line.hang_up(actions);
+        if let Some(line) = self.conn_mut(conn) {
+            line.close(actions);
             line.dial_at = now + REDIAL;
         }
     }
 
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        self.lines
+        self.conns
             .iter()
             .find(|line| line.conn == Some(conn))
             .map_or(&[], |line| line.output.bytes())
     }
 
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        if let Some(line) = self.line(conn) {
+        if let Some(line) = self.conn_mut(conn) {
             line.output.consume(bytes);
         }
     }
 
-    fn line(&mut self, conn: ConnId) -> Option<&mut Line> {
-        self.lines.iter_mut().find(|line| line.conn == Some(conn))
+    fn conn_mut(&mut self, conn: ConnId) -> Option<&mut Line> {
+        self.conns.iter_mut().find(|line| line.conn == Some(conn))
     }
 }
 
@@ -133,12 +133,12 @@ impl Line {
 
     fn send(&mut self, message: &FromNode, actions: &mut Actions) {
         if let Some(conn) = self.conn {
-            wire::encode(message, self.output.end());
+            wire::encode(message, self.output.tail_mut());
             actions.push(Action::Write(conn));
         }
     }
 
-    fn hang_up(&mut self, actions: &mut Actions) {
+    fn close(&mut self, actions: &mut Actions) {
         if let Some(conn) = self.conn {
             actions.push(Action::Close(conn));
         }

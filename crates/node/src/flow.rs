@@ -14,7 +14,7 @@ pub struct Flow(usize);
 impl Flow {
     /// Notes that `count` arrived within `span`, on a path that takes `round_trip` without it. A lull
     /// is believed only slowly, since transfers come in bursts.
-    pub fn note(&mut self, count: usize, span: Duration, round_trip: Duration) {
+    pub fn record(&mut self, count: usize, span: Duration, round_trip: Duration) {
         let share = if round_trip < span { round_trip.div_duration_f64(span) } else { 1.0 };
         self.0 = ((count as f64 * share) as usize).max(self.0 * 7 / 8);
     }
@@ -36,7 +36,7 @@ mod tests {
         for _ in 0..200 {
             let window = QUEUE + flow.in_transit();
             let span = ROUND_TRIP.mul_f64((window as f64 / capacity as f64).max(1.0));
-            flow.note(window, span, ROUND_TRIP);
+            flow.record(window, span, ROUND_TRIP);
         }
         QUEUE + flow.in_transit()
     }

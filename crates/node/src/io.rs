@@ -36,7 +36,7 @@ pub enum Action {
         /// The name of the new connection.
         conn: ConnId,
         /// Who should be there.
-        party: Party,
+        kind: Party,
         /// Where, as `host:port`.
         address: String,
     },
@@ -57,14 +57,14 @@ pub(crate) struct Actions {
 
 impl Actions {
     /// A fresh name, whose lowest two bits tell the party.
-    pub fn name(&mut self, party: Party) -> ConnId {
+    pub fn next_conn_id(&mut self, party: Party) -> ConnId {
         self.conns_made += 1;
         ConnId(self.conns_made << 2 | party as u64)
     }
 
     pub fn dial(&mut self, party: Party, address: &str) -> ConnId {
-        let conn = self.name(party);
-        self.push(Action::Dial { conn, party, address: address.to_owned() });
+        let conn = self.next_conn_id(party);
+        self.push(Action::Dial { conn, kind: party, address: address.to_owned() });
         conn
     }
 
@@ -78,7 +78,7 @@ impl Actions {
 }
 
 impl ConnId {
-    pub(crate) fn party(self) -> Party {
+    pub(crate) fn kind(self) -> Party {
         [Party::Client, Party::Peer, Party::Controller][(self.0 & 3).min(2) as usize]
     }
 }

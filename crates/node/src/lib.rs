@@ -56,17 +56,17 @@ pub struct Node {
     ticks: u64,
     actions: Actions,
     membership: Membership,
-    control: Control,
+    controllers: Control,
     peers: Peers,
     lanes: Lanes,
-    callers: Callers,
+    clients: Callers,
 }
 
 impl Node {
     /// An empty node, which will ask its controllers to let it join.
     pub fn new(settings: Settings, now: Now) -> Self {
         let limits = Limits::of(&settings);
-        let id = membership::name_from(settings.seed);
+        let id = membership::node_id_from(settings.seed);
         let lease_mode =
             if settings.confirm_reads { LeaseMode::ConfirmEachRequest } else { LeaseMode::Timed };
         Self {
@@ -77,10 +77,10 @@ impl Node {
             ticks: 0,
             actions: Actions::default(),
             membership: Membership::default(),
-            control: Control::new(&settings.controllers),
+            controllers: Control::new(&settings.controllers),
             peers: Peers::new(id, limits, now.instant),
             lanes: Lanes::new(id, lease_mode, limits, settings.commands.stopwatch_us, now.instant),
-            callers: Callers::new(&settings, limits),
+            clients: Callers::new(&settings, limits),
             settings,
         }
     }
@@ -88,22 +88,22 @@ impl Node {
     /// Runs the first request of a client that has yet to give the password, and appends the reply.
     /// Such a client is accepted only once it has passed, so it can take nothing from the others.
     pub fn screen(&mut self, input: &[u8], reply: &mut Vec<u8>) -> commands::Screening {
-        let (callers, mut premises, _) = self.front();
+        let (callers, mut premises, _) = self.split_borrows();
         callers.screen(input, &mut premises, reply)
     }
 
     /// How many more clients it would take.
     pub fn free_client_places(&self) -> usize {
-        self.settings.max_clients.saturating_sub(self.callers.tally().clients)
+        self.settings.max_clients.saturating_sub(self.clients.stats().clients)
     }
 
     /// A client or a peer has connected from `address`.
     pub fn handle_accept(&mut self, party: Party, address: &str, now: Now) -> ConnId {
         self.set_time(now);
-        let conn = self.actions.name(party);
+        let conn = self.actions.next_conn_id(party);
         match party {
             Party::Client => {
-                let (callers, premises, _) = self.front();
+                let (callers, premises, _) = self.split_borrows();
                 callers.handle_accept(conn, address, &premises);
             }
             Party::Peer => self.peers.handle_accept(conn),
@@ -115,11 +115,11 @@ impl Node {
     /// Bytes have arrived. Leases rely on `now` being read after they did.
     pub fn handle_bytes(&mut self, conn: ConnId, bytes: &[u8], now: Now) {
         self.set_time(now);
-        match conn.party() {
+        match conn.kind() {
             Party::Client => {
                 self.lanes.handle_request(now.instant);
-                self.callers.handle_turn_time(now.instant - self.turn_began.unwrap_or(now.instant));
-                let (callers, mut premises, actions) = self.front();
+                self.clients.handle_turn_time(now.instant - self.turn_began.unwrap_or(now.instant));
+                let (callers, mut premises, actions) = self.split_borrows();
                 callers.handle_bytes(conn, bytes, &mut premises, actions);
             }
             Party::Peer => self.handle_peer_bytes(conn, bytes),
@@ -130,19 +130,21 @@ impl Node {
     /// A connection has ended, or could not be made.
     pub fn handle_close(&mut self, conn: ConnId, ending: Ending, now: Now) {
         self.set_time(now);
-        match conn.party() {
-            Party::Client => self.callers.handle_close(conn, ending, &mut self.actions),
+        match conn.kind() {
+            Party::Client => self.clients.handle_close(conn, ending, &mut self.actions),
             Party::Peer => self.peers.handle_close(conn, ending, &mut self.actions),
-            Party::Controller => self.control.handle_close(conn, now.instant, &mut self.actions),
+            Party::Controller => {
+                self.controllers.handle_close(conn, now.instant, &mut self.actions)
+            }
         }
     }
 
     /// The first `bytes` of the connection's output have been sent.
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        match conn.party() {
-            Party::Client => self.callers.handle_written(conn, bytes),
+        match conn.kind() {
+            Party::Client => self.clients.handle_written(conn, bytes),
             Party::Peer => self.peers.handle_written(conn, bytes),
-            Party::Controller => self.control.handle_written(conn, bytes),
+            Party::Controller => self.controllers.handle_written(conn, bytes),
         }
     }
 
@@ -155,22 +157,22 @@ impl Node {
         if is_tick {
             self.tick();
         }
-        self.read_own_letters();
+        self.read_loopback();
 
         self.flush_lanes();
-        let (callers, mut premises, actions) = self.front();
+        let (callers, mut premises, actions) = self.split_borrows();
         callers.handle_turn_time(busy);
         let busy = busy + callers.resume(&mut premises, actions);
-        premises.lanes.work(premises.terms, busy, premises.peers);
+        premises.lanes.run_background_work(premises.txn_options, busy, premises.peers);
         self.flush_lanes();
 
         if let Some(map) = self.membership.map() {
             self.peers.flush(map, is_lull, &mut self.actions);
         }
-        if is_tick | self.lanes.take_news() | self.peers.take_news() {
-            self.beat();
+        if is_tick | self.lanes.take_heartbeat_due() | self.peers.take_heartbeat_due() {
+            self.send_heartbeat();
         }
-        self.callers.end_turn(busy);
+        self.clients.end_turn(busy);
     }
 
     /// The loop has spent so long on its last round, apart from waiting. This is only for speed.
@@ -181,7 +183,7 @@ impl Node {
     /// The loop has had no time to write all the replies that clients could take. The next turn
     /// then runs no request, or replies would pile up faster than they leave.
     pub fn handle_unwritten_replies(&mut self) {
-        self.callers.skip_turn();
+        self.clients.skip_turn();
     }
 
     /// The next thing to do.
@@ -191,24 +193,24 @@ impl Node {
 
     /// What to send next on a connection. More may follow once that is written.
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        match conn.party() {
-            Party::Client => self.callers.output(conn),
+        match conn.kind() {
+            Party::Client => self.clients.output(conn),
             Party::Peer => self.peers.output(conn),
-            Party::Controller => self.control.output(conn),
+            Party::Controller => self.controllers.output(conn),
         }
     }
 
     /// Whether to read from a connection. If not, wait for [`Action::Read`]. Peers are always read:
     /// one that waited for us while we waited for it would deadlock a takeover.
     pub fn wants_input(&self, conn: ConnId) -> bool {
-        conn.party() != Party::Client || self.callers.wants_input(conn)
+        conn.kind() != Party::Client || self.clients.wants_input(conn)
     }
 
     /// When to call [`Self::handle_turn`] if nothing happens. It may have passed already.
     pub fn deadline(&self) -> Instant {
         let now = self.now.instant;
         let peers = self.membership.map().map(|_| self.peers.deadline());
-        let others = [peers, self.lanes.deadline(now), self.callers.deadline(now)];
+        let others = [peers, self.lanes.deadline(now), self.clients.deadline(now)];
         others.into_iter().flatten().fold(self.next_tick, Instant::min)
     }
 
@@ -228,9 +230,9 @@ impl Node {
     }
 
     /// Its figures.
-    pub fn vitals(&mut self) -> Vitals {
-        let (callers, mut premises, _) = self.front();
-        vitals::gather(&mut premises, callers.tally())
+    pub fn stats(&mut self) -> Vitals {
+        let (callers, mut premises, _) = self.split_borrows();
+        vitals::gather(&mut premises, callers.stats())
     }
 
     /// The lanes that it holds.
@@ -257,8 +259,8 @@ impl Node {
         self.turn_began.get_or_insert(now.instant);
         self.peers.set_time(now.instant);
         if stalled {
-            reach(Rare::NodeWoke);
-            self.peers.forgive();
+            reach(Rare::NodeResumedFromPause);
+            self.peers.reset_stall_timers();
         }
     }
 
@@ -268,40 +270,40 @@ impl Node {
         self.dial_controllers();
         self.peers.tick(&mut self.actions);
         self.lanes.tick(self.now.instant, &mut self.peers);
-        self.callers.wake_all();
+        self.clients.wake_all();
         if self.ticks.is_multiple_of(TICKS_A_REPORT) {
-            self.peers.tidy();
-            self.lanes.tidy();
-            self.callers.tidy(&mut self.actions);
-            self.report_vitals();
+            self.peers.shrink_buffers();
+            self.lanes.shrink_buffers();
+            self.clients.shrink_buffers(&mut self.actions);
+            self.report_stats();
         }
     }
 
     fn flush_lanes(&mut self) {
-        self.lanes.flush(self.now.instant, &mut self.peers, |lane| self.callers.wake(lane));
+        self.lanes.flush(self.now.instant, &mut self.peers, |lane| self.clients.wake(lane));
     }
 
     /// The clients, apart from all that their requests use.
     #[inline]
-    fn front(&mut self) -> (&mut Callers, Premises<'_>, &mut Actions) {
+    fn split_borrows(&mut self) -> (&mut Callers, Premises<'_>, &mut Actions) {
         let (settings, map, now) = (&self.settings, self.membership.latest_map(), self.now);
         let terms = Terms {
             now: now.instant,
             unix_ms: now.unix_us / 1000,
-            care: if settings.verify_reads { Care::Always } else { Care::OnceWriting },
+            verify: if settings.verify_reads { Care::Always } else { Care::OnWrite },
             may_look_back: false,
         };
         let (lanes, peers, started) = (&mut self.lanes, &mut self.peers, self.started);
         let premises = Premises {
             settings,
-            control: &self.control,
+            controllers: &self.controllers,
             map,
             lanes,
             peers,
-            terms,
+            txn_options: terms,
             unix_us: now.unix_us,
             started,
         };
-        (&mut self.callers, premises, &mut self.actions)
+        (&mut self.clients, premises, &mut self.actions)
     }
 }

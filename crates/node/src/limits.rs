@@ -21,7 +21,7 @@ pub struct Limits {
     /// Writes wait while the links to listening peers together have more than this unacknowledged.
     pub backlog_bytes: usize,
     /// Frames are skipped once the letters that wait for a later map take this much.
-    pub early_bytes: usize,
+    pub deferred_bytes: usize,
     /// A client's requests wait while it has this much to read.
     pub reply_bytes: usize,
     /// With more than this in all clients' buffers, those are not let grow. At twice this, the
@@ -68,7 +68,7 @@ impl Limits {
                 geometry: Geometry::REAL,
                 window_bytes: 128 << 10,
                 backlog_bytes: share(32 << 20),
-                early_bytes: share(32 << 20) / 4,
+                deferred_bytes: share(32 << 20) / 4,
                 reply_bytes: 256 << 10,
                 client_bytes: share(256 << 20),
                 tolerated_bytes: share(4 << 20),
@@ -82,7 +82,7 @@ impl Limits {
                 frame_bytes: 128,
                 window_bytes: 1 << 10,
                 backlog_bytes: 8 << 10,
-                early_bytes: 1 << 10,
+                deferred_bytes: 1 << 10,
                 reply_bytes: 1 << 10,
                 client_bytes: 1 << 20,
                 tolerated_bytes: 0,
@@ -100,7 +100,7 @@ impl Limits {
         };
         let mut hosts = BTreeMap::<&str, u64>::new();
         for member in map.members.values() {
-            if member.pod == me.pod && member.presence != Presence::Dead {
+            if member.pod == me.pod && member.state != Presence::Dead {
                 *hosts.entry(&member.profile.host).or_default() += 1;
             }
         }

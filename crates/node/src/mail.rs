@@ -9,7 +9,7 @@
 
 use cluster::NodeId;
 use cluster::wire::Malformed;
-use probes::{Rule, keeps};
+use probes::{Rule, follows_rule};
 
 use crate::peers::{Arrival, Letter};
 use crate::{ConnId, Ending, Node};
@@ -31,19 +31,20 @@ impl Node {
         }
     }
 
-    pub(crate) fn read_own_letters(&mut self) {
-        let letters = self.peers.take_own_letters();
-        self.read_letters(self.id(), &letters).expect("a node can read its own letters");
+    pub(crate) fn read_loopback(&mut self) {
+        let letters = self.peers.take_loopback();
+        self.read_messages(self.id(), &letters).expect("a node can read its own letters");
     }
 
     /// Acts on the letters that the map has now caught up with.
-    pub(crate) fn read_early_letters(&mut self) {
+    pub(crate) fn read_deferred(&mut self) {
         for peer in self.peers.ahead_of_us() {
             while let Some(map) = self.membership.map()
-                && let Some(bytes) = self.peers.take_early(peer, map)
+                && let Some(bytes) = self.peers.take_deferred(peer, map)
             {
-                let (letter, _) = Letter::take(&mut &*bytes).expect("it was read once before");
-                self.handle_letter(peer, letter);
+                let (letter, _) =
+                    Letter::decode_first(&mut &*bytes).expect("it was read once before");
+                self.handle_peer_message(peer, letter);
             }
             self.peers.handle_caught_up(peer, &mut self.actions);
         }
@@ -53,54 +54,57 @@ impl Node {
         loop {
             let map = self.membership.map();
             match self.peers.receive(conn, input, map, &mut self.actions)? {
-                Arrival::Nothing => return Ok(()),
+                Arrival::Incomplete => return Ok(()),
                 Arrival::Handled(length) => *input = &input[length..],
-                Arrival::Letters(length, peer, letters) => {
+                Arrival::Messages(length, peer, letters) => {
                     *input = &input[length..];
-                    self.read_letters(peer, letters)?;
+                    self.read_messages(peer, letters)?;
                 }
                 Arrival::Skipped(length, peer, letters) => {
                     *input = &input[length..];
-                    self.read_map_letters(peer, letters)?;
+                    self.read_map_messages(peer, letters)?;
                 }
             }
         }
     }
 
     /// Acts on just the letters that ask for a map or bring one. Those do no harm a second time.
-    fn read_map_letters(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
+    fn read_map_messages(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
         while !letters.is_empty() {
-            if let (letter @ (Letter::WantMap(_) | Letter::Map(_)), _) = Letter::take(&mut letters)?
+            if let (letter @ (Letter::WantMap(_) | Letter::Map(_)), _) =
+                Letter::decode_first(&mut letters)?
             {
-                self.handle_letter(peer, letter);
+                self.handle_peer_message(peer, letter);
             }
         }
         Ok(())
     }
 
-    fn read_letters(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
+    fn read_messages(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
         while !letters.is_empty() {
-            let (letter, bytes) = Letter::take(&mut letters)?;
-            if !self.sets_aside(peer, &letter, bytes) {
-                self.handle_letter(peer, letter);
+            let (letter, bytes) = Letter::decode_first(&mut letters)?;
+            if !self.defer_if_ahead(peer, &letter, bytes) {
+                self.handle_peer_message(peer, letter);
             }
         }
         Ok(())
     }
 
-    fn sets_aside(&mut self, peer: NodeId, letter: &Letter<'_>, bytes: &[u8]) -> bool {
-        let (Some(version), Some(map)) = (letter.presumes(), self.membership.map()) else {
+    fn defer_if_ahead(&mut self, peer: NodeId, letter: &Letter<'_>, bytes: &[u8]) -> bool {
+        let (Some(version), Some(map)) = (letter.min_map_version(), self.membership.map()) else {
             return false;
         };
         // Waiting for the answer's map is the second guard of [answer-in-stream]: an evicted
         // parity learns of its eviction first. So that bug is planted here too.
-        if !keeps(Rule::AnswerInStream) && matches!(letter, Letter::Lane(_, it) if it.is_answer()) {
+        if !follows_rule(Rule::AnswerInStream)
+            && matches!(letter, Letter::Lane(_, it) if it.is_page_reply())
+        {
             return false;
         }
-        self.peers.sets_aside(peer, version, bytes, map)
+        self.peers.defer_if_ahead(peer, version, bytes, map)
     }
 
-    fn handle_letter(&mut self, peer: NodeId, letter: Letter<'_>) {
+    fn handle_peer_message(&mut self, peer: NodeId, letter: Letter<'_>) {
         match letter {
             Letter::Lane(envelope, message) => {
                 self.lanes.handle_message(peer, envelope, message, &mut self.peers);
@@ -110,14 +114,14 @@ impl Node {
                     self.lanes.leases.handle_message(peer, message, map, self.now.instant);
                 }
             }
-            Letter::Notice(_) => {}
+            Letter::EpochNotice(_) => {}
             Letter::WantMap(version) => {
                 if let Some(update) = self.membership.update_from(version) {
                     self.peers.send(peer, &Letter::Map(update));
                 }
             }
             Letter::Map(update) => self.handle_update(update),
-            Letter::Arriving => self.peers.handle_arriving(peer),
+            Letter::ReceivingLongFrame => self.peers.handle_long_frame_notice(peer),
             Letter::Ping => self.peers.acknowledge(peer),
         }
     }

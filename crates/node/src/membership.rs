@@ -38,14 +38,16 @@ impl Membership {
 }
 
 /// A name that follows from a random number, and does not give it away.
-pub fn name_from(seed: u64) -> NodeId {
+pub fn node_id_from(seed: u64) -> NodeId {
     NodeId(XxHash3_64::oneshot(&seed.to_le_bytes()))
 }
 
 impl Node {
     pub(crate) fn handle_controller_bytes(&mut self, conn: ConnId, bytes: &[u8]) {
         let id = self.id();
-        for message in self.control.handle_bytes(conn, bytes, self.now.instant, &mut self.actions) {
+        for message in
+            self.controllers.handle_bytes(conn, bytes, self.now.instant, &mut self.actions)
+        {
             // What was said to our former name means nothing to this one.
             if self.id() == id {
                 self.handle_controller_message(conn, message);
@@ -57,9 +59,13 @@ impl Node {
         match (message, self.membership.map()) {
             (ToNode::Update(update), _) => self.handle_update(update),
             (ToNode::Probe(peer), Some(map)) => self.peers.probe(peer, map),
-            (ToNode::ShowMap, _) => {
+            (ToNode::RequestMap, _) => {
                 if let Some(map) = self.membership.maps.map() {
-                    self.control.reply(conn, &FromNode::Map(Arc::clone(map)), &mut self.actions);
+                    self.controllers.reply(
+                        conn,
+                        &FromNode::Map(Arc::clone(map)),
+                        &mut self.actions,
+                    );
                 }
             }
             // A member holds data, and no controller's word alone makes it give that up.
@@ -80,51 +86,51 @@ impl Node {
         };
         let (now, is_member) = (self.now.instant, map.members.contains_key(&self.peers.id()));
         if is_member {
-            let mates = map.mates(self.peers.id());
+            let mates = map.stripe_peers(self.peers.id());
             self.peers.handle_map(map, &mates, &mut self.actions);
             self.lanes.handle_map(map, known, now, &mut self.peers);
         }
-        self.callers.wake_all();
+        self.clients.wake_all();
         match (std::mem::replace(&mut self.membership.is_member, is_member), is_member) {
-            (true, true) => self.read_early_letters(),
-            (true, false) => self.start_over(),
+            (true, true) => self.read_deferred(),
+            (true, false) => self.rejoin_as_new_node(),
             (false, true) => {
                 tracing::info!(node = %self.id(), "joined the cluster");
-                self.beat();
+                self.send_heartbeat();
             }
             (false, false) => {}
         }
     }
 
     /// The others have forgotten their streams with this node, so it comes back as another.
-    fn start_over(&mut self) {
+    fn rejoin_as_new_node(&mut self) {
         reach(Rare::DroppedAndRejoined);
-        let id = name_from(self.id().0 ^ self.settings.seed);
+        let id = node_id_from(self.id().0 ^ self.settings.seed);
         tracing::warn!(was = %self.id(), now = %id, "dropped from the map; joining again, empty");
         self.lanes.reset(id);
         self.peers.reset(id, &mut self.actions);
-        self.control.reset(&mut self.actions);
+        self.controllers.reset(&mut self.actions);
     }
 
     pub(crate) fn dial_controllers(&mut self) {
         let (node, profile) = (self.id(), &self.settings.profile);
         let hello = || FromNode::Hello { node, profile: profile.clone() };
-        if self.control.dial(hello, self.now.instant, &mut self.actions) {
-            self.report_vitals();
+        if self.controllers.dial(hello, self.now.instant, &mut self.actions) {
+            self.report_stats();
         }
     }
 
-    pub(crate) fn report_vitals(&mut self) {
-        let vitals = FromNode::Vitals(Box::new(self.vitals()));
-        self.control.report(&vitals, &mut self.actions);
+    pub(crate) fn report_stats(&mut self) {
+        let vitals = FromNode::Stats(Box::new(self.stats()));
+        self.controllers.broadcast(&vitals, &mut self.actions);
     }
 
-    pub(crate) fn beat(&mut self) {
+    pub(crate) fn send_heartbeat(&mut self) {
         let beat = Beat {
             map: self.membership.latest_map().map(|map| (map.cluster, map.version())),
             whole: self.lanes.newly_whole(),
             suspects: self.peers.suspects(),
         };
-        self.control.report(&FromNode::Beat(beat), &mut self.actions);
+        self.controllers.broadcast(&FromNode::Heartbeat(beat), &mut self.actions);
     }
 }

@@ -5,8 +5,10 @@ use cluster::Vitals;
 use crate::callers::{Premises, Tally};
 
 pub fn gather(premises: &mut Premises<'_>, tally: &Tally) -> Vitals {
-    let Premises { settings, control, lanes, peers, terms, started, .. } = premises;
-    let mut vitals = lanes.vitals(*terms, peers);
+    let Premises {
+        settings, controllers: control, lanes, peers, txn_options: terms, started, ..
+    } = premises;
+    let mut vitals = lanes.stats(*terms, peers);
     vitals.memory.buffers += (peers.buffer_bytes() + tally.buffer_bytes) as u64;
     vitals.memory.resident = (settings.resident_bytes)();
     Vitals {

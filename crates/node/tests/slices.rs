@@ -30,7 +30,7 @@ fn node() -> Node {
         commands: commands::Settings {
             password: None,
             cpu_time_us: || 0,
-            limits: commands::RequestLimits::FULL,
+            limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,
             seed: 0,

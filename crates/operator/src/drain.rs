@@ -9,7 +9,7 @@ use status::{Health, Status, words};
 
 use crate::switchboard::unexpected;
 use crate::vigil::{self, Patience, Progress};
-use crate::{Target, say};
+use crate::{Target, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,21 +20,21 @@ pub struct Args {
     #[arg(long)]
     cancel: bool,
     #[command(flatten)]
-    patience: Patience,
+    wait: Patience,
     #[command(flatten)]
     target: Target,
 }
 
 pub async fn run(
-    Args { node: address, cancel, patience, target }: Args,
+    Args { node: address, cancel, wait: patience, target }: Args,
 ) -> anyhow::Result<ExitCode> {
-    let mut switchboard = target.switchboard().await?;
+    let mut switchboard = target.controller_client().await?;
     if cancel {
-        switchboard.order(Order::CancelDrain { address: address.clone() }).await?;
-        say(format!("{address} will take its share of lanes again."));
+        switchboard.request(Order::CancelDrain { address: address.clone() }).await?;
+        print_line(format!("{address} will take its share of lanes again."));
         return Ok(ExitCode::SUCCESS);
     }
-    let (id, lanes) = match switchboard.order(Order::Drain { address: address.clone() }).await? {
+    let (id, lanes) = match switchboard.request(Order::Drain { address: address.clone() }).await? {
         Reply::Draining { node, lanes } => (node.to_string(), lanes),
         other => return Err(unexpected(&other)),
     };
@@ -44,20 +44,20 @@ pub async fn run(
         if status.version < ordered {
             Ok(Progress::Left(lanes as u64))
         } else {
-            judge(status, &id, &address)
+            progress_of(status, &id, &address)
         }
     };
     let work = (&*format!("Draining {address}"), "{pos}/{len} lanes");
-    vigil::keep(&mut switchboard, patience, work, judge).await.map_err(|error| {
+    vigil::wait(&mut switchboard, patience, work, judge).await.map_err(|error| {
         anyhow!(
             "{address} is not drained: {error:#}\nTo call it off, run this again with --cancel."
         )
     })?;
-    say(format!("{address} gave away {}, and can be stopped.", words::count(lanes, "lane")));
+    print_line(format!("{address} gave away {}, and can be stopped.", words::count(lanes, "lane")));
     Ok(ExitCode::SUCCESS)
 }
 
-fn judge(status: &Status, id: &str, address: &str) -> anyhow::Result<Progress> {
+fn progress_of(status: &Status, id: &str, address: &str) -> anyhow::Result<Progress> {
     let mut there = status.nodes.iter().filter(|node| node.living && node.address == address);
     if let Some(node) = there.next() {
         ensure!(node.id == id, "it has joined afresh, so drain it again");

@@ -36,7 +36,7 @@ async fn ask(at: &str, keys: &Keys, commands: &[&[&str]]) -> anyhow::Result<Vec<
         let mut reply = Vec::new();
         for words in commands {
             reply =
-                converse(&mut node, words).await.with_context(|| format!("the node at {at}"))?;
+                exchange(&mut node, words).await.with_context(|| format!("the node at {at}"))?;
         }
         Ok(reply)
     };
@@ -44,7 +44,7 @@ async fn ask(at: &str, keys: &Keys, commands: &[&[&str]]) -> anyhow::Result<Vec<
     outcome.with_context(|| format!("the node at {at} gave no answer in {TIMEOUT:?}"))?
 }
 
-async fn converse(node: &mut Stream, words: &[&str]) -> anyhow::Result<Vec<String>> {
+async fn exchange(node: &mut Stream, words: &[&str]) -> anyhow::Result<Vec<String>> {
     let mut bytes = Vec::new();
     resp::encode_request(&mut bytes, words);
     node.write_all(&bytes).await?;

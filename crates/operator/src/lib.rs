@@ -43,7 +43,7 @@ struct Target {
     #[arg(long, value_name = "ADDRS", value_delimiter = ',', value_parser = values::address)]
     controller: Vec<String>,
     #[command(flatten)]
-    door: auth::Args,
+    auth: auth::Args,
 }
 
 /// Runs one command to its end.
@@ -70,6 +70,6 @@ pub async fn is_protected(controller: &str, keys: &Keys) -> anyhow::Result<bool>
 }
 
 /// Prints, and minds no reader that has gone, as `head` does.
-fn say(text: impl std::fmt::Display) {
+fn print_line(text: impl std::fmt::Display) {
     let _ = writeln!(io::stdout(), "{text}");
 }

@@ -9,7 +9,7 @@ use controller::{Order, Reply};
 use status::{Status, StripeStatus, words};
 
 use crate::switchboard::unexpected;
-use crate::{Target, say};
+use crate::{Target, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,18 +24,21 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let mut switchboard = args.target.switchboard().await?;
+    let mut switchboard = args.target.controller_client().await?;
     let status = switchboard.status().await?;
     if status.lost_slots.is_empty() {
-        say(format!("No slot is lost, so nothing was changed. {}", status.summary));
+        print_line(format!("No slot is lost, so nothing was changed. {}", status.summary));
         return Ok(ExitCode::SUCCESS);
     }
     if !args.yes {
-        say(format!("This would give up, for good, every key in {}", describe(&status.lost_slots)));
+        print_line(format!(
+            "This would give up, for good, every key in {}",
+            describe(&status.lost_slots)
+        ));
         let away = status.nodes.iter().filter(|node| !node.living && node.lanes() > 0);
         let away: Vec<_> = away.map(|node| &*node.address).collect();
         if !away.is_empty() {
-            say(format!(
+            print_line(format!(
                 "\nIf these nodes are only paused or cut off, their keys return with them:\n  {}\n",
                 away.join(", ")
             ));
@@ -52,8 +55,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             Vec::from_iter(silent).join(", ")
         );
     }
-    match switchboard.order(Order::AcceptLoss).await? {
-        Reply::LossAccepted(slots) => say(format!("Reopened, empty, {}", describe(&slots))),
+    match switchboard.request(Order::AcceptLoss).await? {
+        Reply::LossAccepted(slots) => print_line(format!("Reopened, empty, {}", describe(&slots))),
         other => return Err(unexpected(&other)),
     }
     Ok(ExitCode::SUCCESS)
@@ -62,7 +65,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 /// The silent nodes, if they could be enough to grant each other leases in a lost stripe. Those that
 /// have been replaced count too, since they and the others may not have heard of that.
 fn nodes_that_may_still_serve(status: &Status) -> BTreeSet<&str> {
-    let silent = status.nodes.iter().filter(|it| !it.living && it.presence != Presence::Dead);
+    let silent = status.nodes.iter().filter(|it| !it.living && it.state != Presence::Dead);
     let silent: BTreeSet<&str> = silent.map(|node| &*node.address).collect();
     let may_serve = |stripe: &StripeStatus| {
         let holders = || stripe.places.iter().flatten().map(|lane| &*lane.address);

@@ -19,14 +19,14 @@ const PROSE_COLUMNS: usize = 76;
 pub struct Report<'a> {
     pub status: &'a Status,
     /// Whether it comes from a node's map, which knows of no failure since a controller wrote it.
-    pub second_hand: bool,
+    pub from_node: bool,
     /// Whether to leave nothing out.
     pub all: bool,
 }
 
 impl Display for Report<'_> {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        self.verdict(out)?;
+        self.headline(out)?;
         if self.status.version.is_none() {
             return Ok(());
         }
@@ -41,26 +41,26 @@ impl Display for Report<'_> {
 }
 
 impl Report<'_> {
-    fn verdict(&self, out: &mut Formatter<'_>) -> fmt::Result {
+    fn headline(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let status = self.status;
         let badge = format!(" {} ", status.health).to_uppercase();
-        let (colour, verdict) = if self.second_hand && status.health == Health::Protected {
+        let (colour, verdict) = if self.from_node && status.health == Health::Protected {
             (Style::new().yellow(), "Your data was safe when a controller last looked.")
         } else {
-            (colour(status.health), words::verdict(status))
+            (colour(status.health), words::headline(status))
         };
         writeln!(out, "{} {}\n", colour.reverse().bold().apply_to(badge), style(verdict).bold())?;
-        prose(out, " ", &status.summary)?;
+        wrap_paragraph(out, " ", &status.summary)?;
         if !status.lost_slots.is_empty() {
             let total = count(status.lost_slots.iter().map(SlotRange::count).sum(), "slot");
             let most = if self.all { usize::MAX } else { MAX_SLOT_RANGES };
             let slots = words::slots(&status.lost_slots, most);
             writeln!(out)?;
-            prose(out, style("✗").red().bold(), &format!("{total} refused: {slots}"))?;
+            wrap_paragraph(out, style("✗").red().bold(), &format!("{total} refused: {slots}"))?;
         }
-        for warning in status.brake.iter().chain(&status.warnings) {
+        for warning in status.suspended_reason.iter().chain(&status.warnings) {
             writeln!(out)?;
-            prose(out, style("!").yellow().bold(), warning)?;
+            wrap_paragraph(out, style("!").yellow().bold(), warning)?;
         }
         writeln!(out)
     }
@@ -75,7 +75,7 @@ impl Report<'_> {
         let hosts: BTreeSet<_> = nodes.iter().map(|node| &node.host).collect();
         let pods: BTreeSet<_> = nodes.iter().map(|node| node.pod).collect();
         let spread = format!("on {} in {}", count(hosts.len(), "host"), count(pods.len(), "pod"));
-        row(out, "Nodes", format!("{}  {}", tally(conditions), style(spread).dim()))?;
+        row(out, "Nodes", format!("{}  {}", count_by_condition(conditions), style(spread).dim()))?;
 
         let healths = [
             (counts.protected, Health::Protected),
@@ -83,7 +83,7 @@ impl Report<'_> {
             (counts.degraded, Health::Degraded),
             (counts.unavailable, Health::Unavailable),
         ];
-        let healths = tally(healths.map(|(n, health)| (n, health, colour(health))));
+        let healths = count_by_condition(healths.map(|(n, health)| (n, health, colour(health))));
         let code = code.map(|code| format!("coded {code}")).unwrap_or_default();
         row(out, "Stripes", format!("{healths}  {}", style(code).dim()))?;
         match counts.by_slack.first() {
@@ -122,7 +122,7 @@ impl Report<'_> {
         let (resident, raw) = (bytes(memory.resident), bytes(memory.raw));
         let keys = amount(self.status.traffic.keys);
         let sizes = format!("{resident} resident for {raw} in {keys} keys");
-        let Some(ratio) = memory.ratio.filter(|_| memory.telling) else {
+        let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) else {
             return row(out, "Memory", format!("{sizes}  {}", style("too few for a ratio").dim()));
         };
         row(out, "Memory", format!("{}  {sizes}", style(format!("{ratio:.2}x")).bold()))?;
@@ -196,7 +196,7 @@ fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
 
 fn cells(node: &NodeStatus) -> [String; 7] {
     let condition = Condition::of(node);
-    let vitals = node.vitals.as_ref().filter(|_| node.living);
+    let vitals = node.stats.as_ref().filter(|_| node.living);
     let requests = node.traffic.reads_per_s + node.traffic.writes_per_s;
     let [keys, memory, requests] = vitals.map_or(["-"; 3].map(String::from), |it| {
         [amount(it.keys), bytes(it.memory.resident), amount(requests)]
@@ -211,7 +211,7 @@ fn row(out: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result 
 }
 
 /// A paragraph, wrapped, that hangs from a mark.
-fn prose(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fmt::Result {
+fn wrap_paragraph(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fmt::Result {
     write!(out, "{mark}")?;
     let mut column = 0;
     for word in text.split_whitespace() {
@@ -226,7 +226,7 @@ fn prose(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fmt::Result
 }
 
 /// `6 up, 2 dead`.
-fn tally(counts: impl IntoIterator<Item = (usize, impl Display, Style)>) -> String {
+fn count_by_condition(counts: impl IntoIterator<Item = (usize, impl Display, Style)>) -> String {
     let some = counts.into_iter().filter(|&(number, ..)| number > 0);
     let spell = |(number, name, style): (_, _, Style)| {
         style.apply_to(format!("{} {name}", HumanCount(number as u64))).to_string()
@@ -260,7 +260,7 @@ mod tests {
     use super::*;
 
     fn lines(status: &Status, all: bool) -> Vec<String> {
-        let report = Report { status, all, second_hand: false }.to_string();
+        let report = Report { status, all, from_node: false }.to_string();
         console::strip_ansi_codes(&report).lines().map(Into::into).collect()
     }
 

@@ -12,7 +12,7 @@ use status::{Health, Status, words};
 
 use crate::switchboard::unexpected;
 use crate::vigil::{self, Patience, Progress};
-use crate::{Target, say};
+use crate::{Target, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    patience: Patience,
+    wait: Patience,
     #[command(flatten)]
     target: Target,
 }
@@ -48,18 +48,18 @@ struct Damage {
 /// Succeeds if all the data is sound at the end, whether or not any had to be repaired.
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let start = Instant::now();
-    let mut switchboard = args.target.switchboard().await?;
+    let mut switchboard = args.target.controller_client().await?;
     let before = switchboard.status().await?;
     can_finish(&before)?;
-    let round = match switchboard.order(Order::Scrub).await? {
+    let round = match switchboard.request(Order::Scrub).await? {
         Reply::Scrubbing { round } => round,
         other => return Err(unexpected(&other)),
     };
     let judge = |status: &Status| can_finish(status).map(|()| progress(status, round));
     let work = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
-    let after = vigil::keep(&mut switchboard, args.patience, work, judge).await;
+    let after = vigil::wait(&mut switchboard, args.wait, work, judge).await;
     let findings = Findings::between(&before, &after.context("the scrub did not finish")?, start);
-    say(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
+    print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
     Ok(if findings.undecodable_lanes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -74,7 +74,7 @@ fn progress(status: &Status, round: u64) -> Progress {
     if status.scrub.finished_round >= round && status.repair.lanes == 0 {
         return Progress::Finished;
     }
-    let busy = status.nodes.iter().filter_map(|node| node.vitals.as_ref());
+    let busy = status.nodes.iter().filter_map(|node| node.stats.as_ref());
     Progress::Left(busy.filter(|it| it.scrub_round < round).map(|it| it.scrub_pending_bytes).sum())
 }
 
@@ -84,8 +84,8 @@ impl Findings {
             (Damage::default(), Damage::default(), Vec::new());
         for node in &after.nodes {
             let was = before.nodes.iter().find(|was| was.id == node.id);
-            let was = Damage::of(was.and_then(|was| was.vitals.as_ref()));
-            let new = Damage::of(node.vitals.as_ref()).merge(was, u64::saturating_sub);
+            let was = Damage::of(was.and_then(|was| was.stats.as_ref()));
+            let new = Damage::of(node.stats.as_ref()).merge(was, u64::saturating_sub);
             found = found.merge(new, u64::saturating_add);
             earlier = earlier.merge(was, u64::saturating_add);
             nodes.extend(new.is_any().then(|| node.address.clone()));

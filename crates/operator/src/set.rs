@@ -6,7 +6,7 @@ use controller::Order;
 use runtime::settings::values;
 use status::words;
 
-use crate::{Target, say};
+use crate::{Target, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,8 +27,8 @@ enum Setting {
 pub async fn run(
     Args { setting: Setting::RepairRate, value, target }: Args,
 ) -> anyhow::Result<ExitCode> {
-    target.switchboard().await?.order(Order::SetRepairRate { bytes_per_s: value }).await?;
-    say(format!(
+    target.controller_client().await?.request(Order::SetRepairRate { bytes_per_s: value }).await?;
+    print_line(format!(
         "Each node now sends up to {}/s for rebuilds, moves and scrubs.",
         words::bytes(value)
     ));

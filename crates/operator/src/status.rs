@@ -6,7 +6,7 @@ use serde::Serialize;
 use status::Status;
 
 use crate::report::Report;
-use crate::{Target, inquiry, say};
+use crate::{Target, inquiry, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,11 +32,11 @@ struct Answer {
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let answer = ask(&args.target).await?;
     if args.json {
-        say(serde_json::to_string(&answer)?);
+        print_line(serde_json::to_string(&answer)?);
     } else {
-        say(Report {
+        print_line(Report {
             status: &answer.status,
-            second_hand: answer.controller.is_none(),
+            from_node: answer.controller.is_none(),
             all: args.all,
         });
     }
@@ -44,7 +44,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn ask(target: &Target) -> anyhow::Result<Answer> {
-    let mut switchboard = target.switchboard().await?;
+    let mut switchboard = target.controller_client().await?;
     let answer = (switchboard.status().await)
         .map(|status| Answer { status, controller: switchboard.controller().map(Into::into) });
     let trouble = match &answer {
@@ -53,7 +53,7 @@ async fn ask(target: &Target) -> anyhow::Result<Answer> {
         Err(error) => format!("{error:#}"),
     };
     let Some(at) = target.node() else { return answer };
-    match inquiry::status(at, switchboard.keys()).await {
+    match inquiry::status(at, switchboard.credentials()).await {
         Ok(mut status) if status.version.is_some() => {
             status.warnings.push(format!(
                 "This is only what the map of the node at {at} tells, because {trouble}. Without a \

@@ -19,8 +19,8 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Switchboard {
     controllers: Vec<String>,
-    keys: Keys,
-    line: Option<Line>,
+    credentials: Keys,
+    conn: Option<Line>,
 }
 
 struct Line {
@@ -34,8 +34,8 @@ impl Target {
         self.at.as_deref().or(self.controller.is_empty().then_some(DEFAULT_NODE))
     }
 
-    pub(crate) async fn switchboard(&self) -> anyhow::Result<Switchboard> {
-        let keys = self.door.load()?;
+    pub(crate) async fn controller_client(&self) -> anyhow::Result<Switchboard> {
+        let keys = self.auth.load()?;
         let controllers = match self.node().filter(|_| self.controller.is_empty()) {
             Some(at) => inquiry::controllers(at, &keys).await.map_err(|error| {
                 anyhow!(
@@ -50,42 +50,42 @@ impl Target {
 
 impl Switchboard {
     pub fn new(controllers: Vec<String>, keys: Keys) -> Self {
-        Self { controllers, keys, line: None }
+        Self { controllers, credentials: keys, conn: None }
     }
 
-    pub fn keys(&self) -> &Keys {
-        &self.keys
+    pub fn credentials(&self) -> &Keys {
+        &self.credentials
     }
 
     /// The controller that last answered.
     pub fn controller(&self) -> Option<&str> {
-        self.line.as_ref().map(|line| &*line.address)
+        self.conn.as_ref().map(|line| &*line.address)
     }
 
     pub async fn status(&mut self) -> anyhow::Result<Status> {
-        if let Some(line) = &mut self.line
+        if let Some(line) = &mut self.conn
             && let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, line.status()).await
-            && sees_clearly(&status)
+            && has_full_view(&status)
         {
             return Ok(status);
         }
-        self.line = None;
-        let (line, status) = self.call_all().await?;
-        self.line = Some(line);
+        self.conn = None;
+        let (line, status) = self.connect_to_best().await?;
+        self.conn = Some(line);
         Ok(status)
     }
 
     /// Gives an order. A refusal is an error.
-    pub async fn order(&mut self, order: Order) -> anyhow::Result<Reply> {
-        if self.line.is_none() {
+    pub async fn request(&mut self, order: Order) -> anyhow::Result<Reply> {
+        if self.conn.is_none() {
             self.status().await?;
         }
-        let mut line = self.line.take().expect("a controller has just answered");
-        let reply = timeout(ORDER_TIMEOUT, line.ask(&order)).await;
+        let mut line = self.conn.take().expect("a controller has just answered");
+        let reply = timeout(ORDER_TIMEOUT, line.request(&order)).await;
         let reply = reply.map_err(Into::into).flatten().with_context(|| {
             format!("the controller at {} did not reply; it is safe to try again", line.address)
         })?;
-        self.line = Some(line);
+        self.conn = Some(line);
         match reply {
             Reply::Refused(reason) => bail!(reason),
             reply => Ok(reply),
@@ -93,13 +93,14 @@ impl Switchboard {
     }
 
     /// Calls every controller at once, so that one which is frozen costs no time.
-    async fn call_all(&self) -> anyhow::Result<(Line, Status)> {
-        let calls = self.controllers.iter().map(|it| Line::call(it.clone(), self.keys.clone()));
+    async fn connect_to_best(&self) -> anyhow::Result<(Line, Status)> {
+        let calls =
+            self.controllers.iter().map(|it| Line::connect(it.clone(), self.credentials.clone()));
         let mut calls: JoinSet<_> = calls.collect();
         let (mut doubtful, mut failures) = (Vec::new(), Vec::new());
         while let Some(call) = calls.join_next().await {
             match call? {
-                Ok((line, status)) if sees_clearly(&status) => return Ok((line, status)),
+                Ok((line, status)) if has_full_view(&status) => return Ok((line, status)),
                 Ok(answer) => doubtful.push(answer),
                 Err(error) => failures.push(format!("{error:#}")),
             }
@@ -110,9 +111,9 @@ impl Switchboard {
 }
 
 /// A controller that has no map, has its brake on or misses nodes may itself be the one cut off.
-fn sees_clearly(status: &Status) -> bool {
-    let up = status.nodes.iter().filter(|node| node.presence == cluster::Presence::Up).count();
-    status.version.is_some() && status.brake.is_none() && living(status) == up
+fn has_full_view(status: &Status) -> bool {
+    let up = status.nodes.iter().filter(|node| node.state == cluster::Presence::Up).count();
+    status.version.is_some() && status.suspended_reason.is_none() && living(status) == up
 }
 
 fn living(status: &Status) -> usize {
@@ -120,7 +121,7 @@ fn living(status: &Status) -> usize {
 }
 
 impl Line {
-    async fn call(address: String, keys: Keys) -> anyhow::Result<(Self, Status)> {
+    async fn connect(address: String, keys: Keys) -> anyhow::Result<(Self, Status)> {
         let late = format!("the controller at {address} gave no answer in {STATUS_TIMEOUT:?}");
         let call = async {
             let frames = Frames::new(auth::connect(&address, &keys).await?);
@@ -132,13 +133,13 @@ impl Line {
     }
 
     async fn status(&mut self) -> anyhow::Result<Status> {
-        match self.ask(&Order::Status).await? {
+        match self.request(&Order::Status).await? {
             Reply::Status(status) => Ok(*status),
             other => Err(unexpected(&other)),
         }
     }
 
-    async fn ask(&mut self, order: &Order) -> anyhow::Result<Reply> {
+    async fn request(&mut self, order: &Order) -> anyhow::Result<Reply> {
         self.frames.send(order).await?;
         Ok(self.frames.receive().await?)
     }

@@ -17,7 +17,7 @@ const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Patience {
     /// Fail after this long without progress
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
-    patience: u64,
+    stall_timeout: u64,
 }
 
 pub enum Progress {
@@ -28,9 +28,9 @@ pub enum Progress {
 
 /// Asks `judge` about each new status until the work is finished, and returns a status whose
 /// figures all date from after that. `units` is the part of the bar's template that counts.
-pub async fn keep(
+pub async fn wait(
     switchboard: &mut Switchboard,
-    Patience { patience }: Patience,
+    Patience { stall_timeout: patience }: Patience,
     (work, units): (&str, &str),
     mut judge: impl FnMut(&Status) -> anyhow::Result<Progress>,
 ) -> anyhow::Result<Status> {
@@ -63,13 +63,14 @@ pub async fn keep(
 }
 
 fn describe(status: &Status) -> String {
-    let remarks = [&status.summary].into_iter().chain(&status.brake).chain(&status.warnings);
+    let remarks =
+        [&status.summary].into_iter().chain(&status.suspended_reason).chain(&status.warnings);
     let start = format!("the cluster is {}.", status.health);
     remarks.fold(start, |text, remark| format!("{text} {remark}"))
 }
 
 async fn refreshed(switchboard: &mut Switchboard, mut status: Status) -> Status {
-    let stamp = |node: &NodeStatus| Some((node.id.clone(), node.vitals.as_ref()?.uptime_s));
+    let stamp = |node: &NodeStatus| Some((node.id.clone(), node.stats.as_ref()?.uptime_s));
     let stale: std::collections::HashSet<_> = status.nodes.iter().filter_map(stamp).collect();
     let is_stale =
         |node: &NodeStatus| node.living && stamp(node).is_some_and(|it| stale.contains(&it));

@@ -1,6 +1,6 @@
 //! Planted bugs, and counts of the rare paths that a run reached.
 //!
-//! Both exist only in builds with debug assertions. In a release build [`keeps`] is the constant
+//! Both exist only in builds with debug assertions. In a release build [`follows_rule`] is the constant
 //! `true` and [`reach`] is nothing, so no setting can switch a bug on in production.
 
 use std::cell::{Cell, RefCell};
@@ -45,12 +45,12 @@ thread_local! {
 
 /// Whether the code on this thread follows `rule`. It does, unless a test has planted a bug.
 #[inline]
-pub fn keeps(rule: Rule) -> bool {
+pub fn follows_rule(rule: Rule) -> bool {
     !ENABLED || DROPPED.get() != Some(rule)
 }
 
 /// Makes the code on this thread break one rule, or none.
-pub fn plant(bug: Option<Rule>) {
+pub fn plant_bug(bug: Option<Rule>) {
     DROPPED.set(bug);
 }
 

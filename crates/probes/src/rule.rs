@@ -28,7 +28,7 @@ named! {
         /// A node checks every data page regularly, whether or not anything touches it.
         CheckEveryPage = "check-every-page",
         /// An owner that retracts writes forgets which bytes they left free.
-        ForgetChart = "forget-chart",
+        ForgetFreeMap = "forget-free-map",
 
         /// An owner runs a request only under a lease.
         LeaseNeeded = "lease-needed",

@@ -64,7 +64,7 @@ impl<'a> Writer<'a> {
 
     /// What was written after `mark`.
     #[inline]
-    pub fn since(&self, mark: usize) -> &[u8] {
+    pub fn written_since(&self, mark: usize) -> &[u8] {
         &self.out[mark..]
     }
 
@@ -152,12 +152,12 @@ impl<'a> Writer<'a> {
     /// Null, where a bulk was expected.
     #[inline]
     pub fn null(&mut self) {
-        self.raw(self.either(b"$-1\r\n", b"_\r\n"));
+        self.raw(self.by_protocol(b"$-1\r\n", b"_\r\n"));
     }
 
     /// Null, where an array was expected.
     pub fn null_array(&mut self) {
-        self.raw(self.either(b"*-1\r\n", b"_\r\n"));
+        self.raw(self.by_protocol(b"*-1\r\n", b"_\r\n"));
     }
 
     /// The start of an array of `length` replies.
@@ -167,12 +167,12 @@ impl<'a> Writer<'a> {
 
     /// The start of a set of `length` replies.
     pub fn set(&mut self, length: usize) {
-        self.number(self.either(b'*', b'~'), length);
+        self.number(self.by_protocol(b'*', b'~'), length);
     }
 
     /// The start of a map of `pairs` keys, each followed by its value.
     pub fn map(&mut self, pairs: usize) {
-        self.number(self.either(b'*', b'%'), self.either(pairs * 2, pairs));
+        self.number(self.by_protocol(b'*', b'%'), self.by_protocol(pairs * 2, pairs));
     }
 
     /// A key of a map. Its value comes next.
@@ -211,7 +211,7 @@ impl<'a> Writer<'a> {
     }
 
     #[inline]
-    fn either<T>(&self, resp2: T, resp3: T) -> T {
+    fn by_protocol<T>(&self, resp2: T, resp3: T) -> T {
         if self.protocol == Protocol::Resp2 { resp2 } else { resp3 }
     }
 

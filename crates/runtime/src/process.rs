@@ -48,14 +48,16 @@ fn end_with_parent() -> anyhow::Result<()> {
 fn plant_bug() -> anyhow::Result<()> {
     if let (true, Ok(name)) = (probes::ENABLED, std::env::var(PLANT)) {
         let rule = probes::Rule::named(&name);
-        probes::plant(Some(rule.with_context(|| format!("{PLANT}: no rule is named `{name}`"))?));
+        probes::plant_bug(Some(
+            rule.with_context(|| format!("{PLANT}: no rule is named `{name}`"))?,
+        ));
         tracing::warn!("a bug is planted: this process breaks the rule `{name}`");
     }
     Ok(())
 }
 
 /// Puts a child ahead of others when cores are short, if this user may.
-pub fn favour(child: u32) {
+pub fn raise_priority(child: u32) {
     let _ = rustix::process::setpriority_process(Pid::from_raw(child as i32), -10);
 }
 

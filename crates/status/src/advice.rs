@@ -4,7 +4,7 @@ use std::fmt;
 
 use cluster::{Code, MemoryUse, SlotRange};
 
-use crate::figures::is_telling;
+use crate::figures::is_ratio_meaningful;
 use crate::{Health, Memory, Status};
 
 /// The promised bound on memory over raw data.
@@ -17,16 +17,16 @@ const UNEVEN: f64 = 1.25;
 impl Status {
     /// The reason for its health, and what to do.
     pub(crate) fn summarize(&self) -> String {
-        let slack = format!("Every stripe survives {}.", count(self.slack, "more failure"));
+        let slack = format!("Every stripe survives {}.", pluralize(self.slack, "more failure"));
         let away = self.nodes.iter().filter(|node| !node.living && node.lanes() > 0).count();
         let lost: usize = self.lost_slots.iter().map(SlotRange::count).sum();
         match self.health {
             Health::Protected => format!("Every lane is whole. {slack}"),
             Health::Repairing => {
-                format!("Rebuilding {}. {slack}", count(self.repair.lanes, "lane"))
+                format!("Rebuilding {}. {slack}", pluralize(self.repair.lanes, "lane"))
             }
             Health::Degraded if away > 0 => {
-                format!("Waiting for {} to answer or be replaced. {slack}", count(away, "node"))
+                format!("Waiting for {} to answer or be replaced. {slack}", pluralize(away, "node"))
             }
             Health::Degraded
                 if self.stripes.iter().any(|it| it.health == Health::Degraded && it.moving) =>
@@ -35,15 +35,15 @@ impl Status {
             }
             Health::Degraded => format!(
                 "No host with room is free for {}, where writes are refused: add a node. {slack}",
-                count(self.stripe_counts.degraded, "stripe")
+                pluralize(self.stripe_counts.degraded, "stripe")
             ),
             Health::Unavailable if away > 0 => format!(
                 "The keys of {} are refused: bring back {}, or give them up with \
                  `stripewell accept-loss`.",
-                count(lost, "slot"),
-                count(away, "node")
+                pluralize(lost, "slot"),
+                pluralize(away, "node")
             ),
-            Health::Unavailable => format!("Keys in {} are refused.", count(lost, "slot")),
+            Health::Unavailable => format!("Keys in {} are refused.", pluralize(lost, "slot")),
             Health::Forming => String::new(),
         }
     }
@@ -69,7 +69,7 @@ impl Memory {
 pub fn memory_warning(memory: &MemoryUse, code: Code, data_lanes: u64) -> Option<String> {
     let stored = HEADROOM * (memory.records as f64 + memory.index as f64) / memory.raw as f64;
     let least = |code: Code| stored * code.width() as f64 / f64::from(code.k);
-    if !is_telling(memory.raw, data_lanes) || least(code) < PROMISED_RATIO {
+    if !is_ratio_meaningful(memory.raw, data_lanes) || least(code) < PROMISED_RATIO {
         return None;
     }
     let mut wider = (code.k..=Code::MAX_K).map(|k| Code { k, ..code });
@@ -85,7 +85,7 @@ pub fn memory_warning(memory: &MemoryUse, code: Code, data_lanes: u64) -> Option
 }
 
 /// `1 lane`, `2 lanes`.
-pub fn count(number: impl fmt::Display, noun: &str) -> String {
+pub fn pluralize(number: impl fmt::Display, noun: &str) -> String {
     let number = number.to_string();
     format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
 }

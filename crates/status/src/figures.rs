@@ -14,7 +14,7 @@ const TELLING_BYTES_PER_LANE: u64 = 64 << 10;
 #[derive(Debug)]
 pub struct Pulse {
     /// The latest vitals.
-    pub vitals: Vitals,
+    pub stats: Vitals,
     /// When they arrived.
     pub at: Instant,
     span: Duration,
@@ -29,9 +29,9 @@ pub struct Pulse {
 impl Pulse {
     /// The pulse that follows `last` when `vitals` arrive.
     pub fn after(last: Option<&Self>, vitals: Vitals, at: Instant) -> Self {
-        let before = last.map_or(&vitals, |last| &last.vitals);
+        let before = last.map_or(&vitals, |last| &last.stats);
         let is_idle = |it: &Vitals| it.repair_pending_bytes == 0;
-        let under_way = last.filter(|last| !is_idle(&last.vitals) || !is_idle(&vitals));
+        let under_way = last.filter(|last| !is_idle(&last.stats) || !is_idle(&vitals));
         Self {
             at,
             span: last.map_or(Duration::ZERO, |last| at - last.at),
@@ -41,7 +41,7 @@ impl Pulse {
             repaired_bytes: vitals.repair_done_bytes.saturating_sub(before.repair_done_bytes),
             repair_base_bytes: under_way
                 .map_or(vitals.repair_done_bytes, |it| it.repair_base_bytes),
-            vitals,
+            stats: vitals,
         }
     }
 
@@ -76,8 +76,8 @@ pub struct Traffic {
 impl Traffic {
     pub(crate) fn of(pulses: &[&Pulse]) -> Self {
         Self {
-            clients: sum(pulses, |it| it.vitals.clients),
-            keys: sum(pulses, |it| it.vitals.keys),
+            clients: sum(pulses, |it| it.stats.clients),
+            keys: sum(pulses, |it| it.stats.keys),
             reads_per_s: sum(pulses, |it| it.per_s(it.reads.count())),
             writes_per_s: sum(pulses, |it| it.per_s(it.writes.count())),
             refusals_per_s: sum(pulses, |it| it.per_s(it.refusals)),
@@ -130,9 +130,9 @@ pub struct Repair {
 impl Repair {
     pub(crate) fn of(map: &Map, pulses: &[&Pulse]) -> Self {
         let holders = map.stripes.iter().flat_map(|stripe| stripe.placed());
-        let pending_bytes = sum(pulses, |it| it.vitals.repair_pending_bytes);
+        let pending_bytes = sum(pulses, |it| it.stats.repair_pending_bytes);
         let bytes_per_s = sum(pulses, |it| it.per_s(it.repaired_bytes));
-        let done = |it: &Pulse| it.vitals.repair_done_bytes.saturating_sub(it.repair_base_bytes);
+        let done = |it: &Pulse| it.stats.repair_done_bytes.saturating_sub(it.repair_base_bytes);
         Self {
             lanes: holders.filter(|(_, holder)| !holder.whole).count(),
             moves: map.stripes.iter().filter(|stripe| stripe.incoming.is_some()).count(),
@@ -171,16 +171,16 @@ impl Scrub {
         holders: impl Iterator<Item = &'a NodeStatus>,
         pulses: &[&Pulse],
     ) -> Self {
-        let finished = |node: &NodeStatus| node.vitals.as_ref().map_or(0, |it| it.scrub_round);
+        let finished = |node: &NodeStatus| node.stats.as_ref().map_or(0, |it| it.scrub_round);
         let rounds: Vec<_> = holders.map(finished).collect();
-        let undecodable = pulses.iter().flat_map(|it| &it.vitals.undecodable_lanes);
+        let undecodable = pulses.iter().flat_map(|it| &it.stats.undecodable_lanes);
         Self {
             round,
             finished_round: rounds.iter().copied().min().unwrap_or(round),
             pending_nodes: rounds.iter().filter(|&&finished| finished < round).count(),
-            pending_bytes: sum(pulses, |it| it.vitals.scrub_pending_bytes),
-            damaged_data_pages: sum(pulses, |it| it.vitals.damaged_data_pages),
-            damaged_parity_pages: sum(pulses, |it| it.vitals.damaged_parity_pages),
+            pending_bytes: sum(pulses, |it| it.stats.scrub_pending_bytes),
+            damaged_data_pages: sum(pulses, |it| it.stats.damaged_data_pages),
+            damaged_parity_pages: sum(pulses, |it| it.stats.damaged_parity_pages),
             undecodable_lanes: undecodable.copied().collect(),
         }
     }
@@ -209,7 +209,7 @@ pub struct Memory {
     /// `resident` over `raw`, if there is any data.
     pub ratio: Option<f64>,
     /// Whether there is enough data for the ratio to tell of it, rather than of fixed costs.
-    pub telling: bool,
+    pub ratio_is_meaningful: bool,
     /// Says so, with the remedy, if this data cannot stay under 1.7x at this code.
     pub warning: Option<String>,
 }
@@ -229,21 +229,21 @@ impl Memory {
 
     pub(crate) fn of(map: &Map, pulses: &[&Pulse]) -> Self {
         let mut memory = Self {
-            raw: sum(pulses, |it| it.vitals.memory.raw),
-            records: sum(pulses, |it| it.vitals.memory.records),
-            index: sum(pulses, |it| it.vitals.memory.index),
-            holes: sum(pulses, |it| it.vitals.memory.holes),
-            parity: sum(pulses, |it| it.vitals.memory.parity),
-            buffers: sum(pulses, |it| it.vitals.memory.buffers),
-            resident: sum(pulses, |it| it.vitals.memory.resident),
+            raw: sum(pulses, |it| it.stats.memory.raw),
+            records: sum(pulses, |it| it.stats.memory.records),
+            index: sum(pulses, |it| it.stats.memory.index),
+            holes: sum(pulses, |it| it.stats.memory.holes),
+            parity: sum(pulses, |it| it.stats.memory.parity),
+            buffers: sum(pulses, |it| it.stats.memory.buffers),
+            resident: sum(pulses, |it| it.stats.memory.resident),
             ..Self::default()
         };
         let parts = [memory.records, memory.index, memory.holes, memory.parity, memory.buffers];
         memory.other = parts.into_iter().fold(memory.resident, u64::saturating_sub);
         memory.ratio = (memory.raw > 0).then(|| memory.resident as f64 / memory.raw as f64);
         let data_lanes = map.stripes.len() as u64 * u64::from(map.code.k);
-        memory.telling = is_telling(memory.raw, data_lanes);
-        let Self { raw, records, index, telling, .. } = memory;
+        memory.ratio_is_meaningful = is_ratio_meaningful(memory.raw, data_lanes);
+        let Self { raw, records, index, ratio_is_meaningful: telling, .. } = memory;
         let data = MemoryUse { raw, records, index, ..MemoryUse::default() };
         let skew = || telling.then(|| memory.warn_of_skew(map.code)).flatten();
         memory.warning = memory_warning(&data, map.code, data_lanes).or_else(skew);
@@ -251,6 +251,6 @@ impl Memory {
     }
 }
 
-pub(crate) fn is_telling(raw: u64, data_lanes: u64) -> bool {
+pub(crate) fn is_ratio_meaningful(raw: u64, data_lanes: u64) -> bool {
     raw >= data_lanes.max(1) * TELLING_BYTES_PER_LANE
 }

@@ -11,7 +11,7 @@ pub mod words;
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub use advice::{count, memory_warning};
+pub use advice::{memory_warning, pluralize};
 pub use figures::{Memory, Percentiles, Pulse, Repair, Scrub, Traffic};
 use serde::{Deserialize, Serialize};
 pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
@@ -55,7 +55,7 @@ pub struct Status {
     /// The reason for it, and what to do, in a sentence or two.
     pub summary: String,
     /// Why the controller is changing nothing, if it has put the brake on.
-    pub brake: Option<String>,
+    pub suspended_reason: Option<String>,
     /// Whatever else an operator should know.
     pub warnings: Vec<String>,
     /// The cluster's name, once it has formed.
@@ -102,7 +102,7 @@ pub struct NodeStatus {
     /// Its pod.
     pub pod: PodId,
     /// What the map says of it.
-    pub presence: Presence,
+    pub state: Presence,
     /// Whether it is up, and has been heard in the last moments.
     pub living: bool,
     /// Whether an operator has asked for it to be emptied.
@@ -122,7 +122,7 @@ pub struct NodeStatus {
     /// What its clients are doing.
     pub traffic: Traffic,
     /// Its latest figures, without the length of each lane.
-    pub vitals: Option<Vitals>,
+    pub stats: Option<Vitals>,
 }
 
 impl NodeStatus {
@@ -143,24 +143,25 @@ pub struct News<'a> {
     /// Whether the controller has heard from it lately.
     pub heard: bool,
     /// Its latest figures.
-    pub pulse: Option<&'a Pulse>,
+    pub stats: Option<&'a Pulse>,
 }
 
 impl Status {
     /// What the map alone tells. It takes the map's word for who is up, and has no figures.
     pub fn of_map(map: &Map) -> Self {
-        Self::compose(map, |_| News { heard: true, pulse: None })
+        Self::compose(map, |_| News { heard: true, stats: None })
     }
 
     /// What the map tells, together with a controller's `news` of each member.
     pub fn compose<'a>(map: &Map, news: impl Fn(NodeId) -> News<'a>) -> Self {
         let nodes = describe_members(map, &news);
         let living = || nodes.iter().filter(|(_, node)| node.living);
-        let pulses: Vec<_> = living().filter_map(|(&id, _)| news(id).pulse).collect();
+        let pulses: Vec<_> = living().filter_map(|(&id, _)| news(id).stats).collect();
         let holders = nodes.values().filter(|node| node.parity_lanes > 0);
         let scrub = Scrub::of(map.settings.scrub_round, holders, &pulses);
 
-        let survey = stripes::survey(map, |node| nodes[&node].living, &scrub.undecodable_lanes);
+        let survey =
+            stripes::summarize_stripes(map, |node| nodes[&node].living, &scrub.undecodable_lanes);
         let counts = StripeCounts::of(&survey.stripes, map.code);
         let mut status = Self {
             health: survey.stripes.iter().map(|it| it.health).max().unwrap_or_default(),
@@ -192,7 +193,7 @@ fn describe_members<'a>(
     news: impl Fn(NodeId) -> News<'a>,
 ) -> BTreeMap<NodeId, NodeStatus> {
     let describe = |id: NodeId| {
-        let (member, News { heard, pulse }) = (&map.members[&id], news(id));
+        let (member, News { heard, stats: pulse }) = (&map.members[&id], news(id));
         NodeStatus {
             id: id.to_string(),
             address: member.profile.client_address.clone(),
@@ -200,8 +201,8 @@ fn describe_members<'a>(
             host: member.profile.host.clone(),
             rack: member.profile.rack.clone(),
             pod: member.pod,
-            presence: member.presence,
-            living: heard && member.presence == Presence::Up,
+            state: member.state,
+            living: heard && member.state == Presence::Up,
             draining: member.draining,
             data_lanes: 0,
             parity_lanes: 0,
@@ -210,7 +211,7 @@ fn describe_members<'a>(
             slots: 0,
             memory_bytes: member.profile.memory_bytes,
             traffic: Traffic::of(pulse.filter(|_| heard).as_slice()),
-            vitals: pulse.map(|it| Vitals { lane_bytes: Vec::new(), ..it.vitals.clone() }),
+            stats: pulse.map(|it| Vitals { lane_bytes: Vec::new(), ..it.stats.clone() }),
         }
     };
     let mut nodes: BTreeMap<_, _> = map.members.keys().map(|&id| (id, describe(id))).collect();

@@ -67,8 +67,13 @@ pub(crate) struct Survey {
     pub lost_slots: Vec<SlotRange>,
 }
 
-pub(crate) fn survey(map: &Map, living: impl Fn(NodeId) -> bool, undecodable: &[LaneId]) -> Survey {
-    let mut stripes: Vec<_> = map.stripes.iter().map(|it| judge(it, map, &living)).collect();
+pub(crate) fn summarize_stripes(
+    map: &Map,
+    living: impl Fn(NodeId) -> bool,
+    undecodable: &[LaneId],
+) -> Survey {
+    let mut stripes: Vec<_> =
+        map.stripes.iter().map(|it| stripe_status(it, map, &living)).collect();
     for &SlotRange { first, last, lane } in &map.slots {
         if let Some(it) = &mut stripes[usize::from(lane.stripe.0)].places[usize::from(lane.place)] {
             it.slots.push((first, last));
@@ -87,7 +92,7 @@ pub(crate) fn survey(map: &Map, living: impl Fn(NodeId) -> bool, undecodable: &[
     Survey { stripes, lost_slots }
 }
 
-fn judge(stripe: &Stripe, map: &Map, living: impl Fn(NodeId) -> bool) -> StripeStatus {
+fn stripe_status(stripe: &Stripe, map: &Map, living: impl Fn(NodeId) -> bool) -> StripeStatus {
     let placed = || stripe.places.iter().flatten();
     let sound = || placed().filter(|holder| holder.whole && living(holder.node));
     let spare = sound().count() as i8 - map.code.k as i8;

@@ -5,7 +5,7 @@ use cluster::{Presence, SlotRange};
 use crate::{Health, NodeStatus, Status};
 
 /// The answer to "is my data safe?".
-pub fn verdict(status: &Status) -> &'static str {
+pub fn headline(status: &Status) -> &'static str {
     match status.health {
         Health::Protected => "Your data is safe.",
         Health::Repairing | Health::Degraded if status.slack <= 0 => {
@@ -41,7 +41,7 @@ impl Condition {
     /// The most pressing condition that `node` is in.
     pub fn of(node: &NodeStatus) -> Self {
         match node {
-            _ if node.presence == Presence::Dead => Self::Dead,
+            _ if node.state == Presence::Dead => Self::Dead,
             _ if !node.living => Self::Silent,
             _ if node.is_drained() => Self::Drained,
             _ if node.draining => Self::Draining,

@@ -14,7 +14,7 @@ const HEADER_BYTES: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plane {
     Bytes,
-    Sums,
+    Checksums,
 }
 
 /// Bytes to be added at one place.
@@ -62,7 +62,7 @@ pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
     std::iter::from_fn(move || {
         let (header, rest) = delta.split_first_chunk::<HEADER_BYTES>()?;
         let header = u64::from_le_bytes(*header);
-        let plane = if header >> 32 & 1 == 0 { Plane::Bytes } else { Plane::Sums };
+        let plane = if header >> 32 & 1 == 0 { Plane::Bytes } else { Plane::Checksums };
         let (bytes, rest) = rest.split_at((header >> 33) as usize);
         delta = rest;
         Some(Extent { plane, offset: header as u32, bytes })
@@ -127,18 +127,18 @@ impl Tail {
     }
 
     /// Forgets the deltas up to `stable`.
-    pub fn settle(&mut self, stable: Position, spares: &mut Spares) {
+    pub fn advance_stable(&mut self, stable: Position, spares: &mut Spares) {
         while self.stable < stable
             && let Some(entry) = self.entries.pop_front()
         {
             self.size_bytes -= entry.delta.len();
             self.stable.0 += 1;
-            spares.put_back(entry.delta);
+            spares.recycle(entry.delta);
         }
     }
 
     /// Gives back what a burst left behind.
-    pub fn tidy(&mut self) {
+    pub fn shrink_buffers(&mut self) {
         self.entries.shrink_to(16);
     }
 

@@ -26,7 +26,8 @@ impl DormantLane {
 
     /// The memory that it takes.
     pub fn size_bytes(&self) -> u64 {
-        self.pages.size_bytes() + self.streams.iter().map(Stream::tail_bytes).sum::<usize>() as u64
+        self.pages.size_bytes()
+            + self.streams.iter().map(Stream::unstable_bytes).sum::<usize>() as u64
     }
 
     /// Ends its life.

@@ -25,23 +25,24 @@ pub struct StreamPosition {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message<'a> {
     /// From an owner, to a parity or to the copy of its lane.
-    Down(#[serde(borrow)] Down<'a>),
+    ToFollower(#[serde(borrow)] Down<'a>),
     /// The other way.
-    Up(#[serde(borrow)] Up<'a>),
+    ToOwner(#[serde(borrow)] Up<'a>),
 }
 
 impl Message<'_> {
     /// Whether it is one of those that every write brings.
-    pub fn is_routine(&self) -> bool {
+    pub fn can_coalesce(&self) -> bool {
         matches!(
             self,
-            Self::Down(Down::Delta { .. } | Down::Mark { .. }) | Self::Up(Up::Held { .. })
+            Self::ToFollower(Down::Delta { .. } | Down::StableMark { .. })
+                | Self::ToOwner(Up::Held { .. })
         )
     }
 
     /// Whether it shows pages that a parity asked for.
-    pub fn is_answer(&self) -> bool {
-        matches!(self, Self::Down(Down::Answer { .. }))
+    pub fn is_page_reply(&self) -> bool {
+        matches!(self, Self::ToFollower(Down::PageReply { .. }))
     }
 }
 
@@ -57,7 +58,7 @@ pub enum Down<'a> {
         extents: &'a [u8],
     },
     /// Every follower holds all up to here.
-    Mark { stable: Position },
+    StableMark { stable: Position },
     /// Refuse all earlier owners, and tell your position.
     Fence { epoch: Epoch },
     /// Undo all above `cut`.
@@ -69,13 +70,13 @@ pub enum Down<'a> {
     /// The follower has been sent every page, and could undo whatever a cut would.
     Folded,
     /// Send me the residual of these pages.
-    Decode { request: u64, epoch: Epoch, span: Span, need: Need },
+    Decode { request: u64, epoch: Epoch, span: Span, priority: Need },
     /// The pages that were asked for. Those that are absent show as zeros.
-    Answer {
+    PageReply {
         scratch: u64,
         absent: u64,
         #[serde(borrow)]
-        image: Image<'a>,
+        pages: Image<'a>,
     },
     /// Keep room for a lane this long, and no longer.
     Claim { bytes: u32 },
@@ -107,7 +108,7 @@ pub enum Up<'a> {
     /// The reply to [`Down::Cut`], with the lane's length there.
     CutDone { epoch: Epoch, length: u32 },
     /// Show me these pages, within your stream.
-    Ask { scratch: u64, span: Span, need: Need },
+    PageRequest { scratch: u64, span: Span, priority: Need },
     /// The reply to [`Down::Decode`]: the parity's pages less every lane that showed its own.
     Residual {
         request: u64,
@@ -115,7 +116,7 @@ pub enum Up<'a> {
         /// For each data lane, the pages that it could not show.
         absent: Vec<u64>,
         #[serde(borrow)]
-        image: Image<'a>,
+        pages: Image<'a>,
     },
     /// The reply to [`Down::Claim`], which may be less than was claimed.
     Granted { bytes: u32 },

@@ -21,7 +21,7 @@ pub type Sum = [u8; SUM_BYTES];
 pub struct Pages {
     geometry: Geometry,
     bytes: Region,
-    sums: Region,
+    checksums: Region,
     hash_of_zeros: u64,
 }
 
@@ -31,7 +31,7 @@ impl Pages {
         Self {
             geometry,
             bytes: Region::with_capacity(geometry.capacity_bytes as usize),
-            sums: Region::with_capacity(most_pages * SUM_BYTES),
+            checksums: Region::with_capacity(most_pages * SUM_BYTES),
             hash_of_zeros: XxHash3_64::oneshot(&vec![0; geometry.page_bytes()]),
         }
     }
@@ -42,7 +42,7 @@ impl Pages {
     }
 
     pub fn count(&self) -> u32 {
-        (self.sums.bytes().len() / SUM_BYTES) as u32
+        (self.checksums.bytes().len() / SUM_BYTES) as u32
     }
 
     #[inline]
@@ -57,35 +57,35 @@ impl Pages {
 
     /// The memory that they take when all are written.
     pub fn size_bytes(&self) -> u64 {
-        (self.bytes.bytes().len() + self.sums.bytes().len()) as u64
+        (self.bytes.bytes().len() + self.checksums.bytes().len()) as u64
     }
 
     /// Holds just the pages of a lane of `length` bytes.
-    pub fn fit(&mut self, length: u32) {
+    pub fn resize_to(&mut self, length: u32) {
         let count = self.geometry.page_count(length) as usize;
         self.bytes.resize(count << self.geometry.page_shift);
-        self.sums.resize(count * SUM_BYTES);
+        self.checksums.resize(count * SUM_BYTES);
     }
 
     /// Fits a lane that has shrunk by more than a little. The system can take milliseconds over
     /// a few megabytes, so they must not all be left for the next tick.
     #[inline]
-    pub fn shed(&mut self, length: u32) {
+    pub fn trim(&mut self, length: u32) {
         if self.bytes().len() > length as usize + (SPARE_PAGES << self.geometry.page_shift) {
-            self.fit(length);
+            self.resize_to(length);
         }
     }
 
-    /// Says that every page has been written. See [`Region::consolidate`].
-    pub fn consolidate(&mut self) {
-        self.bytes.consolidate();
+    /// Says that every page has been written. See [`Region::use_huge_pages`].
+    pub fn use_huge_pages(&mut self) {
+        self.bytes.use_huge_pages();
     }
 
     /// Holds at least the pages of a lane of `length` bytes.
     #[inline]
-    pub fn cover(&mut self, length: u32) {
+    pub fn grow_to(&mut self, length: u32) {
         if length as usize > self.bytes().len() {
-            self.fit(length);
+            self.resize_to(length);
         }
     }
 
@@ -103,12 +103,12 @@ impl Pages {
         let (start, end) = (extent.offset as usize, extent.offset as usize + extent.bytes.len());
         let plane = match extent.plane {
             Plane::Bytes => {
-                self.cover(end as u32);
+                self.grow_to(end as u32);
                 &mut self.bytes
             }
-            Plane::Sums => {
-                self.cover((end.div_ceil(SUM_BYTES) as u32) << self.geometry.page_shift);
-                &mut self.sums
+            Plane::Checksums => {
+                self.grow_to((end.div_ceil(SUM_BYTES) as u32) << self.geometry.page_shift);
+                &mut self.checksums
             }
         };
         code::mul_add(&mut plane.bytes_mut()[start..end], factor, extent.bytes);
@@ -116,48 +116,48 @@ impl Pages {
 
     /// Notes what an extent will be added to.
     #[inline]
-    pub fn foresee(&self, extent: Extent<'_>, prefetches: &mut Prefetches) {
-        let plane = if extent.plane == Plane::Bytes { &self.bytes } else { &self.sums };
+    pub fn prefetch_extent(&self, extent: Extent<'_>, prefetches: &mut Prefetches) {
+        let plane = if extent.plane == Plane::Bytes { &self.bytes } else { &self.checksums };
         let start = extent.offset as usize;
-        prefetches.note(plane.bytes().get(start..start + extent.bytes.len()).unwrap_or_default());
+        prefetches.push(plane.bytes().get(start..start + extent.bytes.len()).unwrap_or_default());
     }
 
     /// Notes some pages, with their checksums.
     #[inline]
-    pub fn foresee_pages(&self, pages: Range<u32>, prefetches: &mut Prefetches) {
-        let image = self.image(Span { first: pages.start, count: pages.end - pages.start });
-        prefetches.note(image.sums);
-        prefetches.note(image.bytes);
+    pub fn prefetch_pages(&self, pages: Range<u32>, prefetches: &mut Prefetches) {
+        let image = self.slice(Span { first: pages.start, count: pages.end - pages.start });
+        prefetches.push(image.checksums);
+        prefetches.push(image.bytes);
     }
 
     /// Does a delta to a data lane, or undoes it.
-    pub fn toggle(&mut self, delta: &[u8]) {
+    pub fn xor_delta(&mut self, delta: &[u8]) {
         delta::extents(delta).for_each(|extent| self.add(1, extent));
     }
 
     /// As much of `span` as is held.
     #[inline]
-    pub fn image(&self, span: Span) -> Image<'_> {
+    pub fn slice(&self, span: Span) -> Image<'_> {
         let held = self.count().min(span.first) as usize..self.count().min(span.end()) as usize;
         let shift = self.geometry.page_shift;
         Image {
             first: span.first,
             bytes: &self.bytes.bytes()[held.start << shift..held.end << shift],
-            sums: &self.sums.bytes()[held.start * SUM_BYTES..held.end * SUM_BYTES],
+            checksums: &self.checksums.bytes()[held.start * SUM_BYTES..held.end * SUM_BYTES],
         }
     }
 
     /// Whether an image of one page of the data lane at `place` matches its checksum.
-    pub fn is_sound(&self, place: u8, image: Image<'_>) -> bool {
-        image.bytes.is_empty() || image.sums == self.checksum(place, image)
+    pub fn checksum_matches(&self, place: u8, image: Image<'_>) -> bool {
+        image.bytes.is_empty() || image.checksums == self.checksum(place, image)
     }
 
     /// Brings a data page's checksum up to date, and appends that change to `delta`.
-    pub fn seal(&mut self, place: u8, page: u32, delta: &mut Delta) {
-        let sum = self.checksum(place, self.image(Span::page(page)));
+    pub fn update_checksum(&mut self, place: u8, page: u32, delta: &mut Delta) {
+        let sum = self.checksum(place, self.slice(Span::page(page)));
         let offset = page as usize * SUM_BYTES;
-        let stored = &mut self.sums.bytes_mut()[offset..offset + SUM_BYTES];
-        delta.push_difference(Plane::Sums, offset as u32, stored, &sum);
+        let stored = &mut self.checksums.bytes_mut()[offset..offset + SUM_BYTES];
+        delta.push_difference(Plane::Checksums, offset as u32, stored, &sum);
         stored.copy_from_slice(&sum);
     }
 
@@ -165,7 +165,7 @@ impl Pages {
     pub fn clear(&mut self, page: u32) {
         let (page, page_bytes) = (page as usize, self.geometry.page_bytes());
         self.bytes.bytes_mut()[page * page_bytes..][..page_bytes].fill(0);
-        self.sums.bytes_mut()[page * SUM_BYTES..][..SUM_BYTES].fill(0);
+        self.checksums.bytes_mut()[page * SUM_BYTES..][..SUM_BYTES].fill(0);
     }
 
     /// Not linear, or any sum of sound pages would pass. Zero for a page of zeros, so that a lane
@@ -192,25 +192,23 @@ pub struct Image<'a> {
     #[serde(with = "serde_bytes")]
     pub(crate) bytes: &'a [u8],
     #[serde(with = "serde_bytes")]
-    pub(crate) sums: &'a [u8],
+    pub(crate) checksums: &'a [u8],
 }
 
 impl<'a> Image<'a> {
     /// The image as a delta from zero.
     pub(crate) fn extents(self, geometry: &Geometry) -> [Extent<'a>; 2] {
-        [(Plane::Bytes, self.bytes), (Plane::Sums, self.sums)].map(|(plane, bytes)| Extent {
-            plane,
-            offset: self.first * unit(geometry, plane) as u32,
-            bytes,
+        [(Plane::Bytes, self.bytes), (Plane::Checksums, self.checksums)].map(|(plane, bytes)| {
+            Extent { plane, offset: self.first * bytes_per_page(geometry, plane) as u32, bytes }
         })
     }
 
     pub(crate) fn span(self) -> Span {
-        Span { first: self.first, count: (self.sums.len() / SUM_BYTES) as u32 }
+        Span { first: self.first, count: (self.checksums.len() / SUM_BYTES) as u32 }
     }
 
     pub(crate) fn is_zero(self) -> bool {
-        self.bytes.iter().chain(self.sums).fold(0, |any, byte| any | byte) == 0
+        self.bytes.iter().chain(self.checksums).fold(0, |any, byte| any | byte) == 0
     }
 }
 
@@ -225,7 +223,7 @@ impl Sheet {
     /// The image, filled out to `span` with zeros.
     pub fn new(geometry: Geometry, span: Span, image: Image<'_>) -> Self {
         let planes = image.extents(&geometry).map(|extent| {
-            let size = span.count as usize * unit(&geometry, extent.plane);
+            let size = span.count as usize * bytes_per_page(&geometry, extent.plane);
             let mut plane = Vec::with_capacity(size);
             plane.extend_from_slice(extent.bytes);
             plane.resize(size, 0);
@@ -235,7 +233,7 @@ impl Sheet {
     }
 
     pub fn zeros(geometry: Geometry, span: Span) -> Self {
-        Self::new(geometry, span, Image { first: span.first, bytes: &[], sums: &[] })
+        Self::new(geometry, span, Image { first: span.first, bytes: &[], checksums: &[] })
     }
 
     pub fn span(&self) -> Span {
@@ -249,7 +247,7 @@ impl Sheet {
     /// Adds `factor` times the part of an extent that falls on the sheet.
     pub fn add(&mut self, factor: u8, extent: Extent<'_>) {
         let plane = &mut self.planes[extent.plane as usize];
-        let base = self.span.first as usize * unit(&self.geometry, extent.plane);
+        let base = self.span.first as usize * bytes_per_page(&self.geometry, extent.plane);
         let offset = extent.offset as usize;
         let (start, end) =
             (offset.max(base), (offset + extent.bytes.len()).min(base + plane.len()));
@@ -259,26 +257,26 @@ impl Sheet {
         }
     }
 
-    pub fn add_image(&mut self, factor: u8, image: Image<'_>) {
+    pub fn add_slice(&mut self, factor: u8, image: Image<'_>) {
         image.extents(&self.geometry).into_iter().for_each(|extent| self.add(factor, extent));
     }
 
     /// Some of its pages.
-    pub fn image(&self, span: Span) -> Image<'_> {
-        let [bytes, sums] = [Plane::Bytes, Plane::Sums].map(|plane| {
-            let unit = unit(&self.geometry, plane);
+    pub fn slice(&self, span: Span) -> Image<'_> {
+        let [bytes, sums] = [Plane::Bytes, Plane::Checksums].map(|plane| {
+            let unit = bytes_per_page(&self.geometry, plane);
             let skipped = (span.first - self.span.first) as usize;
             &self.planes[plane as usize][skipped * unit..][..span.count as usize * unit]
         });
-        Image { first: span.first, bytes, sums }
+        Image { first: span.first, bytes, checksums: sums }
     }
 }
 
 /// How many bytes a page has in a plane.
-fn unit(geometry: &Geometry, plane: Plane) -> usize {
+fn bytes_per_page(geometry: &Geometry, plane: Plane) -> usize {
     match plane {
         Plane::Bytes => geometry.page_bytes(),
-        Plane::Sums => SUM_BYTES,
+        Plane::Checksums => SUM_BYTES,
     }
 }
 
@@ -290,33 +288,33 @@ mod tests {
 
     fn sealed(fill: u8) -> Pages {
         let mut pages = Pages::new(GEOMETRY);
-        pages.fit(128);
+        pages.resize_to(128);
         pages.bytes_mut().fill(fill);
-        (0..2).for_each(|page| pages.seal(0, page, &mut Delta::default()));
+        (0..2).for_each(|page| pages.update_checksum(0, page, &mut Delta::default()));
         pages
     }
 
     #[test]
     fn a_new_page_is_sound_with_no_delta() {
         let mut pages = Pages::new(GEOMETRY);
-        pages.fit(1);
-        assert!(pages.is_sound(3, pages.image(Span::page(0))));
+        pages.resize_to(1);
+        assert!(pages.checksum_matches(3, pages.slice(Span::page(0))));
     }
 
     #[test]
     fn a_page_is_sound_only_in_its_own_place() {
         let pages = sealed(1);
-        let image = pages.image(Span::page(0));
-        assert!(pages.is_sound(0, image));
-        assert!(!pages.is_sound(1, image));
-        assert!(!pages.is_sound(0, Image { first: 1, ..image }));
+        let image = pages.slice(Span::page(0));
+        assert!(pages.checksum_matches(0, image));
+        assert!(!pages.checksum_matches(1, image));
+        assert!(!pages.checksum_matches(0, Image { first: 1, ..image }));
     }
 
     #[test]
     fn a_sum_of_sound_pages_is_not_sound() {
         let span = Span::page(0);
         let mut sheet = Sheet::zeros(GEOMETRY, span);
-        [1, 2, 4].into_iter().for_each(|fill| sheet.add_image(1, sealed(fill).image(span)));
-        assert!(!sealed(0).is_sound(0, sheet.image(span)));
+        [1, 2, 4].into_iter().for_each(|fill| sheet.add_slice(1, sealed(fill).slice(span)));
+        assert!(!sealed(0).checksum_matches(0, sheet.slice(span)));
     }
 }

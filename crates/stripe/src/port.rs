@@ -6,9 +6,9 @@ use crate::{Message, Prefetches, Seat, Spares};
 #[derive(Default)]
 pub struct Supplies {
     /// What they will soon read. Issue these before flushing the lanes.
-    pub prefetches: Prefetches,
+    pub prefetch_queue: Prefetches,
     /// Room for their tails.
-    pub spares: Spares,
+    pub pool: Spares,
 }
 
 /// A lane's way out. All that is sent to one seat arrives once and in order, or from some point
@@ -24,10 +24,10 @@ pub trait Port {
     fn send_bulk(&mut self, to: Seat, message: &Message<'_>);
 
     /// Whether `to` seems to be listening. Only a hint.
-    fn reaches(&self, to: Seat) -> bool;
+    fn is_reachable(&self, to: Seat) -> bool;
 
     /// What the node's lanes share.
-    fn supplies(&mut self) -> &mut Supplies;
+    fn shared_buffers(&mut self) -> &mut Supplies;
 
     /// Sets memory aside for a lane that has room for `held` bytes to grow to `wanted`. Tells the
     /// length that it then has room for, which lies between the two.

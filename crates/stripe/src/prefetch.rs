@@ -19,7 +19,7 @@ pub struct Prefetches {
 impl Prefetches {
     /// Notes some bytes. They are asked for once enough has been noted, or by [`Self::issue`].
     #[inline]
-    pub fn note(&mut self, bytes: &[u8]) {
+    pub fn push(&mut self, bytes: &[u8]) {
         let start = bytes.as_ptr().addr();
         if !bytes.is_empty() {
             self.runs.push((start - start % LINE_BYTES, start + bytes.len().min(MOST_BYTES)));

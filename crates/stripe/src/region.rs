@@ -74,7 +74,7 @@ impl Region {
 
     /// Says that all of it has been written. The system then gathers it into huge pages in the
     /// background, which costs no memory, and makes a cache miss far shorter.
-    pub fn consolidate(&mut self) {
+    pub fn use_huge_pages(&mut self) {
         if let Self::Mapped { map, length, huge_bytes } = self
             && *length >= LARGE_BYTES
             && *huge_bytes < settled_bytes(*length)
@@ -97,7 +97,7 @@ impl Region {
                 if to < *length {
                     release(map, to, *length);
                 } else if to - *length < POPULATE_BYTES {
-                    touch(map, *length, to);
+                    prefault(map, *length, to);
                 }
                 *length = to;
             }
@@ -123,7 +123,7 @@ fn allow_huge_pages(map: &MmapMut, range: Range<usize>, allowed: bool) {
 
 /// Makes the system's pages that begin in `map[from..to]`, which is zero. They are about to be read
 /// and then written, which would take two faults for each.
-fn touch(map: &mut MmapMut, from: usize, to: usize) {
+fn prefault(map: &mut MmapMut, from: usize, to: usize) {
     let page_bytes = rustix::param::page_size();
     (from.next_multiple_of(page_bytes)..to).step_by(page_bytes).for_each(|start| map[start] = 0);
 }
@@ -150,7 +150,7 @@ mod tests {
         let mut region = Region::with_capacity(64 * HUGE_PAGE_BYTES);
         for to in [40, 39, 12, 13, 1, 60, 0].map(|pages| pages * HUGE_PAGE_BYTES + 5_000) {
             region.resize(to);
-            region.consolidate();
+            region.use_huge_pages();
             let Region::Mapped { huge_bytes, .. } = region else { panic!("it is large") };
             let least = if to < LARGE_BYTES { 0 } else { settled_bytes(to) };
             assert!((least..=to).contains(&huge_bytes), "{huge_bytes} of {to}");

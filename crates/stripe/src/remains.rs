@@ -30,7 +30,7 @@ impl Remains {
         let Some(pages) = self.0.last_mut() else { return };
         match pages.bytes().len().saturating_sub(bytes) {
             0 => _ = self.0.pop(),
-            left => pages.fit(left as u32),
+            left => pages.resize_to(left as u32),
         }
     }
 }
@@ -45,7 +45,7 @@ mod tests {
         let mut remains = Remains::default();
         for length in [10_000, 0, 3_000] {
             let mut pages = Pages::new(Geometry::MINIATURE);
-            pages.fit(length);
+            pages.resize_to(length);
             remains.add(pages);
         }
         for _ in 0..14 {

@@ -25,7 +25,7 @@ pub struct Seat {
 #[derive(Clone, Copy, Debug)]
 pub struct Member {
     /// Who it is.
-    pub seat: Seat,
+    pub id: Seat,
     /// Whether the map says that it has all of its lane.
     pub whole: bool,
 }
@@ -57,14 +57,14 @@ impl Roster {
 
     /// The parities that can be fenced and decoded from.
     pub(crate) fn whole_parities(&self) -> impl Iterator<Item = Seat> + '_ {
-        self.parities.iter().filter(|parity| parity.whole).map(|parity| parity.seat)
+        self.parities.iter().filter(|parity| parity.whole).map(|parity| parity.id)
     }
 
     /// Of the lanes that are not whole, the one that has the least left to do. A parity cannot be
     /// whole before the data lanes are, and of two alike the elder has had a start.
     pub(crate) fn next_to_be_whole(&self) -> Option<Seat> {
         let eldest = |members: &[Member]| {
-            members.iter().filter(|it| !it.whole).map(|it| it.seat).min_by_key(|it| it.incarnation)
+            members.iter().filter(|it| !it.whole).map(|it| it.id).min_by_key(|it| it.incarnation)
         };
         eldest(&self.owners).or_else(|| eldest(&self.parities))
     }
@@ -72,7 +72,7 @@ impl Roster {
     /// All who get the deltas of the data lane at `place`.
     pub(crate) fn followers(&self, place: u8) -> impl Iterator<Item = Member> + '_ {
         let follows = |seat: &Seat| seat.place == place || usize::from(seat.place) >= self.k();
-        let incoming = self.incoming.filter(follows).map(|seat| Member { seat, whole: false });
+        let incoming = self.incoming.filter(follows).map(|seat| Member { id: seat, whole: false });
         self.parities.iter().copied().chain(incoming)
     }
 }

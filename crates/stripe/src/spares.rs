@@ -13,7 +13,7 @@ const MOST_BYTES: usize = 256 << 10;
 /// Empty buffers, by capacity.
 #[derive(Default)]
 pub struct Spares {
-    shelves: [Vec<Vec<u8>>; MOST_GRAINS],
+    size_classes: [Vec<Vec<u8>>; MOST_GRAINS],
     bytes: usize,
 }
 
@@ -22,7 +22,7 @@ impl Spares {
     #[inline]
     pub(crate) fn copy(&mut self, bytes: &[u8]) -> Vec<u8> {
         let grains = bytes.len().div_ceil(GRAIN_BYTES).max(1);
-        let spare = self.shelves.get_mut(grains - 1).and_then(Vec::pop);
+        let spare = self.size_classes.get_mut(grains - 1).and_then(Vec::pop);
         self.bytes -= spare.as_ref().map_or(0, Vec::capacity);
         let mut buffer = spare.unwrap_or_else(|| Vec::with_capacity(grains * GRAIN_BYTES));
         buffer.extend_from_slice(bytes);
@@ -30,8 +30,8 @@ impl Spares {
     }
 
     #[inline]
-    pub(crate) fn put_back(&mut self, mut buffer: Vec<u8>) {
-        if let Some(shelf) = self.shelves.get_mut(buffer.capacity() / GRAIN_BYTES - 1)
+    pub(crate) fn recycle(&mut self, mut buffer: Vec<u8>) {
+        if let Some(shelf) = self.size_classes.get_mut(buffer.capacity() / GRAIN_BYTES - 1)
             && self.bytes < MOST_BYTES
         {
             buffer.clear();

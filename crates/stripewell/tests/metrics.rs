@@ -15,7 +15,7 @@ fn deployed(name: &str) -> String {
 }
 
 fn troubled_cluster() -> String {
-    let memory = Memory { ratio: Some(1.5), telling: true, ..Memory::default() };
+    let memory = Memory { ratio: Some(1.5), ratio_is_meaningful: true, ..Memory::default() };
     let status = Status { memory, ..Status::of_map(&samples::troubled(samples::map(8, 8), 1)) };
     of_controller(&status, &StoreVitals::default(), Instant(0))
 }

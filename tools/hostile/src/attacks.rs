@@ -73,7 +73,7 @@ pub fn run_seed(
         attacker.check_service()?;
     }
     let members = attacker.cluster.map().members.values();
-    let away = members.filter(|member| member.presence != cluster::Presence::Up).count();
+    let away = members.filter(|member| member.state != cluster::Presence::Up).count();
     ensure!(away <= usize::from(crash_before < ATTACKS_PER_SEED), "a living node was evicted");
     Ok(attacker.cluster.longest_turn())
 }
@@ -84,12 +84,12 @@ impl Attacker<'_> {
             0..=3 => (0..4).try_for_each(|_| self.single(Self::command)),
             4..=7 => (0..4).try_for_each(|_| self.single(Self::script)),
             8..=11 => self.repetition(),
-            12 => self.medley(),
+            12 => self.mixed_requests(),
             13 if self.only != Some(Only::Commands) => self.script_flood(),
             14 | 15 if self.only != Some(Only::Commands) => {
                 (0..100).try_for_each(|_| self.single(|it, _| lua::quick_eval(&mut it.random)))
             }
-            _ => self.crowd(),
+            _ => self.many_clients(),
         }
     }
 
@@ -131,7 +131,7 @@ impl Attacker<'_> {
     }
 
     /// All kinds of requests, in a transaction or a pipeline.
-    fn medley(&mut self) -> anyhow::Result<()> {
+    fn mixed_requests(&mut self) -> anyhow::Result<()> {
         let count = self.random.size(2000);
         self.batch(&format!("{count} requests of all kinds"), |attacker, pipeline| {
             // One that is refused would spoil a transaction, so most medleys have few kinds.
@@ -168,7 +168,7 @@ impl Attacker<'_> {
     }
 
     /// Many clients that do the same, and may hold on to watches, transactions or half a request.
-    fn crowd(&mut self) -> anyhow::Result<()> {
+    fn many_clients(&mut self) -> anyhow::Result<()> {
         let clients = self.random.size(9000);
         let most_bytes = self.random.size(MAX_REQUEST_BYTES.min((2 << 30) / clients));
         let (mut pipeline, request) = (self.opening(), self.any_request(most_bytes));

@@ -107,7 +107,7 @@ impl Cluster {
     /// Ends a key's owner, and waits for the next. Its rebuild is slow, so that requests meet it.
     pub fn crash_owner(&mut self, key: &[u8]) -> anyhow::Result<()> {
         let order = Order::SetRepairRate { bytes_per_s: 1 << 20 };
-        self.controller.handle_order(Ticket(0), order, self.now);
+        self.controller.handle_admin_request(Ticket(0), order, self.now);
         self.run_for(Duration::from_millis(200))?;
         self.nodes.remove(self.owner_index(key).context("the key has no owner")?);
         let deadline = self.now() + ANSWER_TIMEOUT;

@@ -62,7 +62,7 @@ impl NodeProcess {
             max_clients: 10_000,
             commands: commands::Settings {
                 password: None,
-                limits: commands::RequestLimits::within(memory_bytes),
+                limits: commands::RequestLimits::for_memory(memory_bytes),
                 scripts_enabled: true,
                 process_id: 0,
                 seed: index as u64,

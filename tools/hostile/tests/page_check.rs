@@ -30,7 +30,7 @@ fn a_flipped_bit_that_nothing_touches_is_found_within_ten_minutes() {
 
     cluster.run_for(TEN_MINUTES).unwrap();
 
-    let vitals = cluster.owner(KEY).unwrap().vitals();
+    let vitals = cluster.owner(KEY).unwrap().stats();
     assert_eq!((vitals.damaged_data_pages, vitals.repair_pending_bytes), (LANE_MIB - 1, 0));
     assert!(vitals.page_check_passes >= 2 && vitals.page_check_bytes >= 2 * (LANE_MIB << 20));
 }
@@ -42,10 +42,10 @@ fn the_cost_of_checking_two_gibibytes() {
     let mut cluster = cluster_with_lane_of(2048);
     cluster.run_for(TEN_MINUTES).unwrap();
     for dropped in [None, None, None, Some(Rule::CheckEveryPage), Some(Rule::CheckEveryPage)] {
-        probes::plant(dropped);
-        let before = (cluster.cpu_time, cluster.owner(KEY).unwrap().vitals().page_check_bytes);
+        probes::plant_bug(dropped);
+        let before = (cluster.cpu_time, cluster.owner(KEY).unwrap().stats().page_check_bytes);
         cluster.run_for(TEN_MINUTES).unwrap();
-        let checked_mib = (cluster.owner(KEY).unwrap().vitals().page_check_bytes - before.1) >> 20;
+        let checked_mib = (cluster.owner(KEY).unwrap().stats().page_check_bytes - before.1) >> 20;
         println!("in ten minutes: {checked_mib} MiB, {:.2?} of CPU", cluster.cpu_time - before.0);
     }
 }

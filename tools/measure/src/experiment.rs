@@ -43,7 +43,7 @@ pub struct Suite {
     pub title: &'static str,
     /// The conditions that all its experiments share.
     pub note: &'static str,
-    pub seating: Seating,
+    pub pinning: Seating,
     pub experiments: Vec<Experiment>,
 }
 

@@ -26,7 +26,7 @@ pub struct Lab {
 /// One contender's turn in the lab.
 pub struct Trial<'a> {
     pub contender: Contender,
-    pub seating: Seating,
+    pub pinning: Seating,
     pub stripewell: &'a Path,
     pub bench: &'a Path,
     pub server_cores: &'a Cores,
@@ -65,7 +65,7 @@ impl Lab {
         let pinned = seating == Seating::Pinned;
         Trial {
             contender,
-            seating,
+            pinning: seating,
             stripewell: baseline.unwrap_or(&self.stripewell),
             bench: &self.bench,
             server_cores: if pinned { &self.server_cores } else { &self.cores },

@@ -35,7 +35,7 @@ impl Load {
         if is_open_loop {
             servers.spread_out()?;
         }
-        let threads = match trial.seating {
+        let threads = match trial.pinning {
             // Threads that spin on a schedule need only be enough to keep it.
             _ if is_open_loop => cores.div_ceil(4).min(4),
             Seating::Pinned => cores,

@@ -61,7 +61,7 @@ impl Family {
     }
 
     /// Deals the members that serve requests to `cores`, one each and then round again.
-    pub fn deal_to(&self, cores: &Cores) -> anyhow::Result<()> {
+    pub fn pin_to(&self, cores: &Cores) -> anyhow::Result<()> {
         let is_idler = |words: Vec<String>| words.iter().any(|it| it == "up" || it == "controller");
         let servers = self.0.iter().filter(|it| it.cmdline().is_ok_and(|words| !is_idler(words)));
         for (server, &core) in servers.zip(cores.0.iter().cycle()) {

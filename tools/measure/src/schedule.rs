@@ -26,7 +26,7 @@ pub fn measure(
             eprintln!("{}/{}, run {} of {runs}", suite.name, experiment.name, round + 1);
             let fresh = || Record { setting: lab.setting.clone(), runs: BTreeMap::new() };
             let record = results.0.entry(experiment.name.clone()).or_insert_with(fresh);
-            for (contender, run) in take_turns(lab, suite.seating, experiment, round)? {
+            for (contender, run) in take_turns(lab, suite.pinning, experiment, round)? {
                 record.runs.entry(contender).or_default().push(run);
             }
             keep(&results)?;

@@ -35,7 +35,7 @@ impl Shape {
 /// Dropping it ends every process.
 pub struct Servers<'a> {
     pub trial: &'a Trial<'a>,
-    pub family: Family,
+    pub process_group: Family,
     pub took_to_start: Duration,
     /// What clients must trust, if they need TLS.
     pub certificate: Option<PathBuf>,
@@ -73,7 +73,7 @@ impl<'a> Servers<'a> {
         };
         Ok(Self {
             took_to_start: start.elapsed(),
-            family: Family::of(&processes.iter().map(Process::id).collect::<Vec<_>>())?,
+            process_group: Family::of(&processes.iter().map(Process::id).collect::<Vec<_>>())?,
             processes,
             trial,
             certificate,
@@ -88,8 +88,8 @@ impl<'a> Servers<'a> {
     /// light loads onto few cores adds milliseconds to the tail, whoever is being measured.
     pub fn spread_out(&self) -> anyhow::Result<()> {
         let cores = self.trial.server_cores;
-        if self.trial.seating == Seating::Pinned && self.shape.nodes <= cores.count() {
-            self.family.deal_to(cores)?;
+        if self.trial.pinning == Seating::Pinned && self.shape.nodes <= cores.count() {
+            self.process_group.pin_to(cores)?;
         }
         Ok(())
     }
@@ -111,7 +111,7 @@ impl<'a> Servers<'a> {
     }
 
     pub fn signal(&self, node: &str, signal: Signal) -> anyhow::Result<()> {
-        let pid = self.family.started_with("--listen", node).and_then(Pid::from_raw);
+        let pid = self.process_group.started_with("--listen", node).and_then(Pid::from_raw);
         Ok(kill_process(pid.with_context(|| format!("no node listens at {node}"))?, signal)?)
     }
 }
@@ -120,7 +120,8 @@ impl Drop for Servers<'_> {
     /// Children die a moment after their parent, and the next run should have their memory.
     fn drop(&mut self) {
         self.processes.clear();
-        let ended = || (self.family.resident_bytes() == 0).then_some(()).context("some still run");
+        let ended =
+            || (self.process_group.resident_bytes() == 0).then_some(()).context("some still run");
         _ = wait_for("the servers to end", START_LIMIT, ended);
     }
 }

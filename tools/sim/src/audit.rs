@@ -5,7 +5,7 @@ use std::time::Duration;
 use tracing::info;
 
 use crate::checks::{
-    Fate, Op, Violation, check_parity, check_status, lanes_at_rest, linearize, mended,
+    Fate, Op, Violation, check_parity, check_status, linearize, quiescent_lanes, recovered,
 };
 use crate::clients::{Client, Key, KeyId, Kind, Pace};
 use crate::story::TIME_TO_MEND;
@@ -19,14 +19,14 @@ impl World {
     /// Stops the clients, reads every key, writes to some, and compares parity with data.
     pub fn audit(&mut self) -> Result<(), Violation> {
         info!("the audit begins");
-        self.set_pace(Pace::Still);
+        self.set_load_level(Pace::Idle);
         self.run_to(TIME_TO_ANSWER, |world| {
             let idle = world.clients.iter().all(Client::is_idle);
             idle.then_some(()).ok_or("a request is never answered".into())
         })?;
         let mut errands: Vec<_> =
             (0..self.workload.keys.len()).map(|i| (KeyId(i), Op::Get)).collect();
-        for key in self.dice.some(self.workload.current().to_vec(), 0.3) {
+        for key in self.rng.some(self.workload.current().to_vec(), 0.3) {
             if self.workload.takes_writes(key) {
                 errands.push((key, self.workload.pick_write(key, self.network.now)));
             }
@@ -34,9 +34,9 @@ impl World {
         self.run_errands(errands)?;
         self.run_to(TIME_TO_MEND, |world| {
             let map = world.map();
-            mended(&map, &world.fleet, &world.ledger)?;
-            check_status(&map, &world.fleet)?;
-            Ok(check_parity(&map, &lanes_at_rest(&map, &world.fleet)?))
+            recovered(&map, &world.processes, &world.loss_oracle)?;
+            check_status(&map, &world.processes)?;
+            Ok(check_parity(&map, &quiescent_lanes(&map, &world.processes)?))
         })?
     }
 
@@ -48,14 +48,14 @@ impl World {
             for (id, index) in std::mem::take(&mut open) {
                 let key = &world.workload.keys[id.0];
                 let call = key.calls[index].clone();
-                match &call.fate {
+                match &call.outcome {
                     Fate::Answered(..) => continue,
                     Fate::Refused(error) if world.is_excused(key, &call.op, error) => {
                         continue;
                     }
                     _ => verdict = Err(format!("{} is not served: {call:?}", key.name)),
                 }
-                let pending = call.fate == Fate::Pending;
+                let pending = call.outcome == Fate::Pending;
                 open.push(if pending { (id, index) } else { world.ask(id, call.op) });
             }
             verdict
@@ -85,15 +85,15 @@ impl World {
         let lane = map.lane_of(key.slot);
         let (stripe, owner) = (map.stripe(lane.stripe), map.owner(lane));
         // The heir of a planned move is whole in the map a moment before it has the lane.
-        let mut views = self.fleet.living().flat_map(|(_, node)| node.lanes());
+        let mut views = self.processes.living().flat_map(|(_, node)| node.lanes());
         let is_intact = views.any(|view| {
             (view.lane, view.incarnation) == (lane, owner.incarnation) && view.whole && owner.whole
         });
         // A halted stripe's last epochs are never confirmed, so a holder that is new in them, or whose
         // place was being moved, may not count towards a lease.
         let living = stripe.placed().filter(|&(place, holder)| {
-            let has_moved = self.ledger.has_moved(cluster::LaneId { place, ..lane });
-            holder.whole && !has_moved && self.fleet.seat_of(holder.node).is_some()
+            let has_moved = self.loss_oracle.has_moved(cluster::LaneId { place, ..lane });
+            holder.whole && !has_moved && self.processes.address_of(holder.node).is_some()
         });
         let lacks_lease_quorum = living.count() < map.code.lease_quorum(stripe.placed().count());
         match op {

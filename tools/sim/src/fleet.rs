@@ -17,33 +17,33 @@ pub struct Fleet {
     pub nodes: BTreeMap<Seat, NodeProcess>,
     pub controllers: BTreeMap<usize, ControllerProcess>,
     /// The seats where a node has ever run.
-    pub used_seats: BTreeSet<Seat>,
+    pub used_addresses: BTreeSet<Seat>,
     pub scenario: Rc<Scenario>,
-    dice: Dice,
+    rng: Dice,
 }
 
 impl Fleet {
     pub fn new(scenario: Rc<Scenario>, dice: Dice) -> Self {
         let (nodes, controllers, used_seats) = Default::default();
-        Self { nodes, controllers, used_seats, scenario, dice }
+        Self { nodes, controllers, used_addresses: used_seats, scenario, rng: dice }
     }
 
     /// Starts an empty process at `site`, unless one runs there.
     pub fn start(&mut self, site: Site, network: &mut Network) {
-        if network.power(site) == Power::Running {
+        if network.machine_state(site) == Power::Running {
             return;
         }
-        network.set_power(site, Power::Running);
+        network.set_machine_state(site, Power::Running);
         network.wake(site, network.now);
-        let (seed, clock) = (self.dice.seed(), self.new_clock());
+        let (seed, clock) = (self.rng.seed(), self.new_clock());
         match site {
             Site::Node(seat) => {
-                self.used_seats.insert(seat);
+                self.used_addresses.insert(seat);
                 let settings = self.settings(seat, seed);
                 self.nodes.insert(seat, NodeProcess::new(site, settings, clock, network));
             }
             Site::Controller(index) => {
-                let founding = self.scenario.founding(seed);
+                let founding = self.scenario.bootstrap_config(seed);
                 let process = ControllerProcess::new(site, founding, seed, clock, network);
                 self.controllers.insert(index, process);
             }
@@ -53,7 +53,7 @@ impl Fleet {
 
     /// Ends the process at `site`, and leaves its machine with this `power`.
     pub fn end(&mut self, site: Site, power: Power, network: &mut Network) {
-        network.set_power(site, power);
+        network.set_machine_state(site, power);
         match site {
             Site::Node(seat) => drop(self.nodes.remove(&seat)),
             Site::Controller(index) => drop(self.controllers.remove(&index)),
@@ -75,7 +75,7 @@ impl Fleet {
     }
 
     /// The seat of the node with this name, if it lives.
-    pub fn seat_of(&self, id: NodeId) -> Option<Seat> {
+    pub fn address_of(&self, id: NodeId) -> Option<Seat> {
         self.living().find(|(_, node)| node.id() == id).map(|(seat, _)| seat)
     }
 
@@ -87,9 +87,9 @@ impl Fleet {
         let most_us = self.scenario.skew.as_micros() as i64;
         let rates = if self.scenario.drift { [Clock::SLOWEST, Clock::FASTEST] } else { [1000; 2] };
         Clock {
-            origin_us: self.dice.magnitude(1, 1 << 40) as u64,
-            us_per_ms: self.dice.pick(&rates),
-            skew_us: self.dice.pick(&[-most_us, -most_us / 3, 0, most_us / 3, most_us]),
+            origin_us: self.rng.magnitude(1, 1 << 40) as u64,
+            us_per_ms: self.rng.pick(&rates),
+            skew_us: self.rng.pick(&[-most_us, -most_us / 3, 0, most_us / 3, most_us]),
         }
     }
 

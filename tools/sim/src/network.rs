@@ -49,7 +49,7 @@ pub enum Power {
     /// The machine is up, and the process is not.
     #[default]
     Stopped,
-    Dark,
+    PoweredOff,
 }
 
 /// Something for a process to look at.
@@ -57,7 +57,7 @@ pub enum Power {
 pub enum Readiness {
     Accepted(Socket, Port),
     /// It may have input, room for output, or an ending.
-    Stirred(Socket),
+    Ready(Socket),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,7 +70,7 @@ enum State {
 }
 
 struct End {
-    site: Site,
+    actor: Site,
     state: State,
     /// What the other end has written and this one has not read.
     input: VecDeque<u8>,
@@ -90,14 +90,14 @@ struct Machine {
 
 enum Event {
     Connect { socket: Socket, port: Port, give_up: Time },
-    Carry { to: Socket },
+    Deliver { to: Socket },
 }
 
 pub struct Network {
     pub now: Time,
     pub scheduler: Scheduler,
     wiring: Wiring,
-    dice: Dice,
+    rng: Dice,
     events: Agenda<Event>,
     ends: Vec<End>,
     machines: FxHashMap<Site, Machine>,
@@ -111,7 +111,7 @@ impl Network {
             now: Time::ZERO,
             scheduler: Scheduler::default(),
             wiring,
-            dice,
+            rng: dice,
             events: Agenda::default(),
             ends: Vec::new(),
             machines: FxHashMap::default(),
@@ -131,14 +131,14 @@ impl Network {
             self.now = horizon;
             match self.events.take_due(limit)?.1 {
                 Event::Connect { socket, port, give_up } => self.connect(socket, port, give_up),
-                Event::Carry { to } => self.carry(to),
+                Event::Deliver { to } => self.carry(to),
             }
         }
     }
 
     /// Gives `site` a turn at `at`, or a moment later.
     pub fn wake(&mut self, site: Site, at: Time) {
-        let delay = Duration::from_micros(1) + self.dice.within(self.wiring.reaction);
+        let delay = Duration::from_micros(1) + self.rng.within(self.wiring.reaction);
         self.scheduler.wake(site, at.max(self.now) + delay);
     }
 
@@ -150,14 +150,14 @@ impl Network {
     /// What has happened to the sockets of `site` since it last asked, in no particular order.
     pub fn poll(&mut self, site: Site) -> Vec<Readiness> {
         let mut ready = std::mem::take(&mut self.machine(site).ready);
-        self.dice.shuffle(&mut ready);
+        self.rng.shuffle(&mut ready);
         ready
     }
 
     pub fn dial(&mut self, from: Site, to: Site, port: Port) -> Socket {
         let socket = Socket(self.ends.len());
         self.ends.extend([from, to].map(|site| End {
-            site,
+            actor: site,
             state: State::Connecting,
             input: VecDeque::new(),
             arrived: 0,
@@ -171,7 +171,7 @@ impl Network {
     }
 
     pub fn remote(&self, socket: Socket) -> Site {
-        self.ends[socket.other().0].site
+        self.ends[socket.other().0].actor
     }
 
     /// Sends what there is room for, and tells how much that was.
@@ -221,15 +221,15 @@ impl Network {
         self.release(socket);
     }
 
-    pub fn power(&self, site: Site) -> Power {
+    pub fn machine_state(&self, site: Site) -> Power {
         self.machines.get(&site).map_or(Power::Stopped, |machine| machine.power)
     }
 
     /// Starts or ends the process at `site`. Any that ran there loses its connections.
-    pub fn set_power(&mut self, site: Site, power: Power) {
+    pub fn set_machine_state(&mut self, site: Site, power: Power) {
         for socket in self.sockets(site) {
-            let farewell = self.dice.pick(&[Ending::Finished, Ending::Broken]);
-            self.sever(socket.other(), (power != Power::Dark).then_some(farewell));
+            let farewell = self.rng.pick(&[Ending::Finished, Ending::Broken]);
+            self.sever(socket.other(), (power != Power::PoweredOff).then_some(farewell));
             self.release(socket);
         }
         *self.machine(site) = Machine { power, ready: Vec::new() };
@@ -274,15 +274,15 @@ impl Network {
         if self.ends[socket.0].state != State::Connecting {
             return self.release(socket.other());
         }
-        let (from, to) = (self.ends[socket.0].site, self.remote(socket));
-        let unheard = self.power(to) == Power::Dark
+        let (from, to) = (self.ends[socket.0].actor, self.remote(socket));
+        let unheard = self.machine_state(to) == Power::PoweredOff
             || self.stall_ends(from, to).or(self.stall_ends(to, from)).is_some();
         if unheard && self.now < give_up {
             return self
                 .events
                 .add(self.now + RETRANSMIT, Event::Connect { socket, port, give_up });
         }
-        if unheard || self.power(to) == Power::Stopped {
+        if unheard || self.machine_state(to) == Power::Stopped {
             let ending = if unheard { Ending::Broken } else { Ending::Refused };
             self.ends[socket.0].state = State::Ended(ending);
             self.release(socket.other());
@@ -297,19 +297,19 @@ impl Network {
     fn start_carrying(&mut self, to: Socket) {
         if !std::mem::replace(&mut self.ends[to.0].carrying, true) {
             let due = self.now + self.latency();
-            self.events.add(due, Event::Carry { to });
+            self.events.add(due, Event::Deliver { to });
         }
     }
 
     fn carry(&mut self, to: Socket) {
-        let site = self.ends[to.0].site;
+        let site = self.ends[to.0].actor;
         if let Some(until) = self.stall_ends(self.remote(to), site) {
             let due = until + self.latency();
-            return self.events.add(due, Event::Carry { to });
+            return self.events.add(due, Event::Deliver { to });
         }
         let sender_waits = self.ends[to.other().0].state != State::Closed;
-        if sender_waits && self.power(site) == Power::Dark {
-            return self.events.add(self.now + RETRANSMIT, Event::Carry { to });
+        if sender_waits && self.machine_state(site) == Power::PoweredOff {
+            return self.events.add(self.now + RETRANSMIT, Event::Deliver { to });
         }
         self.ends[to.0].carrying = false;
         match self.ends[to.0].state {
@@ -321,8 +321,8 @@ impl Network {
 
     fn deliver(&mut self, to: Socket) {
         let end = &mut self.ends[to.0];
-        end.arrived = if self.dice.chance(self.wiring.fragmentation) {
-            self.dice.between(end.arrived, end.input.len())
+        end.arrived = if self.rng.chance(self.wiring.fragmentation) {
+            self.rng.between(end.arrived, end.input.len())
         } else {
             end.input.len()
         };
@@ -342,7 +342,7 @@ impl Network {
             return self.stir(to);
         }
         if end.state == State::Open {
-            end.input.truncate(self.dice.between(end.arrived, end.input.len()));
+            end.input.truncate(self.rng.between(end.arrived, end.input.len()));
             end.coming = ending.or(end.coming);
             self.start_carrying(to);
         }
@@ -355,7 +355,7 @@ impl Network {
 
     fn stir(&mut self, socket: Socket) {
         if self.ends[socket.0].state != State::Closed {
-            self.notify(self.ends[socket.0].site, Readiness::Stirred(socket));
+            self.notify(self.ends[socket.0].actor, Readiness::Ready(socket));
         }
     }
 
@@ -375,7 +375,7 @@ impl Network {
             _ => true,
         };
         (0..self.ends.len())
-            .filter(|&i| self.ends[i].site == site)
+            .filter(|&i| self.ends[i].actor == site)
             .map(Socket)
             .filter(held)
             .collect()
@@ -386,6 +386,6 @@ impl Network {
     }
 
     fn latency(&mut self) -> Duration {
-        self.wiring.latency / 4 + self.dice.within(self.wiring.latency * 3 / 4)
+        self.wiring.latency / 4 + self.rng.within(self.wiring.latency * 3 / 4)
     }
 }

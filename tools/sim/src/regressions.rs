@@ -23,7 +23,7 @@ fn cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
     let mut scenario = Scenario { layout, confirm_reads: false, ..plain };
     adjust(&mut scenario);
     let mut world = World::new(scenario, dice);
-    world.form().unwrap();
+    world.bootstrap().unwrap();
     world.audit().unwrap();
     world
 }
@@ -41,7 +41,7 @@ impl World {
 
     fn kill(&mut self, places: &[u8]) {
         for site in places.iter().map(|&place| self.holder(place)).collect::<Vec<_>>() {
-            self.suffer(Fault::End(site, Power::Stopped));
+            self.inject(Fault::End(site, Power::Stopped));
         }
     }
 }
@@ -51,12 +51,13 @@ fn reads_of_a_halted_stripe(survivors: u8) -> Vec<Fate> {
     let adjust = |it: &mut Scenario| (it.confirm_reads, it.layout.code.k) = (true, 4);
     let mut world = cluster(8, adjust);
     world.kill(&Vec::from_iter(survivors..6));
-    world.mend().unwrap();
+    world.await_recovery().unwrap();
     assert!(world.map().stripes[0].halted);
     world.audit().unwrap();
     let map = world.map();
     let is_first = |key: &&Key| map.lane_of(key.slot).place == 0 && key.kind != Kind::Session;
-    let reads = |key: &Key| key.calls.iter().rfind(|call| call.op == Op::Get).unwrap().fate.clone();
+    let reads =
+        |key: &Key| key.calls.iter().rfind(|call| call.op == Op::Get).unwrap().outcome.clone();
     world.workload.keys.iter().filter(is_first).map(reads).collect()
 }
 
@@ -78,15 +79,15 @@ fn an_owner_with_fewer_than_m_living_mates_refuses_reads() {
 fn a_scrub_ends_though_no_parity_is_left() {
     let mut world = cluster(4, |_| {});
     world.kill(&[2, 3]);
-    world.mend().unwrap();
+    world.await_recovery().unwrap();
     world.scrub().unwrap();
 }
 
 #[test]
 fn the_slow_scrub_does_not_starve_a_slow_rebuild() {
     let mut world = cluster(5, |scenario| scenario.layout.code.m = 3);
-    world.suffer(Fault::Start(Site::Node(Seat(5))));
-    world.suffer(Fault::Order(Order::SetRepairRate { bytes_per_s: 1000 }));
+    world.inject(Fault::Start(Site::Node(Seat(5))));
+    world.inject(Fault::AdminRequest(Order::SetRepairRate { bytes_per_s: 1000 }));
     world.wait(500);
     world.kill(&[2]);
     world.wait(30_000);
@@ -99,25 +100,25 @@ fn forked(m: u8) -> World {
     let mut world = cluster(8, |scenario| (scenario.controllers, scenario.layout.code.m) = (1, m));
     let (controller, backup) = (Site::Controller(0), world.map().version());
     let few = vec![world.holder(1), world.holder(2)];
-    let nodes = world.scenario.layout.founders().map(Site::Node);
+    let nodes = world.scenario.layout.initial_nodes().map(Site::Node);
     let many: Vec<Site> = nodes.filter(|it| !few.contains(it) && *it != world.holder(0)).collect();
-    world.suffer(Fault::Stall(few.clone(), many.clone(), millis(3000)));
-    world.suffer(Fault::Stall(vec![controller], many.clone(), millis(200)));
-    many.iter().for_each(|&node| world.suffer(Fault::Reset(node, controller)));
+    world.inject(Fault::Stall(few.clone(), many.clone(), millis(3000)));
+    world.inject(Fault::Stall(vec![controller], many.clone(), millis(200)));
+    many.iter().for_each(|&node| world.inject(Fault::Reset(node, controller)));
     world.kill(&[0]);
     world.wait(200);
     assert!(!world.map().stripes[0].places[0].unwrap().whole);
 
-    world.suffer(Fault::End(controller, Power::Stopped));
-    world.suffer(Fault::RestoreStore(Some(backup)));
-    world.suffer(Fault::Stall(few, vec![controller], millis(2800)));
-    world.suffer(Fault::Start(controller));
+    world.inject(Fault::End(controller, Power::Stopped));
+    world.inject(Fault::RestoreStore(Some(backup)));
+    world.inject(Fault::Stall(few, vec![controller], millis(2800)));
+    world.inject(Fault::Start(controller));
     world
 }
 
 fn assert_resumes(mut world: World) {
     assert!(world.map().stripes[0].halted);
-    world.mend().unwrap();
+    world.await_recovery().unwrap();
     assert!(!world.map().stripes[0].halted);
     world.audit().unwrap();
 }
@@ -145,24 +146,24 @@ fn assert_no_stale_read_after_a_restore(confirm_reads: bool) {
     let mut world = cluster(7, |it| (it.controllers, it.confirm_reads) = (2, confirm_reads));
     let (backup, owner) = (world.map().version(), world.holder(0));
     let [informed, deceived] = [0, 1].map(Site::Controller);
-    let nodes = world.scenario.layout.founders().map(Site::Node);
+    let nodes = world.scenario.layout.initial_nodes().map(Site::Node);
     let rest: Vec<Site> = nodes.filter(|it| *it != owner).chain([informed]).collect();
     let sever = |world: &mut World, one: Site, others: &[Site]| {
-        world.suffer(Fault::Stall(vec![one], others.to_vec(), millis(6000)));
-        world.suffer(Fault::Stall(others.to_vec(), vec![one], millis(6000)));
+        world.inject(Fault::Stall(vec![one], others.to_vec(), millis(6000)));
+        world.inject(Fault::Stall(others.to_vec(), vec![one], millis(6000)));
     };
-    world.suffer(Fault::Spotlight(LaneId { stripe: StripeId(0), place: 0 }));
-    world.set_pace(Pace::Steady);
+    world.inject(Fault::FocusLoad(LaneId { stripe: StripeId(0), place: 0 }));
+    world.set_load_level(Pace::Steady);
     sever(&mut world, owner, &rest);
     world.wait(200);
     sever(&mut world, deceived, &rest);
-    world.suffer(Fault::Pause(vec![deceived], millis(850)));
+    world.inject(Fault::Pause(vec![deceived], millis(850)));
     world.wait(800);
     assert_ne!(world.holder(0), owner);
 
-    world.suffer(Fault::End(informed, Power::Stopped));
-    world.suffer(Fault::RestoreStore(Some(backup)));
-    world.suffer(Fault::Rush(millis(4000)));
+    world.inject(Fault::End(informed, Power::Stopped));
+    world.inject(Fault::RestoreStore(Some(backup)));
+    world.inject(Fault::LoadBurst(millis(4000)));
     world.wait(4500);
     world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
 }

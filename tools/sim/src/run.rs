@@ -33,12 +33,13 @@ pub struct Report {
 
 /// Runs the cluster, the load and the faults of `seed`, with a planted bug or without.
 pub fn run(seed: u64, bug: Option<Rule>) -> Report {
-    probes::plant(bug);
+    probes::plant_bug(bug);
     probes::take_reached();
     let mut dice = Dice::new(seed);
     let mut world = World::new(Scenario::new(&mut dice.fork()), dice);
-    let verdict = catch_panic(|| world.play()).unwrap_or_else(|text| Err(Violation::Panic(text)));
-    probes::plant(None);
+    let verdict =
+        catch_panic(|| world.run_phases()).unwrap_or_else(|text| Err(Violation::Panic(text)));
+    probes::plant_bug(None);
     let calls = world.workload.keys.iter().flat_map(|key| &key.calls);
     Report {
         seed,
@@ -46,7 +47,7 @@ pub fn run(seed: u64, bug: Option<Rule>) -> Report {
         digest: world.network.digest(),
         simulated: world.network.now,
         turns: world.turns,
-        answers: calls.filter(|call| matches!(call.fate, Fate::Answered(..))).count() as u64,
+        answers: calls.filter(|call| matches!(call.outcome, Fate::Answered(..))).count() as u64,
         reached: world.reached,
     }
 }

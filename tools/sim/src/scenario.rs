@@ -23,7 +23,7 @@ pub struct Scenario {
     pub verify_reads: bool,
     /// The bound on each node's memory.
     pub memory_bytes: Option<u64>,
-    pub wiring: Wiring,
+    pub network: Wiring,
     pub store_latency: Duration,
     /// Whether steady clocks run as fast and as slowly as leases allow.
     pub drift: bool,
@@ -33,13 +33,13 @@ pub struct Scenario {
     pub keys: usize,
     pub largest_value: usize,
     pub storms: Vec<Storm>,
-    pub troubles: Vec<Trouble>,
+    pub fault_patterns: Vec<Trouble>,
     /// The longest lull between troubles.
-    pub lull: Duration,
+    pub fault_interval: Duration,
     /// How likely a change of holder is to draw trouble to its stripe.
-    pub aim: f64,
+    pub targeting: f64,
     /// Rare paths that draw trouble to the node that takes them.
-    pub omens: Vec<Rare>,
+    pub triggers: Vec<Rare>,
     /// Whether crashes go on when a stripe has no slack left.
     pub merciless: bool,
 }
@@ -67,7 +67,7 @@ pub enum Storm {
     /// Bits flip in one lane of each stripe, and up to m - 1 nodes crash.
     Decay,
     /// Only ever the first, when the cluster is still as it was formed.
-    Plot(Plot),
+    Scripted(Plot),
 }
 
 impl Scenario {
@@ -83,11 +83,11 @@ impl Scenario {
     fn stage(&mut self, plot: Plot, dice: &mut Dice) {
         let code = Code { k: dice.pick(&[2, 2, 3]), m: dice.pick(&[2, 2, 2, 3]) };
         self.layout = Layout::of_one_stripe(code, code.width() + 3);
-        self.controllers = if plot == Plot::Secession { 2 } else { 1 };
-        self.wiring.latency = dice.millis(2, 4);
+        self.controllers = if plot == Plot::LeaseWithoutStore { 2 } else { 1 };
+        self.network.latency = dice.millis(2, 4);
         self.store_latency = dice.micros(200, 2000);
         (self.keys, self.largest_value) = (dice.between(4, 8), dice.magnitude(8, 64));
-        self.storms[0] = Storm::Plot(plot);
+        self.storms[0] = Storm::Scripted(plot);
     }
 
     fn random(dice: &mut Dice) -> Self {
@@ -103,7 +103,7 @@ impl Scenario {
             confirm_reads: dice.chance(0.15),
             verify_reads: storms.contains(&Storm::Decay) || dice.chance(0.1),
             memory_bytes: dice.chance(0.12).then(|| dice.magnitude(16 << 10, 256 << 10) as u64),
-            wiring: Wiring {
+            network: Wiring {
                 latency: dice.micros(100, 8000),
                 reaction: dice.micros(10, 1000),
                 buffer_bytes: dice.magnitude(1 << 10, 1 << 16),
@@ -116,17 +116,17 @@ impl Scenario {
             keys: dice.magnitude(4, 64),
             largest_value: dice.magnitude(16, 1024),
             storms,
-            troubles,
-            lull: dice.millis(150, 1500),
-            aim: dice.pick(&[0.0, 0.3, 0.6, 0.9]),
-            omens: (0..dice.between(0, 3)).map(|_| dice.pick(Rare::ALL)).collect(),
+            fault_patterns: troubles,
+            fault_interval: dice.millis(150, 1500),
+            targeting: dice.pick(&[0.0, 0.3, 0.6, 0.9]),
+            triggers: (0..dice.between(0, 3)).map(|_| dice.pick(Rare::ALL)).collect(),
             merciless: dice.chance(0.15),
         }
     }
 
-    pub fn founding(&self, hash_key: u64) -> Founding {
+    pub fn bootstrap_config(&self, hash_key: u64) -> Founding {
         let Layout { code, stripes, pod_hosts, .. } = self.layout;
-        let nodes = self.layout.founders().count();
+        let nodes = self.layout.initial_nodes().count();
         Founding { code, nodes, stripes: Some(stripes), pod_hosts, hash_key }
     }
 
@@ -164,11 +164,11 @@ impl Layout {
     }
 
     /// The seats whose nodes form the cluster.
-    pub fn founders(self) -> impl Iterator<Item = Seat> {
+    pub fn initial_nodes(self) -> impl Iterator<Item = Seat> {
         (0..self.pods * self.pod_hosts * self.nodes_per_host).map(Seat)
     }
 
-    pub fn seats(self) -> impl Iterator<Item = Seat> {
+    pub fn node_addresses(self) -> impl Iterator<Item = Seat> {
         (0..(self.pods * self.pod_hosts + self.late_hosts) * self.nodes_per_host).map(Seat)
     }
 

@@ -9,7 +9,7 @@ use controller::{Order, Reply};
 use node::Node;
 use tracing::info;
 
-use crate::checks::{Violation, is_short, mended};
+use crate::checks::{Violation, is_short, recovered};
 use crate::clients::Pace;
 use crate::faults::Fault;
 use crate::network::Power;
@@ -26,33 +26,34 @@ const SILENCE_FORGIVEN: Duration = millis(8500);
 const TIME_TO_NOTICE_DAMAGE: Duration = millis(2500);
 
 impl World {
-    pub fn play(&mut self) -> Result<(), Violation> {
+    pub fn run_phases(&mut self) -> Result<(), Violation> {
         info!("{:#?}", self.scenario);
-        self.form()?;
+        self.bootstrap()?;
         for storm in self.scenario.storms.clone() {
             self.weather(storm)?;
             self.calm(storm)?;
         }
         if self.is_degraded() {
             self.start_nodes(1.0);
-            self.mend()?;
+            self.await_recovery()?;
             self.audit()?;
         }
         self.workload.keys.iter().try_for_each(|key| self.check_history(key))
     }
 
-    pub fn form(&mut self) -> Result<(), Violation> {
+    pub fn bootstrap(&mut self) -> Result<(), Violation> {
         self.start_controllers();
-        for seat in self.scenario.layout.founders() {
-            self.fleet.start(Site::Node(seat), &mut self.network);
+        for seat in self.scenario.layout.initial_nodes() {
+            self.processes.start(Site::Node(seat), &mut self.network);
         }
-        let formed = |world: &mut Self| world.ledger.map.clone().ok_or("no cluster forms".into());
+        let formed =
+            |world: &mut Self| world.loss_oracle.map.clone().ok_or("no cluster forms".into());
         self.run_to(TIME_TO_MEND, formed)?;
-        self.set_pace(Pace::Steady);
+        self.set_load_level(Pace::Steady);
         // Gives the map time to reach every node.
         self.run_until(self.network.now + millis(270))?;
-        self.suffer(Fault::Rush(self.scenario.wiring.latency * 30));
-        let warm_up = self.scenario.wiring.latency * 30 + self.dice.millis(10, 400);
+        self.inject(Fault::LoadBurst(self.scenario.network.latency * 30));
+        let warm_up = self.scenario.network.latency * 30 + self.rng.millis(10, 400);
         self.run_until(self.network.now + warm_up)
     }
 
@@ -66,10 +67,11 @@ impl World {
         let (map, key) = (self.map(), self.workload.pick_key());
         self.nemesis.begin(storm, map.lane_of(self.workload.keys[key.0].slot), &map, now);
         let is_long = self.nemesis.all_clear() > now + SILENCE_FORGIVEN;
-        self.ledger.slack_kept_until = if is_long { now + SILENCE_FORGIVEN } else { Time::MAX };
-        self.set_pace(Pace::Steady);
+        self.loss_oracle.slack_kept_until =
+            if is_long { now + SILENCE_FORGIVEN } else { Time::MAX };
+        self.set_load_level(Pace::Steady);
         self.run_until(self.nemesis.storm_ends() + millis(500))?;
-        self.set_pace(Pace::Trickle);
+        self.set_load_level(Pace::Trickle);
         self.run_until(self.nemesis.all_clear())
     }
 
@@ -79,17 +81,17 @@ impl World {
             self.await_page_checks()?;
         }
         self.start_controllers();
-        let share = self.dice.pick(&[0.0, 0.5, 1.0, 1.0]);
+        let share = self.rng.pick(&[0.0, 0.5, 1.0, 1.0]);
         self.start_nodes(if self.has_quorum() { share } else { 1.0 });
-        self.mend()?;
+        self.await_recovery()?;
         if self.map().stripes.iter().any(|stripe| stripe.halted) {
             self.audit()?;
             self.start_nodes(1.0);
-            self.mend()?;
+            self.await_recovery()?;
             self.insist(&Order::AcceptLoss)?;
-            self.mend()?;
+            self.await_recovery()?;
         }
-        if storm == Storm::Decay || self.dice.chance(0.1) {
+        if storm == Storm::Decay || self.rng.chance(0.1) {
             self.scrub()?;
         }
         self.audit()
@@ -97,7 +99,7 @@ impl World {
 
     fn await_page_checks(&mut self) -> Result<(), Violation> {
         self.run_to(TIME_TO_NOTICE_DAMAGE, |world| {
-            match world.fleet.living().find(|(_, node)| node.has_unnoticed_damage()) {
+            match world.processes.living().find(|(_, node)| node.has_unnoticed_damage()) {
                 Some((seat, _)) => Err(format!("{seat:?} still serves a flipped bit")),
                 None => Ok(()),
             }
@@ -106,7 +108,7 @@ impl World {
 
     fn start_controllers(&mut self) {
         for index in 0..self.scenario.controllers {
-            self.fleet.start(Site::Controller(index), &mut self.network);
+            self.processes.start(Site::Controller(index), &mut self.network);
         }
     }
 
@@ -114,9 +116,9 @@ impl World {
     /// waits, by design, until the machines are back or an operator gives them up.
     fn has_quorum(&self) -> bool {
         let map = self.map();
-        let expected = map.members.iter().filter(|(_, member)| member.presence != Presence::Dead);
+        let expected = map.members.iter().filter(|(_, member)| member.state != Presence::Dead);
         let (heard, unheard): (Vec<_>, Vec<_>) =
-            expected.partition(|(id, _)| self.fleet.seat_of(**id).is_some());
+            expected.partition(|(id, _)| self.processes.address_of(**id).is_some());
         let dead = if map.code.bears_forks() {
             0
         } else {
@@ -127,8 +129,8 @@ impl World {
 
     /// Starts about this share of the nodes that have run and are down.
     fn start_nodes(&mut self, share: f64) {
-        for seat in self.dice.some(self.fleet.used_seats.clone(), share) {
-            self.suffer(Fault::Start(Site::Node(seat)));
+        for seat in self.rng.some(self.processes.used_addresses.clone(), share) {
+            self.inject(Fault::Start(Site::Node(seat)));
         }
     }
 
@@ -136,7 +138,7 @@ impl World {
         self.map().stripes.iter().any(is_short)
     }
 
-    pub fn mend(&mut self) -> Result<(), Violation> {
+    pub fn await_recovery(&mut self) -> Result<(), Violation> {
         let overdue = self.network.now + TIME_TO_MEND / 2;
         self.run_to(TIME_TO_MEND, |world| {
             let map = world.store.map().ok_or("the store stays empty")?.clone();
@@ -144,11 +146,11 @@ impl World {
                 world.restart_strays(&map);
             }
             world.hurry();
-            world.ledger.fall_back(&map, &world.fleet);
+            world.loss_oracle.fall_back(&map, &world.processes);
             if map.version() != world.map().version() {
                 return Err("the store keeps an old map".into());
             }
-            mended(&map, &world.fleet, &world.ledger)
+            recovered(&map, &world.processes, &world.loss_oracle)
         })
     }
 
@@ -156,7 +158,7 @@ impl World {
     fn hurry(&mut self) {
         let bytes_per_s = 1 << 20;
         if self.map().settings.repair_bytes_per_s < bytes_per_s {
-            self.order(Order::SetRepairRate { bytes_per_s });
+            self.admin_request(Order::SetRepairRate { bytes_per_s });
         }
     }
 
@@ -166,11 +168,11 @@ impl World {
         let has_forked = |own: &Map| !map.descends_from(own) && !own.descends_from(map);
         let is_stray = |node: &Node| node.map().is_some_and(has_forked);
         let strays =
-            self.fleet.living().filter(|(_, node)| self.store.has_forgotten && is_stray(node));
+            self.processes.living().filter(|(_, node)| self.store.has_forgotten && is_stray(node));
         for seat in strays.map(|(seat, _)| seat).collect::<Vec<_>>() {
-            if self.ledger.can_spare(seat, &self.fleet) {
-                self.suffer(Fault::End(Site::Node(seat), Power::Stopped));
-                self.suffer(Fault::Start(Site::Node(seat)));
+            if self.loss_oracle.can_spare(seat, &self.processes) {
+                self.inject(Fault::End(Site::Node(seat), Power::Stopped));
+                self.inject(Fault::Start(Site::Node(seat)));
             }
         }
     }
@@ -180,9 +182,9 @@ impl World {
         info!("{order:?}");
         let mut given = None;
         self.run_to(TIME_TO_MEND, |world| {
-            given = given.or_else(|| world.order(order.clone()));
+            given = given.or_else(|| world.admin_request(order.clone()));
             let (index, ticket) = given.expect("controllers run in a calm");
-            match world.fleet.controllers[&index].replies.get(&ticket) {
+            match world.processes.controllers[&index].replies.get(&ticket) {
                 None => Err(format!("{order:?} is not answered")),
                 Some(Reply::Refused(reason)) => {
                     given = None;
@@ -199,7 +201,7 @@ impl World {
         };
         self.run_to(TIME_TO_MEND, |world| {
             world.hurry();
-            let status = world.fleet.controllers[&0].controller.status();
+            let status = world.processes.controllers[&0].controller.status();
             let over = status.scrub.finished_round >= round;
             over.then_some(()).ok_or_else(|| format!("the scrub does not end: {:?}", status.scrub))
         })

@@ -44,10 +44,10 @@ pub fn commit(Commit { before, after }: &Commit) {
         if before.as_ref().and_then(|map| map.members.get(id)) != Some(member) {
             let draining = if member.draining { ", draining" } else { "" };
             let (seat, pod) = (Seat::of(*id, after), member.pod);
-            info!("  {seat:?} ({id}, pod {pod}) is {:?}{draining}", member.presence);
+            info!("  {seat:?} ({id}, pod {pod}) is {:?}{draining}", member.state);
         }
     }
-    for (id, stripe) in after.each_stripe() {
+    for (id, stripe) in after.stripes_with_ids() {
         if before.as_ref().map(|map| map.stripe(id)) != Some(stripe) {
             info!("  stripe {id}:{}", describe(stripe, after));
         }

@@ -25,19 +25,19 @@ const MOST_TURNS: u64 = 5_000_000;
 
 /// Checksums would quietly mend a page that the protocol had garbled. Only a flip may lead here.
 const SIGNS_OF_DAMAGE: [Rare; 3] =
-    [Rare::DecodedPageUnsound, Rare::DataPageDamaged, Rare::ParityPageCorrected];
+    [Rare::DecodedPageCorrupt, Rare::DataPageDamaged, Rare::ParityPageCorrected];
 
 pub struct World {
     pub scenario: Rc<Scenario>,
-    pub dice: Dice,
+    pub rng: Dice,
     pub network: Network,
-    pub fleet: Fleet,
+    pub processes: Fleet,
     pub store: Store,
     /// The last is the auditor.
     pub clients: Vec<Client>,
     pub workload: Workload,
     pub nemesis: Nemesis,
-    pub ledger: Ledger,
+    pub loss_oracle: Ledger,
     /// Whether any bit has been flipped.
     pub flipped: bool,
     pub turns: u64,
@@ -52,34 +52,37 @@ impl World {
         let client = |(index, temper)| Client::new(Site::Client(index), temper, dice.fork());
         Self {
             clients: tempers.into_iter().enumerate().map(client).collect(),
-            network: Network::new(scenario.wiring, dice.fork()),
-            fleet: Fleet::new(scenario.clone(), dice.fork()),
+            network: Network::new(scenario.network, dice.fork()),
+            processes: Fleet::new(scenario.clone(), dice.fork()),
             store: Store::new(scenario.store_latency, dice.fork()),
             workload: Workload::new(&scenario, dice.fork()),
             nemesis: Nemesis::new(scenario.clone(), dice.fork()),
-            ledger: Ledger::default(),
+            loss_oracle: Ledger::default(),
             flipped: false,
             turns: 0,
             reached: [0; Rare::ALL.len()],
             scenario,
-            dice,
+            rng: dice,
         }
     }
 
     /// The newest map.
     pub fn map(&self) -> Arc<Map> {
-        self.ledger.map.clone().expect("the cluster has formed")
+        self.loss_oracle.map.clone().expect("the cluster has formed")
     }
 
-    pub fn set_pace(&mut self, pace: Pace) {
-        self.workload.pace = pace;
-        self.clients.iter_mut().for_each(|client| client.rouse(&mut self.network));
+    pub fn set_load_level(&mut self, pace: Pace) {
+        self.workload.load_level = pace;
+        self.clients.iter_mut().for_each(|client| client.wake(&mut self.network));
     }
 
     /// Gives an order to any controller that runs.
-    pub fn order(&mut self, order: Order) -> Option<(usize, Ticket)> {
-        let index = self.dice.any(self.fleet.controllers.keys().copied())?;
-        Some((index, self.fleet.controllers.get_mut(&index)?.order(order, &mut self.network)))
+    pub fn admin_request(&mut self, order: Order) -> Option<(usize, Ticket)> {
+        let index = self.rng.any(self.processes.controllers.keys().copied())?;
+        Some((
+            index,
+            self.processes.controllers.get_mut(&index)?.admin_request(order, &mut self.network),
+        ))
     }
 
     pub fn run_until(&mut self, time: Time) -> Result<(), Violation> {
@@ -117,12 +120,12 @@ impl World {
         match site {
             Site::Node(seat) => self.node_turn(seat)?,
             Site::Controller(index) => {
-                if let Some(process) = self.fleet.controllers.get_mut(&index) {
+                if let Some(process) = self.processes.controllers.get_mut(&index) {
                     process.turn(&mut self.network, &mut self.store);
                 }
             }
             Site::Client(index) => {
-                let map = self.ledger.map.as_ref().expect("clients start once there is a map");
+                let map = self.loss_oracle.map.as_ref().expect("clients start once there is a map");
                 self.clients[index].turn(&mut self.network, &mut self.workload, map)?;
             }
             Site::Store => {
@@ -132,7 +135,7 @@ impl World {
             }
             Site::Nemesis => {
                 while let Some(fault) = self.nemesis.poll_fault(&self.map(), self.network.now) {
-                    self.suffer(fault);
+                    self.inject(fault);
                 }
                 self.wake_nemesis();
             }
@@ -141,16 +144,16 @@ impl World {
     }
 
     fn node_turn(&mut self, seat: Seat) -> Result<(), Violation> {
-        let Some(process) = self.fleet.nodes.get_mut(&seat) else { return Ok(()) };
+        let Some(process) = self.processes.nodes.get_mut(&seat) else { return Ok(()) };
         process.turn(&mut self.network);
-        self.ledger.follow(seat, &process.node)?;
+        self.loss_oracle.follow(seat, &process.node)?;
         let Some(reason) = process.node.rejection() else { return Ok(()) };
         if !self.store.has_forgotten {
             return Err(Violation::Stuck(format!("{seat:?} was turned away: {reason}")));
         }
         // It is on a timeline that the store has lost. Its process ends, and is started again.
-        self.fleet.end(Site::Node(seat), Power::Stopped, &mut self.network);
-        self.fleet.start(Site::Node(seat), &mut self.network);
+        self.processes.end(Site::Node(seat), Power::Stopped, &mut self.network);
+        self.processes.start(Site::Node(seat), &mut self.network);
         Ok(())
     }
 
@@ -158,10 +161,10 @@ impl World {
         trace::commit(commit);
         let now = self.network.now;
         check_spread(&commit.after)?;
-        let follows = self.ledger.map.as_ref().is_none_or(|it| commit.after.descends_from(it));
+        let follows = self.loss_oracle.map.as_ref().is_none_or(|it| commit.after.descends_from(it));
         // The ledger excuses much after a fork, which only a store that forgets may cause.
         assert!(follows || self.store.has_forgotten, "the map has forked by itself");
-        let forfeits = self.ledger.record(commit, &self.fleet, now)?;
+        let forfeits = self.loss_oracle.record(commit, &self.processes, now)?;
         for key in &mut self.workload.keys {
             if forfeits.contains(&commit.after.lane_of(key.slot)) {
                 key.forfeit(now);

@@ -168,11 +168,11 @@ impl Client {
         })?;
         self.connections.insert(address, connection);
         replies.iter().for_each(|reply| self.follow(reply));
-        judge(replies.pop().expect("a command was sent"))
+        classify_reply(replies.pop().expect("a command was sent"))
     }
 
     /// Closes the connection to a node, and with it any `WATCH`.
-    pub fn hang_up(&mut self, address: &str) {
+    pub fn disconnect(&mut self, address: &str) {
         self.connections.remove(address);
     }
 
@@ -199,7 +199,7 @@ fn exchange(connection: &mut Connection, commands: &[Cmd]) -> RedisResult<Vec<Va
 }
 
 /// Sorts a reply by what it promises.
-pub fn judge(reply: Value) -> Result<Value, Miss> {
+pub fn classify_reply(reply: Value) -> Result<Value, Miss> {
     let Value::ServerError(error) = &reply else { return Ok(reply) };
     let text = format!("{} {}", error.code(), error.details().unwrap_or_default());
     match error.code() {

@@ -20,7 +20,7 @@ const LOG_LINES_SHOWN: usize = 25;
 /// it also shows the end of each log and keeps them all.
 pub struct Cluster {
     plan: Plan,
-    seats: BTreeMap<Part, Seat>,
+    processes: BTreeMap<Part, Seat>,
     network: Option<Network>,
     dir: TempDir,
 }
@@ -43,7 +43,7 @@ impl Cluster {
         let gated = |part| plan.breakable_links && !matches!(part, Part::Etcd(_));
         let seats = parts.iter().map(|&part| Ok((part, Seat::new(gated(part))?)));
         let mut cluster = Self {
-            seats: seats.collect::<Result<_>>()?,
+            processes: seats.collect::<Result<_>>()?,
             network: plan.breakable_links.then(Network::new).transpose()?,
             dir: TempDir::with_prefix("stripewell-")?,
             plan,
@@ -69,28 +69,30 @@ impl Cluster {
     }
 
     /// One process and its addresses.
-    pub fn seat(&self, part: Part) -> &Seat {
-        &self.seats[&part]
+    pub fn supervised(&self, part: Part) -> &Seat {
+        &self.processes[&part]
     }
 
     /// Every part that there has been.
     pub fn parts(&self) -> Vec<Part> {
-        self.seats.keys().copied().collect()
+        self.processes.keys().copied().collect()
     }
 
     /// Every node that there has been.
     pub fn nodes(&self) -> std::ops::Range<usize> {
-        0..self.seats.keys().filter(|part| matches!(part, Part::Node(_))).count()
+        0..self.processes.keys().filter(|part| matches!(part, Part::Node(_))).count()
     }
 
     /// The nodes that are neither killed nor paused.
     pub fn running_nodes(&self) -> Vec<usize> {
-        self.nodes().filter(|&node| self.seat(Part::Node(node)).state == State::Running).collect()
+        self.nodes()
+            .filter(|&node| self.supervised(Part::Node(node)).state == State::Running)
+            .collect()
     }
 
     /// A node's client address.
     pub fn address(&self, node: usize) -> String {
-        self.seat(Part::Node(node)).client.to_string()
+        self.supervised(Part::Node(node)).client.to_string()
     }
 
     /// Every node's client address.
@@ -116,7 +118,7 @@ impl Cluster {
 
     /// The member of etcd that leads, if any does.
     pub fn etcd_leader(&self) -> Option<Part> {
-        let mut members = self.seats.iter().filter(|(part, _)| matches!(part, Part::Etcd(_)));
+        let mut members = self.processes.iter().filter(|(part, _)| matches!(part, Part::Etcd(_)));
         members.find(|(_, seat)| etcd::leads(seat).unwrap_or(false)).map(|(&part, _)| part)
     }
 
@@ -142,7 +144,7 @@ impl Cluster {
     pub fn restart(&mut self, part: Part) -> Result<()> {
         self.kill(part);
         let (command, log) = (self.command_for(part), self.log_path(part));
-        let seat = self.seats.get_mut(&part).expect("it was just killed");
+        let seat = self.processes.get_mut(&part).expect("it was just killed");
         if let (Some(network), Some(gate)) = (&mut self.network, &seat.gate) {
             network.open_gate(part, gate.address(), seat.peer.address())?;
         }
@@ -160,13 +162,13 @@ impl Cluster {
         let node = self.nodes().end;
         let mut seat = Seat::new(self.plan.breakable_links)?;
         seat.flags = flags.iter().map(ToString::to_string).collect();
-        self.seats.insert(Part::Node(node), seat);
+        self.processes.insert(Part::Node(node), seat);
         self.restart(Part::Node(node))?;
         Ok(node)
     }
 
     fn change(&mut self, part: Part, state: State, act: fn(&mut Process)) {
-        let seat = self.seats.get_mut(&part).unwrap_or_else(|| panic!("there is no {part}"));
+        let seat = self.processes.get_mut(&part).unwrap_or_else(|| panic!("there is no {part}"));
         seat.process.as_mut().map(act);
         seat.state = state;
     }
@@ -191,7 +193,7 @@ impl Cluster {
     }
 
     /// The same, as far as the rig understands it.
-    pub fn survey(&self) -> Result<Status> {
+    pub fn statuses(&self) -> Result<Status> {
         Ok(serde_json::from_value(self.status()?)?)
     }
 
@@ -219,7 +221,7 @@ impl Cluster {
 
     /// The status, if it has this health now, as [`Self::wait_until`] means it.
     pub fn check_health(&self, health: &str) -> Result<Status> {
-        let status = self.survey()?;
+        let status = self.statuses()?;
         ensure!(status.health == health, "it is {}. {}", status.health, status.summary);
         if health == "protected" {
             let mut holders = status.nodes.iter().filter(|member| member.lanes() > 0);
@@ -230,7 +232,7 @@ impl Cluster {
 
     fn check_is_running(&self, member: &Member) -> Result<()> {
         let Some(node) = self.node_at(&member.address) else { return Ok(()) };
-        let seat = self.seat(Part::Node(node));
+        let seat = self.supervised(Part::Node(node));
         ensure!(seat.state == State::Running, "node{node} is {:?}, and has lanes", seat.state);
         if seat.starts > 1 {
             let mut connection = self.target().connect(&member.address, Duration::from_secs(1))?;
@@ -242,7 +244,9 @@ impl Cluster {
 
     /// Fails if any process has ended by itself.
     pub fn check_alive(&mut self) -> Result<()> {
-        for (part, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.state != State::Killed) {
+        for (part, seat) in
+            self.processes.iter_mut().filter(|(_, seat)| seat.state != State::Killed)
+        {
             if let Some(ending) = seat.process.as_mut().and_then(Process::ended) {
                 bail!("{part} ended by itself ({ending}):\n{}", tail(&seat.process().log()));
             }
@@ -263,7 +267,7 @@ impl Cluster {
     }
 
     fn show_logs(&mut self) {
-        for (part, seat) in &self.seats {
+        for (part, seat) in &self.processes {
             let log = seat.process.as_ref().map(Process::log).unwrap_or_default();
             eprintln!("---- {part} ({:?}) ----\n{}", seat.state, tail(&log));
         }

@@ -11,7 +11,7 @@ impl Cluster {
             Part::Controller(index) => self.controller_command(index),
             Part::Etcd(index) => etcd::command(index, &self.etcd_members(), self.dir()),
         };
-        command.args(&self.seat(part).flags);
+        command.args(&self.supervised(part).flags);
         command
     }
 
@@ -22,13 +22,13 @@ impl Cluster {
     }
 
     fn etcd_members(&self) -> Vec<&Seat> {
-        (0..etcd::MEMBERS).map(|index| self.seat(Part::Etcd(index))).collect()
+        (0..etcd::MEMBERS).map(|index| self.supervised(Part::Etcd(index))).collect()
     }
 
     fn node_command(&self, index: usize) -> Command {
-        let (plan, seat) = (self.plan(), self.seat(Part::Node(index)));
+        let (plan, seat) = (self.plan(), self.supervised(Part::Node(index)));
         let controllers: Vec<_> = (0..plan.controllers())
-            .map(|index| self.seat(Part::Controller(index)).advertised().to_string())
+            .map(|index| self.supervised(Part::Controller(index)).advertised().to_string())
             .collect();
         let mut command = self.operator().command(&["node"]);
         command.args(["--listen", &seat.client.to_string()]);
@@ -45,7 +45,7 @@ impl Cluster {
     }
 
     fn controller_command(&self, index: usize) -> Command {
-        let (plan, seat) = (self.plan(), self.seat(Part::Controller(index)));
+        let (plan, seat) = (self.plan(), self.supervised(Part::Controller(index)));
         let mut command = self.operator().command(&["controller"]);
         command.args(["--listen", &seat.peer.to_string(), "--http", &seat.http.to_string()]);
         command.args(["--code", &format!("{}+{}", plan.k, plan.m)]);

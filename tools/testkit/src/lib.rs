@@ -38,7 +38,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 pub use self::cluster::Cluster;
-pub use client::{Client, Miss, Routes, Target, judge};
+pub use client::{Client, Miss, Routes, Target, classify_reply};
 pub use network::{Network, Passage};
 pub use operator::Operator;
 pub use plan::{Plan, Store};

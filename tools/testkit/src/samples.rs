@@ -59,7 +59,7 @@ pub fn member(index: usize) -> Member {
         memory_bytes: None,
     };
     let pod = PodId((index / POD_NODES) as u16);
-    Member { profile, pod, presence: Presence::Up, draining: false }
+    Member { profile, pod, state: Presence::Up, draining: false }
 }
 
 /// The map after a change that puts `mark` in its settings and restarts one parity lane.
@@ -73,7 +73,7 @@ pub fn step(map: &Map, mark: u64) -> (Arc<Map>, Change) {
         settings: Some(Settings { scrub_round: mark, ..map.settings }),
         stripes: vec![(id, stripe)],
         between: Vec::new(),
-        ..Change::leading(map, map)
+        ..Change::diff(map, map)
     };
     let mut next = map.clone();
     next.apply(&change).unwrap();
@@ -83,7 +83,7 @@ pub fn step(map: &Map, mark: u64) -> (Arc<Map>, Change) {
 /// Kills the first `dead` nodes, and has a rebuild under way on the last.
 pub fn troubled(mut map: Map, dead: usize) -> Map {
     for index in 0..dead {
-        map.members.get_mut(&node_id(index)).unwrap().presence = Presence::Dead;
+        map.members.get_mut(&node_id(index)).unwrap().state = Presence::Dead;
     }
     let last = node_id(map.members.len() - 1);
     let holders = map.stripes.iter_mut().flat_map(|stripe| &mut stripe.places).flatten();

@@ -36,7 +36,7 @@ pub struct Member {
     pub data_lanes: usize,
     /// How many parity lanes it holds.
     pub parity_lanes: usize,
-    vitals: Option<Vitals>,
+    stats: Option<Vitals>,
 }
 
 /// Who holds one stripe.
@@ -101,6 +101,6 @@ impl Member {
 
     /// How many pages it has found damaged since it started.
     pub fn damaged_pages(&self) -> u64 {
-        self.vitals.as_ref().map_or(0, |it| it.damaged_data_pages + it.damaged_parity_pages)
+        self.stats.as_ref().map_or(0, |it| it.damaged_data_pages + it.damaged_parity_pages)
     }
 }

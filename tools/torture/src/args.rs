@@ -66,13 +66,13 @@ pub struct Args {
     rate: u32,
     /// How many keys are in use at once, each by four clients
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..), help_heading = LOAD)]
-    crews: u16,
+    client_groups: u16,
     /// Only these kinds of key [default: all]
     #[arg(long, value_delimiter = ',', help_heading = LOAD)]
     kinds: Vec<Kind>,
     /// How much cold data to store, so that rebuilds take time
     #[arg(long, default_value_t = 128, value_name = "MIB", help_heading = LOAD)]
-    ballast: u64,
+    cold_data: u64,
 }
 
 impl Args {
@@ -80,10 +80,10 @@ impl Args {
         let usual = Workload::default();
         Workload {
             seed: self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000)),
-            crews: self.crews.into(),
+            client_groups: self.client_groups.into(),
             rate: self.rate,
             kinds: or_all(&self.kinds, Kind::value_variants()),
-            ballast_bytes: self.ballast << 20,
+            cold_data_bytes: self.cold_data << 20,
             clock_error: if self.at.is_empty() { usual.clock_error } else { self.clock_error },
             stall_limit: self.stall_limit,
         }

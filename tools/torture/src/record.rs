@@ -20,7 +20,7 @@ pub struct Failure {
     /// What went wrong.
     pub headline: String,
     /// The whole history of the key concerned, if there is one.
-    pub story: String,
+    pub details: String,
 }
 
 /// What a run has seen so far. Clones share it.
@@ -95,7 +95,7 @@ impl Record {
     pub(crate) fn fail_with_story(&self, headline: String, story: &str) {
         let failures = &mut self.findings().failures;
         if failures.len() < MOST_FAILURES {
-            failures.push(Failure { at: self.now(), headline, story: story.to_owned() });
+            failures.push(Failure { at: self.now(), headline, details: story.to_owned() });
         }
     }
 

@@ -25,7 +25,7 @@ pub fn progress(record: &Record, news: &str) -> String {
 }
 
 /// Prints the verdict, and writes the picture, the faults and any failing histories into `out`.
-pub fn deliver(record: &Record, setting: &str, out: &Path) -> Result<()> {
+pub fn print_result(record: &Record, setting: &str, out: &Path) -> Result<()> {
     let (failures, summary) = (record.failures(), summary(record));
     let verdict = if failures.is_empty() { "PASSED" } else { "FAILED" };
     let title = format!("{verdict}: {setting}");
@@ -35,7 +35,7 @@ pub fn deliver(record: &Record, setting: &str, out: &Path) -> Result<()> {
         let headline = format!("At {:.3} s, {}\n", failure.at.as_secs_f64(), failure.headline);
         fs::write(
             out.join(format!("failure-{index}.txt")),
-            format!("{headline}\n{}", failure.story),
+            format!("{headline}\n{}", failure.details),
         )?;
         if index < FAILURES_SHOWN {
             println!("\n{headline}");
@@ -65,7 +65,7 @@ fn fault_counts(record: &Record) -> String {
         return "No faults were injected from here.".to_owned();
     }
     let count = |family: Family| {
-        format!("{} {}", family.name(), marks.iter().filter(|it| it.family == family).count())
+        format!("{} {}", family.name(), marks.iter().filter(|it| it.category == family).count())
     };
     format!("{} faults: {}.", marks.len(), Family::ALL.map(count).join(", "))
 }

@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(target) => trial.watch(target)?,
         None => trial.torture()?,
     };
-    report::deliver(&trial.record, &setting, &trial.out)?;
+    report::print_result(&trial.record, &setting, &trial.out)?;
     Ok(if trial.record.has_failed() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
@@ -73,7 +73,7 @@ impl Trial {
         let end = self.record.now() + self.args.duration;
         while self.goes_on(end) {
             self.record.require(|| {
-                let (name, recovery) = director.play_next()?;
+                let (name, recovery) = director.run_next_episode()?;
                 let news = format!("{name:<19} recovered in {:4.1} s", recovery.as_secs_f64());
                 println!("{}", report::progress(&self.record, &news));
                 Ok(())
@@ -115,7 +115,7 @@ impl Trial {
             let operator = Operator { binary, env: Vec::new() };
             self.record.require(|| self.scrub_outside(&operator, load.target()));
         }
-        self.record.require(|| load.ballast().remove());
+        self.record.require(|| load.cold_data().remove());
         Ok(setting)
     }
 

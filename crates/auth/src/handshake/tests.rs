@@ -20,7 +20,7 @@ impl End {
         handshake.address = Some(digest_of("node:1"));
         let mut said = Vec::new();
         if side == Side::Dialer {
-            handshake.say_hello(&mut said);
+            handshake.send_hello(&mut said);
         }
         Self { handshake, said, heard: 0, outcome: Ok(None) }
     }

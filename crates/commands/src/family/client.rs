@@ -19,12 +19,13 @@ const NO_BUFFERS: &str = "Lacks the fields on buffers, descriptors and subscript
 const SUBCOMMANDS: &[Command] = &[
     node("client|id", 2, &[], id, "Returns the connection's number."),
     node("client|setname", 3, &[], setname, "Names the connection.")
-        .differs("A name may take 256 bytes."),
+        .with_difference("A name may take 256 bytes."),
     node("client|getname", 2, &[], getname, "Returns the connection's name."),
     node("client|setinfo", 4, &[], setinfo, "Notes the client's library.")
-        .differs("From Redis 7.2."),
-    node("client|info", 2, &[], info, "Describes the connection.").differs(NO_BUFFERS),
-    node("client|list", -2, &[], list, "Describes this node's connections.").differs(NO_BUFFERS),
+        .with_difference("From Redis 7.2."),
+    node("client|info", 2, &[], info, "Describes the connection.").with_difference(NO_BUFFERS),
+    node("client|list", -2, &[], list, "Describes this node's connections.")
+        .with_difference(NO_BUFFERS),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted."),
     node("client|help", 2, &[], help, "Lists the subcommands."),
 ];
@@ -76,7 +77,7 @@ fn setinfo(context: &mut Context, args: Args) -> Outcome {
 
 fn no_evict(context: &mut Context, args: Args) -> Outcome {
     context.reply.ok();
-    if args[2].is("on") || args[2].is("off") { Ok(()) } else { fail(SYNTAX) }
+    if args[2].is_keyword("on") || args[2].is_keyword("off") { Ok(()) } else { fail(SYNTAX) }
 }
 
 fn info(context: &mut Context, _: Args) -> Outcome {
@@ -87,12 +88,12 @@ fn list(context: &mut Context, args: Args) -> Outcome {
     let everyone = context.shared.sessions.keys().copied();
     let clients = match args.len() {
         2 => everyone.collect(),
-        4 if args[2].is("type") => match &*args[3].excerpt().to_lowercase() {
+        4 if args[2].is_keyword("type") => match &*args[3].excerpt().to_lowercase() {
             "normal" => everyone.collect(),
             "master" | "replica" | "slave" | "pubsub" => BTreeSet::new(),
             _ => return fail(format!("ERR Unknown client type '{}'", args[3].excerpt())),
         },
-        4.. if args[2].is("id") => {
+        4.. if args[2].is_keyword("id") => {
             let ids = args.skip(3).iter().map(|id| Some(ClientId(parse_integer(id)? as u64)));
             ids.collect::<Option<_>>().ok_or("ERR Invalid client ID")?
         }

@@ -19,7 +19,7 @@ pub const COMMANDS: &[Command] = &[
     node("readwrite", 1, &[Fast], accept, "Does nothing: there are no replicas."),
     node("asking", 1, &[Fast], accept, "Does nothing: a slot moves all at once."),
     node("wait", 3, &[], wait, "Returns the number of parities.")
-        .differs("Never waits: every parity holds a write before it is acknowledged."),
+        .with_difference("Never waits: every parity holds a write before it is acknowledged."),
 ];
 
 const LOST_SLOTS: &str =
@@ -28,17 +28,19 @@ const SCANS_LANE: &str = "Goes through the slot's whole lane, while other client
 
 const SUBCOMMANDS: &[Command] = &[
     node("cluster|slots", 2, &[], slots, "Returns each range of slots and its node.")
-        .differs(LOST_SLOTS),
-    node("cluster|shards", 2, &[], shards, "Returns each node and its slots.").differs(LOST_SLOTS),
-    node("cluster|nodes", 2, &[], nodes, "Returns the same, as text.").differs(LOST_SLOTS),
-    node("cluster|info", 2, &[], info, "Sums the cluster up.")
-        .differs("The state is `ok` once the cluster has formed. See `cluster_slots_fail`."),
+        .with_difference(LOST_SLOTS),
+    node("cluster|shards", 2, &[], shards, "Returns each node and its slots.")
+        .with_difference(LOST_SLOTS),
+    node("cluster|nodes", 2, &[], nodes, "Returns the same, as text.").with_difference(LOST_SLOTS),
+    node("cluster|info", 2, &[], info, "Sums the cluster up.").with_difference(
+        "The state is `ok` once the cluster has formed. See `cluster_slots_fail`.",
+    ),
     node("cluster|myid", 2, &[], myid, "Returns this node's name."),
     node("cluster|keyslot", 3, &[], keyslot, "Returns a key's slot."),
     node("cluster|countkeysinslot", 3, &[NoMulti], countkeysinslot, "Counts a slot's keys.")
-        .differs(SCANS_LANE),
+        .with_difference(SCANS_LANE),
     node("cluster|getkeysinslot", 4, &[NoMulti], getkeysinslot, "Returns a slot's keys.")
-        .differs(SCANS_LANE),
+        .with_difference(SCANS_LANE),
     node("cluster|replicas", 3, &[], replicas, "Returns an empty list."),
     node("cluster|slaves", 3, &[], replicas, "The old name of `CLUSTER REPLICAS`."),
     node("cluster|help", 2, &[], help, "Lists the subcommands."),
@@ -122,7 +124,7 @@ fn to_slot(number: i64) -> Option<Slot> {
 
 fn replicas(context: &mut Context, args: Args) -> Outcome {
     let mut members = context.host.map().into_iter().flat_map(|map| map.members.keys());
-    if !members.any(|node| args[2].is(&node_name(*node))) {
+    if !members.any(|node| args[2].is_keyword(&node_name(*node))) {
         return fail(format!("ERR Unknown node {}", args[2].excerpt()));
     }
     context.reply.array(0);

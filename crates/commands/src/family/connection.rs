@@ -15,7 +15,7 @@ use crate::word::Word;
 // AUTH and HELLO carry the password. Being fast keeps them out of the slow log.
 pub const COMMANDS: &[Command] = &[
     node("auth", -2, &[Fast, NoAuth], auth, "Gives the password.")
-        .differs("The only user is `default`."),
+        .with_difference("The only user is `default`."),
     node(
         "hello",
         -1,
@@ -63,9 +63,9 @@ fn hello(context: &mut Context, args: Args) -> Outcome {
     let (mut credentials, mut name) = (None, None);
     let mut words = args.skip(2).iter();
     while let Some(word) = words.next() {
-        if word.is("auth") && words.len() >= 2 {
+        if word.is_keyword("auth") && words.len() >= 2 {
             credentials = words.next().zip(words.next());
-        } else if word.is("setname") && words.len() >= 1 {
+        } else if word.is_keyword("setname") && words.len() >= 1 {
             name = words.next().map(parse_name).transpose()?;
         } else {
             return fail(format!("ERR Syntax error in HELLO option '{}'", word.excerpt()));
@@ -86,7 +86,7 @@ fn hello(context: &mut Context, args: Args) -> Outcome {
         session.name = name;
     }
     session.protocol = protocol;
-    greet(context, protocol);
+    write_hello(context, protocol);
     Ok(())
 }
 
@@ -99,7 +99,7 @@ fn parse_protocol(word: &[u8]) -> Outcome<Protocol> {
     }
 }
 
-fn greet(context: &mut Context, protocol: Protocol) {
+fn write_hello(context: &mut Context, protocol: Protocol) {
     let reply = &mut context.reply;
     reply.protocol = protocol;
     reply.map(7);

@@ -16,7 +16,7 @@ pub const COMMANDS: &[Command] = &[
     data("incrby", 3, &[Write, Grows, Fast], incrby, "Adds an integer."),
     data("decrby", 3, &[Write, Grows, Fast], decrby, "Subtracts an integer."),
     data("incrbyfloat", 3, &[Write, Grows, Fast], incrbyfloat, "Adds a floating-point number.")
-        .differs("Rounds as Redis does on x86, on every machine."),
+        .with_difference("Rounds as Redis does on x86, on every machine."),
 ];
 
 fn incrby(txn: &mut Txn, args: Args) -> Outcome {

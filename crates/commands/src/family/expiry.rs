@@ -41,28 +41,28 @@ pub const COMMANDS: &[Command] = &[
         "ttl",
         2,
         &[Read, Fast],
-        |txn, args| tell(txn, args, Clock::SECONDS),
+        |txn, args| write_expiry(txn, args, Clock::SECONDS),
         "Returns the seconds that a key has left.",
     ),
     data(
         "pttl",
         2,
         &[Read, Fast],
-        |txn, args| tell(txn, args, Clock::MILLISECONDS),
+        |txn, args| write_expiry(txn, args, Clock::MILLISECONDS),
         "Returns the milliseconds that a key has left.",
     ),
     data(
         "expiretime",
         2,
         &[Read, Fast],
-        |txn, args| tell(txn, args, Clock::UNIX_SECONDS),
+        |txn, args| write_expiry(txn, args, Clock::UNIX_SECONDS),
         "Returns an expiry, in Unix seconds.",
     ),
     data(
         "pexpiretime",
         2,
         &[Read, Fast],
-        |txn, args| tell(txn, args, Clock::UNIX_MILLISECONDS),
+        |txn, args| write_expiry(txn, args, Clock::UNIX_MILLISECONDS),
         "Returns an expiry, in Unix milliseconds.",
     ),
     data("persist", 2, &[Write, Fast], persist, "Removes an expiry."),
@@ -89,7 +89,7 @@ impl Clock {
             ("exat", Self::UNIX_SECONDS),
             ("pxat", Self::UNIX_MILLISECONDS),
         ];
-        options.into_iter().find(|(name, _)| word.is(name)).map(|(_, clock)| clock)
+        options.into_iter().find(|(name, _)| word.is_keyword(name)).map(|(_, clock)| clock)
     }
 
     /// The Unix millisecond that `time` means, for the commands that want it above zero.
@@ -163,7 +163,7 @@ fn expire(txn: &mut Txn, args: Args, clock: Clock) -> Outcome {
     }
 }
 
-fn tell(txn: &mut Txn, args: Args, clock: Clock) -> Outcome {
+fn write_expiry(txn: &mut Txn, args: Args, clock: Clock) -> Outcome {
     let time = match txn.keys.expiry(&args[1])? {
         None => -2,
         Some(None) => -1,

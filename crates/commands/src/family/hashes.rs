@@ -25,8 +25,9 @@ pub const COMMANDS: &[Command] = &[
         hincrbyfloat,
         "Adds a floating-point number to a field.",
     ),
-    data("hget", 3, &[Read, Fast], hget, "Returns a field's value.")
-        .differs("Like every command on a hash, it takes time in proportion to the hash's size."),
+    data("hget", 3, &[Read, Fast], hget, "Returns a field's value.").with_difference(
+        "Like every command on a hash, it takes time in proportion to the hash's size.",
+    ),
     data("hmget", -3, &[Read, Fast], hmget, "Returns several fields' values."),
     data("hexists", 3, &[Read, Fast], hexists, "Tells whether a field exists."),
     data("hstrlen", 3, &[Read, Fast], hstrlen, "Returns the length of a field's value."),
@@ -36,7 +37,7 @@ pub const COMMANDS: &[Command] = &[
     data("hgetall", 2, &[Read], hgetall, "Returns the fields and their values."),
     data("hrandfield", -2, &[Read], hrandfield, "Returns random fields."),
     data("hscan", -3, &[Read], hscan, "Returns the fields that match a pattern.")
-        .differs("Always returns them all at once, as Redis does for a small hash."),
+        .with_difference("Always returns them all at once, as Redis does for a small hash."),
 ];
 
 /// The packed hash in `key`. A missing key is an empty hash.
@@ -247,7 +248,7 @@ impl Sample {
             let bounds = format!("{} and {}", -i64::MAX, i64::MAX);
             return fail(format!("ERR value is out of range, value must between {bounds}"));
         }
-        let with_values = options.len() == 1 && options[0].is("withvalues");
+        let with_values = options.len() == 1 && options[0].is_keyword("withvalues");
         if !with_values && !options.is_empty() {
             return fail(SYNTAX);
         }

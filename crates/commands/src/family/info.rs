@@ -15,7 +15,7 @@ use crate::word::Word;
 
 pub const COMMANDS: &[Command] = &[node("info", -1, &[], info, "Describes the node.")
     .tips(&["request_policy:all_shards", "response_policy:special"])
-    .differs("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
+    .with_difference("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
 
 type Fill = fn(&mut Report, &Context, &Vitals);
 
@@ -45,9 +45,9 @@ impl Report {
 }
 
 fn info(context: &mut Context, args: Args) -> Outcome {
-    let asked = |name: &str| args.skip(1).iter().any(|word| word.is(name));
+    let asked = |name: &str| args.skip(1).iter().any(|word| word.is_keyword(name));
     let everything = args.len() == 1 || asked("all") || asked("default") || asked("everything");
-    let (vitals, mut report) = (context.host.vitals(), Report::default());
+    let (vitals, mut report) = (context.host.stats(), Report::default());
     for (title, fill) in SECTIONS.iter().filter(|(title, _)| everything || asked(title)) {
         report.heading(title);
         fill(&mut report, context, &vitals);

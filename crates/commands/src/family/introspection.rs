@@ -14,11 +14,11 @@ pub const COMMANDS: &[Command] =
 
 const SUBCOMMANDS: &[Command] = &[
     node("command|info", -2, &[], info, "Describes some commands.")
-        .differs("Flags, categories and tips are fewer, and describe Stripewell."),
+        .with_difference("Flags, categories and tips are fewer, and describe Stripewell."),
     node("command|count", 2, &[], count, "Counts the commands."),
     node("command|list", -2, &[], list, "Names the commands."),
     node("command|docs", -2, &[], docs, "Returns their summaries.")
-        .differs("Does not describe arguments."),
+        .with_difference("Does not describe arguments."),
     node("command|getkeys", -4, &[], getkeys, "Picks the keys out of a request."),
     node("command|help", 2, &[], help, "Lists the subcommands."),
 ];
@@ -57,7 +57,7 @@ fn list(context: &mut Context, args: Args) -> Outcome {
     let mut commands: Vec<_> =
         table::all().flat_map(|top| top.subcommands.iter().chain([top])).collect();
     if args.len() > 2 {
-        if args.len() != 5 || !args[2].is("filterby") {
+        if args.len() != 5 || !args[2].is_keyword("filterby") {
             return fail(SYNTAX);
         }
         let wanted = args[4].to_ascii_lowercase();
@@ -69,8 +69,9 @@ fn list(context: &mut Context, args: Args) -> Outcome {
                     commands.extend(matches.then_some(command));
                 }
             }
-            b"aclcat" => commands
-                .retain(|command| categories(command).iter().any(|name| wanted.is(&name[1..]))),
+            b"aclcat" => commands.retain(|command| {
+                categories(command).iter().any(|name| wanted.is_keyword(&name[1..]))
+            }),
             b"module" => commands.clear(),
             _ => return fail(SYNTAX),
         }
@@ -121,7 +122,8 @@ fn write_info(command: &Command, reply: &mut Writer) {
     reply.array(10);
     reply.bulk(command.name);
     reply.integer(command.arity.into());
-    let flags = FLAG_NAMES.iter().filter(|(flag, _)| command.is(*flag)).map(|(_, name)| *name);
+    let flags =
+        FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
     let movable = (command.keys == KeyWords::Counted).then_some("movablekeys");
     write_statuses(&flags.chain(movable).collect::<Vec<_>>(), reply);
     key_range(command.keys).into_iter().for_each(|number| reply.integer(number));
@@ -139,10 +141,10 @@ fn write_statuses(names: &[&str], reply: &mut Writer) {
 }
 
 fn categories(command: &Command) -> Vec<&'static str> {
-    let fast = command.is(Flag::Fast);
+    let fast = command.has_flag(Flag::Fast);
     let all = [
-        (command.is(Flag::Read), "@read"),
-        (command.is(Flag::Write), "@write"),
+        (command.has_flag(Flag::Read), "@read"),
+        (command.has_flag(Flag::Write), "@write"),
         (fast, "@fast"),
         (!fast, "@slow"),
     ];
@@ -166,7 +168,7 @@ fn write_key_specs(command: &Command, reply: &mut Writer) {
     reply.set(1);
     reply.map(3);
     let access: &[_] =
-        if command.is(Flag::Read) { &["RO", "access"] } else { &["RW", "access", "update"] };
+        if command.has_flag(Flag::Read) { &["RO", "access"] } else { &["RW", "access", "update"] };
     write_statuses(access, reply.key("flags"));
     if command.keys == KeyWords::Counted {
         write_search(reply.key("begin_search"), "index", &[("index", 2)]);

@@ -86,9 +86,9 @@ fn parse_copy_options(args: Args) -> Outcome<bool> {
     let (mut replaces, mut database) = (false, 0);
     let mut words = args.iter();
     while let Some(word) = words.next() {
-        if word.is("replace") {
+        if word.is_keyword("replace") {
             replaces = true;
-        } else if word.is("db") {
+        } else if word.is_keyword("db") {
             database = words.next().ok_or(SYNTAX)?.integer()?;
         } else {
             return fail(SYNTAX);

@@ -13,7 +13,7 @@ use crate::word::Word;
 pub const COMMANDS: &[Command] =
     &[data("lcs", -3, &[Read], lcs, "Finds what two strings have in common.")
         .keys(KeyWords::Two)
-        .differs("The limit on a request's time allows two strings of about 2,000 bytes.")];
+        .with_difference("The limit on a request's time allows two strings of about 2,000 bytes.")];
 
 /// What one cell of the table takes to fill.
 const CELL_NS: usize = 4;

@@ -19,7 +19,7 @@ mod sweeps;
 mod transactions;
 
 pub use sweeps::Sweep;
-pub use transactions::{enqueue, spoil};
+pub use transactions::{enqueue, mark_dirty};
 
 use crate::table::Family;
 

@@ -106,7 +106,9 @@ fn exists(txn: &mut Txn, args: Args) -> Outcome {
 }
 
 fn flush(context: &mut Context, args: Args) -> Outcome {
-    if args.len() > 3 || args.get(2).is_some_and(|mode| !mode.is("sync") && !mode.is("async")) {
+    if args.len() > 3
+        || args.get(2).is_some_and(|mode| !mode.is_keyword("sync") && !mode.is_keyword("async"))
+    {
         return fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
     }
     context.shared.scripts.get_mut().flush();

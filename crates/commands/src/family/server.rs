@@ -22,20 +22,22 @@ pub const COMMANDS: &[Command] = &[
 
 const CONFIG: &[Command] = &[
     node("config|get", -3, &[], config_get, "Returns the settings that match.")
-        .differs("Has only the few that stock tools ask for. None can be set."),
+        .with_difference("Has only the few that stock tools ask for. None can be set."),
     node("config|help", 2, &[], help, "Lists the subcommands."),
 ];
 
 const MEMORY: &[Command] = &[
     data("memory|usage", -3, &[Read], memory_usage, "Returns the bytes that a key takes.")
         .keys(KeyWords::At(2))
-        .differs("Counts its record and its share of the index, but not parity."),
+        .with_difference("Counts its record and its share of the index, but not parity."),
     node("memory|help", 2, &[], help, "Lists the subcommands."),
 ];
 
 const SLOWLOG: &[Command] = &[
     node("slowlog|get", -2, &[], slowlog_get, "Returns the latest commands that took over 10 ms.")
-        .differs("Commands flagged `fast` are not timed, and waiting for parities does not count."),
+        .with_difference(
+            "Commands flagged `fast` are not timed, and waiting for parities does not count.",
+        ),
     node("slowlog|len", 2, &[], slowlog_len, "Counts them."),
     node("slowlog|reset", 2, &[], slowlog_reset, "Forgets them."),
     node("slowlog|help", 2, &[], help, "Lists the subcommands."),
@@ -92,7 +94,7 @@ fn config_get(context: &mut Context, args: Args) -> Outcome {
 
 fn memory_usage(txn: &mut Txn, args: Args) -> Outcome {
     for (name, samples) in args.skip(3).pairs() {
-        if !name.is("samples") || samples.integer()? < 0 {
+        if !name.is_keyword("samples") || samples.integer()? < 0 {
             return fail(SYNTAX);
         }
     }

@@ -19,7 +19,7 @@ pub const COMMANDS: &[Command] = &[
         set,
         "Sets a string, perhaps on a condition or with an expiry.",
     )
-    .differs("Also takes Valkey's `IFEQ old`, for compare-and-set."),
+    .with_difference("Also takes Valkey's `IFEQ old`, for compare-and-set."),
     data("setnx", 3, &[Write, Grows, Fast], setnx, "Sets a string, if the key does not exist."),
     data("setex", 4, &[Write, Grows, Fast], setex, "Sets a string that lasts some seconds."),
     data("psetex", 4, &[Write, Grows, Fast], psetex, "Sets a string that lasts some milliseconds."),
@@ -58,17 +58,17 @@ impl<'a> Options<'a> {
             if let Some(clock) = Clock::of_option(word) {
                 choose(&mut options.lifetime, Lifetime::Until(clock))?;
                 options.time = words.next().ok_or(SYNTAX)?;
-            } else if word.is("nx") {
+            } else if word.is_keyword("nx") {
                 choose(&mut options.condition, Condition::Absent)?;
-            } else if word.is("xx") {
+            } else if word.is_keyword("xx") {
                 choose(&mut options.condition, Condition::Present)?;
-            } else if word.is("ifeq") {
+            } else if word.is_keyword("ifeq") {
                 choose(&mut options.condition, Condition::Equal(words.next().ok_or(SYNTAX)?))?;
-            } else if word.is("keepttl") {
+            } else if word.is_keyword("keepttl") {
                 choose(&mut options.lifetime, Lifetime::Keep)?;
-            } else if word.is("persist") {
+            } else if word.is_keyword("persist") {
                 choose(&mut options.lifetime, Lifetime::Forever)?;
-            } else if word.is("get") {
+            } else if word.is_keyword("get") {
                 options.returns_old = true;
             } else {
                 return fail(SYNTAX);

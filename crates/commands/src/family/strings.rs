@@ -21,7 +21,7 @@ pub const COMMANDS: &[Command] = &[
         .keys(KeyWords::Every(2)),
     data("getdel", 2, &[Write, Fast], getdel, "Returns a string and deletes it."),
     data("delifeq", 3, &[Write, Fast], delifeq, "Deletes a string if it has the given value.")
-        .differs("From Valkey; Redis 7.0 lacks it."),
+        .with_difference("From Valkey; Redis 7.0 lacks it."),
     data("strlen", 2, &[Read, Fast], strlen, "Returns a string's length."),
     data("append", 3, &[Write, Grows, Fast], append, "Adds to the end of a string."),
     data("getrange", 4, &[Read], getrange, "Returns part of a string."),

@@ -36,7 +36,7 @@ const SUBCOMMANDS: &[Command] = &[
         controllers,
         "Returns the controllers' addresses, even before `AUTH`.",
     )
-    .differs(OURS),
+    .with_difference(OURS),
     node(
         "stripewell|status",
         2,
@@ -44,8 +44,8 @@ const SUBCOMMANDS: &[Command] = &[
         status,
         "Returns what this node's map says of the cluster's health, as JSON.",
     )
-    .differs(OURS),
-    node("stripewell|help", 2, &[], help, "Lists the subcommands.").differs(OURS),
+    .with_difference(OURS),
+    node("stripewell|help", 2, &[], help, "Lists the subcommands.").with_difference(OURS),
 ];
 
 fn controllers(context: &mut Context, _: Args) -> Outcome {

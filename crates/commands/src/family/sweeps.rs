@@ -25,14 +25,14 @@ pub const COMMANDS: &[Command] = &[
         .tips(&["request_policy:all_shards", "response_policy:agg_sum"]),
     node("keys", 2, &[Read, NoMulti], keys, "Returns this node's keys that match a pattern.")
         .tips(&["request_policy:all_shards"])
-        .differs("Other clients are served meanwhile, so it is no snapshot."),
+        .with_difference("Other clients are served meanwhile, so it is no snapshot."),
     node("scan", -2, &[Read, NoMulti], scan, "Goes over this node's keys, a few at a time.")
         .tips(&["request_policy:special"])
-        .differs("`COUNT` is capped at 10,000. A lane that moves to another node in mid-scan takes its keys along."),
+        .with_difference("`COUNT` is capped at 10,000. A lane that moves to another node in mid-scan takes its keys along."),
     node("randomkey", 1, &[Read, NoMulti], randomkey, "Returns one of this node's keys.")
         .tips(&["request_policy:all_shards"]),
-    node("flushall", -1, &[Write, NoMulti], flush, "Deletes this node's keys.").tips(EVERYWHERE).differs(FLUSHES),
-    node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").tips(EVERYWHERE).differs(FLUSHES),
+    node("flushall", -1, &[Write, NoMulti], flush, "Deletes this node's keys.").tips(EVERYWHERE).with_difference(FLUSHES),
+    node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").tips(EVERYWHERE).with_difference(FLUSHES),
 ];
 
 const MAX_SCAN_COUNT: usize = 10_000;
@@ -98,7 +98,7 @@ impl Cursor {
     }
 
     /// The first place at or after this that is in one of `lanes`, which are in order.
-    fn snap(self, lanes: &[LaneId]) -> Option<Self> {
+    fn next_in_lanes(self, lanes: &[LaneId]) -> Option<Self> {
         let lane = *lanes.get(lanes.partition_point(|lane| *lane < self.lane))?;
         Some(if lane == self.lane { self } else { Self { lane, within: 0 } })
     }
@@ -140,13 +140,13 @@ fn resume(
     start: Cursor,
     body: impl FnOnce(&mut Context, &mut Sweep) -> Outcome,
 ) -> Outcome {
-    let kept = context.session().sweep.take();
+    let kept = context.session().scan.take();
     context.shared.session_bytes -= kept.as_ref().map_or(0, |sweep| sweep.held_bytes());
     let mut sweep = kept.unwrap_or_else(|| Box::new(Sweep { cursor: start, ..Sweep::default() }));
     let outcome = body(context, &mut sweep);
     if let Err(Failure::Wait | Failure::Yield) = outcome {
         context.shared.session_bytes += sweep.held_bytes();
-        context.session().sweep = Some(sweep);
+        context.session().scan = Some(sweep);
     }
     outcome
 }
@@ -158,7 +158,7 @@ fn each_lane(
     mut step: impl FnMut(&mut Context, &mut Sweep, LaneId) -> Outcome,
 ) -> Outcome {
     let lanes = own_lanes(context)?;
-    while let Some(cursor) = sweep.cursor.snap(&lanes) {
+    while let Some(cursor) = sweep.cursor.next_in_lanes(&lanes) {
         step(context, sweep, cursor.lane)?;
         sweep.cursor = cursor.advance(0);
         context.meter.yield_if_due()?;
@@ -200,7 +200,7 @@ impl Search<'_> {
             if !is_partial && sweep.cursor.within != 0 && !lanes.contains(&sweep.cursor.lane) {
                 return fail(LANE_MOVED);
             }
-            let Some(cursor) = sweep.cursor.snap(lanes) else { return Ok(()) };
+            let Some(cursor) = sweep.cursor.next_in_lanes(lanes) else { return Ok(()) };
             match self.read_batch(context, sweep, cursor) {
                 Err(Failure::Wait) if is_partial && sweep.visited > 0 => return Ok(()),
                 outcome => outcome?,
@@ -216,7 +216,7 @@ impl Search<'_> {
             let next =
                 space.scan(at.within, count.min(KEYS_PER_TRANSACTION), &mut |key, kind| {
                     visited += 1;
-                    if self.kind.is_none_or(|name| name.is(kind_name(kind)))
+                    if self.kind.is_none_or(|name| name.is_keyword(kind_name(kind)))
                         && self.slot.is_none_or(|slot| slot_of(key) == slot)
                     {
                         batch.push(key);
@@ -289,7 +289,9 @@ fn scan(context: &mut Context, args: Args) -> Outcome {
         let lanes = own_lanes(context)?;
         search.run(context, sweep, &lanes)?;
         context.reply.array(2);
-        context.reply.bulk(sweep.cursor.snap(&lanes).map_or(0, Cursor::number).to_string());
+        context
+            .reply
+            .bulk(sweep.cursor.next_in_lanes(&lanes).map_or(0, Cursor::number).to_string());
         sweep.write_found(&mut context.reply);
         Ok(())
     })
@@ -307,7 +309,9 @@ fn dbsize(context: &mut Context, _: Args) -> Outcome {
 }
 
 fn flush(context: &mut Context, args: Args) -> Outcome {
-    if args.len() > 2 || args.get(1).is_some_and(|mode| !mode.is("sync") && !mode.is("async")) {
+    if args.len() > 2
+        || args.get(1).is_some_and(|mode| !mode.is_keyword("sync") && !mode.is_keyword("async"))
+    {
         return fail(SYNTAX);
     }
     resume(context, Cursor::default(), |context, sweep| {
@@ -318,7 +322,7 @@ fn flush(context: &mut Context, args: Args) -> Outcome {
         });
         match outcome {
             // The usual errors promise that nothing was applied.
-            Err(Failure::Error(error)) if sweep.count > 0 => {
+            Err(Failure::Reply(error)) if sweep.count > 0 => {
                 fail(format!("UNCERTAIN Only some keys were deleted: {error}"))
             }
             outcome => outcome.map(|()| context.reply.ok()),

@@ -14,14 +14,14 @@ use crate::watch::SessionWatches;
 use crate::{MAX_REQUEST_BYTES, slot_of};
 
 pub const COMMANDS: &[Command] = &[
-    node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").differs("The queue may take 16 MiB. `EXEC` is one request, with one request's limits."),
-    node("exec", 1, &[Unqueued], exec, "Runs the queue, all or nothing.").differs(
+    node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").with_difference("The queue may take 16 MiB. `EXEC` is one request, with one request's limits."),
+    node("exec", 1, &[Unqueued], exec, "Runs the queue, all or nothing.").with_difference(
         "Watched keys must be in the transaction's slot too. `CROSSSLOT` outranks a broken watch. A watch also breaks when its lane moves.",
     ),
     node("discard", 1, &[Fast, Unqueued], discard, "Drops the queue and the watches."),
     node("watch", -2, &[Fast, Unqueued], watch, "Makes the next `EXEC` fail if these keys change.")
         .keys(KeyWords::Every(1))
-        .differs("A connection may watch 10,000 keys, of 1 MiB in all."),
+        .with_difference("A connection may watch 10,000 keys, of 1 MiB in all."),
     node("unwatch", 1, &[Fast], unwatch, "Drops the watches."),
 ];
 
@@ -56,7 +56,7 @@ fn unwatch(context: &mut Context, _: Args) -> Outcome {
 }
 
 fn watch(context: &mut Context, args: Args) -> Outcome {
-    let slot = table::resolve(args)?.slot(args).inspect_err(|_| spoil(context))?;
+    let slot = table::resolve(args)?.slot(args).inspect_err(|_| mark_dirty(context))?;
     let (keys, session) = (args.skip(1), context.session());
     if session.queue.is_some() {
         return fail("ERR WATCH inside MULTI is not allowed");
@@ -71,13 +71,13 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
         ));
     }
     // A write that has run is not one that the watch will notice, so later reads must show it.
-    context.host.insist_on_latest();
+    context.host.forbid_look_back();
     let mut existed = Vec::new();
     context.transact(slot, |txn| {
         existed = keys.iter().map(|key| txn.keys.exists(key)).collect::<Outcome<_>>()?;
         Ok(())
     })?;
-    let tenure = tenure(context, slot)?;
+    let tenure = lane_generation(context, slot)?;
     let mut own = std::mem::take(&mut context.session().watches);
     context.shared.session_bytes -= own.held_bytes();
     for (key, existed) in keys.iter().zip(existed) {
@@ -89,32 +89,32 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn tenure(context: &Context, slot: Option<Slot>) -> Outcome<Option<u64>> {
+fn lane_generation(context: &Context, slot: Option<Slot>) -> Outcome<Option<u64>> {
     let Some(slot) = slot else { return Ok(None) };
-    Ok(context.host.tenure(context.lane_of(slot)?))
+    Ok(context.host.lane_generation(context.lane_of(slot)?))
 }
 
 /// Queues a command for `EXEC`, or spoils the transaction.
 pub fn enqueue(context: &mut Context, command: &'static Command, args: Args) -> Outcome {
     let outcome = try_enqueue(context, command, args);
-    if let Err(Failure::Error(_)) = outcome {
-        spoil(context);
+    if let Err(Failure::Reply(_)) = outcome {
+        mark_dirty(context);
     }
     outcome
 }
 
 fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> Outcome {
-    if command.is(NoMulti) {
+    if command.has_flag(NoMulti) {
         return fail("ERR Command not allowed inside a transaction");
     }
     let slot = command.slot(args)?;
-    if slot.is_some() && tenure(context, slot)?.is_none() {
+    if slot.is_some() && lane_generation(context, slot)?.is_none() {
         // Clients expect MOVED now rather than at EXEC, and an empty transaction draws it.
         context.transact(slot, |_| Ok(()))?;
     }
     let queue = context.session().queue.as_mut().expect("the session is queueing");
     let before = queue.held_bytes();
-    if !queue.spoiled {
+    if !queue.dirty {
         queue.push(command, args);
     }
     let is_too_large = queue.held_bytes() > MAX_REQUEST_BYTES;
@@ -132,9 +132,9 @@ fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> 
 }
 
 /// Makes the coming `EXEC`, if there is one, run nothing.
-pub fn spoil(context: &mut Context) {
+pub fn mark_dirty(context: &mut Context) {
     if let Some(queue) = &mut context.session().queue {
-        queue.spoiled = true;
+        queue.dirty = true;
     }
 }
 
@@ -157,7 +157,7 @@ fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> 
             .charge(QUEUED_COMMAND_NS + args.iter().map(|word| 8 + word.len()).sum::<usize>())?;
         slot = same_slot(slot, command.slot(args)?)?;
     }
-    if queue.spoiled {
+    if queue.dirty {
         return fail("EXECABORT Transaction discarded because of previous errors.");
     }
     for (key, _) in watches.iter() {
@@ -165,14 +165,14 @@ fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> 
     }
     let expected = expected_keys(context, watches, slot)?;
     // A write that has run is not one that a watch will notice, so the queue must see it.
-    context.host.insist_on_latest();
+    context.host.forbid_look_back();
 
-    let has_node_commands = queue.iter().any(|(it, _)| matches!(it.run, Run::Node(_)));
+    let has_node_commands = queue.iter().any(|(it, _)| matches!(it.handler, Run::Node(_)));
     let checkpoint = has_node_commands.then(|| Checkpoint::take(context));
     let mut ran = false;
     let outcome = run_node_commands(context, queue).and_then(|node_replies| {
         context.transact(slot, |txn| {
-            ran = still_there(txn, expected.as_deref())?;
+            ran = expectations_hold(txn, expected.as_deref())?;
             if !ran {
                 txn.reply.null_array();
                 return Ok(());
@@ -215,17 +215,17 @@ fn expected_keys<'w>(
     watches: &'w SessionWatches,
     slot: Option<Slot>,
 ) -> Outcome<Option<Vec<Expected<'w>>>> {
-    let tenure = tenure(context, slot)?;
+    let tenure = lane_generation(context, slot)?;
     let expected = watches.iter().map(|(key, watch)| {
         let intact = tenure.is_some()
-            && watch.tenure == tenure
+            && watch.generation == tenure
             && !context.shared.watches.was_written(watch);
         intact.then_some((key, watch.existed))
     });
     Ok(expected.collect())
 }
 
-fn still_there(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bool> {
+fn expectations_hold(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bool> {
     for (key, existed) in expected.unwrap_or_default() {
         if txn.keys.exists(key)? != *existed {
             return Ok(false);
@@ -239,11 +239,11 @@ fn still_there(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bool> {
 fn run_node_commands(context: &mut Context, queue: &Queue) -> Outcome<OwnedArgs> {
     let (mut replies, start) = (OwnedArgs::default(), context.reply.mark());
     for (command, args) in queue.iter() {
-        let Run::Node(handler) = command.run else { continue };
+        let Run::Node(handler) = command.handler else { continue };
         let outcome = handler.run(context, args);
         write_error(outcome, &mut context.reply, start)?;
-        context.meter.charge_bytes(context.reply.since(start).len())?;
-        replies.push(context.reply.since(start));
+        context.meter.charge_bytes(context.reply.written_since(start).len())?;
+        replies.push(context.reply.written_since(start));
         context.reply.rewind(start);
     }
     Ok(replies)
@@ -254,7 +254,7 @@ fn run_data_commands(txn: &mut Txn, queue: &Queue, node_replies: Args) -> Outcom
     txn.reply.array(queue.len());
     for (command, args) in queue.iter() {
         let start = txn.reply.mark();
-        match command.run {
+        match command.handler {
             Run::Node(_) => txn.reply.raw(node_replies.next().expect("each has had its reply")),
             Run::Data(handler) => {
                 let outcome = handler.run(txn, args);
@@ -268,7 +268,7 @@ fn run_data_commands(txn: &mut Txn, queue: &Queue, node_replies: Args) -> Outcom
 
 /// An ordinary error is its command's reply, and the queue goes on. Any other failure ends it.
 fn write_error(outcome: Outcome, reply: &mut Writer, start: usize) -> Outcome {
-    let Err(Failure::Error(error)) = outcome else { return outcome };
+    let Err(Failure::Reply(error)) = outcome else { return outcome };
     reply.rewind(start);
     reply.error(&*error);
     Ok(())

@@ -32,7 +32,7 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
     pub fn explain(self, stop: Stop) -> Failure {
         match stop {
             Stop::Host => self.failure.expect("the bridge notes why it stops a script"),
-            Stop::OutOfMemory => Failure::Excess(OUT_OF_MEMORY),
+            Stop::OutOfMemory => Failure::LimitExceeded(OUT_OF_MEMORY),
         }
     }
 
@@ -51,27 +51,30 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
         let outcome = self.run(args);
         *self.txn.reply.limit_mut() = request_limit;
         match outcome {
-            Ok(()) | Err(Failure::Excess(_)) if self.txn.reply.mark() - start > most_bytes => {
-                return Err(Failure::Excess(OUT_OF_MEMORY));
+            Ok(()) | Err(Failure::LimitExceeded(_))
+                if self.txn.reply.mark() - start > most_bytes =>
+            {
+                return Err(Failure::LimitExceeded(OUT_OF_MEMORY));
             }
-            Err(Failure::Error(error)) => {
+            Err(Failure::Reply(error)) => {
                 self.txn.reply.rewind(start);
                 self.txn.reply.error(&*error);
             }
             outcome => outcome?,
         }
         self.txn.meter.check_reply(&self.txn.reply)?;
-        let reply = self.txn.reply.since(start);
+        let reply = self.txn.reply.written_since(start);
         self.txn.meter.charge(reply.len())?;
         Ok(reply.to_vec())
     }
 
     fn run(&mut self, args: Args<'_>) -> Outcome {
         let command = resolve(args)?;
-        let (Run::Data(handler), false) = (command.run, command.is(Flag::NoScript)) else {
+        let (Run::Data(handler), false) = (command.handler, command.has_flag(Flag::NoScript))
+        else {
             return fail("ERR This Redis command is not allowed from script");
         };
-        if command.is(Flag::Write) && self.access == Access::Read {
+        if command.has_flag(Flag::Write) && self.access == Access::Read {
             return fail("ERR Write commands are not allowed from read-only scripts.");
         }
         match (command.slot(args)?, self.txn.slot) {

@@ -49,6 +49,6 @@ pub const ABSENT: &[(&str, &str)] = &[
 
 /// What is lacking, if `name` is one of these commands.
 pub fn feature_of(name: &[u8]) -> Option<&'static str> {
-    let lists_it = |names: &str| names.split(' ').any(|absent| name.is(absent));
+    let lists_it = |names: &str| names.split(' ').any(|absent| name.is_keyword(absent));
     ABSENT.iter().find(|(_, names)| lists_it(names)).map(|(feature, _)| *feature)
 }

@@ -20,7 +20,7 @@ pub struct Command {
     pub arity: i8,
     flags: u16,
     pub keys: KeyWords,
-    pub run: Run,
+    pub handler: Run,
     /// If there are any, the second word picks one.
     pub subcommands: &'static [Command],
     pub summary: &'static str,
@@ -113,7 +113,7 @@ pub const fn node(
     run: NodeFn,
     summary: &'static str,
 ) -> Command {
-    declare(name, arity, flags, Run::Node(Handler(run)), summary).with(Flag::NoScript)
+    declare(name, arity, flags, Run::Node(Handler(run)), summary).with_flags(Flag::NoScript)
 }
 
 /// A name that means nothing without a subcommand.
@@ -134,13 +134,13 @@ const fn declare(
     summary: &'static str,
 ) -> Command {
     match flags {
-        [first, rest @ ..] => declare(name, arity, rest, run, summary).with(*first),
+        [first, rest @ ..] => declare(name, arity, rest, run, summary).with_flags(*first),
         [] => Command {
             name,
             arity,
             flags: 0,
             keys: KeyWords::None,
-            run,
+            handler: run,
             subcommands: &[],
             summary,
             difference: None,
@@ -150,7 +150,7 @@ const fn declare(
 }
 
 impl Command {
-    const fn with(self, flag: Flag) -> Self {
+    const fn with_flags(self, flag: Flag) -> Self {
         Self { flags: self.flags | 1 << flag as u16, ..self }
     }
 
@@ -166,7 +166,7 @@ impl Command {
         Self { subcommands, ..self }
     }
 
-    pub const fn differs(self, difference: &'static str) -> Self {
+    pub const fn with_difference(self, difference: &'static str) -> Self {
         Self { difference: Some(difference), ..self }
     }
 
@@ -175,17 +175,17 @@ impl Command {
     }
 
     #[inline]
-    pub fn is(&self, flag: Flag) -> bool {
+    pub fn has_flag(&self, flag: Flag) -> bool {
         self.flags & 1 << flag as u16 != 0
     }
 
     #[inline]
-    pub fn accepts(&self, words: usize) -> bool {
+    pub fn accepts_arity(&self, words: usize) -> bool {
         let arity = usize::from(self.arity.unsigned_abs());
         words == arity || (self.arity < 0 && words > arity)
     }
 
-    /// The keys in a request that [`Self::accepts`] its length.
+    /// The keys in a request that [`Self::accepts_arity`] its length.
     pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let (first, count, step) = match self.keys {
             KeyWords::None => (0, 0, 1),

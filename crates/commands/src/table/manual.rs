@@ -26,15 +26,15 @@ pub fn manual() -> String {
 }
 
 fn callable(command: &'static Command) -> impl Iterator<Item = &'static Command> {
-    let alone = command.subcommands.is_empty() || command.accepts(1);
+    let alone = command.subcommands.is_empty() || command.accepts_arity(1);
     command.subcommands.iter().chain(alone.then_some(command))
 }
 
 fn row(command: &Command) -> String {
     let name = command.name.replace('|', " ").to_uppercase();
-    let works_in = match command.run {
-        _ if command.is(Flag::NoMulti) || command.is(Flag::Unqueued) => "",
-        Run::Data(_) if !command.is(Flag::NoScript) => "`MULTI`, scripts",
+    let works_in = match command.handler {
+        _ if command.has_flag(Flag::NoMulti) || command.has_flag(Flag::Unqueued) => "",
+        Run::Data(_) if !command.has_flag(Flag::NoScript) => "`MULTI`, scripts",
         _ => "`MULTI`",
     };
     format!(

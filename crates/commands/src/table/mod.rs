@@ -54,7 +54,10 @@ pub fn find(name: &[u8]) -> Option<&'static Command> {
 }
 
 pub fn find_subcommand(container: &Command, name: &[u8]) -> Option<&'static Command> {
-    container.subcommands.iter().find(|command| name.is(&command.name[container.name.len() + 1..]))
+    container
+        .subcommands
+        .iter()
+        .find(|command| name.is_keyword(&command.name[container.name.len() + 1..]))
 }
 
 /// The command or subcommand that a request names, if it has the right number of words.
@@ -67,7 +70,7 @@ pub fn resolve(args: Args<'_>) -> Outcome<&'static Command> {
             format!("ERR unknown subcommand '{}'. Try {container} HELP.", name.excerpt())
         })?;
     }
-    if command.accepts(args.len()) { Ok(command) } else { wrong_arity(command.name) }
+    if command.accepts_arity(args.len()) { Ok(command) } else { wrong_arity(command.name) }
 }
 
 #[cold]

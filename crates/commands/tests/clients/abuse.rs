@@ -9,11 +9,11 @@ use crate::clocks;
 use crate::host::{TestHost, Upset};
 
 /// The first byte says how the rest trickles in, and where pages go absent.
-pub fn withstand(bytes: &[u8]) {
+pub fn check_input(bytes: &[u8]) {
     let Some((&mood, mut input)) = bytes.split_first() else { return };
     // Only the passing of time ends an endless script.
     let (mut host, mut clients) = (TestHost::default(), Clients::new(clocks::stepping(10, 10)));
-    host.upsets = [Upset::Nothing, Upset::AbsentAfter(u32::from(mood / 8))].repeat(8);
+    host.faults = [Upset::Nothing, Upset::AbsentAfter(u32::from(mood / 8))].repeat(8);
     let client = clients.open("10.1.1.1:1", host.unix_us);
     let mut arrived = 0;
     loop {

@@ -84,6 +84,6 @@ fn plain(reply: &Reply<'_>) -> String {
 
 /// Asserts that a reply holds some text.
 #[track_caller]
-pub fn says(reply: String, text: &str) {
+pub fn format_reply(reply: String, text: &str) {
     assert!(reply.contains(text), "expected {text:?} in {reply:.300}");
 }

@@ -90,7 +90,7 @@ impl Twins {
         };
         // A SCAN that must wait rightly returns early, with a cursor that Redis has no need of.
         let upsets = if words[0] == b"scan" { 0 } else { random.u8(..4) };
-        self.ours.host.upsets = (0..upsets).map(|_| upset(random)).collect();
+        self.ours.host.faults = (0..upsets).map(|_| upset(random)).collect();
         let shown: Vec<_> =
             words.iter().map(|word| format!("\"{}\"", word.escape_ascii())).collect();
         self.recent.drain(..self.recent.len().saturating_sub(8));

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use resp::encode_request;
 
-use crate::abuse::withstand;
+use crate::abuse::check_input;
 use crate::desk::Desk;
 
 const WORDS: &str = "k|{k}2||0|1|-1|2|9223372036854775807|-9223372036854775808|1e308|*|[|nx|get|ex|count|match\
@@ -37,6 +37,6 @@ proptest! {
         for (place, byte) in damage {
             *place.get_mut(&mut bytes) = byte;
         }
-        withstand(&bytes);
+        check_input(&bytes);
     }
 }

@@ -14,7 +14,7 @@ pub const ME: NodeId = NodeId(1);
 pub const SETTINGS: Settings = Settings {
     password: None,
     cpu_time_us: || 0,
-    limits: stripewell_commands::RequestLimits::FULL,
+    limits: stripewell_commands::RequestLimits::MAX,
     scripts_enabled: true,
     process_id: 42,
     seed: 7,
@@ -24,15 +24,15 @@ pub const SETTINGS: Settings = Settings {
 pub struct TestHost {
     pub map: Option<Map>,
     pub lanes: BTreeMap<LaneId, PlainMemory>,
-    pub tenure: u64,
+    pub generation: u64,
     pub unix_us: u64,
     /// How coming transactions are upset, the next one last.
-    pub upsets: Vec<Upset>,
+    pub faults: Vec<Upset>,
     /// What the latest transaction would have sent to each parity.
     pub changed_bytes: u64,
     pub measures_changes: bool,
     /// Whether a request has refused to look back.
-    pub insisted: bool,
+    pub look_back_forbidden: bool,
     /// Whether the latest transaction could have been run again, to look back.
     pub could_rerun: bool,
 }
@@ -86,7 +86,7 @@ fn member(node: u64) -> Member {
         rack: None,
         memory_bytes: None,
     };
-    Member { profile, pod: PodId(0), presence: Presence::Up, draining: false }
+    Member { profile, pod: PodId(0), state: Presence::Up, draining: false }
 }
 
 impl Default for TestHost {
@@ -94,12 +94,12 @@ impl Default for TestHost {
         Self {
             map: Some(map()),
             lanes: BTreeMap::new(),
-            tenure: 1,
+            generation: 1,
             unix_us: 1_800_000_000_000_000,
-            upsets: Vec::new(),
+            faults: Vec::new(),
             changed_bytes: 0,
             measures_changes: false,
-            insisted: false,
+            look_back_forbidden: false,
             could_rerun: false,
         }
     }
@@ -115,7 +115,7 @@ impl Host for TestHost {
             }
             Route::Lost => return Err(Stop::Refused("CLUSTERDOWN lost")),
         }
-        let upset = self.upsets.pop().unwrap_or(Upset::Nothing);
+        let upset = self.faults.pop().unwrap_or(Upset::Nothing);
         let accesses = match upset {
             Upset::Wait => return Err(Stop::Wait),
             Upset::AbsentAfter(accesses) => accesses,
@@ -141,7 +141,7 @@ impl Host for TestHost {
                 if self.measures_changes {
                     self.changed_bytes = memory.cost().changed_bytes;
                 }
-                self.could_rerun = memory.touches().iter().all(|it| matches!(it, Touch::Read(_)));
+                self.could_rerun = memory.accesses().iter().all(|it| matches!(it, Touch::Read(_)));
                 memory.commit();
                 return Ok(());
             }
@@ -150,12 +150,12 @@ impl Host for TestHost {
         Err(stop)
     }
 
-    fn insist_on_latest(&mut self) {
-        self.insisted = true;
+    fn forbid_look_back(&mut self) {
+        self.look_back_forbidden = true;
     }
 
-    fn tenure(&self, lane: LaneId) -> Option<u64> {
-        (self.map.as_ref()?.route(lane) == Route::Owner(ME)).then_some(self.tenure)
+    fn lane_generation(&self, lane: LaneId) -> Option<u64> {
+        (self.map.as_ref()?.route(lane) == Route::Owner(ME)).then_some(self.generation)
     }
 
     fn map(&self) -> Option<&Map> {
@@ -166,7 +166,7 @@ impl Host for TestHost {
         ME
     }
 
-    fn vitals(&mut self) -> Vitals {
+    fn stats(&mut self) -> Vitals {
         Vitals::default()
     }
 
@@ -212,12 +212,12 @@ impl Memory for Patchy<'_> {
         self.memory.resize(length)
     }
 
-    fn chart(&mut self) -> &mut keyspace::Chart {
-        self.memory.chart()
+    fn free_map(&mut self) -> &mut keyspace::Chart {
+        self.memory.free_map()
     }
 
-    fn touch(&mut self, touch: Touch) {
-        self.memory.touch(touch);
+    fn record_access(&mut self, touch: Touch) {
+        self.memory.record_access(touch);
     }
 
     fn transaction_size(&self) -> TransactionSize {

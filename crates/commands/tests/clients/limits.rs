@@ -3,7 +3,7 @@
 use keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use stripewell_commands::{RequestLimits, Settings};
 
-use crate::desk::{Desk, says};
+use crate::desk::{Desk, format_reply};
 use crate::host::SETTINGS;
 
 #[test]
@@ -11,7 +11,7 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
     let mut desk = Desk::new();
     let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
     assert_eq!(desk.send(&["set", &key, &value]), "OK");
-    says(desk.send(&["get", &format!("{key}k")]), "at most 1024 bytes");
+    format_reply(desk.send(&["get", &format!("{key}k")]), "at most 1024 bytes");
 
     let larger = format!("{value}v");
     for words in [
@@ -21,7 +21,7 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
         &["mset", "{k}1", "v", "{k}2", &larger],
         &["hset", "{k}3", "field", &value],
     ] {
-        says(desk.send(words), "at most 1048576 bytes");
+        format_reply(desk.send(words), "at most 1048576 bytes");
     }
     assert_eq!(desk.ask("dbsize"), "1");
     assert!(desk.send(&["get", &key]) == value);
@@ -39,9 +39,9 @@ fn a_short_request_cannot_ask_for_a_vast_reply() {
         "hrandfield {k}h -999999999999 withvalues",
         "lcs k k",
     ] {
-        says(desk.ask(request), "at most 64 MiB");
+        format_reply(desk.ask(request), "at most 64 MiB");
     }
-    says(
+    format_reply(
         desk.ask(&format!("multi; set {{k}}2 v; {} exec", "get k;".repeat(100))),
         "at most 64 MiB",
     );
@@ -50,10 +50,11 @@ fn a_short_request_cannot_ask_for_a_vast_reply() {
 
 #[test]
 fn a_small_node_allows_a_request_less_but_still_the_longest_value() {
-    let mut desk = Desk::with(Settings { limits: RequestLimits::within(128 << 20), ..SETTINGS });
+    let mut desk =
+        Desk::with(Settings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS });
     desk.ask(&format!("setrange k {} v", MAX_VALUE_BYTES - 2));
     assert_eq!(desk.ask("append k v"), MAX_VALUE_BYTES.to_string());
-    says(desk.ask("mget k k k k"), "less on a node with under 4 GiB");
+    format_reply(desk.ask("mget k k k k"), "less on a node with under 4 GiB");
 }
 
 #[test]
@@ -62,5 +63,5 @@ fn a_queue_is_bounded() {
     desk.ask("multi");
     (0..40).for_each(|_| drop(desk.send(&["set", "k", &value])));
     assert!(desk.clients.held_bytes() <= stripewell_commands::MAX_REQUEST_BYTES);
-    says(desk.ask("exec"), "EXECABORT");
+    format_reply(desk.ask("exec"), "EXECABORT");
 }

@@ -9,7 +9,7 @@ use resp::{Reply, encode_request};
 use stripewell_commands::{RequestLimits, Settings, Step};
 
 use crate::clocks;
-use crate::desk::{Desk, says};
+use crate::desk::{Desk, format_reply};
 use crate::host::{SETTINGS, Upset};
 
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
@@ -108,7 +108,7 @@ fn a_transaction_that_does_not_run_leaves_its_connection_as_it_was() {
     let mut desk = Desk::new();
     desk.ask("watch k; multi; unwatch; client setname after");
     desk.other_asks("set k v");
-    desk.host.upsets = vec![Upset::Wait];
+    desk.host.faults = vec![Upset::Wait];
     assert_eq!(desk.ask("exec"), "nil");
     assert_eq!(desk.ask("client getname"), "nil");
 }
@@ -116,10 +116,10 @@ fn a_transaction_that_does_not_run_leaves_its_connection_as_it_was() {
 #[test]
 fn a_command_with_too_many_words_is_refused_before_it_looks_at_them() {
     let mut desk = Desk::new();
-    says(desk.send(&request("mset", pairs(524_000 / 2))), "at most 100,000 arguments");
+    format_reply(desk.send(&request("mset", pairs(524_000 / 2))), "at most 100,000 arguments");
     desk.ask("multi");
-    says(desk.send(&request("info", keys(100_000))), "at most 100,000 arguments");
-    says(desk.ask("exec"), "EXECABORT");
+    format_reply(desk.send(&request("info", keys(100_000))), "at most 100,000 arguments");
+    format_reply(desk.ask("exec"), "EXECABORT");
 }
 
 /// Queues writes of so many megabytes, and then commands that only take time.
@@ -148,7 +148,7 @@ fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
 fn a_write_too_large_for_a_followers_turn_is_refused() {
     let mut desk = Desk::new();
     queue_large_write(&mut desk, 10);
-    says(desk.ask("exec"), "may change at most 9 MiB");
+    format_reply(desk.ask("exec"), "may change at most 9 MiB");
     assert_eq!(desk.ask("dbsize"), "0");
 }
 
@@ -186,12 +186,13 @@ fn a_slow_read_is_not_run_again_to_look_back() {
 
 #[test]
 fn no_reply_outgrows_the_limit_whichever_command_writes_it() {
-    let mut desk = Desk::with(Settings { limits: RequestLimits::within(128 << 20), ..SETTINGS });
+    let mut desk =
+        Desk::with(Settings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS });
     let words = request("command getkeys mget", vec!["k".repeat(100); 90_000]);
     let (mut input, mut reply) = (Vec::new(), Vec::new());
     encode_request(&mut input, &words);
     desk.clients.step(desk.ids[0], &input, &mut desk.host, &mut reply);
-    says(String::from_utf8_lossy(&reply).into(), "less on a node with under 4 GiB");
+    format_reply(String::from_utf8_lossy(&reply).into(), "less on a node with under 4 GiB");
     assert!(reply.capacity() <= 6 << 20);
 }
 
@@ -274,8 +275,8 @@ fn keys_does_not_return_part_of_a_lane_that_has_moved_away() {
 #[test]
 fn the_queue_of_a_closed_client_is_dropped_at_once() {
     let mut desk = Desk::new();
-    says(desk.ask("multi"), "OK");
-    says(desk.ask("set k v"), "QUEUED");
+    format_reply(desk.ask("multi"), "OK");
+    format_reply(desk.ask("set k v"), "QUEUED");
     desk.clients.close(desk.ids[0]);
     assert!(desk.clients.held_bytes() == 0 && !desk.clients.has_closed());
 }
@@ -292,7 +293,10 @@ fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
 #[test]
 fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
     let mut desk = Desk::new();
-    says(desk.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))), "at most");
+    format_reply(
+        desk.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))),
+        "at most",
+    );
     for _ in 0..5 {
         desk.ids[0] = desk.clients.open("10.1.1.3:3", 0);
         assert_eq!(desk.send(&request("watch", keys(10_000))), "OK");
@@ -309,6 +313,6 @@ fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
 #[test]
 fn looking_ahead_passes_over_few_requests_that_have_no_keys() {
     let input = b"x\n".repeat(30_000);
-    let skimmed = Desk::new().clients.preview(&input, |_, _| unreachable!());
+    let skimmed = Desk::new().clients.peek_keys(&input, |_, _| unreachable!());
     assert!(skimmed < input.len() / 10);
 }

@@ -11,7 +11,7 @@ use crate::desk::Desk;
 fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
     let input = b"SET a 1\r\nPING\r\nGET b\r\nEVAL \"redis.call('SET','c',1)\" 1 c\r\nSET d";
     let mut tried = Vec::new();
-    Desk::new().clients.rehearse(input, 0, &mut |slot, work| {
+    Desk::new().clients.dry_run(input, 0, &mut |slot, work| {
         let mut memory = PlainMemory::default();
         let mut keys = Keyspace::new(&mut memory, Superblock::new(0..=0, 0), 0);
         work(&mut keys).unwrap();
@@ -25,7 +25,7 @@ fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
 fn a_rehearsal_breaks_no_watch() {
     let mut desk = Desk::new();
     desk.ask("WATCH a");
-    desk.clients.rehearse(b"SET a 1\r\n", 0, &mut |_, work| {
+    desk.clients.dry_run(b"SET a 1\r\n", 0, &mut |_, work| {
         work(&mut Keyspace::new(&mut PlainMemory::default(), Superblock::new(0..=0, 0), 0))
             .unwrap();
         ControlFlow::Continue(())

@@ -3,7 +3,7 @@
 use stripewell_commands::{RequestLimits, Settings};
 
 use crate::clocks;
-use crate::desk::{Desk, says};
+use crate::desk::{Desk, format_reply};
 use crate::host::{SETTINGS, Upset};
 
 fn eval(desk: &mut Desk, script: &str) -> String {
@@ -44,7 +44,7 @@ fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
     let load = (0..20).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
     for requests in [run, load.collect()] {
         let mut desk = Desk::with(clocks::stepping(100, 100));
-        says(desk.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
+        format_reply(desk.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
         assert_eq!(desk.ask("exists k"), "0");
         for alone in requests.split_terminator(';') {
             assert!(!desk.ask(alone).starts_with("ERR"));
@@ -72,7 +72,7 @@ fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
     let mut time_us = |strings| {
         let started_us = clocks::cpu_time_us();
         let hoard = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
-        says(eval(&mut desk, &format!("{hoard} while true do end")), "25 ms");
+        format_reply(eval(&mut desk, &format!("{hoard} while true do end")), "25 ms");
         clocks::cpu_time_us() - started_us
     };
     assert!(time_us(60_000) < 20_000 && time_us(0) > 25_000);
@@ -82,7 +82,7 @@ fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
 fn a_script_may_take_less_memory_on_a_small_node() {
     let hoard = "local t = {} for i = 1, 20 do t[i] = ('a'):rep(2^20) end";
     assert_eq!(eval(&mut Desk::new(), hoard), "nil");
-    let small = Settings { limits: RequestLimits::within(128 << 20), ..SETTINGS };
+    let small = Settings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS };
     is_rolled_back(&mut Desk::with(small), hoard, "less on a node");
 }
 
@@ -98,7 +98,7 @@ fn scripts_can_be_turned_off() {
         "script flush; script load 'return 1'",
         "multi; eval 'return 1' 0; exec",
     ] {
-        says(desk.ask(request), "scripts are turned off");
+        format_reply(desk.ask(request), "scripts are turned off");
     }
 }
 
@@ -107,7 +107,7 @@ fn slow_instructions_stop_a_script_but_pauses_of_the_process_do_not() {
     let busy = "for i = 1, 100000 do end";
     let mut slow = Desk::with(clocks::stepping(1_000, 1_000));
     is_rolled_back(&mut slow, busy, "25 ms");
-    says(slow.ask("slowlog get -1"), "[eval redis.call('set'");
+    format_reply(slow.ask("slowlog get -1"), "[eval redis.call('set'");
     assert_eq!(eval(&mut Desk::with(clocks::stepping(5_000_000, 0)), busy), "nil");
 }
 
@@ -117,7 +117,7 @@ fn an_absent_page_cannot_be_caught() {
                   return {ok, xpcall(function() return redis.call('incr', KEYS[1]) end, type)}";
     for accesses in 0..60 {
         let mut desk = Desk::new();
-        desk.host.upsets = vec![Upset::AbsentAfter(accesses)];
+        desk.host.faults = vec![Upset::AbsentAfter(accesses)];
         assert_eq!(eval(&mut desk, script), "[1 1 3]");
     }
 }
@@ -132,10 +132,10 @@ fn nothing_passes_from_one_script_to_the_next() {
         "rawset(math, 'leak', 1)",
         "table.insert(redis, 1)",
     ] {
-        says(eval(&mut desk, attempt), "readonly table");
+        format_reply(eval(&mut desk, attempt), "readonly table");
     }
-    says(eval(&mut desk, "setmetatable(_G, nil)"), "protected metatable");
-    says(eval(&mut desk, "getmetatable('').__index.leak = 1"), "attempt to index");
+    format_reply(eval(&mut desk, "setmetatable(_G, nil)"), "protected metatable");
+    format_reply(eval(&mut desk, "getmetatable('').__index.leak = 1"), "attempt to index");
     eval(&mut desk, "KEYS.leak = 1 redis.setresp(3)");
     assert_eq!(
         eval(&mut desk, "return {type(KEYS.leak), type(redis.call('get', 'k'))}"),
@@ -147,22 +147,22 @@ fn nothing_passes_from_one_script_to_the_next() {
 fn there_is_no_way_out() {
     let mut desk = Desk::new();
     for name in "os io debug package require dofile loadfile load loadstring getfenv setfenv newproxy coroutine".split(' ') {
-        says(eval(&mut desk, &format!("return {name}")), "nonexistent global");
+        format_reply(eval(&mut desk, &format!("return {name}")), "nonexistent global");
     }
     let bytecode_header = "\x1bLuaQ\0\x01\x04\x08\x04\x08\0";
-    says(desk.send(&["eval", bytecode_header, "0"]), "unexpected symbol");
+    format_reply(desk.send(&["eval", bytecode_header, "0"]), "unexpected symbol");
 }
 
 #[test]
 fn extremes_are_errors_rather_than_crashes() {
     let mut desk = Desk::new();
-    says(eval(&mut desk, "return unpack({}, 0, 2^31 - 1)"), "too many results");
-    says(eval(&mut desk, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"), "too complex");
-    says(eval(&mut desk, "table.insert({}, -2^31, 1)"), "out of range");
-    says(eval(&mut desk, "local function f() return 1 + f() end f()"), "stack overflow");
-    says(eval(&mut desk, "local t = {} t[1] = t return t"), "stack limit");
-    says(eval(&mut desk, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
-    says(eval(&mut desk, "return cjson.decode(('['):rep(1e5))"), "recursion limit");
+    format_reply(eval(&mut desk, "return unpack({}, 0, 2^31 - 1)"), "too many results");
+    format_reply(eval(&mut desk, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"), "too complex");
+    format_reply(eval(&mut desk, "table.insert({}, -2^31, 1)"), "out of range");
+    format_reply(eval(&mut desk, "local function f() return 1 + f() end f()"), "stack overflow");
+    format_reply(eval(&mut desk, "local t = {} t[1] = t return t"), "stack limit");
+    format_reply(eval(&mut desk, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
+    format_reply(eval(&mut desk, "return cjson.decode(('['):rep(1e5))"), "recursion limit");
     // `unpack` gives at most 8,000 values.
     for count in 7950..8010 {
         for function in ["redis.call", "redis.pcall", "redis.sha1hex", "string.find", "bit.bor"] {
@@ -181,8 +181,8 @@ fn extremes_are_errors_rather_than_crashes() {
 fn a_script_has_every_key_of_its_slot_and_no_other() {
     let mut desk = Desk::new();
     assert_eq!(eval(&mut desk, "return redis.call('incr', '{k}undeclared')"), "1");
-    says(eval(&mut desk, "return redis.call('incr', 'elsewhere')"), "same slot");
-    says(desk.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
+    format_reply(eval(&mut desk, "return redis.call('incr', 'elsewhere')"), "same slot");
+    format_reply(desk.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
 }
 
 #[test]
@@ -193,8 +193,8 @@ fn the_cache_keeps_the_scripts_in_use() {
         desk.send(&["script", "load", &format!("return '{number}'")]);
         assert_eq!(desk.ask(&format!("evalsha {} 0", used.to_uppercase())), "1");
     }
-    says(desk.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
+    format_reply(desk.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
     // A node closes clients to bring this down, which would free no script.
     assert_eq!(desk.clients.held_bytes(), 0);
-    says(desk.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
+    format_reply(desk.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
 }

@@ -2,7 +2,7 @@
 
 use stripewell_commands::{Screening, Settings, Step};
 
-use crate::desk::{Desk, says};
+use crate::desk::{Desk, format_reply};
 use crate::host::SETTINGS;
 
 fn locked() -> Desk {
@@ -28,15 +28,15 @@ fn without_the_password_only_the_door_answers() {
 fn the_password_opens_one_connection_until_it_is_reset() {
     let mut desk = locked();
     for wrong in ["auth sesam", "auth ''", "auth root sesame", "hello 3 auth default open"] {
-        says(desk.ask(wrong), "WRONGPASS");
+        format_reply(desk.ask(wrong), "WRONGPASS");
     }
-    says(desk.ask("hello 3"), "NOAUTH");
-    says(desk.ask("get k"), "NOAUTH");
+    format_reply(desk.ask("hello 3"), "NOAUTH");
+    format_reply(desk.ask("get k"), "NOAUTH");
     assert_eq!(desk.ask("auth sesame; get k"), "nil");
-    says(desk.other_asks("get k"), "NOAUTH");
-    says(desk.other_asks("hello 3 auth default sesame setname second"), "proto=3");
-    says(desk.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
-    says(desk.ask("reset; get k"), "NOAUTH");
+    format_reply(desk.other_asks("get k"), "NOAUTH");
+    format_reply(desk.other_asks("hello 3 auth default sesame setname second"), "proto=3");
+    format_reply(desk.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
+    format_reply(desk.ask("reset; get k"), "NOAUTH");
 }
 
 #[test]
@@ -80,11 +80,11 @@ fn quitting_and_speaking_http_close_the_connection() {
 #[test]
 fn the_table_tells_clients_where_keys_are() {
     let mut desk = Desk::new();
-    says(desk.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
-    says(desk.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
-    says(desk.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
+    format_reply(desk.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
+    format_reply(desk.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
+    format_reply(desk.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
     assert_eq!(desk.ask("command getkeys evalsha x 2 a b c"), "[a b]");
-    says(desk.ask("hello 3; command docs"), "get=[summary=Returns a string. group=string]");
+    format_reply(desk.ask("hello 3; command docs"), "get=[summary=Returns a string. group=string]");
 }
 
 #[test]

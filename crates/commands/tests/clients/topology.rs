@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cluster::{History, Map, NodeId, Presence, Version};
 
-use crate::desk::{Desk, says};
+use crate::desk::{Desk, format_reply};
 use crate::host::Upset;
 
 fn change_map(desk: &mut Desk, change: impl FnOnce(&mut Map)) {
@@ -36,10 +36,10 @@ fn ranges_are_merged_and_follow_the_map() {
     give_away(&mut desk, 1, NodeId(3));
     let ranges = [range("0 4095", 1), range("4096 8191", 3), range("8192 16383", 1)];
     assert_eq!(desk.ask("cluster slots"), format!("[{}]", ranges.join(" ")));
-    says(desk.ask("cluster shards"), "[slots [0 4095 8192 16383] nodes [[id 0000");
-    says(desk.ask("hello 3; cluster shards"), "[slots=[4096 8191] nodes=[[id=0000");
+    format_reply(desk.ask("cluster shards"), "[slots [0 4095 8192 16383] nodes [[id 0000");
+    format_reply(desk.ask("hello 3; cluster shards"), "[slots=[4096 8191] nodes=[[id=0000");
     let myself = " 10.0.0.1:7000@17000 myself,master - 0 0 1 connected 0-4095 8192-16383\n";
-    says(desk.ask("cluster nodes"), &(name(1) + myself));
+    format_reply(desk.ask("cluster nodes"), &(name(1) + myself));
 }
 
 #[test]
@@ -48,12 +48,12 @@ fn lost_slots_are_shown_at_a_living_node_which_refuses_them() {
     give_away(&mut desk, 1, NodeId(3));
     change_map(&mut desk, |map| {
         map.stripes[0].halted = true;
-        map.members.get_mut(&NodeId(3)).unwrap().presence = Presence::Dead;
+        map.members.get_mut(&NodeId(3)).unwrap().state = Presence::Dead;
     });
-    says(desk.ask("cluster slots"), "[[0 16383 [10.0.0.1 ");
+    format_reply(desk.ask("cluster slots"), "[[0 16383 [10.0.0.1 ");
     assert!(!desk.ask("cluster nodes").contains("10.0.0.3"));
-    says(desk.ask("cluster info"), "cluster_slots_fail:4096");
-    says(desk.ask("get k"), "CLUSTERDOWN");
+    format_reply(desk.ask("cluster info"), "cluster_slots_fail:4096");
+    format_reply(desk.ask("get k"), "CLUSTERDOWN");
 }
 
 #[test]
@@ -61,14 +61,14 @@ fn before_the_map_only_keys_are_refused() {
     let mut desk = Desk::new();
     let map = desk.host.map.take();
     for request in ["get k", "dbsize", "watch k", "eval 'return 1' 1 k", "stripewell status"] {
-        says(desk.ask(request), "CLUSTERDOWN");
+        format_reply(desk.ask(request), "CLUSTERDOWN");
     }
     assert_eq!(desk.ask("ping"), "PONG");
     assert_eq!(desk.ask("cluster slots"), "[]");
-    says(desk.ask("cluster info"), "cluster_state:fail");
-    says(desk.ask("info"), "process_id:42");
+    format_reply(desk.ask("cluster info"), "cluster_state:fail");
+    format_reply(desk.ask("info"), "process_id:42");
     desk.host.map = map;
-    says(desk.ask("cluster slots"), "16383");
+    format_reply(desk.ask("cluster slots"), "16383");
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn a_scan_shows_every_key_of_the_lanes_that_stay() {
     let mut desk = filled(2000);
     let (mut seen, mut cursor) = (BTreeSet::new(), "0".to_owned());
     for turn in 0.. {
-        desk.host.upsets = vec![Upset::AbsentAfter(turn % 50), Upset::Nothing, Upset::Wait];
+        desk.host.faults = vec![Upset::AbsentAfter(turn % 50), Upset::Nothing, Upset::Wait];
         let reply = desk.ask(&format!("scan {cursor} count 37")).replace(['[', ']'], "");
         let mut words = reply.split_whitespace().map(str::to_owned);
         cursor = words.next().unwrap();
@@ -105,7 +105,7 @@ fn a_scan_shows_every_key_of_the_lanes_that_stay() {
 #[test]
 fn a_sweep_that_waits_goes_on_where_it_was() {
     let mut desk = filled(100);
-    desk.host.upsets = [Upset::Nothing, Upset::AbsentAfter(0)].repeat(4);
+    desk.host.faults = [Upset::Nothing, Upset::AbsentAfter(0)].repeat(4);
     assert_eq!(desk.ask("dbsize"), "100");
     assert_eq!(
         desk.ask("cluster countkeysinslot 7629; set k v; cluster getkeysinslot 7629 5"),
@@ -118,8 +118,8 @@ fn a_sweep_that_waits_goes_on_where_it_was() {
 #[test]
 fn a_flush_that_fails_midway_does_not_claim_to_have_done_nothing() {
     let mut desk = filled(100);
-    desk.host.upsets = vec![Upset::Refuse("NOREPLICAS no")];
+    desk.host.faults = vec![Upset::Refuse("NOREPLICAS no")];
     assert_eq!(desk.ask("flushall"), "NOREPLICAS no");
-    desk.host.upsets = vec![Upset::Refuse("TRYAGAIN no"), Upset::Wait, Upset::Nothing];
+    desk.host.faults = vec![Upset::Refuse("TRYAGAIN no"), Upset::Wait, Upset::Nothing];
     assert!(desk.ask("flushall").starts_with("UNCERTAIN"));
 }

@@ -2,7 +2,7 @@
 
 use cluster::NodeId;
 
-use crate::desk::{Desk, says};
+use crate::desk::{Desk, format_reply};
 use crate::host::Upset;
 use crate::topology::give_away;
 
@@ -18,8 +18,8 @@ fn compare_and_set_and_delete_need_the_old_value() {
     assert_eq!(desk.ask("set k c ifeq b nx"), "ERR syntax error");
     assert_eq!(desk.ask("delifeq k a"), "0");
     assert_eq!(desk.ask("delifeq k b"), "1");
-    says(desk.ask("hset k f v; set k b ifeq a"), "WRONGTYPE");
-    says(desk.ask("delifeq k a"), "WRONGTYPE");
+    format_reply(desk.ask("hset k f v; set k b ifeq a"), "WRONGTYPE");
+    format_reply(desk.ask("delifeq k a"), "WRONGTYPE");
 }
 
 #[test]
@@ -27,7 +27,7 @@ fn watches_and_transactions_never_look_back() {
     for (requests, insists) in [("get k", false), ("watch k", true), ("multi; get k; exec", true)] {
         let mut desk = Desk::new();
         desk.ask(requests);
-        assert_eq!(desk.host.insisted, insists, "{requests}");
+        assert_eq!(desk.host.look_back_forbidden, insists, "{requests}");
     }
 }
 
@@ -35,7 +35,7 @@ fn watches_and_transactions_never_look_back() {
 fn a_watch_breaks_when_the_tenure_ends() {
     let mut desk = Desk::new();
     desk.ask("watch k");
-    desk.host.tenure += 1;
+    desk.host.generation += 1;
     assert_eq!(desk.ask(WRITE), "nil");
     assert_eq!(desk.ask(WRITE), "[OK]");
 }
@@ -56,7 +56,7 @@ fn a_watch_breaks_when_its_key_expires_or_is_flushed() {
 fn a_write_that_was_rolled_back_breaks_no_watch() {
     let mut desk = Desk::new();
     desk.ask("watch k");
-    desk.host.upsets = vec![Upset::Refuse("NOREPLICAS no")];
+    desk.host.faults = vec![Upset::Refuse("NOREPLICAS no")];
     assert_eq!(desk.other_asks("set k other"), "NOREPLICAS no");
     assert_eq!(desk.ask(WRITE), "[OK]");
 }
@@ -65,7 +65,7 @@ fn a_write_that_was_rolled_back_breaks_no_watch() {
 fn a_watch_in_another_slot_is_never_ignored() {
     let mut desk = Desk::new();
     desk.ask("watch elsewhere");
-    says(desk.ask(WRITE), "CROSSSLOT");
+    format_reply(desk.ask(WRITE), "CROSSSLOT");
     assert_eq!(desk.ask("get k"), "nil");
 }
 
@@ -74,7 +74,7 @@ fn a_refused_transaction_leaves_no_trace() {
     let mut desk = Desk::new();
     desk.ask("watch k; multi; set k v; client setname queued");
     assert!(desk.clients.held_bytes() > 0);
-    desk.host.upsets = vec![Upset::Refuse("OOM no")];
+    desk.host.faults = vec![Upset::Refuse("OOM no")];
     assert_eq!(desk.ask("exec"), "OOM no");
     assert_eq!([desk.ask("get k"), desk.ask("client getname")], ["nil", "nil"]);
     assert_eq!(desk.clients.held_bytes(), 0);
@@ -83,7 +83,7 @@ fn a_refused_transaction_leaves_no_trace() {
 #[test]
 fn a_runaway_script_takes_its_whole_transaction_with_it() {
     let mut desk = Desk::with(crate::clocks::stepping(100, 100));
-    says(desk.ask("multi; set k v; eval 'while true do end' 0; exec"), "rolled back");
+    format_reply(desk.ask("multi; set k v; eval 'while true do end' 0; exec"), "rolled back");
     assert_eq!(desk.ask("get k"), "nil");
 }
 
@@ -95,7 +95,7 @@ fn a_transaction_on_a_lane_that_moved_is_redirected() {
     give_away(&mut desk, 1, NodeId(3));
     assert_eq!(desk.ask("exec"), "MOVED 7629 10.0.0.3:7000");
     assert_eq!(desk.other_asks("set k v"), "MOVED 7629 10.0.0.3:7000");
-    says(desk.other_asks("exec"), "EXECABORT");
+    format_reply(desk.other_asks("exec"), "EXECABORT");
 }
 
 #[test]

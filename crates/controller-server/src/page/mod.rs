@@ -36,7 +36,7 @@ impl Page {
     pub fn serve(listener: TcpListener, hosts: Hosts) -> io::Result<Self> {
         let page = Self(Arc::default());
         let reader = Self(page.0.clone());
-        http::serve(listener, hosts, move |path| reader.latest().answer(path, clock::instant()))?;
+        http::serve(listener, hosts, move |path| reader.latest().respond(path, clock::instant()))?;
         Ok(page)
     }
 
@@ -55,7 +55,7 @@ impl Page {
 }
 
 impl News {
-    fn answer(&self, path: &str, now: Instant) -> Response {
+    fn respond(&self, path: &str, now: Instant) -> Response {
         let alive = (now - self.at < metrics::STUCK_AFTER).then_some(()).ok_or("its loop is stuck");
         // A controller that cannot write stays in service, so that `status` can say so.
         let stored = self.store.answers(now).then_some(()).ok_or("the map's store does not answer");
@@ -65,7 +65,7 @@ impl News {
             "/page.js" => Response::ok("text/javascript", include_str!("page.js")),
             "/icon.svg" => Response::ok("image/svg+xml", include_str!("icon.svg")),
             // Old news must not pass for the present.
-            "/view.json" | "/metrics" if alive.is_err() => Response::check(alive),
+            "/view.json" | "/metrics" if alive.is_err() => Response::health_check(alive),
             "/view.json" => {
                 Response::ok("application/json", view::render(&self.status, &self.trend))
             }
@@ -73,8 +73,8 @@ impl News {
                 let text = of_controller(&self.status, &self.store, now);
                 Response::ok(metrics::CONTENT_TYPE, text)
             }
-            "/healthz" => Response::check(alive),
-            "/readyz" => Response::check(alive.and(stored)),
+            "/healthz" => Response::health_check(alive),
+            "/readyz" => Response::health_check(alive.and(stored)),
             _ => Response::not_found(),
         }
     }

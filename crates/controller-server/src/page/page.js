@@ -133,15 +133,15 @@ function drawStripes(stripes) {
 }
 
 function drawMemory(memory) {
-  const telling = memory.telling && memory.ratio !== null;
-  say("ratio", telling ? `${memory.ratio.toFixed(2)}x` : bytes(memory.resident));
-  say("sizes", telling ? `${bytes(memory.resident)} for ${bytes(memory.raw)}` : "too little data for a ratio");
+  const hasRatio = memory.ratio_is_meaningful && memory.ratio !== null;
+  say("ratio", hasRatio ? `${memory.ratio.toFixed(2)}x` : bytes(memory.resident));
+  say("sizes", hasRatio ? `${bytes(memory.resident)} for ${bytes(memory.raw)}` : "too little data for a ratio");
 
   const full = Math.max(1, memory.resident, 2 * memory.raw);
-  const share = (part) => (telling ? (memory[part] / memory.raw).toFixed(2) : bytes(memory[part]));
+  const share = (part) => (hasRatio ? (memory[part] / memory.raw).toFixed(2) : bytes(memory[part]));
   squares($("memory-bar"), MEMORY_PARTS.map((part) => [part, part]));
   MEMORY_PARTS.forEach((part, index) => ($("memory-bar").children[index].style.width = `${(100 * memory[part]) / full}%`));
-  $("promise").hidden = !telling;
+  $("promise").hidden = !hasRatio;
   $("promise").style.right = `${100 - (100 * PROMISED_RATIO * memory.raw) / full}%`;
   $("memory-parts").replaceChildren(...MEMORY_PARTS.map((part) => key(part, part, element("b", "", share(part)))));
 }

@@ -48,7 +48,7 @@ fn busy(map: &Map) -> Status {
     };
     let (raw, records, parity, resident) = (100 << 30, 102 << 30, 51 << 30, 153 << 30);
     let memory = Memory { raw, records, parity, resident, ..Memory::default() };
-    let memory = Memory { ratio: Some(1.53), telling: true, ..memory };
+    let memory = Memory { ratio: Some(1.53), ratio_is_meaningful: true, ..memory };
     let (done_bytes, pending_bytes, seconds_left) = (3 << 30, 1 << 30, Some(7));
     let repair = Repair { done_bytes, pending_bytes, seconds_left, ..status.repair };
     Status { traffic, memory, repair, ..status }

@@ -41,9 +41,9 @@ pub fn render(status: &Status, trend: &VecDeque<Sample>) -> String {
         .then(|| format!("Refused slots: {}", words::slots(&status.lost_slots, 24)));
     let view = json!({
         "health": status.health,
-        "verdict": words::verdict(status),
+        "verdict": words::headline(status),
         "summary": status.summary,
-        "warnings": lost.iter().chain(&status.brake).chain(&status.warnings).collect::<Vec<_>>(),
+        "warnings": lost.iter().chain(&status.suspended_reason).chain(&status.warnings).collect::<Vec<_>>(),
         "cluster": status.cluster,
         "code": status.code,
         "slack": status.slack,
@@ -66,7 +66,7 @@ fn tile(node: &NodeStatus) -> Value {
         "condition": Condition::of(node).name(),
         "lanes": node.lanes(),
         "unfinished_lanes": node.unfinished_lanes,
-        "resident": node.vitals.as_ref().filter(|_| node.living).map(|it| it.memory.resident),
+        "resident": node.stats.as_ref().filter(|_| node.living).map(|it| it.memory.resident),
         "requests_per_s": node.traffic.reads_per_s + node.traffic.writes_per_s,
     })
 }

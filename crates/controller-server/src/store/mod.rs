@@ -45,10 +45,10 @@ pub trait Store: Send + 'static {
 pub struct Desk {
     requests: mpsc::Sender<StoreRequest>,
     outcomes: mpsc::Receiver<anyhow::Result<StoreReply>>,
-    asked_at: Instant,
-    vitals: StoreVitals,
+    submitted_at: Instant,
+    stats: StoreVitals,
     write_probe: WriteProbe,
-    complaints: Throttle,
+    log_throttle: Throttle,
     failing: bool,
 }
 
@@ -66,17 +66,25 @@ impl Desk {
                     request = inbox.recv() => {
                         let Some(request) = request else { return };
                         // If the desk has gone, the inbox says so next.
-                        let _ = outbox.send(answer(&mut store, request).await).await;
+                        let _ = outbox.send(execute(&mut store, request).await).await;
                     }
                 }
             }
         });
         let (asked_at, vitals, complaints) = Default::default();
-        Self { requests, outcomes, asked_at, vitals, write_probe, complaints, failing: false }
+        Self {
+            requests,
+            outcomes,
+            submitted_at: asked_at,
+            stats: vitals,
+            write_probe,
+            log_throttle: complaints,
+            failing: false,
+        }
     }
 
-    pub fn ask(&mut self, request: StoreRequest) {
-        self.asked_at = clock::instant();
+    pub fn submit(&mut self, request: StoreRequest) {
+        self.submitted_at = clock::instant();
         self.requests.try_send(request).expect("a controller has one request under way at a time");
     }
 
@@ -87,12 +95,12 @@ impl Desk {
         let was_failing = mem::replace(&mut self.failing, outcome.is_err());
         if let Err(error) = &outcome
             && !was_failing
-            && self.complaints.allows(now)
+            && self.log_throttle.allows(now)
         {
             warn!("the store failed: {error:#}");
         }
         let reply = outcome.unwrap_or(StoreReply::Failed);
-        self.vitals.record(&reply, now - self.asked_at, now);
+        self.stats.record(&reply, now - self.submitted_at, now);
         reply
     }
 
@@ -100,12 +108,12 @@ impl Desk {
         self.write_probe.is_writable(now)
     }
 
-    pub fn vitals(&self, now: Instant) -> StoreVitals {
-        self.vitals.with_writable(self.is_writable(now))
+    pub fn stats(&self, now: Instant) -> StoreVitals {
+        self.stats.with_writable(self.is_writable(now))
     }
 }
 
-async fn answer(store: &mut impl Store, request: StoreRequest) -> anyhow::Result<StoreReply> {
+async fn execute(store: &mut impl Store, request: StoreRequest) -> anyhow::Result<StoreReply> {
     Ok(match request {
         StoreRequest::Read { known } => match store.read().await? {
             Some(map) if Some(map.version()) == known => StoreReply::Unchanged,

@@ -20,29 +20,29 @@ impl Draft {
     }
 
     /// A stripe that is about to be altered, and so enters a new epoch.
-    pub fn alter(&mut self, id: StripeId) -> &mut Stripe {
+    pub fn stripe_mut(&mut self, id: StripeId) -> &mut Stripe {
         let stripe = &mut self.map.stripes[usize::from(id.0)];
         stripe.epoch = self.version;
         stripe
     }
 
     /// A tenure that begins with this version, and has yet to be filled.
-    pub fn tenure(&self, node: NodeId) -> Holder {
+    pub fn new_holder(&self, node: NodeId) -> Holder {
         Holder { node, incarnation: self.version, whole: false, stand_in: false }
     }
 
     pub fn is_away(&self, node: NodeId) -> bool {
-        self.map.members[&node].presence != Presence::Up
+        self.map.members[&node].state != Presence::Up
     }
 
     /// Gives a place to another holder, or to none. That ends any planned move in the stripe.
-    pub fn seat(&mut self, lane: LaneId, holder: Option<Holder>) {
+    pub fn assign(&mut self, lane: LaneId, holder: Option<Holder>) {
         let (k, version) = (usize::from(self.map.code.k), self.version);
-        let stripe = self.alter(lane.stripe);
+        let stripe = self.stripe_mut(lane.stripe);
         stripe.incoming = None;
         stripe.places[usize::from(lane.place)] = holder;
 
-        if usize::from(lane.place) < k && probes::keeps(Rule::RestartParity) {
+        if usize::from(lane.place) < k && probes::follows_rule(Rule::RestartParity) {
             let unfinished = stripe.places[k..].iter_mut().flatten().filter(|it| !it.whole);
             for parity in unfinished.filter(|it| it.incarnation != version) {
                 probes::reach(Rare::ParityRestarted);
@@ -60,7 +60,7 @@ impl Draft {
         }
         map.history = old.history.continued(&[], self.version).expect("versions only rise");
         assert_eq!(map.validate(), Ok(()), "no controller may store a malformed map");
-        let change = Change::leading(old, &map);
+        let change = Change::diff(old, &map);
         Some((map, change))
     }
 }

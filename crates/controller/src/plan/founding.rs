@@ -8,7 +8,7 @@ use cluster::{
 };
 
 use super::domains::lanes_per_rack;
-use super::{Draft, Layout, Outlook, Report, lot, migration, moves, pods};
+use super::{Draft, Layout, Outlook, Report, migration, moves, pods, stable_hash};
 
 /// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, one lane is
 /// more than the tenth by which a node may differ from the mean.
@@ -62,7 +62,7 @@ impl Founding {
 
     /// The first map of a cluster of these nodes. `seed` must be random, and is no secret: the
     /// cluster's name and its placement follow from it.
-    pub fn form(
+    pub fn first_map(
         &self,
         nodes: &BTreeMap<NodeId, Profile>,
         seed: u64,
@@ -70,33 +70,33 @@ impl Founding {
     ) -> Result<Map, Unfit> {
         self.check(nodes)?;
         let stripes = self.stripe_count(nodes.len())?;
-        let pods = pods::deal_hosts(nodes.values(), self.code, self.pod_hosts);
+        let pods = pods::assign_hosts_to_pods(nodes.values(), self.code, self.pod_hosts);
         let member = |profile: &Profile| Member {
             profile: profile.clone(),
             pod: pods[profile.host.as_str()],
-            presence: Presence::Up,
+            state: Presence::Up,
             draining: false,
         };
         let places = vec![None; self.code.width()];
         let vacant =
             Stripe { epoch: version, pod: PodId(0), places, incoming: None, halted: false };
         let map = Map {
-            cluster: ClusterId(lot((seed, version))),
+            cluster: ClusterId(stable_hash((seed, version))),
             history: History::starting_at(version),
             code: self.code,
             seed: self.hash_key,
             settings: Settings { repair_bytes_per_s: REPAIR_BYTES_PER_S, scrub_round: 0 },
             members: nodes.iter().map(|(&node, profile)| (node, member(profile))).collect(),
             stripes: vec![vacant; stripes],
-            slots: lay_slots(share_slots(stripes, self.code.k)),
+            slots: assign_slots(slots_per_stripe(stripes, self.code.k)),
         };
 
         let reports = nodes.keys().map(|&node| (node, Report::NEWCOMER)).collect();
         let outlook = Outlook { reports, ..Outlook::default() };
         let mut draft = Draft::new(map, version);
-        migration::deal_stripes(&mut draft.map);
-        deal_lanes(&mut draft, &outlook);
-        polish(&mut draft, &outlook);
+        migration::assign_stripes_to_pods(&mut draft.map);
+        place_lanes(&mut draft, &outlook);
+        rebalance(&mut draft, &outlook);
         gather_slots(&mut draft.map);
         Ok(draft.map)
     }
@@ -112,14 +112,14 @@ impl Founding {
 
 /// Each data lane's number of slots. Those left over go to whole stripes, since a parity lane is as
 /// long as its longest data lane.
-fn share_slots(stripes: usize, k: u8) -> Vec<(LaneId, usize)> {
+fn slots_per_stripe(stripes: usize, k: u8) -> Vec<(LaneId, usize)> {
     let lanes = stripes * usize::from(k);
     let ids = (0..stripes as u16).map(StripeId);
     let ids = ids.flat_map(|stripe| (0..k).map(move |place| LaneId { stripe, place }));
     ids.zip(0..).map(|(lane, n)| (lane, SLOTS / lanes + usize::from(n < SLOTS % lanes))).collect()
 }
 
-fn lay_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
+fn assign_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
     let mut next = 0;
     let range = |(lane, slots)| {
         let first = Slot(next);
@@ -129,31 +129,31 @@ fn lay_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
     shares.into_iter().map(range).collect()
 }
 
-fn deal_lanes(draft: &mut Draft, outlook: &Outlook) {
+fn place_lanes(draft: &mut Draft, outlook: &Outlook) {
     let mut layout = Layout::of(&draft.map, outlook);
     for id in draft.stripe_ids() {
         // Parities first: they are fewer, so each one that strays from even counts for more.
         for place in (0..draft.map.code.width() as u8).rev() {
             let (lane, stripe) = (LaneId { stripe: id, place }, draft.map.stripe(id));
             let node = layout.replacement(lane, stripe).expect("the domains have been checked");
-            layout.book(node, lane, stripe);
-            draft.seat(lane, Some(Holder { whole: true, ..draft.tenure(node) }));
+            layout.record_lane(node, lane, stripe);
+            draft.assign(lane, Some(Holder { whole: true, ..draft.new_holder(node) }));
         }
     }
 }
 
 /// Makes at once the moves that the new cluster would otherwise begin its life with.
-fn polish(draft: &mut Draft, outlook: &Outlook) {
+fn rebalance(draft: &mut Draft, outlook: &Outlook) {
     for _ in 0..POLISHING_ROUNDS {
         moves::start_moves(draft, outlook);
-        let moving = draft.map.each_stripe().filter_map(|(id, it)| Some((id, it.incoming?)));
+        let moving = draft.map.stripes_with_ids().filter_map(|(id, it)| Some((id, it.incoming?)));
         let moving: Vec<_> = moving.collect();
         if moving.is_empty() {
             return;
         }
         for (stripe, incoming) in moving {
             let holder = Holder { whole: true, ..incoming.holder };
-            draft.seat(LaneId { stripe, place: incoming.place }, Some(holder));
+            draft.assign(LaneId { stripe, place: incoming.place }, Some(holder));
         }
     }
 }
@@ -165,5 +165,5 @@ fn gather_slots(map: &mut Map) {
         let node = map.owner(lane).node;
         (&map.members[&node].profile.client_address, node)
     });
-    map.slots = lay_slots(shares);
+    map.slots = assign_slots(shares);
 }

@@ -28,7 +28,7 @@ pub(super) struct Site {
     /// Its load of each [`Kind`] from its own pod's stripes, once the moves under way are over.
     loads: [u32; 2],
     /// Its load from other pods' stripes.
-    guests: u32,
+    foreign_load: u32,
     room_bytes: u64,
     /// The planned moves to it and from it.
     pub moves: usize,
@@ -42,12 +42,12 @@ pub(super) struct Pod {
     pub lanes_per_rack: Option<usize>,
 }
 
-/// How much each node holds. Whoever alters the draft keeps this in step, by [`Self::book`].
+/// How much each node holds. Whoever alters the draft keeps this in step, by [`Self::record_lane`].
 #[derive(Clone)]
 pub(crate) struct Layout {
     code: Code,
     seed: u64,
-    sites: FxHashMap<NodeId, Site>,
+    nodes: FxHashMap<NodeId, Site>,
     pub(super) pods: BTreeMap<PodId, Pod>,
     weights: Vec<u32>,
     /// The longest lane reported of each stripe. Lanes of a stripe are of about one length.
@@ -66,7 +66,7 @@ impl Neighbours {
         self.0.iter().filter(|&&(_, rack)| rack == site.rack).count()
     }
 
-    fn admit(&self, site: &Site, lanes_per_rack: usize) -> bool {
+    fn allow(&self, site: &Site, lanes_per_rack: usize) -> bool {
         self.on_host(site) == 0 && self.in_rack(site) < lanes_per_rack
     }
 }
@@ -77,12 +77,12 @@ impl Site {
     }
 
     /// Of two sites in a pod, the one where this is less is given the next lane of this kind.
-    pub fn burden(&self, kind: Kind) -> (u32, usize, u32) {
+    pub fn relative_load(&self, kind: Kind) -> (u32, usize, u32) {
         (self.load(kind), self.moves, self.total())
     }
 
     pub fn total(&self) -> u32 {
-        self.loads[0] + self.loads[1] + self.guests
+        self.loads[0] + self.loads[1] + self.foreign_load
     }
 }
 
@@ -91,15 +91,15 @@ impl Layout {
         let mut layout = Self {
             code: map.code,
             seed: map.cluster.0,
-            pods: survey_pods(map),
-            sites: survey_sites(map, outlook),
-            weights: weigh_stripes(map),
+            pods: pod_members(map),
+            nodes: node_loads(map, outlook),
+            weights: stripe_weights(map),
             lane_bytes: vec![0; map.stripes.len()],
         };
-        for (id, stripe) in map.each_stripe() {
+        for (id, stripe) in map.stripes_with_ids() {
             layout.count_stripe(id, stripe);
         }
-        if layout.sites.values().any(|site| site.room_bytes != u64::MAX) {
+        if layout.nodes.values().any(|site| site.room_bytes != u64::MAX) {
             layout.reserve_room(map, outlook);
         }
         layout
@@ -111,8 +111,8 @@ impl Layout {
         self
     }
 
-    pub(super) fn site(&self, node: NodeId) -> &Site {
-        &self.sites[&node]
+    pub(super) fn node_load(&self, node: NodeId) -> &Site {
+        &self.nodes[&node]
     }
 
     /// The slots of each data lane of the stripe. That is its share of keys and of requests, and
@@ -126,50 +126,52 @@ impl Layout {
     }
 
     /// Notes that `node` is to hold `lane`.
-    pub(super) fn book(&mut self, node: NodeId, lane: LaneId, stripe: &Stripe) {
+    pub(super) fn record_lane(&mut self, node: NodeId, lane: LaneId, stripe: &Stripe) {
         let (weight, bytes) = (self.weight(lane.stripe), self.bytes(lane));
         *self.load_mut(node, lane.place, stripe.pod) += weight;
-        let site = self.site_mut(node);
+        let site = self.node_load_mut(node);
         site.room_bytes = site.room_bytes.saturating_sub(bytes);
     }
 
     /// Notes that `lane` is to be moved.
-    pub(super) fn book_move(&mut self, from: NodeId, to: NodeId, lane: LaneId, stripe: &Stripe) {
+    pub(super) fn record_move(&mut self, from: NodeId, to: NodeId, lane: LaneId, stripe: &Stripe) {
         let weight = self.weight(lane.stripe);
         *self.load_mut(from, lane.place, stripe.pod) -= weight;
-        self.book(to, lane, stripe);
-        self.site_mut(from).moves += 1;
-        self.site_mut(to).moves += 1;
+        self.record_lane(to, lane, stripe);
+        self.node_load_mut(from).moves += 1;
+        self.node_load_mut(to).moves += 1;
     }
 
     /// The best node to protect `lane`. Protection counts for more than pods and drains do, so a
     /// pod that has none borrows.
     pub(super) fn replacement(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
-        let neighbours = self.neighbours(lane, stripe, true);
+        let neighbours = self.used_domains(lane, stripe, true);
         let (most, wanted) = (usize::from(self.code.m), self.lanes_per_rack(stripe));
-        let fits = |site: &&Site| self.can_take(site, lane, stripe) && neighbours.admit(site, most);
+        let fits = |site: &&Site| self.can_take(site, lane, stripe) && neighbours.allow(site, most);
         let rank = |site: &&Site| {
-            (site.draining, !neighbours.admit(site, wanted), self.rank(site, lane, stripe))
+            (site.draining, !neighbours.allow(site, wanted), self.rank(site, lane, stripe))
         };
-        let at_home = self.pod_sites(stripe.pod).filter(fits).min_by_key(rank);
-        at_home.or_else(|| self.sites.values().filter(fits).min_by_key(rank)).map(|site| site.node)
+        let at_home = self.pod_nodes(stripe.pod).filter(fits).min_by_key(rank);
+        at_home.or_else(|| self.nodes.values().filter(fits).min_by_key(rank)).map(|site| site.node)
     }
 
     /// The best node to serve reads of a data lane that has no [`Self::replacement`].
     pub(super) fn stand_in(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
-        let neighbours = self.neighbours(lane, stripe, true);
-        let able = self.sites.values().filter(|site| site.living && self.has_room(site, lane));
+        let neighbours = self.used_domains(lane, stripe, true);
+        let able = self.nodes.values().filter(|site| site.living && self.has_room(site, lane));
         let rank = |site: &&Site| (neighbours.on_host(site), self.rank(site, lane, stripe));
         able.min_by_key(rank).map(|site| site.node)
     }
 
     /// The best node for `lane` among those where it would be well placed.
     pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&Site> {
-        let neighbours = self.neighbours(lane, stripe, true);
+        let neighbours = self.used_domains(lane, stripe, true);
         let wanted = self.lanes_per_rack(stripe);
-        self.pod_sites(stripe.pod)
-            .filter(|site| self.can_take(site, lane, stripe) && neighbours.admit(site, wanted))
-            .min_by_key(|site| (site.burden(self.kind(lane.place)), self.lot(site, lane)))
+        self.pod_nodes(stripe.pod)
+            .filter(|site| self.can_take(site, lane, stripe) && neighbours.allow(site, wanted))
+            .min_by_key(|site| {
+                (site.relative_load(self.kind(lane.place)), self.tiebreak(site, lane))
+            })
     }
 
     /// The first of these sites of its pod where `lane` would be well placed.
@@ -180,23 +182,23 @@ impl Layout {
         stripe: &Stripe,
     ) -> Option<&'a Site> {
         let (neighbours, wanted) =
-            (self.neighbours(lane, stripe, true), self.lanes_per_rack(stripe));
-        sites.find(|site| neighbours.admit(site, wanted) && self.can_take(site, lane, stripe))
+            (self.used_domains(lane, stripe, true), self.lanes_per_rack(stripe));
+        sites.find(|site| neighbours.allow(site, wanted) && self.can_take(site, lane, stripe))
     }
 
     /// Whether `node` is in the stripe's pod, and in a rack that is not crowded.
     pub(super) fn is_well_placed(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
-        let (site, wanted) = (self.site(node), self.lanes_per_rack(stripe));
-        site.pod == stripe.pod && self.neighbours(lane, stripe, false).admit(site, wanted)
+        let (site, wanted) = (self.node_load(node), self.lanes_per_rack(stripe));
+        site.pod == stripe.pod && self.used_domains(lane, stripe, false).allow(site, wanted)
     }
 
     /// Whether `node` no longer shares a failure domain with the stripe's proper holders.
-    pub(super) fn stands_apart(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
-        self.neighbours(lane, stripe, false).admit(self.site(node), usize::from(self.code.m))
+    pub(super) fn has_own_host(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
+        self.used_domains(lane, stripe, false).allow(self.node_load(node), usize::from(self.code.m))
     }
 
-    pub(super) fn pod_sites(&self, pod: PodId) -> impl Iterator<Item = &Site> {
-        self.pods.get(&pod).into_iter().flat_map(|pod| &pod.nodes).map(|&node| self.site(node))
+    pub(super) fn pod_nodes(&self, pod: PodId) -> impl Iterator<Item = &Site> {
+        self.pods.get(&pod).into_iter().flat_map(|pod| &pod.nodes).map(|&node| self.node_load(node))
     }
 
     fn lanes_per_rack(&self, stripe: &Stripe) -> usize {
@@ -204,10 +206,10 @@ impl Layout {
         wanted.unwrap_or(usize::from(self.code.m))
     }
 
-    fn neighbours(&self, lane: LaneId, stripe: &Stripe, with_stand_ins: bool) -> Neighbours {
+    fn used_domains(&self, lane: LaneId, stripe: &Stripe, with_stand_ins: bool) -> Neighbours {
         let others = stripe.placed().filter(|&(place, _)| place != lane.place);
         let counted = others.filter(|(_, holder)| with_stand_ins || !holder.stand_in);
-        let sites = counted.map(|(_, holder)| self.site(holder.node));
+        let sites = counted.map(|(_, holder)| self.node_load(holder.node));
         Neighbours(sites.map(|site| (site.host, site.rack)).collect())
     }
 
@@ -231,29 +233,29 @@ impl Layout {
         let load = if is_guest { site.total() } else { site.load(self.kind(lane.place)) };
         let weight = self.weight(lane.stripe);
         let [load, total] = [load, site.total()].map(|slots| (slots + weight / 2) / weight);
-        (is_guest, load, site.moves, total, self.lot(site, lane))
+        (is_guest, load, site.moves, total, self.tiebreak(site, lane))
     }
 
-    fn lot(&self, site: &Site, lane: LaneId) -> (u64, NodeId) {
-        (lot((self.seed, lane, site.node)), site.node)
+    fn tiebreak(&self, site: &Site, lane: LaneId) -> (u64, NodeId) {
+        (stable_hash((self.seed, lane, site.node)), site.node)
     }
 
-    fn site_mut(&mut self, node: NodeId) -> &mut Site {
-        self.sites.get_mut(&node).expect("every holder is a member")
+    fn node_load_mut(&mut self, node: NodeId) -> &mut Site {
+        self.nodes.get_mut(&node).expect("every holder is a member")
     }
 
     fn load_mut(&mut self, node: NodeId, place: u8, pod: PodId) -> &mut u32 {
         let kind = self.kind(place);
-        let site = self.site_mut(node);
-        if site.pod == pod { &mut site.loads[kind as usize] } else { &mut site.guests }
+        let site = self.node_load_mut(node);
+        if site.pod == pod { &mut site.loads[kind as usize] } else { &mut site.foreign_load }
     }
 
     fn count_stripe(&mut self, id: StripeId, stripe: &Stripe) {
         for (place, holder) in stripe.placed() {
             let lane = LaneId { stripe: id, place };
-            self.book(holder.node, lane, stripe);
+            self.record_lane(holder.node, lane, stripe);
             if let Some(incoming) = stripe.incoming.filter(|incoming| incoming.place == place) {
-                self.book_move(holder.node, incoming.holder.node, lane, stripe);
+                self.record_move(holder.node, incoming.holder.node, lane, stripe);
             }
         }
     }
@@ -262,7 +264,7 @@ impl Layout {
     fn reserve_room(&mut self, map: &Map, outlook: &Outlook) {
         let mut shown = FxHashMap::default();
         for (&node, report) in &outlook.reports {
-            for &(lane, bytes) in report.vitals.iter().flat_map(|vitals| &vitals.lane_bytes) {
+            for &(lane, bytes) in report.stats.iter().flat_map(|vitals| &vitals.lane_bytes) {
                 let Some(longest) = self.lane_bytes.get_mut(usize::from(lane.stripe.0)) else {
                     continue;
                 };
@@ -270,14 +272,14 @@ impl Layout {
                 shown.insert((node, lane), u64::from(bytes));
             }
         }
-        for (id, stripe) in map.each_stripe() {
+        for (id, stripe) in map.stripes_with_ids() {
             for (place, holder) in stripe.holders() {
                 let lane = LaneId { stripe: id, place };
                 let owed = match shown.get(&(holder.node, lane)) {
                     Some(_) if holder.whole => 0,
                     held => self.bytes(lane) - held.unwrap_or(&0),
                 };
-                let site = self.site_mut(holder.node);
+                let site = self.node_load_mut(holder.node);
                 site.room_bytes = site.room_bytes.saturating_sub(owed);
             }
         }
@@ -285,20 +287,20 @@ impl Layout {
 }
 
 /// A number that looks random, and is the same on every controller.
-pub(crate) fn lot(of: impl Hash) -> u64 {
+pub(crate) fn stable_hash(of: impl Hash) -> u64 {
     // One round of this hash is linear, which would deal the same hands again and again.
     let rough = FxBuildHasher.hash_one(of);
     FxBuildHasher.hash_one(rough ^ (rough >> 29))
 }
 
-fn survey_sites(map: &Map, outlook: &Outlook) -> FxHashMap<NodeId, Site> {
+fn node_loads(map: &Map, outlook: &Outlook) -> FxHashMap<NodeId, Site> {
     fn number<T: Ord>(names: &mut BTreeMap<T, usize>, name: T) -> usize {
         let next = names.len();
         *names.entry(name).or_insert(next)
     }
     let (mut hosts, mut racks) = (BTreeMap::new(), BTreeMap::new());
     let sites = map.members.iter().map(|(&node, member)| {
-        let room = outlook.reports.get(&node).and_then(|report| report.vitals?.memory.room);
+        let room = outlook.reports.get(&node).and_then(|report| report.stats?.memory.room);
         let site = Site {
             node,
             pod: member.pod,
@@ -307,7 +309,7 @@ fn survey_sites(map: &Map, outlook: &Outlook) -> FxHashMap<NodeId, Site> {
             living: outlook.is_living(node),
             draining: member.draining,
             loads: [0; 2],
-            guests: 0,
+            foreign_load: 0,
             room_bytes: room.or(member.profile.memory_bytes).unwrap_or(u64::MAX),
             moves: 0,
         };
@@ -316,10 +318,10 @@ fn survey_sites(map: &Map, outlook: &Outlook) -> FxHashMap<NodeId, Site> {
     sites.collect()
 }
 
-fn survey_pods(map: &Map) -> BTreeMap<PodId, Pod> {
+fn pod_members(map: &Map) -> BTreeMap<PodId, Pod> {
     let mut pods: BTreeMap<PodId, Vec<NodeId>> = BTreeMap::new();
     for (&node, member) in &map.members {
-        if member.is_willing() {
+        if member.accepts_lanes() {
             pods.entry(member.pod).or_default().push(node);
         }
     }
@@ -331,7 +333,7 @@ fn survey_pods(map: &Map) -> BTreeMap<PodId, Pod> {
 }
 
 /// See [`Layout::weight`].
-pub(super) fn weigh_stripes(map: &Map) -> Vec<u32> {
+pub(super) fn stripe_weights(map: &Map) -> Vec<u32> {
     let mut slots = vec![0; map.stripes.len()];
     for range in &map.slots {
         slots[usize::from(range.lane.stripe.0)] += range.count() as u32;

@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use cluster::{Holder, LaneId, NodeId, Presence, SlotRange, Stripe, StripeId};
 use probes::Rare;
 
-use super::repair::heir;
+use super::repair::successor;
 use super::{Draft, Layout, Outlook};
 
 /// Reopens every lost lane, empty, and returns the slots of those. It returns nothing, and leaves
 /// the draft unfit for use, if there is no node to put them on.
 pub(crate) fn accept_loss(draft: &mut Draft, outlook: &Outlook) -> Option<Vec<SlotRange>> {
-    bury(outlook.unwitnessed.iter().copied(), draft, outlook);
+    mark_dead(outlook.unwitnessed.iter().copied(), draft, outlook);
     let reporting = outlook.reports.values().filter(|report| report.heard);
-    let vitals = reporting.filter_map(|report| report.vitals);
+    let vitals = reporting.filter_map(|report| report.stats);
     let undecodable: BTreeSet<LaneId> =
         vitals.flat_map(|it| &it.undecodable_lanes).copied().collect();
 
@@ -35,7 +35,7 @@ pub(crate) fn accept_loss(draft: &mut Draft, outlook: &Outlook) -> Option<Vec<Sl
             lost.extend(emptied.into_iter().map(|place| LaneId { stripe: id, place }));
         }
     }
-    bury(mourned, draft, outlook);
+    mark_dead(mourned, draft, outlook);
     Some(draft.map.slots.iter().filter(|range| lost.contains(&range.lane)).copied().collect())
 }
 
@@ -52,24 +52,24 @@ fn reopen(
     let renewed = || emptied.iter().copied().chain(code.k..code.width() as u8);
     for place in renewed() {
         let kept = was.places[usize::from(place)].filter(|holder| !draft.is_away(holder.node));
-        let kept = kept.map(|it| Holder { stand_in: it.stand_in, ..draft.tenure(it.node) });
-        draft.alter(id).places[usize::from(place)] = kept;
+        let kept = kept.map(|it| Holder { stand_in: it.stand_in, ..draft.new_holder(it.node) });
+        draft.stripe_mut(id).places[usize::from(place)] = kept;
     }
     for place in renewed() {
         let lane = LaneId { stripe: id, place };
         let holder = draft.map.stripe(id).places[usize::from(place)];
-        let holder = holder.or_else(|| heir(lane, layout, draft));
+        let holder = holder.or_else(|| successor(lane, layout, draft));
         let holder = if place < code.k { Some(Holder { whole: true, ..holder? }) } else { holder };
-        draft.seat(lane, holder);
+        draft.assign(lane, holder);
     }
-    draft.alter(id).halted = false;
+    draft.stripe_mut(id).halted = false;
     Some(())
 }
 
 /// The operator's word is as good as proof, so no other stripe need wait for these nodes.
-fn bury(nodes: impl IntoIterator<Item = NodeId>, draft: &mut Draft, outlook: &Outlook) {
+fn mark_dead(nodes: impl IntoIterator<Item = NodeId>, draft: &mut Draft, outlook: &Outlook) {
     let is_heard = |node: &NodeId| outlook.reports.get(node).is_some_and(|report| report.heard);
     for node in nodes.into_iter().filter(|node| !is_heard(node)) {
-        draft.map.members.entry(node).and_modify(|member| member.presence = Presence::Dead);
+        draft.map.members.entry(node).and_modify(|member| member.state = Presence::Dead);
     }
 }

@@ -13,12 +13,12 @@ const MOURNING: Duration = Duration::from_secs(5);
 const VIGIL: Duration = Duration::from_secs(30);
 
 /// Brings each member's presence into line with its standing.
-pub(crate) fn mark_presence(draft: &mut Draft, outlook: &Outlook) {
+pub(crate) fn update_member_states(draft: &mut Draft, outlook: &Outlook) {
     for (&node, member) in &mut draft.map.members {
-        member.presence = match outlook.standing(node) {
+        member.state = match outlook.liveness(node) {
             Standing::Living => Presence::Up,
-            Standing::Absent { .. } if member.presence == Presence::Up => Presence::Silent,
-            Standing::Absent { .. } | Standing::Unsure => member.presence,
+            Standing::Absent { .. } if member.state == Presence::Up => Presence::Silent,
+            Standing::Absent { .. } | Standing::Unknown => member.state,
             Standing::Dead { .. } => Presence::Dead,
         };
     }
@@ -27,21 +27,21 @@ pub(crate) fn mark_presence(draft: &mut Draft, outlook: &Outlook) {
 /// Adds a member, with no lanes.
 pub(crate) fn admit(draft: &mut Draft, node: NodeId, profile: Profile) {
     let pod = pods::pod_for(&draft.map, &profile);
-    let member = Member { profile, pod, presence: Presence::Up, draining: false };
+    let member = Member { profile, pod, state: Presence::Up, draining: false };
     draft.map.members.insert(node, member);
 }
 
 /// Drops the members that hold nothing and are not coming back.
 pub(crate) fn drop_departed(draft: &mut Draft, outlook: &Outlook) {
     let members = &draft.map.members;
-    let living = members.values().filter(|member| member.presence == Presence::Up);
+    let living = members.values().filter(|member| member.state == Presence::Up);
     let taken: BTreeSet<_> = living.map(|member| &member.profile.peer_address).collect();
     let is_rebuilding = |pod| {
         let stripes = draft.map.stripes.iter().filter(|stripe| stripe.pod == pod);
         stripes.flat_map(Stripe::placed).any(|(_, holder)| !holder.whole)
     };
     let has_halted = draft.map.stripes.iter().any(|stripe| stripe.halted);
-    let has_departed = |node: NodeId, member: &Member| match outlook.standing(node) {
+    let has_departed = |node: NodeId, member: &Member| match outlook.liveness(node) {
         Standing::Dead { .. } if taken.contains(&member.profile.peer_address) => true,
         Standing::Dead { .. } if is_rebuilding(member.pod) => false,
         Standing::Dead { since } | Standing::Absent { since, cause: Absence::Forked } => {
@@ -50,7 +50,7 @@ pub(crate) fn drop_departed(draft: &mut Draft, outlook: &Outlook) {
         // It may be one of those that an operator must stop before accepting the loss.
         Standing::Absent { cause: Absence::Silent, .. } if has_halted => false,
         Standing::Absent { since, cause: Absence::Silent } => outlook.now - since >= VIGIL,
-        Standing::Absent { cause: Absence::Blamed, .. } | Standing::Living | Standing::Unsure => {
+        Standing::Absent { cause: Absence::Blamed, .. } | Standing::Living | Standing::Unknown => {
             false
         }
     };

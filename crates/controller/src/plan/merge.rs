@@ -47,15 +47,15 @@ impl Merge<'_> {
         } else if self.theirs.history.includes(our.epoch) {
             Some(Stripe { epoch: self.version, ..their.clone() })
         } else if their.halted && !our.halted {
-            self.contested(their, our)
+            self.merge_conflicting(their, our)
         } else {
-            self.contested(our, their)
+            self.merge_conflicting(our, their)
         }
     }
 
     /// Both have altered the stripe. Each place on which they differ is rebuilt from those on which
     /// they agree, which to either of them is an eviction like any other. The heirs are `our` holders.
-    fn contested(&self, our: &Stripe, their: &Stripe) -> Option<Stripe> {
+    fn merge_conflicting(&self, our: &Stripe, their: &Stripe) -> Option<Stripe> {
         let k = usize::from(self.ours.code.k);
         let agreed = |(a, b): (&Option<Holder>, &Option<Holder>)| {
             let (a, b) =
@@ -69,7 +69,7 @@ impl Merge<'_> {
             return None;
         }
 
-        let restarts = changes_owner && probes::keeps(Rule::RestartParity);
+        let restarts = changes_owner && probes::follows_rule(Rule::RestartParity);
         let holder = |place: usize| {
             let kept = agreed[place].filter(|it| it.whole || place < k || !restarts);
             let afresh = |it| Holder { incarnation: self.version, whole: false, ..it };

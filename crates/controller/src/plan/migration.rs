@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use cluster::{Map, PodId, Presence, Stripe, StripeId};
 
-use super::layout::weigh_stripes;
-use super::pods::{holds_stripes, staying};
+use super::layout::stripe_weights;
+use super::pods::{holds_stripes, staying_members};
 use super::{Draft, Outlook, moves};
 
 /// Stripes migrate when a pod's nodes are this far from the cluster's mean. It is just more than
@@ -34,12 +34,12 @@ fn lightest(burdens: &BTreeMap<PodId, Burden>, weight: u32) -> Option<PodId> {
 }
 
 /// Shares the stripes of a new cluster among its pods.
-pub(super) fn deal_stripes(map: &mut Map) {
+pub(super) fn assign_stripes_to_pods(map: &mut Map) {
     let mut burdens: BTreeMap<PodId, Burden> = BTreeMap::new();
     for member in map.members.values() {
         burdens.entry(member.pod).or_default().nodes += 1;
     }
-    for (weight, stripe) in weigh_stripes(map).into_iter().zip(&mut map.stripes) {
+    for (weight, stripe) in stripe_weights(map).into_iter().zip(&mut map.stripes) {
         stripe.pod = lightest(&burdens, weight).expect("a cluster has a pod");
         burdens.entry(stripe.pod).or_default().weight += weight;
     }
@@ -47,68 +47,69 @@ pub(super) fn deal_stripes(map: &mut Map) {
 
 /// Gives the stripes of pods that are no more, and then some of heavy pods, to light ones.
 pub(crate) fn migrate(draft: &mut Draft, outlook: &Outlook) {
-    let mut migration = Migration::survey(&draft.map);
+    let mut migration = Migration::new(&draft.map);
     for id in draft.stripe_ids() {
         let stripe = draft.map.stripe(id);
-        if !migration.burdens.contains_key(&stripe.pod)
-            && moves::is_calm(stripe, outlook)
-            && let Some(to) = lightest(&migration.burdens, migration.weight(id))
+        if !migration.loads.contains_key(&stripe.pod)
+            && moves::can_start_moves(stripe, outlook)
+            && let Some(to) = lightest(&migration.loads, migration.weight(id))
         {
-            migration.send(id, to, draft);
+            migration.migrate(id, to, draft);
         }
     }
     migration.leave_out_unsettled(&draft.map, outlook);
     while let Some((id, to)) = migration.next(&draft.map, outlook) {
-        migration.send(id, to, draft);
+        migration.migrate(id, to, draft);
     }
 }
 
 struct Migration {
     /// Of the pods that take part.
-    burdens: BTreeMap<PodId, Burden>,
+    loads: BTreeMap<PodId, Burden>,
     weights: Vec<u32>,
 }
 
 impl Migration {
-    fn survey(map: &Map) -> Self {
-        let pods = staying(map).into_iter().filter(|(_, it)| holds_stripes(it, map.code));
+    fn new(map: &Map) -> Self {
+        let pods = staying_members(map).into_iter().filter(|(_, it)| holds_stripes(it, map.code));
         let mut burdens: BTreeMap<_, _> =
             pods.map(|(pod, it)| (pod, Burden { weight: 0, nodes: it.len() })).collect();
-        let weights = weigh_stripes(map);
+        let weights = stripe_weights(map);
         for (stripe, weight) in map.stripes.iter().zip(&weights) {
             burdens.entry(stripe.pod).and_modify(|burden| burden.weight += weight);
         }
-        Self { burdens, weights }
+        Self { loads: burdens, weights }
     }
 
     fn weight(&self, id: StripeId) -> u32 {
         self.weights[usize::from(id.0)]
     }
 
-    fn send(&mut self, id: StripeId, to: PodId, draft: &mut Draft) {
-        let (from, weight) = (std::mem::replace(&mut draft.alter(id).pod, to), self.weight(id));
-        self.burdens.entry(from).and_modify(|burden| burden.weight -= weight);
-        self.burdens.entry(to).and_modify(|burden| burden.weight += weight);
+    fn migrate(&mut self, id: StripeId, to: PodId, draft: &mut Draft) {
+        let (from, weight) =
+            (std::mem::replace(&mut draft.stripe_mut(id).pod, to), self.weight(id));
+        self.loads.entry(from).and_modify(|burden| burden.weight -= weight);
+        self.loads.entry(to).and_modify(|burden| burden.weight += weight);
     }
 
     /// A pod that is rebuilding or congested has better things to do, and one with a silent node
     /// does not yet know its size.
     fn leave_out_unsettled(&mut self, map: &Map, outlook: &Outlook) {
-        let silent = map.members.values().filter(|it| it.presence == Presence::Silent);
+        let silent = map.members.values().filter(|it| it.state == Presence::Silent);
         let rebuilding = map.stripes.iter().filter(|it| it.placed().any(|(_, it)| !it.whole));
         let busy = rebuilding.map(|it| it.pod).chain(outlook.congested.iter().copied());
         for pod in silent.map(|it| it.pod).chain(busy) {
-            self.burdens.remove(&pod);
+            self.loads.remove(&pod);
         }
     }
 
     /// The heaviest pod and the lightest, if either is too far from the mean.
     fn extremes(&self, map: &Map) -> Option<(PodId, PodId)> {
-        let levels = || self.burdens.iter().map(|(&pod, burden)| (pod, burden.per_node(0.0)));
+        let levels = || self.loads.iter().map(|(&pod, burden)| (pod, burden.per_node(0.0)));
         let (from, high) = levels().max_by(|a, b| a.1.total_cmp(&b.1))?;
         let (to, low) = levels().min_by(|a, b| a.1.total_cmp(&b.1))?;
-        let weight: u32 = self.burdens.values().map(|burden| burden.weight).sum();
-        let nodes: usize = self.burdens.values().map(|burden| burden.nodes).sum();
+        let weight: u32 = self.loads.values().map(|burden| burden.weight).sum();
+        let nodes: usize = self.loads.values().map(|burden| burden.nodes).sum();
         let mean = f64::from(weight) / nodes as f64;
 
         let scarcer_lanes = map.stripes.len() * usize::from(map.code.m.min(map.code.k));
@@ -123,13 +124,14 @@ impl Migration {
         let (from, to) = self.extremes(map)?;
         let helps = |id| {
             let half = f64::from(self.weight(id)) / 2.0;
-            self.burdens[&to].per_node(half) < self.burdens[&from].per_node(-half)
+            self.loads[&to].per_node(half) < self.loads[&from].per_node(-half)
         };
         let lanes_in = |stripe: &Stripe, pod| {
             stripe.placed().filter(|(_, it)| map.members[&it.node].pod == pod).count() as isize
         };
-        let stripes = map.each_stripe().filter(|&(id, stripe)| stripe.pod == from && helps(id));
-        let calm = stripes.filter(|(_, stripe)| moves::is_calm(stripe, outlook));
+        let stripes =
+            map.stripes_with_ids().filter(|&(id, stripe)| stripe.pod == from && helps(id));
+        let calm = stripes.filter(|(_, stripe)| moves::can_start_moves(stripe, outlook));
         let (id, _) = calm.max_by_key(|(_, it)| lanes_in(it, to) - lanes_in(it, from))?;
         Some((id, to))
     }

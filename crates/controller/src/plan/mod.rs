@@ -20,9 +20,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use draft::Draft;
 pub use founding::{Founding, Unfit};
-pub(crate) use layout::{Layout, lot};
+pub(crate) use layout::{Layout, stable_hash};
 pub(crate) use loss::accept_loss;
-pub(crate) use members::{admit, drop_departed, mark_presence};
+pub(crate) use members::{admit, drop_departed, update_member_states};
 pub(crate) use merge::Merge;
 pub(crate) use migration::migrate;
 pub(crate) use moves::{check_drains, start_moves};
@@ -38,7 +38,7 @@ pub(crate) enum Standing {
     /// It beats, on this timeline, and its peers reach it.
     Living,
     /// There is no telling, so the map's word stands.
-    Unsure,
+    Unknown,
     /// It is of no use to its stripes, but may come back with its data.
     Absent { since: Instant, cause: Absence },
     /// Its process has ended.
@@ -59,12 +59,12 @@ pub(crate) enum Absence {
 /// What one controller knows of a member.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Report<'a> {
-    pub standing: Standing,
+    pub liveness: Standing,
     /// Whether it beats, whatever its peers say of it.
     pub heard: bool,
     /// The tenures that it says are whole.
     pub whole: &'a [(LaneId, Version)],
-    pub vitals: Option<&'a Vitals>,
+    pub stats: Option<&'a Vitals>,
 }
 
 /// All that a controller knows beyond the map.
@@ -72,7 +72,7 @@ pub(crate) struct Report<'a> {
 pub(crate) struct Outlook<'a> {
     pub now: Instant,
     /// The controller hears too few to trust silence.
-    pub braked: bool,
+    pub evictions_suspended: bool,
     /// The pods whose network has no room for moves that can wait.
     pub congested: BTreeSet<PodId>,
     pub reports: BTreeMap<NodeId, Report<'a>>,
@@ -83,15 +83,15 @@ pub(crate) struct Outlook<'a> {
 impl Report<'_> {
     /// That of a node which has just asked to join.
     pub const NEWCOMER: Self =
-        Self { standing: Standing::Living, heard: true, whole: &[], vitals: None };
+        Self { liveness: Standing::Living, heard: true, whole: &[], stats: None };
 }
 
 impl Outlook<'_> {
-    pub fn standing(&self, node: NodeId) -> Standing {
-        self.reports.get(&node).map_or(Standing::Unsure, |report| report.standing)
+    pub fn liveness(&self, node: NodeId) -> Standing {
+        self.reports.get(&node).map_or(Standing::Unknown, |report| report.liveness)
     }
 
     pub fn is_living(&self, node: NodeId) -> bool {
-        self.standing(node) == Standing::Living
+        self.liveness(node) == Standing::Living
     }
 }

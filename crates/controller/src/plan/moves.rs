@@ -16,19 +16,20 @@ const MOVES_PER_CHANGE: usize = 512;
 const TOLERANCE: f64 = 0.03;
 
 /// Whether a move may start in the stripe.
-pub(super) fn is_calm(stripe: &Stripe, outlook: &Outlook) -> bool {
+pub(super) fn can_start_moves(stripe: &Stripe, outlook: &Outlook) -> bool {
     let is_sound = |holder: Holder| holder.whole && outlook.is_living(holder.node);
     !stripe.halted && stripe.incoming.is_none() && stripe.placed().all(|(_, it)| is_sound(it))
 }
 
 /// Starts as many moves as are called for and allowed.
 pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
-    let mut mover = Mover { layout: Layout::of(&draft.map, outlook), draft, started: 0 };
+    let mut mover =
+        Mover { placement: Layout::of(&draft.map, outlook), builder: draft, started: 0 };
     let mut movable: BTreeMap<NodeId, Vec<LaneId>> = BTreeMap::new();
     let mut troubled = outlook.congested.clone();
-    for id in mover.draft.stripe_ids() {
-        let stripe = mover.draft.map.stripe(id);
-        if is_calm(stripe, outlook) {
+    for id in mover.builder.stripe_ids() {
+        let stripe = mover.builder.map.stripe(id);
+        if can_start_moves(stripe, outlook) {
             for (place, holder) in stripe.placed() {
                 movable.entry(holder.node).or_default().push(LaneId { stripe: id, place });
             }
@@ -38,14 +39,14 @@ pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
     }
 
     for (&node, lanes) in &movable {
-        lanes.iter().for_each(|&lane| mover.correct(node, lane));
+        lanes.iter().for_each(|&lane| mover.move_misplaced(node, lane));
     }
     // Evenness can wait until a pod has its protection back, and a calm network.
-    let pods = mover.layout.pods.keys().filter(|pod| !troubled.contains(pod));
+    let pods = mover.placement.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
-        mover.even_out(pod, Reach::AcrossMean, &movable);
-        if mover.layout.pod_sites(pod).all(|site| site.moves == 0) {
-            mover.even_out(pod, Reach::Anywhere, &movable);
+        mover.rebalance(pod, Reach::AcrossMean, &movable);
+        if mover.placement.pod_nodes(pod).all(|site| site.moves == 0) {
+            mover.rebalance(pod, Reach::Anywhere, &movable);
         }
     }
 }
@@ -53,15 +54,15 @@ pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
 /// Finds a lane of a draining node that has nowhere to go, if there is one.
 pub(crate) fn check_drains(draft: &Draft, outlook: &Outlook) -> Result<(), LaneId> {
     let mut layout = Layout::of(&draft.map, outlook);
-    for (id, stripe) in draft.map.each_stripe() {
+    for (id, stripe) in draft.map.stripes_with_ids() {
         let mut drained = stripe.clone();
         for (place, holder) in stripe.placed() {
-            if layout.site(holder.node).draining {
+            if layout.node_load(holder.node).draining {
                 let lane = LaneId { stripe: id, place };
                 let heir = layout.replacement(lane, &drained);
-                let heir = heir.filter(|&node| !layout.site(node).draining).ok_or(lane)?;
-                layout.book(heir, lane, &drained);
-                drained.places[usize::from(place)] = Some(draft.tenure(heir));
+                let heir = heir.filter(|&node| !layout.node_load(node).draining).ok_or(lane)?;
+                layout.record_lane(heir, lane, &drained);
+                drained.places[usize::from(place)] = Some(draft.new_holder(heir));
             }
         }
     }
@@ -89,23 +90,23 @@ struct Move {
 }
 
 struct Mover<'a> {
-    draft: &'a mut Draft,
-    layout: Layout,
+    builder: &'a mut Draft,
+    placement: Layout,
     started: usize,
 }
 
 impl Mover<'_> {
     /// Moves a lane that is where it should not be.
-    fn correct(&mut self, from: NodeId, lane: LaneId) {
-        let (stripe, site) = (self.draft.map.stripe(lane.stripe), self.layout.site(from));
+    fn move_misplaced(&mut self, from: NodeId, lane: LaneId) {
+        let (stripe, site) = (self.builder.map.stripe(lane.stripe), self.placement.node_load(from));
         if stripe.incoming.is_some() || !is_free(site) || !self.may_start() {
             return;
         }
         let is_stand_in = stripe.places[usize::from(lane.place)].is_some_and(|it| it.stand_in);
         let to = if is_stand_in || site.draining {
-            self.layout.replacement(lane, stripe).map(|node| self.layout.site(node))
-        } else if !self.layout.is_well_placed(from, lane, stripe) {
-            self.layout.destination(lane, stripe)
+            self.placement.replacement(lane, stripe).map(|node| self.placement.node_load(node))
+        } else if !self.placement.is_well_placed(from, lane, stripe) {
+            self.placement.destination(lane, stripe)
         } else {
             None
         };
@@ -114,11 +115,11 @@ impl Mover<'_> {
         }
     }
 
-    fn even_out(&mut self, pod: PodId, reach: Reach, movable: &BTreeMap<NodeId, Vec<LaneId>>) {
+    fn rebalance(&mut self, pod: PodId, reach: Reach, movable: &BTreeMap<NodeId, Vec<LaneId>>) {
         for kind in [Kind::Data, Kind::Parity] {
             let mut untried = self.lanes_of(pod, kind, movable);
             while self.may_start()
-                && let Some(next) = self.evening_move(pod, kind, reach, &mut untried)
+                && let Some(next) = self.rebalancing_move(pod, kind, reach, &mut untried)
             {
                 self.start(next);
             }
@@ -128,29 +129,29 @@ impl Mover<'_> {
     fn lanes_of(&self, pod: PodId, kind: Kind, movable: &BTreeMap<NodeId, Vec<LaneId>>) -> Untried {
         let lanes = |site: &Site| {
             let mut lanes = movable.get(&site.node)?.clone();
-            lanes.retain(|lane| self.layout.kind(lane.place) == kind);
+            lanes.retain(|lane| self.placement.kind(lane.place) == kind);
             Some((site.node, lanes.into_iter()))
         };
-        self.layout.pod_sites(pod).filter_map(lanes).collect()
+        self.placement.pod_nodes(pod).filter_map(lanes).collect()
     }
 
     /// A move from a heavy node to a light one.
     ///
     /// Each such move lowers the sum of the squares of this kind's loads, or keeps that and lowers
     /// the same of the totals, so they come to an end.
-    fn evening_move(
+    fn rebalancing_move(
         &self,
         pod: PodId,
         kind: Kind,
         reach: Reach,
         untried: &mut Untried,
     ) -> Option<Move> {
-        let mut sites: Vec<_> = self.layout.pod_sites(pod).collect();
-        sites.sort_by_key(|site| site.burden(kind));
+        let mut sites: Vec<_> = self.placement.pod_nodes(pod).collect();
+        sites.sort_by_key(|site| site.relative_load(kind));
         let load = |site: &Site| f64::from(site.load(kind));
         let mean = sites.iter().map(|site| load(site)).sum::<f64>() / sites.len() as f64;
         let is_worth = |from: &Site, to: &Site, lane: LaneId| {
-            let weight = self.layout.weight(lane.stripe);
+            let weight = self.placement.weight(lane.stripe);
             (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
                 && (load(from) - mean).max(mean - load(to)) > mean * TOLERANCE
         };
@@ -163,13 +164,13 @@ impl Mover<'_> {
 
         givers.into_iter().find_map(|from| {
             untried.get_mut(&from.node)?.find_map(|lane| {
-                let stripe = self.draft.map.stripe(lane.stripe);
+                let stripe = self.builder.map.stripe(lane.stripe);
                 let is_open = stripe.incoming.is_none() && stripe.pod == pod;
                 let lighter = sites.iter().copied().take_while(|to| load(to) < load(from));
                 // The first that fits is as good as the destination, which is dearer to find.
-                let best = is_open.then(|| self.layout.first_fit(lighter, lane, stripe))??;
+                let best = is_open.then(|| self.placement.first_fit(lighter, lane, stripe))??;
                 let is_due = may_take(best) && is_worth(from, best, lane);
-                let to = is_due.then(|| self.layout.destination(lane, stripe))??;
+                let to = is_due.then(|| self.placement.destination(lane, stripe))??;
                 Some(Move { lane, from: from.node, to: to.node })
             })
         })
@@ -181,10 +182,10 @@ impl Mover<'_> {
 
     fn start(&mut self, Move { lane, from, to }: Move) {
         self.started += 1;
-        let incoming = Incoming { place: lane.place, holder: self.draft.tenure(to) };
-        let stripe = self.draft.alter(lane.stripe);
+        let incoming = Incoming { place: lane.place, holder: self.builder.new_holder(to) };
+        let stripe = self.builder.stripe_mut(lane.stripe);
         stripe.incoming = Some(incoming);
-        self.layout.book_move(from, to, lane, stripe);
+        self.placement.record_move(from, to, lane, stripe);
     }
 }
 

@@ -8,7 +8,7 @@ use probes::Rare;
 use super::domains::{Rack, lanes_per_rack};
 
 /// The pod of each host of a new cluster. Dealing them out rack by rack makes each pod span racks.
-pub(super) fn deal_hosts<'a>(
+pub(super) fn assign_hosts_to_pods<'a>(
     nodes: impl Iterator<Item = &'a Profile> + Clone,
     code: Code,
     pod_hosts: usize,
@@ -37,22 +37,22 @@ pub(super) fn pod_for(map: &Map, profile: &Profile) -> PodId {
         let in_rack = members.iter().filter(|it| it.profile.rack == profile.rack).count();
         (in_rack, hosts_of(members).len())
     };
-    let smallest = staying(map).into_iter().min_by_key(|(_, members)| crowding(members));
+    let smallest = staying_members(map).into_iter().min_by_key(|(_, members)| crowding(members));
     smallest.map_or(PodId(0), |(pod, _)| pod)
 }
 
 /// Splits a pod that has outgrown `pod_hosts`, or merges one that can no longer hold a stripe.
 pub(crate) fn regroup(map: &mut Map, pod_hosts: usize) {
-    if let Some((hosts, pod)) = merger(map).or_else(|| split(map, pod_hosts)) {
+    if let Some((hosts, pod)) = find_merge(map).or_else(|| split(map, pod_hosts)) {
         let moved = map.members.values_mut().filter(|it| hosts.contains(&it.profile.host));
         moved.for_each(|member| member.pod = pod);
     }
 }
 
 /// The members of each pod that are not on their way out.
-pub(super) fn staying(map: &Map) -> BTreeMap<PodId, Vec<&Member>> {
+pub(super) fn staying_members(map: &Map) -> BTreeMap<PodId, Vec<&Member>> {
     let mut pods: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for member in map.members.values().filter(|it| it.presence != Presence::Dead && !it.draining) {
+    for member in map.members.values().filter(|it| it.state != Presence::Dead && !it.draining) {
         pods.entry(member.pod).or_default().push(member);
     }
     pods
@@ -66,8 +66,8 @@ pub(super) fn holds_stripes(members: &[&Member], code: Code) -> bool {
     lanes_per_rack(members.iter().map(|member| &member.profile), code).is_ok()
 }
 
-fn merger(map: &Map) -> Option<(BTreeSet<String>, PodId)> {
-    let pods = staying(map);
+fn find_merge(map: &Map) -> Option<(BTreeSet<String>, PodId)> {
+    let pods = staying_members(map);
     let (&small, members) = pods.iter().find(|(_, it)| !holds_stripes(it, map.code))?;
     let others = pods.iter().filter(|&(&pod, _)| pod != small);
     let (&into, _) = others.min_by_key(|(_, members)| members.len())?;
@@ -76,7 +76,7 @@ fn merger(map: &Map) -> Option<(BTreeSet<String>, PodId)> {
 }
 
 fn split(map: &Map, pod_hosts: usize) -> Option<(BTreeSet<String>, PodId)> {
-    let pods = staying(map);
+    let pods = staying_members(map);
     let is_wide =
         |members: &&Vec<&Member>| 2 * hosts_of(members).len() > pod_hosts.saturating_mul(3);
     let hosts = pods.values().filter(is_wide).find_map(|members| halve(members, map))?;

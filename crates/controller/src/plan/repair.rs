@@ -7,74 +7,74 @@ use super::{Draft, Layout, Outlook, Standing, Timers};
 
 /// Does for every stripe what its holders' standing calls for.
 pub(crate) fn repair(draft: &mut Draft, outlook: &Outlook, timers: &mut Timers) {
-    let mut repair = Repair { layout: None, draft, outlook, timers };
-    for id in repair.draft.stripe_ids() {
-        repair.mend(id);
+    let mut repair = Repair { placement: None, builder: draft, input: outlook, timers };
+    for id in repair.builder.stripe_ids() {
+        repair.repair_stripe(id);
     }
 }
 
 struct Repair<'a> {
-    draft: &'a mut Draft,
-    outlook: &'a Outlook<'a>,
+    builder: &'a mut Draft,
+    input: &'a Outlook<'a>,
     timers: &'a mut Timers,
     /// Surveyed when it is first needed, which it seldom is.
-    layout: Option<Layout>,
+    placement: Option<Layout>,
 }
 
 impl Repair<'_> {
-    fn mend(&mut self, id: StripeId) {
-        let k = usize::from(self.draft.map.code.k);
+    fn repair_stripe(&mut self, id: StripeId) {
+        let k = usize::from(self.builder.map.code.k);
         let spare = self.sound_lanes(id).checked_sub(k);
-        self.timers.observe(id, spare, self.outlook.now);
+        self.timers.observe(id, spare, self.input.now);
         // With fewer than k to speak for it, the stripe may have a future that this map lacks.
-        if spare.is_none() && probes::keeps(Rule::EvictAtMostM) {
+        if spare.is_none() && probes::follows_rule(Rule::EvictAtMostM) {
             return self.halt_if_short(id);
         }
         if self.stripe(id).halted {
             probes::reach(Rare::StripeResumed);
-            self.draft.alter(id).halted = false;
+            self.builder.stripe_mut(id).halted = false;
         }
         self.mark_whole(id);
         self.end_move(id);
-        for place in 0..self.draft.map.code.width() as u8 {
-            self.mend_place(LaneId { stripe: id, place });
+        for place in 0..self.builder.map.code.width() as u8 {
+            self.repair_place(LaneId { stripe: id, place });
         }
     }
 
     fn stripe(&self, id: StripeId) -> &Stripe {
-        self.draft.map.stripe(id)
+        self.builder.map.stripe(id)
     }
 
-    fn says_whole(&self, lane: LaneId, holder: Holder) -> bool {
-        let report = self.outlook.reports.get(&holder.node);
+    fn reports_whole(&self, lane: LaneId, holder: Holder) -> bool {
+        let report = self.input.reports.get(&holder.node);
         report.is_some_and(|it| it.heard && it.whole.contains(&(lane, holder.incarnation)))
     }
 
     /// The lanes that are whole, or about to be marked so, on living nodes.
     fn sound_lanes(&self, id: StripeId) -> usize {
         let is_whole =
-            |place, it: Holder| it.whole || self.says_whole(LaneId { stripe: id, place }, it);
+            |place, it: Holder| it.whole || self.reports_whole(LaneId { stripe: id, place }, it);
         let placed = self.stripe(id).placed();
-        placed.filter(|&(place, it)| self.outlook.is_living(it.node) && is_whole(place, it)).count()
+        placed.filter(|&(place, it)| self.input.is_living(it.node) && is_whole(place, it)).count()
     }
 
     /// Holders that this controller merely cannot hear are no reason to halt.
     fn halt_if_short(&mut self, id: StripeId) {
         let stripe = self.stripe(id);
-        let present = stripe.placed().filter(|(_, it)| it.whole && !self.draft.is_away(it.node));
-        if present.count() < usize::from(self.draft.map.code.k) && !stripe.halted {
+        let present = stripe.placed().filter(|(_, it)| it.whole && !self.builder.is_away(it.node));
+        if present.count() < usize::from(self.builder.map.code.k) && !stripe.halted {
             probes::reach(Rare::StripeHalted);
-            let stripe = self.draft.alter(id);
+            let stripe = self.builder.stripe_mut(id);
             (stripe.halted, stripe.incoming) = (true, None);
         }
     }
 
     fn mark_whole(&mut self, id: StripeId) {
-        for place in 0..self.draft.map.code.width() {
+        for place in 0..self.builder.map.code.width() {
             let lane = LaneId { stripe: id, place: place as u8 };
             let unmarked = self.stripe(id).places[place].filter(|holder| !holder.whole);
-            if let Some(holder) = unmarked.filter(|&holder| self.says_whole(lane, holder)) {
-                self.draft.alter(id).places[place] = Some(Holder { whole: true, ..holder });
+            if let Some(holder) = unmarked.filter(|&holder| self.reports_whole(lane, holder)) {
+                self.builder.stripe_mut(id).places[place] = Some(Holder { whole: true, ..holder });
             }
         }
     }
@@ -83,18 +83,18 @@ impl Repair<'_> {
     fn end_move(&mut self, id: StripeId) {
         let Some(incoming) = self.stripe(id).incoming else { return };
         let (lane, holder) = (LaneId { stripe: id, place: incoming.place }, incoming.holder);
-        if self.draft.is_away(holder.node) {
+        if self.builder.is_away(holder.node) {
             probes::reach(Rare::MoveCancelled);
-            self.draft.alter(id).incoming = None;
-        } else if self.says_whole(lane, holder)
-            && self.stripe(id).holders().all(|(_, it)| self.outlook.is_living(it.node))
+            self.builder.stripe_mut(id).incoming = None;
+        } else if self.reports_whole(lane, holder)
+            && self.stripe(id).holders().all(|(_, it)| self.input.is_living(it.node))
         {
             probes::reach(Rare::MoveFinished);
-            self.draft.seat(lane, Some(Holder { whole: true, ..holder }));
+            self.builder.assign(lane, Some(Holder { whole: true, ..holder }));
         }
     }
 
-    fn mend_place(&mut self, lane: LaneId) {
+    fn repair_place(&mut self, lane: LaneId) {
         let place = self.stripe(lane.stripe).places[usize::from(lane.place)];
         match place {
             None => self.fill(lane),
@@ -107,67 +107,70 @@ impl Repair<'_> {
     }
 
     fn is_data(&self, lane: LaneId) -> bool {
-        lane.place < self.draft.map.code.k
+        lane.place < self.builder.map.code.k
     }
 
     fn is_given_up(&mut self, lane: LaneId, holder: Holder) -> bool {
-        match self.outlook.standing(holder.node) {
+        match self.input.liveness(holder.node) {
             Standing::Dead { .. } => true,
-            Standing::Absent { since, .. } if !self.outlook.braked => {
-                self.timers.may_give_up(lane.stripe, holder.whole, since, self.outlook.now)
+            Standing::Absent { since, .. } if !self.input.evictions_suspended => {
+                self.timers.may_give_up(lane.stripe, holder.whole, since, self.input.now)
             }
-            Standing::Absent { .. } | Standing::Living | Standing::Unsure => false,
+            Standing::Absent { .. } | Standing::Living | Standing::Unknown => false,
         }
     }
 
     /// A data lane for which not even a stand-in has room stays where it is.
     fn evict(&mut self, lane: LaneId, holder: Holder) {
-        let (layout, draft) = self.layout();
-        let heir = heir(lane, layout, draft);
+        let (layout, draft) = self.placement();
+        let heir = successor(lane, layout, draft);
         if heir.is_none() && self.is_data(lane) {
             return;
         }
         if !holder.whole {
             probes::reach(Rare::UnfinishedLaneReassigned);
         }
-        self.draft.seat(lane, heir);
+        self.builder.assign(lane, heir);
     }
 
     fn fill(&mut self, lane: LaneId) {
-        let (layout, draft) = self.layout();
-        if let Some(heir) = heir(lane, layout, draft) {
+        let (layout, draft) = self.placement();
+        if let Some(heir) = successor(lane, layout, draft) {
             probes::reach(Rare::VacancyFilled);
-            self.draft.seat(lane, Some(heir));
+            self.builder.assign(lane, Some(heir));
         }
     }
 
     /// A stand-in whose neighbour has gone is as good as any owner.
     fn promote(&mut self, lane: LaneId, holder: Holder) {
-        let (layout, draft) = self.layout();
+        let (layout, draft) = self.placement();
         let stripe = draft.map.stripe(lane.stripe);
-        if stripe.incoming.is_none() && layout.stands_apart(holder.node, lane, stripe) {
+        if stripe.incoming.is_none() && layout.has_own_host(holder.node, lane, stripe) {
             let promoted = Holder { stand_in: false, ..holder };
-            self.draft.alter(lane.stripe).places[usize::from(lane.place)] = Some(promoted);
+            self.builder.stripe_mut(lane.stripe).places[usize::from(lane.place)] = Some(promoted);
         }
     }
 
-    fn layout(&mut self) -> (&mut Layout, &Draft) {
-        (self.layout.get_or_insert_with(|| Layout::of(&self.draft.map, self.outlook)), self.draft)
+    fn placement(&mut self) -> (&mut Layout, &Draft) {
+        (
+            self.placement.get_or_insert_with(|| Layout::of(&self.builder.map, self.input)),
+            self.builder,
+        )
     }
 }
 
 /// The next holder of a lane, booked in the layout: a proper one, or else a data lane's stand-in.
-pub(super) fn heir(lane: LaneId, layout: &mut Layout, draft: &Draft) -> Option<Holder> {
+pub(super) fn successor(lane: LaneId, layout: &mut Layout, draft: &Draft) -> Option<Holder> {
     let stripe = draft.map.stripe(lane.stripe);
     let heir = match layout.replacement(lane, stripe) {
-        Some(node) => draft.tenure(node),
+        Some(node) => draft.new_holder(node),
         None if lane.place >= draft.map.code.k => return None,
         None => {
             let node = layout.stand_in(lane, stripe)?;
             probes::reach(Rare::StandInChosen);
-            Holder { stand_in: true, ..draft.tenure(node) }
+            Holder { stand_in: true, ..draft.new_holder(node) }
         }
     };
-    layout.book(heir.node, lane, stripe);
+    layout.record_lane(heir.node, lane, stripe);
     Some(heir)
 }

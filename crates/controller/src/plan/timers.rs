@@ -70,7 +70,7 @@ impl Timers {
     ) -> bool {
         let timers = self.stripes[usize::from(id.0)];
         let due = match (timers.slack_since, timers.decodable_since) {
-            (_, None) => return !probes::keeps(Rule::EvictAtMostM),
+            (_, None) => return !probes::follows_rule(Rule::EvictAtMostM),
             (_, Some(decodable)) if !is_whole => decodable + PATIENCE,
             (Some(slack), _) => slack + PATIENCE,
             (None, Some(decodable)) => {

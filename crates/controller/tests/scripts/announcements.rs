@@ -13,7 +13,9 @@ fn repair_stops_with_the_store_and_resumes_with_it() {
     rig.set([7], Killed);
     rig.run(ms(3000));
     assert!((0..8).all(|node| !rig.is_in_step(node)));
-    assert!(matches!(rig.order(Order::Scrub), Reply::Refused(why) if why.contains("store")));
+    assert!(
+        matches!(rig.admin_request(Order::Scrub), Reply::Refused(why) if why.contains("store"))
+    );
 
     rig.store_is_down = false;
     rig.settle();
@@ -33,7 +35,7 @@ fn several_controllers_send_changes_and_seldom_race() {
     assert_eq!(rig.conflicts, 0);
     assert!(rig.nodes[4..24].iter().all(|node| node.whole_maps_received == 1));
 
-    rig.seats.remove(0);
+    rig.controllers.remove(0);
     rig.set([4], Killed);
     assert!(rig.until("another takes over", |rig| rig.lanes(4) == 0) < ms(150));
 }

@@ -32,7 +32,7 @@ impl Jam {
         stalled.push_back([a, b]);
         if stalled.len() > 30 {
             let [a, b] = stalled.pop_front().unwrap();
-            rig.mend(a, b);
+            rig.restore_link(a, b);
         }
         rig.run(ms(20));
     }
@@ -84,7 +84,7 @@ fn under_congestion_a_node_whose_links_stay_broken_stands_out_and_is_evicted() {
     let (mut rig, mut jam, _) = congested();
     (1..SPARED).for_each(|peer| rig.cut(0, peer));
     assert!(jam.last(&mut rig, ms(30_000), |rig| rig.lanes(0) == 0) < ms(20_000));
-    assert!((1..NODES).all(|node| rig.presence(node) == Some(Presence::Up)));
+    assert!((1..NODES).all(|node| rig.member_state(node) == Some(Presence::Up)));
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn a_new_node_gets_its_share_only_once_the_network_is_calm() {
     let (mut rig, mut jam, _) = congested();
     rig.join();
     jam.last(&mut rig, ms(10_000), |_| false);
-    assert_eq!((rig.presence(NODES), rig.lanes(NODES)), (Some(Presence::Up), 0));
+    assert_eq!((rig.member_state(NODES), rig.lanes(NODES)), (Some(Presence::Up), 0));
 
     rig.heal();
     rig.until("it has lanes", |rig| rig.lanes(NODES) > 0);

@@ -33,7 +33,7 @@ fn a_new_process_at_an_address_proves_the_old_one_dead_and_takes_its_lanes() {
     rig.set([0], Paused);
     rig.restart(0);
     assert!(rig.until("it is evicted", |rig| rig.lanes(0) == 0) < ms(400));
-    assert_eq!((rig.lanes(6), rig.presence(0)), (rig.map().stripes.len(), None));
+    assert_eq!((rig.lanes(6), rig.member_state(0)), (rig.map().stripes.len(), None));
     rig.settle();
 }
 
@@ -119,9 +119,9 @@ fn a_pause_of_everything_costs_nothing() {
     let mut rig = Rig::of(8);
     let before = rig.map();
     rig.set(0..8, Paused);
-    rig.seats[0].paused = true;
+    rig.controllers[0].paused = true;
     rig.run(ms(20_000));
-    rig.seats[0].paused = false;
+    rig.controllers[0].paused = false;
     for node in 0..8 {
         rig.set([node], Running);
         rig.run(ms(40));
@@ -134,7 +134,7 @@ fn a_pause_of_everything_costs_nothing() {
 fn a_node_that_only_the_controller_cannot_hear_is_kept() {
     let mut rig = Rig::of(8);
     let before = rig.map();
-    rig.seats[0].deaf_to.insert(4);
+    rig.controllers[0].deaf_to.insert(4);
     rig.run(ms(40_000));
     assert_eq!(rig.map(), before);
     assert_eq!(rig.status().health, Health::Degraded);
@@ -150,7 +150,7 @@ fn the_node_common_to_most_stalls_is_blamed_and_gets_no_lanes_until_its_links_he
     let repaired = rig.map();
     rig.run(ms(40_000));
     assert_eq!(rig.map(), repaired);
-    assert!((1..8).all(|node| rig.presence(node) == Some(Presence::Up)));
+    assert!((1..8).all(|node| rig.member_state(node) == Some(Presence::Up)));
 
     rig.heal();
     rig.until("it has lanes again", |rig| rig.lanes(0) > 0);
@@ -162,9 +162,8 @@ fn one_bad_link_costs_one_end_whichever_controller_looks() {
     rig.add_controller();
     rig.cut(2, 6);
     rig.run(ms(20_000));
-    let was_evicted = |node| {
-        rig.stored.iter().any(|(_, map)| map.members[&NodeId(node)].presence != Presence::Up)
-    };
+    let was_evicted =
+        |node| rig.stored.iter().any(|(_, map)| map.members[&NodeId(node)].state != Presence::Up);
     assert_eq!((0..8).filter(|&node| was_evicted(node)).count(), 1);
     assert_eq!(rig.status().health, Health::Protected);
 }
@@ -201,7 +200,7 @@ fn a_controller_that_hears_a_minority_evicts_none_for_silence() {
     rig.set(0..13, Paused);
     rig.run(ms(30_000));
     assert_eq!(holders_where(&rig.map(), |it| it.incarnation != rig.stored[0].1.version()), 0);
-    assert!(rig.status().brake.is_some_and(|brake| brake.contains("11 of 24")));
+    assert!(rig.status().suspended_reason.is_some_and(|brake| brake.contains("11 of 24")));
 }
 
 #[test]
@@ -209,8 +208,8 @@ fn controllers_on_two_sides_of_a_partition_do_not_fight() {
     let mut rig = Rig::of(8);
     rig.add_controller();
     rig.run(ms(1000));
-    rig.seats[0].deaf_to.extend(0..2);
-    rig.seats[1].deaf_to.extend(2..8);
+    rig.controllers[0].deaf_to.extend(0..2);
+    rig.controllers[1].deaf_to.extend(2..8);
     (0..2).for_each(|a| (2..8).for_each(|b| rig.cut(a, b)));
     rig.run(ms(12_000));
     rig.settle();
@@ -262,7 +261,7 @@ fn two_crashes_among_a_thousand_nodes_touch_only_their_own_stripes() {
     let (before, lanes) = (rig.map(), rig.lanes(17) + rig.lanes(400));
     rig.set([17, 400], Killed);
     assert!(rig.until("both are evicted", |rig| rig.lanes(17) + rig.lanes(400) == 0) <= ms(20));
-    assert!(Change::leading(&before, &rig.map()).stripes.len() <= lanes);
+    assert!(Change::diff(&before, &rig.map()).stripes.len() <= lanes);
     rig.settle();
     assert_even(&rig.map());
 }
@@ -286,9 +285,9 @@ fn a_process_that_spoke_from_its_address_earlier_is_no_proof_of_a_members_death(
     rig.run(BEAT + ms(10));
     rig.set([8], Paused);
     rig.run(BEAT + ms(10));
-    rig.seats[0].deaf_to.insert(0);
+    rig.controllers[0].deaf_to.insert(0);
     rig.run(ms(50));
-    rig.seats[0].deaf_to.clear();
+    rig.controllers[0].deaf_to.clear();
     rig.run(ms(1000));
-    assert_eq!((rig.presence(0), rig.lanes(0)), (Some(Presence::Up), before));
+    assert_eq!((rig.member_state(0), rig.lanes(0)), (Some(Presence::Up), before));
 }

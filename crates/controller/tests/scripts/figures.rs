@@ -34,7 +34,9 @@ fn longest_turns() {
         time("every link stalls", &|rig| {
             let map = rig.map();
             for &node in map.members.keys() {
-                map.mates(node).iter().for_each(|mate| rig.cut(node.0 as usize, mate.0 as usize));
+                map.stripe_peers(node)
+                    .iter()
+                    .for_each(|mate| rig.cut(node.0 as usize, mate.0 as usize));
             }
             rig.run(ms(2000));
             rig.heal();

@@ -14,7 +14,7 @@ fn drain(node: usize) -> Order {
 }
 
 fn moves(rig: &Rig) -> usize {
-    let stripes = rig.stored.iter().flat_map(|(_, map)| map.each_stripe());
+    let stripes = rig.stored.iter().flat_map(|(_, map)| map.stripes_with_ids());
     let moves = stripes.filter_map(|(id, stripe)| Some((id, stripe.incoming?.holder.incarnation)));
     moves.collect::<BTreeSet<_>>().len()
 }
@@ -82,13 +82,16 @@ fn a_node_joins_the_pod_of_its_host() {
 fn a_drain_empties_a_node_and_protection_never_drops() {
     let mut rig = Rig::of(8);
     let lanes = rig.lanes(2);
-    assert_eq!(rig.order(drain(2)), Reply::Draining { node: NodeId(2), lanes });
+    assert_eq!(rig.admin_request(drain(2)), Reply::Draining { node: NodeId(2), lanes });
     rig.settle();
     assert_eq!(rig.lanes(2), 0);
     assert_even(&rig.map());
     assert_always_protected(&rig);
 
-    assert_eq!(rig.order(Order::CancelDrain { address: "n2:7000".to_owned() }), Reply::Done);
+    assert_eq!(
+        rig.admin_request(Order::CancelDrain { address: "n2:7000".to_owned() }),
+        Reply::Done
+    );
     rig.settle();
     assert_even(&rig.map());
 }
@@ -97,9 +100,11 @@ fn a_drain_empties_a_node_and_protection_never_drops() {
 fn a_drain_that_would_cost_protection_is_refused() {
     let mut rig = Rig::of(7);
     rig.hold_rebuilds(true);
-    assert!(matches!(rig.order(drain(0)), Reply::Draining { .. }));
-    assert!(matches!(rig.order(drain(1)), Reply::Refused(why) if why.contains("cost protection")));
-    assert!(matches!(rig.order(drain(9)), Reply::Refused(why) if why.contains("no node")));
+    assert!(matches!(rig.admin_request(drain(0)), Reply::Draining { .. }));
+    assert!(
+        matches!(rig.admin_request(drain(1)), Reply::Refused(why) if why.contains("cost protection"))
+    );
+    assert!(matches!(rig.admin_request(drain(9)), Reply::Refused(why) if why.contains("no node")));
     assert!(!rig.map().members[&NodeId(1)].draining);
 }
 
@@ -126,7 +131,7 @@ fn a_move_ends_when_its_stripe_loses_any_node() {
 
 #[test]
 fn a_pod_that_is_too_small_borrows_and_then_merges() {
-    let mut rig = Rig::new(Founding { pod_hosts: 6, ..founding(FOUR_TWO, 18) });
+    let mut rig = Rig::new(Founding { pod_hosts: 6, ..bootstrap_config(FOUR_TWO, 18) });
     (0..18).for_each(|_| rig.join());
     rig.settle();
     assert_eq!(pods(&rig), 3);
@@ -142,7 +147,7 @@ fn a_pod_that_is_too_small_borrows_and_then_merges() {
 #[test]
 fn a_drained_node_is_used_again_rather_than_leave_stripes_unprotected() {
     let mut rig = Rig::of(7);
-    rig.order(drain(0));
+    rig.admin_request(drain(0));
     rig.settle();
     rig.set([0], State::Paused);
     rig.run(ms(1000));

@@ -12,7 +12,8 @@ use crate::rig::*;
 
 /// The versions of a small map, through a crash and a join.
 fn versions() -> Vec<Arc<Map>> {
-    let mut rig = Rig::new(Founding { stripes: Some(2), ..founding(Code { k: 2, m: 1 }, 3) });
+    let mut rig =
+        Rig::new(Founding { stripes: Some(2), ..bootstrap_config(Code { k: 2, m: 1 }, 3) });
     (0..3).for_each(|_| rig.join());
     rig.settle();
     rig.set([0], Killed);
@@ -24,7 +25,7 @@ fn versions() -> Vec<Arc<Map>> {
 
 fn log_of(maps: &[Arc<Map>]) -> MapLog {
     let mut log = MapLog::default();
-    maps.iter().for_each(|map| assert_eq!(log.apply(Update::Whole(map.clone())), Ok(true)));
+    maps.iter().for_each(|map| assert_eq!(log.apply(Update::Snapshot(map.clone())), Ok(true)));
     log
 }
 
@@ -48,12 +49,12 @@ fn a_map_never_goes_back_or_aside() {
     let mut log = log_of(&maps);
     let mut fork = (*maps[0]).clone();
     let to = Version(fork.version().0 + 1000);
-    fork.apply(&Change { to, ..Change::leading(&fork, &fork) }).unwrap();
+    fork.apply(&Change { to, ..Change::diff(&fork, &fork) }).unwrap();
     let foreign = Map { cluster: ClusterId(1), ..fork.clone() };
 
-    assert_eq!(log.apply(Update::Whole(maps[0].clone())), Ok(false));
-    assert_eq!(log.apply(Update::Whole(fork.into())), Err(Rejection::Unrelated));
-    assert_eq!(log.apply(Update::Whole(foreign.into())), Err(Rejection::OtherCluster));
+    assert_eq!(log.apply(Update::Snapshot(maps[0].clone())), Ok(false));
+    assert_eq!(log.apply(Update::Snapshot(fork.into())), Err(Rejection::Unrelated));
+    assert_eq!(log.apply(Update::Snapshot(foreign.into())), Err(Rejection::OtherCluster));
     assert_eq!((log.map(), log.update_from(Some(to))), (maps.last(), None));
 }
 
@@ -63,10 +64,10 @@ fn one_who_is_far_behind_gets_the_whole_map() {
     let mut log = log_of(&maps);
     for _ in 0..200 {
         let map = log.map().unwrap();
-        let change = Change { to: Version(map.version().0 + 1), ..Change::leading(map, map) };
+        let change = Change { to: Version(map.version().0 + 1), ..Change::diff(map, map) };
         assert_eq!(log.apply(Update::Changes(vec![change.into()])), Ok(true));
     }
-    assert!(matches!(log.update_from(Some(maps[0].version())), Some(Update::Whole(_))));
+    assert!(matches!(log.update_from(Some(maps[0].version())), Some(Update::Snapshot(_))));
 }
 
 #[test]
@@ -75,8 +76,8 @@ fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
     let damage = prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 1..4);
     let config = ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(20_000) };
     proptest!(config, |(step in 1..maps.len(), whole: bool, damage in damage)| {
-        let change = Change::leading(&maps[step - 1], &maps[step]);
-        let update = if whole { Update::Whole(maps[step].clone()) } else { Update::Changes(vec![change.into()]) };
+        let change = Change::diff(&maps[step - 1], &maps[step]);
+        let update = if whole { Update::Snapshot(maps[step].clone()) } else { Update::Changes(vec![change.into()]) };
         let mut bytes = Vec::new();
         wire::encode(&update, &mut bytes);
         damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes[4..]) = byte);

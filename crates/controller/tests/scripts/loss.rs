@@ -30,21 +30,21 @@ fn a_lane_is_never_given_to_a_node_without_room() {
     let mut rig = Rig::of(7);
     let (held, map) = (rig.lanes(1), rig.map());
     for node in &mut rig.nodes {
-        let own = map.each_stripe().flat_map(|(stripe, it)| {
+        let own = map.stripes_with_ids().flat_map(|(stripe, it)| {
             it.placed()
                 .filter(|(_, it)| it.node == node.id)
                 .map(move |(place, _)| LaneId { stripe, place })
         });
-        node.vitals.lane_bytes = own.map(|lane| (lane, 1000)).collect();
+        node.stats.lane_bytes = own.map(|lane| (lane, 1000)).collect();
     }
-    rig.nodes[1].vitals.memory.room = Some(3500);
+    rig.nodes[1].stats.memory.room = Some(3500);
     rig.run(ms(200));
     rig.set([0], Killed);
     rig.run(ms(3000));
     assert_eq!(rig.lanes(1), held + 3);
     assert_eq!(rig.status().health, Health::Degraded);
 
-    rig.nodes[1].vitals.memory.room = Some(1 << 20);
+    rig.nodes[1].stats.memory.room = Some(1 << 20);
     rig.settle();
 }
 
@@ -93,7 +93,10 @@ fn only_an_order_reopens_what_three_crashes_took() {
     let (status, before) = (rig.status(), rig.map());
     assert_eq!(status.health, Health::Unavailable);
 
-    assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(status.lost_slots.clone()));
+    assert_eq!(
+        rig.admin_request(Order::AcceptLoss),
+        Reply::LossAccepted(status.lost_slots.clone())
+    );
     let after = rig.map();
     for range in &before.slots {
         let is_emptied = after.owner(range.lane).incarnation == after.version();
@@ -103,7 +106,7 @@ fn only_an_order_reopens_what_three_crashes_took() {
         assert!(is.placed().all(|(place, holder)| holder.whole == (place < 4)));
     }
     rig.settle();
-    assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(Vec::new()));
+    assert_eq!(rig.admin_request(Order::AcceptLoss), Reply::LossAccepted(Vec::new()));
 }
 
 #[test]
@@ -125,7 +128,7 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
     assert_eq!(rig.status().health, Health::Unavailable);
     assert_eq!(rig.status().lost_slots, rig.map().slots);
 
-    rig.order(Order::AcceptLoss);
+    rig.admin_request(Order::AcceptLoss);
     rig.settle();
     assert_eq!(rig.map().members.len(), 8);
     assert_even(&rig.map());
@@ -138,12 +141,12 @@ fn a_cluster_that_vanished_can_be_given_up_only_when_other_nodes_stand_ready() {
     rig.set(0..8, Paused);
     rig.restart_controllers();
     rig.run(ms(3000));
-    assert!(matches!(rig.order(Order::AcceptLoss), Reply::Refused(_)));
+    assert!(matches!(rig.admin_request(Order::AcceptLoss), Reply::Refused(_)));
     (0..8).for_each(|_| rig.join());
     rig.run(ms(3000));
     assert_eq!((rig.map(), rig.status().health), (before.clone(), Health::Unavailable));
 
-    assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(before.slots.clone()));
+    assert_eq!(rig.admin_request(Order::AcceptLoss), Reply::LossAccepted(before.slots.clone()));
     rig.settle();
 }
 
@@ -154,10 +157,10 @@ fn accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for(
     (0..6).for_each(|_| rig.join());
     rig.run(ms(3000));
     let held = rig.lanes(5);
-    rig.seats[0].deaf_to.insert(5);
+    rig.controllers[0].deaf_to.insert(5);
     rig.run(ms(3000));
 
-    rig.order(Order::AcceptLoss);
+    rig.admin_request(Order::AcceptLoss);
     assert_eq!(rig.lanes(5), held);
 }
 
@@ -166,10 +169,10 @@ fn a_lane_that_cannot_be_decoded_is_a_loss_too() {
     let mut rig = Rig::of(8);
     let range = rig.map().slots[0];
     let owner = rig.map().owner(range.lane).node.0 as usize;
-    rig.nodes[owner].vitals.undecodable_lanes.push(range.lane);
+    rig.nodes[owner].stats.undecodable_lanes.push(range.lane);
     rig.run(ms(200));
     assert_eq!((rig.status().health, rig.status().lost_slots), (Health::Unavailable, vec![range]));
-    assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(vec![range]));
+    assert_eq!(rig.admin_request(Order::AcceptLoss), Reply::LossAccepted(vec![range]));
     assert_eq!(rig.status().lost_slots, []);
 }
 
@@ -182,13 +185,13 @@ fn a_node_that_another_controller_has_just_brought_back_is_not_given_up() {
     rig.until("stripes halt", |rig| halted(rig) > 0);
     rig.run(ms(3000));
     // Only the second controller gets the beats that tell of its return.
-    rig.seats[0].paused = true;
+    rig.controllers[0].paused = true;
     rig.set([0], Running);
-    rig.nodes.iter_mut().for_each(|node| node.beat_at = rig.now.instant);
-    rig.until("it is back", |rig| rig.presence(0) == Some(Presence::Up));
-    rig.seats[0].paused = false;
-    rig.nodes.iter_mut().for_each(|node| node.beat_at = rig.now.instant + BEAT);
-    rig.seats[1].paused = true;
-    assert_eq!(rig.order(Order::AcceptLoss), Reply::LossAccepted(Vec::new()));
-    assert_eq!(rig.presence(0), Some(Presence::Up));
+    rig.nodes.iter_mut().for_each(|node| node.heartbeat_at = rig.now.instant);
+    rig.until("it is back", |rig| rig.member_state(0) == Some(Presence::Up));
+    rig.controllers[0].paused = false;
+    rig.nodes.iter_mut().for_each(|node| node.heartbeat_at = rig.now.instant + BEAT);
+    rig.controllers[1].paused = true;
+    assert_eq!(rig.admin_request(Order::AcceptLoss), Reply::LossAccepted(Vec::new()));
+    assert_eq!(rig.member_state(0), Some(Presence::Up));
 }

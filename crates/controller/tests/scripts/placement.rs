@@ -10,17 +10,18 @@ use crate::rig::*;
 
 fn form_with(founding: Founding, per_host: usize, racks: Option<usize>) -> Result<Map, Unfit> {
     let nodes = (0..founding.nodes).map(|n| (NodeId(n as u64), profile(n, per_host, racks)));
-    founding.form(&nodes.collect(), 7, Version(1))
+    founding.first_map(&nodes.collect(), 7, Version(1))
 }
 
 fn form(nodes: usize, per_host: usize, racks: Option<usize>) -> Map {
-    form_with(founding(FOUR_TWO, nodes), per_host, racks).unwrap()
+    form_with(bootstrap_config(FOUR_TWO, nodes), per_host, racks).unwrap()
 }
 
 #[test]
 fn nothing_else_in_a_map_or_its_status_depends_on_the_hash_key() {
     let [one, other] = [0x1234_5678, 0x8765_4321].map(|hash_key| {
-        let map = form_with(Founding { hash_key, ..founding(FOUR_TWO, 12) }, 1, None).unwrap();
+        let map =
+            form_with(Founding { hash_key, ..bootstrap_config(FOUR_TWO, 12) }, 1, None).unwrap();
         assert_eq!(map.seed, hash_key);
         map
     });
@@ -64,7 +65,7 @@ fn every_code_is_even_with_and_without_spare_nodes() {
     {
         let code = Code { k, m };
         println!("{code} with {spare} spare");
-        assert_even(&form_with(founding(code, code.width() + spare), 1, None).unwrap());
+        assert_even(&form_with(bootstrap_config(code, code.width() + spare), 1, None).unwrap());
     }
 }
 
@@ -86,7 +87,7 @@ fn a_nodes_slots_are_one_range() {
 
 #[test]
 fn the_lanes_of_all_but_one_stripe_have_equal_slots() {
-    let map = form_with(founding(Code { k: 6, m: 2 }, 24), 1, None).unwrap();
+    let map = form_with(bootstrap_config(Code { k: 6, m: 2 }, 24), 1, None).unwrap();
     let mut counts: BTreeMap<StripeId, BTreeSet<usize>> = BTreeMap::new();
     for range in &map.slots {
         counts.entry(range.lane.stripe).or_default().insert(range.count());
@@ -112,17 +113,18 @@ fn a_node_shares_stripes_with_its_whole_pod_and_with_none_unduly() {
 
 #[test]
 fn a_layout_that_cannot_protect_is_refused_with_the_reason() {
-    let refusal = |per_host, racks| form_with(founding(FOUR_TWO, 8), per_host, racks).unwrap_err();
+    let refusal =
+        |per_host, racks| form_with(bootstrap_config(FOUR_TWO, 8), per_host, racks).unwrap_err();
     assert_eq!(refusal(2, None), Unfit::Hosts { code: FOUR_TWO, hosts: 4 });
     assert_eq!(refusal(1, Some(2)), Unfit::Racks { code: FOUR_TWO, racks: 2, places: 4 });
 
-    let crowded = Founding { stripes: Some(5000), ..founding(FOUR_TWO, 8) };
+    let crowded = Founding { stripes: Some(5000), ..bootstrap_config(FOUR_TWO, 8) };
     assert_eq!(form_with(crowded, 1, None), Err(Unfit::Stripes { most: 4096 }));
 }
 
 #[test]
 fn formation_waits_for_a_layout_that_can_protect() {
-    let mut rig = Rig::new(founding(FOUR_TWO, 6));
+    let mut rig = Rig::new(bootstrap_config(FOUR_TWO, 6));
     (0..6).for_each(|n| rig.start(profile(n, 2, None)));
     rig.run(ms(1000));
     assert_eq!(rig.status().health, Health::Forming);

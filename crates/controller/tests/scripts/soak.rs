@@ -47,7 +47,7 @@ fn event() -> impl Strategy<Value = Event> {
 
 fn happen(event: Event, rig: &mut Rig) {
     let alive: Vec<_> = (0..rig.nodes.len()).filter(|&n| rig.nodes[n].state != Killed).collect();
-    let (node, seats) = (|n: usize| alive[n % alive.len()], rig.seats.len());
+    let (node, seats) = (|n: usize| alive[n % alive.len()], rig.controllers.len());
     match event {
         Event::Pause(n) => rig.set([node(n)], Paused),
         Event::Resume(n) => rig.set([node(n)], Running),
@@ -57,21 +57,23 @@ fn happen(event: Event, rig: &mut Rig) {
         }
         Event::Join => rig.join(),
         Event::Cut(a, b) => rig.cut(node(a), node(b)),
-        Event::Deafen(seat, n) => drop(rig.seats[seat % seats].deaf_to.insert(node(n))),
+        Event::Deafen(seat, n) => {
+            rig.controllers[seat % seats].deaf_to.insert(node(n));
+        }
         Event::Heal => {
             rig.heal();
             rig.set(alive.iter().copied(), Running);
-            for seat in &mut rig.seats {
+            for seat in &mut rig.controllers {
                 (seat.paused, seat.deaf_to) = Default::default();
             }
         }
         Event::Drain(n) => {
             let order = Order::Drain { address: rig.nodes[node(n)].profile.client_address.clone() };
-            rig.seats[0].paused = false;
-            rig.order(order);
+            rig.controllers[0].paused = false;
+            rig.admin_request(order);
         }
         Event::HoldRebuilds(held) => rig.hold_rebuilds(held),
-        Event::PauseController(seat) => rig.seats[seat % seats].paused = true,
+        Event::PauseController(seat) => rig.controllers[seat % seats].paused = true,
         Event::RestartControllers => {
             rig.restart_controllers();
             rig.add_controller();
@@ -107,7 +109,7 @@ proptest! {
         let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();
         if rig.status().health == Health::Unavailable {
             prop_assert!(crashes > 0, "data is lost though no node crashed");
-            rig.order(Order::AcceptLoss);
+            rig.admin_request(Order::AcceptLoss);
         }
         rig.settle();
     }

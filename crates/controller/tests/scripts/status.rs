@@ -25,13 +25,13 @@ fn a_crash_is_never_called_protected_before_it_is_repaired() {
 #[test]
 fn a_scrub_is_over_when_the_last_node_says_so() {
     let mut rig = Rig::of(8);
-    assert_eq!(rig.order(Order::Scrub), Reply::Scrubbing { round: 1 });
+    assert_eq!(rig.admin_request(Order::Scrub), Reply::Scrubbing { round: 1 });
     for node in 0..8 {
         assert_eq!(
             (rig.status().scrub.finished_round, rig.status().scrub.pending_nodes),
             (0, 8 - node)
         );
-        rig.nodes[node].vitals.scrub_round = 1;
+        rig.nodes[node].stats.scrub_round = 1;
         rig.run(BEAT);
     }
     assert_eq!(rig.status().scrub.finished_round, 1);
@@ -40,10 +40,10 @@ fn a_scrub_is_over_when_the_last_node_says_so() {
 #[test]
 fn the_time_left_follows_from_the_pace() {
     let mut rig = Rig::of(8);
-    assert_eq!(rig.order(Order::SetRepairRate { bytes_per_s: 1000 }), Reply::Done);
+    assert_eq!(rig.admin_request(Order::SetRepairRate { bytes_per_s: 1000 }), Reply::Done);
     for done in [0, 100, 200] {
-        rig.nodes[0].vitals.repair_done_bytes = done;
-        rig.nodes[0].vitals.repair_pending_bytes = 5200 - done;
+        rig.nodes[0].stats.repair_done_bytes = done;
+        rig.nodes[0].stats.repair_pending_bytes = 5200 - done;
         rig.run(BEAT);
     }
     let repair = rig.status().repair;
@@ -56,7 +56,7 @@ fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() 
     let warning = |raw: u64, overhead_percent: u64| {
         let mut rig = Rig::of(8);
         let records = raw + raw * overhead_percent / 100;
-        rig.nodes[0].vitals.memory = MemoryUse { raw, records, ..MemoryUse::default() };
+        rig.nodes[0].stats.memory = MemoryUse { raw, records, ..MemoryUse::default() };
         rig.run(BEAT);
         rig.status().memory.warning
     };
@@ -69,7 +69,7 @@ fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() 
 fn data_under_a_few_hash_tags_gets_a_warning_too() {
     let warning = |parity| {
         let mut rig = Rig::of(8);
-        rig.nodes[0].vitals.memory =
+        rig.nodes[0].stats.memory =
             MemoryUse { raw: 1 << 30, records: 1 << 30, parity, ..MemoryUse::default() };
         rig.run(BEAT);
         rig.status().memory.warning

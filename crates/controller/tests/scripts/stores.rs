@@ -55,7 +55,7 @@ fn no_cluster_forms_while_one_node_has_a_map() {
 fn an_old_copy_is_not_acted_on_though_an_evicted_owner_agrees_with_it() {
     let (mut rig, backup) = after_backup();
     rig.nodes[0].log = MapLog::default();
-    rig.nodes[0].log.apply(Update::Whole(backup.clone())).unwrap();
+    rig.nodes[0].log.apply(Update::Snapshot(backup.clone())).unwrap();
     rig.set([0], Running);
     rig.set(1..8, Paused);
     rig.store = Some(backup.clone());
@@ -84,15 +84,15 @@ fn with_a_narrow_code_the_dead_do_not_make_a_majority_of_those_who_may_be_behind
 fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
     let mut rig = Rig::of(8);
     let backup = rig.map();
-    rig.seats[0].paused = true;
+    rig.controllers[0].paused = true;
     rig.add_controller();
     rig.set([0], Killed);
     rig.run(ms(2000));
     let latest = rig.map();
 
-    rig.seats.pop();
+    rig.controllers.pop();
     rig.store = Some(backup);
-    rig.seats[0].paused = false;
+    rig.controllers[0].paused = false;
     rig.settle();
     assert!(rig.map().descends_from(&latest));
 }
@@ -112,11 +112,11 @@ fn fork(ahead: std::ops::Range<usize>, lost: Renewal, kept: Renewal) -> Rig {
                 altered.places[place].map(|it| Holder { incarnation: to, whole: false, ..it });
         }
         let stripes = vec![(StripeId(stripe), altered)];
-        map.apply(&Change { to, stripes, ..Change::leading(&root, &root) }).unwrap();
+        map.apply(&Change { to, stripes, ..Change::diff(&root, &root) }).unwrap();
         std::sync::Arc::new(map)
     };
     for node in ahead {
-        rig.nodes[node].hear(ToNode::Update(Update::Whole(branch(lost, 1))), rig.now.instant);
+        rig.nodes[node].receive(ToNode::Update(Update::Snapshot(branch(lost, 1))), rig.now.instant);
     }
     rig.store = Some(branch(kept, 1000));
     rig.restart_controllers();
@@ -156,10 +156,10 @@ fn a_merge_keeps_a_round_of_scrubbing_that_only_the_lost_timeline_had() {
     lost.settings.scrub_round = 1;
     for node in &mut rig.nodes[..3] {
         node.log = MapLog::default();
-        node.log.apply(Update::Whole(lost.clone().into())).unwrap();
+        node.log.apply(Update::Snapshot(lost.clone().into())).unwrap();
     }
     rig.settle();
-    assert_eq!(rig.order(Order::Scrub), Reply::Scrubbing { round: 2 });
+    assert_eq!(rig.admin_request(Order::Scrub), Reply::Scrubbing { round: 2 });
 }
 
 #[test]
@@ -177,12 +177,12 @@ fn a_node_on_a_true_fork_is_replaced() {
 fn the_store_stays_with_the_larger_of_two_majorities() {
     let mut rig = fork(0..3, (0, &[4, 5]), (0, &[3]));
     let lost = rig.nodes[0].log.map().unwrap().clone();
-    let dead = |id| (id, Some(Member { presence: Presence::Dead, ..lost.members[&id].clone() }));
+    let dead = |id| (id, Some(Member { state: Presence::Dead, ..lost.members[&id].clone() }));
     let members = rig.nodes[3..].iter().map(|node| dead(node.id)).collect();
     let to = Version(lost.version().0 + 1);
-    let burial = Change { to, members, ..Change::leading(&lost, &lost) };
+    let burial = Change { to, members, ..Change::diff(&lost, &lost) };
     for node in &mut rig.nodes[..3] {
-        node.hear(ToNode::Update(Update::Changes(vec![burial.clone().into()])), rig.now.instant);
+        node.receive(ToNode::Update(Update::Changes(vec![burial.clone().into()])), rig.now.instant);
         assert_eq!(node.version(), Some(to));
     }
     rig.run(ms(5000));
@@ -202,7 +202,7 @@ fn the_store_follows_a_true_fork_that_most_nodes_are_on() {
 fn an_order_is_done_once_though_the_store_never_confirms_it() {
     let mut rig = Rig::of(8);
     rig.store_is_slow = true;
-    assert_eq!(rig.order(Order::Scrub), Reply::Scrubbing { round: 1 });
+    assert_eq!(rig.admin_request(Order::Scrub), Reply::Scrubbing { round: 1 });
     rig.set([0], Killed);
     assert!(rig.until("it is evicted", |rig| rig.lanes(0) == 0) <= ms(20));
 }
@@ -215,8 +215,8 @@ fn three_timelines_are_merged_one_after_another() {
     let mut stripe = Stripe { epoch: to, ..third.stripes[0].clone() };
     stripe.places[1] = stripe.places[1].map(|it| Holder { incarnation: to, whole: false, ..it });
     let stripes = vec![(StripeId(0), stripe)];
-    third.apply(&Change { to, stripes, ..Change::leading(&third, &third) }).unwrap();
-    rig.nodes[2].hear(ToNode::Update(Update::Whole(third.into())), rig.now.instant);
+    third.apply(&Change { to, stripes, ..Change::diff(&third, &third) }).unwrap();
+    rig.nodes[2].receive(ToNode::Update(Update::Snapshot(third.into())), rig.now.instant);
 
     rig.settle();
     assert!((0..8).all(|node| rig.is_in_step(node)));

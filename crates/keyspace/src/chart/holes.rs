@@ -15,9 +15,9 @@ pub const LEAST_LISTED_BYTES: u32 = 18;
 #[derive(Clone, Debug, Default)]
 pub struct Holes {
     /// For each district of the lane, the edges in it, in order.
-    districts: Vec<Vec<Edge>>,
+    chunks: Vec<Vec<Edge>>,
     /// The size and then the start of each hole that is offered for use.
-    listed: BTreeSet<u64>,
+    by_size: BTreeSet<u64>,
     bytes: u32,
 }
 
@@ -45,7 +45,7 @@ impl Edge {
     }
 }
 
-fn listing(hole: Span) -> u64 {
+fn size_key(hole: Span) -> u64 {
     u64::from(hole.size()) << 32 | u64::from(hole.start)
 }
 
@@ -57,9 +57,9 @@ impl Holes {
 
     pub fn starting_at(&self, start: u32) -> Option<Span> {
         let (district, rank) = self.find(start, true)?;
-        let within = self.districts[district].get(rank + 1).map(|edge| edge.position(district));
+        let within = self.chunks[district].get(rank + 1).map(|edge| edge.position(district));
         let beyond = || {
-            let mut later = self.districts.iter().enumerate().skip(district + 1);
+            let mut later = self.chunks.iter().enumerate().skip(district + 1);
             later.find_map(|(district, edges)| Some(edges.first()?.position(district)))
         };
         Some(Span { start, end: within.or_else(beyond)? })
@@ -74,30 +74,30 @@ impl Holes {
     /// The highest hole that ends at or below `ceiling`.
     pub fn below(&self, ceiling: u32) -> Option<Span> {
         let (district, edge) = Edge::at(ceiling, true);
-        let rank = self.districts.get(district).map_or(0, |it| it.partition_point(|&it| it < edge));
+        let rank = self.chunks.get(district).map_or(0, |it| it.partition_point(|&it| it < edge));
         let mut edges = self.down_from(district, rank).skip_while(|(_, edge)| edge.is_start());
         Some(Span { end: edges.next()?.0, start: edges.next()?.0 })
     }
 
     /// The listed holes of at least `size`: the smallest first, and of equals the lowest.
     pub fn fitting(&self, size: u32) -> impl Iterator<Item = Span> {
-        let listings = self.listed.range(u64::from(size) << 32..);
-        listings.map(|&listing| Span::starting(listing as u32, (listing >> 32) as u32))
+        let listings = self.by_size.range(u64::from(size) << 32..);
+        listings.map(|&listing| Span::starting_at(listing as u32, (listing >> 32) as u32))
     }
 
     pub fn insert(&mut self, hole: Span, is_listed: bool) {
         for (district, edge) in Edge::both_of(hole) {
-            if self.districts.len() <= district {
-                self.districts.resize_with(district + 1, Vec::new);
+            if self.chunks.len() <= district {
+                self.chunks.resize_with(district + 1, Vec::new);
             }
-            let edges = &mut self.districts[district];
+            let edges = &mut self.chunks[district];
             if edges.len() == edges.capacity() {
                 edges.reserve_exact(ROOM_EDGES);
             }
             edges.insert(edges.partition_point(|&other| other < edge), edge);
         }
         if is_listed {
-            self.listed.insert(listing(hole));
+            self.by_size.insert(size_key(hole));
         }
         self.bytes += hole.size();
     }
@@ -105,14 +105,14 @@ impl Holes {
     /// Tells whether it was listed.
     pub fn remove(&mut self, hole: Span) -> bool {
         for (district, edge) in Edge::both_of(hole) {
-            let edges = &mut self.districts[district];
+            let edges = &mut self.chunks[district];
             edges.remove(edges.binary_search(&edge).expect("it is a hole"));
             if edges.capacity() > edges.len() + 3 * ROOM_EDGES {
                 edges.shrink_to(edges.len() + ROOM_EDGES);
             }
         }
         self.bytes -= hole.size();
-        hole.size() >= LEAST_LISTED_BYTES && self.listed.remove(&listing(hole))
+        hole.size() >= LEAST_LISTED_BYTES && self.by_size.remove(&size_key(hole))
     }
 
     /// Every hole, from the top down.
@@ -123,12 +123,12 @@ impl Holes {
     /// The district of an edge and its rank there, if there is such an edge.
     fn find(&self, at: u32, is_start: bool) -> Option<(usize, usize)> {
         let (district, edge) = Edge::at(at, is_start);
-        Some((district, self.districts.get(district)?.binary_search(&edge).ok()?))
+        Some((district, self.chunks.get(district)?.binary_search(&edge).ok()?))
     }
 
     /// The edges below the one at `rank` in `district`, going down, with their positions.
     fn down_from(&self, district: usize, rank: usize) -> impl Iterator<Item = (u32, Edge)> {
-        let districts = self.districts.iter().enumerate().take(district + 1).rev();
+        let districts = self.chunks.iter().enumerate().take(district + 1).rev();
         districts.flat_map(move |(number, edges)| {
             let below = if number == district { &edges[..rank] } else { edges };
             below.iter().rev().map(move |&edge| (edge.position(number), edge))

@@ -22,9 +22,9 @@ pub struct Chart {
     top: u32,
     holes: Holes,
     /// The start and end of each run of bytes that may or may not be free.
-    uncharted: BTreeMap<u32, u32>,
-    uncharted_bytes: u32,
-    undo: Vec<Undo>,
+    unknown: BTreeMap<u32, u32>,
+    unknown_bytes: u32,
+    undo_log: Vec<Undo>,
 }
 
 /// A change that the transaction has made.
@@ -33,38 +33,38 @@ enum Undo {
     MovedTop { from: u32 },
     Added(Span),
     Removed { hole: Span, was_listed: bool },
-    Struck { block: Span, from: Span },
-    Begun { former: Box<Chart> },
+    MarkedUsed { block: Span, from: Span },
+    Initialized { former: Box<Chart> },
 }
 
 impl Chart {
     /// Keeps the transaction's changes.
     #[inline]
     pub fn commit(&mut self) {
-        if !self.undo.is_empty() {
-            self.undo.clear();
-            self.undo.shrink_to(8);
+        if !self.undo_log.is_empty() {
+            self.undo_log.clear();
+            self.undo_log.shrink_to(8);
         }
     }
 
     /// Undoes the changes since the last commit.
     #[inline]
     pub fn roll_back(&mut self) {
-        while let Some(undo) = self.undo.pop() {
+        while let Some(undo) = self.undo_log.pop() {
             self.undo(undo);
         }
     }
 
-    pub(crate) fn is_begun(&self) -> bool {
+    pub(crate) fn is_initialized(&self) -> bool {
         self.top != 0
     }
 
     /// Starts afresh, with all below `top` uncharted.
-    pub(crate) fn begin(&mut self, top: u32) {
+    pub(crate) fn initialize(&mut self, top: u32) {
         let uncharted = (top > FLOOR).then_some((FLOOR, top)).into_iter().collect();
-        let fresh = Self { top, uncharted, uncharted_bytes: top - FLOOR, ..Self::default() };
+        let fresh = Self { top, unknown: uncharted, unknown_bytes: top - FLOOR, ..Self::default() };
         let former = Box::new(std::mem::replace(self, fresh));
-        self.undo.push(Undo::Begun { former });
+        self.undo_log.push(Undo::Initialized { former });
     }
 
     pub(crate) fn top(&self) -> u32 {
@@ -75,38 +75,38 @@ impl Chart {
         &self.holes
     }
 
-    pub(crate) fn uncharted_bytes(&self) -> u32 {
-        self.uncharted_bytes
+    pub(crate) fn unknown_bytes(&self) -> u32 {
+        self.unknown_bytes
     }
 
-    pub(crate) fn uncharted(&self) -> impl Iterator<Item = Span> {
-        self.uncharted.iter().map(|(&start, &end)| Span { start, end })
+    pub(crate) fn unknown_ranges(&self) -> impl Iterator<Item = Span> {
+        self.unknown.iter().map(|(&start, &end)| Span { start, end })
     }
 
     pub(crate) fn set_top(&mut self, top: u32) {
-        self.undo.push(Undo::MovedTop { from: std::mem::replace(&mut self.top, top) });
+        self.undo_log.push(Undo::MovedTop { from: std::mem::replace(&mut self.top, top) });
     }
 
     pub(crate) fn add_hole(&mut self, hole: Span, is_listed: bool) {
         self.holes.insert(hole, is_listed);
-        self.undo.push(Undo::Added(hole));
+        self.undo_log.push(Undo::Added(hole));
     }
 
     pub(crate) fn remove_hole(&mut self, hole: Span) {
         let was_listed = self.holes.remove(hole);
-        self.undo.push(Undo::Removed { hole, was_listed });
+        self.undo_log.push(Undo::Removed { hole, was_listed });
     }
 
     /// Accounts for `block`, if it is uncharted.
     #[inline]
-    pub(crate) fn strike_off(&mut self, block: Span) {
-        let run = self.uncharted.range(..=block.start).next_back();
+    pub(crate) fn mark_used(&mut self, block: Span) {
+        let run = self.unknown.range(..=block.start).next_back();
         let Some((&start, &end)) = run.filter(|&(_, &end)| block.end <= end) else { return };
-        self.uncharted.remove(&start);
+        self.unknown.remove(&start);
         let rest = [(start, block.start), (block.end, end)];
-        self.uncharted.extend(rest.into_iter().filter(|(start, end)| start < end));
-        self.uncharted_bytes -= block.size();
-        self.undo.push(Undo::Struck { block, from: Span { start, end } });
+        self.unknown.extend(rest.into_iter().filter(|(start, end)| start < end));
+        self.unknown_bytes -= block.size();
+        self.undo_log.push(Undo::MarkedUsed { block, from: Span { start, end } });
     }
 
     fn undo(&mut self, undo: Undo) {
@@ -114,14 +114,14 @@ impl Chart {
             Undo::MovedTop { from } => self.top = from,
             Undo::Added(hole) => _ = self.holes.remove(hole),
             Undo::Removed { hole, was_listed } => self.holes.insert(hole, was_listed),
-            Undo::Struck { block, from } => {
+            Undo::MarkedUsed { block, from } => {
                 if block.end < from.end {
-                    self.uncharted.remove(&block.end);
+                    self.unknown.remove(&block.end);
                 }
-                self.uncharted.insert(from.start, from.end);
-                self.uncharted_bytes += block.size();
+                self.unknown.insert(from.start, from.end);
+                self.unknown_bytes += block.size();
             }
-            Undo::Begun { former } => *self = *former,
+            Undo::Initialized { former } => *self = *former,
         }
     }
 }

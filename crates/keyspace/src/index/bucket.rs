@@ -51,7 +51,7 @@ pub struct Seat(u32);
 pub struct Link<'h> {
     start: u32,
     pub next: u32,
-    slots: &'h [[u8; SLOT_BYTES]],
+    entries: &'h [[u8; SLOT_BYTES]],
 }
 
 /// Where the home of `bucket` starts, by way of a reader of words.
@@ -65,36 +65,36 @@ impl<'h> Link<'h> {
     #[inline]
     pub fn decode(start: u32, bytes: &'h [u8]) -> Self {
         let (next, slots) = bytes.split_first_chunk().expect("a link starts with a word");
-        Self { start, next: u32::from_le_bytes(*next), slots: slots.as_chunks().0 }
+        Self { start, next: u32::from_le_bytes(*next), entries: slots.as_chunks().0 }
     }
 
     /// The seats that bear `tag`, with the ends of their records. The tags are compared without a
     /// branch, since nothing could predict one.
     #[inline]
-    pub fn tagged(self, tag: u8) -> impl Iterator<Item = (Seat, u32)> {
+    pub fn entries_with_tag(self, tag: u8) -> impl Iterator<Item = (Seat, u32)> {
         let mut ranks =
-            self.slots.iter().rfold(0u32, |ranks, slot| ranks << 1 | u32::from(slot[0] == tag));
+            self.entries.iter().rfold(0u32, |ranks, slot| ranks << 1 | u32::from(slot[0] == tag));
         std::iter::from_fn(move || {
             let rank = ranks.trailing_zeros() as usize;
-            let end = Slot::decode(self.slots.get(rank)?).record_end;
+            let end = Slot::decode(self.entries.get(rank)?).record_end;
             ranks &= ranks - 1;
-            (end != 0).then(|| (self.seat(rank), end))
+            (end != 0).then(|| (self.entry_offset(rank), end))
         })
     }
 
-    fn seat(self, rank: usize) -> Seat {
+    fn entry_offset(self, rank: usize) -> Seat {
         Seat(self.start + link_bytes(rank as u32))
     }
 
-    fn taken(self) -> usize {
-        self.slots.partition_point(|slot| Slot::decode(slot).record_end != 0)
+    fn used_entries(self) -> usize {
+        self.entries.partition_point(|slot| Slot::decode(slot).record_end != 0)
     }
 }
 
 /// All that a bucket holds, and the starts of its overflow pieces.
 #[derive(Default)]
 pub struct Contents {
-    pub slots: Vec<Slot>,
+    pub entries: Vec<Slot>,
     pub overflows: Vec<u32>,
 }
 
@@ -106,25 +106,27 @@ impl Heap<'_> {
         tag: u8,
         mut accept: impl FnMut(u32) -> Result<Option<T>, Halt>,
     ) -> Result<Option<(Seat, T)>, Halt> {
-        let mut link = self.home(bucket)?;
+        let mut link = self.home_link(bucket)?;
         loop {
-            for (seat, record_end) in link.tagged(tag) {
+            for (seat, record_end) in link.entries_with_tag(tag) {
                 if let Some(found) = accept(record_end)? {
                     return Ok(Some((seat, found)));
                 }
             }
-            let Some(next) = self.follow(link)? else { return Ok(None) };
+            let Some(next) = self.next_link(link)? else { return Ok(None) };
             link = next;
         }
     }
 
-    pub fn contents(&self, bucket: u32) -> Result<Contents, Halt> {
+    pub fn bucket_contents(&self, bucket: u32) -> Result<Contents, Halt> {
         let mut slots = Vec::with_capacity(2 * HOME_SLOTS as usize);
         let mut overflows = Vec::new();
-        let mut link = self.home(bucket)?;
+        let mut link = self.home_link(bucket)?;
         loop {
-            slots.extend(link.slots[..link.taken()].iter().map(Slot::decode));
-            let Some(next) = self.follow(link)? else { return Ok(Contents { slots, overflows }) };
+            slots.extend(link.entries[..link.used_entries()].iter().map(Slot::decode));
+            let Some(next) = self.next_link(link)? else {
+                return Ok(Contents { entries: slots, overflows });
+            };
             overflows.push(next.start);
             link = next;
         }
@@ -137,31 +139,31 @@ impl Heap<'_> {
 
     /// Where `bucket` keeps the pointer to its overflow piece at `start`.
     pub fn pointer_to_overflow(&self, bucket: u32, start: u32) -> Result<u32, Halt> {
-        let mut link = self.home(bucket)?;
+        let mut link = self.home_link(bucket)?;
         while link.next != start {
-            link = self.follow(link)?.expect("an overflow piece is in its bucket's chain");
+            link = self.next_link(link)?.expect("an overflow piece is in its bucket's chain");
         }
         Ok(link.start)
     }
 
-    pub(super) fn push_slot(&mut self, bucket: u32, slot: Slot) -> Result<(), Halt> {
+    pub(super) fn push_entry(&mut self, bucket: u32, slot: Slot) -> Result<(), Halt> {
         let last = self.last_link(bucket)?;
-        if last.taken() < last.slots.len() {
-            return self.memory.write(last.seat(last.taken()).0, &slot.encode());
+        if last.used_entries() < last.entries.len() {
+            return self.memory.write(last.entry_offset(last.used_entries()).0, &slot.encode());
         }
         let pointer = last.start;
         let piece = Piece { level: Level::Overflow, number: bucket };
-        let start = self.allocate_piece(piece)?.ok_or(Halt::Full)?;
+        let start = self.allocate_index_block(piece)?.ok_or(Halt::Full)?;
         self.write_link(start, OVERFLOW_SLOTS, &[slot], 0)?;
         self.set_word(pointer, start)
     }
 
     /// Fills the seat with the bucket's last slot.
-    pub(super) fn remove_slot(&mut self, bucket: u32, seat: Seat) -> Result<(), Halt> {
+    pub(super) fn remove_entry(&mut self, bucket: u32, seat: Seat) -> Result<(), Halt> {
         let link = self.last_link(bucket)?;
-        let (start, rank) = (link.start, link.taken() - 1);
-        let (last_seat, last_slot) = (link.seat(rank), link.slots[rank]);
-        let empties_overflow = rank == 0 && link.slots.len() == OVERFLOW_SLOTS as usize;
+        let (start, rank) = (link.start, link.used_entries() - 1);
+        let (last_seat, last_slot) = (link.entry_offset(rank), link.entries[rank]);
+        let empties_overflow = rank == 0 && link.entries.len() == OVERFLOW_SLOTS as usize;
 
         if seat != last_seat {
             self.memory.write(seat.0, &last_slot)?;
@@ -170,7 +172,7 @@ impl Heap<'_> {
             return self.memory.write(last_seat.0, &Slot::default().encode());
         }
         self.set_word(self.pointer_to_overflow(bucket, start)?, 0)?;
-        self.release_piece(Level::Overflow, start);
+        self.release_index_block(Level::Overflow, start);
         Ok(())
     }
 
@@ -186,7 +188,7 @@ impl Heap<'_> {
         for slots in rest.chunks(OVERFLOW_SLOTS as usize).rev() {
             let start = spares.pop().expect("the caller has enough spares");
             self.write_link(start, OVERFLOW_SLOTS, slots, next)?;
-            self.label(Piece { level: Level::Overflow, number: bucket }, start)?;
+            self.write_index_trailer(Piece { level: Level::Overflow, number: bucket }, start)?;
             next = start;
         }
         self.write_link(self.home_start(bucket)?, HOME_SLOTS, at_home, next)
@@ -205,23 +207,23 @@ impl Heap<'_> {
         home_start(bucket, &|at| self.word(at))
     }
 
-    fn home(&self, bucket: u32) -> Result<Link<'_>, Halt> {
-        self.link(self.home_start(bucket)?, HOME_SLOTS)
+    fn home_link(&self, bucket: u32) -> Result<Link<'_>, Halt> {
+        self.read_link(self.home_start(bucket)?, HOME_SLOTS)
     }
 
-    fn follow(&self, link: Link<'_>) -> Result<Option<Link<'_>>, Halt> {
-        (link.next != 0).then(|| self.link(link.next, OVERFLOW_SLOTS)).transpose()
+    fn next_link(&self, link: Link<'_>) -> Result<Option<Link<'_>>, Halt> {
+        (link.next != 0).then(|| self.read_link(link.next, OVERFLOW_SLOTS)).transpose()
     }
 
     fn last_link(&self, bucket: u32) -> Result<Link<'_>, Halt> {
-        let mut link = self.home(bucket)?;
-        while let Some(next) = self.follow(link)? {
+        let mut link = self.home_link(bucket)?;
+        while let Some(next) = self.next_link(link)? {
             link = next;
         }
         Ok(link)
     }
 
-    fn link(&self, start: u32, room: u32) -> Result<Link<'_>, Halt> {
+    fn read_link(&self, start: u32, room: u32) -> Result<Link<'_>, Halt> {
         Ok(Link::decode(start, self.memory.read(start, link_bytes(room))?))
     }
 }

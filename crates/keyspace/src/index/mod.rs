@@ -42,26 +42,26 @@ impl Hash {
 /// Where a key is, in the index and in the heap.
 #[derive(Clone, Copy, Debug)]
 pub struct Found {
-    pub seat: Seat,
+    pub entry_offset: Seat,
     pub record: Record,
 }
 
 /// The bucket for `hash`, and how many of its low bits all the keys there share.
 #[inline]
-fn address(hash: u32, buckets: u32) -> (u32, u32) {
+fn bucket_address(hash: u32, buckets: u32) -> (u32, u32) {
     let bits = buckets.ilog2();
     let (unsplit, split) = (hash % (1 << bits), hash % (2 << bits));
     if unsplit + (1 << bits) < buckets { (split, bits + 1) } else { (unsplit, bits) }
 }
 
 /// The bucket that `bucket` was split from.
-fn origin(bucket: u32) -> u32 {
+fn parent_bucket(bucket: u32) -> u32 {
     bucket - (1 << bucket.ilog2())
 }
 
 impl Heap<'_> {
     pub fn bucket_of(&self, hash: Hash) -> u32 {
-        address(hash.0 as u32, self.header.buckets).0
+        bucket_address(hash.0 as u32, self.header.buckets).0
     }
 
     /// The bucket at `cursor`, and the cursor after it, which is 0 after the last.
@@ -69,7 +69,7 @@ impl Heap<'_> {
     /// A cursor counts with its bits reversed. In that order a bucket's hashes are one run, which
     /// splits and merges only divide and join, so no key is passed over whatever happens between.
     pub fn bucket_at(&self, cursor: u32) -> (u32, u32) {
-        let (bucket, bits) = address(cursor, self.header.buckets);
+        let (bucket, bits) = bucket_address(cursor, self.header.buckets);
         let last_of_run = cursor.reverse_bits() | u32::MAX >> bits;
         (bucket, last_of_run.wrapping_add(1).reverse_bits())
     }
@@ -82,11 +82,11 @@ impl Heap<'_> {
             let record = self.record(end)?;
             Ok((self.bytes(record.key())? == key).then_some(record))
         })?;
-        Ok(found.map(|(seat, record)| Found { seat, record }))
+        Ok(found.map(|(seat, record)| Found { entry_offset: seat, record }))
     }
 
     /// The seat of a record that is known to be there. It reads no record.
-    pub fn seat_of(&self, hash: Hash, record_end: u32) -> Result<Seat, Halt> {
+    pub fn entry_offset_of(&self, hash: Hash, record_end: u32) -> Result<Seat, Halt> {
         let is_it = |end| Ok((end == record_end).then_some(()));
         let found = self.search(self.bucket_of(hash), hash.tag(), is_it)?;
         Ok(found.expect("every record is in the index").0)
@@ -104,45 +104,48 @@ impl Heap<'_> {
     }
 
     /// Makes the first bucket, if there is none.
-    pub fn found_index(&mut self) -> Result<(), Halt> {
+    pub fn create_index(&mut self) -> Result<(), Halt> {
         if self.header.buckets != 0 {
             return Ok(());
         }
-        if !self.add_piece(Piece::segment_of(0))? {
+        if !self.add_index_block(Piece::segment_of(0))? {
             return Err(Halt::Full);
         }
         self.header.buckets = 1;
         self.fill_bucket(0, &[], &mut Vec::new())
     }
 
-    pub fn enter(&mut self, hash: Hash, record_end: u32, seed: u64) -> Result<(), Halt> {
-        self.push_slot(self.bucket_of(hash), Slot { tag: hash.tag(), record_end })?;
+    pub fn index_insert(&mut self, hash: Hash, record_end: u32, seed: u64) -> Result<(), Halt> {
+        self.push_entry(self.bucket_of(hash), Slot { tag: hash.tag(), record_end })?;
         let buckets = self.header.buckets;
         if self.header.keys > CROWDED * buckets && buckets < MAX_BUCKETS {
-            self.split(seed)?;
+            self.split_bucket(seed)?;
         }
         Ok(())
     }
 
-    pub fn strike(&mut self, hash: Hash, seat: Seat) -> Result<(), Halt> {
-        self.remove_slot(self.bucket_of(hash), seat)
+    pub fn index_remove(&mut self, hash: Hash, seat: Seat) -> Result<(), Halt> {
+        self.remove_entry(self.bucket_of(hash), seat)
     }
 
     /// Adds a bucket, if there is room. Without it chains are longer, and that is all.
-    fn split(&mut self, seed: u64) -> Result<(), Halt> {
+    fn split_bucket(&mut self, seed: u64) -> Result<(), Halt> {
         let new = self.header.buckets;
-        if new.is_multiple_of(BUCKETS_PER_SEGMENT) && !self.add_piece(Piece::segment_of(new))? {
+        if new.is_multiple_of(BUCKETS_PER_SEGMENT)
+            && !self.add_index_block(Piece::segment_of(new))?
+        {
             return Ok(());
         }
         self.header.buckets += 1;
 
-        let Contents { slots, mut overflows } = self.contents(origin(new))?;
+        let Contents { entries: slots, mut overflows } =
+            self.bucket_contents(parent_bucket(new))?;
         let (mut staying, mut leaving) = (Vec::new(), Vec::new());
         for (&slot, record) in slots.iter().zip(self.records(&slots)?) {
             let hash = Hash::of(self.bytes(record.key())?, seed);
             if self.bucket_of(hash) == new { &mut leaving } else { &mut staying }.push(slot);
         }
-        self.fill_bucket(origin(new), &staying, &mut overflows)?;
+        self.fill_bucket(parent_bucket(new), &staying, &mut overflows)?;
         self.fill_bucket(new, &leaving, &mut overflows)?;
         self.release_overflows(&overflows);
         Ok(())
@@ -153,16 +156,20 @@ impl Heap<'_> {
     }
 
     /// Takes the last bucket away, unless there is no room for the longer chain that this makes.
-    pub fn merge(&mut self) -> Result<bool, Halt> {
+    pub fn merge_bucket(&mut self) -> Result<bool, Halt> {
         let last = self.header.buckets - 1;
-        let Contents { mut slots, mut overflows } = self.contents(origin(last))?;
-        let leaving = self.contents(last)?;
-        slots.extend(leaving.slots);
+        let Contents { entries: mut slots, mut overflows } =
+            self.bucket_contents(parent_bucket(last))?;
+        let leaving = self.bucket_contents(last)?;
+        slots.extend(leaving.entries);
         overflows.extend(leaving.overflows);
 
         let inherited = overflows.len();
         while overflows.len() < overflows_for(slots.len()) {
-            match self.allocate_piece(Piece { level: Level::Overflow, number: origin(last) })? {
+            match self.allocate_index_block(Piece {
+                level: Level::Overflow,
+                number: parent_bucket(last),
+            })? {
                 Some(start) => overflows.push(start),
                 None => {
                     self.release_overflows(&overflows[inherited..]);
@@ -170,16 +177,16 @@ impl Heap<'_> {
                 }
             }
         }
-        self.fill_bucket(origin(last), &slots, &mut overflows)?;
+        self.fill_bucket(parent_bucket(last), &slots, &mut overflows)?;
         self.release_overflows(&overflows);
         self.header.buckets = last;
         if last.is_multiple_of(BUCKETS_PER_SEGMENT) {
-            self.remove_piece(Piece::segment_of(last))?;
+            self.remove_index_block(Piece::segment_of(last))?;
         }
         Ok(true)
     }
 
     fn release_overflows(&mut self, starts: &[u32]) {
-        starts.iter().for_each(|&start| self.release_piece(Level::Overflow, start));
+        starts.iter().for_each(|&start| self.release_index_block(Level::Overflow, start));
     }
 }

@@ -6,7 +6,7 @@
 
 use super::bucket::{HOME_SLOTS, OVERFLOW_SLOTS, link_bytes};
 use crate::Halt;
-use crate::block::{PIECE_TRAILER_BYTES, Span, piece_trailer};
+use crate::block::{PIECE_TRAILER_BYTES, Span, index_trailer};
 use crate::header::ROOTS;
 use crate::heap::Heap;
 
@@ -24,28 +24,28 @@ pub enum Level {
     /// The homes of some buckets.
     Segment,
     /// Pointers to segments.
-    Twig,
+    Directory1,
     /// Pointers to twigs.
-    Branch,
+    Directory2,
     /// More slots for the bucket whose number it bears, which alone points to it.
     Overflow,
 }
 
 impl Level {
-    pub const ALL: [Self; 4] = [Self::Segment, Self::Twig, Self::Branch, Self::Overflow];
+    pub const ALL: [Self; 4] = [Self::Segment, Self::Directory1, Self::Directory2, Self::Overflow];
 
     /// The size of a block of this level.
     pub fn size(self) -> u32 {
         PIECE_TRAILER_BYTES
             + match self {
                 Self::Segment => BUCKETS_PER_SEGMENT * link_bytes(HOME_SLOTS),
-                Self::Twig | Self::Branch => 4 * FAN_OUT,
+                Self::Directory1 | Self::Directory2 => 4 * FAN_OUT,
                 Self::Overflow => link_bytes(OVERFLOW_SLOTS),
             }
     }
 
     fn span(self, start: u32) -> Span {
-        Span::starting(start, self.size())
+        Span::starting_at(start, self.size())
     }
 }
 
@@ -65,9 +65,9 @@ impl Piece {
     fn parent(self) -> Option<(Self, u32)> {
         let rank = self.number.checked_sub(ROOTS_PER_LEVEL)?;
         let level = match self.level {
-            Level::Segment => Level::Twig,
-            Level::Twig => Level::Branch,
-            Level::Branch | Level::Overflow => panic!("{self:?} is not in the directory"),
+            Level::Segment => Level::Directory1,
+            Level::Directory1 => Level::Directory2,
+            Level::Directory2 | Level::Overflow => panic!("{self:?} is not in the directory"),
         };
         Some((Self { level, number: rank / FAN_OUT }, rank % FAN_OUT))
     }
@@ -82,7 +82,7 @@ impl Piece {
     }
 
     /// The parent, if it comes and goes with this piece.
-    pub fn parent_if_eldest(self) -> Option<Self> {
+    pub fn parent_if_first_child(self) -> Option<Self> {
         self.parent().and_then(|(parent, pointer)| (pointer == 0).then_some(parent))
     }
 }
@@ -99,12 +99,12 @@ impl Heap<'_> {
 
     /// Adds the next piece of a level to the directory, if there is room. It holds whatever bytes
     /// were there before.
-    pub(super) fn add_piece(&mut self, piece: Piece) -> Result<bool, Halt> {
-        let Some(start) = self.allocate_piece(piece)? else { return Ok(false) };
-        if let Some(parent) = piece.parent_if_eldest()
-            && !self.add_piece(parent)?
+    pub(super) fn add_index_block(&mut self, piece: Piece) -> Result<bool, Halt> {
+        let Some(start) = self.allocate_index_block(piece)? else { return Ok(false) };
+        if let Some(parent) = piece.parent_if_first_child()
+            && !self.add_index_block(parent)?
         {
-            self.release_piece(piece.level, start);
+            self.release_index_block(piece.level, start);
             return Ok(false);
         }
         self.set_word(self.pointer_to(piece)?, start)?;
@@ -112,32 +112,32 @@ impl Heap<'_> {
     }
 
     /// Removes the last piece of a level from the directory.
-    pub(super) fn remove_piece(&mut self, piece: Piece) -> Result<(), Halt> {
-        self.release_piece(piece.level, self.start_of(piece)?);
-        piece.parent_if_eldest().map_or(Ok(()), |parent| self.remove_piece(parent))
+    pub(super) fn remove_index_block(&mut self, piece: Piece) -> Result<(), Halt> {
+        self.release_index_block(piece.level, self.start_of(piece)?);
+        piece.parent_if_first_child().map_or(Ok(()), |parent| self.remove_index_block(parent))
     }
 
     /// The pieces that belong to `bucket`: its `overflows`, and what came into the directory with it.
-    pub fn pieces_of(&self, bucket: u32, overflows: &[u32]) -> Result<Vec<Span>, Halt> {
+    pub fn index_blocks_of(&self, bucket: u32, overflows: &[u32]) -> Result<Vec<Span>, Halt> {
         let segment = bucket.is_multiple_of(BUCKETS_PER_SEGMENT).then(|| Piece::segment_of(bucket));
-        let directory = std::iter::successors(segment, |piece| piece.parent_if_eldest())
+        let directory = std::iter::successors(segment, |piece| piece.parent_if_first_child())
             .map(|piece| Ok(piece.level.span(self.start_of(piece)?)));
         overflows.iter().map(|&start| Ok(Level::Overflow.span(start))).chain(directory).collect()
     }
 
-    pub(super) fn allocate_piece(&mut self, piece: Piece) -> Result<Option<u32>, Halt> {
+    pub(super) fn allocate_index_block(&mut self, piece: Piece) -> Result<Option<u32>, Halt> {
         let Some(span) = self.allocate(piece.level.size())? else { return Ok(None) };
-        self.header.piece_bytes += span.size();
-        self.label(piece, span.start)?;
+        self.header.index_bytes += span.size();
+        self.write_index_trailer(piece, span.start)?;
         Ok(Some(span.start))
     }
 
-    pub(super) fn release_piece(&mut self, level: Level, start: u32) {
-        self.header.piece_bytes -= level.size();
+    pub(super) fn release_index_block(&mut self, level: Level, start: u32) {
+        self.header.index_bytes -= level.size();
         self.release(level.span(start));
     }
 
-    pub(super) fn label(&mut self, piece: Piece, start: u32) -> Result<(), Halt> {
-        self.memory.write(piece.level.span(start).end - PIECE_TRAILER_BYTES, &piece_trailer(piece))
+    pub(super) fn write_index_trailer(&mut self, piece: Piece, start: u32) -> Result<(), Halt> {
+        self.memory.write(piece.level.span(start).end - PIECE_TRAILER_BYTES, &index_trailer(piece))
     }
 }

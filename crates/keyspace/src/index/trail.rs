@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::bucket::{HOME_SLOTS, Link, OVERFLOW_SLOTS, home_start, link_bytes};
-use super::{Hash, address};
+use super::{Hash, bucket_address};
 use crate::Halt;
 use crate::block::{Block, Content, TRAILER_BYTES};
 use crate::header::Header;
@@ -25,14 +25,14 @@ pub struct Trail {
 #[derive(Clone, Copy, Debug)]
 enum Stop {
     Header,
-    Link { start: u32, slots: u32 },
+    Link { start: u32, entries: u32 },
     Trailer { end: u32 },
 }
 
 impl Trail {
     /// It ends at the key, unless it `wants_value`.
     #[inline]
-    pub fn to(key: &[u8], seed: u64, wants_value: bool) -> Self {
+    pub fn new(key: &[u8], seed: u64, wants_value: bool) -> Self {
         Self { hash: Hash::of(key, seed), next: Stop::Header, wants_value }
     }
 
@@ -49,21 +49,24 @@ impl Trail {
     fn follow(&self, lane: &[u8]) -> Option<(Range<u32>, Option<Stop>)> {
         let from = |at: u32| lane.get(at as usize..);
         let to_link = |start: u32, slots| {
-            Some((start..start.checked_add(link_bytes(slots))?, Some(Stop::Link { start, slots })))
+            Some((
+                start..start.checked_add(link_bytes(slots))?,
+                Some(Stop::Link { start, entries: slots }),
+            ))
         };
         match self.next {
             Stop::Header => {
                 let buckets = Header::peek(lane).filter(Header::has_index)?.buckets;
                 let word = |at| from(at).and_then(<[u8]>::first_chunk).copied().ok_or(Halt::Absent);
-                let (bucket, _) = address(self.hash.0 as u32, buckets);
+                let (bucket, _) = bucket_address(self.hash.0 as u32, buckets);
                 to_link(
                     home_start(bucket, &|at| word(at).map(u32::from_le_bytes)).ok()?,
                     HOME_SLOTS,
                 )
             }
-            Stop::Link { start, slots } => {
+            Stop::Link { start, entries: slots } => {
                 let link = Link::decode(start, from(start)?.get(..link_bytes(slots) as usize)?);
-                let Some((_, end)) = link.tagged(self.hash.tag()).next() else {
+                let Some((_, end)) = link.entries_with_tag(self.hash.tag()).next() else {
                     return (link.next != 0).then(|| to_link(link.next, OVERFLOW_SLOTS))?;
                 };
                 let next = self.wants_value.then_some(Stop::Trailer { end });

@@ -26,7 +26,7 @@ enum Obstacle {
     /// A block for which the holes below it have room, if they are gathered.
     Movable(Block),
     /// A block too large for that, above a hole that is worth sliding it into.
-    Giant(Block, Span),
+    Oversized(Block, Span),
 }
 
 impl Table<'_> {
@@ -35,15 +35,15 @@ impl Table<'_> {
         if !self.is_more_free_than_one_in(LOOSE) {
             return Ok(false);
         }
-        let topmost = self.topmost()?;
+        let topmost = self.topmost_block()?;
         if self.move_down(topmost, budget)? {
             return Ok(true);
         }
         if !self.is_more_free_than_one_in(WASTEFUL) {
             return Ok(false);
         }
-        match self.obstacle()? {
-            Obstacle::Giant(block, hole) => self.move_block(block, hole, Side::Low, budget)?,
+        match self.blocking_block()? {
+            Obstacle::Oversized(block, hole) => self.move_block(block, hole, Side::Low, budget)?,
             Obstacle::Movable(block) => {
                 if !self.move_down(block, budget)? {
                     self.make_room(block, broom, budget)?;
@@ -54,26 +54,26 @@ impl Table<'_> {
     }
 
     fn is_more_free_than_one_in(&mut self, share: u32) -> bool {
-        let chart = self.heap.chart();
+        let chart = self.heap.free_map();
         chart.holes().bytes() > NEGLIGIBLE_BYTES.max(chart.top() / share)
     }
 
-    fn topmost(&mut self) -> Result<Block, Halt> {
-        let top = self.heap.chart().top();
+    fn topmost_block(&mut self) -> Result<Block, Halt> {
+        let top = self.heap.free_map().top();
         self.heap.block(top)
     }
 
     /// Looks down from the top, past blocks of more than half the free bytes. So much is free that
     /// there are at most `2 * WASTEFUL` of those.
-    fn obstacle(&mut self) -> Result<Obstacle, Halt> {
-        let half = self.heap.chart().holes().bytes() / 2;
-        let (mut block, mut passed_bytes) = (self.topmost()?, 0);
+    fn blocking_block(&mut self) -> Result<Obstacle, Halt> {
+        let half = self.heap.free_map().holes().bytes() / 2;
+        let (mut block, mut passed_bytes) = (self.topmost_block()?, 0);
         while block.span.size() > half {
             let mut end = block.span.start;
-            if let Some(hole) = self.heap.chart().holes().ending_at(end) {
+            if let Some(hole) = self.heap.free_map().holes().ending_at(end) {
                 passed_bytes += hole.size();
                 if passed_bytes >= half {
-                    return Ok(Obstacle::Giant(block, hole));
+                    return Ok(Obstacle::Oversized(block, hole));
                 }
                 end = hole.start;
             }
@@ -84,7 +84,7 @@ impl Table<'_> {
 
     /// The smallest hole that has `size` bytes and `suits`, if it is among the first few.
     fn find_hole(&mut self, size: u32, suits: impl Fn(&Span) -> bool) -> Option<Span> {
-        self.heap.chart().holes().fitting(size).take(PROBES).find(suits)
+        self.heap.free_map().holes().fitting(size).take(PROBES).find(suits)
     }
 
     /// Moves `block` into a lower hole, if one fits.
@@ -103,12 +103,14 @@ impl Table<'_> {
     ) -> Result<(), Halt> {
         let ceiling = block.span.start;
         while !budget.is_spent() {
-            budget.spend(Budget::LOOK);
-            match self.heap.chart().holes().below(ceiling.min(*broom)) {
+            budget.spend(Budget::READ_COST);
+            match self.heap.free_map().holes().below(ceiling.min(*broom)) {
                 Some(hole) if hole.size() >= block.span.size() => {
                     return self.move_block(block, hole, Side::Low, budget);
                 }
-                Some(hole) if hole.start > FLOOR => *broom = self.widen(hole, ceiling, budget)?,
+                Some(hole) if hole.start > FLOOR => {
+                    *broom = self.widen_hole(hole, ceiling, budget)?
+                }
                 _ => *broom = ceiling,
             }
         }
@@ -117,7 +119,7 @@ impl Table<'_> {
 
     /// Takes the block below `hole` out of its way: into another hole under `ceiling` if one fits,
     /// which wins its bytes as well, and else across. Tells where the hole then ends.
-    fn widen(&mut self, hole: Span, ceiling: u32, budget: &mut Budget) -> Result<u32, Halt> {
+    fn widen_hole(&mut self, hole: Span, ceiling: u32, budget: &mut Budget) -> Result<u32, Halt> {
         let below = self.heap.block(hole.start)?;
         let is_elsewhere =
             |other: &Span| other.end <= ceiling && *other != hole && other.end != below.span.start;
@@ -136,18 +138,18 @@ impl Table<'_> {
         side: Side,
         budget: &mut Budget,
     ) -> Result<(), Halt> {
-        budget.spend(span.size() + Budget::CHANGE);
+        budget.spend(span.size() + Budget::CHANGE_COST);
         let pointer = match content {
             Content::Record(shape) => {
-                let hash = self.hash_of(Record { span, shape })?;
-                let seat = self.heap.seat_of(hash, span.end)?;
+                let hash = self.hash_of(Record { span, meta: shape })?;
+                let seat = self.heap.entry_offset_of(hash, span.end)?;
                 let moved = self.heap.relocate(span, hole, side)?;
                 return self.heap.repoint(seat, moved.end);
             }
-            Content::Piece(Piece { level: Level::Overflow, number }) => {
+            Content::Index(Piece { level: Level::Overflow, number }) => {
                 self.heap.pointer_to_overflow(number, span.start)?
             }
-            Content::Piece(piece) => self.heap.pointer_to(piece)?,
+            Content::Index(piece) => self.heap.pointer_to(piece)?,
         };
         let moved = self.heap.relocate(span, hole, side)?;
         self.heap.set_word(pointer, moved.start)

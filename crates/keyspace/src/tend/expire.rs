@@ -23,11 +23,11 @@ const LONGEST_REST_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Sweep {
-    lap: Option<Lap>,
+    pass: Option<Lap>,
     /// No key that the last lap saw expires before this.
-    rest_until_ms: u64,
+    idle_until_ms: u64,
     /// How many more keys to look at before waiting for the next call.
-    looks: u32,
+    samples_left: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,44 +39,44 @@ struct Lap {
 
 impl Table<'_> {
     pub(super) fn expire(&mut self, sweep: &mut Sweep, budget: &mut Budget) -> Result<(), Halt> {
-        let Some(mut lap) = sweep.lap.take().or_else(|| self.begin_lap(sweep)) else {
+        let Some(mut lap) = sweep.pass.take().or_else(|| self.begin_expiry_pass(sweep)) else {
             return Ok(());
         };
-        if sweep.looks == 0 {
-            sweep.looks = STROLL_LOOKS.max(self.heap.header.keys / STROLLS_PER_LAP);
+        if sweep.samples_left == 0 {
+            sweep.samples_left = STROLL_LOOKS.max(self.heap.header.keys / STROLLS_PER_LAP);
         }
-        while sweep.looks > 0 && !budget.is_spent() {
+        while sweep.samples_left > 0 && !budget.is_spent() {
             if self.heap.header.expiring_keys > 0 {
-                self.sweep_bucket(&mut lap, &mut sweep.looks, budget)?;
+                self.expire_bucket(&mut lap, &mut sweep.samples_left, budget)?;
             }
             if lap.cursor == 0 || self.heap.header.expiring_keys == 0 {
                 let latest_ms = self.now_ms.saturating_add(LONGEST_REST_MS);
-                sweep.rest_until_ms = lap.soonest_ms.min(latest_ms);
-                if self.now_ms > sweep.rest_until_ms {
+                sweep.idle_until_ms = lap.soonest_ms.min(latest_ms);
+                if self.now_ms > sweep.idle_until_ms {
                     // The next lap is due at once, but in a transaction of its own.
                     budget.spend(u32::MAX);
                 }
                 return Ok(());
             }
         }
-        sweep.lap = Some(lap);
+        sweep.pass = Some(lap);
         Ok(())
     }
 
-    fn begin_lap(&mut self, sweep: &Sweep) -> Option<Lap> {
+    fn begin_expiry_pass(&mut self, sweep: &Sweep) -> Option<Lap> {
         let header = &mut self.heap.header;
         if header.expiring_keys == 0 {
             return None;
         }
         if self.now_ms > header.soonest_expiry_ms {
             header.soonest_expiry_ms = u64::MAX;
-        } else if self.now_ms <= sweep.rest_until_ms {
+        } else if self.now_ms <= sweep.idle_until_ms {
             return None;
         }
         Some(Lap { cursor: 0, soonest_ms: u64::MAX })
     }
 
-    fn sweep_bucket(
+    fn expire_bucket(
         &mut self,
         lap: &mut Lap,
         looks: &mut u32,
@@ -86,13 +86,13 @@ impl Table<'_> {
         (bucket, lap.cursor) = self.heap.bucket_at(lap.cursor);
         let records = self.records_in(bucket)?;
         *looks = looks.saturating_sub(records.len().max(1) as u32);
-        budget.spend((1 + records.len() as u32) * Budget::LOOK);
+        budget.spend((1 + records.len() as u32) * Budget::READ_COST);
 
-        for Record { span, shape } in records.into_iter().rev() {
+        for Record { span, meta: shape } in records.into_iter().rev() {
             lap.soonest_ms = lap.soonest_ms.min(shape.expires_at_ms.unwrap_or(u64::MAX));
             if shape.has_expired(self.now_ms) {
-                self.reclaim(Record { span, shape })?;
-                budget.spend(Budget::CHANGE);
+                self.reclaim(Record { span, meta: shape })?;
+                budget.spend(Budget::CHANGE_COST);
                 *looks += REWARD_LOOKS.min(MAX_REWARD_LOOKS.saturating_sub(*looks));
             }
         }
@@ -101,6 +101,9 @@ impl Table<'_> {
 
     fn reclaim(&mut self, record: Record) -> Result<(), Halt> {
         let hash = self.hash_of(record)?;
-        self.delete(hash, Found { seat: self.heap.seat_of(hash, record.span.end)?, record })
+        self.delete(
+            hash,
+            Found { entry_offset: self.heap.entry_offset_of(hash, record.span.end)?, record },
+        )
     }
 }

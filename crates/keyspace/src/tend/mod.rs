@@ -15,31 +15,31 @@ const SHRINK_BYTES: u32 = 8 * 1024;
 pub struct Chores {
     /// So many free bytes are not worth winning back, however small the lane.
     pub tolerated_bytes: u32,
-    sweep: expire::Sweep,
+    expiry: expire::Sweep,
     /// Where the survey goes on in the index.
-    survey_cursor: u32,
+    rebuild_cursor: u32,
     /// Where compaction next looks for a hole to widen, going down.
-    broom: u32,
+    compaction_cursor: u32,
 }
 
-/// How soon [`Keyspace::tend`](crate::Keyspace::tend) should be called again.
+/// How soon [`Keyspace::maintain`](crate::Keyspace::maintain) should be called again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Backlog {
     /// In a tenth of a second or so.
     Clear,
     /// As soon as other work allows.
-    Pressing,
+    Urgent,
 }
 
 /// What is left of a step, in bytes written or their equal in time.
 struct Budget(u32);
 
 impl Budget {
-    const STEP: Self = Self(6 * 1024);
+    const FULL: Self = Self(6 * 1024);
     /// Reading a block that is not in the cache.
-    const LOOK: u32 = 64;
+    const READ_COST: u32 = 64;
     /// The handful of small writes that free a block or find it a place.
-    const CHANGE: u32 = 512;
+    const CHANGE_COST: u32 = 512;
 
     fn spend(&mut self, cost: u32) {
         self.0 = self.0.saturating_sub(cost);
@@ -53,25 +53,28 @@ impl Budget {
 impl Table<'_> {
     /// Expiry goes first and the index next, so that nothing is moved that is about to go. The
     /// survey leaves no budget until it is over, so compaction knows every hole.
-    pub fn tend(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
-        let mut budget = Budget::STEP;
-        self.expire(&mut chores.sweep, &mut budget)?;
-        self.survey(&mut chores.survey_cursor, &mut budget)?;
-        while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge()? {
-            budget.spend(2 * Budget::CHANGE);
+    pub fn maintain(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
+        let mut budget = Budget::FULL;
+        self.expire(&mut chores.expiry, &mut budget)?;
+        self.rebuild_free_map(&mut chores.rebuild_cursor, &mut budget)?;
+        while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
+            budget.spend(2 * Budget::CHANGE_COST);
         }
         let is_untidy =
             self.heap.header.keys == 0 || self.heap.free_bytes() > chores.tolerated_bytes;
-        while is_untidy && !budget.is_spent() && self.compact(&mut chores.broom, &mut budget)? {}
+        while is_untidy
+            && !budget.is_spent()
+            && self.compact(&mut chores.compaction_cursor, &mut budget)?
+        {}
         self.heap.close()?;
 
         let has_slack = is_untidy && self.shrink()?;
-        Ok(if budget.is_spent() || has_slack { Backlog::Pressing } else { Backlog::Clear })
+        Ok(if budget.is_spent() || has_slack { Backlog::Urgent } else { Backlog::Clear })
     }
 
     /// Gives back some of the bytes above the top, and tells whether more remain.
     fn shrink(&mut self) -> Result<bool, Halt> {
-        let (top, length) = (self.heap.chart().top(), self.heap.memory.length());
+        let (top, length) = (self.heap.free_map().top(), self.heap.memory.length());
         let mut shorter = length.saturating_sub(SHRINK_BYTES).max(top);
         if self.heap.header.keys == 0 && shorter == top {
             shorter = 0;

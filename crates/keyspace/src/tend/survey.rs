@@ -8,21 +8,25 @@ use crate::table::Table;
 
 impl Table<'_> {
     /// Goes on round the index from `cursor`, until nothing is uncharted or the budget is spent.
-    pub(super) fn survey(&mut self, cursor: &mut u32, budget: &mut Budget) -> Result<(), Halt> {
+    pub(super) fn rebuild_free_map(
+        &mut self,
+        cursor: &mut u32,
+        budget: &mut Budget,
+    ) -> Result<(), Halt> {
         while !budget.is_spent() {
-            let Some(run) = self.heap.chart().uncharted().next() else { break };
+            let Some(run) = self.heap.free_map().unknown_ranges().next() else { break };
             if self.has_seen_every_block() {
                 self.heap.release(run);
-                budget.spend(Budget::LOOK);
+                budget.spend(Budget::READ_COST);
                 continue;
             }
             let bucket;
             (bucket, *cursor) = self.heap.bucket_at(*cursor);
             for block in self.blocks_of(bucket)? {
-                self.heap.chart().strike_off(block);
-                budget.spend(2 * Budget::LOOK);
+                self.heap.free_map().mark_used(block);
+                budget.spend(2 * Budget::READ_COST);
             }
-            budget.spend(Budget::LOOK);
+            budget.spend(Budget::READ_COST);
         }
         Ok(())
     }
@@ -31,15 +35,15 @@ impl Table<'_> {
     /// the rest, however keys have moved between buckets meanwhile.
     fn has_seen_every_block(&mut self) -> bool {
         let used_bytes = self.heap.header.used_bytes();
-        let chart = self.heap.chart();
-        chart.top() - FLOOR - chart.holes().bytes() - chart.uncharted_bytes() == used_bytes
+        let chart = self.heap.free_map();
+        chart.top() - FLOOR - chart.holes().bytes() - chart.unknown_bytes() == used_bytes
     }
 
     /// The records and pieces that belong to `bucket`. Every block belongs to one.
     pub fn blocks_of(&self, bucket: u32) -> Result<Vec<Span>, Halt> {
-        let contents = self.heap.contents(bucket)?;
-        let mut blocks = self.heap.pieces_of(bucket, &contents.overflows)?;
-        blocks.extend(self.heap.records(&contents.slots)?.iter().map(|record| record.span));
+        let contents = self.heap.bucket_contents(bucket)?;
+        let mut blocks = self.heap.index_blocks_of(bucket, &contents.overflows)?;
+        blocks.extend(self.heap.records(&contents.entries)?.iter().map(|record| record.span));
         Ok(blocks)
     }
 }

@@ -36,23 +36,23 @@ impl Memory for ReadOnly<'_> {
         panic!("resized to {length}")
     }
 
-    fn chart(&mut self) -> &mut Chart {
+    fn free_map(&mut self) -> &mut Chart {
         &mut self.2
     }
 
-    fn touch(&mut self, _: Touch) {}
+    fn record_access(&mut self, _: Touch) {}
 }
 
 fn pages_read(lane: &Lane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32> {
     let mut memory =
-        ReadOnly(&lane.memory, RefCell::default(), lane.memory.clone().chart().clone());
+        ReadOnly(&lane.memory, RefCell::default(), lane.memory.clone().free_map().clone());
     work(&mut Keyspace::new(&mut memory, Superblock::new(0..=0, 7), lane.now_ms));
     memory.1.into_inner().into_iter().collect()
 }
 
 fn touches<T>(lane: &mut Lane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<Touch> {
     work(&mut Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms));
-    let touches = lane.memory.touches().to_vec();
+    let touches = lane.memory.accesses().to_vec();
     lane.memory.roll_back();
     touches
 }
@@ -81,7 +81,7 @@ fn a_trail_fetches_the_value_of_nearly_every_key() {
     let lane = Lane::loaded(20_000, 100..=100, None);
     let bytes = lane.memory.bytes();
     let leads_to_key = |&number: &u32| {
-        let (mut trail, mut last) = (Trail::to(&key(number), 7, true), 0..0);
+        let (mut trail, mut last) = (Trail::new(&key(number), 7, true), 0..0);
         while trail.step(bytes, |fetched| last = fetched) {}
         bytes[last.start as usize..last.end as usize].get(100..124) == Some(&key(number))
     };
@@ -96,7 +96,7 @@ fn a_trail_through_any_bytes_does_no_harm() {
         let spoilt = bytes.iter_mut().skip(noise as usize % 64).step_by(3 + noise as usize % 11);
         spoilt.for_each(|byte| *byte ^= (noise.wrapping_mul(0x9e37_79b9) >> 24) as u8);
         bytes.truncate(bytes.len() >> (noise % 16));
-        let mut trail = Trail::to(&key(noise), 7, true);
+        let mut trail = Trail::new(&key(noise), 7, true);
         (0..8)
             .for_each(|_| _ = trail.step(&bytes, |fetched| assert!(fetched.start <= fetched.end)));
     }
@@ -122,12 +122,12 @@ fn an_idle_lane_is_tended_by_reading_its_header_and_at_most_its_topmost_trailer(
     lane.churn(3, MIX, LIFE);
     let mut chores = Chores::default();
     for _ in 0..100 {
-        lane.request(|keyspace| keyspace.tend(&mut chores));
+        lane.request(|keyspace| keyspace.maintain(&mut chores));
     }
     for _ in 0..1000 {
         lane.now_ms += 100;
         let tend = |keyspace: &mut Keyspace<'_>| {
-            assert_eq!(keyspace.tend(&mut chores), Ok(Backlog::Clear));
+            assert_eq!(keyspace.maintain(&mut chores), Ok(Backlog::Clear));
         };
         let top_page = (lane.memory.length() - 1) / 1024;
         assert!(pages_read(&lane, tend).iter().all(|page| [0, top_page].contains(page)));
@@ -188,7 +188,7 @@ fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
 
     lane.now_ms += 1;
     assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, expired]);
-    assert_eq!(touches(lane, |keyspace| keyspace.tend(&mut Chores::default())), [expired]);
+    assert_eq!(touches(lane, |keyspace| keyspace.maintain(&mut Chores::default())), [expired]);
     assert_eq!(touches(lane, |keyspace| keyspace.usage()), [Touch::ReadAll]);
     assert_eq!(touches(lane, |keyspace| keyspace.random_key(0)), [Touch::ReadAll]);
     assert_eq!(touches(lane, |keyspace| keyspace.scan(0, 1, &mut |_, _| {})), [Touch::ReadAll]);

@@ -15,7 +15,7 @@ fn assert_settles_under(mut lane: Lane, bound: f64) {
     lane.tick();
     lane.request(|keyspace| keyspace.check());
     assert!(lane.ratio() < bound, "{:.3} with {:?}", lane.ratio(), lane.usage());
-    assert!(lane.tending.largest_delta < 80 * 1024, "{:?}", lane.tending);
+    assert!(lane.maintenance.largest_delta < 80 * 1024, "{:?}", lane.maintenance);
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn constant_rewrites_waste_under_five_percent_and_move_less_than_they_write() {
         let mut lane = Lane::loaded(keys, MIX, LIFE).fork();
         let worst = lane.churn(10, MIX, LIFE);
         assert!(worst < 1.05, "{worst:.3} with {keys} keys");
-        assert!(lane.tending.total.changed_bytes < lane.requests.total.changed_bytes / 5 * 3);
+        assert!(lane.maintenance.total.changed_bytes < lane.requests.total.changed_bytes / 5 * 3);
     }
 }
 

@@ -12,7 +12,7 @@ fn clearing_is_a_small_change_and_the_room_comes_back_in_steps() {
     lane.request(|keyspace| keyspace.clear());
     assert!(lane.requests.largest_delta < 64);
 
-    assert_eq!(lane.tend(), Backlog::Pressing);
+    assert_eq!(lane.maintain(), Backlog::Urgent);
     lane.put(1, &MIX, Some(1000));
     lane.tick();
     assert!(lane.memory.length() < 8000 && lane.usage().keys == 1);
@@ -20,7 +20,7 @@ fn clearing_is_a_small_change_and_the_room_comes_back_in_steps() {
     lane.now_ms += 1000;
     lane.tick();
     assert_eq!(lane.memory.length(), 0);
-    assert!(lane.tending.largest_delta < 40 * 1024);
+    assert!(lane.maintenance.largest_delta < 40 * 1024);
 }
 
 #[test]
@@ -30,16 +30,16 @@ fn records_larger_than_all_the_holes_do_not_pin_the_top() {
     (0..1000).step_by(2).for_each(|number| lane.remove(number));
     lane.tick();
     assert!(lane.ratio() < 1.05, "{:?}", lane.usage());
-    assert!(lane.tending.total.changed_bytes < 10_500_000, "{:?}", lane.tending);
+    assert!(lane.maintenance.total.changed_bytes < 10_500_000, "{:?}", lane.maintenance);
 }
 
 #[test]
 fn a_new_owner_finds_the_holes_again_while_the_lane_is_written_and_its_index_changes() {
     let mut lane = Lane::loaded(6000, MIX, LIFE);
     lane.delete_half();
-    *lane.memory.chart() = Chart::default();
+    *lane.memory.free_map() = Chart::default();
     let mut steps = 0;
-    while lane.tend() == Backlog::Pressing {
+    while lane.maintain() == Backlog::Urgent {
         steps += 1;
         lane.put(steps * 7 % 9000, &MIX, LIFE);
         lane.remove(steps * 11 % 6000);
@@ -57,7 +57,7 @@ fn small_lanes_keep_the_holes_that_are_tolerated() {
     let mut chores = Chores::default();
     chores.tolerated_bytes = lane.memory.length();
     let length = lane.memory.length();
-    while lane.request(|keyspace| keyspace.tend(&mut chores)) == Backlog::Pressing {}
+    while lane.request(|keyspace| keyspace.maintain(&mut chores)) == Backlog::Urgent {}
     assert_eq!(lane.memory.length(), length);
 }
 
@@ -68,7 +68,7 @@ fn a_lone_expired_key_is_found_in_seconds_without_hurry() {
     lane.put(0, &(100..=100), Some(0));
     (0..60).for_each(|_| lane.tick());
     assert_eq!(lane.usage().keys, 3499);
-    assert!(lane.tending.transactions < 170);
+    assert!(lane.maintenance.transactions < 170);
 }
 
 #[test]
@@ -88,17 +88,17 @@ fn expiry_survives_lost_chores_and_rolled_back_steps() {
     let mut lane = Lane::loaded(1000, 100..=100, Some(HOUR_MS));
     lane.put(0, &(100..=100), Some(0));
     lane.now_ms += 1;
-    lane.request(|keyspace| keyspace.tend(&mut Chores::default()));
+    lane.request(|keyspace| keyspace.maintain(&mut Chores::default()));
 
     lane.now_ms += HOUR_MS;
     let mut chores = Chores::default();
     for _ in 0..100 {
         Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms)
-            .tend(&mut chores)
+            .maintain(&mut chores)
             .unwrap();
         lane.memory.roll_back();
     }
-    while lane.request(|keyspace| keyspace.tend(&mut chores)) == Backlog::Pressing {}
+    while lane.request(|keyspace| keyspace.maintain(&mut chores)) == Backlog::Urgent {}
     assert_eq!(lane.memory.length(), 0);
 }
 

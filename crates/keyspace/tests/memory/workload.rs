@@ -14,7 +14,7 @@ pub type Sizes = RangeInclusive<u32>;
 pub const MIX: Sizes = 100..=4096;
 pub const HOUR_MS: u64 = 3_600_000;
 
-/// How many writes a lane takes between two calls of `tend`: about its share of a saturated node.
+/// How many writes a lane takes between two calls of `maintain`: about its share of a saturated node.
 const WRITES_PER_TICK: u32 = 100;
 const TICK_MS: u64 = 100;
 /// Values are cut from this much noise.
@@ -44,8 +44,8 @@ pub struct Lane {
     pub now_ms: u64,
     pub keys: u32,
     pub requests: Bill,
-    pub tending: Bill,
-    chores: Chores,
+    pub maintenance: Bill,
+    maintenance_state: Chores,
     random: SmallRng,
     noise: Vec<u8>,
 }
@@ -64,8 +64,8 @@ impl Lane {
             now_ms: 1_800_000_000_000,
             keys,
             requests: Bill::default(),
-            tending: Bill::default(),
-            chores: Chores::default(),
+            maintenance: Bill::default(),
+            maintenance_state: Chores::default(),
             noise: (0..NOISE_BYTES).map(|_| random.random()).collect(),
             random,
         };
@@ -75,7 +75,7 @@ impl Lane {
 
     /// The same lane, with nothing on its bills.
     pub fn fork(&self) -> Self {
-        Self { requests: Bill::default(), tending: Bill::default(), ..self.clone() }
+        Self { requests: Bill::default(), maintenance: Bill::default(), ..self.clone() }
     }
 
     pub fn request<T>(&mut self, work: impl FnOnce(&mut Keyspace<'_>) -> Result<T, Halt>) -> T {
@@ -102,10 +102,10 @@ impl Lane {
         self.request(|keyspace| keyspace.remove(&key(number)));
     }
 
-    pub fn tend(&mut self) -> Backlog {
+    pub fn maintain(&mut self) -> Backlog {
         let mut keyspace = Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms);
-        let backlog = keyspace.tend(&mut self.chores).unwrap();
-        self.tending.add(self.memory.cost());
+        let backlog = keyspace.maintain(&mut self.maintenance_state).unwrap();
+        self.maintenance.add(self.memory.cost());
         self.memory.commit();
         backlog
     }
@@ -113,7 +113,7 @@ impl Lane {
     /// Lets a tenth of a second pass, as a node would.
     pub fn tick(&mut self) {
         self.now_ms += TICK_MS;
-        while self.tend() == Backlog::Pressing {}
+        while self.maintain() == Backlog::Urgent {}
     }
 
     pub fn usage(&mut self) -> Usage {

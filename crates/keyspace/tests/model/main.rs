@@ -37,7 +37,7 @@ fn operation() -> impl Strategy<Value = Operation> {
         1 => Just(Operation::Clear),
         30 => any::<u8>().prop_map(|count| Operation::Scan { count }),
         5 => any::<u64>().prop_map(Operation::RandomKey),
-        70 => Just(Operation::Tend),
+        70 => Just(Operation::Maintain),
         10 => any::<u8>().prop_map(|ms| Operation::Wait { ms }),
     ]
 }
@@ -48,14 +48,14 @@ fn mishap() -> impl Strategy<Value = Mishap> {
         3 => prop_oneof![0..30u16, 0..3000u16].prop_map(|after| Mishap::Absent { after }),
         3 => prop_oneof![Just(0), any::<u8>()].prop_map(|room| Mishap::Full { room }),
         1 => Just(Mishap::Retracted),
-        1 => Just(Mishap::ChoresLost),
-        1 => Just(Mishap::ChartLost),
+        1 => Just(Mishap::MaintenanceStateLost),
+        1 => Just(Mishap::FreeMapLost),
     ]
 }
 
 fn transaction() -> impl Strategy<Value = Transaction> {
     (vec(operation(), 1..4), mishap())
-        .prop_map(|(operations, mishap)| Transaction { operations, mishap })
+        .prop_map(|(operations, mishap)| Transaction { operations, fault: mishap })
 }
 
 proptest! {

@@ -12,7 +12,7 @@ use stripewell_keyspace::{
 #[derive(Arbitrary, Clone, Debug)]
 pub struct Transaction {
     pub operations: Vec<Operation>,
-    pub mishap: Mishap,
+    pub fault: Mishap,
 }
 
 /// Keys go by number, and operations take runs of them, so that short scripts make large tables.
@@ -25,7 +25,7 @@ pub enum Operation {
     Clear,
     Scan { count: u8 },
     RandomKey(u64),
-    Tend,
+    Maintain,
     Wait { ms: u8 },
 }
 
@@ -64,9 +64,9 @@ pub enum Mishap {
     },
     /// The transaction ends well, but is rolled back all the same.
     Retracted,
-    ChoresLost,
+    MaintenanceStateLost,
     /// As when the lane has a new owner.
-    ChartLost,
+    FreeMapLost,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -99,7 +99,7 @@ struct Model {
 pub struct Twins {
     seed: u64,
     memory: Faulty,
-    chores: Chores,
+    maintenance: Chores,
     model: Model,
 }
 
@@ -107,7 +107,7 @@ pub struct Twins {
 pub fn run(seed: u64, script: &[Transaction]) {
     let mut twins = Twins { seed, ..Twins::default() };
     for transaction in script {
-        twins.transact(&transaction.operations, transaction.mishap);
+        twins.transact(&transaction.operations, transaction.fault);
         twins.keyspace().check().unwrap();
     }
     twins.wind_down();
@@ -125,8 +125,8 @@ impl Twins {
             Mishap::Full { room } => {
                 self.memory.plain.limit = Some(self.memory.length() + u32::from(room));
             }
-            Mishap::ChoresLost => self.chores = Chores::default(),
-            Mishap::ChartLost => *self.memory.chart() = Chart::default(),
+            Mishap::MaintenanceStateLost => self.maintenance = Chores::default(),
+            Mishap::FreeMapLost => *self.memory.free_map() = Chart::default(),
             Mishap::None | Mishap::Retracted => {}
         }
         let outcome = operations.iter().try_for_each(|&operation| {
@@ -168,7 +168,7 @@ impl Twins {
                 Some(key) => assert!(self.model.live.contains_key(&key)),
                 None => assert!(self.model.live.is_empty()),
             },
-            Operation::Tend => self.tend().map(drop)?,
+            Operation::Maintain => self.maintain().map(drop)?,
             Operation::Wait { ms } => self.model.now_ms += u64::from(ms),
         }
         let Model { live, now_ms, unscanned, .. } = &mut self.model;
@@ -235,15 +235,15 @@ impl Twins {
         Ok(())
     }
 
-    fn tend(&mut self) -> Result<Backlog, Halt> {
+    fn maintain(&mut self) -> Result<Backlog, Halt> {
         Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), self.model.now_ms)
-            .tend(&mut self.chores)
+            .maintain(&mut self.maintenance)
     }
 
     /// With no room to grow, tending must come to an end, with every key kept and little wasted.
     fn wind_down(&mut self) {
         self.memory.plain.limit = Some(0);
-        assert!((0..10_000).any(|_| self.tend() == Ok(Backlog::Clear)), "tending never ends");
+        assert!((0..10_000).any(|_| self.maintain() == Ok(Backlog::Clear)), "tending never ends");
         self.keyspace().check().unwrap();
 
         let (usage, length) = (self.keyspace().usage().unwrap(), self.memory.length());
@@ -323,11 +323,11 @@ impl Memory for Faulty {
         self.access().and_then(|()| self.plain.resize(length))
     }
 
-    fn chart(&mut self) -> &mut Chart {
-        self.plain.chart()
+    fn free_map(&mut self) -> &mut Chart {
+        self.plain.free_map()
     }
 
-    fn touch(&mut self, touch: Touch) {
-        self.plain.touch(touch);
+    fn record_access(&mut self, touch: Touch) {
+        self.plain.record_access(touch);
     }
 }

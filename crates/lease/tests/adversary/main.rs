@@ -37,7 +37,7 @@ fn no_owner_serves_after_its_successor_on_any_clocks_if_each_request_is_confirme
 #[test]
 fn dropping_any_rule_of_the_leases_gives_a_stale_read() {
     for &rule in Rule::OF_LEASES {
-        probes::plant(Some(rule));
+        probes::plant_bug(Some(rule));
         let caught_by = (0..SEEDS).find(|&seed| run(seed, LeaseMode::Timed).is_err());
         println!("{rule:?} is caught by seed {caught_by:?}");
         assert!(caught_by.is_some(), "nothing came of dropping {rule:?}");

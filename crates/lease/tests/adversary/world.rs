@@ -221,7 +221,7 @@ impl World {
 fn first_map(code: Code, nodes: usize) -> Map {
     let [client_address, peer_address, host] = [(); 3].map(|()| String::new());
     let profile = Profile { client_address, peer_address, host, rack: None, memory_bytes: None };
-    let member = Member { profile, pod: PodId(0), presence: Presence::Up, draining: false };
+    let member = Member { profile, pod: PodId(0), state: Presence::Up, draining: false };
     let holder = |node| Holder { node, incarnation: Version(0), whole: true, stand_in: false };
     let places = (0..code.width() as u64).map(|node| Some(holder(NodeId(node)))).collect();
     Map {

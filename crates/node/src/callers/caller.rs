@@ -7,9 +7,9 @@ use cluster::{Instant, LaneId};
 use commands::{ClientId, Step};
 use probes::{Rare, reach};
 
-use super::foresight::foresee;
+use super::foresight::queue_prefetches;
 use super::host::{Attempt, Premises};
-use super::rehearsal::rehearse;
+use super::rehearsal::dry_run;
 use super::replies::Replies;
 use super::{Counter, Wait};
 use crate::ConnId;
@@ -33,22 +33,22 @@ pub struct Caller {
     pub replies: Replies,
     state: State,
     /// Whether the client has sent all that it will.
-    pub has_finished: bool,
+    pub input_closed: bool,
     /// The requests in this much of the input have waited behind one that gave up.
     overdue_bytes: usize,
     /// The requests in this much of the input had arrived by this time, when one of them began to
     /// wait. A lease that held at any moment since covers them all.
     waited: (usize, Instant),
     /// When the requests behind a waiting one may next send for their pages.
-    next_rehearsal: Instant,
+    next_dry_run: Instant,
     /// The requests in this much of the input have been foreseen.
-    foreseen_bytes: usize,
+    prefetched_bytes: usize,
     /// The lanes that will wake it.
-    pub watched: Vec<LaneId>,
+    pub awaited_lanes: Vec<LaneId>,
     /// Its buffers' size, as last added to the total.
     pub counted_bytes: usize,
     /// Whether it is being read from.
-    pub is_read: bool,
+    pub is_reading: bool,
     /// Whether it is in line to be looked at again.
     pub is_woken: bool,
 }
@@ -60,7 +60,7 @@ enum State {
     /// The first request cannot run yet.
     Waiting { since: Instant, wait: Wait },
     /// Too many replies have yet to go.
-    Choked,
+    OutputFull,
     /// Its requests are in line: they are few, or the clients have had their share of this turn.
     Yielded,
     /// No more requests will run.
@@ -74,14 +74,14 @@ impl Caller {
             input: Buffer::default(),
             replies: Replies::default(),
             state: State::Idle,
-            has_finished: false,
+            input_closed: false,
             overdue_bytes: 0,
             waited: (0, Instant(0)),
-            next_rehearsal: Instant(0),
-            foreseen_bytes: 0,
-            watched: Vec::new(),
+            next_dry_run: Instant(0),
+            prefetched_bytes: 0,
+            awaited_lanes: Vec::new(),
             counted_bytes: 0,
-            is_read: true,
+            is_reading: true,
             is_woken: false,
         }
     }
@@ -98,8 +98,8 @@ impl Caller {
     }
 
     /// Says why, and runs nothing.
-    pub fn turn_away(&mut self, error: &[u8], now: Instant) {
-        self.replies.end().extend(error);
+    pub fn reject(&mut self, error: &[u8], now: Instant) {
+        self.replies.tail_mut().extend(error);
         self.replies.finish(error.len(), now);
         self.state = State::Closing;
     }
@@ -112,8 +112,8 @@ impl Caller {
         premises: &mut Premises<'_>,
     ) {
         if self.state == State::Idle && self.input.is_empty() {
-            let horizon = foresee(bytes, counter, premises);
-            self.foreseen_bytes = horizon.bytes;
+            let horizon = queue_prefetches(bytes, counter, premises);
+            self.prefetched_bytes = horizon.bytes;
             match horizon.keys {
                 0 => {}
                 1..BATCH_KEYS => self.state = State::Yielded,
@@ -122,8 +122,8 @@ impl Caller {
         }
         match self.state {
             State::Idle => self.run(bytes, counter, premises),
-            State::Waiting { .. } | State::Choked | State::Yielded => {
-                self.input.end().extend(bytes)
+            State::Waiting { .. } | State::OutputFull | State::Yielded => {
+                self.input.tail_mut().extend(bytes)
             }
             State::Closing => {}
         }
@@ -135,18 +135,18 @@ impl Caller {
         if let State::Waiting { since, wait } = &mut self.state
             && wait.is_for_followers
         {
-            match premises.lanes.congestion(wait.lane, premises.peers) {
-                Some(denial) if premises.terms.now - *since < PATIENCE => {
+            match premises.lanes.backpressure(wait.lane, premises.peers) {
+                Some(denial) if premises.txn_options.now - *since < PATIENCE => {
                     reach(Rare::WriteLeftWaiting);
-                    *wait = Wait::after(denial, wait.lane, premises.terms.now);
-                    counter.congested.insert(wait.lane);
+                    *wait = Wait::after(denial, wait.lane, premises.txn_options.now);
+                    counter.backlogged.insert(wait.lane);
                     return;
                 }
                 Some(_) => {}
-                None => _ = counter.congested.remove(&wait.lane),
+                None => _ = counter.backlogged.remove(&wait.lane),
             }
         }
-        if matches!(self.state, State::Waiting { .. } | State::Choked | State::Yielded) {
+        if matches!(self.state, State::Waiting { .. } | State::OutputFull | State::Yielded) {
             self.run(&[], counter, premises);
         }
     }
@@ -166,8 +166,8 @@ impl Caller {
         }
     }
 
-    pub fn is_choked(&self) -> bool {
-        self.state == State::Choked
+    pub fn is_output_full(&self) -> bool {
+        self.state == State::OutputFull
     }
 
     pub fn has_yielded(&self) -> bool {
@@ -176,7 +176,7 @@ impl Caller {
 
     /// Whether all that will be said has been sent.
     pub fn is_done(&self) -> bool {
-        let ended = self.state == State::Closing || self.has_finished && self.state == State::Idle;
+        let ended = self.state == State::Closing || self.input_closed && self.state == State::Idle;
         ended && self.replies.len() == 0
     }
 
@@ -184,10 +184,10 @@ impl Caller {
         match self.state {
             State::Idle | State::Closing => true,
             _ if memory_is_short => false,
-            State::Choked if !self.replies.output().is_empty() => {
+            State::OutputFull if !self.replies.output().is_empty() => {
                 self.input.len() < UNREAD_INPUT_BYTES
             }
-            State::Waiting { .. } | State::Choked | State::Yielded => {
+            State::Waiting { .. } | State::OutputFull | State::Yielded => {
                 self.input.len() < WAITING_INPUT_BYTES
             }
         }
@@ -197,9 +197,9 @@ impl Caller {
         size_of::<Self>() + self.input.capacity() + self.replies.capacity()
     }
 
-    pub fn tidy(&mut self) {
-        self.input.tidy();
-        self.replies.tidy();
+    pub fn shrink_buffers(&mut self) {
+        self.input.shrink();
+        self.replies.shrink_buffers();
     }
 
     fn run(&mut self, fresh: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) {
@@ -207,21 +207,22 @@ impl Caller {
         input.feed(fresh, |input| {
             let mut used = 0;
             loop {
-                if self.foreseen_bytes == 0 && used < input.len() {
-                    self.foreseen_bytes = foresee(&input[used..], counter, premises).bytes;
+                if self.prefetched_bytes == 0 && used < input.len() {
+                    self.prefetched_bytes =
+                        queue_prefetches(&input[used..], counter, premises).bytes;
                     premises.lanes.prefetch();
                 }
                 let Some(length) = self.step(&input[used..], counter, premises) else { break };
-                self.foreseen_bytes = self.foreseen_bytes.saturating_sub(length);
+                self.prefetched_bytes = self.prefetched_bytes.saturating_sub(length);
                 used += length;
             }
             used
         });
         if self.wait().is_some_and(|wait| premises.lanes.lacks_pages(wait.lane))
-            && self.next_rehearsal <= premises.terms.now
+            && self.next_dry_run <= premises.txn_options.now
             && !counter.has_overrun()
         {
-            self.next_rehearsal = rehearse(input.bytes(), counter, premises);
+            self.next_dry_run = dry_run(input.bytes(), counter, premises);
         }
         self.input = input;
     }
@@ -234,7 +235,7 @@ impl Caller {
         counter: &mut Counter,
         premises: &mut Premises<'_>,
     ) -> Option<usize> {
-        let now = premises.terms.now;
+        let now = premises.txn_options.now;
         let since = self.waiting_since().unwrap_or(now);
         if input.is_empty() {
             self.state = State::Idle;
@@ -243,7 +244,7 @@ impl Caller {
         let is_choked =
             self.replies.len() > counter.reply_bytes() || self.replies.held_count() >= MOST_HOLDS;
         if is_choked && self.wait().is_none() {
-            self.state = State::Choked;
+            self.state = State::OutputFull;
             return None;
         }
         if counter.is_out_of_time() && self.wait().is_none() {
@@ -257,27 +258,27 @@ impl Caller {
         }
 
         let mut attempt = Attempt {
-            premises,
-            tally: &mut counter.tally,
-            conditions: &mut counter.conditions,
+            node: premises,
+            stats: &mut counter.stats,
+            gates: &mut counter.gates,
             is_overdue: self.overdue_bytes > 0,
             arrived: if self.waited.0 > 0 { self.waited.1 } else { now },
             may_look_back: self.replies.held_count() == 0,
-            congested: &counter.congested,
+            backlogged: &counter.backlogged,
             is_write: false,
             wait: None,
-            ran: false,
+            ran_txn: false,
         };
         let before = self.replies.len();
-        let step = counter.clients.step(self.client, input, &mut attempt, self.replies.end());
-        let Attempt { wait, ran, .. } = attempt;
-        counter.congested.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
-        counter.conditions.drain(..).for_each(|condition| self.replies.require(condition));
+        let step = counter.engine.step(self.client, input, &mut attempt, self.replies.tail_mut());
+        let Attempt { wait, ran_txn: ran, .. } = attempt;
+        counter.backlogged.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
+        counter.gates.drain(..).for_each(|condition| self.replies.add_gate(condition));
 
         if let Step::Answered { .. } | Step::Close = step {
             let is_held = self.replies.finish(self.replies.len() - before, since);
             if ran && !is_held {
-                counter.tally.record_prompt_read(now - since);
+                counter.stats.record_immediate_read(now - since);
             }
         }
         self.state = match step {

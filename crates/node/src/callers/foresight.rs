@@ -15,11 +15,15 @@ pub struct Horizon {
 }
 
 #[inline]
-pub fn foresee(input: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) -> Horizon {
+pub fn queue_prefetches(
+    input: &[u8],
+    counter: &mut Counter,
+    premises: &mut Premises<'_>,
+) -> Horizon {
     let mut keys = 0;
-    let bytes = counter.clients.preview(&input[..input.len().min(MOST_BYTES)], |key, is_write| {
+    let bytes = counter.engine.peek_keys(&input[..input.len().min(MOST_BYTES)], |key, is_write| {
         let Some(map) = premises.map else { return ControlFlow::Break(()) };
-        premises.lanes.foresee(map.lane_of(commands::slot_of(key)), key, is_write, map.seed);
+        premises.lanes.queue_prefetch(map.lane_of(commands::slot_of(key)), key, is_write, map.seed);
         keys += 1;
         if keys < MOST_KEYS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });

@@ -23,21 +23,21 @@ const TOO_SLOW: &str =
 /// All of the node that requests use.
 pub struct Premises<'a> {
     pub settings: &'a Settings,
-    pub control: &'a Control,
+    pub controllers: &'a Control,
     pub map: Option<&'a Map>,
     pub lanes: &'a mut Lanes,
     pub peers: &'a mut Peers,
-    pub terms: Terms,
+    pub txn_options: Terms,
     pub unix_us: u64,
     pub started: Instant,
 }
 
 /// One attempt at one request.
 pub struct Attempt<'a, 'p> {
-    pub premises: &'a mut Premises<'p>,
-    pub tally: &'a mut Tally,
+    pub node: &'a mut Premises<'p>,
+    pub stats: &'a mut Tally,
     /// What the reply must wait for.
-    pub conditions: &'a mut Vec<Condition>,
+    pub gates: &'a mut Vec<Condition>,
     /// Whether the request has waited as long as it may.
     pub is_overdue: bool,
     /// A time by which the request had arrived.
@@ -45,13 +45,13 @@ pub struct Attempt<'a, 'p> {
     /// Whether it may be ordered before unsaved writes. Not if one of those could be its own.
     pub may_look_back: bool,
     /// The lanes that writes are queued for.
-    pub congested: &'a FxHashSet<LaneId>,
+    pub backlogged: &'a FxHashSet<LaneId>,
     /// Whether it is expected to write.
     pub is_write: bool,
     /// What it waits for, if it does.
     pub wait: Option<Wait>,
     /// Whether it ran a transaction.
-    pub ran: bool,
+    pub ran_txn: bool,
 }
 
 impl Attempt<'_, '_> {
@@ -65,7 +65,7 @@ impl Attempt<'_, '_> {
     }
 
     fn deny(&mut self, lane: LaneId, denial: Denial, map: &Map) -> Stop {
-        let now = self.premises.terms.now;
+        let now = self.node.txn_options.now;
         let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
         match denial {
             Denial::NotServing => self.redirect(lane, map),
@@ -85,12 +85,15 @@ impl Attempt<'_, '_> {
     fn redirect(&mut self, lane: LaneId, map: &Map) -> Stop {
         let Route::Owner(owner) = map.route(lane) else { return Stop::Refused(LOST) };
         let (wait, member) = (Wait::on(lane, None), &map.members[&owner]);
-        let Premises { lanes, peers, .. } = &*self.premises;
+        let Premises { lanes, peers, .. } = &*self.node;
         let moved = Stop::Moved(member.profile.client_address.clone());
         if owner == peers.id() {
             let halted = map.stripe(lane.stripe).halted;
             if halted { Stop::Refused(LOST) } else { self.hold(wait, Stop::Refused(TOO_SLOW)) }
-        } else if member.presence != Presence::Up || !peers.reaches(owner) || lanes.expects(lane) {
+        } else if member.state != Presence::Up
+            || !peers.is_reachable(owner)
+            || lanes.is_incoming(lane)
+        {
             self.hold(wait, moved)
         } else {
             moved
@@ -101,17 +104,17 @@ impl Attempt<'_, '_> {
 /// Whether a stripe has halted with so many holders away that the rest cannot grant a lease.
 fn lacks_lease_quorum(map: &Map, lane: LaneId) -> bool {
     let stripe = map.stripe(lane.stripe);
-    let up = stripe.placed().filter(|(_, it)| map.members[&it.node].presence == Presence::Up);
+    let up = stripe.placed().filter(|(_, it)| map.members[&it.node].state == Presence::Up);
     stripe.halted && up.count() < map.code.lease_quorum(stripe.placed().count())
 }
 
 impl Host for Attempt<'_, '_> {
     fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop> {
-        let Premises { map, lanes, peers, terms, .. } = &mut *self.premises;
+        let Premises { map, lanes, peers, txn_options: terms, .. } = &mut *self.node;
         let map = map.ok_or(Stop::Refused(NOT_FORMED))?;
-        if self.is_write && !self.is_overdue && self.congested.contains(&lane) {
+        if self.is_write && !self.is_overdue && self.backlogged.contains(&lane) {
             // If the lane has room again, its wake may be past, and nobody else may be in line.
-            let denial = lanes.congestion(lane, peers).unwrap_or(Denial::Backlogged);
+            let denial = lanes.backpressure(lane, peers).unwrap_or(Denial::LinksBacklogged);
             return Err(self.deny(lane, denial, map));
         }
         match lanes.transact(
@@ -122,19 +125,19 @@ impl Host for Attempt<'_, '_> {
             work,
         ) {
             Ok(condition) => {
-                self.ran = true;
-                self.conditions.extend(condition);
+                self.ran_txn = true;
+                self.gates.extend(condition);
                 Ok(())
             }
             Err(denial) => {
                 let stop = self.deny(lane, denial, map);
-                self.tally.refusals += u64::from(matches!(stop, Stop::Refused(_)));
+                self.stats.refusals += u64::from(matches!(stop, Stop::Refused(_)));
                 Err(stop)
             }
         }
     }
 
-    fn insist_on_latest(&mut self) {
+    fn forbid_look_back(&mut self) {
         self.may_look_back = false;
     }
 
@@ -142,32 +145,32 @@ impl Host for Attempt<'_, '_> {
         self.is_write = true;
     }
 
-    fn tenure(&self, lane: LaneId) -> Option<u64> {
-        self.premises.lanes.tenure(lane)
+    fn lane_generation(&self, lane: LaneId) -> Option<u64> {
+        self.node.lanes.generation(lane)
     }
 
     fn map(&self) -> Option<&Map> {
-        self.premises.map
+        self.node.map
     }
 
     fn id(&self) -> NodeId {
-        self.premises.peers.id()
+        self.node.peers.id()
     }
 
-    fn vitals(&mut self) -> Vitals {
-        vitals::gather(self.premises, self.tally)
+    fn stats(&mut self) -> Vitals {
+        vitals::gather(self.node, self.stats)
     }
 
     fn controllers(&self) -> &[String] {
-        &self.premises.settings.controllers
+        &self.node.settings.controllers
     }
 
     fn unix_us(&self) -> u64 {
-        self.premises.unix_us
+        self.node.unix_us
     }
 
     fn flip_bit(&mut self, parity: bool) -> bool {
-        let Some(k) = self.premises.map.map(|map| map.code.k) else { return false };
-        self.premises.lanes.flip_bit(self.premises.unix_us, |lane| (lane.place >= k) == parity)
+        let Some(k) = self.node.map.map(|map| map.code.k) else { return false };
+        self.node.lanes.flip_bit(self.node.unix_us, |lane| (lane.place >= k) == parity)
     }
 }

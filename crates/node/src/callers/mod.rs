@@ -33,38 +33,38 @@ const BACKOFF: Duration = Duration::from_millis(2);
 const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";
 
 pub struct Callers {
-    table: FxHashMap<ConnId, Caller>,
-    counter: Counter,
+    conns: FxHashMap<ConnId, Caller>,
+    runner: Counter,
     max_clients: usize,
     /// Who to wake when something happens in a lane.
-    watchers: FxHashMap<LaneId, Vec<ConnId>>,
+    lane_waiters: FxHashMap<LaneId, Vec<ConnId>>,
     /// Who to look at again, in order.
     woken: VecDeque<ConnId>,
     /// When to wake all who wait.
-    alarm: Option<Instant>,
-    pace: Pace,
+    wake_all_at: Option<Instant>,
+    slice_state: Pace,
 }
 
 /// Two slow requests in a row would keep a peer's acknowledgement back for the time of both.
 #[derive(Clone, Copy)]
 enum Pace {
-    Steady,
+    Normal,
     /// A slice has overrun. It stays spent, so that the next turn runs no request.
-    Winded,
+    Overran,
     /// That turn is over. In the next, new requests get in line behind those that waited.
-    Rested,
+    Cooldown,
 }
 
 /// What all connections' requests go through.
 pub struct Counter {
-    clients: Clients,
+    engine: Clients,
     limits: Limits,
-    tally: Tally,
-    conditions: Vec<Condition>,
+    stats: Tally,
+    gates: Vec<Condition>,
     /// The lanes that writes are queued for, because too much is unsaved or unsent. A new write
     /// joins the queue without running. A lane leaves the set when a queued write finds room, and
     /// comes back if the next finds none.
-    congested: FxHashSet<LaneId>,
+    backlogged: FxHashSet<LaneId>,
     stopwatch_us: fn() -> u64,
     /// When the present slice ends, by the stopwatch.
     slice_ends_us: Option<u64>,
@@ -86,9 +86,11 @@ impl Wait {
 
     fn after(denial: Denial, lane: LaneId, now: Instant) -> Self {
         match denial {
-            Denial::TooSoon(until) => Self::on(lane, Some(until)),
-            Denial::Congested => Self { lane, until: None, is_for_followers: true },
-            Denial::Backlogged => Self { lane, until: Some(now + BACKOFF), is_for_followers: true },
+            Denial::FormerOwnerMayRead(until) => Self::on(lane, Some(until)),
+            Denial::LaneBacklogged => Self { lane, until: None, is_for_followers: true },
+            Denial::LinksBacklogged => {
+                Self { lane, until: Some(now + BACKOFF), is_for_followers: true }
+            }
             _ => Self::on(lane, None),
         }
     }
@@ -103,7 +105,7 @@ pub struct Tally {
     pub writes: Latencies,
     pub refusals: u64,
     /// Reads of this turn that waited for nothing but its end.
-    prompt_reads: u64,
+    immediate_reads: u64,
 }
 
 impl Tally {
@@ -113,8 +115,8 @@ impl Tally {
     }
 
     #[inline]
-    fn record_prompt_read(&mut self, waited: Duration) {
-        if waited.is_zero() { self.prompt_reads += 1 } else { self.record(false, waited, 1) }
+    fn record_immediate_read(&mut self, waited: Duration) {
+        if waited.is_zero() { self.immediate_reads += 1 } else { self.record(false, waited, 1) }
     }
 }
 
@@ -131,7 +133,7 @@ impl Counter {
     }
 
     fn memory_is_short(&self) -> bool {
-        self.tally.buffer_bytes > self.limits.client_bytes
+        self.stats.buffer_bytes > self.limits.client_bytes
     }
 
     /// How much a connection may have unsent before its next request waits.
@@ -144,37 +146,37 @@ impl Counter {
 impl Callers {
     pub fn new(settings: &Settings, limits: Limits) -> Self {
         let counter = Counter {
-            clients: Clients::new(settings.commands.clone()),
+            engine: Clients::new(settings.commands.clone()),
             limits,
-            tally: Tally::default(),
-            conditions: Vec::new(),
-            congested: FxHashSet::default(),
+            stats: Tally::default(),
+            gates: Vec::new(),
+            backlogged: FxHashSet::default(),
             stopwatch_us: settings.commands.stopwatch_us,
             slice_ends_us: None,
         };
         Self {
-            table: FxHashMap::default(),
-            counter,
+            conns: FxHashMap::default(),
+            runner: counter,
             max_clients: settings.max_clients,
-            watchers: FxHashMap::default(),
+            lane_waiters: FxHashMap::default(),
             woken: VecDeque::new(),
-            alarm: None,
-            pace: Pace::Steady,
+            wake_all_at: None,
+            slice_state: Pace::Normal,
         }
     }
 
-    pub fn tally(&self) -> &Tally {
-        &self.counter.tally
+    pub fn stats(&self) -> &Tally {
+        &self.runner.stats
     }
 
     pub fn handle_accept(&mut self, conn: ConnId, address: &str, premises: &Premises<'_>) {
-        let mut caller = Caller::new(self.counter.clients.open(address, premises.unix_us));
-        if self.table.len() >= self.max_clients {
-            caller.turn_away(TOO_MANY, premises.terms.now);
+        let mut caller = Caller::new(self.runner.engine.open(address, premises.unix_us));
+        if self.conns.len() >= self.max_clients {
+            caller.reject(TOO_MANY, premises.txn_options.now);
             caller.wake(conn, &mut self.woken);
         }
-        self.table.insert(conn, caller);
-        self.counter.tally.clients = self.table.len();
+        self.conns.insert(conn, caller);
+        self.runner.stats.clients = self.conns.len();
     }
 
     pub fn handle_bytes(
@@ -184,16 +186,16 @@ impl Callers {
         premises: &mut Premises<'_>,
         actions: &mut Actions,
     ) {
-        if let Some(caller) = self.table.get_mut(&conn) {
-            caller.handle_bytes(bytes, &mut self.counter, premises);
-            self.review(conn, premises, actions);
+        if let Some(caller) = self.conns.get_mut(&conn) {
+            caller.handle_bytes(bytes, &mut self.runner, premises);
+            self.after_progress(conn, premises, actions);
         }
     }
 
     pub fn handle_close(&mut self, conn: ConnId, ending: Ending, actions: &mut Actions) {
-        match self.table.get_mut(&conn) {
+        match self.conns.get_mut(&conn) {
             Some(caller) if ending == Ending::Finished => {
-                caller.has_finished = true;
+                caller.input_closed = true;
                 caller.wake(conn, &mut self.woken);
             }
             _ => self.close(conn, actions),
@@ -202,21 +204,21 @@ impl Callers {
 
     #[inline]
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        self.table.get(&conn).map_or(&[], |caller| caller.replies.output())
+        self.conns.get(&conn).map_or(&[], |caller| caller.replies.output())
     }
 
     #[inline]
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        let Some(caller) = self.table.get_mut(&conn) else { return };
+        let Some(caller) = self.conns.get_mut(&conn) else { return };
         caller.replies.handle_written(bytes);
-        if caller.is_choked() || caller.is_done() || self.counter.memory_is_short() {
+        if caller.is_output_full() || caller.is_done() || self.runner.memory_is_short() {
             caller.wake(conn, &mut self.woken);
         }
     }
 
     #[inline]
     pub fn wants_input(&self, conn: ConnId) -> bool {
-        self.table.get(&conn).is_some_and(|caller| caller.is_read)
+        self.conns.get(&conn).is_some_and(|caller| caller.is_reading)
     }
 
     /// This turn has taken so long already, on whatever. If that is as long as an overrun slice,
@@ -224,33 +226,33 @@ impl Callers {
     #[inline]
     pub fn handle_turn_time(&mut self, busy: Duration) {
         if busy > Duration::from_micros(SLICE_US + OVERRUN_US) {
-            self.counter.slice_ends_us = Some(0);
+            self.runner.slice_ends_us = Some(0);
         }
     }
 
     /// Keeps requests from running until a whole turn has passed.
     pub fn skip_turn(&mut self) {
-        (self.pace, self.counter.slice_ends_us) = (Pace::Winded, Some(0));
+        (self.slice_state, self.runner.slice_ends_us) = (Pace::Overran, Some(0));
     }
 
     /// Something has happened in a lane.
     #[inline]
     pub fn wake(&mut self, lane: LaneId) {
-        let Some(conns) = self.watchers.get_mut(&lane) else { return };
-        if self.counter.congested.contains(&lane) {
-            conns.sort_by_cached_key(|conn| self.table.get(conn).and_then(Caller::waiting_since));
+        let Some(conns) = self.lane_waiters.get_mut(&lane) else { return };
+        if self.runner.backlogged.contains(&lane) {
+            conns.sort_by_cached_key(|conn| self.conns.get(conn).and_then(Caller::waiting_since));
         }
         for conn in conns.drain(..) {
-            if let Some(caller) = self.table.get_mut(&conn) {
-                caller.watched.retain(|&watched| watched != lane);
+            if let Some(caller) = self.conns.get_mut(&conn) {
+                caller.awaited_lanes.retain(|&watched| watched != lane);
                 caller.wake(conn, &mut self.woken);
             }
         }
     }
 
     pub fn wake_all(&mut self) {
-        for &conn in self.watchers.values().flatten() {
-            if let Some(caller) = self.table.get_mut(&conn) {
+        for &conn in self.lane_waiters.values().flatten() {
+            if let Some(caller) = self.conns.get_mut(&conn) {
                 caller.wake(conn, &mut self.woken);
             }
         }
@@ -258,80 +260,84 @@ impl Callers {
 
     /// Goes on with the connections that have been woken, and tells how long that took.
     pub fn resume(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Duration {
-        if self.alarm.take_if(|alarm| *alarm <= premises.terms.now).is_some() {
+        if self.wake_all_at.take_if(|alarm| *alarm <= premises.txn_options.now).is_some() {
             self.wake_all();
         }
         // What closed clients held is no longer counted, so nothing may be added until it is gone.
-        self.counter.clients.release_closed();
-        if self.counter.clients.has_closed() {
+        self.runner.engine.release_closed();
+        if self.runner.engine.has_closed() {
             self.skip_turn();
         }
-        let began_us = (!self.woken.is_empty()).then(self.counter.stopwatch_us);
-        self.pace = match self.pace {
-            Pace::Steady if self.counter.has_overrun() => Pace::Winded,
-            Pace::Winded => {
+        let began_us = (!self.woken.is_empty()).then(self.runner.stopwatch_us);
+        self.slice_state = match self.slice_state {
+            Pace::Normal if self.runner.has_overrun() => Pace::Overran,
+            Pace::Overran => {
                 reach(Rare::SliceOverran);
-                Pace::Rested
+                Pace::Cooldown
             }
-            Pace::Steady | Pace::Rested => self.run_woken(premises, actions),
+            Pace::Normal | Pace::Cooldown => self.run_woken(premises, actions),
         };
         Duration::from_micros(
-            began_us.map_or(0, |began_us| (self.counter.stopwatch_us)() - began_us),
+            began_us.map_or(0, |began_us| (self.runner.stopwatch_us)() - began_us),
         )
     }
 
     fn run_woken(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Pace {
-        self.counter.slice_ends_us = None;
+        self.runner.slice_ends_us = None;
         premises.lanes.prefetch();
         for _ in 0..self.woken.len() {
             let Some(conn) = self.woken.pop_front() else { break };
-            let Some(caller) = self.table.get_mut(&conn) else { continue };
+            let Some(caller) = self.conns.get_mut(&conn) else { continue };
             caller.is_woken = false;
-            caller.replies.release(premises.lanes, premises.terms.now, &mut self.counter.tally);
-            caller.resume(&mut self.counter, premises);
-            self.review(conn, premises, actions);
-            if self.counter.is_out_of_time() {
+            caller.replies.release(
+                premises.lanes,
+                premises.txn_options.now,
+                &mut self.runner.stats,
+            );
+            caller.resume(&mut self.runner, premises);
+            self.after_progress(conn, premises, actions);
+            if self.runner.is_out_of_time() {
                 break;
             }
         }
-        if self.counter.has_overrun() {
-            return Pace::Winded;
+        if self.runner.has_overrun() {
+            return Pace::Overran;
         }
-        self.counter.slice_ends_us = None;
-        Pace::Steady
+        self.runner.slice_ends_us = None;
+        Pace::Normal
     }
 
     /// Counts this turn's prompt reads as having taken all of it.
     pub fn end_turn(&mut self, took: Duration) {
-        let tally = &mut self.counter.tally;
-        let reads = std::mem::take(&mut tally.prompt_reads);
+        let tally = &mut self.runner.stats;
+        let reads = std::mem::take(&mut tally.immediate_reads);
         tally.record(false, took, reads);
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        let is_idle = self.woken.is_empty() && !self.counter.clients.has_closed();
-        if is_idle { self.alarm } else { Some(now) }
+        let is_idle = self.woken.is_empty() && !self.runner.engine.has_closed();
+        if is_idle { self.wake_all_at } else { Some(now) }
     }
 
     /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
-    pub fn tidy(&mut self, actions: &mut Actions) {
-        self.watchers.retain(|_, conns| !conns.is_empty());
-        self.table.shrink_to(2 * self.table.len());
-        for (&conn, caller) in &mut self.table {
-            caller.tidy();
+    pub fn shrink_buffers(&mut self, actions: &mut Actions) {
+        self.lane_waiters.retain(|_, conns| !conns.is_empty());
+        self.conns.shrink_to(2 * self.conns.len());
+        for (&conn, caller) in &mut self.conns {
+            caller.shrink_buffers();
             caller.counted_bytes = caller.buffer_bytes();
-            if !caller.is_read {
+            if !caller.is_reading {
                 caller.wake(conn, &mut self.woken);
             }
         }
-        self.counter.tally.buffer_bytes =
-            self.table.values().map(|caller| caller.counted_bytes).sum();
+        self.runner.stats.buffer_bytes =
+            self.conns.values().map(|caller| caller.counted_bytes).sum();
         if !self.is_over_limit() {
             return;
         }
-        let size = |it: &Caller| it.counted_bytes + self.counter.clients.held_by(it.client());
+        let size = |it: &Caller| it.counted_bytes + self.runner.engine.held_by(it.client());
         let mut by_size: BinaryHeap<_> =
-            self.table.iter().map(|(&conn, it)| (size(it), conn)).collect();
+            self.conns.iter().map(|(&conn, it)| (size(it), conn)).collect();
         while self.is_over_limit()
             && let Some((_, conn)) = by_size.pop()
         {
@@ -341,16 +347,19 @@ impl Callers {
     }
 
     fn is_over_limit(&self) -> bool {
-        let Counter { clients, limits, tally, .. } = &self.counter;
+        let Counter { engine: clients, limits, stats: tally, .. } = &self.runner;
         tally.buffer_bytes + clients.held_bytes() > 2 * limits.client_bytes
     }
 
     /// Sees to what follows from a connection's progress: output, watches, reading and closing.
     #[inline]
-    fn review(&mut self, conn: ConnId, premises: &Premises<'_>, actions: &mut Actions) {
-        let Some(caller) = self.table.get_mut(&conn) else { return };
-        let held_on =
-            caller.replies.release(premises.lanes, premises.terms.now, &mut self.counter.tally);
+    fn after_progress(&mut self, conn: ConnId, premises: &Premises<'_>, actions: &mut Actions) {
+        let Some(caller) = self.conns.get_mut(&conn) else { return };
+        let held_on = caller.replies.release(
+            premises.lanes,
+            premises.txn_options.now,
+            &mut self.runner.stats,
+        );
         if caller.is_done() {
             return self.close(conn, actions);
         }
@@ -360,40 +369,41 @@ impl Callers {
         let wait = caller.wait();
         let mut alarm = wait.and_then(|wait| wait.until);
         if !caller.replies.output().is_empty() {
-            let is_ahead = |&until: &Instant| premises.terms.now < until && !caller.is_choked();
-            match caller.replies.gathers_until().filter(is_ahead) {
+            let is_ahead =
+                |&until: &Instant| premises.txn_options.now < until && !caller.is_output_full();
+            match caller.replies.coalesces_until().filter(is_ahead) {
                 Some(until) => alarm = alarm.into_iter().chain([until]).min(),
                 None => actions.push(Action::Write(conn)),
             }
         }
         for lane in held_on.into_iter().chain(wait.map(|wait| wait.lane)) {
-            if !caller.watched.contains(&lane) {
-                caller.watched.push(lane);
-                self.watchers.entry(lane).or_default().push(conn);
+            if !caller.awaited_lanes.contains(&lane) {
+                caller.awaited_lanes.push(lane);
+                self.lane_waiters.entry(lane).or_default().push(conn);
             }
         }
-        self.alarm = self.alarm.into_iter().chain(alarm).min();
+        self.wake_all_at = self.wake_all_at.into_iter().chain(alarm).min();
 
-        if self.counter.memory_is_short() {
-            caller.tidy();
+        if self.runner.memory_is_short() {
+            caller.shrink_buffers();
         }
-        let tally = &mut self.counter.tally;
+        let tally = &mut self.runner.stats;
         tally.buffer_bytes = tally.buffer_bytes - caller.counted_bytes + caller.buffer_bytes();
         caller.counted_bytes = caller.buffer_bytes();
-        let wants_input = caller.wants_input(self.counter.memory_is_short());
-        if !std::mem::replace(&mut caller.is_read, wants_input) && wants_input {
+        let wants_input = caller.wants_input(self.runner.memory_is_short());
+        if !std::mem::replace(&mut caller.is_reading, wants_input) && wants_input {
             actions.push(Action::Read(conn));
         }
         if self.is_over_limit() {
-            self.tidy(actions);
+            self.shrink_buffers(actions);
         }
     }
 
     fn close(&mut self, conn: ConnId, actions: &mut Actions) {
-        if let Some(caller) = self.table.remove(&conn) {
-            self.counter.clients.close(caller.client());
-            self.counter.tally.buffer_bytes -= caller.counted_bytes;
-            self.counter.tally.clients = self.table.len();
+        if let Some(caller) = self.conns.remove(&conn) {
+            self.runner.engine.close(caller.client());
+            self.runner.stats.buffer_bytes -= caller.counted_bytes;
+            self.runner.stats.clients = self.conns.len();
             actions.push(Action::Close(conn));
         }
     }

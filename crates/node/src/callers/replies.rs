@@ -29,25 +29,25 @@ pub struct Replies {
     released: usize,
     /// When the request came whose reply is the first of those.
     released_since: Instant,
-    holds: VecDeque<Hold>,
+    held: VecDeque<Hold>,
     /// The conditions of the holds, in order, and then those of the request under way.
-    conditions: VecDeque<Condition>,
-    conditions_under_way: usize,
+    gates: VecDeque<Condition>,
+    current_request_gates: usize,
 }
 
 /// A reply that waits, and the replies after it that wait only for it.
 struct Hold {
     length: usize,
     following_bytes: usize,
-    conditions: usize,
+    gates: usize,
     since: Instant,
 }
 
 impl Replies {
     /// Where the next reply is written.
     #[inline]
-    pub fn end(&mut self) -> &mut Vec<u8> {
-        self.bytes.end()
+    pub fn tail_mut(&mut self) -> &mut Vec<u8> {
+        self.bytes.tail_mut()
     }
 
     /// The bytes that have yet to be sent, released or not.
@@ -57,30 +57,30 @@ impl Replies {
     }
 
     pub fn held_count(&self) -> usize {
-        self.holds.len()
+        self.held.len()
     }
 
     pub fn capacity(&self) -> usize {
-        self.bytes.capacity() + self.holds.capacity() * (size_of::<Hold>() + size_of::<Condition>())
+        self.bytes.capacity() + self.held.capacity() * (size_of::<Hold>() + size_of::<Condition>())
     }
 
     /// The request under way has run a transaction that its reply must wait for.
     #[inline]
-    pub fn require(&mut self, condition: Condition) {
-        self.conditions.push_back(condition);
-        self.conditions_under_way += 1;
+    pub fn add_gate(&mut self, condition: Condition) {
+        self.gates.push_back(condition);
+        self.current_request_gates += 1;
     }
 
     /// The request under way is a sweep, with a condition for every few hundred keys that it has
     /// passed. Those of its reads that are met need not be kept.
     pub fn forget_met_reads(&mut self, lanes: &Lanes) {
-        let earlier = self.conditions.len() - self.conditions_under_way;
-        while let Some(condition) = self.conditions.get(earlier)
+        let earlier = self.gates.len() - self.current_request_gates;
+        while let Some(condition) = self.gates.get(earlier)
             && !condition.wrote
-            && lanes.judge(condition) == Verdict::Met
+            && lanes.check_gate(condition) == Verdict::Open
         {
-            self.conditions.remove(earlier);
-            self.conditions_under_way -= 1;
+            self.gates.remove(earlier);
+            self.current_request_gates -= 1;
         }
     }
 
@@ -88,13 +88,13 @@ impl Replies {
     /// its own account.
     #[inline]
     pub fn finish(&mut self, length: usize, since: Instant) -> bool {
-        let conditions = std::mem::take(&mut self.conditions_under_way);
-        match self.holds.back_mut() {
+        let conditions = std::mem::take(&mut self.current_request_gates);
+        match self.held.back_mut() {
             _ if conditions > 0 => {
-                self.holds.push_back(Hold { length, following_bytes: 0, conditions, since });
+                self.held.push_back(Hold { length, following_bytes: 0, gates: conditions, since });
             }
             Some(last) => last.following_bytes += length,
-            None => self.let_go(length, since),
+            None => self.release_bytes(length, since),
         }
         conditions > 0
     }
@@ -103,11 +103,12 @@ impl Replies {
     pub fn release(&mut self, lanes: &Lanes, now: Instant, tally: &mut Tally) -> Option<LaneId> {
         // Errors take their replies' places all at once, since what follows them may be megabytes.
         let (mut errors, mut offset, mut awaited) = (Vec::new(), self.released, None);
-        while let Some(hold) = self.holds.front() {
-            let conditions = || self.conditions.range(..hold.conditions);
+        while let Some(hold) = self.held.front() {
+            let conditions = || self.gates.range(..hold.gates);
             let wrote = conditions().any(|condition| condition.wrote);
-            let unmet =
-                conditions().map(|c| (c.lane, lanes.judge(c))).find(|(_, v)| *v != Verdict::Met);
+            let unmet = conditions()
+                .map(|c| (c.lane, lanes.check_gate(c)))
+                .find(|(_, v)| *v != Verdict::Open);
             let length = match unmet {
                 Some((lane, Verdict::Pending)) if now - hold.since < PATIENCE => {
                     awaited = Some(lane);
@@ -125,11 +126,11 @@ impl Replies {
                     hold.length
                 }
             };
-            let Hold { following_bytes, conditions, since, .. } = *hold;
+            let Hold { following_bytes, gates: conditions, since, .. } = *hold;
             offset += hold.length + following_bytes;
-            self.let_go(length + following_bytes, since);
-            self.conditions.drain(..conditions);
-            self.holds.pop_front();
+            self.release_bytes(length + following_bytes, since);
+            self.gates.drain(..conditions);
+            self.held.pop_front();
         }
         self.bytes.replace(&errors);
         awaited
@@ -138,8 +139,8 @@ impl Replies {
     /// Until when the released replies had better wait for the next, which came in with them and
     /// will soon be saved: one write for a pipeline costs both ends less than several.
     #[inline]
-    pub fn gathers_until(&self) -> Option<Instant> {
-        let next = self.holds.front().filter(|next| next.since <= self.released_since)?;
+    pub fn coalesces_until(&self) -> Option<Instant> {
+        let next = self.held.front().filter(|next| next.since <= self.released_since)?;
         Some(next.since + GATHERING)
     }
 
@@ -155,16 +156,16 @@ impl Replies {
     }
 
     #[inline]
-    fn let_go(&mut self, bytes: usize, since: Instant) {
+    fn release_bytes(&mut self, bytes: usize, since: Instant) {
         if self.released == 0 {
             self.released_since = since;
         }
         self.released += bytes;
     }
 
-    pub fn tidy(&mut self) {
-        self.bytes.tidy();
-        self.holds.shrink_to(4);
-        self.conditions.shrink_to(4);
+    pub fn shrink_buffers(&mut self) {
+        self.bytes.shrink();
+        self.held.shrink_to(4);
+        self.gates.shrink_to(4);
     }
 }

@@ -13,19 +13,19 @@ impl Callers {
         premises: &mut Premises<'_>,
         reply: &mut Vec<u8>,
     ) -> Screening {
-        let counter = &mut self.counter;
+        let counter = &mut self.runner;
         let mut attempt = Attempt {
-            premises,
-            tally: &mut counter.tally,
-            conditions: &mut counter.conditions,
+            node: premises,
+            stats: &mut counter.stats,
+            gates: &mut counter.gates,
             is_overdue: false,
             arrived: Instant(0),
             may_look_back: false,
-            congested: &counter.congested,
+            backlogged: &counter.backlogged,
             is_write: false,
             wait: None,
-            ran: false,
+            ran_txn: false,
         };
-        counter.clients.screen(input, &mut attempt, reply)
+        counter.engine.screen(input, &mut attempt, reply)
     }
 }

@@ -23,24 +23,24 @@ const SLICE_A_STEP: Duration = Duration::from_micros(25);
 pub struct ChoreQueue {
     due: VecDeque<LaneId>,
     unsaved: Vec<Condition>,
-    pub pace: Pace,
+    pub pacer: Pace,
     stopwatch_us: fn() -> u64,
 }
 
 impl ChoreQueue {
     pub fn new(stopwatch_us: fn() -> u64) -> Self {
-        Self { due: VecDeque::new(), unsaved: Vec::new(), pace: Pace::default(), stopwatch_us }
+        Self { due: VecDeque::new(), unsaved: Vec::new(), pacer: Pace::default(), stopwatch_us }
     }
 
     /// When to do more, unless that waits for the parities.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        self.has_room(UNSAVED_STEPS).then(|| self.pace.deadline(now))
+        self.has_room(UNSAVED_STEPS).then(|| self.pacer.deadline(now))
     }
 
     /// Ends the first lane's turn.
-    fn move_on(&mut self, backlog: Backlog) {
+    fn next_lane(&mut self, backlog: Backlog) {
         let lane = self.due.pop_front();
-        self.due.extend(lane.filter(|_| backlog == Backlog::Pressing));
+        self.due.extend(lane.filter(|_| backlog == Backlog::Urgent));
     }
 
     fn has_room(&self, unsaved_steps: usize) -> bool {
@@ -52,56 +52,57 @@ impl Lanes {
     /// A client has sent something, so chores had better keep out of the way.
     #[inline]
     pub fn handle_request(&mut self, now: Instant) {
-        self.chores.pace.handle_request(now);
+        self.maintenance.pacer.handle_request(now);
     }
 
     /// Gives every whole lane a turn. A step that is still unsaved holds up the others no longer.
-    pub(super) fn queue_chores(&mut self) {
-        self.chores.unsaved.clear();
-        self.chores.pace.is_behind = !self.chores.due.is_empty();
+    pub(super) fn queue_maintenance(&mut self) {
+        self.maintenance.unsaved.clear();
+        self.maintenance.pacer.is_behind = !self.maintenance.due.is_empty();
         let data_lanes = self.table.values().filter_map(|lane| lane.data()).count();
         for (&id, lane) in &mut self.table {
             if let Role::Data(data) = &mut lane.role
                 && data.owner.is_whole()
                 && !data.is_halted()
-                && !std::mem::replace(&mut data.has_chores_due, true)
+                && !std::mem::replace(&mut data.maintenance_due, true)
             {
-                data.chores.tolerated_bytes = (self.limits.tolerated_bytes / data_lanes) as u32;
-                self.chores.due.push_back(id);
+                data.maintenance.tolerated_bytes =
+                    (self.limits.tolerated_bytes / data_lanes) as u32;
+                self.maintenance.due.push_back(id);
             }
         }
     }
 
-    pub(super) fn do_chores(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
-        let slice = self.chores.pace.begin_turn(terms.now, busy);
-        if self.chores.due.is_empty() {
+    pub(super) fn run_maintenance(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
+        let slice = self.maintenance.pacer.begin_turn(terms.now, busy);
+        if self.maintenance.due.is_empty() {
             return;
         }
-        let mut unsaved = std::mem::take(&mut self.chores.unsaved);
-        unsaved.retain(|step| self.judge(step) == Verdict::Pending);
-        self.chores.unsaved = unsaved;
+        let mut unsaved = std::mem::take(&mut self.maintenance.unsaved);
+        unsaved.retain(|step| self.check_gate(step) == Verdict::Pending);
+        self.maintenance.unsaved = unsaved;
         if let Some(slice) = slice {
-            let took = self.tend_for(slice, terms, peers);
-            self.chores.pace.handle_slice(terms.now, took);
+            let took = self.maintain_for(slice, terms, peers);
+            self.maintenance.pacer.handle_slice(terms.now, took);
         }
     }
 
     /// Does steps until `slice` is over, and tells how long they took.
-    fn tend_for(&mut self, slice: Duration, terms: Terms, peers: &mut Peers) -> Duration {
-        let terms = Terms { care: Care::Always, ..terms };
+    fn maintain_for(&mut self, slice: Duration, terms: Terms, peers: &mut Peers) -> Duration {
+        let terms = Terms { verify: Care::Always, ..terms };
         let unsaved_steps = UNSAVED_STEPS + slice.div_duration_f32(SLICE_A_STEP) as usize;
-        let stopwatch_us = self.chores.stopwatch_us;
+        let stopwatch_us = self.maintenance.stopwatch_us;
         let (began_us, mut took) = (stopwatch_us(), Duration::ZERO);
         let mut streak = 0;
         for _ in 0..LOOKS_A_TURN {
-            if took >= slice || !self.chores.has_room(unsaved_steps) {
+            if took >= slice || !self.maintenance.has_room(unsaved_steps) {
                 break;
             }
-            let backlog = self.tend(self.chores.due[0], terms, peers);
+            let backlog = self.maintain(self.maintenance.due[0], terms, peers);
             took = Duration::from_micros(stopwatch_us() - began_us);
             streak += 1;
             if backlog == Backlog::Clear || streak == STEPS_IN_A_ROW || took >= slice {
-                self.chores.move_on(backlog);
+                self.maintenance.next_lane(backlog);
                 streak = 0;
             }
         }
@@ -109,20 +110,20 @@ impl Lanes {
     }
 
     /// Does one step in a lane. One that cannot be done waits for the next tick.
-    fn tend(&mut self, id: LaneId, terms: Terms, peers: &mut Peers) -> Backlog {
+    fn maintain(&mut self, id: LaneId, terms: Terms, peers: &mut Peers) -> Backlog {
         let Some(data) = self.data_mut(id) else { return Backlog::Clear };
-        let (mut chores, before) = (data.chores.clone(), data.owner.position());
+        let (mut chores, before) = (data.maintenance.clone(), data.owner.position());
         let mut backlog = Backlog::Clear;
         let outcome = self.run_transaction(id, terms, peers, &mut |keys| {
-            backlog = keys.tend(&mut chores)?;
+            backlog = keys.maintain(&mut chores)?;
             Ok(())
         });
         let Some(data) = self.data_mut(id) else { return Backlog::Clear };
-        data.has_chores_due = backlog == Backlog::Pressing && outcome.is_ok();
+        data.maintenance_due = backlog == Backlog::Urgent && outcome.is_ok();
         let Ok(condition) = outcome else { return Backlog::Clear };
-        data.chores = chores;
+        data.maintenance = chores;
         let changed = data.owner.position() > before;
-        self.chores.unsaved.extend(condition.filter(|_| changed));
+        self.maintenance.unsaved.extend(condition.filter(|_| changed));
         backlog
     }
 }

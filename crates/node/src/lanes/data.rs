@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::Instant;
 use commands::Work;
 use keyspace::{Chart, Chores, Superblock, Touch, Usage};
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 use stripe::{Care, Draft, Owner, Port, Position};
 
 use super::memory::LaneMemory;
@@ -42,11 +42,11 @@ pub enum Denial {
     /// The node cannot yet be sure that the lane is still its own.
     NoLease,
     /// It is a read that must look back, which the lane cannot afford until then.
-    TooSoon(Instant),
+    FormerOwnerMayRead(Instant),
     /// It is a write, and those must wait for the lane's followers.
-    Congested,
+    LaneBacklogged,
     /// It is a write, and the node's links are full.
-    Backlogged,
+    LinksBacklogged,
     Full,
     /// The lane's superblock is not as expected. If it is damaged, the next check of its page mends it.
     Unreadable,
@@ -68,7 +68,7 @@ pub struct Outcome {
 pub struct Terms {
     pub now: Instant,
     pub unix_ms: u64,
-    pub care: Care,
+    pub verify: Care,
     /// Whether a read may show what is saved, rather than wait for a later write to be.
     pub may_look_back: bool,
 }
@@ -76,18 +76,18 @@ pub struct Terms {
 /// Working space for transactions, shared by all lanes.
 #[derive(Default)]
 pub struct Desk {
-    pub draft: Draft,
-    pub touches: Vec<Touch>,
+    pub delta: Draft,
+    pub accesses: Vec<Touch>,
 }
 
 pub struct DataLane {
     pub owner: Owner,
     pub superblock: Superblock,
     /// Changes whenever answers that are waiting can no longer be given.
-    pub tenure: u64,
-    pub chores: Chores,
+    pub generation: u64,
+    pub maintenance: Chores,
     /// Whether it is in the queue for chores.
-    pub has_chores_due: bool,
+    pub maintenance_due: bool,
     /// As last read.
     pub usage: Usage,
     /// When the lane came here, or, once it is retiring, when it began to.
@@ -95,7 +95,7 @@ pub struct DataLane {
     /// When the looking back done so far will have been paid for.
     look_back_paid_at: Instant,
     access: Access,
-    chart: Chart,
+    free_map: Chart,
     unsaved: UnsavedKeys,
 }
 
@@ -104,14 +104,14 @@ impl DataLane {
         Self {
             owner,
             superblock,
-            tenure,
-            chores: Chores::default(),
-            has_chores_due: false,
+            generation: tenure,
+            maintenance: Chores::default(),
+            maintenance_due: false,
             usage: Usage::default(),
             since: now,
             look_back_paid_at: now,
             access: Access::Open,
-            chart: Chart::default(),
+            free_map: Chart::default(),
             unsaved: UnsavedKeys::default(),
         }
     }
@@ -141,9 +141,9 @@ impl DataLane {
             self.access == Access::Halting && self.owner.is_serving() && self.owner.retract(port);
         if done {
             self.access = Access::Halted;
-            // It shows the room that the retracted writes took and left. [forget-chart]
-            if keeps(Rule::ForgetChart) {
-                self.chart = Chart::default();
+            // It shows the room that the retracted writes took and left. [forget-free-map]
+            if follows_rule(Rule::ForgetFreeMap) {
+                self.free_map = Chart::default();
             }
             self.unsaved.record_all(self.owner.position());
         }
@@ -154,8 +154,8 @@ impl DataLane {
         self.unsaved.forget_up_to(self.owner.stable());
     }
 
-    pub fn tidy(&mut self) {
-        self.unsaved.tidy();
+    pub fn shrink_buffers(&mut self) {
+        self.unsaved.shrink_buffers();
     }
 
     /// Runs `work` on the lane's keys, all or nothing.
@@ -180,7 +180,7 @@ impl DataLane {
         if let Err(later) = self.pay_for_look_back(terms.now) {
             // Waiting for the write is quicker, unless it will not be saved soon.
             return if self.owner.is_stalled(port) {
-                Err(Denial::TooSoon(later))
+                Err(Denial::FormerOwnerMayRead(later))
             } else {
                 Ok(outcome)
             };
@@ -189,7 +189,7 @@ impl DataLane {
         let mut memory = LaneMemory::begin(&mut self.owner, &mut past, terms, desk, port);
         memory.transaction.look_back();
         let ran = memory.run(self.superblock, terms, work).is_ok();
-        if ran && !memory.transaction.has_changes() && only_reads(memory.touches) {
+        if ran && !memory.transaction.has_changes() && only_reads(memory.accesses) {
             reach(Rare::LookedBack);
             return Ok(Outcome { position: Position::default(), wrote: false });
         }
@@ -198,25 +198,25 @@ impl DataLane {
     }
 
     /// Why a write that ran now would have to wait for the followers, if it would.
-    pub fn congestion(&self, port: &mut LanePort<'_>) -> Option<Denial> {
+    pub fn backpressure(&self, port: &mut LanePort<'_>) -> Option<Denial> {
         if self.access != Access::Open || !self.owner.is_serving() {
             None
-        } else if self.owner.is_congested(port) {
-            Some(Denial::Congested)
+        } else if self.owner.is_backlogged(port) {
+            Some(Denial::LaneBacklogged)
         } else {
-            port.peers.is_backlogged().then_some(Denial::Backlogged)
+            port.peers.is_backlogged().then_some(Denial::LinksBacklogged)
         }
     }
 
     /// Runs `work` and rolls it back, so that the pages that it lacks are sent for.
-    pub fn rehearse(
+    pub fn dry_run(
         &mut self,
         terms: Terms,
         desk: &mut Desk,
         port: &mut LanePort<'_>,
         work: Work<'_>,
     ) -> Result<(), Denial> {
-        LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port).run(
+        LaneMemory::begin(&mut self.owner, &mut self.free_map, terms, desk, port).run(
             self.superblock,
             terms,
             work,
@@ -228,7 +228,7 @@ impl DataLane {
     /// can have shown them.
     fn may_look_back(&self, terms: Terms, desk: &Desk) -> bool {
         terms.may_look_back
-            && only_reads(&desk.touches)
+            && only_reads(&desk.accesses)
             && !self.unsaved.has_barrier_above(self.owner.stable())
             && self.owner.unsaved_bytes() <= MAX_LOOK_BACK_BYTES
     }
@@ -253,21 +253,21 @@ impl DataLane {
         work: Work<'_>,
     ) -> Result<Outcome, Denial> {
         let backlogged = port.peers.is_backlogged();
-        let mut memory = LaneMemory::begin(&mut self.owner, &mut self.chart, terms, desk, port);
+        let mut memory = LaneMemory::begin(&mut self.owner, &mut self.free_map, terms, desk, port);
         memory.run(self.superblock, terms, work)?;
         if !memory.transaction.has_changes() {
             drop(memory);
-            self.chart.commit();
-            return Ok(Outcome { position: self.latest_write_seen(&desk.touches), wrote: false });
+            self.free_map.commit();
+            return Ok(Outcome { position: self.latest_write_seen(&desk.accesses), wrote: false });
         }
 
-        let LaneMemory { transaction, chart, touches } = memory;
+        let LaneMemory { transaction, free_map: chart, accesses: touches } = memory;
         let wrote = touches.iter().any(|it| matches!(it, Touch::Changed(_) | Touch::ChangedAll));
         match self.access {
             Access::Halting | Access::Halted => return Err(Denial::Unprotected),
             Access::ReadOnly if wrote => return Err(Denial::Unprotected),
-            _ if transaction.is_congested() => return Err(Denial::Congested),
-            _ if backlogged && wrote => return Err(Denial::Backlogged),
+            _ if transaction.is_backlogged() => return Err(Denial::LaneBacklogged),
+            _ if backlogged && wrote => return Err(Denial::LinksBacklogged),
             Access::Open | Access::ReadOnly => {}
         }
         chart.commit();
@@ -281,7 +281,7 @@ impl DataLane {
     fn latest_write_seen(&self, touches: &[Touch]) -> Position {
         let shows_unsaved =
             self.owner.stable() < self.owner.position() && self.access != Access::Halted;
-        if shows_unsaved && keeps(Rule::ReadWaits) {
+        if shows_unsaved && follows_rule(Rule::ReadWaits) {
             self.unsaved.seen_by(touches)
         } else {
             Position::default()

@@ -22,7 +22,7 @@ impl Lane {
     }
 
     fn has_retired(&self, now: Instant) -> bool {
-        self.standing == Standing::Retiring
+        self.state == Standing::Retiring
             && self.data().is_some_and(|data| now - data.since > RETIREMENT)
     }
 }
@@ -30,13 +30,13 @@ impl Lane {
 impl Lanes {
     pub(super) fn discard_retired(&mut self, now: Instant) {
         let retired = self.table.extract_if(|_, lane| lane.has_retired(now));
-        retired.for_each(|(_, lane)| lane.discard(&mut self.remains));
+        retired.for_each(|(_, lane)| lane.discard(&mut self.deferred_free));
     }
 
     #[inline]
-    pub(super) fn release_remains(&mut self, busy: Duration) {
-        if !self.remains.is_empty() {
-            self.remains.release(RELEASE_BYTES * (1 + busy.as_millis() as usize));
+    pub(super) fn free_deferred(&mut self, busy: Duration) {
+        if !self.deferred_free.is_empty() {
+            self.deferred_free.release(RELEASE_BYTES * (1 + busy.as_millis() as usize));
         }
     }
 }

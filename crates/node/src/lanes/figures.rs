@@ -17,7 +17,7 @@ pub struct LaneView<'a> {
     /// Whether it has every page and, if it is a data lane, has been taken over.
     pub whole: bool,
     /// Whether it has every page, and no unsaved delta.
-    pub at_rest: bool,
+    pub quiescent: bool,
 }
 
 /// Counts that outlive the lanes that they came from.
@@ -30,13 +30,13 @@ pub struct Counts {
 
 impl Lanes {
     /// The lanes' part of the node's figures.
-    pub fn vitals(&mut self, terms: Terms, peers: &mut Peers) -> Vitals {
+    pub fn stats(&mut self, terms: Terms, peers: &mut Peers) -> Vitals {
         self.read_usage(terms, peers);
         let mut vitals = Vitals { scrub_round: self.scrub.finished_round(), ..Vitals::default() };
-        let (memory, counts) = (&mut vitals.memory, &mut self.counts);
+        let (memory, counts) = (&mut vitals.memory, &mut self.counters);
         for (&id, lane) in &mut self.table {
             match &mut lane.role {
-                Role::Data(data) if lane.standing == Standing::Retiring => {
+                Role::Data(data) if lane.state == Standing::Retiring => {
                     memory.buffers += data.owner.page_bytes();
                 }
                 Role::Data(data) => {
@@ -63,9 +63,9 @@ impl Lanes {
                 }
             }
         }
-        memory.buffers += self.remains.size_bytes();
+        memory.buffers += self.deferred_free.size_bytes();
         memory.room =
-            self.limits.lane_bytes.map(|all| all.saturating_sub(self.budget.reserved_bytes));
+            self.limits.lane_bytes.map(|all| all.saturating_sub(self.resources.reserved_bytes));
         let unscrubbed = |id| match &self.table.get(&id)?.role {
             Role::Parity(parity) => Some(parity.unscrubbed_bytes()),
             Role::Data(_) => None,
@@ -82,18 +82,18 @@ impl Lanes {
     }
 
     pub fn views(&self) -> Vec<LaneView<'_>> {
-        let current = self.table.iter().filter(|(_, lane)| lane.standing != Standing::Retiring);
+        let current = self.table.iter().filter(|(_, lane)| lane.state != Standing::Retiring);
         let views = current.map(|(&id, lane)| {
             let (bytes, at_rest) = match &lane.role {
-                Role::Parity(parity) => (parity.bytes(), parity.is_at_rest()),
-                Role::Data(data) => (data.owner.bytes(), data.owner.is_at_rest()),
+                Role::Parity(parity) => (parity.bytes(), parity.is_quiescent()),
+                Role::Data(data) => (data.owner.bytes(), data.owner.is_quiescent()),
             };
             LaneView {
                 lane: id,
                 incarnation: lane.incarnation(),
                 bytes,
                 whole: lane.is_whole() && (lane.data().is_none() || self.leases.is_established(id)),
-                at_rest,
+                quiescent: at_rest,
             }
         });
         views.collect()
@@ -109,7 +109,7 @@ impl Lanes {
     }
 
     fn read_usage(&mut self, terms: Terms, peers: &mut Peers) {
-        let terms = Terms { care: Care::Always, ..terms };
+        let terms = Terms { verify: Care::Always, ..terms };
         for id in self.table.keys().copied().collect::<Vec<_>>() {
             let mut usage = None;
             let _ = self.run_transaction(id, terms, peers, &mut |keys| {

@@ -14,30 +14,34 @@ const MOST_STEPS: usize = 4;
 /// A key that is about to be asked for.
 pub struct Foreseen {
     lane: LaneId,
-    trail: Trail,
+    probe: Trail,
     /// A write checks the whole of each page that it touches.
     is_write: bool,
 }
 
 impl Lanes {
     #[inline]
-    pub fn foresee(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
-        self.foreseen.push(Foreseen { lane, trail: Trail::to(key, seed, !is_write), is_write });
+    pub fn queue_prefetch(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
+        self.prefetch_keys.push(Foreseen {
+            lane,
+            probe: Trail::new(key, seed, !is_write),
+            is_write,
+        });
     }
 
     /// Follows the trails of the foreseen keys, in step with each other.
     pub fn prefetch(&mut self) {
-        let Self { foreseen, table, budget, .. } = self;
-        let prefetches = &mut budget.supplies.prefetches;
+        let Self { prefetch_keys: foreseen, table, resources: budget, .. } = self;
+        let prefetches = &mut budget.shared_buffers.prefetch_queue;
         for _ in 0..MOST_STEPS {
             if foreseen.is_empty() {
                 return;
             }
-            foreseen.retain_mut(|Foreseen { lane, trail, is_write }| {
+            foreseen.retain_mut(|Foreseen { lane, probe: trail, is_write }| {
                 let Some(data) = table.get(lane).and_then(|lane| lane.data()) else { return false };
                 trail.step(data.owner.bytes(), |bytes| match is_write {
-                    true => data.owner.foresee_pages(bytes, prefetches),
-                    false => data.owner.foresee_bytes(bytes, prefetches),
+                    true => data.owner.prefetch_pages(bytes, prefetches),
+                    false => data.owner.prefetch_bytes(bytes, prefetches),
                 })
             });
             prefetches.issue();

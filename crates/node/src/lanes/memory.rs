@@ -9,8 +9,8 @@ use super::data::{Denial, Desk, Terms};
 /// A transaction on coded bytes, as the keyspace sees it.
 pub struct LaneMemory<'t> {
     pub transaction: Transaction<'t>,
-    pub chart: &'t mut Chart,
-    pub touches: &'t mut Vec<Touch>,
+    pub free_map: &'t mut Chart,
+    pub accesses: &'t mut Vec<Touch>,
 }
 
 impl<'t> LaneMemory<'t> {
@@ -24,11 +24,11 @@ impl<'t> LaneMemory<'t> {
     ) -> Self {
         // What an earlier transaction did not commit, it has rolled back in the bytes already.
         chart.roll_back();
-        desk.touches.clear();
+        desk.accesses.clear();
         Self {
-            transaction: owner.begin(terms.care, &mut desk.draft, port),
-            chart,
-            touches: &mut desk.touches,
+            transaction: owner.begin(terms.verify, &mut desk.delta, port),
+            free_map: chart,
+            accesses: &mut desk.accesses,
         }
     }
 
@@ -53,35 +53,35 @@ impl Memory for LaneMemory<'_> {
     }
 
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
-        self.transaction.read(offset, length).map_err(halt)
+        self.transaction.read(offset, length).map_err(to_abort)
     }
 
     fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
-        self.transaction.write(offset, bytes).map_err(halt)
+        self.transaction.write(offset, bytes).map_err(to_abort)
     }
 
     fn resize(&mut self, length: u32) -> Result<(), Halt> {
-        self.transaction.resize(length).map_err(halt)
+        self.transaction.resize(length).map_err(to_abort)
     }
 
-    fn chart(&mut self) -> &mut Chart {
-        self.chart
+    fn free_map(&mut self) -> &mut Chart {
+        self.free_map
     }
 
-    fn touch(&mut self, touch: Touch) {
-        self.touches.push(touch);
+    fn record_access(&mut self, touch: Touch) {
+        self.accesses.push(touch);
     }
 
     fn transaction_size(&self) -> TransactionSize {
         TransactionSize {
             touched_pages: self.transaction.touched_pages(),
             changed_bytes: self.transaction.changed_bytes(),
-            touches: self.touches.len(),
+            key_accesses: self.accesses.len(),
         }
     }
 }
 
-fn halt(obstacle: Obstacle) -> Halt {
+fn to_abort(obstacle: Obstacle) -> Halt {
     match obstacle {
         Obstacle::Pending => Halt::Absent,
         Obstacle::Full => Halt::Full,

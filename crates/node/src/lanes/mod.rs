@@ -42,20 +42,20 @@ pub struct Lanes {
     table: FxHashMap<LaneId, Box<Lane>>,
     pub leases: Leases,
     limits: Limits,
-    budget: Budget,
-    desk: Desk,
-    foreseen: Vec<Foreseen>,
+    resources: Budget,
+    txn_buffers: Desk,
+    prefetch_keys: Vec<Foreseen>,
     /// The lanes that something has happened to in this turn.
-    stirred: Vec<LaneId>,
+    dirty: Vec<LaneId>,
     repairs: Repairs,
-    chores: ChoreQueue,
+    maintenance: ChoreQueue,
     scrub: Scrub,
     page_check: PageCheck,
-    remains: Remains,
-    counts: Counts,
-    tenures_made: u64,
+    deferred_free: Remains,
+    counters: Counts,
+    last_generation: u64,
     /// Whether a lane has become whole, which the controllers should hear at once.
-    has_news: bool,
+    heartbeat_due: bool,
 }
 
 struct Lane {
@@ -63,11 +63,11 @@ struct Lane {
     envelope: Envelope,
     role: Role,
     /// The nodes of its stripe, which hear of the next epoch even if it ends their tenure.
-    mates: Vec<NodeId>,
-    standing: Standing,
+    stripe_peers: Vec<NodeId>,
+    state: Standing,
     /// How many more lanes its stripe can lose.
     slack: u8,
-    is_stirred: bool,
+    is_dirty: bool,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a lane is boxed, and never moved")]
@@ -92,7 +92,7 @@ enum Standing {
 #[derive(Clone, Copy)]
 pub struct Condition {
     pub lane: LaneId,
-    tenure: u64,
+    generation: u64,
     /// The write that must be saved first.
     position: Position,
     /// Whether the answer is to a write, whose outcome is unknown if the condition fails.
@@ -101,7 +101,7 @@ pub struct Condition {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
-    Met,
+    Open,
     Pending,
     Failed,
 }
@@ -141,17 +141,17 @@ impl Lane {
 
     /// Its role, with its way out.
     #[inline]
-    fn open<'a>(
+    fn role_and_io<'a>(
         &mut self,
         peers: &'a mut Peers,
         budget: &'a mut Budget,
     ) -> (&mut Role, LanePort<'a>) {
-        (&mut self.role, LanePort { envelope: self.envelope, peers, budget })
+        (&mut self.role, LanePort { envelope: self.envelope, peers, resources: budget })
     }
 
     #[inline]
-    fn stir(&mut self, id: LaneId, stirred: &mut Vec<LaneId>) {
-        if !std::mem::replace(&mut self.is_stirred, true) {
+    fn mark_dirty(&mut self, id: LaneId, stirred: &mut Vec<LaneId>) {
+        if !std::mem::replace(&mut self.is_dirty, true) {
             stirred.push(id);
         }
     }
@@ -169,18 +169,18 @@ impl Lanes {
             table: FxHashMap::default(),
             leases: Leases::new(node, lease_mode),
             limits,
-            budget: Budget::new(now),
-            desk: Desk::default(),
-            foreseen: Vec::new(),
-            stirred: Vec::new(),
+            resources: Budget::new(now),
+            txn_buffers: Desk::default(),
+            prefetch_keys: Vec::new(),
+            dirty: Vec::new(),
             repairs: Repairs::default(),
-            chores: ChoreQueue::new(stopwatch_us),
+            maintenance: ChoreQueue::new(stopwatch_us),
             scrub: Scrub::default(),
             page_check: PageCheck::default(),
-            remains: Remains::default(),
-            counts: Counts::default(),
-            tenures_made: 0,
-            has_news: false,
+            deferred_free: Remains::default(),
+            counters: Counts::default(),
+            last_generation: 0,
+            heartbeat_due: false,
         }
     }
 
@@ -201,15 +201,15 @@ impl Lanes {
         let id = LaneId { stripe, place: to.place };
         let current = |lane: &&mut Box<Lane>| lane.incarnation().0 == to.incarnation;
         let Some(lane) = self.table.get_mut(&id).filter(current) else { return };
-        match lane.open(peers, &mut self.budget) {
+        match lane.role_and_io(peers, &mut self.resources) {
             (Role::Data(data), mut port) => {
-                data.owner.handle_message(from.on(peer.0), message, &mut port)
+                data.owner.handle_message(from.on_node(peer.0), message, &mut port)
             }
             (Role::Parity(parity), mut port) => {
-                parity.handle_message(from.on(peer.0), message, &mut port)
+                parity.handle_message(from.on_node(peer.0), message, &mut port)
             }
         }
-        lane.stir(id, &mut self.stirred);
+        lane.mark_dirty(id, &mut self.dirty);
     }
 
     /// Runs a client's request, which had `arrived` by then, on a lane's keys. Tells what its answer
@@ -243,51 +243,51 @@ impl Lanes {
         work: Work<'_>,
     ) -> Result<Option<Condition>, Denial> {
         let lane = self.table.get_mut(&id).ok_or(Denial::NotServing)?;
-        let (Role::Data(data), mut port) = lane.open(peers, &mut self.budget) else {
+        let (Role::Data(data), mut port) = lane.role_and_io(peers, &mut self.resources) else {
             return Err(Denial::NotServing);
         };
-        let outcome = data.transact(terms, &mut self.desk, &mut port, work)?;
+        let outcome = data.transact(terms, &mut self.txn_buffers, &mut port, work)?;
         let Outcome { position, wrote } = outcome;
         let waits = wrote || data.owner.stable() < position;
-        Ok(waits.then_some(Condition { lane: id, tenure: data.tenure, position, wrote }))
+        Ok(waits.then_some(Condition { lane: id, generation: data.generation, position, wrote }))
     }
 
     /// Why a write that ran now would have to wait for a lane's followers, if it would.
-    pub fn congestion(&mut self, id: LaneId, peers: &mut Peers) -> Option<Denial> {
-        match self.table.get_mut(&id)?.open(peers, &mut self.budget) {
-            (Role::Data(data), mut port) => data.congestion(&mut port),
+    pub fn backpressure(&mut self, id: LaneId, peers: &mut Peers) -> Option<Denial> {
+        match self.table.get_mut(&id)?.role_and_io(peers, &mut self.resources) {
+            (Role::Data(data), mut port) => data.backpressure(&mut port),
             (Role::Parity(_), _) => None,
         }
     }
 
     /// Runs `work` only to begin decoding the next page that it lacks, and tells if there is one.
-    pub fn send_for(
+    pub fn request_pages(
         &mut self,
         id: LaneId,
         terms: Terms,
         peers: &mut Peers,
         work: Work<'_>,
     ) -> bool {
-        match self.table.get_mut(&id).map(|lane| lane.open(peers, &mut self.budget)) {
+        match self.table.get_mut(&id).map(|lane| lane.role_and_io(peers, &mut self.resources)) {
             Some((Role::Data(data), mut port)) if data.lacks_pages() => {
-                data.rehearse(terms, &mut self.desk, &mut port, work) == Err(Denial::Pending)
+                data.dry_run(terms, &mut self.txn_buffers, &mut port, work) == Err(Denial::Pending)
             }
             _ => false,
         }
     }
 
     #[inline]
-    pub fn judge(&self, condition: &Condition) -> Verdict {
+    pub fn check_gate(&self, condition: &Condition) -> Verdict {
         match self.data(condition.lane) {
-            Some(data) if data.tenure != condition.tenure => Verdict::Failed,
-            Some(data) if condition.position <= data.owner.stable() => Verdict::Met,
+            Some(data) if data.generation != condition.generation => Verdict::Failed,
+            Some(data) if condition.position <= data.owner.stable() => Verdict::Open,
             Some(_) => Verdict::Pending,
             None => Verdict::Failed,
         }
     }
 
-    pub fn tenure(&self, id: LaneId) -> Option<u64> {
-        self.data(id).filter(|data| data.owner.is_serving()).map(|data| data.tenure)
+    pub fn generation(&self, id: LaneId) -> Option<u64> {
+        self.data(id).filter(|data| data.owner.is_serving()).map(|data| data.generation)
     }
 
     /// Whether a lane serves here while it is still being rebuilt.
@@ -296,29 +296,29 @@ impl Lanes {
     }
 
     /// Whether a lane is about to move here, so that its owner may already be sending clients.
-    pub fn expects(&self, id: LaneId) -> bool {
+    pub fn is_incoming(&self, id: LaneId) -> bool {
         self.table.get(&id).is_some_and(|lane| lane.data().is_none() && lane.is_whole())
     }
 
     /// The lanes that are whole although the map does not say so.
     pub fn newly_whole(&self) -> Vec<(LaneId, Version)> {
-        let finished = self.table.iter().filter(|(_, lane)| lane.standing == Standing::Finished);
+        let finished = self.table.iter().filter(|(_, lane)| lane.state == Standing::Finished);
         finished.map(|(&id, lane)| (id, lane.incarnation())).collect()
     }
 
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+    pub fn take_heartbeat_due(&mut self) -> bool {
+        std::mem::take(&mut self.heartbeat_due)
     }
 
     /// Sends what the lanes have gathered, and names those that anything has happened to.
     pub fn flush(&mut self, now: Instant, peers: &mut Peers, mut stirred: impl FnMut(LaneId)) {
-        self.budget.supplies.prefetches.issue();
+        self.resources.shared_buffers.prefetch_queue.issue();
         self.flush_leases(now, peers);
-        for id in self.stirred.drain(..) {
+        for id in self.dirty.drain(..) {
             stirred(id);
             let Some(lane) = self.table.get_mut(&id) else { continue };
-            let standing = lane.standing;
-            match lane.open(peers, &mut self.budget) {
+            let standing = lane.state;
+            match lane.role_and_io(peers, &mut self.resources) {
                 (Role::Parity(parity), mut port) => parity.flush(&mut port),
                 (Role::Data(data), mut port) => {
                     data.owner.flush(&mut port);
@@ -330,12 +330,12 @@ impl Lanes {
                 }
             }
             if lane.has_background_work() {
-                self.repairs.enlist(id, lane.slack);
+                self.repairs.enqueue(id, lane.slack);
             }
-            lane.is_stirred = false;
+            lane.is_dirty = false;
             if standing == Standing::Unfinished && lane.is_whole() && self.leases.is_recognized(id)
             {
-                (lane.standing, self.has_news) = (Standing::Finished, true);
+                (lane.state, self.heartbeat_due) = (Standing::Finished, true);
             }
         }
     }
@@ -347,7 +347,7 @@ impl Lanes {
         }
         while let Some(id) = self.leases.poll_ready() {
             if let Some(lane) = self.table.get_mut(&id) {
-                lane.stir(id, &mut self.stirred);
+                lane.mark_dirty(id, &mut self.dirty);
             }
         }
     }
@@ -356,7 +356,7 @@ impl Lanes {
     pub fn tick(&mut self, now: Instant, peers: &mut Peers) {
         self.discard_retired(now);
         for (&id, lane) in &mut self.table {
-            match lane.open(peers, &mut self.budget) {
+            match lane.role_and_io(peers, &mut self.resources) {
                 (Role::Parity(parity), _) => parity.tick(),
                 (Role::Data(data), mut port) => {
                     data.owner.tick(&mut port);
@@ -366,45 +366,46 @@ impl Lanes {
                         data.owner.stop_waiting(&mut port);
                     }
                     if data.finish_halting(&mut port) {
-                        self.tenures_made += 1;
-                        data.tenure = self.tenures_made;
+                        self.last_generation += 1;
+                        data.generation = self.last_generation;
                     }
-                    lane.stir(id, &mut self.stirred);
+                    lane.mark_dirty(id, &mut self.dirty);
                 }
             }
         }
-        self.budget.recount(self.table.iter().map(|(&id, lane)| (id, lane.reserved_bytes())));
-        self.queue_chores();
+        self.resources
+            .recount_reservations(self.table.iter().map(|(&id, lane)| (id, lane.reserved_bytes())));
+        self.queue_maintenance();
         self.tick_scrub(peers);
         self.tick_page_check(now);
     }
 
     /// Does a turn's share of repair, scrubbing and chores. The turn has been `busy` so far.
-    pub fn work(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
+    pub fn run_background_work(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
         self.repair(terms.now, peers);
         self.scrub(peers);
         self.check_pages(terms.now, peers);
-        self.do_chores(terms, busy, peers);
-        self.release_remains(busy);
+        self.run_maintenance(terms, busy, peers);
+        self.free_deferred(busy);
     }
 
     /// When there is more to do, if no message comes first.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if !self.stirred.is_empty() || !self.remains.is_empty() {
+        if !self.dirty.is_empty() || !self.deferred_free.is_empty() {
             return Some(now);
         }
-        let repairs = self.repairs.deadline(self.budget.spent_until(), now);
+        let repairs = self.repairs.deadline(self.resources.throttled_until(), now);
         let others =
-            [self.chores.deadline(now), self.page_check.deadline(), self.leases.deadline(now)];
+            [self.maintenance.deadline(now), self.page_check.deadline(), self.leases.deadline(now)];
         others.into_iter().flatten().chain(repairs).min()
     }
 
-    pub fn tidy(&mut self) {
-        self.desk.draft.tidy();
-        self.desk.touches.shrink_to(64);
+    pub fn shrink_buffers(&mut self) {
+        self.txn_buffers.delta.shrink_buffers();
+        self.txn_buffers.accesses.shrink_to(64);
         for lane in self.table.values_mut() {
             if let Role::Data(data) = &mut lane.role {
-                data.tidy();
+                data.shrink_buffers();
             }
         }
     }

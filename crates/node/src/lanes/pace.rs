@@ -32,8 +32,8 @@ const HURRY: Gait = Gait { slice: Duration::from_micros(250), share: 4 };
 pub struct Pace {
     /// Whether the last tick found chores left over from the one before.
     pub is_behind: bool,
-    attended_until: Instant,
-    rested_at: Instant,
+    has_clients_until: Instant,
+    next_slice_at: Instant,
     /// How long the last turn was busy.
     busy: Duration,
     /// The less of that and the one before: a single long turn may be a stall of the machine.
@@ -43,7 +43,7 @@ pub struct Pace {
 impl Pace {
     #[inline]
     pub fn handle_request(&mut self, now: Instant) {
-        self.attended_until = now + LULL;
+        self.has_clients_until = now + LULL;
     }
 
     /// Tells how long chores may take of a turn that has been `busy` so far, if they may run.
@@ -51,34 +51,34 @@ impl Pace {
     pub fn begin_turn(&mut self, now: Instant, busy: Duration) -> Option<Duration> {
         self.steadily_busy = busy.min(std::mem::replace(&mut self.busy, busy));
         // What a busy turn has to send would wait for the chores.
-        let due = if busy.is_zero() { self.rested_at } else { self.rested_at + LEEWAY };
-        let Some(gait) = self.gait(now) else { return Some(UNATTENDED_SLICE) };
+        let due = if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + LEEWAY };
+        let Some(gait) = self.duty_cycle(now) else { return Some(UNATTENDED_SLICE) };
         (due <= now)
             .then(|| (self.steadily_busy / (gait.share - 1)).clamp(gait.slice, LONGEST_SLICE))
     }
 
     /// Chores that began `now` took this long.
     pub fn handle_slice(&mut self, now: Instant, took: Duration) {
-        let Some(gait) = self.gait(now) else { return };
+        let Some(gait) = self.duty_cycle(now) else { return };
         let saved_us = (LEEWAY + self.steadily_busy).as_micros() as u64;
-        let since = self.rested_at.max(Instant(now.0.saturating_sub(saved_us)));
-        self.rested_at = since + took.min(LONGEST_SLICE) * gait.share;
+        let since = self.next_slice_at.max(Instant(now.0.saturating_sub(saved_us)));
+        self.next_slice_at = since + took.min(LONGEST_SLICE) * gait.share;
     }
 
-    pub fn is_attended(&self, now: Instant) -> bool {
-        now < self.attended_until
+    pub fn has_clients(&self, now: Instant) -> bool {
+        now < self.has_clients_until
     }
 
     /// When chores may next run.
     pub fn deadline(&self, now: Instant) -> Instant {
-        self.gait(now).map_or(now, |_| self.rested_at)
+        self.duty_cycle(now).map_or(now, |_| self.next_slice_at)
     }
 
     /// An unattended node has none, and never rests.
     #[inline]
-    fn gait(&self, now: Instant) -> Option<Gait> {
+    fn duty_cycle(&self, now: Instant) -> Option<Gait> {
         let hurries = self.is_behind || self.steadily_busy >= FLAT_OUT;
-        self.is_attended(now).then_some(if hurries { HURRY } else { STROLL })
+        self.has_clients(now).then_some(if hurries { HURRY } else { STROLL })
     }
 }
 
@@ -90,7 +90,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn attended(is_behind: bool) -> Pace {
-        Pace { is_behind, attended_until: Instant(u64::MAX), ..Pace::default() }
+        Pace { is_behind, has_clients_until: Instant(u64::MAX), ..Pace::default() }
     }
 
     /// The share of a second that endless chores get, among turns that are busy for these times.

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use cluster::{BEAT, Instant, LaneId};
-use probes::{Rule, keeps};
+use probes::{Rule, follows_rule};
 
 use super::{Lanes, Role};
 use crate::peers::Peers;
@@ -60,7 +60,7 @@ impl Lanes {
         let step_s = (STEP_PAGES / check.pages_per_s).min(BEAT.as_secs_f64());
         check.next_at = now + Duration::from_secs_f64(step_s);
 
-        while self.page_check.due_pages >= 1.0 && keeps(Rule::CheckEveryPage) {
+        while self.page_check.due_pages >= 1.0 && follows_rule(Rule::CheckEveryPage) {
             match self.page_check.pending.last() {
                 Some(&lane) => self.check_pages_of(lane, peers),
                 None => self.begin_page_check_pass(),
@@ -71,7 +71,11 @@ impl Lanes {
     fn check_pages_of(&mut self, id: LaneId, peers: &mut Peers) {
         let check = &mut self.page_check;
         let wanted = check.due_pages as u32;
-        let checked = match self.table.get_mut(&id).map(|lane| lane.open(peers, &mut self.budget)) {
+        let checked = match self
+            .table
+            .get_mut(&id)
+            .map(|lane| lane.role_and_io(peers, &mut self.resources))
+        {
             Some((Role::Data(data), mut port)) => {
                 data.owner.check_pages(check.next_page, wanted, &mut port)
             }

@@ -14,7 +14,7 @@ const BURST: Duration = Duration::from_millis(4);
 /// The memory and the background bandwidth that are left.
 pub struct Budget {
     pub growth: Growth,
-    pub supplies: Supplies,
+    pub shared_buffers: Supplies,
     /// At least what the lanes have set aside. It is counted afresh at each tick.
     pub reserved_bytes: u64,
     /// The parity lanes' part of that.
@@ -23,8 +23,8 @@ pub struct Budget {
     /// The share of that which is used at present.
     bytes_per_s: u64,
     /// What may be sent in the background. It goes below zero by the last message.
-    allowance_bytes: i64,
-    refilled: Instant,
+    token_bytes: i64,
+    refilled_at: Instant,
     /// What may still be sent in this turn, so that clients get theirs.
     turn_bytes: i64,
 }
@@ -33,19 +33,19 @@ impl Budget {
     pub fn new(now: Instant) -> Self {
         Self {
             growth: Growth::UNBOUNDED,
-            supplies: Supplies::default(),
+            shared_buffers: Supplies::default(),
             reserved_bytes: 0,
             reserved_parity_bytes: 0,
             limit_bytes_per_s: 1,
             bytes_per_s: 1,
-            allowance_bytes: 0,
-            refilled: now,
+            token_bytes: 0,
+            refilled_at: now,
             turn_bytes: 0,
         }
     }
 
     /// Counts afresh what the lanes have set aside.
-    pub fn recount(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
+    pub fn recount_reservations(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
         (self.reserved_bytes, self.reserved_parity_bytes) = (0, 0);
         for (lane, bytes) in lanes {
             self.reserved_bytes += bytes;
@@ -58,22 +58,22 @@ impl Budget {
     pub fn begin_turn(&mut self, effort: f32, turn_bytes: usize, now: Instant) {
         self.bytes_per_s = (self.limit_bytes_per_s as f64 * f64::from(effort)).ceil() as u64;
         let earned = |span: Duration| (span.as_secs_f64() * self.bytes_per_s as f64) as i64;
-        if earned(now - self.refilled) > 0 {
-            let allowance = self.allowance_bytes.saturating_add(earned(now - self.refilled));
-            (self.allowance_bytes, self.refilled) = (allowance.min(earned(BURST).max(1)), now);
+        if earned(now - self.refilled_at) > 0 {
+            let allowance = self.token_bytes.saturating_add(earned(now - self.refilled_at));
+            (self.token_bytes, self.refilled_at) = (allowance.min(earned(BURST).max(1)), now);
         }
         self.turn_bytes = (turn_bytes as f32 * effort) as i64;
     }
 
     /// When there will be bandwidth again, if there is none now.
-    pub fn spent_until(&self) -> Option<Instant> {
-        let debt = (1 - self.allowance_bytes).max(0) as f64 / self.bytes_per_s.max(1) as f64;
+    pub fn throttled_until(&self) -> Option<Instant> {
+        let debt = (1 - self.token_bytes).max(0) as f64 / self.bytes_per_s.max(1) as f64;
         let wait = Duration::from_micros((debt * 1e6).ceil() as u64);
-        self.is_spent().then(|| self.refilled + wait)
+        self.is_throttled().then(|| self.refilled_at + wait)
     }
 
-    fn is_spent(&self) -> bool {
-        self.allowance_bytes <= 0 || self.turn_bytes <= 0
+    fn is_throttled(&self) -> bool {
+        self.token_bytes <= 0 || self.turn_bytes <= 0
     }
 }
 
@@ -81,11 +81,11 @@ pub struct LanePort<'a> {
     /// For every message but for its `to`.
     pub envelope: Envelope,
     pub peers: &'a mut Peers,
-    pub budget: &'a mut Budget,
+    pub resources: &'a mut Budget,
 }
 
 impl LanePort<'_> {
-    fn post(&mut self, to: Seat, message: &Message<'_>) -> usize {
+    fn send_message(&mut self, to: Seat, message: &Message<'_>) -> usize {
         let envelope = Envelope { to: Tenure::of(to), ..self.envelope };
         self.peers.send(NodeId(to.node), &Letter::Lane(envelope, message.clone()))
     }
@@ -93,29 +93,29 @@ impl LanePort<'_> {
 
 impl Port for LanePort<'_> {
     fn send(&mut self, to: Seat, message: &Message<'_>) {
-        self.post(to, message);
+        self.send_message(to, message);
     }
 
     fn has_bandwidth(&self, to: Seat) -> bool {
-        !self.budget.is_spent() && self.peers.has_window(NodeId(to.node))
+        !self.resources.is_throttled() && self.peers.has_window(NodeId(to.node))
     }
 
     fn send_bulk(&mut self, to: Seat, message: &Message<'_>) {
-        let bytes = self.post(to, message) as i64;
-        self.budget.allowance_bytes -= bytes;
-        self.budget.turn_bytes -= bytes;
+        let bytes = self.send_message(to, message) as i64;
+        self.resources.token_bytes -= bytes;
+        self.resources.turn_bytes -= bytes;
     }
 
-    fn reaches(&self, to: Seat) -> bool {
-        self.peers.reaches(NodeId(to.node))
+    fn is_reachable(&self, to: Seat) -> bool {
+        self.peers.is_reachable(NodeId(to.node))
     }
 
-    fn supplies(&mut self) -> &mut Supplies {
-        &mut self.budget.supplies
+    fn shared_buffers(&mut self) -> &mut Supplies {
+        &mut self.resources.shared_buffers
     }
 
     fn reserve(&mut self, held: u32, wanted: u32) -> u32 {
-        let Budget { growth, reserved_bytes, reserved_parity_bytes, .. } = self.budget;
+        let Budget { growth, reserved_bytes, reserved_parity_bytes, .. } = self.resources;
         let wanted = growth.lane_bytes.min(wanted.into()).saturating_sub(held.into());
         let mut granted = growth.total_bytes.saturating_sub(*reserved_bytes).min(wanted);
         if self.envelope.from.place >= growth.first_parity {

@@ -18,9 +18,10 @@ impl Lanes {
         now: Instant,
         peers: &mut Peers,
     ) {
-        self.budget.growth = self.limits.growth(map, peers.id());
-        self.budget.limit_bytes_per_s = map.settings.repair_bytes_per_s;
-        for (id, stripe) in map.each_stripe().filter(|(_, stripe)| Some(stripe.epoch) > known) {
+        self.resources.growth = self.limits.growth(map, peers.id());
+        self.resources.limit_bytes_per_s = map.settings.repair_bytes_per_s;
+        for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known)
+        {
             let view = View { map, id, stripe, k: map.code.k, me: peers.id() };
             for place in 0..stripe.places.len() as u8 {
                 self.reconcile(view, place, now, peers);
@@ -28,38 +29,39 @@ impl Lanes {
         }
         self.leases.handle_map(map, now);
         self.repairs.clear();
-        self.table.iter_mut().for_each(|(&id, lane)| lane.stir(id, &mut self.stirred));
+        self.table.iter_mut().for_each(|(&id, lane)| lane.mark_dirty(id, &mut self.dirty));
         self.begin_scrub_round(map.settings.scrub_round);
     }
 
     fn reconcile(&mut self, view: View<'_>, place: u8, now: Instant, peers: &mut Peers) {
         let id = LaneId { stripe: view.id, place };
         let mut held = self.table.remove(&id);
-        let Some(holder) = view.ours(place) else {
+        let Some(holder) = view.own_holder(place) else {
             let Some(mut lane) = held else { return };
             if view.retire(&mut lane, now) {
                 self.table.insert(id, lane);
             } else {
-                lane.discard(&mut self.remains);
+                lane.discard(&mut self.deferred_free);
             }
             return;
         };
         let mates: Vec<NodeId> = view.stripe.holders().map(|(_, mate)| mate.node).collect();
-        let former = held.iter().flat_map(|lane| &lane.mates).filter(|node| !mates.contains(node));
+        let former =
+            held.iter().flat_map(|lane| &lane.stripe_peers).filter(|node| !mates.contains(node));
         for &mate in mates.iter().chain(former) {
-            peers.send(mate, &Letter::Notice(view.stripe.epoch));
+            peers.send(mate, &Letter::EpochNotice(view.stripe.epoch));
         }
 
-        let from = Tenure::of(seat(place, holder));
+        let from = Tenure::of(holder_id(place, holder));
         let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
-        let mut port = LanePort { envelope, peers, budget: &mut self.budget };
+        let mut port = LanePort { envelope, peers, resources: &mut self.resources };
         if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
-            former.discard(&mut self.remains);
+            former.discard(&mut self.deferred_free);
         }
-        let (geometry, roster) = (self.limits.geometry, view.roster());
+        let (geometry, roster) = (self.limits.geometry, view.config());
         let mut tenure = || {
-            self.tenures_made += 1;
-            self.tenures_made
+            self.last_generation += 1;
+            self.last_generation
         };
         let mut own =
             |owner| Role::Data(DataLane::new(owner, view.superblock(place), tenure(), now));
@@ -69,21 +71,28 @@ impl Lanes {
             (None, false) => Role::Parity(Parity::new(geometry, place, holder.whole, roster)),
             (Some(Role::Parity(copy)), true) => own(Owner::inherit(geometry, place, roster, copy)),
             (Some(Role::Parity(mut parity)), false) => {
-                parity.handle_roster(roster);
+                parity.handle_config(roster);
                 Role::Parity(parity)
             }
             (Some(Role::Data(mut data)), _) => {
-                data.owner.handle_roster(roster, &mut port);
+                data.owner.handle_config(roster, &mut port);
                 Role::Data(data)
             }
         };
         if let Role::Data(data) = &mut role
             && data.set_access(view.access(holder), &mut port)
         {
-            data.tenure = tenure();
+            data.generation = tenure();
         }
         let standing = if holder.whole { Standing::Whole } else { Standing::Unfinished };
-        let lane = Lane { envelope, role, mates, standing, slack: view.slack(), is_stirred: false };
+        let lane = Lane {
+            envelope,
+            role,
+            stripe_peers: mates,
+            state: standing,
+            slack: view.slack(),
+            is_dirty: false,
+        };
         self.table.insert(id, Box::new(lane));
     }
 }
@@ -100,7 +109,7 @@ struct View<'a> {
 
 impl View<'_> {
     /// Our tenure of a place, as its holder or its next.
-    fn ours(self, place: u8) -> Option<Holder> {
+    fn own_holder(self, place: u8) -> Option<Holder> {
         let mut holders = self.stripe.holders();
         holders
             .find(|&(at, holder)| at == place && holder.node == self.me)
@@ -121,11 +130,12 @@ impl View<'_> {
         Superblock::new(slots.map_or(0..=0, |range| range.first.0..=range.last.0), self.map.seed)
     }
 
-    fn roster(self) -> Roster {
-        let member = |(place, holder)| Member { seat: seat(place, holder), whole: holder.whole };
+    fn config(self) -> Roster {
+        let member = |(place, holder)| Member { id: holder_id(place, holder), whole: holder.whole };
         let (owners, parities) =
-            self.stripe.placed().map(member).partition(|m| m.seat.place < self.k);
-        let incoming = self.stripe.incoming.map(|incoming| seat(incoming.place, incoming.holder));
+            self.stripe.placed().map(member).partition(|m| m.id.place < self.k);
+        let incoming =
+            self.stripe.incoming.map(|incoming| holder_id(incoming.place, incoming.holder));
         Roster {
             epoch: Epoch(self.stripe.epoch.0),
             owners,
@@ -155,18 +165,18 @@ impl View<'_> {
     fn retire(self, lane: &mut Lane, now: Instant) -> bool {
         let place = lane.envelope.from.place;
         let Role::Data(data) = &mut lane.role else { return false };
-        if lane.standing != Standing::Retiring {
-            if !self.holder(place).is_some_and(|heir| data.owner.retire(seat(place, heir))) {
+        if lane.state != Standing::Retiring {
+            if !self.holder(place).is_some_and(|heir| data.owner.retire(holder_id(place, heir))) {
                 tracing::debug!(stripe = %self.id, place, "lost a data lane");
                 return false;
             }
-            (lane.standing, data.since) = (Standing::Retiring, now);
+            (lane.state, data.since) = (Standing::Retiring, now);
             lane.envelope.epoch = self.stripe.epoch.0;
         }
         true
     }
 }
 
-fn seat(place: u8, holder: Holder) -> Seat {
+fn holder_id(place: u8, holder: Holder) -> Seat {
     Seat { node: holder.node.0, place, incarnation: Incarnation(holder.incarnation.0) }
 }

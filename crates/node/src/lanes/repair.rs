@@ -43,7 +43,7 @@ pub struct Repairs {
 }
 
 impl Repairs {
-    pub fn enlist(&mut self, lane: LaneId, slack: u8) {
+    pub fn enqueue(&mut self, lane: LaneId, slack: u8) {
         if let Err(place) = self.lanes.binary_search(&(slack, lane)) {
             self.lanes.insert(place, (slack, lane));
         }
@@ -63,7 +63,7 @@ impl Repairs {
     fn window(&mut self, effort: f32, peers: &Peers, now: Instant) -> usize {
         let ((since, started), decode) = (self.period, 2 * peers.round_trip());
         if now - since >= decode.max(PERIOD) {
-            self.decodes.note(started, now - since, decode);
+            self.decodes.record(started, now - since, decode);
             self.period = (now, 0);
         }
         MOST_DECODES
@@ -72,7 +72,7 @@ impl Repairs {
 }
 
 /// The share of its limits that a repair uses, on a node with clients that is this busy.
-fn effort_at(busy_share: f32) -> f32 {
+fn rate_share_at(busy_share: f32) -> f32 {
     let strain = (busy_share - AT_EASE) / (STRAINED - AT_EASE);
     1.0 - (1.0 - LEAST_EFFORT) * strain.clamp(0.0, 1.0)
 }
@@ -82,23 +82,28 @@ impl Lanes {
         if self.repairs.lanes.is_empty() {
             return;
         }
-        let defers = self.chores.pace.is_attended(now) && self.repairs.yields_until <= now;
-        let effort = if defers { effort_at(peers.busy_share()) } else { 1.0 };
-        self.budget.begin_turn(effort, self.limits.window_bytes, now);
+        let defers = self.maintenance.pacer.has_clients(now) && self.repairs.yields_until <= now;
+        let effort = if defers { rate_share_at(peers.busy_share()) } else { 1.0 };
+        self.resources.begin_turn(effort, self.limits.window_bytes, now);
         let window = self.repairs.window(effort, peers, now);
         let (mut under_way, mut started, mut is_pressed) = (0, 0, false);
         for (slack, id) in &self.repairs.lanes {
-            let lane = self.table.get_mut(id).map(|lane| lane.open(peers, &mut self.budget));
+            let lane =
+                self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
             if let Some((Role::Parity(parity), mut port)) = lane {
                 is_pressed |= parity.send_residuals(&mut port) && *slack == 0;
             }
         }
         self.each_repair(peers, |owner, slack, port| {
-            is_pressed |= owner.answer_sweeps(port) && slack == 0;
-            under_way += owner.sweeps_under_way();
+            is_pressed |= owner.answer_rebuild_requests(port) && slack == 0;
+            under_way += owner.rebuild_decodes_in_flight();
         });
         let mut advance = |owner: &mut Owner, scope, port: &mut LanePort<'_>| {
-            let decodes = owner.sweep(scope, window.saturating_sub(under_way + started), port);
+            let decodes = owner.start_rebuild_decodes(
+                scope,
+                window.saturating_sub(under_way + started),
+                port,
+            );
             started += decodes;
             owner.fold(scope, port) || decodes > 0
         };
@@ -110,13 +115,13 @@ impl Lanes {
         } else if self.repairs.yields_until <= now {
             self.each_repair(peers, |owner, _, port| _ = advance(owner, Scope::All, port));
         }
-        self.each_repair(peers, |owner, _, port| owner.answer_scrubs(port));
+        self.each_repair(peers, |owner, _, port| owner.answer_scrub_requests(port));
 
         self.repairs.period.1 += started;
         let has_work = |id| self.table.get(&id).is_some_and(|lane| lane.has_background_work());
         self.repairs.lanes.retain(|&(_, id)| has_work(id));
         if !self.repairs.lanes.is_empty() {
-            peers.note_bulk();
+            peers.record_bulk_send();
         }
     }
 
@@ -126,7 +131,8 @@ impl Lanes {
         mut visit: impl FnMut(&mut Owner, u8, &mut LanePort<'_>),
     ) {
         for (slack, id) in &self.repairs.lanes {
-            let lane = self.table.get_mut(id).map(|lane| lane.open(peers, &mut self.budget));
+            let lane =
+                self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
             if let Some((Role::Data(data), mut port)) = lane {
                 visit(&mut data.owner, *slack, &mut port);
             }

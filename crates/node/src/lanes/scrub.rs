@@ -54,7 +54,7 @@ impl Lanes {
         let mut index = 0;
         while index < LANES_AT_ONCE.min(self.scrub.pending.len()) {
             let lane = self.table.get_mut(&self.scrub.pending[index]);
-            match lane.map(|lane| lane.open(peers, &mut self.budget)) {
+            match lane.map(|lane| lane.role_and_io(peers, &mut self.resources)) {
                 Some((Role::Parity(parity), mut port)) if parity.unscrubbed_bytes() > 0 => {
                     parity.scrub(&mut port);
                     index += 1;
@@ -73,7 +73,7 @@ impl Lanes {
         if let Some(lane) = self.scrub.pending.pop_front() {
             return self.scrub.pending.push_back(lane);
         }
-        if !self.scrub.ticks.is_multiple_of(TICKS_A_SPAN) || peers.calm() < RESPITE {
+        if !self.scrub.ticks.is_multiple_of(TICKS_A_SPAN) || peers.time_since_stall() < RESPITE {
             return;
         }
         let has_pages =
@@ -82,7 +82,7 @@ impl Lanes {
         let turn = (self.scrub.ticks / TICKS_A_SPAN) as usize % count.max(1);
         let lane = self.table.values_mut().filter(|lane| has_pages(lane)).nth(turn);
         if let Some((Role::Parity(parity), mut port)) =
-            lane.map(|lane| lane.open(peers, &mut self.budget))
+            lane.map(|lane| lane.role_and_io(peers, &mut self.resources))
         {
             if parity.unscrubbed_bytes() == 0 {
                 parity.restart_scrub();

@@ -12,7 +12,7 @@ pub struct UnsavedKeys {
     latest: FxHashMap<u64, Position>,
     in_order: VecDeque<Change>,
     /// The latest change of every key at once.
-    barrier: Position,
+    latest_clear: Position,
 }
 
 struct Change {
@@ -35,12 +35,12 @@ impl UnsavedKeys {
     }
 
     pub fn record_all(&mut self, position: Position) {
-        self.barrier = position;
+        self.latest_clear = position;
     }
 
     /// Whether a change of every key at once lies above `stable`.
     pub fn has_barrier_above(&self, stable: Position) -> bool {
-        self.barrier > stable
+        self.latest_clear > stable
     }
 
     /// The latest change that a transaction could have seen.
@@ -53,7 +53,7 @@ impl UnsavedKeys {
                 self.in_order.back().map(|change| change.position)
             }
         };
-        touches.iter().filter_map(latest).fold(self.barrier, Position::max)
+        touches.iter().filter_map(latest).fold(self.latest_clear, Position::max)
     }
 
     pub fn forget_up_to(&mut self, stable: Position) {
@@ -66,7 +66,7 @@ impl UnsavedKeys {
         }
     }
 
-    pub fn tidy(&mut self) {
+    pub fn shrink_buffers(&mut self) {
         self.latest.shrink_to(8);
         self.in_order.shrink_to(8);
     }

@@ -16,20 +16,20 @@ const MEMORY: Duration = Duration::from_millis(20);
 
 pub struct Cadence {
     busy_share: f32,
-    measured: Instant,
-    sent: Instant,
+    measured_at: Instant,
+    sent_at: Instant,
 }
 
 impl Cadence {
     pub fn new(now: Instant) -> Self {
-        Self { busy_share: 0.0, measured: now, sent: now }
+        Self { busy_share: 0.0, measured_at: now, sent_at: now }
     }
 
     /// The node has worked for `busy` since it last said so. A long turn counts as no more than a
     /// short one: it is more likely a stall of the machine than a load that will last.
     pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
         let counted = busy.min(2 * LONGEST_GAP);
-        let idle = (now - std::mem::replace(&mut self.measured, now)).saturating_sub(busy);
+        let idle = (now - std::mem::replace(&mut self.measured_at, now)).saturating_sub(busy);
         let kept = 1.0 - (counted + idle).div_duration_f32(MEMORY).min(1.0);
         self.busy_share = self.busy_share * kept + counted.div_duration_f32(MEMORY);
     }
@@ -40,9 +40,9 @@ impl Cadence {
 
     /// Whether routine letters should go at the end of this turn. If so, they are taken to.
     pub fn is_due(&mut self, is_lull: bool, now: Instant) -> bool {
-        let is_due = is_lull || self.busy_share < BUSY || now - self.sent >= LONGEST_GAP;
+        let is_due = is_lull || self.busy_share < BUSY || now - self.sent_at >= LONGEST_GAP;
         if is_due {
-            self.sent = now;
+            self.sent_at = now;
         }
         is_due
     }

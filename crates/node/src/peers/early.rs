@@ -16,7 +16,7 @@ pub struct EarlyLetters {
 struct EarlyLetter {
     /// Where the frame that brought it starts in the peer's stream.
     frame_offset: u64,
-    presumes: Version,
+    min_map_version: Version,
     bytes: Box<[u8]>,
 }
 
@@ -42,14 +42,15 @@ impl EarlyLetters {
     }
 
     pub fn push(&mut self, frame_offset: u64, presumes: Version, bytes: &[u8]) {
-        let letter = EarlyLetter { frame_offset, presumes, bytes: bytes.into() };
+        let letter = EarlyLetter { frame_offset, min_map_version: presumes, bytes: bytes.into() };
         self.size_bytes += letter.size_bytes();
         self.queue.push_back(letter);
     }
 
     /// Takes the first letter, if `map` has caught up with it.
     pub fn pop(&mut self, map: &Map) -> Option<Box<[u8]>> {
-        let letter = self.queue.pop_front_if(|letter| map.history.includes(letter.presumes))?;
+        let letter =
+            self.queue.pop_front_if(|letter| map.history.includes(letter.min_map_version))?;
         self.size_bytes -= letter.size_bytes();
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();

@@ -44,12 +44,12 @@ impl Greeting {
 pub struct Frame<'a> {
     pub offset: u64,
     pub received: u64,
-    pub letters: &'a [u8],
+    pub messages: &'a [u8],
 }
 
 impl<'a> Frame<'a> {
     /// Fills in the header at the start of `frame`.
-    pub fn seal(frame: &mut [u8], offset: u64, received: u64) {
+    pub fn write_header(frame: &mut [u8], offset: u64, received: u64) {
         let length = frame.len() as u32;
         frame[4..8].copy_from_slice(&length.to_le_bytes());
         frame[8..16].copy_from_slice(&offset.to_le_bytes());
@@ -70,11 +70,11 @@ impl<'a> Frame<'a> {
         if checksum(frame) != first as u32 {
             return Err(Malformed);
         }
-        Ok(Some(Self { offset, received, letters: &frame[HEADER_BYTES..] }))
+        Ok(Some(Self { offset, received, messages: &frame[HEADER_BYTES..] }))
     }
 
     pub fn len(&self) -> usize {
-        HEADER_BYTES + self.letters.len()
+        HEADER_BYTES + self.messages.len()
     }
 }
 

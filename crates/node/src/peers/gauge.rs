@@ -13,14 +13,14 @@ const MOST_SPREAD: u32 = 8;
 #[derive(Default)]
 pub struct Gauge {
     flushed: u64,
-    timing: Option<Timing>,
-    shortest: Option<Duration>,
+    sample: Option<Timing>,
+    min_rtt: Option<Duration>,
     /// The sum and the number of the round trips since the last tick.
-    lately: (Duration, u32),
+    recent: (Duration, u32),
     /// What a round trip takes with no background pages in the way. On a busy network that is
     /// several times the shortest.
-    usual: Duration,
-    bytes: Flow,
+    base_rtt: Duration,
+    bdp: Flow,
 }
 
 /// A frame that is being timed.
@@ -35,33 +35,34 @@ impl Gauge {
     /// Letters up to `end` have been sent. Any that are new can be timed.
     pub fn handle_flush(&mut self, end: u64, acknowledged: u64, now: Instant) {
         if std::mem::replace(&mut self.flushed, end) < end {
-            self.timing.get_or_insert(Timing { sent: now, end, acknowledged });
+            self.sample.get_or_insert(Timing { sent: now, end, acknowledged });
         }
     }
 
     pub fn handle_acknowledged(&mut self, acknowledged: u64, now: Instant) {
-        let Some(timing) = self.timing.take_if(|timing| timing.end <= acknowledged) else { return };
+        let Some(timing) = self.sample.take_if(|timing| timing.end <= acknowledged) else { return };
         let took = now - timing.sent;
-        self.shortest = Some(self.shortest.map_or(took, |shortest| shortest.min(took)));
-        self.lately = (self.lately.0 + took, self.lately.1 + 1);
+        self.min_rtt = Some(self.min_rtt.map_or(took, |shortest| shortest.min(took)));
+        self.recent = (self.recent.0 + took, self.recent.1 + 1);
         let round_trip = self.round_trip().unwrap_or_default();
-        self.bytes.note((acknowledged - timing.acknowledged) as usize, took, round_trip);
+        self.bdp.record((acknowledged - timing.acknowledged) as usize, took, round_trip);
     }
 
     /// The estimate rises only in a calm, or a transfer would take its own queue for the path.
     pub fn tick(&mut self, is_calm: bool) {
-        let (sum, count) = std::mem::take(&mut self.lately);
+        let (sum, count) = std::mem::take(&mut self.recent);
         if let Some(mean) = sum.checked_div(count) {
-            self.usual = if is_calm { (self.usual * 3 + mean) / 4 } else { self.usual.min(mean) };
+            self.base_rtt =
+                if is_calm { (self.base_rtt * 3 + mean) / 4 } else { self.base_rtt.min(mean) };
         }
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
-        self.shortest.map(|shortest| self.usual.clamp(shortest, MOST_SPREAD * shortest))
+        self.min_rtt.map(|shortest| self.base_rtt.clamp(shortest, MOST_SPREAD * shortest))
     }
 
     pub fn bytes_in_transit(&self) -> usize {
-        self.bytes.in_transit()
+        self.bdp.in_transit()
     }
 }
 

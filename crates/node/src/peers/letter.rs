@@ -12,14 +12,14 @@ pub enum Letter<'a> {
     /// From one of the sender's lanes to one of the receiver's.
     Lane(Envelope, #[serde(borrow)] Message<'a>),
     /// A stripe that we share, or shared, changed at this version.
-    Notice(Version),
+    EpochNotice(Version),
     /// Your letters are ahead of my map, which is at this version.
     WantMap(Version),
     Map(Update),
     /// Acknowledge this at once.
     Ping,
     /// A long frame of yours is coming in. Its sender cannot tell, once it lies in buffers on the way.
-    Arriving,
+    ReceivingLongFrame,
     Lease(LeaseMessage),
 }
 
@@ -78,7 +78,7 @@ impl Tenure {
         Self { place: seat.place, incarnation: seat.incarnation.0 }
     }
 
-    pub fn on(self, node: u64) -> Seat {
+    pub fn on_node(self, node: u64) -> Seat {
         Seat { node, place: self.place, incarnation: Incarnation(self.incarnation) }
     }
 }
@@ -112,7 +112,7 @@ impl<'a> Letter<'a> {
     }
 
     /// Takes the first letter off `input`, and gives its bytes too.
-    pub fn take(input: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+    pub fn decode_first(input: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let (letter, rest) = postcard::take_from_bytes(input).map_err(|_| Malformed)?;
         let bytes = &input[..input.len() - rest.len()];
         *input = rest;
@@ -120,21 +120,21 @@ impl<'a> Letter<'a> {
     }
 
     /// Whether it may wait a moment for others. Takeovers and decodes take many hops, and may not.
-    pub fn is_routine(&self) -> bool {
+    pub fn can_coalesce(&self) -> bool {
         match self {
-            Self::Lane(_, message) => message.is_routine(),
-            Self::Lease(message) => message.is_routine(),
+            Self::Lane(_, message) => message.can_coalesce(),
+            Self::Lease(message) => message.can_coalesce(),
             _ => false,
         }
     }
 
     /// The version that the receiver's map must include before it acts on this.
-    pub fn presumes(&self) -> Option<Version> {
+    pub fn min_map_version(&self) -> Option<Version> {
         match self {
             Self::Lane(envelope, _) => Some(Version(envelope.epoch)),
             Self::Lease(message) => message.min_map_version(),
-            Self::Notice(version) => Some(*version),
-            Self::WantMap(_) | Self::Map(_) | Self::Ping | Self::Arriving => None,
+            Self::EpochNotice(version) => Some(*version),
+            Self::WantMap(_) | Self::Map(_) | Self::Ping | Self::ReceivingLongFrame => None,
         }
     }
 }

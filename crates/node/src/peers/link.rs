@@ -29,23 +29,23 @@ pub struct Link {
     /// A version of the map that has it as a member.
     pub member_at: Version,
     /// Whether we share a stripe. If so we stay connected, and so hear at once if it dies.
-    pub is_mate: bool,
+    pub is_stripe_peer: bool,
     /// The connection that we send on.
     pub conn: Option<ConnId>,
     /// The one before it, which the peer may still be sending on if we both dialled.
-    pub spare: Option<ConnId>,
+    pub previous_conn: Option<ConnId>,
     /// Whether the last dial proved it dead.
     pub is_gone: bool,
     /// Whether more of a long frame has come since the last tick.
-    pub has_long_arrival: bool,
+    pub is_receiving_long_frame: bool,
     /// Whether it is in the list of links to flush.
     pub is_listed: bool,
     /// Whether its open frame has something that may not wait for the cadence.
-    pub is_pressed: bool,
+    pub is_urgent: bool,
     /// Whether the peer's latest frame came on the spare.
     is_crossed: bool,
-    courtesy: Duration,
-    redial: Duration,
+    tiebreak_delay: Duration,
+    redial_backoff: Duration,
     /// When the connection was made, or else when the next may be.
     dialled: Instant,
 }
@@ -57,16 +57,16 @@ impl Link {
             stream: Stream::default(),
             address: None,
             member_at,
-            is_mate: false,
+            is_stripe_peer: false,
             conn: None,
-            spare: None,
+            previous_conn: None,
             is_gone: false,
-            has_long_arrival: false,
+            is_receiving_long_frame: false,
             is_listed: false,
-            is_pressed: false,
+            is_urgent: false,
             is_crossed: false,
-            courtesy,
-            redial: Duration::ZERO,
+            tiebreak_delay: courtesy,
+            redial_backoff: Duration::ZERO,
             dialled: now + courtesy,
         }
     }
@@ -78,31 +78,31 @@ impl Link {
             reach(Rare::LinkUncrossed);
         }
         self.dialled = now;
-        let surplus = self.spare.take();
-        self.spare = self.conn.replace(conn);
+        let surplus = self.previous_conn.take();
+        self.previous_conn = self.conn.replace(conn);
         surplus
     }
 
     /// The peer has greeted us.
-    pub fn handle_greeted(&mut self) {
-        (self.is_gone, self.redial) = (false, Duration::ZERO);
+    pub fn handle_preamble(&mut self) {
+        (self.is_gone, self.redial_backoff) = (false, Duration::ZERO);
     }
 
     /// A frame has come on `conn`.
     #[inline]
     pub fn handle_frame(&mut self, conn: ConnId) {
-        self.is_crossed = self.spare == Some(conn);
+        self.is_crossed = self.previous_conn == Some(conn);
     }
 
     /// A connection has ended. Gives up the other, if that is no longer to be trusted.
     pub fn handle_close(&mut self, conn: ConnId, now: Instant) -> Option<ConnId> {
         if self.conn.take_if(|current| *current == conn).is_none() {
-            self.spare.take_if(|spare| *spare == conn);
+            self.previous_conn.take_if(|spare| *spare == conn);
             return None;
         }
-        self.dialled = now + self.redial + self.courtesy;
-        self.redial = (self.redial * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
-        self.spare.take()
+        self.dialled = now + self.redial_backoff + self.tiebreak_delay;
+        self.redial_backoff = (self.redial_backoff * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
+        self.previous_conn.take()
     }
 
     /// When to dial next, if at all, on a node that has this many `stalled` links.
@@ -112,11 +112,11 @@ impl Link {
         match (self.conn, self.stream.waiting_since()) {
             // With a connection for each direction, TCP spends a packet on every acknowledgement.
             // One end dials a third, and both take to that.
-            (Some(_), _) if self.is_crossed && self.courtesy.is_zero() => {
+            (Some(_), _) if self.is_crossed && self.tiebreak_delay.is_zero() => {
                 Some(self.dialled + STUCK)
             }
             (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + patience),
-            (None, waiting) => (self.is_mate || waiting.is_some()).then_some(self.dialled),
+            (None, waiting) => (self.is_stripe_peer || waiting.is_some()).then_some(self.dialled),
         }
     }
 
@@ -125,7 +125,7 @@ impl Link {
         self.stream.waiting_since().map(|since| since + STALL)
     }
 
-    pub fn sign(&self, now: Instant) -> Option<Sign> {
+    pub fn failure(&self, now: Instant) -> Option<Sign> {
         if self.is_gone {
             return Some(Sign::Gone);
         }

@@ -31,12 +31,12 @@ pub struct Peers {
     now: Instant,
     limits: Limits,
     links: FxHashMap<NodeId, Link>,
-    wires: FxHashMap<ConnId, Wire>,
+    conns: FxHashMap<ConnId, Wire>,
     /// Letters between two of our own lanes, which happen only with a stand-in.
-    own_letters: Vec<u8>,
+    loopback: Vec<u8>,
     /// The links that have an open frame.
     unflushed: Vec<NodeId>,
-    cadence: Cadence,
+    coalescer: Cadence,
     /// At least what listening peers have yet to acknowledge.
     backlog_bytes: usize,
     /// When some link may need a dial, or become a suspect.
@@ -52,7 +52,7 @@ pub struct Peers {
     /// Whether one has been asked since the last tick.
     has_asked: bool,
     /// Whether the controllers should hear of our suspects at once.
-    has_news: bool,
+    heartbeat_due: bool,
 }
 
 impl Peers {
@@ -62,10 +62,10 @@ impl Peers {
             now,
             limits,
             links: FxHashMap::default(),
-            wires: FxHashMap::default(),
-            own_letters: Vec::new(),
+            conns: FxHashMap::default(),
+            loopback: Vec::new(),
             unflushed: Vec::new(),
-            cadence: Cadence::new(now),
+            coalescer: Cadence::new(now),
             backlog_bytes: 0,
             review_at: now,
             stalled_count: 0,
@@ -74,7 +74,7 @@ impl Peers {
             stalled_at: None,
             unasked: VecDeque::new(),
             has_asked: false,
-            has_news: false,
+            heartbeat_due: false,
         }
     }
 
@@ -93,13 +93,13 @@ impl Peers {
         let dropped = self.links.extract_if(|&peer, link| is_dropped(map, peer, link.member_at));
         for (_, link) in dropped.collect::<Vec<_>>() {
             self.discard(link.conn, actions);
-            self.discard(link.spare, actions);
+            self.discard(link.previous_conn, actions);
         }
         for &mate in mates {
             self.link(mate, map.version(), map);
         }
         for (peer, link) in &mut self.links {
-            link.is_mate = mates.contains(peer);
+            link.is_stripe_peer = mates.contains(peer);
             link.address = map.members.get(peer).map(|member| member.profile.peer_address.clone());
         }
         self.review_at = self.now;
@@ -107,19 +107,19 @@ impl Peers {
 
     /// Closes every connection, and goes on under a new name.
     pub fn reset(&mut self, id: NodeId, actions: &mut Actions) {
-        self.wires.keys().for_each(|&conn| actions.push(Action::Close(conn)));
+        self.conns.keys().for_each(|&conn| actions.push(Action::Close(conn)));
         *self = Self::new(id, self.limits, self.now);
     }
 
     /// Queues a letter, and tells its size. One to a peer that the map has dropped goes nowhere.
     pub fn send(&mut self, to: NodeId, letter: &Letter<'_>) -> usize {
         if to == self.id {
-            let before = self.own_letters.len();
-            letter.encode(&mut self.own_letters);
-            return self.own_letters.len() - before;
+            let before = self.loopback.len();
+            letter.encode(&mut self.loopback);
+            return self.loopback.len() - before;
         }
         let full_bytes = self.limits.frame_bytes;
-        let Some(link) = self.open(to, !letter.is_routine()) else { return 0 };
+        let Some(link) = self.open(to, !letter.can_coalesce()) else { return 0 };
         let before = link.stream.unacknowledged_bytes();
         link.stream.push(letter, full_bytes);
         let bytes = link.stream.unacknowledged_bytes() - before;
@@ -139,35 +139,41 @@ impl Peers {
         }
     }
 
-    pub fn take_own_letters(&mut self) -> Vec<u8> {
-        std::mem::take(&mut self.own_letters)
+    pub fn take_loopback(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.loopback)
     }
 
     /// Whether a letter must wait: for a later map than `map`, or behind others that do. It is then
     /// kept, unless the peer has been dropped.
-    pub fn sets_aside(&mut self, peer: NodeId, presumes: Version, bytes: &[u8], map: &Map) -> bool {
+    pub fn defer_if_ahead(
+        &mut self,
+        peer: NodeId,
+        presumes: Version,
+        bytes: &[u8],
+        map: &Map,
+    ) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return peer != self.id };
-        let is_first = link.stream.early.is_empty();
+        let is_first = link.stream.deferred.is_empty();
         if is_first && map.history.includes(presumes) {
             return false;
         }
-        link.stream.set_aside(presumes, bytes);
+        link.stream.defer(presumes, bytes);
         if is_first {
-            reach(Rare::LetterAheadOfMap);
+            reach(Rare::MessageAheadOfMap);
             self.want_map(peer);
         }
         true
     }
 
     /// The next of a peer's early letters, if `map` has caught up with it.
-    pub fn take_early(&mut self, peer: NodeId, map: &Map) -> Option<Box<[u8]>> {
-        self.links.get_mut(&peer)?.stream.early.pop(map)
+    pub fn take_deferred(&mut self, peer: NodeId, map: &Map) -> Option<Box<[u8]>> {
+        self.links.get_mut(&peer)?.stream.deferred.pop(map)
     }
 
     /// Those of a peer's early letters that the map allows have been acted on.
     pub fn handle_caught_up(&mut self, peer: NodeId, actions: &mut Actions) {
         let Some(link) = self.open(peer, false) else { return };
-        if !link.stream.early.is_empty() {
+        if !link.stream.deferred.is_empty() {
             self.want_map(peer);
         } else if let Some(conn) = link.conn.filter(|_| link.stream.has_gap()) {
             // The next connection starts from the first frame that we have not acknowledged.
@@ -179,9 +185,9 @@ impl Peers {
     /// early letters pass their bound by at most a frame from each peer.
     #[inline]
     fn has_room_for(&self, peer: NodeId) -> bool {
-        let early_bytes = self.links.values().map(|link| link.stream.early.size_bytes());
-        self.links.get(&peer).is_none_or(|link| link.stream.early.is_empty())
-            || early_bytes.sum::<usize>() < self.limits.early_bytes
+        let early_bytes = self.links.values().map(|link| link.stream.deferred.size_bytes());
+        self.links.get(&peer).is_none_or(|link| link.stream.deferred.is_empty())
+            || early_bytes.sum::<usize>() < self.limits.deferred_bytes
     }
 
     /// Notes that a peer is ahead of our map.
@@ -196,7 +202,7 @@ impl Peers {
         while !self.has_asked
             && let Some(peer) = self.unasked.pop_front()
         {
-            if self.links.get(&peer).is_some_and(|link| !link.stream.early.is_empty()) {
+            if self.links.get(&peer).is_some_and(|link| !link.stream.deferred.is_empty()) {
                 self.send(peer, &Letter::WantMap(known));
                 self.has_asked = true;
             }
@@ -206,19 +212,19 @@ impl Peers {
     pub fn ahead_of_us(&self) -> Vec<NodeId> {
         self.links
             .iter()
-            .filter(|(_, link)| !link.stream.early.is_empty())
+            .filter(|(_, link)| !link.stream.deferred.is_empty())
             .map(|(&peer, _)| peer)
             .collect()
     }
 
     /// Whether a peer is no suspect.
     #[inline]
-    pub fn reaches(&self, peer: NodeId) -> bool {
-        self.links.get(&peer).is_none_or(|link| link.sign(self.now).is_none())
+    pub fn is_reachable(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_none_or(|link| link.failure(self.now).is_none())
     }
 
     /// For how long no link has stalled.
-    pub fn calm(&self) -> Duration {
+    pub fn time_since_stall(&self) -> Duration {
         self.stalled_at.map_or(Duration::MAX, |at| self.now - at)
     }
 
@@ -227,16 +233,16 @@ impl Peers {
         let Some(Link { stream, .. }) = self.links.get(&peer) else { return true };
         // However long the paths, they must not between them look like a backlog.
         let most_bytes = self.limits.backlog_bytes / 2 / self.links.len();
-        let in_transit = stream.gauge.bytes_in_transit().min(most_bytes);
+        let in_transit = stream.rtt.bytes_in_transit().min(most_bytes);
         stream.unacknowledged_bytes() < self.limits.window_bytes + in_transit
     }
 
     /// The share of its time that this node has lately been at work.
     pub fn busy_share(&self) -> f32 {
-        self.cadence.busy_share()
+        self.coalescer.busy_share()
     }
 
-    pub fn note_bulk(&mut self) {
+    pub fn record_bulk_send(&mut self) {
         self.has_bulk = true;
     }
 
@@ -250,71 +256,73 @@ impl Peers {
     pub fn is_backlogged(&mut self) -> bool {
         let bytes = self.limits.backlog_bytes;
         if self.backlog_bytes > bytes {
-            let listening = self.links.values().filter(|link| link.sign(self.now).is_none());
+            let listening = self.links.values().filter(|link| link.failure(self.now).is_none());
             self.backlog_bytes = listening.map(|link| link.stream.unacknowledged_bytes()).sum();
         }
         self.backlog_bytes > bytes
     }
 
     pub fn suspects(&self) -> Vec<(NodeId, Sign)> {
-        self.links.iter().filter_map(|(&peer, link)| Some((peer, link.sign(self.now)?))).collect()
+        self.links
+            .iter()
+            .filter_map(|(&peer, link)| Some((peer, link.failure(self.now)?)))
+            .collect()
     }
 
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+    pub fn take_heartbeat_due(&mut self) -> bool {
+        std::mem::take(&mut self.heartbeat_due)
     }
 
     /// A peer is taking what it cannot yet acknowledge.
-    pub fn handle_arriving(&mut self, peer: NodeId) {
+    pub fn handle_long_frame_notice(&mut self, peer: NodeId) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.stream.forgive(self.now);
+            link.stream.reset_stall_timer(self.now);
         }
     }
 
     /// This node has been stalled.
-    pub fn forgive(&mut self) {
-        self.links.values_mut().for_each(|link| link.stream.forgive(self.now));
+    pub fn reset_stall_timers(&mut self) {
+        self.links.values_mut().for_each(|link| link.stream.reset_stall_timer(self.now));
     }
 
     /// Acknowledges what no letter has.
     pub fn tick(&mut self, actions: &mut Actions) {
-        let owed = self.links.iter().filter(|(_, link)| link.stream.owed_bytes() > 0);
+        let owed = self.links.iter().filter(|(_, link)| link.stream.ack_due_bytes() > 0);
         for peer in owed.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.acknowledge(peer);
         }
-        let arriving = self
-            .links
-            .iter_mut()
-            .filter_map(|(&peer, link)| std::mem::take(&mut link.has_long_arrival).then_some(peer));
+        let arriving = self.links.iter_mut().filter_map(|(&peer, link)| {
+            std::mem::take(&mut link.is_receiving_long_frame).then_some(peer)
+        });
         for peer in arriving.collect::<Vec<_>>() {
-            self.send(peer, &Letter::Arriving);
+            self.send(peer, &Letter::ReceivingLongFrame);
         }
-        self.close_strangers(actions);
-        self.read_gauges();
+        self.close_unidentified(actions);
+        self.update_rtt();
         self.review_at = self.now;
     }
 
-    pub fn tidy(&mut self) {
-        self.links.values_mut().for_each(|link| link.stream.tidy());
-        self.wires.values_mut().for_each(|wire| wire.input.tidy());
+    pub fn shrink_buffers(&mut self) {
+        self.links.values_mut().for_each(|link| link.stream.shrink_buffers());
+        self.conns.values_mut().for_each(|wire| wire.input.shrink());
     }
 
     /// The node has worked for so long since it last said so.
     pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
-        self.cadence.handle_busy(busy, now);
+        self.coalescer.handle_busy(busy, now);
     }
 
     /// Closes frames and dials, where that is due. In a lull, nothing has arrived since the last call.
     pub fn flush(&mut self, map: &Map, is_lull: bool, actions: &mut Actions) {
         self.ask_for_map(map.version());
-        let is_due = !self.unflushed.is_empty() && self.cadence.is_due(is_lull, self.now);
+        let is_due = !self.unflushed.is_empty() && self.coalescer.is_due(is_lull, self.now);
 
         self.unflushed.retain(|peer| {
             let Some(link) = self.links.get_mut(peer) else { return false };
-            if !is_due && !link.is_pressed {
+            if !is_due && !link.is_urgent {
                 return true;
             }
-            (link.is_listed, link.is_pressed) = (false, false);
+            (link.is_listed, link.is_urgent) = (false, false);
             link.stream.flush(self.now);
             match link.conn {
                 Some(conn) => actions.push(Action::Write(conn)),
@@ -323,39 +331,39 @@ impl Peers {
             false
         });
         if self.review_at <= self.now {
-            self.review(map, actions);
+            self.review_links(map, actions);
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        let busy = !self.own_letters.is_empty() || !self.unflushed.is_empty();
+        let busy = !self.loopback.is_empty() || !self.unflushed.is_empty();
         if busy { self.now } else { self.review_at }
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        let inputs = self.wires.values().map(|wire| wire.input.capacity());
+        let inputs = self.conns.values().map(|wire| wire.input.capacity());
         self.links.values().map(|link| link.stream.buffer_bytes()).chain(inputs).sum()
     }
 
-    fn read_gauges(&mut self) {
+    fn update_rtt(&mut self) {
         let is_calm = !std::mem::take(&mut self.has_bulk);
-        self.links.values_mut().for_each(|link| link.stream.gauge.tick(is_calm));
+        self.links.values_mut().for_each(|link| link.stream.rtt.tick(is_calm));
         let mut round_trips: Vec<_> =
-            self.links.values().filter_map(|link| link.stream.gauge.round_trip()).collect();
+            self.links.values().filter_map(|link| link.stream.rtt.round_trip()).collect();
         round_trips.sort_unstable();
         self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
     }
 
-    fn review(&mut self, map: &Map, actions: &mut Actions) {
+    fn review_links(&mut self, map: &Map, actions: &mut Actions) {
         let now = self.now;
-        let stalled_count = self.links.keys().filter(|&&peer| !self.reaches(peer)).count();
+        let stalled_count = self.links.keys().filter(|&&peer| !self.is_reachable(peer)).count();
         let dial_at = |link: &Link| link.dial_at(stalled_count);
         let due = self.links.iter().filter(|(_, link)| dial_at(link).is_some_and(|at| at <= now));
         for peer in due.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.dial(peer, map, actions);
         }
         if stalled_count > self.stalled_count {
-            (self.has_news, self.stalled_at) = (true, Some(now));
+            (self.heartbeat_due, self.stalled_at) = (true, Some(now));
         }
         self.stalled_count = stalled_count;
         let times = self.links.values().flat_map(|link| [dial_at(link), link.stalls_at()]);
@@ -365,7 +373,7 @@ impl Peers {
     /// The link to a peer, with an open frame. If it is `pressed`, this turn will send that.
     fn open(&mut self, peer: NodeId, pressed: bool) -> Option<&mut Link> {
         let link = self.links.get_mut(&peer)?;
-        link.is_pressed |= pressed;
+        link.is_urgent |= pressed;
         link.stream.open();
         if !std::mem::replace(&mut link.is_listed, true) {
             self.unflushed.push(peer);

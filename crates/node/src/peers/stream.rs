@@ -9,7 +9,7 @@
 
 use cluster::wire::Malformed;
 use cluster::{Instant, Version};
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use super::early::EarlyLetters;
 use super::frame::{Frame, HEADER_BYTES};
@@ -37,10 +37,10 @@ pub struct Stream {
     last_frame_offset: u64,
     /// The end of the furthest frame that was skipped.
     skipped: u64,
-    pub early: EarlyLetters,
+    pub deferred: EarlyLetters,
     /// Bytes of letters that we have received, and not yet acknowledged.
-    owed_bytes: usize,
-    pub gauge: Gauge,
+    ack_due_bytes: usize,
+    pub rtt: Gauge,
 }
 
 /// What became of a frame's letters.
@@ -56,7 +56,7 @@ impl Stream {
     /// Adds a letter. A frame is closed once it has `full_bytes`, so that the receiver can begin.
     pub fn push(&mut self, letter: &Letter<'_>, full_bytes: usize) {
         self.open();
-        letter.encode(self.frames.end());
+        letter.encode(self.frames.tail_mut());
         self.awaited = self.end();
         if self.end() - self.sealed >= full_bytes as u64 {
             self.seal();
@@ -66,7 +66,7 @@ impl Stream {
     /// Makes sure that there is an open frame. Even an empty one carries an acknowledgement.
     pub fn open(&mut self) {
         if self.end() == self.sealed {
-            self.frames.end().extend([0; HEADER_BYTES]);
+            self.frames.tail_mut().extend([0; HEADER_BYTES]);
         }
     }
 
@@ -76,7 +76,7 @@ impl Stream {
             self.seal();
         }
         if self.acknowledged < self.awaited {
-            self.gauge.handle_flush(self.awaited, self.acknowledged, now);
+            self.rtt.handle_flush(self.awaited, self.acknowledged, now);
             self.waiting_since.get_or_insert(now);
         }
     }
@@ -94,9 +94,9 @@ impl Stream {
         }
         if frame.received > self.acknowledged {
             self.acknowledged = frame.received;
-            self.gauge.handle_acknowledged(frame.received, now);
+            self.rtt.handle_acknowledged(frame.received, now);
             self.waiting_since = (self.acknowledged < self.awaited).then_some(now);
-            self.forget();
+            self.drop_acknowledged();
         }
         let end = frame.offset + frame.len() as u64;
         if frame.offset > self.received || (frame.offset == self.received && !has_room) {
@@ -104,18 +104,22 @@ impl Stream {
             self.skipped = self.skipped.max(end);
             return Ok(Receipt::Skipped);
         }
-        self.owed_bytes += frame.letters.len();
+        self.ack_due_bytes += frame.messages.len();
         if frame.offset < self.received {
             reach(Rare::FrameRepeated);
-            return Ok(if keeps(Rule::DeliverOnce) { Receipt::Repeated } else { Receipt::New });
+            return Ok(if follows_rule(Rule::DeliverOnce) {
+                Receipt::Repeated
+            } else {
+                Receipt::New
+            });
         }
         (self.last_frame_offset, self.received) = (frame.offset, end);
         Ok(Receipt::New)
     }
 
     /// Sets aside a letter of the last frame that was received.
-    pub fn set_aside(&mut self, presumes: Version, letter: &[u8]) {
-        self.early.push(self.last_frame_offset, presumes, letter);
+    pub fn defer(&mut self, presumes: Version, letter: &[u8]) {
+        self.deferred.push(self.last_frame_offset, presumes, letter);
     }
 
     /// Whether frames were skipped that have not come again.
@@ -126,7 +130,7 @@ impl Stream {
     /// A new connection takes over.
     pub fn rewind(&mut self) {
         self.written = self.acknowledged;
-        self.forget();
+        self.drop_acknowledged();
     }
 
     pub fn output(&self) -> &[u8] {
@@ -142,8 +146,8 @@ impl Stream {
         self.awaited.saturating_sub(self.acknowledged) as usize
     }
 
-    pub fn owed_bytes(&self) -> usize {
-        self.owed_bytes
+    pub fn ack_due_bytes(&self) -> usize {
+        self.ack_due_bytes
     }
 
     pub fn waiting_since(&self) -> Option<Instant> {
@@ -151,16 +155,16 @@ impl Stream {
     }
 
     /// The peer is not to blame for the time that has passed.
-    pub fn forgive(&mut self, now: Instant) {
+    pub fn reset_stall_timer(&mut self, now: Instant) {
         self.waiting_since = self.waiting_since.map(|_| now);
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        self.frames.capacity() + self.early.size_bytes()
+        self.frames.capacity() + self.deferred.size_bytes()
     }
 
-    pub fn tidy(&mut self) {
-        self.frames.tidy();
+    pub fn shrink_buffers(&mut self) {
+        self.frames.shrink();
     }
 
     fn end(&self) -> u64 {
@@ -169,14 +173,14 @@ impl Stream {
 
     fn seal(&mut self) {
         let start = (self.sealed - self.kept) as usize;
-        let acted_on = self.early.first_frame_offset().unwrap_or(self.received);
-        Frame::seal(&mut self.frames.bytes_mut()[start..], self.sealed, acted_on);
-        (self.sealed, self.owed_bytes) = (self.end(), 0);
+        let acted_on = self.deferred.first_frame_offset().unwrap_or(self.received);
+        Frame::write_header(&mut self.frames.bytes_mut()[start..], self.sealed, acted_on);
+        (self.sealed, self.ack_due_bytes) = (self.end(), 0);
     }
 
     /// An acknowledgement of what an earlier connection carried may be ahead of this one, which
     /// must still finish the frame that it is in.
-    fn forget(&mut self) {
+    fn drop_acknowledged(&mut self) {
         let done = self.acknowledged.min(self.written);
         self.frames.consume((done - self.kept) as usize);
         self.kept = done;
@@ -194,12 +198,18 @@ mod tests {
         from.flush(Instant(0));
         let bytes = from.output()[..count.min(from.output().len())].to_vec();
         from.handle_written(bytes.len());
-        wire.end().extend(bytes);
+        wire.tail_mut().extend(bytes);
         let mut notices = Vec::new();
         while let Some(mut frame) = Frame::decode(wire.bytes()).unwrap() {
             let (length, receipt) = (frame.len(), to.receive(&frame, true, Instant(0)).unwrap());
-            while receipt == Receipt::New && !frame.letters.is_empty() {
-                notices.extend(Letter::take(&mut frame.letters).unwrap().0.presumes().map(|v| v.0));
+            while receipt == Receipt::New && !frame.messages.is_empty() {
+                notices.extend(
+                    Letter::decode_first(&mut frame.messages)
+                        .unwrap()
+                        .0
+                        .min_map_version()
+                        .map(|v| v.0),
+                );
             }
             wire.consume(length);
         }
@@ -215,7 +225,7 @@ mod tests {
             for (step, count) in steps {
                 match step % 4 {
                     0 => {
-                        here.push(&Letter::Notice(Version(sent)), 30);
+                        here.push(&Letter::EpochNotice(Version(sent)), 30);
                         sent += 1;
                     }
                     1 => arrived.extend(carry(&mut here, &mut forth, &mut there, count.into())),

@@ -19,7 +19,7 @@ const STRANGER_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Wire {
     state: State,
     /// What is left to send of our greeting.
-    greeting: Buffer,
+    preamble: Buffer,
     pub input: Buffer,
 }
 
@@ -35,7 +35,7 @@ enum State {
 
 impl Wire {
     fn new(state: State) -> Self {
-        Self { state, greeting: Buffer::default(), input: Buffer::default() }
+        Self { state, preamble: Buffer::default(), input: Buffer::default() }
     }
 
     fn peer(&self) -> Option<NodeId> {
@@ -49,22 +49,22 @@ impl Wire {
 /// What comes next on a connection.
 pub enum Arrival<'a> {
     /// Nothing whole.
-    Nothing,
+    Incomplete,
     /// This many bytes that need no more done.
     Handled(usize),
     /// This many bytes, with new letters from a peer in them.
-    Letters(usize, NodeId, &'a [u8]),
+    Messages(usize, NodeId, &'a [u8]),
     /// This many bytes, with letters in them that there is no room for. They will come again.
     Skipped(usize, NodeId, &'a [u8]),
 }
 
 impl Peers {
     pub fn handle_accept(&mut self, conn: ConnId) {
-        self.wires.insert(conn, Wire::new(State::Accepted(self.now)));
+        self.conns.insert(conn, Wire::new(State::Accepted(self.now)));
     }
 
     pub fn input(&mut self, conn: ConnId) -> Option<&mut Buffer> {
-        self.wires.get_mut(&conn).map(|wire| &mut wire.input)
+        self.conns.get_mut(&conn).map(|wire| &mut wire.input)
     }
 
     /// Takes the greeting or frame at the start of `input`.
@@ -75,13 +75,15 @@ impl Peers {
         map: Option<&Map>,
         actions: &mut Actions,
     ) -> Result<Arrival<'a>, Malformed> {
-        let peer = match self.wires.get(&conn).ok_or(Malformed)?.state {
-            _ if input.is_empty() => return Ok(Arrival::Nothing),
+        let peer = match self.conns.get(&conn).ok_or(Malformed)?.state {
+            _ if input.is_empty() => return Ok(Arrival::Incomplete),
             State::Open(peer) => peer,
             State::Misdirected(_) => return Ok(Arrival::Handled(input.len())),
             State::Accepted(_) | State::Dialled(_) => {
-                let Some(greeting) = Greeting::decode(input) else { return Ok(Arrival::Nothing) };
-                self.handle_greeting(conn, greeting, map, actions)?;
+                let Some(greeting) = Greeting::decode(input) else {
+                    return Ok(Arrival::Incomplete);
+                };
+                self.handle_preamble(conn, greeting, map, actions)?;
                 return Ok(Arrival::Handled(GREETING_BYTES));
             }
         };
@@ -90,29 +92,29 @@ impl Peers {
         let Some(frame) = Frame::decode(input)? else {
             if input.len() > self.limits.window_bytes {
                 // Its acknowledgements are behind a long frame, which is on its way.
-                link.stream.forgive(self.now);
-                link.has_long_arrival = true;
+                link.stream.reset_stall_timer(self.now);
+                link.is_receiving_long_frame = true;
             }
-            return Ok(Arrival::Nothing);
+            return Ok(Arrival::Incomplete);
         };
         let receipt = link.stream.receive(&frame, has_room, self.now)?;
         link.handle_frame(conn);
-        if link.stream.owed_bytes() >= self.limits.window_bytes / 4 {
+        if link.stream.ack_due_bytes() >= self.limits.window_bytes / 4 {
             self.acknowledge(peer);
         }
         Ok(match receipt {
-            Receipt::New => Arrival::Letters(frame.len(), peer, frame.letters),
+            Receipt::New => Arrival::Messages(frame.len(), peer, frame.messages),
             Receipt::Repeated => Arrival::Handled(frame.len()),
-            Receipt::Skipped => Arrival::Skipped(frame.len(), peer, frame.letters),
+            Receipt::Skipped => Arrival::Skipped(frame.len(), peer, frame.messages),
         })
     }
 
     pub fn handle_close(&mut self, conn: ConnId, ending: Ending, actions: &mut Actions) {
-        let Some(wire) = self.wires.remove(&conn) else { return };
+        let Some(wire) = self.conns.remove(&conn) else { return };
         actions.push(Action::Close(conn));
         let Some(link) = wire.peer().and_then(|peer| self.links.get_mut(&peer)) else { return };
         if ending == Ending::Refused && !link.is_gone {
-            (link.is_gone, self.has_news) = (true, true);
+            (link.is_gone, self.heartbeat_due) = (true, true);
         }
         let spare = link.handle_close(conn, self.now);
         self.discard(spare, actions);
@@ -120,26 +122,26 @@ impl Peers {
     }
 
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        let Some(wire) = self.wires.get(&conn) else { return &[] };
+        let Some(wire) = self.conns.get(&conn) else { return &[] };
         match wire.peer().and_then(|peer| self.links.get(&peer)) {
-            Some(link) if link.conn == Some(conn) && wire.greeting.is_empty() => {
+            Some(link) if link.conn == Some(conn) && wire.preamble.is_empty() => {
                 link.stream.output()
             }
-            _ => wire.greeting.bytes(),
+            _ => wire.preamble.bytes(),
         }
     }
 
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        let Some(wire) = self.wires.get_mut(&conn) else { return };
+        let Some(wire) = self.conns.get_mut(&conn) else { return };
         match wire.peer().and_then(|peer| self.links.get_mut(&peer)) {
-            Some(link) if link.conn == Some(conn) && wire.greeting.is_empty() => {
+            Some(link) if link.conn == Some(conn) && wire.preamble.is_empty() => {
                 link.stream.handle_written(bytes);
                 if link.stream.output().len() > self.limits.window_bytes {
                     // A slow link is taking a long frame, which cannot be acknowledged yet.
-                    link.stream.forgive(self.now);
+                    link.stream.reset_stall_timer(self.now);
                 }
             }
-            _ => wire.greeting.consume(bytes),
+            _ => wire.preamble.consume(bytes),
         }
     }
 
@@ -148,37 +150,37 @@ impl Peers {
             return;
         };
         let conn = actions.dial(Party::Peer, address);
-        self.wires.insert(conn, Wire::new(State::Dialled(peer)));
-        self.greet(conn, peer, Some(map), actions);
+        self.conns.insert(conn, Wire::new(State::Dialled(peer)));
+        self.send_preamble(conn, peer, Some(map), actions);
         self.adopt(conn, peer, actions);
     }
 
     pub(super) fn discard(&mut self, conn: Option<ConnId>, actions: &mut Actions) {
-        if let Some(conn) = conn.filter(|conn| self.wires.remove(conn).is_some()) {
+        if let Some(conn) = conn.filter(|conn| self.conns.remove(conn).is_some()) {
             actions.push(Action::Close(conn));
         }
     }
 
-    pub(super) fn close_strangers(&mut self, actions: &mut Actions) {
+    pub(super) fn close_unidentified(&mut self, actions: &mut Actions) {
         let now = self.now;
         let overstays = |wire: &Wire| match wire.state {
             State::Accepted(since) | State::Misdirected(since) => now - since > STRANGER_PATIENCE,
             State::Dialled(_) | State::Open(_) => false,
         };
-        let strangers = self.wires.extract_if(|_, wire| overstays(wire));
+        let strangers = self.conns.extract_if(|_, wire| overstays(wire));
         strangers.for_each(|(conn, _)| actions.push(Action::Close(conn)));
     }
 
     /// `map` is ours, if it has us as a member. Until then we keep no links, so that there is
     /// nothing to resume should we be dropped from it unawares.
-    fn handle_greeting(
+    fn handle_preamble(
         &mut self,
         conn: ConnId,
         greeting: Greeting,
         map: Option<&Map>,
         actions: &mut Actions,
     ) -> Result<(), Malformed> {
-        let (peer, state) = (greeting.from, self.wires[&conn].state);
+        let (peer, state) = (greeting.from, self.conns[&conn].state);
         let state = match state {
             State::Dialled(expected) if expected != peer => {
                 reach(Rare::AnotherNodeAnswered);
@@ -187,30 +189,36 @@ impl Peers {
             }
             State::Dialled(_) => State::Open(peer),
             State::Accepted(since) if greeting.to != self.id => {
-                self.greet(conn, peer, map, actions);
+                self.send_preamble(conn, peer, map, actions);
                 State::Misdirected(since)
             }
             _ => {
                 let ours = |map: &&Map| map.cluster == greeting.cluster && peer != self.id;
                 let map = map.filter(ours).ok_or(Malformed)?;
                 self.link(peer, greeting.version, map).ok_or(Malformed)?;
-                self.greet(conn, peer, Some(map), actions);
+                self.send_preamble(conn, peer, Some(map), actions);
                 self.adopt(conn, peer, actions);
                 State::Open(peer)
             }
         };
         if let (State::Open(_), Some(link)) = (state, self.links.get_mut(&peer)) {
-            link.handle_greeted();
+            link.handle_preamble();
         }
-        self.wires.get_mut(&conn).ok_or(Malformed)?.state = state;
+        self.conns.get_mut(&conn).ok_or(Malformed)?.state = state;
         Ok(())
     }
 
-    fn greet(&mut self, conn: ConnId, to: NodeId, map: Option<&Map>, actions: &mut Actions) {
-        let Some(wire) = self.wires.get_mut(&conn) else { return };
+    fn send_preamble(
+        &mut self,
+        conn: ConnId,
+        to: NodeId,
+        map: Option<&Map>,
+        actions: &mut Actions,
+    ) {
+        let Some(wire) = self.conns.get_mut(&conn) else { return };
         let nowhere = (cluster::ClusterId(0), cluster::Version(0));
         let (cluster, version) = map.map_or(nowhere, |map| (map.cluster, map.version()));
-        Greeting { cluster, from: self.id, to, version }.encode(wire.greeting.end());
+        Greeting { cluster, from: self.id, to, version }.encode(wire.preamble.tail_mut());
         actions.push(Action::Write(conn));
     }
 

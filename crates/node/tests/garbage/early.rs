@@ -16,9 +16,9 @@ const GREETING_BYTES: usize = 32;
 fn flood(siege: &Siege) -> (Vec<u8>, Vec<u8>) {
     let mut map = siege.node.map().unwrap().clone();
     map.history = History::try_from(vec![(Version(1), Version(2))]).unwrap();
-    let peer = NodeId(u64::from_le_bytes(siege.greeting()[8..16].try_into().unwrap()));
+    let peer = NodeId(u64::from_le_bytes(siege.preamble()[8..16].try_into().unwrap()));
     map.members.insert(peer, map.members[&NodeId(1)].clone());
-    let update = postcard::to_stdvec(&Update::Whole(Arc::new(map))).unwrap();
+    let update = postcard::to_stdvec(&Update::Snapshot(Arc::new(map))).unwrap();
 
     let mut notices = Vec::new();
     for _ in 0..10_000 {
@@ -29,7 +29,7 @@ fn flood(siege: &Siege) -> (Vec<u8>, Vec<u8>) {
 }
 
 fn connect(siege: &mut Siege) -> ConnId {
-    let (conn, greeting) = (siege.accept(Party::Peer), siege.greeting());
+    let (conn, greeting) = (siege.accept(Party::Peer), siege.preamble());
     siege.node.handle_bytes(conn, &greeting, siege.now);
     siege.node.handle_written(conn, GREETING_BYTES);
     conn
@@ -56,10 +56,10 @@ fn letters_ahead_of_the_map_are_counted_bounded_and_not_acknowledged_until_it_co
     let mut siege = Siege::new();
     let (notices, map) = flood(&siege);
     let conn = connect(&mut siege);
-    let before = siege.node.vitals().memory.buffers;
+    let before = siege.node.stats().memory.buffers;
 
     assert_eq!(send(&mut siege, conn, &notices), Some(0));
-    let held = siege.node.vitals().memory.buffers - before;
+    let held = siege.node.stats().memory.buffers - before;
     assert!((1 << 10..4 << 10).contains(&held), "{held} bytes, where the bound is 1 KiB");
 
     assert_eq!(send(&mut siege, conn, &map), None, "it hangs up, to be sent the rest again");

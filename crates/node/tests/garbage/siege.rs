@@ -16,7 +16,7 @@ const VERSION: Version = Version(1);
 #[derive(Clone, Copy, Debug)]
 pub enum Disguise {
     None,
-    Greeted,
+    AfterPreamble,
     /// As the letters of a sound frame.
     Framed,
     Controller,
@@ -24,7 +24,7 @@ pub enum Disguise {
 
 impl From<u8> for Disguise {
     fn from(byte: u8) -> Self {
-        [Self::None, Self::Greeted, Self::Framed, Self::Controller][usize::from(byte % 4)]
+        [Self::None, Self::AfterPreamble, Self::Framed, Self::Controller][usize::from(byte % 4)]
     }
 }
 
@@ -42,22 +42,25 @@ impl Siege {
         let mut siege = Self { node: Node::new(settings(), now), now, controller: None, blows: 0 };
         siege.turn();
         let mut update = Vec::new();
-        wire::encode(&ToNode::Update(Update::Whole(Arc::new(map(siege.node.id())))), &mut update);
-        siege.strike(Disguise::Controller, &update);
+        wire::encode(
+            &ToNode::Update(Update::Snapshot(Arc::new(map(siege.node.id())))),
+            &mut update,
+        );
+        siege.feed(Disguise::Controller, &update);
         assert!(siege.node.map().is_some());
         siege
     }
 
     /// Sends bytes, and tells whether the node closed the connection.
-    pub fn strike(&mut self, disguise: Disguise, bytes: &[u8]) -> bool {
+    pub fn feed(&mut self, disguise: Disguise, bytes: &[u8]) -> bool {
         self.blows += 1;
-        let greeting = self.greeting();
+        let greeting = self.preamble();
         let (conn, bytes) = match (disguise, self.controller) {
             (Disguise::Controller, Some(conn)) => (conn, bytes.to_vec()),
             (Disguise::Controller | Disguise::None, _) => {
                 (self.accept(Party::Peer), bytes.to_vec())
             }
-            (Disguise::Greeted, _) => (self.accept(Party::Peer), [&greeting, bytes].concat()),
+            (Disguise::AfterPreamble, _) => (self.accept(Party::Peer), [&greeting, bytes].concat()),
             (Disguise::Framed, _) => {
                 (self.accept(Party::Peer), [greeting, frame(0, bytes)].concat())
             }
@@ -67,14 +70,14 @@ impl Siege {
     }
 
     /// Checks that clients are still answered.
-    pub fn assert_standing(&mut self) {
+    pub fn assert_healthy(&mut self) {
         let client = self.accept(Party::Client);
         self.node.handle_bytes(client, b"PING\r\n", self.now);
         assert_eq!(self.node.output(client), b"+PONG\r\n");
     }
 
     /// What the latest peer says first.
-    pub fn greeting(&self) -> Vec<u8> {
+    pub fn preamble(&self) -> Vec<u8> {
         let words = [CLUSTER.0, 100 + self.blows, self.node.id().0, VERSION.0 + 1];
         words.map(u64::to_le_bytes).concat()
     }
@@ -90,7 +93,7 @@ impl Siege {
         let mut closed = Vec::new();
         while let Some(action) = self.node.poll_action() {
             match action {
-                Action::Dial { conn, party: Party::Controller, .. } => self.controller = Some(conn),
+                Action::Dial { conn, kind: Party::Controller, .. } => self.controller = Some(conn),
                 Action::Write(conn) => self.node.handle_written(conn, self.node.output(conn).len()),
                 Action::Close(conn) => closed.push(conn),
                 Action::Dial { .. } | Action::Read(_) => {}
@@ -128,7 +131,7 @@ fn settings() -> Settings {
         commands: commands::Settings {
             password: None,
             cpu_time_us: || 0,
-            limits: commands::RequestLimits::FULL,
+            limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,
             seed: 0,
@@ -150,7 +153,7 @@ fn map(besieged: NodeId) -> Map {
             Member {
                 profile: profile(node.0),
                 pod: PodId(0),
-                presence: Presence::Up,
+                state: Presence::Up,
                 draining: false,
             },
         )

@@ -23,7 +23,7 @@ impl Credit {
         if self.claimed_bytes.is_none() {
             self.claimed_bytes = Some(bytes);
             self.granted_bytes = self.granted_bytes.min(bytes);
-            port.send(follower, &Message::Down(Down::Claim { bytes }));
+            port.send(follower, &Message::ToFollower(Down::Claim { bytes }));
         }
     }
 }
@@ -35,23 +35,29 @@ impl Owner {
     }
 
     /// Whether the lane may grow to `length`. Claims more when it comes near its limit.
-    pub(super) fn make_room(&mut self, length: u32, port: &mut dyn Port) -> Result<(), Obstacle> {
-        let (slack, wanted) = self.slack_and_claim(length);
+    pub(super) fn reserve_space(
+        &mut self,
+        length: u32,
+        port: &mut dyn Port,
+    ) -> Result<(), Obstacle> {
+        let (slack, wanted) = self.headroom_and_claim(length);
         if length > wanted {
             return Err(Obstacle::Full);
         }
-        if self.limit() < length.saturating_add(slack / 2).min(wanted) && !self.room_refused {
+        if self.granted_length() < length.saturating_add(slack / 2).min(wanted)
+            && !self.space_refused
+        {
             // A transaction runs again for each claim, so one that grows far doubles its reach.
             let ample = wanted.saturating_add(length.saturating_sub(self.length));
-            self.claim_room(ample.min(self.pages.geometry().capacity_bytes), port);
+            self.claim_space(ample.min(self.pages.geometry().capacity_bytes), port);
         }
-        if length <= self.limit() {
+        if length <= self.granted_length() {
             Ok(())
-        } else if self.room_refused {
-            reach(Rare::RoomRefused);
+        } else if self.space_refused {
+            reach(Rare::SpaceRefused);
             Err(Obstacle::Full)
         } else {
-            self.awaited_room = true;
+            self.awaited_space = true;
             Err(Obstacle::Pending)
         }
     }
@@ -60,46 +66,46 @@ impl Owner {
         let Some(follower) = self.follower(from) else { return };
         let claimed = follower.credit.claimed_bytes.take().expect("a grant answers a claim");
         follower.credit.granted_bytes = bytes;
-        self.room_refused |= bytes < claimed;
+        self.space_refused |= bytes < claimed;
     }
 
     /// Gives up the room that a lane which has shrunk no longer needs, or that it cannot use since
     /// another holder has refused as much. No lane then keeps more than its stripe's parities do.
-    pub(super) fn release_room(&mut self, port: &mut dyn Port) {
-        let was_awaited = std::mem::take(&mut self.awaited_room);
-        let (slack, wanted) = match std::mem::take(&mut self.room_refused) {
-            true => (0, self.limit()),
+    pub(super) fn release_space(&mut self, port: &mut dyn Port) {
+        let was_awaited = std::mem::take(&mut self.awaited_space);
+        let (slack, wanted) = match std::mem::take(&mut self.space_refused) {
+            true => (0, self.granted_length()),
             false if was_awaited => return,
-            false => self.slack_and_claim(self.length),
+            false => self.headroom_and_claim(self.length),
         };
         let excessive = |bytes| bytes > wanted.saturating_add(slack);
         if excessive(self.reserved_bytes) {
             self.reserved_bytes = wanted;
         }
         for follower in self.followers.iter_mut().filter(|f| excessive(f.credit.granted_bytes)) {
-            reach(Rare::RoomReleased);
-            follower.credit.claim(follower.seat, wanted, port);
+            reach(Rare::SpaceReleased);
+            follower.credit.claim(follower.id, wanted, port);
         }
     }
 
-    fn claim_room(&mut self, bytes: u32, port: &mut dyn Port) {
+    fn claim_space(&mut self, bytes: u32, port: &mut dyn Port) {
         let reserved = self.reserved_bytes();
         self.reserved_bytes = port.reserve(reserved, bytes.max(reserved));
-        self.room_refused = self.reserved_bytes < bytes;
+        self.space_refused = self.reserved_bytes < bytes;
         let bytes = bytes.min(self.reserved_bytes);
         for follower in self.followers.iter_mut().filter(|f| f.credit.granted_bytes < bytes) {
-            follower.credit.claim(follower.seat, bytes, port);
+            follower.credit.claim(follower.id, bytes, port);
         }
     }
 
     /// The length that everyone has room for.
-    fn limit(&self) -> u32 {
+    fn granted_length(&self) -> u32 {
         let grants = self.followers.iter().map(|follower| follower.credit.granted_bytes);
         grants.fold(self.reserved_bytes, u32::min).max(self.length)
     }
 
     /// How far ahead of `length` to claim, and so what to claim.
-    fn slack_and_claim(&self, length: u32) -> (u32, u32) {
+    fn headroom_and_claim(&self, length: u32) -> (u32, u32) {
         let geometry = self.pages.geometry();
         let slack = geometry.claim_bytes.max(length / 64);
         (slack, length.saturating_add(slack).min(geometry.capacity_bytes))

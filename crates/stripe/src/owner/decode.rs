@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use super::solve::Residual;
 use super::{Owner, Scope};
@@ -25,7 +25,7 @@ pub struct Decodes {
     /// The sweep goes on from this page.
     cursor: u32,
     /// The ticks since the last residual, for as long as the sweep has awaited one.
-    vain_ticks: u32,
+    ticks_without_progress: u32,
 }
 
 /// One span's decode. It lasts until all that it wants is present.
@@ -42,13 +42,16 @@ struct Decode {
 }
 
 impl Decodes {
-    fn awaited_sweeps(&self) -> usize {
-        self.pending.iter().filter(|it| it.need() == Need::Rebuild && !it.asked.is_empty()).count()
+    fn awaited_rebuild_decodes(&self) -> usize {
+        self.pending
+            .iter()
+            .filter(|it| it.priority() == Need::Rebuild && !it.asked.is_empty())
+            .count()
     }
 
     /// Whether a whole tick has gone by in vain.
     fn is_stalled(&self) -> bool {
-        self.vain_ticks > 1
+        self.ticks_without_progress > 1
     }
 
     fn count(&self, urgent: bool) -> usize {
@@ -56,13 +59,13 @@ impl Decodes {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.pending.iter().flat_map(|decode| &decode.residuals).map(|r| r.sheet.size_bytes()).sum()
+        self.pending.iter().flat_map(|decode| &decode.residuals).map(|r| r.pages.size_bytes()).sum()
     }
 }
 
 impl Decode {
     /// One that keeps failing is tried for ever, and must not hold up those that can succeed.
-    fn need(&self) -> Need {
+    fn priority(&self) -> Need {
         match self.failed_tries {
             _ if self.urgent => Need::Urgent,
             ..HOPELESS_TRIES => Need::Rebuild,
@@ -74,11 +77,17 @@ impl Decode {
 impl Owner {
     /// Starts up to `most` more decodes of the background sweep, and tells how many. It starts none
     /// that would wait for a data lane that is not listening.
-    pub fn sweep(&mut self, scope: Scope, most: usize, port: &mut dyn Port) -> usize {
+    pub fn start_rebuild_decodes(
+        &mut self,
+        scope: Scope,
+        most: usize,
+        port: &mut dyn Port,
+    ) -> usize {
         let is_due = self.is_serving()
             && !self.absent.is_empty()
             && self.should_repair(scope, self.place, port);
-        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_the_silent(port) {
+        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_unreachable_parity(port)
+        {
             return 0;
         }
         // A page that failed its checksum may lie behind the sweep.
@@ -98,8 +107,8 @@ impl Owner {
 
     /// How many background decodes await an answer that can be expected soon. Those of a stripe that
     /// is stuck must not take up the places of all others.
-    pub fn sweeps_under_way(&self) -> usize {
-        if self.decodes.is_stalled() { 0 } else { self.decodes.awaited_sweeps() }
+    pub fn rebuild_decodes_in_flight(&self) -> usize {
+        if self.decodes.is_stalled() { 0 } else { self.decodes.awaited_rebuild_decodes() }
     }
 
     /// Whether some page comes out wrong whichever parities are used.
@@ -108,7 +117,7 @@ impl Owner {
     }
 
     /// Sends for those of `pages` that are absent, and those just below, ahead of all background work.
-    pub(super) fn demand(&mut self, pages: Range<u32>, port: &mut dyn Port) {
+    pub(super) fn request_pages(&mut self, pages: Range<u32>, port: &mut dyn Port) {
         let Geometry { bulk_pages, trailing_pages, .. } = *self.pages.geometry();
         let lowest = pages.start.saturating_sub(trailing_pages);
         for page in pages.rev() {
@@ -129,8 +138,8 @@ impl Owner {
     pub(super) fn restart_decodes(&mut self, port: &mut dyn Port) {
         for index in 0..self.decodes.pending.len() {
             reach(Rare::DecodeRestarted);
-            if keeps(Rule::OneEpoch) {
-                self.retry(index, port);
+            if follows_rule(Rule::OneEpoch) {
+                self.retry_decode(index, port);
             } else {
                 self.decodes.pending[index].asked.clear();
                 self.ask_parities(index, usize::MAX, port);
@@ -139,14 +148,15 @@ impl Owner {
     }
 
     /// Tries again those that rest, and turns to the other parities where one has gone quiet.
-    pub(super) fn revive_decodes(&mut self, port: &mut dyn Port) {
-        let awaits = self.decodes.awaited_sweeps() > 0;
-        self.decodes.vain_ticks = if awaits { self.decodes.vain_ticks + 1 } else { 0 };
+    pub(super) fn retry_stalled_decodes(&mut self, port: &mut dyn Port) {
+        let awaits = self.decodes.awaited_rebuild_decodes() > 0;
+        self.decodes.ticks_without_progress =
+            if awaits { self.decodes.ticks_without_progress + 1 } else { 0 };
         for index in 0..self.decodes.pending.len() {
             let asked = &self.decodes.pending[index].asked;
             if asked.is_empty() {
-                self.retry(index, port);
-            } else if !asked.iter().all(|&parity| port.reaches(parity)) {
+                self.retry_decode(index, port);
+            } else if !asked.iter().all(|&parity| port.is_reachable(parity)) {
                 self.ask_parities(index, usize::MAX, port);
             }
         }
@@ -163,16 +173,20 @@ impl Owner {
     ) {
         let pending = &mut self.decodes.pending;
         let Some(index) = pending.iter().position(|d| d.request == request) else { return };
-        assert!(epoch == self.roster.epoch || !keeps(Rule::OneEpoch), "a request has one epoch");
+        assert!(
+            epoch == self.config.epoch || !follows_rule(Rule::OneEpoch),
+            "a request has one epoch"
+        );
         let decode = &mut pending[index];
-        let (span, row) = (decode.span, usize::from(from.place) - self.roster.k());
+        let (span, row) = (decode.span, usize::from(from.place) - self.config.k());
         let sheet = Sheet::new(*self.pages.geometry(), span, image);
         decode.residuals.retain(|residual| residual.row != row);
-        decode.residuals.push(Residual { row, absent, sheet });
+        decode.residuals.push(Residual { row, absent, pages: sheet });
 
         let (residuals, wanted) = (std::mem::take(&mut decode.residuals), decode.wanted);
         let solved = self.solve(&residuals, wanted);
-        (self.decodes.pending[index].residuals, self.decodes.vain_ticks) = (residuals, 0);
+        (self.decodes.pending[index].residuals, self.decodes.ticks_without_progress) =
+            (residuals, 0);
         for decode in self.decodes.pending.iter_mut().filter(|it| it.span.overlaps(span)) {
             span.pages_in(solved).for_each(|page| decode.wanted &= !decode.span.bit(page));
         }
@@ -182,15 +196,15 @@ impl Owner {
             decode.failed_tries += 1;
             decode.asked.clear();
             if decode.failed_tries <= 2 {
-                self.retry(index, port);
+                self.retry_decode(index, port);
             }
         }
         self.decodes.pending.retain(|decode| decode.wanted != 0);
     }
 
     /// Whether a decode would wait for another data lane that is not listening.
-    fn awaits_the_silent(&self, port: &dyn Port) -> bool {
-        !self.roster.owners.iter().all(|owner| port.reaches(owner.seat))
+    fn awaits_unreachable_parity(&self, port: &dyn Port) -> bool {
+        !self.config.owners.iter().all(|owner| port.is_reachable(owner.id))
     }
 
     fn start_decode(&mut self, span: Span, urgent: bool, port: &mut dyn Port) {
@@ -203,31 +217,36 @@ impl Owner {
             residuals: Vec::new(),
             failed_tries: 0,
         });
-        self.retry(self.decodes.pending.len() - 1, port);
+        self.retry_decode(self.decodes.pending.len() - 1, port);
     }
 
     /// Asks afresh: at first as few parities as should do, and after a failure all of them.
-    fn retry(&mut self, index: usize, port: &mut dyn Port) {
+    fn retry_decode(&mut self, index: usize, port: &mut dyn Port) {
         self.decodes.requests_made += 1;
         let decode = &mut self.decodes.pending[index];
         decode.request = self.decodes.requests_made;
         decode.asked.clear();
         decode.residuals.clear();
-        let lacking = self.roster.owners.iter().filter(|o| !o.whole || o.seat.place == self.place);
+        let lacking = self.config.owners.iter().filter(|o| !o.whole || o.id.place == self.place);
         let count = if decode.failed_tries == 0 { lacking.count() } else { usize::MAX };
         self.ask_parities(index, count, port);
     }
 
     /// Asks up to `count` more parities, by turns, and those that are listening first.
     fn ask_parities(&mut self, index: usize, count: usize, port: &mut dyn Port) {
-        let need = self.decodes.pending[index].need();
+        let need = self.decodes.pending[index].priority();
         let Decode { request, span, ref mut asked, .. } = self.decodes.pending[index];
         let mut parities: Vec<Seat> =
-            self.roster.whole_parities().filter(|parity| !asked.contains(parity)).collect();
+            self.config.whole_parities().filter(|parity| !asked.contains(parity)).collect();
         let turn = request as usize % parities.len().max(1);
         parities.rotate_left(turn);
-        parities.sort_by_key(|&parity| !port.reaches(parity));
-        let decode = Message::Down(Down::Decode { request, epoch: self.roster.epoch, span, need });
+        parities.sort_by_key(|&parity| !port.is_reachable(parity));
+        let decode = Message::ToFollower(Down::Decode {
+            request,
+            epoch: self.config.epoch,
+            span,
+            priority: need,
+        });
         for parity in parities.into_iter().take(count) {
             asked.push(parity);
             port.send(parity, &decode);

@@ -3,7 +3,7 @@
 //! Each page is sent once, as a delta from zero: ahead of the first write that touches it, or else
 //! in the background. So a new follower holds every write that is saved after it joins.
 
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use super::{Credit, Follower, Owner, Scope};
 use crate::geometry::Span;
@@ -28,21 +28,20 @@ impl Folding {
 impl Owner {
     /// Makes the followers those of the roster.
     pub(super) fn open_streams(&mut self, port: &mut dyn Port) {
-        let members: Vec<Member> = self.roster.followers(self.place).collect();
-        self.followers.retain(|follower| members.iter().any(|m| m.seat == follower.seat));
+        let members: Vec<Member> = self.config.followers(self.place).collect();
+        self.followers.retain(|follower| members.iter().any(|m| m.id == follower.id));
         for member in members {
             // A holder that returns with its pages begins as a learner, once it has asked to.
-            if self.follower(member.seat).is_none() && self.roster.returning() != Some(member.seat)
-            {
+            if self.follower(member.id).is_none() && self.config.returning() != Some(member.id) {
                 self.open_stream(member, port);
             }
         }
-        self.settle(port);
+        self.advance_stable(port);
     }
 
     /// No parity becomes whole without this lane's folds. So one that is whole and new to this
     /// owner has been there all along, and stands where the owner begins.
-    fn open_stream(&mut self, Member { seat, whole }: Member, port: &mut dyn Port) {
+    fn open_stream(&mut self, Member { id: seat, whole }: Member, port: &mut dyn Port) {
         let (position, length) = (self.position(), self.length);
         let folding = (!whole).then(|| Folding {
             unfolded: PageSet::below(self.pages.geometry().page_count(length)),
@@ -50,10 +49,10 @@ impl Owner {
             last_fold: position,
         });
         self.followers.push(Follower {
-            seat,
+            id: seat,
             held: self.stable(),
             // A parity that was there before this owner has yet to hear that the cut is stable.
-            marked: Position::default(),
+            sent_stable_mark: Position::default(),
             credit: Credit::for_length(length),
             folding,
         });
@@ -61,13 +60,13 @@ impl Owner {
             return;
         }
         let mut pages = Vec::new();
-        for delta in self.tail.above(self.stable()) {
+        for delta in self.unstable.above(self.stable()) {
             reach(Rare::JoinedWithUnsavedWrites);
             self.list_pages(delta, &mut pages);
         }
         pages.retain(|&page| self.verify(page, port));
         self.fold_ahead(&pages, port);
-        port.send(seat, &Message::Down(Down::Join { position, length }));
+        port.send(seat, &Message::ToFollower(Down::Join { position, length }));
     }
 
     pub(super) fn is_folding(&self) -> bool {
@@ -85,8 +84,8 @@ impl Owner {
                     folding.unfolded.remove(page);
                     folding.last_fold = position;
                     self.repaired_pages += 1;
-                    let image = self.pages.image(Span::page(page));
-                    port.send(follower.seat, &Message::Down(Down::Fold(image)));
+                    let image = self.pages.slice(Span::page(page));
+                    port.send(follower.id, &Message::ToFollower(Down::Fold(image)));
                 }
             }
         }
@@ -97,7 +96,7 @@ impl Owner {
         let before = self.repaired_pages;
         if self.is_serving() && self.is_folding() {
             for follower in 0..self.followers.len() {
-                let seat = self.followers[follower].seat;
+                let seat = self.followers[follower].id;
                 while self.should_repair(scope, seat.place, port)
                     && port.has_bandwidth(seat)
                     && self.fold_run(follower, port)
@@ -119,8 +118,8 @@ impl Owner {
             span.pages().for_each(|page| folding.unfolded.remove(page));
             folding.last_fold = self.position();
             self.repaired_pages += span.count;
-            let fold = Message::Down(Down::Fold(self.pages.image(span)));
-            port.send_bulk(self.followers[follower].seat, &fold);
+            let fold = Message::ToFollower(Down::Fold(self.pages.slice(span)));
+            port.send_bulk(self.followers[follower].id, &fold);
         }
         folding.cursor = span.end();
         self.followers[follower].folding = Some(folding);
@@ -132,12 +131,12 @@ impl Owner {
     pub(super) fn finish_folds(&mut self, port: &mut dyn Port) {
         let stable = self.stable();
         let finished = |folding: &mut Folding| {
-            let saved = folding.last_fold <= stable || !keeps(Rule::WholeWhenStable);
+            let saved = folding.last_fold <= stable || !follows_rule(Rule::WholeWhenStable);
             folding.unfolded.is_empty() && saved
         };
         for follower in &mut self.followers {
             if follower.folding.take_if(finished).is_some() {
-                port.send(follower.seat, &Message::Down(Down::Folded));
+                port.send(follower.id, &Message::ToFollower(Down::Folded));
             }
         }
     }

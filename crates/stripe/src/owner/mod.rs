@@ -12,7 +12,7 @@ mod write;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use self::credit::Credit;
 use self::decode::Decodes;
@@ -35,7 +35,7 @@ const MARK_BYTES: usize = 8 << 10;
 /// A data lane: its bytes, and the streams that keep its followers up with them.
 pub struct Owner {
     place: u8,
-    roster: Roster,
+    config: Roster,
     phase: Phase,
     /// Whether the former owner has said that it answers no more reads.
     handed_over: bool,
@@ -43,7 +43,7 @@ pub struct Owner {
     length: u32,
     /// Pages that have yet to be decoded. They read as zeros here, and nothing may touch them.
     absent: PageSet,
-    tail: Tail,
+    unstable: Tail,
     /// How much the followers keep that they would let go of, if they were told the stable mark.
     unmarked_bytes: usize,
     /// No delta up to here is to be retracted again.
@@ -55,12 +55,12 @@ pub struct Owner {
     /// The length that this node has set room aside for.
     reserved_bytes: u32,
     /// Whether the last attempt to get more room, here or at a follower, fell short.
-    room_refused: bool,
+    space_refused: bool,
     /// Whether a transaction has had to wait for room since the last tick, and may yet use it.
-    awaited_room: bool,
+    awaited_space: bool,
     decodes: Decodes,
     /// Questions that wait for the takeover to end, or for bandwidth.
-    asks: VecDeque<Ask>,
+    page_requests: VecDeque<Ask>,
     repaired_pages: u32,
     damaged_pages: u64,
 }
@@ -77,19 +77,19 @@ pub enum Scope {
 enum Phase {
     TakingOver(Takeover),
     Serving,
-    /// The map has given the lane to `heir`. What is unsaved may still be saved.
+    /// The map has given the lane to `successor`. What is unsaved may still be saved.
     Retiring {
-        heir: Seat,
+        successor: Seat,
     },
     Retired,
 }
 
 /// One who gets every delta: a parity, or the copy for a planned move.
 struct Follower {
-    seat: Seat,
+    id: Seat,
     held: Position,
     /// The stable mark that it was last told.
-    marked: Position,
+    sent_stable_mark: Position,
     credit: Credit,
     folding: Option<Folding>,
 }
@@ -99,7 +99,7 @@ struct Ask {
     parity: Seat,
     scratch: u64,
     span: Span,
-    need: Need,
+    priority: Need,
 }
 
 impl Owner {
@@ -135,13 +135,13 @@ impl Owner {
     fn new(geometry: Geometry, place: u8, roster: Roster, phase: Phase) -> Self {
         Self {
             place,
-            roster,
+            config: roster,
             phase,
             handed_over: false,
             pages: Pages::new(geometry),
             length: 0,
             absent: PageSet::default(),
-            tail: Tail::default(),
+            unstable: Tail::default(),
             unmarked_bytes: 0,
             retracted: Position::default(),
             followers: Vec::new(),
@@ -149,28 +149,28 @@ impl Owner {
             replay_log: None,
             lineage: Lineage::default(),
             reserved_bytes: 0,
-            room_refused: false,
-            awaited_room: false,
+            space_refused: false,
+            awaited_space: false,
             decodes: Decodes::default(),
-            asks: VecDeque::new(),
+            page_requests: VecDeque::new(),
             repaired_pages: 0,
             damaged_pages: 0,
         }
     }
 
     /// The stripe has a new roster, in which this is still the lane's owner.
-    pub fn handle_roster(&mut self, roster: Roster, port: &mut dyn Port) {
-        let former = std::mem::replace(&mut self.roster, roster);
-        self.learner.take_if(|learner| self.roster.returning() != Some(learner.seat()));
+    pub fn handle_config(&mut self, roster: Roster, port: &mut dyn Port) {
+        let former = std::mem::replace(&mut self.config, roster);
+        self.learner.take_if(|learner| self.config.returning() != Some(learner.id()));
         for parity in former.whole_parities() {
             if self.is_serving()
-                && !self.roster.whole_parities().any(|whole| whole.place == parity.place)
+                && !self.config.whole_parities().any(|whole| whole.place == parity.place)
             {
                 self.await_return(parity.place);
             }
         }
         if let Some(returned) = former.returning()
-            && self.roster.whole_parities().any(|whole| whole == returned)
+            && self.config.whole_parities().any(|whole| whole == returned)
         {
             self.handle_return(returned.place);
         }
@@ -187,8 +187,8 @@ impl Owner {
     /// Takes the next message from another holder.
     pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
         let message = match message {
-            Message::Up(message) => message,
-            Message::Down(message) => return self.handle_predecessor(from, message, port),
+            Message::ToOwner(message) => message,
+            Message::ToFollower(message) => return self.handle_predecessor(from, message, port),
         };
         match message {
             Up::Held { position } => self.handle_held(from, position, port),
@@ -196,10 +196,10 @@ impl Owner {
             Up::Fenced { epoch, stands_at } => self.handle_fenced(from, epoch, stands_at, port),
             Up::Resume { stands_at } => self.handle_resume(from, stands_at, port),
             Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, port),
-            Up::Ask { scratch, span, need } => {
-                self.handle_ask(Ask { parity: from, scratch, span, need }, port);
+            Up::PageRequest { scratch, span, priority: need } => {
+                self.handle_page_request(Ask { parity: from, scratch, span, priority: need }, port);
             }
-            Up::Residual { request, epoch, absent, image } => {
+            Up::Residual { request, epoch, absent, pages: image } => {
                 self.handle_residual(from, request, epoch, absent, image, port);
             }
         }
@@ -208,11 +208,11 @@ impl Owner {
     /// Sends what is best gathered over a turn of the loop.
     pub fn flush(&mut self, port: &mut dyn Port) {
         if self.unmarked_bytes > MARK_BYTES {
-            self.send_marks(port);
+            self.send_stable_marks(port);
         }
         self.finish_folds(port);
         if self.is_serving() {
-            self.pages.shed(self.length);
+            self.pages.trim(self.length);
         }
     }
 
@@ -220,32 +220,32 @@ impl Owner {
     /// and then.
     pub fn tick(&mut self, port: &mut dyn Port) {
         if self.is_serving() {
-            self.send_marks(port);
-            self.revive_decodes(port);
-            self.release_room(port);
-            self.pages.fit(self.length);
-            self.tail.tidy();
+            self.send_stable_marks(port);
+            self.retry_stalled_decodes(port);
+            self.release_space(port);
+            self.pages.resize_to(self.length);
+            self.unstable.shrink_buffers();
         }
         if self.is_whole() {
-            self.pages.consolidate();
+            self.pages.use_huge_pages();
         }
     }
 
     /// Shows pages for other lanes' sweeps, for as long as the port has bandwidth. Tells whether it
     /// showed any.
-    pub fn answer_sweeps(&mut self, port: &mut dyn Port) -> bool {
-        let before = self.asks.len();
+    pub fn answer_rebuild_requests(&mut self, port: &mut dyn Port) -> bool {
+        let before = self.page_requests.len();
         if self.is_serving() {
-            self.answer_asks(Need::Rebuild, port);
+            self.answer_page_requests(Need::Rebuild, port);
         }
-        self.asks.len() < before
+        self.page_requests.len() < before
     }
 
     /// Shows pages to the parities that are scrubbing. They never stop asking, so this is for the
     /// bandwidth that every lane's repairs have left over.
-    pub fn answer_scrubs(&mut self, port: &mut dyn Port) {
+    pub fn answer_scrub_requests(&mut self, port: &mut dyn Port) {
         if self.is_serving() {
-            self.answer_asks(Need::Scrub, port);
+            self.answer_page_requests(Need::Scrub, port);
         }
     }
 
@@ -259,7 +259,8 @@ impl Owner {
 
     /// Whether a page that it serves would fail its checksum. This looks at them all.
     pub fn has_unnoticed_damage(&self) -> bool {
-        (0..self.page_count()).any(|page| !self.absent.contains(page) && !self.is_sound(page))
+        (0..self.page_count())
+            .any(|page| !self.absent.contains(page) && !self.checksum_matches(page))
     }
 
     /// How many pages it serves, present or absent.
@@ -269,7 +270,7 @@ impl Owner {
 
     /// Whether there are pages to decode, fold or show, or deltas to replay.
     pub fn has_background_work(&self) -> bool {
-        !self.asks.is_empty() || self.learner.is_some() || self.unrepaired_bytes() > 0
+        !self.page_requests.is_empty() || self.learner.is_some() || self.unrepaired_bytes() > 0
     }
 
     /// Whether it takes transactions.
@@ -288,7 +289,7 @@ impl Owner {
     }
 
     /// Whether it is whole, with nothing unsaved.
-    pub fn is_at_rest(&self) -> bool {
+    pub fn is_quiescent(&self) -> bool {
         self.is_whole() && self.stable() == self.position()
     }
 
@@ -305,14 +306,14 @@ impl Owner {
 
     /// Notes that some of its bytes will soon be read.
     #[inline]
-    pub fn foresee_bytes(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
-        prefetches.note(self.bytes().get(start as usize..end as usize).unwrap_or_default());
+    pub fn prefetch_bytes(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
+        prefetches.push(self.bytes().get(start as usize..end as usize).unwrap_or_default());
     }
 
     /// Notes all that it takes to check the pages that some bytes lie on.
     #[inline]
-    pub fn foresee_pages(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
-        self.pages.foresee_pages(self.pages.geometry().pages_of(start, end - start), prefetches);
+    pub fn prefetch_pages(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
+        self.pages.prefetch_pages(self.pages.geometry().pages_of(start, end - start), prefetches);
     }
 
     /// The memory that its pages take, once all are present.
@@ -322,7 +323,7 @@ impl Owner {
 
     /// The memory that its unsaved deltas and residuals take.
     pub fn buffer_bytes(&self) -> usize {
-        self.tail.size_bytes() + self.decodes.size_bytes() + self.replay_log_bytes()
+        self.unstable.size_bytes() + self.decodes.size_bytes() + self.replay_log_bytes()
     }
 
     /// How much it has yet to decode and to fold.
@@ -350,24 +351,24 @@ impl Owner {
     /// Whether to do background work for the lane at `place`. A rebuild rests while the place's
     /// former holder is catching up, which takes a small fraction of the time.
     fn should_repair(&self, scope: Scope, place: u8, port: &dyn Port) -> bool {
-        let is_next = || self.roster.next_to_be_whole().is_some_and(|it| it.place == place);
+        let is_next = || self.config.next_to_be_whole().is_some_and(|it| it.place == place);
         let is_returning =
-            self.roster.returning().is_some_and(|it| it.place == place && port.reaches(it));
+            self.config.returning().is_some_and(|it| it.place == place && port.is_reachable(it));
         (scope == Scope::All || is_next()) && !is_returning
     }
 
     fn incarnation(&self) -> Incarnation {
-        self.roster.owners[usize::from(self.place)].seat.incarnation
+        self.config.owners[usize::from(self.place)].id.incarnation
     }
 
     fn follower(&mut self, seat: Seat) -> Option<&mut Follower> {
-        self.followers.iter_mut().find(|follower| follower.seat == seat)
+        self.followers.iter_mut().find(|follower| follower.id == seat)
     }
 
     /// Whether a page matches its checksum. [check-pages]
-    fn is_sound(&self, page: u32) -> bool {
-        self.pages.is_sound(self.place, self.pages.image(Span::page(page)))
-            || !keeps(Rule::CheckPages)
+    fn checksum_matches(&self, page: u32) -> bool {
+        self.pages.checksum_matches(self.place, self.pages.slice(Span::page(page)))
+            || !follows_rule(Rule::CheckPages)
     }
 
     /// Whether a page is present and sound. One that is not sound is given up, and decoded again.
@@ -375,7 +376,7 @@ impl Owner {
         if self.absent.contains(page) {
             return false;
         }
-        if self.is_sound(page) {
+        if self.checksum_matches(page) {
             return true;
         }
         reach(Rare::DataPageDamaged);
@@ -383,49 +384,50 @@ impl Owner {
         self.pages.clear(page);
         if page < self.pages.geometry().page_count(self.length) {
             self.absent.insert(page);
-            self.demand(page..page + 1, port);
+            self.request_pages(page..page + 1, port);
         }
         false
     }
 
     /// A question that cannot be answered yet is set aside: it must not hold up its link.
-    fn handle_ask(&mut self, ask: Ask, port: &mut dyn Port) {
+    fn handle_page_request(&mut self, ask: Ask, port: &mut dyn Port) {
         match self.phase {
-            Phase::Serving if ask.need == Need::Urgent => self.answer(&ask, port),
-            Phase::Serving => self.asks.push_back(ask),
+            Phase::Serving if ask.priority == Need::Urgent => self.answer_page_request(&ask, port),
+            Phase::Serving => self.page_requests.push_back(ask),
             Phase::TakingOver(_) => {
-                reach(Rare::AskedDuringTakeover);
-                self.asks.push_back(ask);
+                reach(Rare::PageRequestDuringTakeover);
+                self.page_requests.push_back(ask);
             }
             Phase::Retiring { .. } | Phase::Retired => {}
         }
     }
 
     /// Answers what is at least as pressing as `least`, as bandwidth allows.
-    fn answer_asks(&mut self, least: Need, port: &mut dyn Port) {
-        for _ in 0..self.asks.len() {
-            let Some(ask) = self.asks.pop_front() else { break };
-            let has_turn = ask.need <= least && port.has_bandwidth(ask.parity);
-            if has_turn || ask.need == Need::Urgent || self.follower(ask.parity).is_none() {
-                self.answer(&ask, port);
+    fn answer_page_requests(&mut self, least: Need, port: &mut dyn Port) {
+        for _ in 0..self.page_requests.len() {
+            let Some(ask) = self.page_requests.pop_front() else { break };
+            let has_turn = ask.priority <= least && port.has_bandwidth(ask.parity);
+            if has_turn || ask.priority == Need::Urgent || self.follower(ask.parity).is_none() {
+                self.answer_page_request(&ask, port);
             } else {
-                self.asks.push_back(ask);
+                self.page_requests.push_back(ask);
             }
         }
     }
 
     /// Shows pages only to a parity that has had every delta in them. [answer-in-stream]
-    fn answer(&mut self, ask: &Ask, port: &mut dyn Port) {
-        if self.follower(ask.parity).is_none() && keeps(Rule::AnswerInStream) {
+    fn answer_page_request(&mut self, ask: &Ask, port: &mut dyn Port) {
+        if self.follower(ask.parity).is_none() && follows_rule(Rule::AnswerInStream) {
             return reach(Rare::FormerParityIgnored);
         }
         let lacking = ask.span.pages().filter(|&page| !self.verify(page, port));
         let absent = lacking.fold(0, |mask, page| mask | ask.span.bit(page));
         // There is no need to send the zeros that absent pages at the end would show as.
         let shown = ask.span.pages_in(!absent).last().map_or(0, |last| last + 1 - ask.span.first);
-        let image = self.pages.image(Span { count: shown, ..ask.span });
-        let answer = Message::Down(Down::Answer { scratch: ask.scratch, absent, image });
-        if ask.need == Need::Urgent {
+        let image = self.pages.slice(Span { count: shown, ..ask.span });
+        let answer =
+            Message::ToFollower(Down::PageReply { scratch: ask.scratch, absent, pages: image });
+        if ask.priority == Need::Urgent {
             port.send(ask.parity, &answer)
         } else {
             port.send_bulk(ask.parity, &answer)

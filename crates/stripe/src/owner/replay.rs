@@ -41,18 +41,18 @@ pub struct Lineage {
 pub enum Learner {
     /// It asked during the takeover, before the cut was known.
     Waiting {
-        seat: Seat,
+        id: Seat,
         stands_at: StreamPosition,
     },
     Replaying {
-        seat: Seat,
+        id: Seat,
         sent: Position,
     },
 }
 
 impl Learner {
-    pub fn seat(&self) -> Seat {
-        let (Self::Waiting { seat, .. } | Self::Replaying { seat, .. }) = self;
+    pub fn id(&self) -> Seat {
+        let (Self::Waiting { id: seat, .. } | Self::Replaying { id: seat, .. }) = self;
         *seat
     }
 }
@@ -79,20 +79,22 @@ impl Owner {
     pub fn drop_replay_log(&mut self, port: &mut dyn Port) {
         self.replay_log = None;
         if let Some(learner) = self.learner.take() {
-            port.send(learner.seat(), &Message::Down(Down::CannotReplay));
+            port.send(learner.id(), &Message::ToFollower(Down::CannotReplay));
         }
     }
 
     /// Sends the learner what it lacks, for as long as the port has bandwidth. Tells whether it sent
     /// anything.
     pub fn replay(&mut self, port: &mut dyn Port) -> bool {
-        let Some(Learner::Replaying { seat, sent: before }) = self.learner else { return false };
+        let Some(Learner::Replaying { id: seat, sent: before }) = self.learner else {
+            return false;
+        };
         let mut sent = before;
         while sent < self.stable() && port.has_bandwidth(seat) {
             sent.0 += 1;
             port.send_bulk(seat, &self.delta_at(sent));
         }
-        self.learner = Some(Learner::Replaying { seat, sent });
+        self.learner = Some(Learner::Replaying { id: seat, sent });
         if sent >= self.stable() {
             self.promote(seat, sent, port);
         }
@@ -120,21 +122,21 @@ impl Owner {
         stands_at: StreamPosition,
         port: &mut dyn Port,
     ) {
-        if self.roster.returning() != Some(seat) {
+        if self.config.returning() != Some(seat) {
             return;
         }
         if !self.is_serving() {
-            self.learner = Some(Learner::Waiting { seat, stands_at });
+            self.learner = Some(Learner::Waiting { id: seat, stands_at });
             return;
         }
         // With no log, it can still resume if nothing has been saved since it left.
         let first = self.replay_log.as_ref().map_or(self.stable(), |log| log.start);
         let Some(position) = self.last_shared(stands_at).filter(|&shared| first <= shared) else {
             self.learner = None;
-            return port.send(seat, &Message::Down(Down::CannotReplay));
+            return port.send(seat, &Message::ToFollower(Down::CannotReplay));
         };
-        port.send(seat, &Message::Down(Down::Rewind { position }));
-        self.learner = Some(Learner::Replaying { seat, sent: position });
+        port.send(seat, &Message::ToFollower(Down::Rewind { position }));
+        self.learner = Some(Learner::Replaying { id: seat, sent: position });
         if position >= self.stable() {
             self.promote(seat, position, port);
         }
@@ -156,12 +158,12 @@ impl Owner {
         for position in (sent.0 + 1..=self.position().0).map(Position) {
             port.send(seat, &self.delta_at(position));
         }
-        port.send(seat, &Message::Down(Down::Folded));
+        port.send(seat, &Message::ToFollower(Down::Folded));
         self.learner = None;
         self.followers.push(Follower {
-            seat,
+            id: seat,
             held: self.stable(),
-            marked: Position::default(),
+            sent_stable_mark: Position::default(),
             credit: Credit::for_length(self.length),
             folding: None,
         });
@@ -174,11 +176,11 @@ impl Owner {
                 let (delta, length_before) = &log.deltas[(position.0 - log.start.0 - 1) as usize];
                 Some((&**delta, *length_before))
             }
-            _ => self.tail.entry(position),
+            _ => self.unstable.entry(position),
         };
         let (extents, _) = entry(position).expect("the log and the tail leave no gap");
         let length = entry(Position(position.0 + 1)).map_or(self.length, |(_, before)| before);
         let stable = self.stable().min(Position(position.0 - 1));
-        Message::Down(Down::Delta { position, stable, length, extents })
+        Message::ToFollower(Down::Delta { position, stable, length, extents })
     }
 }

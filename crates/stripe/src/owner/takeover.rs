@@ -4,7 +4,7 @@
 //! the lowest was saved, so that is the cut: each parity undoes back to it, and then the stripe is
 //! of one piece again. A planned move is the same, with the heir's own copy as one more voice.
 
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use super::{Learner, Owner, Phase};
 use crate::delta::Tail;
@@ -40,7 +40,7 @@ impl Takeover {
     }
 
     /// Whether this is the answer that was awaited from `parity`.
-    fn hears(&mut self, parity: Seat) -> bool {
+    fn accept_reply(&mut self, parity: Seat) -> bool {
         let before = self.awaited.len();
         self.awaited.retain(|&seat| seat != parity);
         self.awaited.len() < before
@@ -53,8 +53,8 @@ impl Owner {
     pub fn retire(&mut self, heir: Seat) -> bool {
         let planned = self.is_serving() && self.follower(heir).is_some();
         if planned {
-            self.phase = Phase::Retiring { heir };
-            self.asks.clear();
+            self.phase = Phase::Retiring { successor: heir };
+            self.page_requests.clear();
         }
         planned
     }
@@ -65,8 +65,8 @@ impl Owner {
             self.discard(remains);
             return None;
         }
-        let mut streams = Stream::all(self.place, true, &self.roster);
-        streams[usize::from(self.place)].take_over_from(self.tail, self.length);
+        let mut streams = Stream::all(self.place, true, &self.config);
+        streams[usize::from(self.place)].take_over_from(self.unstable, self.length);
         Some(DormantLane { pages: self.pages, streams })
     }
 
@@ -77,8 +77,10 @@ impl Owner {
 
     /// Lets the heir of a retiring lane serve at once, if all is saved.
     pub fn hand_over(&mut self, port: &mut dyn Port) {
-        if let (Phase::Retiring { heir }, true) = (&self.phase, self.stable() == self.position()) {
-            port.send(*heir, &Message::Down(Down::Handover));
+        if let (Phase::Retiring { successor: heir }, true) =
+            (&self.phase, self.stable() == self.position())
+        {
+            port.send(*heir, &Message::ToFollower(Down::Handover));
             self.phase = Phase::Retired;
         }
     }
@@ -104,7 +106,7 @@ impl Owner {
             self.handed_over = true;
             self.fence(port);
         } else {
-            copy.handle_message(from, Message::Down(message), port);
+            copy.handle_message(from, Message::ToFollower(message), port);
             copy.flush(port);
         }
     }
@@ -122,10 +124,10 @@ impl Owner {
         let copy = takeover.copy.as_ref().map(|copy| copy.stands_at(self.place.into()));
         let lowest = copy.map(|copy| copy.position);
         self.lineage.ancestors = Vec::from_iter(copy.map(|copy| copy.author));
-        let epoch = self.roster.epoch;
+        let epoch = self.config.epoch;
         self.begin_step(Step::Fencing { lowest }, Down::Fence { epoch }, port);
-        if let (Some(cut), 0) = (lowest, self.roster.whole_parities().count()) {
-            self.serve(cut, None, port);
+        if let (Some(cut), 0) = (lowest, self.config.whole_parities().count()) {
+            self.start_serving(cut, None, port);
         }
     }
 
@@ -138,7 +140,7 @@ impl Owner {
     ) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         let Step::Fencing { lowest } = takeover.step else { return };
-        if epoch != self.roster.epoch || !takeover.hears(from) {
+        if epoch != self.config.epoch || !takeover.accept_reply(from) {
             return;
         }
         self.lineage.ancestors.push(author);
@@ -160,28 +162,28 @@ impl Owner {
     ) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         let Step::Cutting { cut } = takeover.step else { return };
-        if epoch != self.roster.epoch || !takeover.hears(from) {
+        if epoch != self.config.epoch || !takeover.accept_reply(from) {
             return;
         }
-        if takeover.awaited.is_empty() || !keeps(Rule::CutConfirmed) {
-            self.serve(cut, Some(length), port);
+        if takeover.awaited.is_empty() || !follows_rule(Rule::CutConfirmed) {
+            self.start_serving(cut, Some(length), port);
         }
     }
 
     fn begin_step(&mut self, step: Step, message: Down<'_>, port: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         takeover.step = step;
-        takeover.awaited = self.roster.whole_parities().collect();
-        let message = Message::Down(message);
+        takeover.awaited = self.config.whole_parities().collect();
+        let message = Message::ToFollower(message);
         takeover.awaited.iter().for_each(|&parity| port.send(parity, &message));
     }
 
     /// `length` is the lane's at the cut, as the parities have it.
-    fn serve(&mut self, cut: Position, length: Option<u32>, port: &mut dyn Port) {
+    fn start_serving(&mut self, cut: Position, length: Option<u32>, port: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         let has_copy = takeover.copy.is_some();
         if let Some(copy) = &mut takeover.copy {
-            (self.pages, self.length) = copy.bequeath(self.place.into(), cut);
+            (self.pages, self.length) = copy.take_pages(self.place.into(), cut);
             assert!(
                 length.is_none_or(|length| length == self.length),
                 "followers agree at the cut"
@@ -191,16 +193,16 @@ impl Owner {
             self.absent = PageSet::below(self.pages.geometry().page_count(self.length));
         }
         self.phase = Phase::Serving;
-        self.pages.fit(self.length);
-        self.tail = Tail::starting_at(cut);
+        self.pages.resize_to(self.length);
+        self.unstable = Tail::starting_at(cut);
         self.lineage.cut = cut;
         if !has_copy {
             self.await_return(self.place);
         }
         self.open_streams(port);
-        if let Some(Learner::Waiting { seat, stands_at }) = self.learner {
+        if let Some(Learner::Waiting { id: seat, stands_at }) = self.learner {
             self.handle_resume(seat, stands_at, port);
         }
-        self.answer_asks(Need::Rebuild, port);
+        self.answer_page_requests(Need::Rebuild, port);
     }
 }

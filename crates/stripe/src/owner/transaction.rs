@@ -31,7 +31,7 @@ pub enum Care {
     /// At its first access.
     Always,
     /// At its first write, if it has one.
-    OnceWriting,
+    OnWrite,
 }
 
 /// A transaction's working space. One serves for all of a node's lanes.
@@ -44,7 +44,7 @@ pub struct Draft {
 
 impl Draft {
     /// Gives back what a large transaction left behind.
-    pub fn tidy(&mut self) {
+    pub fn shrink_buffers(&mut self) {
         self.delta.bytes.shrink_to(64 << 10);
         self.written.shrink_to(1 << 10);
         self.touched.get_mut().pages.shrink_to(1 << 10);
@@ -81,7 +81,7 @@ impl Touched {
 
     /// The first page that is new since the last call, and not sound.
     #[inline]
-    fn find_unsound(&mut self, is_sound: impl Fn(u32) -> bool) -> Option<u32> {
+    fn find_corrupt(&mut self, is_sound: impl Fn(u32) -> bool) -> Option<u32> {
         while let Some(&page) = self.pages.get(self.checked) {
             if !is_sound(page) {
                 return Some(page);
@@ -101,15 +101,15 @@ impl Touched {
 /// What stopped a transaction, to be put right once it is rolled back.
 enum Miss {
     Absent(Range<u32>),
-    Unsound(u32),
+    Corrupt(u32),
 }
 
 /// Changes are made in place, and undone unless the transaction commits.
 pub struct Transaction<'t> {
     owner: &'t mut Owner,
-    draft: &'t mut Draft,
-    port: &'t mut dyn Port,
-    care: Care,
+    buffers: &'t mut Draft,
+    io: &'t mut dyn Port,
+    verify: Care,
     length: u32,
     /// The lane's length and the draft's size before this transaction's own changes.
     base: (u32, usize),
@@ -127,7 +127,15 @@ impl Owner {
     ) -> Transaction<'t> {
         assert!(self.is_serving(), "only a serving owner takes transactions");
         let (length, miss) = (self.length, Cell::new(None));
-        Transaction { length, base: (length, 0), owner: self, draft, port, care, miss }
+        Transaction {
+            length,
+            base: (length, 0),
+            owner: self,
+            buffers: draft,
+            io: port,
+            verify: care,
+            miss,
+        }
     }
 }
 
@@ -136,13 +144,13 @@ impl Transaction<'_> {
     /// deltas are undone as if by its own changes, so they come back when it is rolled back. That
     /// holds even for a page that has since been given up, which no transaction can read.
     pub fn look_back(&mut self) {
-        assert!(self.draft.delta.bytes.is_empty());
-        let (tail, stable) = (&self.owner.tail, self.owner.stable());
+        assert!(self.buffers.delta.bytes.is_empty());
+        let (tail, stable) = (&self.owner.unstable, self.owner.stable());
         self.length = tail.length_at(stable).unwrap_or(self.length);
-        tail.above(stable).for_each(|delta| self.draft.delta.bytes.extend_from_slice(delta));
-        self.owner.pages.cover(self.length);
-        self.owner.pages.toggle(&self.draft.delta.bytes);
-        self.base = (self.length, self.draft.delta.bytes.len());
+        tail.above(stable).for_each(|delta| self.buffers.delta.bytes.extend_from_slice(delta));
+        self.owner.pages.grow_to(self.length);
+        self.owner.pages.xor_delta(&self.buffers.delta.bytes);
+        self.base = (self.length, self.buffers.delta.bytes.len());
     }
 
     /// The lane's length.
@@ -160,14 +168,14 @@ impl Transaction<'_> {
 
     /// Replaces some of its bytes.
     pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), Obstacle> {
-        self.care = Care::Always;
+        self.verify = Care::Always;
         if new.len() > CHUNK_BYTES {
-            let prefetches = &mut self.port.supplies().prefetches;
-            self.owner.foresee_pages(offset..offset + new.len() as u32, prefetches);
+            let prefetches = &mut self.io.shared_buffers().prefetch_queue;
+            self.owner.prefetch_pages(offset..offset + new.len() as u32, prefetches);
             prefetches.issue();
         }
         self.touch(offset, new.len() as u32)?;
-        if self.draft.delta.bytes.len() + new.len() > self.owner.pages.geometry().delta_bytes {
+        if self.buffers.delta.bytes.len() + new.len() > self.owner.pages.geometry().delta_bytes {
             return Err(Obstacle::Full);
         }
         let old = &mut self.owner.pages.bytes_mut()[offset as usize..][..new.len()];
@@ -177,7 +185,7 @@ impl Transaction<'_> {
             done = start + run_bytes(&old[start..], &new[start..], false);
             if start < done {
                 let (old, new, at) = (&mut old[start..done], &new[start..done], start as u32);
-                self.draft.delta.push_difference(Plane::Bytes, offset + at, old, new);
+                self.buffers.delta.push_difference(Plane::Bytes, offset + at, old, new);
                 old.copy_from_slice(new);
             }
         }
@@ -189,8 +197,8 @@ impl Transaction<'_> {
     pub fn resize(&mut self, length: u32) -> Result<(), Obstacle> {
         const ZEROS: [u8; 4096] = [0; 4096];
         if length > self.length {
-            self.owner.make_room(length, self.port)?;
-            self.owner.pages.cover(length);
+            self.owner.reserve_space(length, self.io)?;
+            self.owner.pages.grow_to(length);
         } else {
             self.touch(length, self.length - length)?;
             for offset in (length..self.length).step_by(ZEROS.len()) {
@@ -204,39 +212,41 @@ impl Transaction<'_> {
     /// Whether anything has changed. If not, the transaction is a read.
     #[inline]
     pub fn has_changes(&self) -> bool {
-        (self.length, self.draft.delta.bytes.len()) != self.base
+        (self.length, self.buffers.delta.bytes.len()) != self.base
     }
 
     /// How many different pages it has read or written.
     #[inline]
     pub fn touched_pages(&self) -> usize {
-        self.draft.touched.borrow().pages.len()
+        self.buffers.touched.borrow().pages.len()
     }
 
     /// The size of its delta so far.
     #[inline]
     pub fn changed_bytes(&self) -> usize {
-        self.draft.delta.bytes.len() - self.base.1
+        self.buffers.delta.bytes.len() - self.base.1
     }
 
-    /// Whether writes should wait. See [`Owner::is_congested`].
-    pub fn is_congested(&self) -> bool {
-        self.owner.is_congested(self.port)
+    /// Whether writes should wait. See [`Owner::is_backlogged`].
+    pub fn is_backlogged(&self) -> bool {
+        self.owner.is_backlogged(self.io)
     }
 
     /// Streams the changes as one delta, and tells its position.
     pub fn commit(self) -> Position {
         assert_eq!(self.base, (self.owner.length, 0), "the past cannot be changed");
-        let Draft { delta, written, .. } = self.draft;
+        let Draft { delta, written, .. } = self.buffers;
         written.clear();
         self.owner.list_pages(&delta.bytes, written);
         if self.owner.is_folding() {
-            self.owner.pages.toggle(&delta.bytes);
-            self.owner.fold_ahead(written, self.port);
-            self.owner.pages.toggle(&delta.bytes);
+            self.owner.pages.xor_delta(&delta.bytes);
+            self.owner.fold_ahead(written, self.io);
+            self.owner.pages.xor_delta(&delta.bytes);
         }
-        written.iter().for_each(|&page| self.owner.pages.seal(self.owner.place, page, delta));
-        let position = self.owner.publish(&delta.bytes, self.length, self.port);
+        written
+            .iter()
+            .for_each(|&page| self.owner.pages.update_checksum(self.owner.place, page, delta));
+        let position = self.owner.publish(&delta.bytes, self.length, self.io);
         delta.clear();
         position
     }
@@ -248,20 +258,20 @@ impl Transaction<'_> {
         let (pages, absent) =
             (self.owner.pages.geometry().pages_of(offset, length), &self.owner.absent);
         if !absent.is_empty() && pages.clone().any(|page| absent.contains(page)) {
-            return self.stop(Miss::Absent(pages));
+            return self.abort(Miss::Absent(pages));
         }
-        let mut touched = self.draft.touched.borrow_mut();
+        let mut touched = self.buffers.touched.borrow_mut();
         touched.add(pages);
-        if self.care == Care::Always
-            && let Some(page) = touched.find_unsound(|page| self.owner.is_sound(page))
+        if self.verify == Care::Always
+            && let Some(page) = touched.find_corrupt(|page| self.owner.checksum_matches(page))
         {
-            return self.stop(Miss::Unsound(page));
+            return self.abort(Miss::Corrupt(page));
         }
         Ok(())
     }
 
     #[cold]
-    fn stop(&self, miss: Miss) -> Result<(), Obstacle> {
+    fn abort(&self, miss: Miss) -> Result<(), Obstacle> {
         self.miss.set(Some(miss));
         Err(Obstacle::Pending)
     }
@@ -270,15 +280,15 @@ impl Transaction<'_> {
 impl Drop for Transaction<'_> {
     #[inline]
     fn drop(&mut self) {
-        self.draft.touched.get_mut().clear();
-        if !self.draft.delta.bytes.is_empty() {
+        self.buffers.touched.get_mut().clear();
+        if !self.buffers.delta.bytes.is_empty() {
             reach(Rare::RolledBack);
-            self.owner.pages.toggle(&self.draft.delta.bytes);
-            self.draft.delta.clear();
+            self.owner.pages.xor_delta(&self.buffers.delta.bytes);
+            self.buffers.delta.clear();
         }
         match self.miss.take() {
-            Some(Miss::Absent(pages)) => self.owner.demand(pages, self.port),
-            Some(Miss::Unsound(page)) => _ = self.owner.verify(page, self.port),
+            Some(Miss::Absent(pages)) => self.owner.request_pages(pages, self.io),
+            Some(Miss::Corrupt(page)) => _ = self.owner.verify(page, self.io),
             None => {}
         }
     }

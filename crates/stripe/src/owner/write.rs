@@ -1,6 +1,6 @@
 //! Streaming deltas, and knowing when they are saved.
 
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use super::Owner;
 use crate::delta::{self, Plane};
@@ -10,34 +10,34 @@ use crate::{Message, Port, Position, Seat};
 impl Owner {
     /// The position of the latest delta.
     pub fn position(&self) -> Position {
-        self.tail.position()
+        self.unstable.position()
     }
 
     /// The highest position that every follower holds.
     pub fn stable(&self) -> Position {
-        self.tail.stable()
+        self.unstable.stable()
     }
 
     /// The size of the deltas above the stable mark.
     pub fn unsaved_bytes(&self) -> usize {
-        self.tail.size_bytes()
+        self.unstable.size_bytes()
     }
 
     /// Whether further writes should wait: too much is unsaved, or none would be saved soon.
-    pub fn is_congested(&self, port: &dyn Port) -> bool {
-        self.tail.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(port)
+    pub fn is_backlogged(&self, port: &dyn Port) -> bool {
+        self.unstable.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(port)
     }
 
     /// Whether a follower is not listening, so that nothing will be saved soon.
     pub fn is_stalled(&self, port: &dyn Port) -> bool {
-        !self.followers.iter().all(|follower| port.reaches(follower.seat))
+        !self.followers.iter().all(|follower| port.is_reachable(follower.id))
     }
 
     /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
     /// Fails while one of their pages is absent.
     pub fn retract(&mut self, port: &mut dyn Port) -> bool {
-        let Some(length) = self.tail.length_at(self.retracted) else { return true };
-        let delta = self.tail.above(self.retracted).collect::<Vec<_>>().concat();
+        let Some(length) = self.unstable.length_at(self.retracted) else { return true };
+        let delta = self.unstable.above(self.retracted).collect::<Vec<_>>().concat();
         let mut pages = Vec::new();
         self.list_pages(&delta, &mut pages);
         if !pages.iter().all(|&page| self.verify(page, port)) {
@@ -45,8 +45,8 @@ impl Owner {
         }
         reach(Rare::WritesRetracted);
         self.fold_ahead(&pages, port);
-        self.pages.cover(length);
-        self.pages.toggle(&delta);
+        self.pages.grow_to(length);
+        self.pages.xor_delta(&delta);
         self.retracted = self.publish(&delta, length, port);
         true
     }
@@ -62,15 +62,15 @@ impl Owner {
 
     /// Gives a delta that is done to the pages the next position, and streams it.
     pub(super) fn publish(&mut self, extents: &[u8], length: u32, port: &mut dyn Port) -> Position {
-        self.tail.push(extents, self.length, &mut port.supplies().spares);
+        self.unstable.push(extents, self.length, &mut port.shared_buffers().pool);
         (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
-        let delta = Message::Down(Down::Delta { position, stable, length, extents });
+        let delta = Message::ToFollower(Down::Delta { position, stable, length, extents });
         for follower in &mut self.followers {
-            follower.marked = stable;
-            port.send(follower.seat, &delta);
+            follower.sent_stable_mark = stable;
+            port.send(follower.id, &delta);
         }
-        self.settle(port);
+        self.advance_stable(port);
         position
     }
 
@@ -78,30 +78,32 @@ impl Owner {
         let Some(follower) = self.follower(from) else { return };
         follower.held = position;
         assert!(position <= self.position(), "nobody holds what was never sent");
-        self.settle(port);
+        self.advance_stable(port);
     }
 
     /// Raises the stable mark to what every follower holds. [ack-all]
-    pub(super) fn settle(&mut self, port: &mut dyn Port) {
+    pub(super) fn advance_stable(&mut self, port: &mut dyn Port) {
         let held = self.followers.iter().map(|follower| follower.held);
-        let stable = if keeps(Rule::AckAll) { held.min() } else { held.max() };
-        let (stable, before) = (stable.unwrap_or(self.position()), self.tail.size_bytes());
+        let stable = if follows_rule(Rule::AckAll) { held.min() } else { held.max() };
+        let (stable, before) = (stable.unwrap_or(self.position()), self.unstable.size_bytes());
         if let Some(log) = &mut self.replay_log {
-            let saved = (self.tail.stable().0 + 1..=stable.0)
-                .filter_map(|it| self.tail.entry(Position(it)));
+            let saved = (self.unstable.stable().0 + 1..=stable.0)
+                .filter_map(|it| self.unstable.entry(Position(it)));
             saved.for_each(|(delta, length_before)| log.push(delta, length_before));
         }
-        self.tail.settle(stable, &mut port.supplies().spares);
-        self.unmarked_bytes += before - self.tail.size_bytes();
+        self.unstable.advance_stable(stable, &mut port.shared_buffers().pool);
+        self.unmarked_bytes += before - self.unstable.size_bytes();
     }
 
     /// The mark rides on deltas. This is for when the next may be long in coming.
-    pub(super) fn send_marks(&mut self, port: &mut dyn Port) {
+    pub(super) fn send_stable_marks(&mut self, port: &mut dyn Port) {
         let stable = self.stable();
         self.unmarked_bytes = 0;
-        for follower in self.followers.iter_mut().filter(|follower| follower.marked < stable) {
-            follower.marked = stable;
-            port.send(follower.seat, &Message::Down(Down::Mark { stable }));
+        for follower in
+            self.followers.iter_mut().filter(|follower| follower.sent_stable_mark < stable)
+        {
+            follower.sent_stable_mark = stable;
+            port.send(follower.id, &Message::ToFollower(Down::StableMark { stable }));
         }
     }
 }

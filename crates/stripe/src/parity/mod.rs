@@ -7,7 +7,7 @@ mod scrub;
 
 use std::collections::VecDeque;
 
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use self::scratch::{Purpose, Scratch};
 use self::scrub::Scrub;
@@ -20,7 +20,7 @@ use crate::{
 
 /// A weighted sum of data lanes, kept up by their deltas.
 pub struct Parity {
-    roster: Roster,
+    config: Roster,
     pages: Pages,
     /// One for each data lane, by place.
     streams: Vec<Stream>,
@@ -40,14 +40,14 @@ pub(crate) struct Stream {
     owner: Option<Seat>,
     /// The latest owner that was heard from while it served. The deltas here are of its history.
     author: Incarnation,
-    tail: Tail,
+    unstable: Tail,
     /// The deltas above this have yet to be added to the pages. They wait for the next flush, so
     /// that the cache misses of all that came together overlap.
-    added: Position,
+    applied: Position,
     length: u32,
     claimed_bytes: u32,
     contents: StreamContents,
-    owes_held: bool,
+    ack_due: bool,
 }
 
 /// How much of a data lane is in the sum.
@@ -75,9 +75,9 @@ impl Stream {
                 lane,
                 factor,
                 owner: None,
-                author: roster.owners[lane].seat.incarnation,
-                tail: Tail::default(),
-                added: Position::default(),
+                author: roster.owners[lane].id.incarnation,
+                unstable: Tail::default(),
+                applied: Position::default(),
                 length: 0,
                 claimed_bytes: 0,
                 contents: if is_current {
@@ -85,7 +85,7 @@ impl Stream {
                 } else {
                     StreamContents::Partial
                 },
-                owes_held: false,
+                ack_due: false,
             }
         };
         (0..roster.k()).map(stream).collect()
@@ -93,33 +93,35 @@ impl Stream {
 
     /// Stands where the lane's owner stood, on that owner's own pages.
     pub(crate) fn take_over_from(&mut self, tail: Tail, length: u32) {
-        (self.added, self.tail, self.length) = (tail.position(), tail, length);
+        (self.applied, self.unstable, self.length) = (tail.position(), tail, length);
     }
 
     pub(crate) fn length(&self) -> u32 {
         self.length
     }
 
-    pub(crate) fn tail_bytes(&self) -> usize {
-        self.tail.size_bytes()
+    pub(crate) fn unstable_bytes(&self) -> usize {
+        self.unstable.size_bytes()
     }
 
     fn stands_at(&self) -> StreamPosition {
         StreamPosition {
             author: self.author,
-            stable: self.tail.stable(),
-            position: self.tail.position(),
+            stable: self.unstable.stable(),
+            position: self.unstable.position(),
         }
     }
 
     /// Adds a change of this lane to the sum, and to the scratches that follow this lane.
     fn add(&self, extent: Extent<'_>, pages: &mut Pages, scratches: &mut [Scratch]) {
         pages.add(self.factor, extent);
-        scratches.iter_mut().for_each(|scratch| scratch.follow(self.lane, self.factor, extent));
+        scratches
+            .iter_mut()
+            .for_each(|scratch| scratch.apply_delta(self.lane, self.factor, extent));
     }
 
     fn add_above(&self, position: Position, pages: &mut Pages, scratches: &mut [Scratch]) {
-        let extents = self.tail.above(position).flat_map(delta::extents);
+        let extents = self.unstable.above(position).flat_map(delta::extents);
         extents.for_each(|extent| self.add(extent, pages, scratches));
     }
 }
@@ -135,9 +137,9 @@ impl Parity {
     pub fn resume(lane: DormantLane, roster: Roster, port: &mut dyn Port) -> Self {
         let mut parity = Self::reopen(lane, roster);
         for stream in parity.streams.iter_mut().filter(|stream| stream.factor != 0) {
-            (stream.contents, stream.owes_held) = (StreamContents::Behind, false);
+            (stream.contents, stream.ack_due) = (StreamContents::Behind, false);
             let resume = Up::Resume { stands_at: stream.stands_at() };
-            port.send(parity.roster.owners[stream.lane].seat, &Message::Up(resume));
+            port.send(parity.config.owners[stream.lane].id, &Message::ToOwner(resume));
         }
         parity
     }
@@ -147,7 +149,7 @@ impl Parity {
     pub fn reopen(DormantLane { pages, streams }: DormantLane, roster: Roster) -> Self {
         Self {
             streams,
-            roster,
+            config: roster,
             pages,
             scratches: Vec::new(),
             unsent_residuals: VecDeque::new(),
@@ -157,51 +159,54 @@ impl Parity {
     }
 
     /// The stripe has a new roster. Those who wanted residuals will ask again.
-    pub fn handle_roster(&mut self, roster: Roster) {
-        self.roster = roster;
+    pub fn handle_config(&mut self, roster: Roster) {
+        self.config = roster;
         self.scratches.clear();
         self.unsent_residuals.clear();
     }
 
     /// Takes the next message of an owner's stream.
     pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
-        let Message::Down(message) = message else { return };
-        if !self.heeds(from) {
+        let Message::ToFollower(message) = message else { return };
+        if !self.accept_owner(from) {
             return reach(Rare::FormerOwnerRefused);
         }
         if !matches!(message, Down::Delta { .. }) {
-            self.catch_up();
+            self.apply_pending();
         }
         let lane = usize::from(from.place);
         let stream = &mut self.streams[lane];
         if matches!(
             message,
-            Down::Delta { .. } | Down::Mark { .. } | Down::Join { .. } | Down::Rewind { .. }
+            Down::Delta { .. } | Down::StableMark { .. } | Down::Join { .. } | Down::Rewind { .. }
         ) {
             stream.author = from.incarnation;
         }
-        let mut reply = |message| port.send(from, &Message::Up(message));
+        let mut reply = |message| port.send(from, &Message::ToOwner(message));
         match message {
             Down::Delta { position, stable, length, extents } => {
-                assert_eq!(position.0, stream.tail.position().0 + 1, "a stream has no gaps");
-                let Supplies { prefetches, spares } = port.supplies();
-                delta::extents(extents).for_each(|extent| self.pages.foresee(extent, prefetches));
-                stream.tail.settle(stable.min(stream.added), spares);
-                stream.tail.push(extents, stream.length, spares);
-                (stream.length, stream.owes_held) = (length, true);
+                assert_eq!(position.0, stream.unstable.position().0 + 1, "a stream has no gaps");
+                let Supplies { prefetch_queue: prefetches, pool: spares } = port.shared_buffers();
+                delta::extents(extents)
+                    .for_each(|extent| self.pages.prefetch_extent(extent, prefetches));
+                stream.unstable.advance_stable(stable.min(stream.applied), spares);
+                stream.unstable.push(extents, stream.length, spares);
+                (stream.length, stream.ack_due) = (length, true);
             }
-            Down::Mark { stable } => stream.tail.settle(stable, &mut port.supplies().spares),
+            Down::StableMark { stable } => {
+                stream.unstable.advance_stable(stable, &mut port.shared_buffers().pool)
+            }
             Down::Fence { epoch } => reply(Up::Fenced { epoch, stands_at: stream.stands_at() }),
             Down::Cut { epoch, cut } => {
                 self.cut(lane, cut);
                 reply(Up::CutDone { epoch, length: self.streams[lane].length });
             }
             Down::Join { position, length } => {
-                (stream.tail, stream.added) = (Tail::starting_at(position), position);
-                (stream.length, stream.owes_held) = (length, true);
+                (stream.unstable, stream.applied) = (Tail::starting_at(position), position);
+                (stream.length, stream.ack_due) = (length, true);
             }
             Down::Fold(image) => {
-                self.pages.cover(stream.length);
+                self.pages.grow_to(stream.length);
                 self.pages.populate(image.span());
                 let extents = image.extents(self.pages.geometry());
                 extents
@@ -211,11 +216,15 @@ impl Parity {
             Down::Folded => stream.contents = StreamContents::Current,
             Down::Rewind { position } => self.cut(lane, position),
             Down::CannotReplay => stream.contents = StreamContents::TooOld,
-            Down::Decode { request, epoch, span, need } if epoch == self.roster.epoch => {
-                self.start_scratch(span, Purpose::Decode { owner: from, request, need }, port);
+            Down::Decode { request, epoch, span, priority: need } if epoch == self.config.epoch => {
+                self.start_scratch(
+                    span,
+                    Purpose::Decode { owner: from, request, priority: need },
+                    port,
+                );
             }
-            Down::Answer { scratch, absent, image } => {
-                self.handle_answer(lane, scratch, absent, image, port);
+            Down::PageReply { scratch, absent, pages: image } => {
+                self.handle_page_reply(lane, scratch, absent, image, port);
             }
             Down::Claim { bytes } => self.handle_claim(from, bytes, port),
             Down::Decode { .. } | Down::Handover => {}
@@ -224,28 +233,31 @@ impl Parity {
 
     /// Acknowledges all that has come since the last call, with one message for each owner.
     pub fn flush(&mut self, port: &mut dyn Port) {
-        self.catch_up();
+        self.apply_pending();
         if self.is_whole() {
-            self.pages.shed(self.length());
+            self.pages.trim(self.length());
         }
         for stream in &mut self.streams {
-            if let (true, Some(owner)) = (std::mem::take(&mut stream.owes_held), stream.owner) {
-                port.send(owner, &Message::Up(Up::Held { position: stream.tail.position() }));
+            if let (true, Some(owner)) = (std::mem::take(&mut stream.ack_due), stream.owner) {
+                port.send(
+                    owner,
+                    &Message::ToOwner(Up::Held { position: stream.unstable.position() }),
+                );
             }
         }
     }
 
     /// Gives memory back. Call it now and then.
     pub fn tick(&mut self) {
-        self.catch_up();
+        self.apply_pending();
         // Beyond the longest data lane the sum is zero, and an undo would simply grow it again.
         // Until it is whole, though, a lane's folds may have come ahead of its length.
         if self.is_whole() {
-            self.pages.fit(self.length());
-            self.pages.consolidate();
+            self.pages.resize_to(self.length());
+            self.pages.use_huge_pages();
         }
-        self.streams.iter_mut().for_each(|stream| stream.tail.tidy());
-        self.scrub.wake();
+        self.streams.iter_mut().for_each(|stream| stream.unstable.shrink_buffers());
+        self.scrub.resume();
     }
 
     /// Stops following, and keeps the pages unless some have yet to be folded or are too old to use.
@@ -256,7 +268,7 @@ impl Parity {
             self.discard(remains);
             return None;
         }
-        self.catch_up();
+        self.apply_pending();
         Some(DormantLane { pages: self.pages, streams: self.streams })
     }
 
@@ -276,8 +288,8 @@ impl Parity {
     }
 
     /// Whether it is whole, with nothing that a cut could undo.
-    pub fn is_at_rest(&self) -> bool {
-        self.is_whole() && self.streams.iter().all(|s| s.tail.position() == s.tail.stable())
+    pub fn is_quiescent(&self) -> bool {
+        self.is_whole() && self.streams.iter().all(|s| s.unstable.position() == s.unstable.stable())
     }
 
     /// The length of the longest data lane.
@@ -297,7 +309,7 @@ impl Parity {
 
     /// The memory that its tails and scratches take.
     pub fn buffer_bytes(&self) -> usize {
-        let tails = self.streams.iter().map(|stream| stream.tail.size_bytes());
+        let tails = self.streams.iter().map(|stream| stream.unstable.size_bytes());
         let scratches = self.scratches.iter().chain(&self.unsent_residuals);
         tails.chain(scratches.map(Scratch::size_bytes)).sum()
     }
@@ -318,53 +330,53 @@ impl Parity {
     }
 
     /// Ends the life of a copy: gives up its pages, and the length of its lane.
-    pub(crate) fn bequeath(&mut self, lane: usize, cut: Position) -> (Pages, u32) {
+    pub(crate) fn take_pages(&mut self, lane: usize, cut: Position) -> (Pages, u32) {
         self.cut(lane, cut);
         let none = Pages::new(*self.pages.geometry());
         (std::mem::replace(&mut self.pages, none), self.streams[lane].length)
     }
 
     /// Whether `owner` is its lane's latest. Hearing from one fences all before it. [fence]
-    fn heeds(&mut self, owner: Seat) -> bool {
+    fn accept_owner(&mut self, owner: Seat) -> bool {
         let Some(stream) = self.streams.get_mut(usize::from(owner.place)) else { return false };
         if stream.owner.is_some_and(|latest| latest.incarnation > owner.incarnation) {
-            return !keeps(Rule::Fence);
+            return !follows_rule(Rule::Fence);
         }
         if stream.owner.replace(owner) != Some(owner) {
-            stream.owes_held = false;
+            stream.ack_due = false;
         }
         true
     }
 
     /// Adds the deltas that have been waiting. All that looks at the pages must do this first.
-    fn catch_up(&mut self) {
-        for stream in self.streams.iter_mut().filter(|it| it.added != it.tail.position()) {
-            let added = std::mem::replace(&mut stream.added, stream.tail.position());
+    fn apply_pending(&mut self) {
+        for stream in self.streams.iter_mut().filter(|it| it.applied != it.unstable.position()) {
+            let added = std::mem::replace(&mut stream.applied, stream.unstable.position());
             stream.add_above(added, &mut self.pages, &mut self.scratches);
         }
     }
 
     /// Undoes what a former owner sent but never saved. [cut]
     fn cut(&mut self, lane: usize, cut: Position) {
-        self.catch_up();
+        self.apply_pending();
         let stream = &mut self.streams[lane];
-        assert!(stream.tail.stable() <= cut, "a cut never drops a saved write");
-        assert!(cut <= stream.tail.position(), "a cut is the lowest position");
+        assert!(stream.unstable.stable() <= cut, "a cut never drops a saved write");
+        assert!(cut <= stream.unstable.position(), "a cut is the lowest position");
 
-        let Some(length) = stream.tail.length_at(cut) else { return };
+        let Some(length) = stream.unstable.length_at(cut) else { return };
         reach(Rare::CutUndidDeltas);
         stream.length = length;
-        if keeps(Rule::Cut) {
+        if follows_rule(Rule::Cut) {
             stream.add_above(cut, &mut self.pages, &mut self.scratches);
         }
-        stream.tail.truncate(cut);
-        stream.added = cut;
+        stream.unstable.truncate(cut);
+        stream.applied = cut;
     }
 
     /// Only the longest claim costs memory.
     fn handle_claim(&mut self, owner: Seat, bytes: u32, port: &mut dyn Port) {
         let bytes = port.reserve(bytes.min(self.reserved_bytes()), bytes);
         self.streams[usize::from(owner.place)].claimed_bytes = bytes;
-        port.send(owner, &Message::Up(Up::Granted { bytes }));
+        port.send(owner, &Message::ToOwner(Up::Granted { bytes }));
     }
 }

@@ -3,7 +3,7 @@
 //! A lane's answer shows its pages as of one point in its stream. If the scratch has had exactly
 //! the deltas before that point, the answer cancels the lane out, with no lock and no pause.
 
-use probes::{Rare, Rule, keeps, reach};
+use probes::{Rare, Rule, follows_rule, reach};
 
 use super::Parity;
 use crate::delta::Extent;
@@ -16,7 +16,7 @@ use crate::{Message, Port, Seat};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     /// What remains goes to an owner, which is not asked for its own pages.
-    Decode { owner: Seat, request: u64, need: Need },
+    Decode { owner: Seat, request: u64, priority: Need },
     /// Every lane is asked, so nothing should remain.
     Scrub,
 }
@@ -24,7 +24,7 @@ pub enum Purpose {
 pub struct Scratch {
     id: u64,
     pub purpose: Purpose,
-    sheet: Sheet,
+    pages: Sheet,
     /// A bit for each data lane that has yet to answer.
     awaited: u16,
     /// For each data lane, the pages that it could not show.
@@ -34,36 +34,43 @@ pub struct Scratch {
 impl Scratch {
     /// Takes a lane's change until that lane answers [scratch-follows], and no longer
     /// [scratch-stops].
-    pub fn follow(&mut self, lane: usize, factor: u8, extent: Extent<'_>) {
+    pub fn apply_delta(&mut self, lane: usize, factor: u8, extent: Extent<'_>) {
         let awaited = self.awaited >> lane & 1 != 0;
-        if if awaited { keeps(Rule::ScratchFollows) } else { !keeps(Rule::ScratchStops) } {
-            self.sheet.add(factor, extent);
+        if if awaited {
+            follows_rule(Rule::ScratchFollows)
+        } else {
+            !follows_rule(Rule::ScratchStops)
+        } {
+            self.pages.add(factor, extent);
         }
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.sheet.size_bytes()
+        self.pages.size_bytes()
     }
 }
 
 impl Parity {
     pub(super) fn start_scratch(&mut self, span: Span, purpose: Purpose, port: &mut dyn Port) {
         let (requester, need) = match purpose {
-            Purpose::Decode { owner, need, .. } => (Some(owner.place), need),
+            Purpose::Decode { owner, priority: need, .. } => (Some(owner.place), need),
             Purpose::Scrub => (None, Need::Scrub),
         };
         self.scratches_made += 1;
         let (id, mut awaited) = (self.scratches_made, 0);
-        for owner in self.roster.owners.iter().filter(|o| Some(o.seat.place) != requester) {
-            awaited |= 1 << owner.seat.place;
-            port.send(owner.seat, &Message::Up(Up::Ask { scratch: id, span, need }));
+        for owner in self.config.owners.iter().filter(|o| Some(o.id.place) != requester) {
+            awaited |= 1 << owner.id.place;
+            port.send(
+                owner.id,
+                &Message::ToOwner(Up::PageRequest { scratch: id, span, priority: need }),
+            );
         }
-        let sheet = Sheet::new(*self.pages.geometry(), span, self.pages.image(span));
-        let absent = vec![0; self.roster.k()];
-        self.scratches.push(Scratch { id, purpose, sheet, awaited, absent });
+        let sheet = Sheet::new(*self.pages.geometry(), span, self.pages.slice(span));
+        let absent = vec![0; self.config.k()];
+        self.scratches.push(Scratch { id, purpose, pages: sheet, awaited, absent });
     }
 
-    pub(super) fn handle_answer(
+    pub(super) fn handle_page_reply(
         &mut self,
         lane: usize,
         id: u64,
@@ -72,16 +79,16 @@ impl Parity {
         port: &mut dyn Port,
     ) {
         let Some(index) = self.scratches.iter().position(|scratch| scratch.id == id) else {
-            return reach(Rare::AnswerOutlivedScratch);
+            return reach(Rare::PageReplyOutlivedScratch);
         };
         let scratch = &mut self.scratches[index];
         assert!(scratch.awaited >> lane & 1 != 0, "a lane answers once");
         scratch.awaited &= !(1 << lane);
         scratch.absent[lane] = absent;
-        scratch.sheet.add_image(self.streams[lane].factor, image);
+        scratch.pages.add_slice(self.streams[lane].factor, image);
         if scratch.awaited == 0 {
             let scratch = self.scratches.swap_remove(index);
-            self.finish(scratch, port);
+            self.finish_scratch(scratch, port);
         }
     }
 
@@ -105,12 +112,15 @@ impl Parity {
         self.unsent_residuals.len() < before
     }
 
-    fn finish(&mut self, scratch: Scratch, port: &mut dyn Port) {
+    fn finish_scratch(&mut self, scratch: Scratch, port: &mut dyn Port) {
         match scratch.purpose {
             Purpose::Scrub => {
-                self.correct(&scratch.sheet, scratch.absent.iter().fold(0, |any, mask| any | mask));
+                self.correct_errors(
+                    &scratch.pages,
+                    scratch.absent.iter().fold(0, |any, mask| any | mask),
+                );
             }
-            Purpose::Decode { owner, request, need: Need::Urgent } => {
+            Purpose::Decode { owner, request, priority: Need::Urgent } => {
                 port.send(owner, &self.residual(&scratch, request));
             }
             Purpose::Decode { .. } => self.unsent_residuals.push_back(scratch),
@@ -119,10 +129,10 @@ impl Parity {
 
     fn residual<'s>(
         &self,
-        Scratch { sheet, absent, .. }: &'s Scratch,
+        Scratch { pages: sheet, absent, .. }: &'s Scratch,
         request: u64,
     ) -> Message<'s> {
-        let (epoch, image) = (self.roster.epoch, sheet.image(sheet.span()));
-        Message::Up(Up::Residual { request, epoch, absent: absent.clone(), image })
+        let (epoch, image) = (self.config.epoch, sheet.slice(sheet.span()));
+        Message::ToOwner(Up::Residual { request, epoch, absent: absent.clone(), pages: image })
     }
 }

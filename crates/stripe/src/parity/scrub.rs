@@ -16,13 +16,13 @@ pub struct Scrub {
     /// All below this page has been checked in this pass.
     cursor: u32,
     /// A page was absent somewhere: try again after the next tick.
-    resting: bool,
+    paused: bool,
     corrected_pages: u64,
 }
 
 impl Scrub {
-    pub fn wake(&mut self) {
-        self.resting = false;
+    pub fn resume(&mut self) {
+        self.paused = false;
     }
 }
 
@@ -45,8 +45,8 @@ impl Parity {
     /// Starts checking the next span, unless one is being checked. Only for a whole parity.
     pub fn scrub(&mut self, port: &mut dyn Port) {
         let busy = self.scratches.iter().any(|scratch| scratch.purpose == Purpose::Scrub);
-        if self.is_whole() && !busy && !self.scrub.resting && self.unscrubbed_bytes() > 0 {
-            self.catch_up();
+        if self.is_whole() && !busy && !self.scrub.paused && self.unscrubbed_bytes() > 0 {
+            self.apply_pending();
             let span = Span::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
             self.start_scratch(span, Purpose::Scrub, port);
         }
@@ -58,9 +58,9 @@ impl Parity {
     }
 
     /// Removes the errors that remain on `sheet`, but for the pages that some lane lacked.
-    pub(super) fn correct(&mut self, sheet: &Sheet, absent: u64) {
+    pub(super) fn correct_errors(&mut self, sheet: &Sheet, absent: u64) {
         let span = sheet.span();
-        for error in span.pages_in(!absent).map(|page| sheet.image(Span::page(page))) {
+        for error in span.pages_in(!absent).map(|page| sheet.slice(Span::page(page))) {
             if !error.is_zero() {
                 reach(Rare::ParityPageCorrected);
                 self.scrub.corrected_pages += 1;
@@ -71,7 +71,7 @@ impl Parity {
         if absent == 0 {
             self.scrub.cursor = span.end();
         } else {
-            self.scrub.resting = true;
+            self.scrub.paused = true;
         }
     }
 }

@@ -20,8 +20,8 @@ type Links = BTreeMap<(u64, u64), VecDeque<Vec<u8>>>;
 
 /// Each holder has a node of its own, numbered in order of birth.
 pub struct Bench {
-    roster: Roster,
-    seats: Vec<Seat>,
+    config: Roster,
+    holders: Vec<Seat>,
     owners: BTreeMap<u64, Owner>,
     parities: BTreeMap<u64, Parity>,
     links: Links,
@@ -48,11 +48,11 @@ impl Port for Outlet<'_> {
         self.send(to, message);
     }
 
-    fn reaches(&self, _: Seat) -> bool {
+    fn is_reachable(&self, _: Seat) -> bool {
         true
     }
 
-    fn supplies(&mut self) -> &mut Supplies {
+    fn shared_buffers(&mut self) -> &mut Supplies {
         &mut self.supplies
     }
 
@@ -65,7 +65,7 @@ impl Bench {
     /// A 3+2 stripe whose data lane `i` is full of the byte `i + 1`.
     pub fn new() -> Self {
         let seat = |place: u8| Seat { node: place.into(), place, incarnation: Incarnation(0) };
-        let member = |place| Member { seat: seat(place), whole: true };
+        let member = |place| Member { id: seat(place), whole: true };
         let (owners, parities) = ((0..K).map(member).collect(), [P, Q].map(member).to_vec());
         let roster =
             Roster { epoch: Epoch(0), owners, parities, incoming: None, incoming_has_pages: false };
@@ -80,10 +80,10 @@ impl Bench {
         };
         let parity = |place: u8| (place.into(), Parity::new(GEOMETRY, place, true, roster.clone()));
         let mut bench = Self {
-            seats: (0..=Q).map(seat).collect(),
+            holders: (0..=Q).map(seat).collect(),
             owners: (0..K).map(owner).collect(),
             parities: [P, Q].map(parity).into(),
-            roster,
+            config: roster,
             links,
             stalled: BTreeSet::new(),
         };
@@ -99,8 +99,8 @@ impl Bench {
 
     /// The node that holds a place now.
     pub fn at(&self, place: u8) -> u64 {
-        let mut members = self.roster.owners.iter().chain(&self.roster.parities);
-        members.find(|member| member.seat.place == place).unwrap().seat.node
+        let mut members = self.config.owners.iter().chain(&self.config.parities);
+        members.find(|member| member.id.place == place).unwrap().id.node
     }
 
     pub fn owner(&mut self, node: u64) -> &mut Owner {
@@ -117,7 +117,7 @@ impl Bench {
             &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
         );
         let owner = self.owners.get_mut(&node).unwrap();
-        let mut transaction = owner.begin(Care::OnceWriting, &mut draft, port);
+        let mut transaction = owner.begin(Care::OnWrite, &mut draft, port);
         transaction.resize(LENGTH.max(offset + bytes.len() as u32))?;
         transaction.write(offset, bytes)?;
         Ok(transaction.commit())
@@ -172,12 +172,12 @@ impl Bench {
     }
 
     /// Has an owner tick and start one more background decode, and tells whether it did.
-    pub fn sweep(&mut self, node: u64, scope: Scope) -> bool {
+    pub fn start_rebuild(&mut self, node: u64, scope: Scope) -> bool {
         let port =
             &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
         let owner = self.owners.get_mut(&node).unwrap();
         owner.tick(port);
-        owner.sweep(scope, 1, port) == 1
+        owner.start_rebuild_decodes(scope, 1, port) == 1
     }
 
     pub fn stall(&mut self, from: u64, to: u64) {
@@ -191,12 +191,12 @@ impl Bench {
     /// Gives places to new holders, and lets the takeovers run. Their former holders hear nothing
     /// of it, and go on.
     pub fn replace(&mut self, places: &[u8]) {
-        self.roster.epoch.0 += 1;
+        self.config.epoch.0 += 1;
         for &place in places {
-            let (node, incarnation) = (self.seats.len() as u64, Incarnation(self.roster.epoch.0));
+            let (node, incarnation) = (self.holders.len() as u64, Incarnation(self.config.epoch.0));
             let seat = Seat { node, place, incarnation };
-            self.seats.push(seat);
-            *self.member(place) = Member { seat, whole: false };
+            self.holders.push(seat);
+            *self.member(place) = Member { id: seat, whole: false };
         }
         self.announce();
     }
@@ -205,22 +205,22 @@ impl Bench {
     pub fn bring_back(&mut self, node: u64) {
         let lane = self.take_dormant(node);
         let seat = self.renew_seat(node);
-        (self.roster.incoming, self.roster.incoming_has_pages) = (Some(seat), true);
+        (self.config.incoming, self.config.incoming_has_pages) = (Some(seat), true);
         let port =
             &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
-        self.parities.insert(node, Parity::resume(lane, self.roster.clone(), port));
+        self.parities.insert(node, Parity::resume(lane, self.config.clone(), port));
         self.announce();
     }
 
     /// Gives the incoming copy its place.
     pub fn switch(&mut self) {
-        let seat = self.roster.incoming.take().unwrap();
+        let seat = self.config.incoming.take().unwrap();
         assert!(self.parity(seat.node).is_whole());
-        self.roster.epoch.0 += 1;
-        *self.member(seat.place) = Member { seat, whole: true };
+        self.config.epoch.0 += 1;
+        *self.member(seat.place) = Member { id: seat, whole: true };
         if seat.place < K {
             let copy = self.parities.remove(&seat.node).unwrap();
-            let mut owner = Owner::inherit(GEOMETRY, seat.place, self.roster.clone(), copy);
+            let mut owner = Owner::inherit(GEOMETRY, seat.place, self.config.clone(), copy);
             owner.stop_waiting(&mut Outlet {
                 from: seat.node,
                 links: &mut self.links,
@@ -237,10 +237,10 @@ impl Bench {
         self.heal();
         let nodes: Vec<u64> = (0..=Q).map(|place| self.at(place)).collect();
         for (place, &node) in (0..K).zip(&nodes) {
-            self.member(place).seat = self.renew_seat(node);
+            self.member(place).id = self.renew_seat(node);
         }
         for (place, node) in (0..).zip(nodes) {
-            let (lane, roster) = (self.take_dormant(node), self.roster.clone());
+            let (lane, roster) = (self.take_dormant(node), self.config.clone());
             let port =
                 &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
             if place < K {
@@ -267,15 +267,15 @@ impl Bench {
     }
 
     fn member(&mut self, place: u8) -> &mut Member {
-        let mut members = self.roster.owners.iter_mut().chain(&mut self.roster.parities);
-        members.find(|member| member.seat.place == place).unwrap()
+        let mut members = self.config.owners.iter_mut().chain(&mut self.config.parities);
+        members.find(|member| member.id.place == place).unwrap()
     }
 
     /// Starts an epoch, in which a node has a new incarnation of its place.
     fn renew_seat(&mut self, node: u64) -> Seat {
-        self.roster.epoch.0 += 1;
-        self.seats[node as usize].incarnation = Incarnation(self.roster.epoch.0);
-        self.seats[node as usize]
+        self.config.epoch.0 += 1;
+        self.holders[node as usize].incarnation = Incarnation(self.config.epoch.0);
+        self.holders[node as usize]
     }
 
     /// Stops a holder. What was on its way to or from it is for an incarnation that has ended.
@@ -288,15 +288,15 @@ impl Bench {
 
     /// Gives the roster to its holders, and starts those that are new.
     fn announce(&mut self) {
-        let members = self.roster.owners.iter().chain(&self.roster.parities);
-        for Seat { node, place, .. } in members.map(|member| member.seat) {
+        let members = self.config.owners.iter().chain(&self.config.parities);
+        for Seat { node, place, .. } in members.map(|member| member.id) {
             let (roster, port) = (
-                self.roster.clone(),
+                self.config.clone(),
                 &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
             );
             match (self.owners.get_mut(&node), self.parities.get_mut(&node)) {
-                (Some(owner), _) => owner.handle_roster(roster, port),
-                (_, Some(parity)) => parity.handle_roster(roster),
+                (Some(owner), _) => owner.handle_config(roster, port),
+                (_, Some(parity)) => parity.handle_config(roster),
                 _ if place < K => {
                     _ = self.owners.insert(node, Owner::take_over(GEOMETRY, place, roster, port))
                 }
@@ -316,7 +316,7 @@ impl Bench {
             &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() },
         );
         parity.handle_message(
-            self.seats[from as usize],
+            self.holders[from as usize],
             postcard::from_bytes(&bytes).unwrap(),
             port,
         );
@@ -335,7 +335,7 @@ impl Bench {
         {
             let bytes = queue.pop_front().unwrap();
             let (from, message) =
-                (self.seats[from as usize], postcard::from_bytes(&bytes).unwrap());
+                (self.holders[from as usize], postcard::from_bytes(&bytes).unwrap());
             let port =
                 &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() };
             if let Some(owner) = self.owners.get_mut(&to) {
@@ -360,10 +360,10 @@ impl Bench {
                 };
                 let owner = self.owners.get_mut(&node).unwrap();
                 owner.tick(port);
-                owner.sweep(Scope::All, 2, port);
-                owner.answer_sweeps(port);
+                owner.start_rebuild_decodes(Scope::All, 2, port);
+                owner.answer_rebuild_requests(port);
                 owner.fold(Scope::All, port);
-                owner.answer_scrubs(port);
+                owner.answer_scrub_requests(port);
             }
             self.deliver();
         }
@@ -393,7 +393,7 @@ impl Bench {
             for lane in 0..K {
                 let (owner, factor) =
                     (&self.owners[&self.at(lane)], code::coefficient(row, lane.into()));
-                assert!(owner.is_at_rest());
+                assert!(owner.is_quiescent());
                 code::mul_add(&mut expected, factor, owner.bytes());
             }
             assert_eq!(self.parities[&self.at(place)].bytes()[..LENGTH as usize], expected);

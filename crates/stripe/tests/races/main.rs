@@ -168,7 +168,7 @@ fn parities_let_go_of_a_former_owners_deltas_though_the_new_one_never_writes() {
 
     stripe.replace(&[0]);
     stripe.repair();
-    assert!(stripe.parity(NODE_P).is_at_rest());
+    assert!(stripe.parity(NODE_P).is_quiescent());
 }
 
 #[test]
@@ -203,8 +203,8 @@ fn of_two_lost_lanes_the_elder_heir_is_the_next_to_be_whole() {
     stripe.replace(&[1]);
     stripe.replace(&[0]);
     let heirs = [0, 1].map(|place| stripe.at(place));
-    assert_eq!(heirs.map(|heir| stripe.sweep(heir, Scope::NextToBeWhole)), [false, true]);
-    assert!(stripe.sweep(heirs[0], Scope::All));
+    assert_eq!(heirs.map(|heir| stripe.start_rebuild(heir, Scope::NextToBeWhole)), [false, true]);
+    assert!(stripe.start_rebuild(heirs[0], Scope::All));
 }
 
 #[test]
@@ -212,11 +212,11 @@ fn a_sweep_that_gets_no_answer_leaves_its_place_to_others() {
     let mut stripe = Bench::new();
     stripe.replace(&[0]);
     let heir = stripe.at(0);
-    assert!(stripe.sweep(heir, Scope::All) && stripe.sweep(heir, Scope::All));
-    assert_eq!(stripe.owner(heir).sweeps_under_way(), 2);
+    assert!(stripe.start_rebuild(heir, Scope::All) && stripe.start_rebuild(heir, Scope::All));
+    assert_eq!(stripe.owner(heir).rebuild_decodes_in_flight(), 2);
 
-    assert!(!stripe.sweep(heir, Scope::All));
-    assert_eq!(stripe.owner(heir).sweeps_under_way(), 0);
+    assert!(!stripe.start_rebuild(heir, Scope::All));
+    assert_eq!(stripe.owner(heir).rebuild_decodes_in_flight(), 0);
     stripe.repair();
     stripe.assert_coded();
 }

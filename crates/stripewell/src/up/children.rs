@@ -20,10 +20,10 @@ const LAST_WORDS_LINES: usize = 4;
 
 /// The living children, by name.
 pub struct Children<'a> {
-    home: &'a Home,
+    work_dir: &'a Home,
     program: PathBuf,
     living: Vec<(String, Child)>,
-    endings: Signal,
+    exits: Signal,
 }
 
 /// How a child ended.
@@ -38,13 +38,13 @@ impl<'a> Children<'a> {
     /// None yet.
     pub fn new(home: &'a Home) -> anyhow::Result<Self> {
         let (program, endings) = (std::env::current_exe()?, signal(SignalKind::child())?);
-        Ok(Self { home, program, living: Vec::new(), endings })
+        Ok(Self { work_dir: home, program, living: Vec::new(), exits: endings })
     }
 
     /// Runs this program with `words`, and returns its process id. Call it on the main thread: the
     /// kernel ties a child to the thread that made it.
     pub fn start(&mut self, name: &str, words: &[OsString]) -> anyhow::Result<u32> {
-        let log = File::create(self.home.log(name))?;
+        let log = File::create(self.work_dir.log(name))?;
         let mut command = Command::new(&self.program);
         command.args(words).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         for variable in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
@@ -65,15 +65,15 @@ impl<'a> Children<'a> {
     }
 
     /// Waits until one ends.
-    pub async fn next_death(&mut self) -> Death {
+    pub async fn next_exit(&mut self) -> Death {
         loop {
             let mut living = self.living.iter_mut().enumerate();
             let ended = living.find_map(|(at, (_, child))| Some((at, child.try_wait().ok()??)));
             if let Some((at, status)) = ended {
                 let (name, child) = self.living.remove(at);
-                return Death { log: self.home.log(&name), name, pid: child.id(), status };
+                return Death { log: self.work_dir.log(&name), name, pid: child.id(), status };
             }
-            self.endings.recv().await;
+            self.exits.recv().await;
         }
     }
 }

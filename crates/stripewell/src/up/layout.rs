@@ -21,7 +21,7 @@ pub struct Layout<'a> {
     /// Where the controller takes nodes and operators.
     pub controller: SocketAddr,
     /// Where it serves the page.
-    pub page: SocketAddr,
+    pub dashboard: SocketAddr,
     /// These keep the system from giving the ports away before the children have them.
     _controller_ports: [Socket; 2],
     client_ports: Vec<Socket>,
@@ -44,7 +44,7 @@ impl<'a> Layout<'a> {
         Ok(Self {
             args,
             controller: address_of(&controller)?,
-            page: address_of(&page)?,
+            dashboard: address_of(&page)?,
             _controller_ports: [controller, page],
             client_ports,
         })
@@ -61,11 +61,11 @@ impl<'a> Layout<'a> {
     }
 
     /// The words that start the controller.
-    pub fn controller_words(&self, home: &Home) -> Vec<OsString> {
+    pub fn controller_args(&self, home: &Home) -> Vec<OsString> {
         let Args { code, nodes, stripes, pod_hosts, .. } = self.args;
         let flags = [
             ("--listen", Some(self.controller.to_string())),
-            ("--http", Some(self.page.to_string())),
+            ("--http", Some(self.dashboard.to_string())),
             ("--code", Some(code.to_string())),
             ("--nodes", Some(nodes.to_string())),
             ("--stripes", stripes.map(|stripes| stripes.to_string())),
@@ -77,7 +77,7 @@ impl<'a> Layout<'a> {
     }
 
     /// The words that start a node.
-    pub fn node_words(&self, node: usize) -> Vec<OsString> {
+    pub fn node_args(&self, node: usize) -> Vec<OsString> {
         let Args { nodes_per_host, racks, memory, confirm_reads, verify_reads, .. } = *self.args;
         let host = node / nodes_per_host;
         let flags = [
@@ -101,7 +101,7 @@ impl<'a> Layout<'a> {
     ) -> Vec<OsString> {
         let given =
             flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?.into()]));
-        let files = self.args.door.flags().map(|(flag, file)| [flag.into(), file.into()]);
+        let files = self.args.auth.flags().map(|(flag, file)| [flag.into(), file.into()]);
         std::iter::once(verb.into()).chain(given.chain(files).flatten()).collect()
     }
 }
@@ -154,7 +154,7 @@ mod tests {
         };
         let dir = tempfile::tempdir()?;
         let (layout, home) = (Layout::reserve(&args)?, Home::claim(Some(dir.path()))?);
-        for words in [layout.controller_words(&home), layout.node_words(0)] {
+        for words in [layout.controller_args(&home), layout.node_args(0)] {
             Cli::try_parse_from(std::iter::once("stripewell".into()).chain(words))?;
         }
         Ok(())

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use self::children::Children;
 use self::home::Home;
 use self::layout::Layout;
-use self::summary::say;
+use self::summary::print_line;
 
 const DEFAULT_PORT: u16 = 7000;
 const POLL: Duration = Duration::from_millis(25);
@@ -67,7 +67,7 @@ pub struct Args {
     #[arg(long)]
     no_scripts: bool,
     #[command(flatten)]
-    door: auth::Args,
+    auth: auth::Args,
 }
 
 /// Runs a cluster until it is told to stop.
@@ -82,35 +82,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             _ = terminate.recv() => {}
             ended = supervise(&args) => return ended,
         }
-        say("\nThe cluster has stopped, and its data is gone.");
+        print_line("\nThe cluster has stopped, and its data is gone.");
         Ok(())
     })
 }
 
 async fn supervise(args: &Args) -> anyhow::Result<()> {
     let start = Instant::now();
-    let keys = args.door.load()?;
+    let keys = args.auth.load()?;
     let mut layout = Layout::reserve(args)?;
-    keys.guard_with_secret(layout.controller)?;
+    keys.require_secret(layout.controller)?;
     let home = Home::claim(args.dir.as_deref())?;
     let mut children = Children::new(&home)?;
 
     // On a busy machine, a thousand nodes can outvote the one process that they all wait for.
-    process::favour(children.start("controller", &layout.controller_words(&home))?);
+    process::raise_priority(children.start("controller", &layout.controller_args(&home))?);
     let controller = layout.controller.to_string();
     unless_one_fails(&mut children, wait_for_controller(&controller, &keys)).await?;
     let mut pids = Vec::new();
     for node in 0..args.nodes {
-        pids.push(children.start(&format!("node{node}"), &layout.node_words(node))?);
+        pids.push(children.start(&format!("node{node}"), &layout.node_args(node))?);
         // Starting a thousand takes seconds, and Ctrl-C should not wait for that.
         tokio::task::yield_now().await;
     }
     unless_one_fails(&mut children, wait_for_protection(&controller, &keys, &home)).await?;
     layout.release_client_ports();
-    say(&summary::render(&layout, &pids, &home, &keys, start.elapsed()));
+    print_line(&summary::render(&layout, &pids, &home, &keys, start.elapsed()));
 
     while !children.is_empty() {
-        say(&children.next_death().await.to_string());
+        print_line(&children.next_exit().await.to_string());
     }
     bail!("every process of the cluster has ended")
 }
@@ -123,10 +123,10 @@ async fn unless_one_fails(
     loop {
         tokio::select! {
             progress = &mut progress => return progress,
-            death = children.next_death() => {
+            death = children.next_exit() => {
                 // A script may see that the cluster is ready, and kill a node, before this does.
                 ensure!(!death.is_failure(), "the cluster did not start: {death}");
-                say(&death.to_string());
+                print_line(&death.to_string());
             }
         }
     }
@@ -144,7 +144,7 @@ async fn wait_for_protection(controller: &str, keys: &Keys, home: &Home) -> anyh
     let mut next_notice = Instant::now() + NOTICE;
     while !operator::is_protected(controller, keys).await.unwrap_or(false) {
         if Instant::now() >= next_notice {
-            say(&format!("Not protected yet: see {}", home.log("controller").display()));
+            print_line(&format!("Not protected yet: see {}", home.log("controller").display()));
             next_notice += NOTICE;
         }
         sleep(POLL).await;

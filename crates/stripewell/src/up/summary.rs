@@ -17,7 +17,7 @@ const ASIDE: Style = Style::new().dimmed();
 const NODES_LISTED: usize = 12;
 
 /// Prints a line. If nobody reads it, the cluster should run all the same.
-pub fn say(text: &str) {
+pub fn print_line(text: &str) {
     let _ = writeln!(anstream::stdout(), "{text}");
 }
 
@@ -29,7 +29,7 @@ pub fn render(layout: &Layout, pids: &[u32], home: &Home, keys: &Keys, took: Dur
             "{GOOD}Stripewell is up and protected:{GOOD:#} {nodes} nodes, code {code} \
              {ASIDE}(ready in {seconds:.1} s){ASIDE:#}\n"
         ),
-        format!("  page    http://{}", layout.page),
+        format!("  page    http://{}", layout.dashboard),
         format!("  logs    {}\n", home.path().display()),
     ];
     lines.extend(node_list(layout, pids));
@@ -60,13 +60,13 @@ fn suggestions(layout: &Layout, pids: &[u32], keys: &Keys) -> Vec<String> {
         DEFAULT_PORT => String::new(),
         _ => format!(" --at {}", layout.client(0)),
     };
-    let files = args.door.flags().map(|(flag, file)| format!(" {flag} {}", file.display()));
+    let files = args.auth.flags().map(|(flag, file)| format!(" {flag} {}", file.display()));
     let files: String = files.collect();
-    let tls = args.door.tls_ca.as_ref().map(|ca| format!(" --tls --cacert {}", ca.display()));
+    let tls = args.auth.tls_ca.as_ref().map(|ca| format!(" --tls --cacert {}", ca.display()));
     let auth = keys.password().map(|_| " --askpass");
     let client = format!("{}{}", tls.unwrap_or_default(), auth.unwrap_or_default());
     let victims: Vec<_> = pids.iter().rev().take(args.code.m.into()).map(u32::to_string).collect();
-    let newcomer = layout.node_words(pids.len());
+    let newcomer = layout.node_args(pids.len());
     let newcomer: Vec<_> = newcomer.iter().map(|word| word.to_string_lossy()).collect();
     vec![
         format!("\n{HEADING}Try it{HEADING:#}"),

@@ -11,7 +11,7 @@ use testkit::{Cluster, Part, Plan, Store};
 
 use crate::ledger::Ledger;
 use crate::program::BINARY;
-use crate::scene::{await_repair, await_response, await_status, lose, play};
+use crate::scene::{await_repair, await_response, await_status, lose, with_cluster};
 
 const ETCD: [Part; 3] = [Part::Etcd(0), Part::Etcd(1), Part::Etcd(2)];
 
@@ -44,7 +44,7 @@ fn await_outage(cluster: &Cluster, parts: &[Part]) -> Result<()> {
 
 #[test]
 fn any_one_of_three_controllers_repairs_alone() {
-    play(on_etcd(3), |cluster, ledger| {
+    with_cluster(on_etcd(3), |cluster, ledger| {
         ledger.during(|| {
             for survivor in 0..3 {
                 let others = [1, 2].map(|step| Part::Controller((survivor + step) % 3));
@@ -61,7 +61,7 @@ fn any_one_of_three_controllers_repairs_alone() {
 
 #[test]
 fn repair_goes_on_when_the_leader_of_etcd_freezes_or_dies() {
-    play(on_etcd(2), |cluster, ledger| {
+    with_cluster(on_etcd(2), |cluster, ledger| {
         ledger.during(|| {
             let leader = cluster.etcd_leader().expect("a cluster has just formed on it");
             cluster.pause(leader);
@@ -92,30 +92,34 @@ fn outage(cluster: &mut Cluster, ledger: &mut Ledger, parts: &[Part]) -> Result<
 
 #[test]
 fn clients_are_served_while_every_controller_is_down() {
-    play(on_etcd(2), |cluster, ledger| outage(cluster, ledger, &[0, 1].map(Part::Controller)));
+    with_cluster(on_etcd(2), |cluster, ledger| {
+        outage(cluster, ledger, &[0, 1].map(Part::Controller))
+    });
 }
 
 #[test]
 fn clients_are_served_while_all_of_etcd_is_down() {
-    play(on_etcd(2), |cluster, ledger| outage(cluster, ledger, &ETCD));
+    with_cluster(on_etcd(2), |cluster, ledger| outage(cluster, ledger, &ETCD));
 }
 
 #[test]
 fn clients_are_served_while_the_only_controller_is_down() {
-    play(plan(Store::File), |cluster, ledger| outage(cluster, ledger, &[Part::Controller(0)]));
+    with_cluster(plan(Store::File), |cluster, ledger| {
+        outage(cluster, ledger, &[Part::Controller(0)])
+    });
 }
 
 /// While the store is only `broken` for writes, and no failover has needed it, everything says so.
 fn unwritable_store(plan: Plan, set_broken: fn(&Cluster, bool) -> Result<()>) {
     const COMPLAINT: &str = "the store cannot be written";
     let controller = Part::Controller(0);
-    play(plan, |cluster, _| {
+    with_cluster(plan, |cluster, _| {
         await_response(cluster, controller, "/metrics", "\nstripewell_store_up 1")?;
         set_broken(cluster, true)?;
         await_response(cluster, controller, "/metrics", "\nstripewell_store_up 0")?;
         await_response(cluster, controller, "/view.json", COMPLAINT)?;
         await_status(cluster, "a complaint", |status| {
-            status.brake.as_ref().is_some_and(|brake| brake.contains(COMPLAINT))
+            status.suspended_reason.as_ref().is_some_and(|brake| brake.contains(COMPLAINT))
         })?;
         set_broken(cluster, false)?;
         await_response(cluster, controller, "/metrics", "\nstripewell_store_up 1")?;
@@ -136,7 +140,7 @@ fn an_etcd_that_is_out_of_space_shows_as_down_before_a_failover_needs_it() {
     unwritable_store(on_etcd(1), |cluster, is_broken| {
         let action = if is_broken { AlarmAction::Activate } else { AlarmAction::Deactivate };
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let address = cluster.seat(ETCD[0]).client.to_string();
+            let address = cluster.supervised(ETCD[0]).client.to_string();
             let mut etcd = etcd_client::Client::connect([address], None).await?;
             let mut options = AlarmOptions::new();
             options.with_member(etcd.member_list().await?.members()[0].id());
@@ -152,7 +156,7 @@ fn members(status: &Status) -> Vec<&str> {
 
 #[test]
 fn a_controller_that_wakes_from_a_pause_evicts_nobody() {
-    play(on_etcd(2), |cluster, ledger| {
+    with_cluster(on_etcd(2), |cluster, ledger| {
         ledger.during(|| {
             cluster.pause(Part::Controller(0));
             let before = lose(cluster, 0)?;
@@ -196,7 +200,7 @@ fn restore(dir: &Path) -> Result<()> {
 }
 
 fn forgetful_store(plan: Plan) {
-    play(plan, |cluster, ledger| {
+    with_cluster(plan, |cluster, ledger| {
         ledger.during(|| {
             tamper(cluster, back_up)?;
             let mut before = lose(cluster, 0)?;

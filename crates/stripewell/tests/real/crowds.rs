@@ -15,7 +15,7 @@ use crate::program::small_plan;
 const MIB: usize = 1 << 20;
 
 fn node(cluster: &Cluster) -> &Process {
-    cluster.seat(Part::Node(0)).process()
+    cluster.supervised(Part::Node(0)).process()
 }
 
 pub fn open_files(process: &Process) -> Result<usize> {
@@ -118,7 +118,7 @@ fn clients_beyond_the_limit_are_told_so_and_all_are_forgotten() -> Result<()> {
 fn strangers_who_say_nothing_are_bounded_and_lock_nobody_out() -> Result<()> {
     let mut cluster = Cluster::start(small_plan())?;
     for part in [Part::Node(0), Part::Controller(0)] {
-        let (door, process) = (&cluster.seat(part).peer, cluster.seat(part).process());
+        let (door, process) = (&cluster.supervised(part).peer, cluster.supervised(part).process());
         let flood = crowd(&door.to_string(), 1500)?;
         let mut caller = connect(door.address())?;
         caller.write_all(b"not a hello")?;

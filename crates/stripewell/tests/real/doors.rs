@@ -34,8 +34,8 @@ pub fn locked_plan() -> Plan {
 }
 
 /// The ports that the cluster secret opens.
-fn inner_doors(cluster: &Cluster) -> [(Part, SocketAddr); 2] {
-    [Part::Node(0), Part::Controller(0)].map(|part| (part, cluster.seat(part).peer.address()))
+fn internal_ports(cluster: &Cluster) -> [(Part, SocketAddr); 2] {
+    [Part::Node(0), Part::Controller(0)].map(|part| (part, cluster.supervised(part).peer.address()))
 }
 
 fn holding(secret: Option<&str>, words: &str) -> Command {
@@ -91,12 +91,12 @@ fn clients_need_the_password() -> Result<()> {
 #[test]
 fn only_the_secret_opens_the_inner_doors_and_no_log_holds_it() -> Result<()> {
     let cluster = locked_cluster()?;
-    for (part, door) in inner_doors(&cluster) {
+    for (part, door) in internal_ports(&cluster) {
         for wrong in WRONG_SECRETS {
             assert_eq!(knock(door, wrong.unwrap_or_default())?, 0, "{part} let in {wrong:?}");
         }
         assert_eq!(knock(door, SECRET)?, 1);
-        let log = wait_to_print(cluster.seat(part).process(), "cluster secret differs")?;
+        let log = wait_to_print(cluster.supervised(part).process(), "cluster secret differs")?;
         assert!(!log.contains(SECRET) && !log.contains(PASSWORD), "{log}");
     }
     Ok(())
@@ -108,8 +108,8 @@ fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
     // With no controller to evict it, its peers go on dialling the dead node.
     cluster.kill(Part::Controller(0));
     cluster.kill(Part::Node(1));
-    let relay = TcpListener::bind(cluster.seat(Part::Node(1)).peer.address())?;
-    let mut ends = [relay.accept()?.0, connect(cluster.seat(Part::Node(0)).peer.address())?];
+    let relay = TcpListener::bind(cluster.supervised(Part::Node(1)).peer.address())?;
+    let mut ends = [relay.accept()?.0, connect(cluster.supervised(Part::Node(0)).peer.address())?];
     // The two hellos, and the dialer's proof.
     for _ in 0..3 {
         let mut message = [0; 256];
@@ -118,7 +118,7 @@ fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
         ends.reverse();
     }
     assert_eq!(read_until_closed(&ends[0])?, [2]);
-    wait_to_print(cluster.seat(Part::Node(0)).process(), "the call was for another address")
+    wait_to_print(cluster.supervised(Part::Node(0)).process(), "the call was for another address")
         .map(drop)
 }
 
@@ -127,7 +127,7 @@ fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
 fn a_proof_alone_does_not_open_the_stream() -> Result<()> {
     for is_sent_with_proof in [false, true] {
         let cluster = locked_cluster()?;
-        for (part, door) in inner_doors(&cluster) {
+        for (part, door) in internal_ports(&cluster) {
             let (mut socket, proof) = prepare_proof(door, SECRET)?;
             let forgery = [0; 8];
             let (early, late) = forgery.split_at(if is_sent_with_proof { 8 } else { 0 });
@@ -135,7 +135,7 @@ fn a_proof_alone_does_not_open_the_stream() -> Result<()> {
             socket.read_exact(&mut [0; 33])?;
             socket.write_all(late)?;
             read_until_closed(socket)?;
-            wait_to_print(cluster.seat(part).process(), "tried to take the connection over")?;
+            wait_to_print(cluster.supervised(part).process(), "tried to take the connection over")?;
         }
     }
     Ok(())
@@ -148,7 +148,7 @@ fn a_relay_to_a_controller_reads_nothing() -> Result<()> {
     let words = format!("status --json --controller {}", relay.local_addr()?);
     let status = Run::start(holding(Some(SECRET), &words))?;
     let (near, far) =
-        (relay.accept()?.0, connect(cluster.seat(Part::Controller(0)).peer.address())?);
+        (relay.accept()?.0, connect(cluster.supervised(Part::Controller(0)).peer.address())?);
     let (mut overheard, mut chunk) = (Vec::new(), [0; 4096]);
     std::thread::scope(|scope| {
         scope.spawn(|| (std::io::copy(&mut &near, &mut &far), far.shutdown(Shutdown::Both)));
@@ -165,7 +165,7 @@ fn a_relay_to_a_controller_reads_nothing() -> Result<()> {
 #[test]
 fn a_stranger_can_neither_join_nor_give_orders() -> Result<()> {
     let cluster = locked_cluster()?;
-    let (controller, node) = (&cluster.seat(Part::Controller(0)).peer, cluster.address(0));
+    let (controller, node) = (&cluster.supervised(Part::Controller(0)).peer, cluster.address(0));
     for secret in WRONG_SECRETS {
         for words in [
             format!("node --listen 0 --controller {controller}"),
@@ -186,10 +186,10 @@ fn a_stranger_can_neither_join_nor_give_orders() -> Result<()> {
 fn a_node_that_has_joined_outlives_a_controller_with_the_wrong_secret() -> Result<()> {
     let mut cluster = locked_cluster()?;
     cluster.kill(Part::Controller(0));
-    let (port, dir) = (&cluster.seat(Part::Controller(0)).peer, cluster.dir().join("other"));
+    let (port, dir) = (&cluster.supervised(Part::Controller(0)).peer, cluster.dir().join("other"));
     let _impostor =
         Run::start(stripewell(&format!("controller --listen {port} --dir {}", dir.display())))?;
-    wait_to_print(cluster.seat(Part::Node(0)).process(), "cluster secret differs")?;
+    wait_to_print(cluster.supervised(Part::Node(0)).process(), "cluster secret differs")?;
 
     let mut client = Client::connect(cluster.address(0))?;
     assert_eq!(client.call(&["AUTH", PASSWORD])?, "OK");
@@ -205,7 +205,7 @@ fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
     let key = bystander.own_key()?;
     let noise: Vec<u8> = (0..100_000_u32).map(|at| (at.wrapping_mul(at) >> 7) as u8).collect();
     let after_hello = [&hello(VERSION, 1), &noise[..]].concat();
-    for (_, door) in inner_doors(&cluster) {
+    for (_, door) in internal_ports(&cluster) {
         for garbage in [&noise, &after_hello, &hello(VERSION, 9), &b"GET / HTTP/1.1\r\n\r\n"[..]] {
             let mut socket = connect(door)?;
             // It may hang up before all is sent.
@@ -224,7 +224,7 @@ fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
 #[test]
 fn a_silent_caller_is_shown_out() -> Result<()> {
     let cluster = Cluster::start(small_plan())?;
-    for socket in inner_doors(&cluster).map(|(_, door)| connect(door)) {
+    for socket in internal_ports(&cluster).map(|(_, door)| connect(door)) {
         assert_eq!(read_until_closed(socket?)?, b"");
     }
     Ok(())
@@ -233,12 +233,12 @@ fn a_silent_caller_is_shown_out() -> Result<()> {
 #[test]
 fn an_incompatible_caller_is_told_the_versions_and_logged() -> Result<()> {
     let cluster = Cluster::start(small_plan())?;
-    for (part, door) in inner_doors(&cluster) {
+    for (part, door) in internal_ports(&cluster) {
         let mut socket = connect(door)?;
         socket.write_all(&hello(999, 1))?;
         let answer = read_until_closed(socket)?;
         assert!(answer.len() == HELLO_BYTES && answer.starts_with(&hello(VERSION, 1)[..10]));
-        wait_to_print(cluster.seat(part).process(), "protocol versions 999 to 999")?;
+        wait_to_print(cluster.supervised(part).process(), "protocol versions 999 to 999")?;
     }
     Ok(())
 }

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Connection, Value, cmd};
 use testkit::{
-    Client, Cluster, Lane, Miss, PATIENCE, Part, Plan, Slot, Status, Stripe, judge, wait_for,
+    Client, Cluster, Lane, Miss, PATIENCE, Part, Plan, Slot, Status, Stripe, classify_reply,
+    wait_for,
 };
 
 use crate::loaded::{await_writes, under_load};
@@ -46,13 +47,13 @@ fn leave_waiting(cluster: &Cluster, node: usize, request: &Cmd) -> Result<Connec
 }
 
 fn outcome(mut waiting: Connection) -> Result<Value, Miss> {
-    judge(waiting.recv_response().map_err(|error| Miss::Unknown(error.to_string()))?)
+    classify_reply(waiting.recv_response().map_err(|error| Miss::Unknown(error.to_string()))?)
 }
 
 #[test]
 fn a_node_lags_on_deltas_and_then_it_and_a_second_node_are_killed() {
     under_load(Plan::new(BINARY), |cluster, load| {
-        let stripe = cluster.survey()?.stripes.remove(0);
+        let stripe = cluster.statuses()?.stripes.remove(0);
         let lanes: Vec<_> = stripe.places.into_iter().flatten().collect();
         let holder = |place: usize| cluster.node_at(&lanes[place].address).context("a stranger");
         let (owner, laggard, counter) = (holder(0)?, holder(4)?, Counter(lanes[0].slots[0].0));
@@ -79,7 +80,7 @@ fn a_node_that_wakes_from_a_5_s_pause_acknowledges_nothing_for_the_lanes_that_it
     under_load(Plan::new(BINARY), |cluster, load| {
         let (sleeper, mut client) = (0, Client::new(load.target(), Duration::from_secs(2)));
         let (address, witness) = (cluster.address(sleeper), cluster.address(1));
-        let lanes = cluster.survey()?.stripes.into_iter().flat_map(|it| it.places).flatten();
+        let lanes = cluster.statuses()?.stripes.into_iter().flat_map(|it| it.places).flatten();
         let owned = lanes.filter(|lane| lane.address == address);
         let counters: Vec<_> = owned.filter_map(|it| Some(Counter(it.slots.first()?.0))).collect();
         ensure!(!counters.is_empty(), "the node owns no lane");
@@ -131,7 +132,8 @@ fn with_no_spare_node_every_key_stays_readable_and_only_protected_lanes_take_wri
     let controller_flags = vec!["--stripes".into(), "12".into()];
     under_load(Plan { nodes: 6, controller_flags, ..Plan::new(BINARY) }, |cluster, load| {
         let mut client = Client::new(load.target(), PATIENCE);
-        let counters: Vec<_> = counters_by_lane(&cluster.survey()?).iter().map(|it| it.0).collect();
+        let counters: Vec<_> =
+            counters_by_lane(&cluster.statuses()?).iter().map(|it| it.0).collect();
         counters.iter().try_for_each(|counter| counter.set(&mut client, 1))?;
 
         for node in [0, 1] {
@@ -142,7 +144,7 @@ fn with_no_spare_node_every_key_stays_readable_and_only_protected_lanes_take_wri
                 ensure!(lanes.all(|it| it.whole && it.address != cluster.address(node)), "not yet");
                 Ok(status)
             })?;
-            load.ballast().read_back()?;
+            load.cold_data().read_back()?;
             let lanes = counters_by_lane(&status);
             ensure!(lanes.iter().any(|(_, is_protected)| !is_protected), "no lane is short");
             for (counter, is_protected) in lanes {

@@ -5,7 +5,7 @@ use testkit::raw_client::Client;
 use testkit::{Cluster, Plan};
 
 use crate::program::{BINARY, small_plan};
-use crate::scene::play;
+use crate::scene::with_cluster;
 
 /// Tens of milliseconds, and well within a script's budget.
 const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
@@ -13,7 +13,7 @@ const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 /// Has a client `hog` one node, while others write. No node may be evicted.
 fn evicts_nobody(hog: impl FnOnce(&mut Client, &str) -> Result<()>) {
     // Brief silence evicts only where a stripe has slack to spare.
-    play(Plan { nodes: 5, m: 2, ..small_plan() }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 5, m: 2, ..small_plan() }, |cluster, ledger| {
         let version = cluster.status()?["version"].take();
         let (mut client, key) = connect(cluster)?;
         ledger.during(|| hog(&mut client, &key))?;
@@ -58,7 +58,7 @@ fn a_transaction_of_slow_scripts_is_rolled_back_and_evicts_nobody() {
 
 #[test]
 fn a_write_that_grows_its_lane_by_megabytes_succeeds() {
-    play(Plan::new(BINARY), |cluster, _| {
+    with_cluster(Plan::new(BINARY), |cluster, _| {
         let (mut client, tag) = connect(cluster)?;
         let pairs: Vec<_> =
             (0..2000).map(|n| [format!("{{{tag}}}{n}"), format!("{n:04}").repeat(1024)]).collect();

@@ -8,7 +8,7 @@ use testkit::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
 
 use crate::ledger::{KEYS, name};
 use crate::program::BINARY;
-use crate::scene::play;
+use crate::scene::with_cluster;
 
 fn set_links(cluster: &Cluster, one: &[Part], other: &[Part], passage: Passage) {
     for &one in one {
@@ -30,7 +30,7 @@ fn keys_of(client: &mut Client) -> Result<Vec<usize>> {
 
 #[test]
 fn a_controller_alone_cannot_keep_an_owner_reading() {
-    play(Plan { breakable_links: true, ..Plan::new(BINARY) }, |cluster, _| {
+    with_cluster(Plan { breakable_links: true, ..Plan::new(BINARY) }, |cluster, _| {
         let mut owner = Client::connect(cluster.address(0))?;
         let key = owner.own_key()?;
         // The controller goes on hearing the owner alone, and so changes nothing.
@@ -46,7 +46,7 @@ fn a_controller_alone_cannot_keep_an_owner_reading() {
 
 #[test]
 fn the_keys_of_living_nodes_are_read_with_no_controller_and_two_nodes_dead() {
-    play(Plan::new(BINARY), |cluster, _| {
+    with_cluster(Plan::new(BINARY), |cluster, _| {
         let mut survivors = Vec::new();
         for node in cluster.nodes().skip(2) {
             let mut client = Client::connect(cluster.address(node))?;
@@ -81,7 +81,7 @@ fn the_keys_of_living_nodes_are_read_with_no_controller_and_two_nodes_dead() {
 
 #[test]
 fn a_node_whose_round_trips_outlast_any_lease_still_answers_a_pipeline() {
-    play(Plan { breakable_links: true, ..Plan::new(BINARY) }, |cluster, _| {
+    with_cluster(Plan { breakable_links: true, ..Plan::new(BINARY) }, |cluster, _| {
         let mut owner = Client::connect(cluster.address(0))?;
         let key = owner.own_key()?;
         // With no controller, nobody is evicted for being slow.

@@ -44,12 +44,12 @@ impl Ledger {
     }
 
     /// Drops its connections, which must be done when their nodes are restarted.
-    pub fn hang_up(&mut self) {
+    pub fn disconnect(&mut self) {
         self.clients.clear();
     }
 
     /// Checks every key, and then gives each a new value.
-    pub fn turn_over(&mut self) -> Result<()> {
+    pub fn churn(&mut self) -> Result<()> {
         self.check().and_then(|()| self.rewrite())
     }
 
@@ -65,9 +65,9 @@ impl Ledger {
         thread::scope(|scope| {
             let load = scope.spawn(|| {
                 while !finished.load(Ordering::Relaxed) {
-                    self.turn_over()?;
+                    self.churn()?;
                 }
-                self.turn_over()
+                self.churn()
             });
             let finish = Finish(&finished);
             let outcome = work();

@@ -114,7 +114,7 @@ fn bounded_cluster(nodes: usize) -> Cluster {
 
 fn check_memory(cluster: &Cluster) -> Result<()> {
     for node in cluster.running_nodes() {
-        let peak = cluster.seat(Part::Node(node)).process().peak_resident_bytes()?;
+        let peak = cluster.supervised(Part::Node(node)).process().peak_resident_bytes()?;
         ensure!(peak <= MEMORY_BYTES, "node{node} has had {} KiB resident", peak >> 10);
     }
     Ok(())

@@ -10,7 +10,7 @@ pub fn under_load(plan: Plan, scene: impl FnOnce(&mut Cluster, &Load) -> Result<
     let mut cluster = Cluster::start(plan).unwrap();
     let workload = Workload {
         rate: 3000,
-        ballast_bytes: 16 << 20,
+        cold_data_bytes: 16 << 20,
         stall_limit: PATIENCE,
         ..Workload::default()
     };

@@ -5,13 +5,13 @@ use testkit::{Cluster, Part, Plan, Store};
 
 use crate::ledger::KEYS;
 use crate::program::small_plan;
-use crate::scene::{await_response, fetch, play};
+use crate::scene::{await_response, fetch, with_cluster};
 
 const CONTROLLER: Part = Part::Controller(0);
 
 #[test]
 fn metrics_and_the_page_follow_the_cluster() {
-    play(Plan { nodes: 3, ..small_plan() }, |cluster, _| {
+    with_cluster(Plan { nodes: 3, ..small_plan() }, |cluster, _| {
         await_response(cluster, CONTROLLER, "/metrics", &format!("\nstripewell_keys {KEYS}.0\n"))?;
         let node = await_response(cluster, Part::Node(0), "/metrics", "stripewell_node_ready 1")?;
         ensure!(!node.contains("stripewell_node_write_seconds_count 0\n"), "{node}");

@@ -13,7 +13,7 @@ use testkit::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
 
 use crate::ledger::{KEYS, Ledger, name};
 use crate::program::{BINARY, small_plan, stripewell};
-use crate::scene::{await_status, lose, member, play};
+use crate::scene::{await_status, lose, member, with_cluster};
 
 /// `stripewell WORDS --at` a running node.
 fn order(cluster: &Cluster, words: &str) -> Command {
@@ -68,7 +68,7 @@ fn accept_loss(cluster: &Cluster, ledger: &mut Ledger, lost: &[SlotRange]) -> Re
 
 #[test]
 fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
-    play(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, ledger| {
         let status = has_health(cluster, Health::Protected)?;
         let holders = status.stripes[0].places.iter().flatten().take(3);
         let node = |address: &String| cluster.addresses().iter().position(|it| it == address);
@@ -87,8 +87,8 @@ fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
 
 #[test]
 fn a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again() {
-    play(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, _| {
-        let places = cluster.survey()?.stripes.remove(0).places;
+    with_cluster(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, _| {
+        let places = cluster.statuses()?.stripes.remove(0).places;
         let holders = places.iter().flatten().filter_map(|it| cluster.node_at(&it.address));
         let sleepers: Vec<_> = holders.filter(|&node| node != 0).take(3).collect();
         // The first is replaced, but is not rebuilt while the others are there.
@@ -110,10 +110,10 @@ fn a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again() {
 
 #[test]
 fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
-    play(small_plan(), |cluster, ledger| {
+    with_cluster(small_plan(), |cluster, ledger| {
         cluster.parts().into_iter().for_each(|part| cluster.kill(part));
         cluster.parts().into_iter().try_for_each(|part| cluster.restart(part))?;
-        ledger.hang_up();
+        ledger.disconnect();
         let status = await_status(cluster, "the new nodes to find every slot lost", |status| {
             let lost: usize = status.lost_slots.iter().map(SlotRange::count).sum();
             lost == 16384 && status.nodes.iter().filter(|node| node.living).count() == 4
@@ -126,8 +126,8 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
 fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepted() {
     let controller_flags = vec!["--stripes".into(), "1".into()];
     let plan = Plan { nodes: 6, breakable_links: true, controller_flags, ..Plan::new(BINARY) };
-    play(plan, |cluster, ledger| {
-        let places = cluster.survey()?.stripes.remove(0).places;
+    with_cluster(plan, |cluster, ledger| {
+        let places = cluster.statuses()?.stripes.remove(0).places;
         let holders: Vec<_> =
             places.iter().flatten().filter_map(|it| cluster.node_at(&it.address)).collect();
         // Not the first node, through which the operator works.
@@ -138,7 +138,7 @@ fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepte
 
         parities.iter().for_each(|&node| cluster.kill(Part::Node(node)));
         wait_for("the owner to know that it has no parity", PATIENCE, || {
-            let is_bare = cluster.survey()?.stripes[0].places[4..].iter().all(Option::is_none);
+            let is_bare = cluster.statuses()?.stripes[0].places[4..].iter().all(Option::is_none);
             ensure!(is_bare && former.call(&["DEL", &key])?.starts_with("-NOREPLICAS"));
             Ok(())
         })?;
@@ -150,7 +150,7 @@ fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepte
         has_health(cluster, Health::Unavailable)?;
         parities.iter().try_for_each(|&node| cluster.restart(Part::Node(node)))?;
         cluster.add_node(&[])?;
-        ledger.hang_up();
+        ledger.disconnect();
         wait_for("the loss to be accepted, and a write at the heir", PATIENCE, || {
             cluster.run(&["accept-loss", "--yes"])?;
             ensure!(ledger.call(&["SET", &key, "new"])? == "OK");
@@ -164,7 +164,7 @@ fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepte
 
 #[test]
 fn accepting_a_loss_when_there_is_none_changes_nothing() {
-    play(small_plan(), |cluster, ledger| {
+    with_cluster(small_plan(), |cluster, ledger| {
         ensure!(cluster.run(&["accept-loss", "--yes"])?.contains("No slot is lost"));
         ledger.check()
     });
@@ -172,7 +172,7 @@ fn accepting_a_loss_when_there_is_none_changes_nothing() {
 
 #[test]
 fn a_node_joins_and_another_is_drained_without_a_failed_request() {
-    play(Plan { nodes: 7, ..Plan::new(BINARY) }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 7, ..Plan::new(BINARY) }, |cluster, ledger| {
         ledger.during(|| {
             let newcomer = cluster.add_node(&[])?;
             await_status(cluster, "the new node to have its share", |status| {
@@ -195,12 +195,12 @@ fn a_node_joins_and_another_is_drained_without_a_failed_request() {
 
 #[test]
 fn a_drain_that_cannot_finish_says_why() {
-    play(Plan { nodes: 3, ..small_plan() }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 3, ..small_plan() }, |cluster, ledger| {
         expect_failure(order(cluster, "drain 127.0.0.1:1"), "127.0.0.1:1")?;
-        let drain = format!("drain {} --patience 2", cluster.address(2));
+        let drain = format!("drain {} --stall-timeout 2", cluster.address(2));
         expect_failure(order(cluster, &drain), "host")?;
         has_health(cluster, Health::Protected)?;
-        ledger.turn_over()
+        ledger.churn()
     });
 }
 
@@ -214,7 +214,7 @@ fn damage_found(scrub: &str, kind: &str) -> Result<u64> {
 
 #[test]
 fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
-    play(Plan::new(BINARY), |cluster, ledger| {
+    with_cluster(Plan::new(BINARY), |cluster, ledger| {
         ensure!(cluster.run(&["scrub"])?.contains("every page is sound"));
         for (kind, expected) in [("data", [1, 0]), ("parity", [1, 1])] {
             ensure!(Client::connect(cluster.address(3))?.call(&["DEBUG", "FLIP", kind])? == "OK");
@@ -235,7 +235,7 @@ fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
 
 #[test]
 fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
-    play(small_plan(), |cluster, _| {
+    with_cluster(small_plan(), |cluster, _| {
         cluster.pause(Part::Controller(0));
         let report = cluster.run(&["status"])?;
         let report = report.split_whitespace().collect::<Vec<_>>().join(" ");
@@ -254,8 +254,8 @@ fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
 
 #[test]
 fn the_repair_rate_is_set_live_and_outlasts_the_controller() {
-    play(small_plan(), |cluster, _| {
-        let controller = cluster.seat(Part::Controller(0)).peer.to_string();
+    with_cluster(small_plan(), |cluster, _| {
+        let controller = cluster.supervised(Part::Controller(0)).peer.to_string();
         cluster.run(&["set", "repair-rate", "3MiB", "--controller", &controller])?;
         expect_failure(order(cluster, "set repair-rate 0"), "error")?;
         cluster.restart(Part::Controller(0))?;
@@ -267,7 +267,7 @@ fn the_repair_rate_is_set_live_and_outlasts_the_controller() {
 #[test]
 fn the_repair_rate_bounds_the_rebuild_of_keys_under_one_tag() {
     const MIB: usize = 12;
-    play(Plan::new(BINARY), |cluster, _| {
+    with_cluster(Plan::new(BINARY), |cluster, _| {
         cluster.run(&["set", "repair-rate", "2MiB"])?;
         let mut owner = Client::connect(cluster.address(0))?;
         let (tag, value) = (owner.own_key()?, "v".repeat(64 << 10));

@@ -9,7 +9,7 @@ use testkit::{Cluster, PATIENCE, Part, Plan, raw_client, wait_for};
 use crate::ledger::Ledger;
 
 /// Plays a scene on a new cluster. If it fails, the logs are shown.
-pub fn play(plan: Plan, scene: impl FnOnce(&mut Cluster, &mut Ledger) -> Result<()>) {
+pub fn with_cluster(plan: Plan, scene: impl FnOnce(&mut Cluster, &mut Ledger) -> Result<()>) {
     let mut cluster = Cluster::start(plan).unwrap();
     let mut ledger = Ledger::fill(&cluster).unwrap();
     let outcome = scene(&mut cluster, &mut ledger);
@@ -26,7 +26,13 @@ pub fn await_status(
         let json = cluster.status()?;
         ensure!(json["controller"].is_string(), "no controller answers");
         let status: Status = serde_json::from_value(json)?;
-        ensure!(wanted(&status), "it is {}: {} {:?}", status.health, status.summary, status.brake);
+        ensure!(
+            wanted(&status),
+            "it is {}: {} {:?}",
+            status.health,
+            status.summary,
+            status.suspended_reason
+        );
         Ok(status)
     })
 }
@@ -50,7 +56,7 @@ pub fn lose(cluster: &mut Cluster, node: usize) -> Result<Status> {
 
 /// The whole response to a GET of `path`.
 pub fn fetch(cluster: &Cluster, part: Part, path: &str) -> Result<String> {
-    let mut socket = raw_client::connect(cluster.seat(part).http.address())?;
+    let mut socket = raw_client::connect(cluster.supervised(part).http.address())?;
     socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())?;
     Ok(String::from_utf8(raw_client::read_until_closed(socket)?)?)
 }

@@ -7,7 +7,7 @@ use testkit::raw_client::Client;
 use testkit::{Plan, Port};
 
 use crate::program::{small_plan, stripewell};
-use crate::scene::play;
+use crate::scene::with_cluster;
 
 const ENDLESS_GSUB: &str = "return ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))";
 
@@ -21,7 +21,7 @@ fn colliding_word(number: usize) -> String {
 fn survives(attack: impl FnOnce(&mut Client) -> Result<()>) {
     let node_flags = vec!["--memory".into(), "128MiB".into()];
     // Brief silence evicts only where a stripe has slack to spare.
-    play(Plan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, ledger| {
         let version = cluster.status()?["version"].take();
         let mut client = Client::connect(cluster.address(0))?;
         ledger.during(|| attack(&mut client))?;

@@ -15,7 +15,7 @@ fn before_and_after_a_death(mut check: impl FnMut(&Cluster) -> Result<()>) -> Re
     let mut cluster = Cluster::start(small_plan())?;
     check(&cluster)?;
     cluster.kill(VICTIM);
-    let dead = cluster.seat(VICTIM).client.to_string();
+    let dead = cluster.supervised(VICTIM).client.to_string();
     wait_for("the dead node's lanes to move", PATIENCE, || {
         let stripes = cluster.status()?["stripes"].to_string();
         ensure!(!stripes.contains(&dead), "{stripes}");
@@ -26,7 +26,7 @@ fn before_and_after_a_death(mut check: impl FnMut(&Cluster) -> Result<()>) -> Re
 }
 
 fn port(cluster: &Cluster) -> u16 {
-    cluster.seat(Part::Node(0)).client.number()
+    cluster.supervised(Part::Node(0)).client.number()
 }
 
 /// What a command prints. It must succeed.

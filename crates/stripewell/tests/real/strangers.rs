@@ -28,7 +28,7 @@ fn start(node_flag: &str) -> Result<Cluster> {
 }
 
 fn client_port(cluster: &Cluster) -> SocketAddr {
-    cluster.seat(NODE).client.address()
+    cluster.supervised(NODE).client.address()
 }
 
 /// A connection from an address other than the flood's.
@@ -68,18 +68,21 @@ fn clients_outlast(cluster: &Cluster, opening: &[u8]) -> Result<()> {
 fn silent_connections_take_no_clients_place() -> Result<()> {
     let cluster = start("--max-clients=50")?;
     clients_outlast(&cluster, b"")?;
-    wait_to_print(cluster.seat(NODE).process(), "at the client port: closing some from 127.0.0.1")?;
+    wait_to_print(
+        cluster.supervised(NODE).process(),
+        "at the client port: closing some from 127.0.0.1",
+    )?;
     Ok(())
 }
 
 #[test]
 fn half_sent_requests_get_no_client_closed_and_take_little_memory() -> Result<()> {
     let cluster = start("--memory=128MiB")?;
-    let before = cluster.seat(NODE).process().peak_resident_bytes()?;
+    let before = cluster.supervised(NODE).process().peak_resident_bytes()?;
     clients_outlast(&cluster, &[b"*2\r\n$4\r\nAUTH\r\n$16000\r\n", &[b'x'; 15_000][..]].concat())?;
-    let growth = cluster.seat(NODE).process().peak_resident_bytes()? - before;
+    let growth = cluster.supervised(NODE).process().peak_resident_bytes()? - before;
     assert!(growth < 12 << 20, "22 MB of half-sent requests took {growth} bytes");
-    assert!(!cluster.seat(NODE).process().log().contains("largest"));
+    assert!(!cluster.supervised(NODE).process().log().contains("largest"));
     Ok(())
 }
 
@@ -139,7 +142,7 @@ fn wrong_passwords_are_slowed_and_logged_and_lock_nobody_out() -> Result<()> {
     assert!(began.elapsed().as_millis() >= 1500);
 
     clients_outlast(&cluster, &b"AUTH guess\r\n".repeat(100))?;
-    let log = wait_to_print(cluster.seat(NODE).process(), "wrong password from 127.0.0.1:")?;
+    let log = wait_to_print(cluster.supervised(NODE).process(), "wrong password from 127.0.0.1:")?;
     assert!(log.matches("wrong password").count() as u64 <= 1 + began.elapsed().as_secs());
     assert!(!log.contains("guess"), "{log}");
     Ok(())
@@ -150,7 +153,7 @@ fn health_checks_are_answered_during_a_flood() -> Result<()> {
     let cluster = Cluster::start(locked_plan())?;
     for opening in ["", "GET /healthz HTTP/1.1\r\n", "GET /metrics HTTP/1.1\r\n\r\n"] {
         for part in [NODE, CONTROLLER] {
-            let port = cluster.seat(part).http.address();
+            let port = cluster.supervised(part).http.address();
             let response =
                 during_flood(&[port], opening.as_bytes(), || fetch(&cluster, part, "/healthz"))?;
             assert!(response.starts_with("HTTP/1.1 200"), "{part}, {opening:?}: {response}");
@@ -169,20 +172,20 @@ fn floods_at_every_port_leave_a_process_files_to_work_with() -> Result<()> {
     ensure!(std::process::Command::new("sh").args(write_script).arg(&program).status()?.success());
 
     let cluster = Cluster::start(Plan { binary: program, ..locked_plan() })?;
-    let (node, controller) = (cluster.seat(NODE), cluster.seat(CONTROLLER));
+    let (node, controller) = (cluster.supervised(NODE), cluster.supervised(CONTROLLER));
     for (part, ports) in [
         (NODE, vec![client_port(&cluster), node.peer.address(), node.http.address()]),
         (CONTROLLER, vec![controller.peer.address(), controller.http.address()]),
     ] {
         during_flood(&ports, b"", || {
             write(&mut log_in(connect_from_elsewhere(client_port(&cluster))?)?, 1)?;
-            let mut probe = connect_from_elsewhere(cluster.seat(part).http.address())?;
+            let mut probe = connect_from_elsewhere(cluster.supervised(part).http.address())?;
             probe.write_all(b"GET /healthz HTTP/1.1\r\n\r\n")?;
             ensure!(read_until_closed(probe)?.starts_with(b"HTTP/1.1 200"));
-            ensure!(open_files(cluster.seat(part).process())? < 480);
+            ensure!(open_files(cluster.supervised(part).process())? < 480);
             Ok(())
         })?;
-        assert!(!cluster.seat(part).process().log().contains("cannot accept"), "{part}");
+        assert!(!cluster.supervised(part).process().log().contains("cannot accept"), "{part}");
     }
     Ok(())
 }
@@ -190,7 +193,7 @@ fn floods_at_every_port_leave_a_process_files_to_work_with() -> Result<()> {
 #[test]
 fn a_node_that_runs_out_of_files_takes_them_from_strangers() -> Result<()> {
     let cluster = Cluster::start(locked_plan())?;
-    let process = cluster.seat(NODE).process();
+    let process = cluster.supervised(NODE).process();
     let limit = Some(open_files(process)? as u64 + 100);
     let pid = Pid::from_raw(process.id() as i32);
     prlimit(pid, Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
@@ -206,7 +209,8 @@ fn the_page_and_the_metrics_answer_only_to_their_own_names() -> Result<()> {
     let cluster = Cluster::start(plan)?;
     for part in [NODE, CONTROLLER] {
         for (host, status) in [("store.example:80", b"200"), ("evil.example:80", b"421")] {
-            let (mut socket, mut start) = (connect(cluster.seat(part).http.address())?, [0; 12]);
+            let (mut socket, mut start) =
+                (connect(cluster.supervised(part).http.address())?, [0; 12]);
             write!(socket, "GET /metrics HTTP/1.1\r\nHost: {host}\r\n\r\n")?;
             socket.read_exact(&mut start)?;
             assert!(start.ends_with(status), "{part} as {host}");

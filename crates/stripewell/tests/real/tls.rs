@@ -71,7 +71,7 @@ impl Papers {
 fn a_cluster_under_tls_serves_redis_cli_through_a_death() -> Result<()> {
     let papers = Papers::naming("127.0.0.1")?;
     let mut cluster = papers.cluster()?;
-    let (port, ca) = (cluster.seat(Part::Node(0)).client.number(), papers.path("ca"));
+    let (port, ca) = (cluster.supervised(Part::Node(0)).client.number(), papers.path("ca"));
     let flags = ["--tls", "--cacert", &ca];
     let incrs: Vec<_> = (0..40).map(|key| format!("INCR key:{key}")).collect();
     assert_eq!(redis_cli(port, &flags, &incrs)?, ["1"; 40]);
@@ -111,7 +111,8 @@ fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
 fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Result<()> {
     let papers = Papers::naming("127.0.0.1")?;
     let mut cluster = papers.cluster()?;
-    let (node, controller) = (cluster.seat(Part::Node(0)), cluster.seat(Part::Controller(0)));
+    let (node, controller) =
+        (cluster.supervised(Part::Node(0)), cluster.supervised(Part::Controller(0)));
     let mut hello = Vec::new();
     papers.session()?.write_tls(&mut hello)?;
     let ports = [&node.client, &node.peer, &controller.peer].map(Port::address);
@@ -130,7 +131,8 @@ fn no_door_answers_in_the_clear() -> Result<()> {
     const ALERT: u8 = 0x15;
     let papers = Papers::naming("127.0.0.1")?;
     let cluster = papers.cluster()?;
-    let (node, controller) = (cluster.seat(Part::Node(0)), cluster.seat(Part::Controller(0)));
+    let (node, controller) =
+        (cluster.supervised(Part::Node(0)), cluster.supervised(Part::Controller(0)));
     for (door, opening) in
         [(&node.client, "PING\r\n"), (&node.peer, "STRIPEWL"), (&controller.peer, "STRIPEWL")]
     {
@@ -151,7 +153,7 @@ fn a_mismatch_is_explained() -> Result<()> {
         (&secured, papers.flags(), "cluster secret differs"),
         (&plain, papers.flags(), "both ends must speak TLS"),
     ] {
-        let controller = &cluster.seat(Part::Controller(0)).peer;
+        let controller = &cluster.supervised(Part::Controller(0)).peer;
         for command in ["node --listen 0", "status"] {
             let words = format!("{command} --controller {controller} {flags}");
             expect_failure(stripewell(&words), advice)?;

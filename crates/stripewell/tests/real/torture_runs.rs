@@ -14,7 +14,7 @@ use testkit::{Cluster, Part, Plan};
 use crate::program::BINARY;
 
 /// Light enough for two cores that run other tests too.
-const LOAD: &str = "--rate 3000 --crews 24 --ballast 16 --stall-limit 60s";
+const LOAD: &str = "--rate 3000 --client-groups 24 --cold-data 16 --stall-limit 60s";
 const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
 
 /// Cargo builds only a package's own programs for its tests, so this one has to be asked for.

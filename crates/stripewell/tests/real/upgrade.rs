@@ -21,11 +21,11 @@ fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away(
         roll_out("1-2", cluster, load)?;
         roll_out("2-3", cluster, load)?;
         for controller in [0, 1].map(Part::Controller) {
-            let log = cluster.seat(controller).process().log();
+            let log = cluster.supervised(controller).process().log();
             ensure!(!log.contains("rebuilding"), "protection dropped:\n{log}");
         }
 
-        let controller = cluster.seat(Part::Controller(0));
+        let controller = cluster.supervised(Part::Controller(0));
         let mut old = cluster.operator().command(&["node", "--listen", "0", "--controller"]);
         old.arg(controller.advertised().to_string()).env(VERSIONS, "1-1");
         expect_failure(old, "protocol versions 2 to 3 and this end 1 to 1: upgrade the older")?;
@@ -37,7 +37,10 @@ fn roll_out(versions: &str, cluster: &mut Cluster, load: &Load) -> Result<()> {
     cluster.set_env(VERSIONS, versions);
     for controller in 0..cluster.plan().controllers() {
         cluster.restart(Part::Controller(controller))?;
-        wait_to_print(cluster.seat(Part::Controller(controller)).process(), "loaded the map")?;
+        wait_to_print(
+            cluster.supervised(Part::Controller(controller)).process(),
+            "loaded the map",
+        )?;
         await_writes(load)?;
     }
     for node in cluster.nodes() {

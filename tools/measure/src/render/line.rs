@@ -17,7 +17,7 @@ pub struct Line<'a> {
 pub struct Sample(pub Vec<f64>);
 
 /// The rows of the experiments that were run, grouped by figure.
-pub fn lines<'a>(suite: &'a Suite, results: &Results) -> Vec<Line<'a>> {
+pub fn row_summaries<'a>(suite: &'a Suite, results: &Results) -> Vec<Line<'a>> {
     let mut lines = Vec::new();
     for experiment in &suite.experiments {
         if let Some(record) = results.0.get(&experiment.name) {

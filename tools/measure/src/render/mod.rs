@@ -18,7 +18,7 @@ use crate::results::{Results, Run};
 /// Writes a suite's page and charts beside its saved results, if it has any.
 pub fn files(suite: &Suite, folder: &Path) -> anyhow::Result<()> {
     let results = Results::load(folder, suite.name)?;
-    let lines = line::lines(suite, &results);
+    let lines = line::row_summaries(suite, &results);
     if lines.is_empty() {
         return Ok(());
     }

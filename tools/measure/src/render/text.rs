@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::line::{Line, contenders, lines};
+use super::line::{Line, contenders, row_summaries};
 use crate::experiment::{Contender, Suite};
 use crate::figure::rounded;
 use crate::results::Results;
@@ -16,7 +16,7 @@ pub fn page(suite: &Suite, results: &Results, pictures: &[&str]) -> String {
             "{note}\n\nMade by `cargo xtask measure {name}`. Each cell is the median of its runs, \
              then the least and the greatest; [{name}.json]({name}.json) has every run."
         ),
-        table(&lines(suite, results)),
+        table(&row_summaries(suite, results)),
     ];
     blocks.extend(failures(results));
     blocks.extend(pictures.iter().map(|file| format!("![{title}]({file})")));
@@ -25,7 +25,7 @@ pub fn page(suite: &Suite, results: &Results, pictures: &[&str]) -> String {
 }
 
 pub fn summary(suite: &Suite, results: &Results) -> String {
-    let lines = lines(suite, results);
+    let lines = row_summaries(suite, results);
     let contenders = contenders(&lines);
     let mut out = Vec::new();
     for group in lines.chunk_by(|a, b| a.row.figure == b.row.figure) {

@@ -28,7 +28,7 @@ pub fn suite() -> Suite {
         note: "Eight nodes at 4+2 hold 1 GB raw each, and take 22,000 operations a second each in \
                open loop. The client refreshes its map on errors, and resends. Every key is read \
                back afterwards. The rebuild's p99 counts from 1 s after takeover.",
-        seating: Seating::Pinned,
+        pinning: Seating::Pinned,
         experiments: vec![
             drill("kill", Fault::Kill, kill, 250.0).row(
                 Figure::RebuildP99OverCalm,
@@ -60,7 +60,7 @@ pub fn rebuild_suite() -> Suite {
         title: "Rebuild",
         note: "One pod at 4+2 with 0.5 GB raw a node, and no other load. One node is killed, and \
                every key is read back afterwards. All nodes share one machine's cores.",
-        seating: Seating::WholeMachine,
+        pinning: Seating::WholeMachine,
         experiments: [7, 12, 24, 48].map(pod).into(),
     }
 }

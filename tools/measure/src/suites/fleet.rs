@@ -33,7 +33,7 @@ pub fn suite() -> Suite {
         note: "`stripewell up` at 4+2. Idle CPU is a share of one core, the controller's included. \
                Then 1 GB is loaded, two owners in one stripe are killed at 50,000 operations a \
                second, and every key is read back.",
-        seating: Seating::WholeMachine,
+        pinning: Seating::WholeMachine,
         experiments: [240, 1000].map(of).into(),
     }
 }
@@ -49,7 +49,7 @@ pub fn lanes_suite() -> Suite {
         name: "lanes",
         title: "The cost of many small lanes",
         note: "Eight nodes at 4+2 hold 2 GB raw, in more and more stripes.",
-        seating: Seating::Pinned,
+        pinning: Seating::Pinned,
         experiments: [16, 64, 256, 1024].map(of).into(),
     }
 }
@@ -77,16 +77,16 @@ fn living(servers: &Servers) -> anyhow::Result<Vec<String>> {
 }
 
 fn idle_cores(servers: &Servers, span: Duration) -> f64 {
-    let before = servers.family.cpu_seconds();
+    let before = servers.process_group.cpu_seconds();
     thread::sleep(span);
-    (servers.family.cpu_seconds() - before) / span.as_secs_f64()
+    (servers.process_group.cpu_seconds() - before) / span.as_secs_f64()
 }
 
 fn lanes(trial: &Trial, stripes: usize) -> anyhow::Result<Run> {
     let servers = Servers::start(trial, Shape { stripes: Some(stripes), ..Shape::USUAL })?;
     let keys = trial.keys(2 * KEYS_PER_GB);
     servers.bench(&format!("--phases load --keys {keys}"))?;
-    let resident_bytes = servers.family.resident_bytes() as f64;
+    let resident_bytes = servers.process_group.resident_bytes() as f64;
     let raw_bytes =
         servers.bench(&format!("--phases verify --keys {keys} --loaded"))?.total.found_bytes;
     Ok(saturate(&servers, keys, 16)?.with(Figure::MemoryRatio, resident_bytes / raw_bytes as f64))

@@ -32,7 +32,7 @@ pub fn suite() -> Suite {
                4 KB at 4+2 unless said. A rewrite is at a new size. \
                Every process counts. Redis does not defragment, which \
                Debian's build cannot do; one that can does better after churn.",
-        seating: Seating::SideBySide { bytes: 20 << 30 },
+        pinning: Seating::SideBySide { bytes: 20 << 30 },
         experiments: vec![
             ratio("loaded", all, |it| loaded(it, Shape::USUAL), "loaded", 1.60),
             ratio("wide", ours, |it| loaded(it, WIDE), "loaded, at 6+2", 1.45),
@@ -57,14 +57,14 @@ pub fn suite() -> Suite {
 fn loaded(trial: &Trial, shape: Shape) -> anyhow::Result<Run> {
     let (servers, keys) = (Servers::start(trial, shape)?, trial.keys(KEYS));
     servers.bench(&format!("--phases load --keys {keys}"))?;
-    over_raw(&servers, servers.family.resident_bytes(), &format!("--keys {keys} --loaded"))
+    over_raw(&servers, servers.process_group.resident_bytes(), &format!("--keys {keys} --loaded"))
 }
 
 fn small(trial: &Trial) -> anyhow::Result<Run> {
     let (servers, keys) =
         (Servers::start(trial, WIDE)?, trial.keys(2_000_000_000_u64.div_ceil(124)));
     servers.bench(&format!("--phases load --keys {keys} --max-bytes 100 --expiry 1h"))?;
-    over_raw(&servers, servers.family.resident_bytes(), &format!("--keys {keys} --loaded"))
+    over_raw(&servers, servers.process_group.resident_bytes(), &format!("--keys {keys} --loaded"))
 }
 
 fn churn(trial: &Trial) -> anyhow::Result<Run> {
@@ -147,17 +147,17 @@ fn peak_until(servers: &Servers, mut is_over: impl FnMut() -> bool) -> u64 {
     let mut peak = 0;
     while !is_over() {
         thread::sleep(SAMPLE_GAP);
-        peak = peak.max(servers.family.resident_bytes());
+        peak = peak.max(servers.process_group.resident_bytes());
     }
-    peak.max(servers.family.resident_bytes())
+    peak.max(servers.process_group.resident_bytes())
 }
 
 /// Resident bytes after 20 s, or sooner once they have stopped falling.
 fn settled(servers: &Servers) -> u64 {
-    let (step, mut before) = (servers.trial.seconds(4), servers.family.resident_bytes());
+    let (step, mut before) = (servers.trial.seconds(4), servers.process_group.resident_bytes());
     for _ in 0..5 {
         thread::sleep(step);
-        let now = servers.family.resident_bytes();
+        let now = servers.process_group.resident_bytes();
         if std::mem::replace(&mut before, now).abs_diff(now) < now / 1000 {
             break;
         }

@@ -37,7 +37,7 @@ pub fn suite() -> Suite {
                The CPU of every server \
                process counts. Latencies are in open loop, from each request's scheduled start, and \
                with each server held to one core.",
-        seating: Seating::Pinned,
+        pinning: Seating::Pinned,
         experiments: vec![
             saturating("unpipelined", Contender::ALL, KEYS, 1, &as_redis),
             saturating("pipelined", Contender::ALL, KEYS, 16, &as_redis),
@@ -66,7 +66,7 @@ pub fn tls_suite() -> Suite {
         name: "tls",
         title: "The cost of TLS",
         note: "As for speed, without TLS and with it on client, peer and controller connections.",
-        seating: Seating::Pinned,
+        pinning: Seating::Pinned,
         experiments: vec![
             saturating("unpipelined", both, KEYS, 1, &[]),
             saturating("pipelined", both, KEYS, 16, &[]),
@@ -100,9 +100,9 @@ fn saturating(
 }
 
 pub fn saturate(servers: &Servers, keys: u64, depth: usize) -> anyhow::Result<Run> {
-    let cpu_before = servers.family.cpu_seconds();
+    let cpu_before = servers.process_group.cpu_seconds();
     let run = servers.bench(&mix(servers.trial, keys, &format!("--loaded --pipeline {depth}")))?;
-    let cpu_seconds = servers.family.cpu_seconds() - cpu_before;
+    let cpu_seconds = servers.process_group.cpu_seconds() - cpu_before;
     Ok(Run::default()
         .with(Figure::OperationsPerCpuSecond, run.total.answered() as f64 / cpu_seconds)
         .with(Figure::OperationsPerSecond, run.throughput)

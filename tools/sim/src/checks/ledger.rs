@@ -26,7 +26,7 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn is_doomed(&self, stripe: StripeId) -> bool {
+    pub fn is_unrecoverable(&self, stripe: StripeId) -> bool {
         self.doomed.contains(&stripe)
     }
 
@@ -37,9 +37,10 @@ impl Ledger {
     /// Whether every stripe that can be rebuilt now could still be without the node at `seat`.
     pub fn can_spare(&self, seat: Seat, fleet: &Fleet) -> bool {
         let Some(map) = &self.map else { return false };
-        let remains = |holder: &Holder| fleet.seat_of(holder.node).is_some_and(|at| at != seat);
-        map.each_stripe().all(|(id, stripe)| {
-            self.is_doomed(id) || whole(stripe).filter(remains).count() >= usize::from(map.code.k)
+        let remains = |holder: &Holder| fleet.address_of(holder.node).is_some_and(|at| at != seat);
+        map.stripes_with_ids().all(|(id, stripe)| {
+            self.is_unrecoverable(id)
+                || whole(stripe).filter(remains).count() >= usize::from(map.code.k)
         })
     }
 
@@ -48,8 +49,8 @@ impl Ledger {
     pub fn count_deaths(&mut self, fleet: &Fleet) {
         let Some(map) = &self.map else { return };
         let k = usize::from(map.code.k);
-        for (id, stripe) in map.each_stripe() {
-            let living = whole(stripe).filter(|holder| fleet.seat_of(holder.node).is_some());
+        for (id, stripe) in map.stripes_with_ids() {
+            let living = whole(stripe).filter(|holder| fleet.address_of(holder.node).is_some());
             if living.count() < k && whole(stripe).count() >= k && self.doomed.insert(id) {
                 tracing::info!("stripe {id} has had more than m failures");
             }
@@ -67,7 +68,7 @@ impl Ledger {
         let after = &commit.after;
         let moving =
             |(stripe, it): (_, &Stripe)| Some(LaneId { stripe, place: it.incoming?.place });
-        self.moved.extend(after.each_stripe().filter_map(moving));
+        self.moved.extend(after.stripes_with_ids().filter_map(moving));
         if let Some(former) = self.map.take_if(|known| known.cluster != after.cluster) {
             forfeits = self.forgotten(&former, fleet)?;
         }
@@ -77,7 +78,7 @@ impl Ledger {
             // The map has forked. Stranded nodes are as good as dead, and a merge costs slack.
             self.slack_kept_until = Time::ZERO;
         }
-        for (id, old) in before.iter().flat_map(|before| before.each_stripe()) {
+        for (id, old) in before.iter().flat_map(|before| before.stripes_with_ids()) {
             let emptied = self.emptied(id, old, after, fleet)?;
             if !emptied.is_empty() {
                 self.doomed.remove(&id);
@@ -142,7 +143,7 @@ impl Ledger {
                 heir != former && heir.whole && heir.incarnation == after.version()
             })
             .map(|(lane, former)| {
-                let is_lost = self.is_doomed(id) && !is_intact(former, fleet);
+                let is_lost = self.is_unrecoverable(id) && !is_intact(former, fleet);
                 if is_lost { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
             })
             .collect()
@@ -156,14 +157,14 @@ fn check_slack(id: StripeId, old: &Stripe, after: &Map, fleet: &Fleet) -> Result
     }
     let stays_whole = |place: u8| new.places[usize::from(place)].is_some_and(|heir| heir.whole);
     let mut evicted = old.placed().filter(|(place, holder)| holder.whole && !stays_whole(*place));
-    match evicted.find_map(|(_, holder)| fleet.seat_of(holder.node)) {
+    match evicted.find_map(|(_, holder)| fleet.address_of(holder.node)) {
         Some(seat) => Err(Violation::SlackSpent(seat, id)),
         None => Ok(()),
     }
 }
 
 fn is_intact(holder: Holder, fleet: &Fleet) -> bool {
-    holder.whole && fleet.seat_of(holder.node).is_some()
+    holder.whole && fleet.address_of(holder.node).is_some()
 }
 
 fn whole(stripe: &Stripe) -> impl Iterator<Item = Holder> {

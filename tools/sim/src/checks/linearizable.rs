@@ -19,7 +19,7 @@ pub struct Call {
     /// The calls of one connection take effect in order.
     pub connection: usize,
     pub made: Time,
-    pub fate: Fate,
+    pub outcome: Fate,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,7 +81,7 @@ impl<'a> Search<'a> {
     fn new(calls: &'a [Call], skew: Duration) -> Self {
         let (mut answered, mut unknown) = (Vec::<Answered<'_>>::new(), Vec::new());
         for call in calls {
-            match &call.fate {
+            match &call.outcome {
                 Fate::Answered(answer, returned) => {
                     let follows =
                         answered.iter().rposition(|a| a.call.connection == call.connection);
@@ -164,7 +164,7 @@ impl Prefix {
 
 impl fmt::Debug for Call {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { op, connection, made, fate } = self;
+        let Self { op, connection, made, outcome: fate } = self;
         write!(out, "{:10.6} #{connection} {op:?} -> ", made.as_secs_f64())?;
         match fate {
             Fate::Answered(answer, at) => write!(out, "{answer:?} at {:.6}", at.as_secs_f64()),
@@ -185,7 +185,7 @@ mod tests {
     }
 
     fn call(op: Op, made: u64, fate: Fate) -> Call {
-        Call { op, connection: made as usize, made: millis(made), fate }
+        Call { op, connection: made as usize, made: millis(made), outcome: fate }
     }
 
     fn set(name: u8, made: u64, returned: u64) -> Call {
@@ -232,16 +232,16 @@ mod tests {
 
     /// Tries every order.
     fn holds_naively(calls: &[Call], record: &Option<Record>) -> bool {
-        let returned = |call: &Call| match call.fate {
+        let returned = |call: &Call| match call.outcome {
             Fate::Answered(_, at) => at,
             _ => Time::MAX,
         };
-        calls.iter().all(|call| call.fate == Fate::Unknown)
+        calls.iter().all(|call| call.outcome == Fate::Unknown)
             || (0..calls.len()).any(|first| {
                 let (mut rest, mut record) = (calls.to_vec(), record.clone());
                 let call = rest.remove(first);
                 let given = call.op.apply(&mut record);
-                !matches!(&call.fate, Fate::Answered(answer, _) if *answer != given)
+                !matches!(&call.outcome, Fate::Answered(answer, _) if *answer != given)
                     && rest.iter().all(|other| returned(other) >= call.made)
                     && holds_naively(&rest, &record)
             })

@@ -9,9 +9,9 @@ mod rest;
 use cluster::{LaneId, StripeId};
 pub use ledger::Ledger;
 pub use linearizable::{Call, Fate, linearize};
-pub use model::{Answer, ITEM_BYTES, Op, Purse, Value, traded, treasure};
+pub use model::{Answer, ITEM_BYTES, Op, Purse, Value, initial_items, traded};
 pub use placement::check_spread;
-pub use rest::{check_parity, check_status, is_short, lanes_at_rest, mended};
+pub use rest::{check_parity, check_status, is_short, quiescent_lanes, recovered};
 
 use crate::site::Seat;
 
@@ -23,7 +23,7 @@ pub enum Violation {
     NotLinearizable(String),
     /// A reply that its request could never get. This covers torn transactions and lost items.
     #[error("senseless reply: {0:?} said {1}")]
-    Nonsense(Seat, String),
+    MalformedReply(Seat, String),
     /// At rest, a parity lane is not the code of the data lanes.
     #[error("torn stripe: lane {0} is wrong at byte {1}")]
     Torn(LaneId, usize),
@@ -35,7 +35,7 @@ pub enum Violation {
     SlackSpent(Seat, StripeId),
     /// A stripe has too many lanes in one failure domain.
     #[error("crowded: stripe {0} has too many lanes on or beside {1}")]
-    Crowded(StripeId, String),
+    BadPlacement(StripeId, String),
     /// A lane was emptied although it could have been kept or rebuilt.
     #[error("lane given up: {0}")]
     GivenUp(LaneId),

@@ -104,14 +104,14 @@ impl Op {
 }
 
 /// Every item there is. A vault that does not exist yet has them all in its left purse.
-pub fn treasure() -> Vec<u8> {
+pub fn initial_items() -> Vec<u8> {
     (b'A'..=b'H').flat_map(|item| [item; ITEM_BYTES]).collect()
 }
 
 /// A vault after an item has left the purse `from`, if it had one.
 pub fn traded(vault: Option<&Value>, from: Purse) -> Value {
-    let (mut left, mut right) = vault.map_or((treasure(), Vec::new()), |vault| {
-        let (left, right) = vault.purses();
+    let (mut left, mut right) = vault.map_or((initial_items(), Vec::new()), |vault| {
+        let (left, right) = vault.sides();
         (left.to_vec(), right.to_vec())
     });
     let (source, target) = match from {
@@ -127,7 +127,7 @@ impl Value {
         [left, &[DIVIDER], right].concat().into()
     }
 
-    pub fn purses(&self) -> (&[u8], &[u8]) {
+    pub fn sides(&self) -> (&[u8], &[u8]) {
         let divider = self.0.iter().position(|&byte| byte == DIVIDER).expect("it is a vault");
         (&self.0[..divider], &self.0[divider + 1..])
     }

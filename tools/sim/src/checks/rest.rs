@@ -10,21 +10,21 @@ use crate::fleet::Fleet;
 use crate::site::Seat;
 
 /// Whether repair has gone as far as it can. If not, says what is left.
-pub fn mended(map: &Map, fleet: &Fleet, ledger: &Ledger) -> Result<(), String> {
+pub fn recovered(map: &Map, fleet: &Fleet, ledger: &Ledger) -> Result<(), String> {
     for (seat, node) in fleet.living() {
         if node.map().map(Map::version) != Some(map.version()) {
             return Err(format!("{seat:?} lacks the map"));
         }
-        if map.members.get(&node.id()).is_none_or(|member| member.presence != Presence::Up) {
+        if map.members.get(&node.id()).is_none_or(|member| member.state != Presence::Up) {
             return Err(format!("{seat:?} lives, but is not up in the map"));
         }
     }
     for (id, member) in &map.members {
-        if member.presence == Presence::Up && fleet.seat_of(*id).is_none() {
+        if member.state == Presence::Up && fleet.address_of(*id).is_none() {
             return Err(format!("{} is dead, but up in the map", member.profile.client_address));
         }
     }
-    map.each_stripe().try_for_each(|(id, stripe)| {
+    map.stripes_with_ids().try_for_each(|(id, stripe)| {
         let flaw = stripe_flaw(id, stripe, map, fleet, ledger);
         flaw.map_or(Ok(()), |flaw| Err(format!("stripe {id} {flaw}")))
     })
@@ -44,8 +44,8 @@ fn stripe_flaw(
             && (is_owed_room(map, fleet) || has_room(*node, member, id, fleet))
     });
     if stripe.halted {
-        (!ledger.is_doomed(id)).then_some("is halted, though it lost at most m lanes")
-    } else if any(&|holder| fleet.seat_of(holder.node).is_none()) {
+        (!ledger.is_unrecoverable(id)).then_some("is halted, though it lost at most m lanes")
+    } else if any(&|holder| fleet.address_of(holder.node).is_none()) {
         Some("has a dead holder")
     } else if any(&|holder| !holder.whole) {
         Some("has a lane that is not whole")
@@ -66,7 +66,7 @@ fn is_spare(candidate: &Member, stripe: &Stripe, map: &Map) -> bool {
             && (other.profile.rack.is_none() || other.profile.rack != candidate.profile.rack)
     };
     let mut proper = stripe.placed().filter(|(_, holder)| !holder.stand_in);
-    candidate.presence == Presence::Up
+    candidate.state == Presence::Up
         && !candidate.draining
         && proper.all(|(_, holder)| apart(&map.members[&holder.node]))
 }
@@ -77,7 +77,7 @@ fn is_owed_room(map: &Map, fleet: &Fleet) -> bool {
         let member = fleet.nodes.get(&seat).and_then(|it| map.members.get(&it.node.id()));
         member.is_some_and(|member| !member.draining)
     };
-    let missing = fleet.used_seats.iter().filter(|seat| !serves(**seat));
+    let missing = fleet.used_addresses.iter().filter(|seat| !serves(**seat));
     missing.map(|&seat| fleet.scenario.layout.host(seat)).collect::<BTreeSet<_>>().len() <= 2
 }
 
@@ -117,17 +117,17 @@ pub fn is_short(stripe: &Stripe) -> bool {
 }
 
 /// The bytes of every lane of the stripes that are not halted, if nothing is on its way to any.
-pub fn lanes_at_rest<'a>(
+pub fn quiescent_lanes<'a>(
     map: &Map,
     fleet: &'a Fleet,
 ) -> Result<BTreeMap<LaneId, &'a [u8]>, String> {
     let views = fleet.living().flat_map(|(_, node)| node.lanes());
     let views: BTreeMap<_, _> = views.map(|view| ((view.lane, view.incarnation), view)).collect();
     let mut lanes = BTreeMap::new();
-    for (id, stripe) in map.each_stripe().filter(|(_, stripe)| !stripe.halted) {
+    for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| !stripe.halted) {
         for (place, holder) in stripe.placed() {
             let lane = LaneId { stripe: id, place };
-            let view = views.get(&(lane, holder.incarnation)).filter(|view| view.at_rest);
+            let view = views.get(&(lane, holder.incarnation)).filter(|view| view.quiescent);
             lanes.insert(lane, view.ok_or_else(|| format!("lane {lane} is not at rest"))?.bytes);
         }
     }

@@ -31,45 +31,46 @@ pub struct Temper {
     /// The most requests that it sends at once.
     burst: usize,
     /// When it hangs up on a node that does not answer. If never, it must get every answer.
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Routing {
     /// Knows the map as soon as the store does.
-    Informed,
+    KnowsMap,
     /// Follows `MOVED`, and tries any node when one fails it.
-    Follows,
+    FollowsRedirects,
     /// Stays with a node for as long as it answers, and for a while after it says `MOVED`.
-    Clings,
+    Sticky,
     /// Tries a lane's former owner as often as its present one.
-    Haunts,
+    FormerOwners,
 }
 
 impl Temper {
     /// Sends only what it is told to.
     pub const AUDITOR: Self =
-        Self { routing: Routing::Informed, writes: 0.0, burst: 0, patience: None };
+        Self { routing: Routing::KnowsMap, writes: 0.0, burst: 0, timeout: None };
 
     /// The first two are the pair that shows a stale read: one writes to a new owner at once, and
     /// one reads from the old, and hangs up rather than wait behind a read that is held.
     pub fn new(index: usize, dice: &mut Dice) -> Self {
-        let any_routing = dice.pick(&[Routing::Informed, Routing::Follows, Routing::Clings]);
+        let any_routing =
+            dice.pick(&[Routing::KnowsMap, Routing::FollowsRedirects, Routing::Sticky]);
         let any_patience = dice.chance(0.5).then(|| dice.millis(200, 3000));
         let (routing, writes, patience) = match index {
-            0 => (Routing::Informed, 0.7, None),
-            1 => (Routing::Haunts, 0.0, Some(dice.millis(20, 60))),
+            0 => (Routing::KnowsMap, 0.7, None),
+            1 => (Routing::FormerOwners, 0.0, Some(dice.millis(20, 60))),
             _ => (any_routing, dice.pick(&[0.0, 0.3, 0.6, 0.9]), any_patience),
         };
-        Self { routing, writes, burst: dice.pick(&[1, 2, 4]), patience }
+        Self { routing, writes, burst: dice.pick(&[1, 2, 4]), timeout: patience }
     }
 }
 
 pub struct Client {
-    site: Site,
-    temper: Temper,
-    dice: Dice,
-    lines: BTreeMap<Seat, Line>,
+    actor: Site,
+    behaviour: Temper,
+    rng: Dice,
+    conns: BTreeMap<Seat, Line>,
     routes: FxHashMap<Slot, Seat>,
     next_burst: Time,
 }
@@ -99,18 +100,25 @@ enum Watch {
 impl Client {
     pub fn new(site: Site, temper: Temper, dice: Dice) -> Self {
         let (lines, routes) = Default::default();
-        Self { site, temper, dice, lines, routes, next_burst: Time::ZERO }
+        Self {
+            actor: site,
+            behaviour: temper,
+            rng: dice,
+            conns: lines,
+            routes,
+            next_burst: Time::ZERO,
+        }
     }
 
     /// Whether it waits for no answer.
     pub fn is_idle(&self) -> bool {
-        self.lines.values().all(|line| line.waiting.is_empty())
+        self.conns.values().all(|line| line.waiting.is_empty())
     }
 
     /// The pace has changed: stop waiting.
-    pub fn rouse(&mut self, network: &mut Network) {
+    pub fn wake(&mut self, network: &mut Network) {
         self.next_burst = network.now;
-        network.wake(self.site, network.now);
+        network.wake(self.actor, network.now);
     }
 
     pub fn turn(
@@ -119,21 +127,21 @@ impl Client {
         workload: &mut Workload,
         map: &Map,
     ) -> Result<(), Violation> {
-        network.poll(self.site);
-        for seat in self.lines.keys().copied().collect::<Vec<_>>() {
+        network.poll(self.actor);
+        for seat in self.conns.keys().copied().collect::<Vec<_>>() {
             self.listen(seat, network, workload)?;
         }
         if self.next_burst <= network.now {
-            let pause = workload.pause(network.now).filter(|_| self.temper.burst > 0);
+            let pause = workload.pause(network.now).filter(|_| self.behaviour.burst > 0);
             if pause.is_some() {
-                for _ in 0..self.dice.between(1, self.temper.burst) {
+                for _ in 0..self.rng.between(1, self.behaviour.burst) {
                     self.improvise(network, workload, map);
                 }
             }
             self.next_burst = network.now + pause.unwrap_or(millis(500));
         }
-        self.lines.values_mut().for_each(|line| line.stream.flush(network));
-        network.wake(self.site, self.next_burst);
+        self.conns.values_mut().for_each(|line| line.stream.flush(network));
+        network.wake(self.actor, self.next_burst);
         Ok(())
     }
 
@@ -147,16 +155,16 @@ impl Client {
         map: &Map,
     ) -> usize {
         let seat = self.route(key, workload, map);
-        network.wake(self.site, network.now);
-        self.line(seat, network).send(key, op, Watch::None, workload, network.now)
+        network.wake(self.actor, network.now);
+        self.conn(seat, network).send(key, op, Watch::None, workload, network.now)
     }
 
     fn improvise(&mut self, network: &mut Network, workload: &mut Workload, map: &Map) {
         let key = workload.pick_key();
         let seat = self.route(key, workload, map);
-        let writes = self.dice.chance(self.temper.writes) && workload.takes_writes(key);
-        let transacts = workload.keys[key.0].kind == Kind::Vault && self.dice.chance(0.7);
-        let line = self.line(seat, network);
+        let writes = self.rng.chance(self.behaviour.writes) && workload.takes_writes(key);
+        let transacts = workload.keys[key.0].kind == Kind::Vault && self.rng.chance(0.7);
+        let line = self.conn(seat, network);
         if line.waiting.len() >= PIPELINE {
             return;
         }
@@ -172,23 +180,23 @@ impl Client {
     fn route(&mut self, key: KeyId, workload: &Workload, map: &Map) -> Seat {
         let slot = workload.keys[key.0].slot;
         let former =
-            workload.former_owners.get(&map.lane_of(slot)).filter(|_| self.dice.chance(0.5));
+            workload.former_owners.get(&map.lane_of(slot)).filter(|_| self.rng.chance(0.5));
         let lane = map.lane_of(slot);
         let owner = || Seat::of(map.owner(lane).node, map);
-        let up = map.members.iter().filter(|(_, member)| member.presence == Presence::Up);
-        let anyone = || self.dice.any(up).map_or_else(owner, |(id, _)| Seat::of(*id, map));
-        match self.temper.routing {
-            Routing::Informed if map.route(lane) == Route::Lost => anyone(),
-            Routing::Informed => owner(),
-            Routing::Haunts => former.copied().unwrap_or_else(owner),
-            Routing::Follows => *self.routes.entry(slot).or_insert_with(anyone),
-            Routing::Clings => *self.routes.entry(slot).or_insert_with(owner),
+        let up = map.members.iter().filter(|(_, member)| member.state == Presence::Up);
+        let anyone = || self.rng.any(up).map_or_else(owner, |(id, _)| Seat::of(*id, map));
+        match self.behaviour.routing {
+            Routing::KnowsMap if map.route(lane) == Route::Lost => anyone(),
+            Routing::KnowsMap => owner(),
+            Routing::FormerOwners => former.copied().unwrap_or_else(owner),
+            Routing::FollowsRedirects => *self.routes.entry(slot).or_insert_with(anyone),
+            Routing::Sticky => *self.routes.entry(slot).or_insert_with(owner),
         }
     }
 
-    fn line(&mut self, seat: Seat, network: &mut Network) -> &mut Line {
-        self.lines.entry(seat).or_insert_with(|| Line {
-            stream: Stream::new(network.dial(self.site, Site::Node(seat), Port::Client)),
+    fn conn(&mut self, seat: Seat, network: &mut Network) -> &mut Line {
+        self.conns.entry(seat).or_insert_with(|| Line {
+            stream: Stream::new(network.dial(self.actor, Site::Node(seat), Port::Client)),
             waiting: VecDeque::new(),
         })
     }
@@ -200,18 +208,18 @@ impl Client {
         network: &mut Network,
         workload: &mut Workload,
     ) -> Result<(), Violation> {
-        let line = self.lines.get_mut(&seat).expect("only this hangs up");
+        let line = self.conns.get_mut(&seat).expect("only this hangs up");
         let open = line.stream.fill(network);
-        while let Some((request, fate)) = self.lines.get_mut(&seat).map_or(Ok(None), |line| {
+        while let Some((request, fate)) = self.conns.get_mut(&seat).map_or(Ok(None), |line| {
             line.next_outcome(workload, network.now)
-                .map_err(|reply| Violation::Nonsense(seat, reply))
+                .map_err(|reply| Violation::MalformedReply(seat, reply))
         })? {
             self.conclude(seat, &request, fate, workload, network.now);
         }
-        let line = &self.lines[&seat];
+        let line = &self.conns[&seat];
         let orphaned = network.is_orphan(line.stream.socket).then_some(millis(1000));
         let waited = line.waiting.front().map(|request| network.now - request.sent);
-        if !open || self.temper.patience.or(orphaned).is_some_and(|most| waited > Some(most)) {
+        if !open || self.behaviour.timeout.or(orphaned).is_some_and(|most| waited > Some(most)) {
             self.hang_up(seat, network, workload);
         }
         Ok(())
@@ -233,12 +241,12 @@ impl Client {
             Fate::Answered(Answer::Value(vault), _)
                 if request.watch == Watch::Reading && workload.takes_writes(request.key) =>
             {
-                let after = traded(vault.as_ref(), self.dice.pick(&[Purse::Left, Purse::Right]));
-                let line = self.lines.get_mut(&seat).expect("it has just answered");
+                let after = traded(vault.as_ref(), self.rng.pick(&[Purse::Left, Purse::Right]));
+                let line = self.conns.get_mut(&seat).expect("it has just answered");
                 line.send(request.key, Op::SetIf(vault, after), Watch::None, workload, now);
             }
-            Fate::Refused(_) if self.temper.routing == Routing::Clings && self.dice.chance(0.7) => {
-            }
+            Fate::Refused(_)
+                if self.behaviour.routing == Routing::Sticky && self.rng.chance(0.7) => {}
             Fate::Refused(error) if error.starts_with("MOVED") => {
                 self.routes.insert(slot, Seat::at(error.rsplit(' ').next().unwrap_or_default()));
             }
@@ -250,7 +258,7 @@ impl Client {
     }
 
     fn hang_up(&mut self, seat: Seat, network: &mut Network, workload: &mut Workload) {
-        let Some(line) = self.lines.remove(&seat) else { return };
+        let Some(line) = self.conns.remove(&seat) else { return };
         for request in line.waiting {
             let key = &mut workload.keys[request.key.0];
             let unsent = network.was_refused(line.stream.socket);
@@ -306,7 +314,7 @@ impl Line {
             if request.replies_to_come == 0 {
                 let key = &workload.keys[request.key.0];
                 let op = &key.calls[request.call].op;
-                let fate = dialect::fate(key.kind, op, &reply, now)
+                let fate = dialect::outcome(key.kind, op, &reply, now)
                     .ok_or_else(|| format!("{} to {op:?} on {}", quote(), key.name))?;
                 self.stream.input.drain(..length);
                 return Ok(self.waiting.pop_front().map(|request| (request, fate)));

@@ -3,7 +3,7 @@
 use resp::{Reply, encode_request};
 
 use super::key::{Key, Kind};
-use crate::checks::{Answer, Fate, ITEM_BYTES, Op, Purse, Value, treasure};
+use crate::checks::{Answer, Fate, ITEM_BYTES, Op, Purse, Value, initial_items};
 use crate::time::{Time, unix_ms};
 
 /// The errors that promise that nothing was done.
@@ -84,14 +84,23 @@ impl Commands<'_> {
             // The condition is the watch that was set when the expected value was read.
             Op::SetIf(_, vault) => {
                 self.say(&[b"MULTI"]);
-                self.say(&[b"SET", left, vault.purses().0]);
-                self.say(&[b"SET", right, vault.purses().1]);
+                self.say(&[b"SET", left, vault.sides().0]);
+                self.say(&[b"SET", right, vault.sides().1]);
                 self.say(&[b"EXEC"]);
             }
             Op::Trade(from) => {
                 let from = if *from == Purse::Left { b"1" } else { b"2" };
                 let (script, size) = (TRADE.as_bytes(), ITEM_BYTES.to_string());
-                self.say(&[b"EVAL", script, b"2", left, right, from, size.as_bytes(), &treasure()]);
+                self.say(&[
+                    b"EVAL",
+                    script,
+                    b"2",
+                    left,
+                    right,
+                    from,
+                    size.as_bytes(),
+                    &initial_items(),
+                ]);
             }
             _ => unreachable!("{op:?} is not for two keys"),
         }
@@ -103,7 +112,7 @@ fn halves(key: &Key) -> [Vec<u8>; 2] {
 }
 
 /// What the last reply to an operation says of it, if it is a reply that it could get.
-pub fn fate(kind: Kind, op: &Op, reply: &Reply<'_>, now: Time) -> Option<Fate> {
+pub fn outcome(kind: Kind, op: &Op, reply: &Reply<'_>, now: Time) -> Option<Fate> {
     let answer = match (op, reply) {
         (_, Reply::Error(error)) => return failure(&String::from_utf8_lossy(error)),
         (Op::Get | Op::Swap(_) | Op::Trade(_), _) => Answer::Value(value(kind, reply)?),
@@ -148,7 +157,7 @@ fn value(kind: Kind, reply: &Reply<'_>) -> Option<Option<Value>> {
         (Kind::Vault, _, [Reply::Bulk(left), Reply::Bulk(right)]) => {
             let mut items = [*left, *right].concat();
             items.sort_unstable();
-            (items == treasure()).then(|| Some(Value::vault(left, right)))
+            (items == initial_items()).then(|| Some(Value::vault(left, right)))
         }
         (Kind::Twins | Kind::Vault, ..) => None,
         (_, Reply::Bulk(bytes), _) => Some(Some(bytes.to_vec().into())),

@@ -55,7 +55,7 @@ impl Key {
     /// Records a request, and gives its place in the history.
     pub fn begin(&mut self, op: Op, connection: usize, now: Time) -> usize {
         self.pending_writes += usize::from(op != Op::Get);
-        self.calls.push(Call { op, connection, made: now, fate: Fate::Pending });
+        self.calls.push(Call { op, connection, made: now, outcome: Fate::Pending });
         self.calls.len() - 1
     }
 
@@ -73,7 +73,7 @@ impl Key {
                 _ => {}
             }
         }
-        call.fate = fate;
+        call.outcome = fate;
     }
 
     /// An operator has given up its lane, so it may vanish, once.

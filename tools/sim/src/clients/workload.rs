@@ -34,16 +34,16 @@ const KINDS: &[Kind] = &[
 /// How busy the clients are, outside a rush.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pace {
-    Still,
+    Idle,
     Trickle,
     Steady,
 }
 
 pub struct Workload {
     pub keys: Vec<Key>,
-    pub pace: Pace,
+    pub load_level: Pace,
     /// Until then, clients send as fast as the network carries, so that faults find work under way.
-    pub rush_until: Time,
+    pub burst_until: Time,
     /// Where each lane was before its last change of owner.
     pub former_owners: BTreeMap<LaneId, Seat>,
     /// The keys that are still written, the hottest first.
@@ -54,7 +54,7 @@ pub struct Workload {
     largest_value: usize,
     /// In an ebb, values are small and deletions common, so that lanes shrink.
     ebb: bool,
-    dice: Dice,
+    rng: Dice,
 }
 
 impl Workload {
@@ -68,27 +68,27 @@ impl Workload {
         };
         Self {
             keys: (0..scenario.keys).map(new_key).collect(),
-            pace: Pace::Still,
-            rush_until: Time::ZERO,
+            load_level: Pace::Idle,
+            burst_until: Time::ZERO,
             current: (0..scenario.keys).map(KeyId).collect(),
             spotlit: Vec::new(),
             former_owners: BTreeMap::new(),
-            latency: scenario.wiring.latency,
+            latency: scenario.network.latency,
             largest_value: scenario.largest_value,
             ebb: false,
-            dice,
+            rng: dice,
         }
     }
 
     /// How long a client waits before its next requests, if there will be any.
     pub fn pause(&mut self, now: Time) -> Option<Duration> {
-        let longest = match self.pace {
-            Pace::Still => return None,
-            _ if now < self.rush_until => self.latency * 3,
+        let longest = match self.load_level {
+            Pace::Idle => return None,
+            _ if now < self.burst_until => self.latency * 3,
             Pace::Steady => millis(100),
             Pace::Trickle => millis(800),
         };
-        Some(self.dice.within(longest))
+        Some(self.rng.within(longest))
     }
 
     pub fn current(&self) -> &[KeyId] {
@@ -96,22 +96,22 @@ impl Workload {
     }
 
     /// A stale read shows only if the same key is written at one owner and then read at another.
-    pub fn spotlight(&mut self, lane: LaneId, map: &Map) {
+    pub fn focus_on(&mut self, lane: LaneId, map: &Map) {
         let in_lane = |rank: &usize| map.lane_of(self.keys[self.current[*rank].0].slot) == lane;
         self.spotlit = (0..self.current.len()).filter(in_lane).collect();
-        self.dice.shuffle(&mut self.spotlit);
+        self.rng.shuffle(&mut self.spotlit);
         self.spotlit.truncate(3);
     }
 
     pub fn pick_key(&mut self) -> KeyId {
-        if self.dice.chance(0.002) {
+        if self.rng.chance(0.002) {
             self.ebb = !self.ebb;
         }
         let count = self.current.len();
-        let rank = match self.dice.between(1, 5) {
-            1..=3 if !self.spotlit.is_empty() => self.dice.pick(&self.spotlit),
-            1 | 4 => self.dice.magnitude(1, count) - 1,
-            _ => self.dice.between(0, count - 1),
+        let rank = match self.rng.between(1, 5) {
+            1..=3 if !self.spotlit.is_empty() => self.rng.pick(&self.spotlit),
+            1 | 4 => self.rng.magnitude(1, count) - 1,
+            _ => self.rng.between(0, count - 1),
         };
         let worn = &self.keys[self.current[rank].0];
         if worn.unknown_writes >= MOST_UNKNOWN_WRITES {
@@ -131,18 +131,18 @@ impl Workload {
         let (kind, known) = (key.kind, key.last_known.clone());
         // Each order of some appends gives another value, which the search would have to try.
         let may_append = key.pending_writes + key.unknown_writes < 3;
-        let expiry = millis((now + self.dice.millis(5, 2000)).as_millis() as u64);
-        let delete = self.dice.chance(if self.ebb { 0.4 } else { 0.05 });
-        match (kind, self.dice.between(1, 8)) {
-            (Kind::Counter, _) => Op::Add(self.dice.magnitude(1, 1000) as i64),
-            (Kind::Vault, _) => Op::Trade(self.dice.pick(&[Purse::Left, Purse::Right])),
+        let expiry = millis((now + self.rng.millis(5, 2000)).as_millis() as u64);
+        let delete = self.rng.chance(if self.ebb { 0.4 } else { 0.05 });
+        match (kind, self.rng.between(1, 8)) {
+            (Kind::Counter, _) => Op::Add(self.rng.magnitude(1, 1000) as i64),
+            (Kind::Vault, _) => Op::Trade(self.rng.pick(&[Purse::Left, Purse::Right])),
             _ if delete => Op::Delete,
             (Kind::Field, 1) => Op::SetIf(None, self.value()),
             (Kind::Field, _) => Op::Put(self.value()),
             (Kind::Plain, 1 | 2) | (Kind::Session, 1) => Op::SetIf(known, self.value()),
             (Kind::Plain, 3) => Op::Swap(self.value()),
             (Kind::Plain | Kind::Session, 4) if may_append => {
-                Op::Append(self.dice.letters(9).into())
+                Op::Append(self.rng.letters(9).into())
             }
             (Kind::Session, 2) => Op::Persist,
             (Kind::Session, 3) => Op::ExpireAt(expiry),
@@ -152,7 +152,7 @@ impl Workload {
     }
 
     fn value(&mut self) -> Value {
-        let length = self.dice.magnitude(6, if self.ebb { 12 } else { self.largest_value });
-        self.dice.letters(length).into()
+        let length = self.rng.magnitude(6, if self.ebb { 12 } else { self.largest_value });
+        self.rng.letters(length).into()
     }
 }

@@ -28,15 +28,15 @@ pub enum Fault {
     EmptyStore,
     /// Flips a bit somewhere in a lane.
     Flip(LaneId),
-    Order(Order),
+    AdminRequest(Order),
     /// Has the clients send all they can, so that the next fault finds work under way.
-    Rush(Duration),
+    LoadBurst(Duration),
     /// Draws the clients to a few keys of this lane.
-    Spotlight(LaneId),
+    FocusLoad(LaneId),
 }
 
 impl World {
-    pub fn suffer(&mut self, fault: Fault) {
+    pub fn inject(&mut self, fault: Fault) {
         if self.is_spared(&fault) {
             return;
         }
@@ -45,10 +45,10 @@ impl World {
         let ends = |span: Duration| (now + span).min(self.nemesis.all_clear());
         match fault {
             Fault::End(site, power) => {
-                self.fleet.end(site, power, &mut self.network);
-                self.ledger.count_deaths(&self.fleet);
+                self.processes.end(site, power, &mut self.network);
+                self.loss_oracle.count_deaths(&self.processes);
             }
-            Fault::Start(site) => self.fleet.start(site, &mut self.network),
+            Fault::Start(site) => self.processes.start(site, &mut self.network),
             Fault::Pause(sites, span) => {
                 sites.into_iter().for_each(|site| self.network.scheduler.pause(site, ends(span)));
             }
@@ -58,26 +58,26 @@ impl World {
                 }
             }
             Fault::Reset(one, other) => self.network.reset(one, other),
-            Fault::StepClock(site) => self.fleet.step_clock(site),
+            Fault::StepClock(site) => self.processes.step_clock(site),
             Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
             Fault::FreezeStore(span) => self.store.frozen_until = ends(span),
             Fault::RestoreStore(version) => self.store.restore(version),
             Fault::EmptyStore => self.store.empty(),
             Fault::Flip(lane) => self.flip(lane),
-            Fault::Order(order) => drop(self.order(order)),
-            Fault::Spotlight(lane) => self.workload.spotlight(lane, &self.map()),
-            Fault::Rush(span) => {
-                self.workload.rush_until = self.workload.rush_until.max(now + span);
-                self.clients.iter_mut().for_each(|client| client.rouse(&mut self.network));
+            Fault::AdminRequest(order) => drop(self.admin_request(order)),
+            Fault::FocusLoad(lane) => self.workload.focus_on(lane, &self.map()),
+            Fault::LoadBurst(span) => {
+                self.workload.burst_until = self.workload.burst_until.max(now + span);
+                self.clients.iter_mut().for_each(|client| client.wake(&mut self.network));
             }
         }
     }
 
     fn is_spared(&self, fault: &Fault) -> bool {
         match *fault {
-            Fault::Start(site) => self.network.power(site) == Power::Running,
+            Fault::Start(site) => self.network.machine_state(site) == Power::Running,
             Fault::End(Site::Node(seat), _) => {
-                !self.scenario.merciless && !self.ledger.can_spare(seat, &self.fleet)
+                !self.scenario.merciless && !self.loss_oracle.can_spare(seat, &self.processes)
             }
             _ => false,
         }
@@ -85,13 +85,15 @@ impl World {
 
     fn flip(&mut self, lane: LaneId) {
         let holder = self.map().stripe(lane.stripe).places[usize::from(lane.place)];
-        let Some(seat) = holder.and_then(|holder| self.fleet.seat_of(holder.node)) else { return };
-        let node = &mut self.fleet.nodes.get_mut(&seat).expect("it lives").node;
+        let Some(seat) = holder.and_then(|holder| self.processes.address_of(holder.node)) else {
+            return;
+        };
+        let node = &mut self.processes.nodes.get_mut(&seat).expect("it lives").node;
         let view = node.lanes().into_iter().find(|view| view.lane == lane);
         let Some(length) = view.map(|view| view.bytes.len()).filter(|length| *length > 0) else {
             return;
         };
-        let bit = self.dice.between(0, length * 8 - 1) as u64;
+        let bit = self.rng.between(0, length * 8 - 1) as u64;
         info!("bit {bit} flips at {seat:?}");
         self.flipped = true;
         #[cfg(debug_assertions)]

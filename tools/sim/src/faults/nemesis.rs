@@ -25,7 +25,7 @@ const MOST_STRIKES: usize = 10;
 
 pub struct Nemesis {
     scenario: Rc<Scenario>,
-    dice: Dice,
+    rng: Dice,
     agenda: Agenda<Plan>,
     storm: Storm,
     /// No trouble starts after this,
@@ -39,7 +39,7 @@ pub struct Nemesis {
 
 enum Plan {
     /// The victim is any holder, if none is named.
-    Trouble(Trouble, Option<Seat>),
+    Pattern(Trouble, Option<Seat>),
     Fault(Fault),
 }
 
@@ -47,7 +47,7 @@ impl Nemesis {
     pub fn new(scenario: Rc<Scenario>, dice: Dice) -> Self {
         Self {
             scenario,
-            dice,
+            rng: dice,
             agenda: Agenda::default(),
             storm: Storm::Decay,
             storm_ends: Time::ZERO,
@@ -72,22 +72,22 @@ impl Nemesis {
     /// Starts a storm. A plot turns on `busy_lane`.
     pub fn begin(&mut self, storm: Storm, busy_lane: LaneId, map: &Map, now: Time) {
         let (length, longest) = match storm {
-            Storm::Brief(length) => (length, length + self.dice.millis(200, 2000)),
+            Storm::Brief(length) => (length, length + self.rng.millis(200, 2000)),
             Storm::Long => (millis(4000), millis(14_000)),
             Storm::Decay => (millis(1000), millis(1100)),
-            Storm::Plot(plot) => plot.lengths(),
+            Storm::Scripted(plot) => plot.lengths(),
         };
         (self.storm, self.storm_ends, self.all_clear) = (storm, now + length, now + longest);
         (self.strikes_left, self.cast) = (0, None);
         match storm {
-            Storm::Brief(_) | Storm::Long => self.plan_troubles(now),
+            Storm::Brief(_) | Storm::Long => self.plan_patterns(now),
             Storm::Decay => self.plan_decay(map, now),
-            Storm::Plot(plot) => {
-                let cast = Cast::new(busy_lane, map, &mut self.dice);
-                self.stage(map, now, |script| plot.open(&cast, script));
+            Storm::Scripted(plot) => {
+                let cast = Cast::new(busy_lane, map, &mut self.rng);
+                self.stage(map, now, |script| plot.first_stage(&cast, script));
                 self.cast = Some(cast);
-                if self.dice.chance(0.2) {
-                    self.plan_troubles(now);
+                if self.rng.chance(0.2) {
+                    self.plan_patterns(now);
                 }
             }
         }
@@ -98,7 +98,7 @@ impl Nemesis {
         loop {
             match self.agenda.take_due(now)?.1 {
                 Plan::Fault(fault) => return Some(fault),
-                Plan::Trouble(trouble, victim) => self.unfold(trouble, victim, map, now),
+                Plan::Pattern(trouble, victim) => self.unfold(trouble, victim, map, now),
             }
         }
     }
@@ -106,18 +106,18 @@ impl Nemesis {
     /// Sees a change of the map, before any node does.
     pub fn handle_change(&mut self, before: &Map, after: &Map, now: Time) {
         let has_heir = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
-        if let Storm::Plot(plot) = self.storm {
+        if let Storm::Scripted(plot) = self.storm {
             if let Some(cast) = self.cast.take_if(|cast| has_heir(cast.lane)) {
-                self.stage(after, now, |script| plot.follow(&cast, script));
+                self.stage(after, now, |script| plot.next_stage(&cast, script));
             }
             return;
         }
         let lanes = after.slots.iter().map(|range| range.lane);
-        if let Some(lane) = self.dice.any(lanes.filter(|lane| has_heir(*lane))) {
-            self.agenda.add(now, Plan::Fault(Fault::Spotlight(lane)));
+        if let Some(lane) = self.rng.any(lanes.filter(|lane| has_heir(*lane))) {
+            self.agenda.add(now, Plan::Fault(Fault::FocusLoad(lane)));
         }
         for (old, new) in before.stripes.iter().zip(&after.stripes) {
-            if old != new && self.takes_aim(self.scenario.aim, now) {
+            if old != new && self.takes_aim(self.scenario.targeting, now) {
                 self.strike_stripe((old, before), (new, after), now);
             }
         }
@@ -125,14 +125,14 @@ impl Nemesis {
 
     /// Sees a node take a rare path.
     pub fn handle_rare(&mut self, path: Rare, seat: Seat, now: Time) {
-        if self.scenario.omens.contains(&path) && self.takes_aim(0.3, now) {
-            let (delay, trouble) = (self.trips(2), self.dice.pick(Trouble::AIMED));
+        if self.scenario.triggers.contains(&path) && self.takes_aim(0.3, now) {
+            let (delay, trouble) = (self.trips(2), self.rng.pick(Trouble::TARGETED));
             self.plan(now + delay, trouble, Some(seat));
         }
     }
 
     fn takes_aim(&mut self, probability: f64, now: Time) -> bool {
-        let aims = self.strikes_left > 0 && now < self.storm_ends && self.dice.chance(probability);
+        let aims = self.strikes_left > 0 && now < self.storm_ends && self.rng.chance(probability);
         self.strikes_left -= usize::from(aims);
         aims
     }
@@ -142,20 +142,20 @@ impl Nemesis {
             stripe.holders().map(|(_, h)| (Seat::of(h.node, map), h.incarnation)).collect()
         });
         let leavers = old.iter().filter(|tenure| !new.contains(tenure));
-        for &(seat, _) in self.dice.some(leavers, 0.6) {
+        for &(seat, _) in self.rng.some(leavers, 0.6) {
             self.deceive(seat, now);
         }
         let newcomers = new.iter().filter(|tenure| !old.contains(tenure));
-        for _ in 0..self.dice.between(1, 3) {
-            let newcomer = self.dice.any(newcomers.clone()).filter(|_| self.dice.chance(0.6));
-            let (seat, _) = *newcomer.unwrap_or(&self.dice.pick(&new));
-            let delay = match self.dice.between(1, 4) {
+        for _ in 0..self.rng.between(1, 3) {
+            let newcomer = self.rng.any(newcomers.clone()).filter(|_| self.rng.chance(0.6));
+            let (seat, _) = *newcomer.unwrap_or(&self.rng.pick(&new));
+            let delay = match self.rng.between(1, 4) {
                 1 => Duration::ZERO,
                 2 => self.scenario.store_latency + self.trips(10),
                 3 => self.first_writes(),
-                _ => self.dice.millis(1, 600),
+                _ => self.rng.millis(1, 600),
             };
-            let trouble = self.dice.pick(Trouble::AIMED);
+            let trouble = self.rng.pick(Trouble::TARGETED);
             self.plan(now + delay, trouble, Some(seat));
         }
     }
@@ -163,8 +163,8 @@ impl Nemesis {
     /// Keeps a replaced holder from learning of it, while clients try both it and its heir.
     fn deceive(&mut self, seat: Seat, now: Time) {
         let controllers = (0..self.scenario.controllers).map(Site::Controller);
-        let peers = self.dice.some(self.scenario.layout.seats().map(Site::Node), 0.9);
-        let span = self.dice.millis(100, 1500);
+        let peers = self.rng.some(self.scenario.layout.node_addresses().map(Site::Node), 0.9);
+        let span = self.rng.millis(100, 1500);
         let stall = Fault::Stall(controllers.chain(peers).collect(), vec![Site::Node(seat)], span);
         self.agenda.add(now, Plan::Fault(stall));
         let takeover = now + self.scenario.store_latency + self.trips(6);
@@ -173,22 +173,22 @@ impl Nemesis {
 
     fn first_writes(&mut self) -> Duration {
         // A new owner waits for its predecessor only if that has lately had a lease.
-        let wait = self.dice.pick(&[Duration::ZERO, MIN_LEASE * 7 / 6]);
-        let drift = if self.scenario.drift { self.dice.pick(&[0.928, 1.082]) } else { 1.0 };
-        wait.mul_f64(drift) + self.dice.within(self.scenario.store_latency) + self.trips(10)
+        let wait = self.rng.pick(&[Duration::ZERO, MIN_LEASE * 7 / 6]);
+        let drift = if self.scenario.drift { self.rng.pick(&[0.928, 1.082]) } else { 1.0 };
+        wait.mul_f64(drift) + self.rng.within(self.scenario.store_latency) + self.trips(10)
     }
 
     fn plan(&mut self, due: Time, trouble: Trouble, victim: Option<Seat>) {
-        if self.dice.chance(0.6) {
+        if self.rng.chance(0.6) {
             let lead = self.trips(4);
             self.rush(due.saturating_sub(lead));
         }
-        self.agenda.add(due, Plan::Trouble(trouble, victim));
+        self.agenda.add(due, Plan::Pattern(trouble, victim));
     }
 
     fn rush(&mut self, due: Time) {
-        let span = self.scenario.wiring.latency * 5 + self.trips(15);
-        self.agenda.add(due, Plan::Fault(Fault::Rush(span)));
+        let span = self.scenario.network.latency * 5 + self.trips(15);
+        self.agenda.add(due, Plan::Fault(Fault::LoadBurst(span)));
     }
 
     fn unfold(&mut self, trouble: Trouble, victim: Option<Seat>, map: &Map, now: Time) {
@@ -201,48 +201,48 @@ impl Nemesis {
     }
 
     fn stage(&mut self, map: &Map, now: Time, write: impl FnOnce(&mut Script<'_>)) {
-        let (scenario, dice) = (&*self.scenario, &mut self.dice);
-        let mut script = Script { scenario, map, dice, faults: Vec::new() };
+        let (scenario, dice) = (&*self.scenario, &mut self.rng);
+        let mut script = Script { scenario, map, rng: dice, faults: Vec::new() };
         write(&mut script);
         for (delay, fault) in script.faults {
             self.agenda.add((now + delay).min(self.all_clear), Plan::Fault(fault));
         }
     }
 
-    fn plan_troubles(&mut self, now: Time) {
+    fn plan_patterns(&mut self, now: Time) {
         self.strikes_left = MOST_STRIKES;
         let mut due = now;
         while due < self.storm_ends {
-            let trouble = self.dice.pick(&self.scenario.troubles);
+            let trouble = self.rng.pick(&self.scenario.fault_patterns);
             self.plan(due, trouble, None);
-            due += self.dice.within(self.scenario.lull);
+            due += self.rng.within(self.scenario.fault_interval);
         }
     }
 
     /// A damaged lane is one failure, which leaves room for m - 1 more.
     fn plan_decay(&mut self, map: &Map, now: Time) {
         let mut faults = Vec::new();
-        for (stripe, _) in map.each_stripe() {
-            let place = self.dice.between(0, map.code.width() - 1) as u8;
-            faults.extend(vec![Fault::Flip(LaneId { stripe, place }); self.dice.between(1, 6)]);
+        for (stripe, _) in map.stripes_with_ids() {
+            let place = self.rng.between(0, map.code.width() - 1) as u8;
+            faults.extend(vec![Fault::Flip(LaneId { stripe, place }); self.rng.between(1, 6)]);
         }
-        for _ in 0..self.dice.between(0, usize::from(map.code.m) - 1) {
+        for _ in 0..self.rng.between(0, usize::from(map.code.m) - 1) {
             faults.push(Fault::End(Site::Node(self.any_holder(map)), Power::Stopped));
         }
-        let spread = self.dice.millis(10, 1000);
+        let spread = self.rng.millis(10, 1000);
         for fault in faults {
-            self.agenda.add(now + self.dice.within(spread), Plan::Fault(fault));
+            self.agenda.add(now + self.rng.within(spread), Plan::Fault(fault));
         }
     }
 
     fn any_holder(&mut self, map: &Map) -> Seat {
         let holders = map.stripes.iter().flat_map(Stripe::holders);
-        let (_, holder) = self.dice.any(holders).expect("data places are never vacant");
+        let (_, holder) = self.rng.any(holders).expect("data places are never vacant");
         Seat::of(holder.node, map)
     }
 
     /// The time of up to `count` trips across the network.
     fn trips(&mut self, count: u32) -> Duration {
-        self.dice.within(self.scenario.wiring.latency * count)
+        self.rng.within(self.scenario.network.latency * count)
     }
 }

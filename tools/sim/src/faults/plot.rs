@@ -18,31 +18,31 @@ use crate::time::millis;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plot {
     /// An owner that its peers cannot reach is replaced, with its lease freshly renewed.
-    Usurpation,
+    EvictLeasedOwner,
     /// The grants that an owner asked for reach it only after it has been replaced.
     LateGrant,
     /// An owner is replaced for a silence that has just ended, so it is taking writes again. The
     /// last of those reach its parities, and their acknowledgements do not come back.
-    Hindsight,
+    LookBackPastCut,
     /// An owner is cut off together with a controller, which cannot reach the store.
-    Secession,
+    LeaseWithoutStore,
     /// An owner is replaced unawares. Then the store forgets that, and a new controller hears the
     /// old owner alone.
-    Restoration,
+    StoreForgetsEviction,
     /// A few nodes hear of a change that the store then loses, and the rest hear of another.
-    Schism,
+    ForkedMap,
     /// A halted owner retracts a write that its parities hold. The store takes no swap until
     /// the halt is over and the owner is due for eviction.
-    Limbo,
+    EvictAfterHalt,
     /// A new owner's cut reaches only the parity that has nothing to undo. It writes, and dies.
     HalfCut,
     /// Two lanes are being rebuilt. One waits for a residual, while the other writes and is lost
     /// once more.
     StaleResidual,
     /// An evicted parity goes on asking the owners for pages.
-    Ghost,
+    EvictedParityAsks,
     /// A node is away until the map has dropped it.
-    Exile,
+    DroppedNodeReturns,
 }
 
 /// Who plays which part.
@@ -77,99 +77,101 @@ impl Cast {
 impl Plot {
     /// Some are listed twice, because they succeed less often.
     pub const ALL: &[Self] = &[
-        Self::Usurpation,
+        Self::EvictLeasedOwner,
         Self::LateGrant,
-        Self::Hindsight,
-        Self::Secession,
-        Self::Restoration,
-        Self::Schism,
-        Self::Limbo,
+        Self::LookBackPastCut,
+        Self::LeaseWithoutStore,
+        Self::StoreForgetsEviction,
+        Self::ForkedMap,
+        Self::EvictAfterHalt,
         Self::HalfCut,
         Self::HalfCut,
         Self::StaleResidual,
         Self::StaleResidual,
-        Self::Ghost,
-        Self::Exile,
+        Self::EvictedParityAsks,
+        Self::DroppedNodeReturns,
     ];
 
     /// How long clients are busy, and how long the faults may last.
     pub fn lengths(self) -> (Duration, Duration) {
         match self {
-            Self::Exile => (millis(500), millis(36_000)),
-            Self::Restoration | Self::Schism | Self::Limbo => (millis(3500), millis(5000)),
+            Self::DroppedNodeReturns => (millis(500), millis(36_000)),
+            Self::StoreForgetsEviction | Self::ForkedMap | Self::EvictAfterHalt => {
+                (millis(3500), millis(5000))
+            }
             _ => (millis(2000), millis(3000)),
         }
     }
 
     /// The first act.
-    pub fn open(self, cast: &Cast, script: &mut Script<'_>) {
-        script.now(Fault::Spotlight(cast.lane));
+    pub fn first_stage(self, cast: &Cast, script: &mut Script<'_>) {
+        script.now(Fault::FocusLoad(cast.lane));
         let (owner, whole_run) = (cast.owner, self.lengths().1);
         match self {
-            Self::Usurpation => script.sever(vec![owner], script.nodes(), whole_run),
+            Self::EvictLeasedOwner => script.partition(vec![owner], script.nodes(), whole_run),
             Self::LateGrant => {
                 let (held_up, cut_off) = (millis(1200), millis(30) + script.trips(2, 4));
-                script.rush(Duration::ZERO, 20);
+                script.load_burst(Duration::ZERO, 20);
                 script.at(millis(5), Fault::Stall(script.nodes(), vec![owner], held_up));
                 script.at(cut_off, Fault::Stall(vec![owner], script.nodes(), whole_run));
                 script.now(Fault::Stall(script.controllers(), vec![owner], whole_run));
-                script.rush(held_up - millis(100), 60);
+                script.load_burst(held_up - millis(100), 60);
             }
-            Self::Hindsight => blame_late(owner, script),
-            Self::Secession => {
+            Self::LookBackPastCut => blame_late(owner, script),
+            Self::LeaseWithoutStore => {
                 let rest = [script.nodes(), script.controllers()[1..].to_vec(), vec![Site::Store]];
                 let rest = rest.concat().into_iter().filter(|site| *site != owner).collect();
-                script.sever(vec![owner, Site::Controller(0)], rest, whole_run);
+                script.partition(vec![owner, Site::Controller(0)], rest, whole_run);
             }
-            Self::Restoration => restore(owner, whole_run, script),
-            Self::Schism => fork(cast, script),
-            Self::Limbo => halt(cast, whole_run, script),
+            Self::StoreForgetsEviction => restore(owner, whole_run, script),
+            Self::ForkedMap => fork(cast, script),
+            Self::EvictAfterHalt => halt(cast, whole_run, script),
             Self::HalfCut => {
-                script.rush(Duration::ZERO, 10);
+                script.load_burst(Duration::ZERO, 10);
                 script.now(Fault::Stall(vec![owner], vec![cast.parities[0]], millis(500)));
                 let death = script.trips(3, 8);
                 script.at(death, Fault::End(owner, Power::Stopped));
             }
             Self::StaleResidual => {
                 // So slow that an owner answers one parity's question, and then none for a second.
-                script.now(Fault::Order(Order::SetRepairRate { bytes_per_s: 200 }));
+                script.now(Fault::AdminRequest(Order::SetRepairRate { bytes_per_s: 200 }));
                 let lead = script.trips(0, 3);
                 script.at(millis(100), Fault::End(cast.others[0], Power::Stopped));
                 script.at(millis(100) + lead, Fault::End(owner, Power::Stopped));
             }
-            Self::Ghost => {
+            Self::EvictedParityAsks => {
                 // Its questions arrive after its eviction, and the answers ahead of the news.
                 let (ghost, span) =
-                    (cast.parities[0], millis(850) + script.dice.within(millis(100)));
+                    (cast.parities[0], millis(850) + script.rng.within(millis(100)));
                 script.now(Fault::Stall(vec![ghost], script.nodes(), span));
                 script.now(Fault::Stall(script.controllers(), vec![ghost], whole_run));
                 script
                     .at(millis(600), Fault::Stall(script.nodes(), vec![ghost], span - millis(570)));
-                script.rush(millis(760), 30);
+                script.load_burst(millis(760), 30);
             }
-            Self::Exile => {
-                let span = millis(29_000) + script.dice.within(millis(6000));
+            Self::DroppedNodeReturns => {
+                let span = millis(29_000) + script.rng.within(millis(6000));
                 script.now(Fault::Pause(vec![owner], span));
             }
         }
     }
 
     /// The second act, at the moment when the store gives the lane a new owner.
-    pub fn follow(self, cast: &Cast, script: &mut Script<'_>) {
+    pub fn next_stage(self, cast: &Cast, script: &mut Script<'_>) {
         let heir = owner_of(cast.lane, script.map);
         match self {
-            Self::Usurpation | Self::Limbo => {
+            Self::EvictLeasedOwner | Self::EvictAfterHalt => {
                 script.now(Fault::Stall(script.controllers(), vec![cast.owner], millis(500)));
-                script.rush(Duration::ZERO, 60);
+                script.load_burst(Duration::ZERO, 60);
             }
-            Self::Hindsight => {
+            Self::LookBackPastCut => {
                 let informers = [script.controllers(), script.nodes()].concat();
                 script.now(Fault::Stall(informers, vec![cast.owner], millis(500)));
-                script.rush(Duration::ZERO, 40);
+                script.load_burst(Duration::ZERO, 40);
             }
             Self::HalfCut => {
                 // Held up in its fence, the heir has no time to find the other parity silent.
-                let held_up = millis(150) + script.dice.within(millis(200));
+                let held_up = millis(150) + script.rng.within(millis(200));
                 script.now(Fault::Stall(vec![cast.parities[0]], vec![heir], held_up));
                 script
                     .at(millis(130), Fault::Stall(vec![heir], vec![cast.parities[1]], millis(600)));
@@ -183,30 +185,30 @@ impl Plot {
                 die_after_first_writes(heir, script);
             }
             Self::LateGrant
-            | Self::Secession
-            | Self::Restoration
-            | Self::Schism
-            | Self::Ghost
-            | Self::Exile => {}
+            | Self::LeaseWithoutStore
+            | Self::StoreForgetsEviction
+            | Self::ForkedMap
+            | Self::EvictedParityAsks
+            | Self::DroppedNodeReturns => {}
         }
     }
 }
 
 /// The store takes no swap until the owner is back, and its peers' word of that is held up.
 fn blame_late(owner: Site, script: &mut Script<'_>) {
-    let back = millis(800) + script.dice.within(millis(100));
+    let back = millis(800) + script.rng.within(millis(100));
     let peers: Vec<Site> = script.nodes().into_iter().filter(|site| *site != owner).collect();
-    script.sever(vec![owner], peers.clone(), back);
+    script.partition(vec![owner], peers.clone(), back);
     script.now(Fault::FreezeStore(back + millis(20)));
     script.at(back, Fault::Stall(peers, script.controllers(), millis(250)));
-    script.rush(back, 60);
+    script.load_burst(back, 60);
 }
 
 fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
     let (amnesia, controllers) = (millis(1700), script.controllers());
     let others: Vec<Site> = script.nodes().into_iter().filter(|site| *site != owner).collect();
-    script.sever(vec![owner], others.clone(), whole_run);
-    script.sever(vec![owner], controllers.clone(), amnesia);
+    script.partition(vec![owner], others.clone(), whole_run);
+    script.partition(vec![owner], controllers.clone(), amnesia);
     script.at(amnesia, Fault::Stall(others, controllers.clone(), millis(1500)));
     for controller in controllers {
         script.now(Fault::Reset(owner, controller));
@@ -216,17 +218,20 @@ fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
 
 fn fork(cast: &Cast, script: &mut Script<'_>) {
     let (mut many, controllers) = (script.nodes(), script.controllers());
-    script.dice.shuffle(&mut many);
-    let few = many.split_off(many.len() - script.dice.between(1, 3));
-    let (amnesia, apart) = (millis(50) + script.trips(0, 20), script.dice.millis(200, 2500));
+    script.rng.shuffle(&mut many);
+    let few = many.split_off(many.len() - script.rng.between(1, 3));
+    let (amnesia, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
     script.now(Fault::Stall(controllers.clone(), many.clone(), amnesia));
-    script.sever(few.clone(), many.clone(), apart);
-    let victim = script.dice.pick(&[cast.owner, cast.parities[0]]);
+    script.partition(few.clone(), many.clone(), apart);
+    let victim = script.rng.pick(&[cast.owner, cast.parities[0]]);
     let drain = Order::Drain { address: victim.address(Port::Client) };
-    let causes =
-        [Fault::End(victim, Power::Stopped), Fault::Order(drain), Fault::Order(Order::Scrub)];
+    let causes = [
+        Fault::End(victim, Power::Stopped),
+        Fault::AdminRequest(drain),
+        Fault::AdminRequest(Order::Scrub),
+    ];
     for delay in [Duration::ZERO, amnesia + millis(20)] {
-        let cause = causes[script.dice.between(0, causes.len() - 1)].clone();
+        let cause = causes[script.rng.between(0, causes.len() - 1)].clone();
         script.at(delay, cause);
     }
     script.at(amnesia, Fault::Stall(few, controllers, apart));
@@ -244,18 +249,18 @@ fn forget(delay: Duration, script: &mut Script<'_>) {
 
 fn halt(cast: &Cast, whole_run: Duration, script: &mut Script<'_>) {
     let (cut_off, wake) = (script.trips(5, 10), millis(1500));
-    script.rush(Duration::ZERO, 10);
+    script.load_burst(Duration::ZERO, 10);
     script.now(Fault::Stall(script.nodes(), vec![cast.owner], whole_run));
     script.at(cut_off, Fault::Stall(vec![cast.owner], script.nodes(), whole_run));
     let sleepers = cast.others.iter().chain(&cast.parities).take(cast.parities.len());
     script.at(cut_off, Fault::Pause(sleepers.copied().collect(), wake));
-    let frozen = millis(600) + script.dice.within(millis(900));
+    let frozen = millis(600) + script.rng.within(millis(900));
     script.at(wake, Fault::FreezeStore(frozen));
 }
 
 fn die_after_first_writes(heir: Site, script: &mut Script<'_>) {
-    script.rush(millis(320), 40);
-    let death = millis(390) + script.dice.within(millis(100));
+    script.load_burst(millis(320), 40);
+    let death = millis(390) + script.rng.within(millis(100));
     script.at(death, Fault::End(heir, Power::Stopped));
 }
 

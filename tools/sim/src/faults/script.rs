@@ -12,7 +12,7 @@ use crate::site::Site;
 pub struct Script<'a> {
     pub scenario: &'a Scenario,
     pub map: &'a Map,
-    pub dice: &'a mut Dice,
+    pub rng: &'a mut Dice,
     pub faults: Vec<(Duration, Fault)>,
 }
 
@@ -26,24 +26,24 @@ impl Script<'_> {
     }
 
     /// Has the clients send all they can, for the time of so many `trips` across the network.
-    pub fn rush(&mut self, delay: Duration, trips: u32) {
-        self.at(delay, Fault::Rush(self.scenario.wiring.latency * trips));
+    pub fn load_burst(&mut self, delay: Duration, trips: u32) {
+        self.at(delay, Fault::LoadBurst(self.scenario.network.latency * trips));
     }
 
     /// Cuts two sides off from each other.
-    pub fn sever(&mut self, one: Vec<Site>, other: Vec<Site>, span: Duration) {
+    pub fn partition(&mut self, one: Vec<Site>, other: Vec<Site>, span: Duration) {
         self.now(Fault::Stall(one.clone(), other.clone(), span));
         self.now(Fault::Stall(other, one, span));
     }
 
     /// The time of between `fewest` and `most` trips across the network.
     pub fn trips(&mut self, fewest: u32, most: u32) -> Duration {
-        let trip = self.scenario.wiring.latency;
-        trip * fewest + self.dice.within(trip * (most - fewest))
+        let trip = self.scenario.network.latency;
+        trip * fewest + self.rng.within(trip * (most - fewest))
     }
 
     pub fn nodes(&self) -> Vec<Site> {
-        self.scenario.layout.seats().map(Site::Node).collect()
+        self.scenario.layout.node_addresses().map(Site::Node).collect()
     }
 
     pub fn controllers(&self) -> Vec<Site> {

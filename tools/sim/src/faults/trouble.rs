@@ -40,7 +40,7 @@ pub enum Trouble {
     ControllerPause,
     StoreOutage,
     /// The store is restored from an old copy, or emptied.
-    StoreAmnesia,
+    StoreDataLoss,
     Join,
     Drain,
     /// Rebuilds and moves take long enough for other things to happen in them.
@@ -66,7 +66,7 @@ impl Trouble {
         Self::ControllerCrash,
         Self::ControllerPause,
         Self::StoreOutage,
-        Self::StoreAmnesia,
+        Self::StoreDataLoss,
         Self::Join,
         Self::Drain,
         Self::SlowRepair,
@@ -77,7 +77,7 @@ impl Trouble {
     pub const EVICTING: &[Self] = &[Self::Crash, Self::Tear, Self::Tear, Self::Isolation];
 
     /// What strikes a stripe at a delicate moment.
-    pub const AIMED: &[Self] = &[
+    pub const TARGETED: &[Self] = &[
         Self::Crash,
         Self::Tear,
         Self::Tear,
@@ -102,69 +102,68 @@ impl Strike<'_, '_> {
     pub fn write(&mut self, trouble: Trouble) {
         let node = Site::Node(self.victim);
         let controller =
-            Site::Controller(self.script.dice.between(0, self.script.scenario.controllers - 1));
+            Site::Controller(self.script.rng.between(0, self.script.scenario.controllers - 1));
         let span = self.span();
         match trouble {
             Trouble::Crash => self.crash(node, Power::Stopped, Duration::ZERO),
-            Trouble::PowerCut => self.crash(node, Power::Dark, Duration::ZERO),
+            Trouble::PowerCut => self.crash(node, Power::PoweredOff, Duration::ZERO),
             Trouble::Tear => self.tear(span),
             Trouble::Pause => self.script.now(Fault::Pause(vec![node], span)),
             Trouble::Isolation => self.isolate(span),
             Trouble::Outage => self.outage(span),
             Trouble::Blackout => self.blackout(span),
             Trouble::Split => self.split(span),
-            Trouble::Lag => (0..self.script.dice.between(1, 4)).for_each(|_| self.lag()),
+            Trouble::Lag => (0..self.script.rng.between(1, 4)).for_each(|_| self.lag()),
             Trouble::Congestion => self.congest(span),
-            Trouble::Resets => (0..self.script.dice.between(1, 6)).for_each(|_| self.reset()),
+            Trouble::Resets => (0..self.script.rng.between(1, 6)).for_each(|_| self.reset()),
             Trouble::LateMap => {
                 let controllers = self.script.controllers();
                 self.script.now(Fault::Stall(controllers, vec![node], span));
             }
             Trouble::ClockStep => {
-                let site = self.script.dice.pick(&[node, node, controller]);
+                let site = self.script.rng.pick(&[node, node, controller]);
                 self.script.now(Fault::StepClock(site));
             }
             Trouble::ControllerCrash => {
-                let power = self.script.dice.pick(&[Power::Stopped, Power::Dark]);
+                let power = self.script.rng.pick(&[Power::Stopped, Power::PoweredOff]);
                 self.script.now(Fault::End(controller, power));
                 self.script.at(span, Fault::Start(controller));
             }
             Trouble::ControllerPause => self.script.now(Fault::Pause(vec![controller], span)),
             Trouble::StoreOutage => self.store_outage(controller, span),
-            Trouble::StoreAmnesia if self.script.dice.chance(0.7) => {
+            Trouble::StoreDataLoss if self.script.rng.chance(0.7) => {
                 self.script.now(Fault::RestoreStore(None))
             }
-            Trouble::StoreAmnesia => self.script.now(Fault::EmptyStore),
+            Trouble::StoreDataLoss => self.script.now(Fault::EmptyStore),
             Trouble::Join => {
-                let seats = self.script.dice.some(self.script.nodes(), 0.5);
+                let seats = self.script.rng.some(self.script.nodes(), 0.5);
                 seats.into_iter().for_each(|site| self.script.now(Fault::Start(site)));
             }
             Trouble::Drain => self.drain(span),
             Trouble::SlowRepair => {
-                let bytes_per_s = self.script.dice.magnitude(1 << 8, 1 << 16) as u64;
-                self.script.now(Fault::Order(Order::SetRepairRate { bytes_per_s }));
+                let bytes_per_s = self.script.rng.magnitude(1 << 8, 1 << 16) as u64;
+                self.script.now(Fault::AdminRequest(Order::SetRepairRate { bytes_per_s }));
             }
-            Trouble::Scrub => self.script.now(Fault::Order(Order::Scrub)),
+            Trouble::Scrub => self.script.now(Fault::AdminRequest(Order::Scrub)),
         }
     }
 
     /// How long a fault lasts: often just either side of some timeout.
     fn span(&mut self) -> Duration {
-        if self.long && self.script.dice.chance(0.3) {
-            millis(9000) + self.script.dice.within(millis(3000))
-        } else if self.script.dice.chance(0.5) {
-            let timeout =
-                millis(self.script.dice.pick(&[250, 300, 350, 500, 600, 750, 1000, 1500]));
-            timeout * 4 / 5 + self.script.dice.within(timeout * 2 / 5)
+        if self.long && self.script.rng.chance(0.3) {
+            millis(9000) + self.script.rng.within(millis(3000))
+        } else if self.script.rng.chance(0.5) {
+            let timeout = millis(self.script.rng.pick(&[250, 300, 350, 500, 600, 750, 1000, 1500]));
+            timeout * 4 / 5 + self.script.rng.within(timeout * 2 / 5)
         } else {
-            self.script.dice.millis(20, 5000)
+            self.script.rng.millis(20, 5000)
         }
     }
 
     fn crash(&mut self, site: Site, power: Power, delay: Duration) {
         self.script.at(delay, Fault::End(site, power));
-        if self.script.dice.chance(0.8) {
-            let downtime = self.script.dice.millis(1, 2500);
+        if self.script.rng.chance(0.8) {
+            let downtime = self.script.rng.millis(1, 2500);
             self.script.at(delay + downtime, Fault::Start(site));
         }
     }
@@ -173,7 +172,7 @@ impl Strike<'_, '_> {
         let (node, laggard) = (Site::Node(self.victim), self.partner());
         let delay = self.script.trips(0, 8);
         self.script.now(Fault::Stall(vec![node], vec![laggard], span));
-        if self.script.dice.chance(0.75) {
+        if self.script.rng.chance(0.75) {
             self.crash(node, Power::Stopped, delay);
         } else {
             self.script.at(delay, Fault::Pause(vec![node], span));
@@ -181,13 +180,12 @@ impl Strike<'_, '_> {
     }
 
     fn isolate(&mut self, span: Duration) {
-        let others = match self.script.dice.between(1, 5) {
+        let others = match self.script.rng.between(1, 5) {
             1 => self.script.controllers(),
             2 => self.script.nodes(),
-            3 => self
-                .script
-                .dice
-                .some([self.script.nodes(), self.script.controllers()].concat(), 0.6),
+            3 => {
+                self.script.rng.some([self.script.nodes(), self.script.controllers()].concat(), 0.6)
+            }
             _ => [self.script.nodes(), self.script.controllers()].concat(),
         };
         self.part(vec![Site::Node(self.victim)], others, span);
@@ -196,7 +194,7 @@ impl Strike<'_, '_> {
     /// Cuts two sides off from each other, both ways or one.
     fn part(&mut self, one: Vec<Site>, other: Vec<Site>, span: Duration) {
         let (out, back) =
-            self.script.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+            self.script.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         if out {
             self.script.now(Fault::Stall(one.clone(), other.clone(), span));
         }
@@ -207,27 +205,29 @@ impl Strike<'_, '_> {
 
     fn outage(&mut self, span: Duration) {
         let layout = self.script.scenario.layout;
-        let reach = self.script.dice.between(1, 4);
+        let reach = self.script.rng.between(1, 4);
         let domain = |seat: Seat| match reach {
             1 | 2 => layout.rack(seat).unwrap_or(layout.host(seat)),
             3 if layout.pods > 1 => self.pod(seat),
             _ => layout.host(seat),
         };
         let (struck, rest): (Vec<Seat>, Vec<Seat>) =
-            layout.seats().partition(|&seat| domain(seat) == domain(self.victim));
+            layout.node_addresses().partition(|&seat| domain(seat) == domain(self.victim));
         let [struck, rest] =
             [struck, rest].map(|seats| seats.into_iter().map(Site::Node).collect::<Vec<_>>());
-        match self.script.dice.between(1, 3) {
+        match self.script.rng.between(1, 3) {
             1 => self.part(struck, [rest, self.script.controllers()].concat(), span),
             2 => self.silence(struck, span),
-            _ => struck.into_iter().for_each(|site| self.crash(site, Power::Dark, Duration::ZERO)),
+            _ => struck
+                .into_iter()
+                .for_each(|site| self.crash(site, Power::PoweredOff, Duration::ZERO)),
         }
     }
 
     fn blackout(&mut self, span: Duration) {
-        let share = self.script.dice.pick(&[0.5, 1.0]);
-        let nodes = self.script.dice.some(self.script.nodes(), share);
-        if self.script.scenario.merciless && self.script.dice.chance(0.4) {
+        let share = self.script.rng.pick(&[0.5, 1.0]);
+        let nodes = self.script.rng.some(self.script.nodes(), share);
+        if self.script.scenario.merciless && self.script.rng.chance(0.4) {
             nodes.into_iter().for_each(|site| self.crash(site, Power::Stopped, Duration::ZERO));
         } else {
             self.silence(nodes, span);
@@ -236,9 +236,9 @@ impl Strike<'_, '_> {
 
     /// Pauses nodes together. They wake one by one, which tempts a controller to evict the last.
     fn silence(&mut self, sites: Vec<Site>, span: Duration) {
-        let spread = self.script.dice.millis(1, 800);
+        let spread = self.script.rng.millis(1, 800);
         for site in sites {
-            let span = span + self.script.dice.within(spread);
+            let span = span + self.script.rng.within(spread);
             self.script.now(Fault::Pause(vec![site], span));
         }
     }
@@ -247,45 +247,41 @@ impl Strike<'_, '_> {
         let clients = (0..self.script.scenario.clients).map(Site::Client).collect();
         let everyone =
             [self.script.nodes(), self.script.controllers(), clients, vec![Site::Store]].concat();
-        let share = self.script.dice.pick(&[0.25, 0.5]);
-        let (one, other) = everyone.into_iter().partition(|_| self.script.dice.chance(share));
+        let share = self.script.rng.pick(&[0.25, 0.5]);
+        let (one, other) = everyone.into_iter().partition(|_| self.script.rng.chance(share));
         self.part(one, other, span);
     }
 
     fn lag(&mut self) {
         let mut ends = [Site::Node(self.victim), self.partner()];
-        if self.script.dice.chance(0.3) {
+        if self.script.rng.chance(0.3) {
             ends[0] = self.partner();
         }
-        self.script.dice.shuffle(&mut ends);
-        let span = if self.script.dice.chance(0.7) {
-            self.script.dice.millis(5, 500)
-        } else {
-            self.span()
-        };
+        self.script.rng.shuffle(&mut ends);
+        let span =
+            if self.script.rng.chance(0.7) { self.script.rng.millis(5, 500) } else { self.span() };
         self.script.now(Fault::Stall(vec![ends[0]], vec![ends[1]], span));
     }
 
     fn congest(&mut self, span: Duration) {
         let nodes = self.script.nodes();
         for _ in 0..4 * nodes.len() {
-            let [from, to] = [(); 2].map(|()| vec![self.script.dice.pick(&nodes)]);
-            let (delay, stall) =
-                (self.script.dice.within(span), self.script.dice.millis(200, 1500));
+            let [from, to] = [(); 2].map(|()| vec![self.script.rng.pick(&nodes)]);
+            let (delay, stall) = (self.script.rng.within(span), self.script.rng.millis(200, 1500));
             self.script.at(delay, Fault::Stall(from, to, stall));
         }
     }
 
     fn reset(&mut self) {
-        let controller = self.script.dice.pick(&self.script.controllers());
-        let client = Site::Client(self.script.dice.between(0, self.script.scenario.clients - 1));
+        let controller = self.script.rng.pick(&self.script.controllers());
+        let client = Site::Client(self.script.rng.between(0, self.script.scenario.clients - 1));
         let others = [self.partner(), self.partner(), self.partner(), controller, client];
-        let (delay, other) = (self.script.trips(0, 8), self.script.dice.pick(&others));
+        let (delay, other) = (self.script.trips(0, 8), self.script.rng.pick(&others));
         self.script.at(delay, Fault::Reset(Site::Node(self.victim), other));
     }
 
     fn store_outage(&mut self, controller: Site, span: Duration) {
-        match self.script.dice.between(1, 4) {
+        match self.script.rng.between(1, 4) {
             1 => self.script.now(Fault::FlakyStore(span)),
             2 => self.script.now(Fault::FreezeStore(span)),
             3 => self.part(vec![controller], vec![Site::Store], span),
@@ -296,9 +292,9 @@ impl Strike<'_, '_> {
     fn drain(&mut self, span: Duration) {
         let node = Site::Node(self.victim);
         let address = node.address(Port::Client);
-        self.script.now(Fault::Order(Order::Drain { address: address.clone() }));
-        match self.script.dice.between(1, 3) {
-            1 => self.script.at(span, Fault::Order(Order::CancelDrain { address })),
+        self.script.now(Fault::AdminRequest(Order::Drain { address: address.clone() }));
+        match self.script.rng.between(1, 3) {
+            1 => self.script.at(span, Fault::AdminRequest(Order::CancelDrain { address })),
             2 => self.crash(node, Power::Stopped, span),
             _ => {}
         }
@@ -319,10 +315,7 @@ impl Strike<'_, '_> {
                 }
             }
         }
-        self.script
-            .dice
-            .any(partners)
-            .unwrap_or_else(|| self.script.dice.pick(&self.script.nodes()))
+        self.script.rng.any(partners).unwrap_or_else(|| self.script.rng.pick(&self.script.nodes()))
     }
 
     fn pod(&self, seat: Seat) -> usize {

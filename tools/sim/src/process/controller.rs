@@ -14,13 +14,13 @@ use crate::time::Clock;
 pub struct ControllerProcess {
     pub controller: Controller,
     pub clock: Clock,
-    site: Site,
+    actor: Site,
     streams: BTreeMap<Session, Stream>,
     asked: Option<Ticket>,
-    orders: Vec<(controller::Ticket, Order)>,
+    admin_requests: Vec<(controller::Ticket, Order)>,
     /// What it has answered operators.
     pub replies: BTreeMap<controller::Ticket, Reply>,
-    tickets: u64,
+    request_ids: u64,
 }
 
 impl ControllerProcess {
@@ -28,27 +28,27 @@ impl ControllerProcess {
         Self {
             controller: Controller::new(founding, seed, clock.read(network.now)),
             clock,
-            site,
+            actor: site,
             streams: BTreeMap::new(),
             asked: None,
-            orders: Vec::new(),
+            admin_requests: Vec::new(),
             replies: BTreeMap::new(),
-            tickets: 0,
+            request_ids: 0,
         }
     }
 
     /// Gives it an operator's order, to read in its next turn.
-    pub fn order(&mut self, order: Order, network: &mut Network) -> controller::Ticket {
-        self.tickets += 1;
-        self.orders.push((controller::Ticket(self.tickets), order));
-        network.wake(self.site, network.now);
-        controller::Ticket(self.tickets)
+    pub fn admin_request(&mut self, order: Order, network: &mut Network) -> controller::Ticket {
+        self.request_ids += 1;
+        self.admin_requests.push((controller::Ticket(self.request_ids), order));
+        network.wake(self.actor, network.now);
+        controller::Ticket(self.request_ids)
     }
 
     pub fn turn(&mut self, network: &mut Network, store: &mut Store) {
         let now = self.clock.read(network.now);
-        for readiness in network.poll(self.site) {
-            let (Readiness::Accepted(socket, _) | Readiness::Stirred(socket)) = readiness;
+        for readiness in network.poll(self.actor) {
+            let (Readiness::Accepted(socket, _) | Readiness::Ready(socket)) = readiness;
             if matches!(readiness, Readiness::Accepted(..)) {
                 self.streams.insert(session_of(socket), Stream::new(socket));
             }
@@ -58,15 +58,15 @@ impl ControllerProcess {
             self.asked = None;
             self.controller.handle_store(reply, now);
         }
-        for (ticket, order) in self.orders.drain(..) {
-            self.controller.handle_order(ticket, order, now);
+        for (ticket, order) in self.admin_requests.drain(..) {
+            self.controller.handle_admin_request(ticket, order, now);
         }
         self.controller.handle_turn(now);
         while let Some(output) = self.controller.poll_output() {
             self.act(output, network, store);
         }
         self.streams.values_mut().for_each(|stream| stream.flush(network));
-        network.wake(self.site, self.clock.reaches(self.controller.deadline()));
+        network.wake(self.actor, self.clock.reaches(self.controller.deadline()));
     }
 
     fn serve(&mut self, session: Session, network: &mut Network, now: Now) {
@@ -95,7 +95,7 @@ impl ControllerProcess {
             Output::Reply(ticket, reply) => drop(self.replies.insert(ticket, reply)),
             Output::Store(request) => {
                 assert!(self.asked.is_none(), "a controller asks the store one thing at a time");
-                self.asked = Some(store.ask(self.site, request, network));
+                self.asked = Some(store.ask(self.actor, request, network));
             }
         }
     }

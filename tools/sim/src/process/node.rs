@@ -14,7 +14,7 @@ pub struct NodeProcess {
     pub clock: Clock,
     /// Absent during a turn, when the node has it.
     stopwatch: Option<Stopwatch>,
-    site: Site,
+    actor: Site,
     /// When its last turn was, if it is one of those that claim to have no time to spare.
     busy_since: Option<Instant>,
     conns: FxHashMap<Socket, Conn>,
@@ -37,7 +37,7 @@ impl NodeProcess {
             stopwatch: Some(Stopwatch::new(settings.seed)),
             node: Node::new(settings, clock.read(network.now)),
             clock,
-            site,
+            actor: site,
             conns: FxHashMap::default(),
             sockets: FxHashMap::default(),
             backlog: Vec::new(),
@@ -55,7 +55,7 @@ impl NodeProcess {
         for socket in std::mem::take(&mut self.backlog) {
             self.serve(socket, network, now);
         }
-        for readiness in network.poll(self.site) {
+        for readiness in network.poll(self.actor) {
             match readiness {
                 Readiness::Accepted(socket, port) => {
                     let party = if port == Port::Client { Party::Client } else { Party::Peer };
@@ -64,7 +64,7 @@ impl NodeProcess {
                     self.adopt(conn, socket);
                     self.serve(socket, network, now);
                 }
-                Readiness::Stirred(socket) => self.serve(socket, network, now),
+                Readiness::Ready(socket) => self.serve(socket, network, now),
             }
         }
         self.node.handle_turn(now);
@@ -76,7 +76,7 @@ impl NodeProcess {
         }
         let idle = self.backlog.is_empty();
         let next = if idle { self.clock.reaches(self.node.deadline()) } else { network.now };
-        network.wake(self.site, next);
+        network.wake(self.actor, next);
     }
 
     fn adopt(&mut self, id: ConnId, socket: Socket) {
@@ -114,7 +114,7 @@ impl NodeProcess {
         match action {
             Action::Dial { conn, address, .. } => {
                 let (to, port) = Site::at(&address);
-                self.adopt(conn, network.dial(self.site, to, port));
+                self.adopt(conn, network.dial(self.actor, to, port));
             }
             Action::Write(conn) => {
                 if let Some(&socket) = self.sockets.get(&conn) {

@@ -19,14 +19,14 @@ pub struct Stopwatch {
     gap_chance: f64,
     /// For how many more readings the node is slow at every step.
     slow_readings: usize,
-    dice: Dice,
+    rng: Dice,
 }
 
 impl Stopwatch {
     pub fn new(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
         let gap_chance = dice.pick(&[0.0, 0.0, 0.001, 0.01]);
-        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, dice }
+        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng: dice }
     }
 
     /// Runs a node's `turn` with these clocks.
@@ -37,15 +37,15 @@ impl Stopwatch {
     }
 
     fn advance(&mut self) -> u64 {
-        let is_gap = self.dice.chance(self.gap_chance);
+        let is_gap = self.rng.chance(self.gap_chance);
         let step_us = match self.slow_readings {
-            _ if is_gap => self.dice.magnitude(2_000, 60_000) as u64,
+            _ if is_gap => self.rng.magnitude(2_000, 60_000) as u64,
             0 => 1,
             _ => 4_000,
         };
-        let slows_down = is_gap && self.dice.chance(0.2);
+        let slows_down = is_gap && self.rng.chance(0.2);
         self.slow_readings = if slows_down { 16 } else { self.slow_readings.saturating_sub(1) };
-        let is_pause = is_gap && self.dice.chance(0.3);
+        let is_pause = is_gap && self.rng.chance(0.3);
         self.now_us += step_us;
         self.cpu_time_us += if is_pause { 0 } else { step_us };
         self.now_us

@@ -42,10 +42,10 @@ pub struct Store {
     map: Option<Arc<Map>>,
     backups: Vec<Arc<Map>>,
     latency: Duration,
-    dice: Dice,
+    rng: Dice,
     steps: Agenda<Step>,
     replies: FxHashMap<Ticket, StoreReply>,
-    tickets: u64,
+    request_ids: u64,
 }
 
 impl Store {
@@ -57,10 +57,10 @@ impl Store {
             map: None,
             backups: Vec::new(),
             latency,
-            dice,
+            rng: dice,
             steps: Agenda::default(),
             replies: FxHashMap::default(),
-            tickets: 0,
+            request_ids: 0,
         }
     }
 
@@ -69,18 +69,18 @@ impl Store {
     }
 
     pub fn ask(&mut self, asker: Site, request: StoreRequest, network: &mut Network) -> Ticket {
-        self.tickets += 1;
-        let (ticket, now) = (Ticket(self.tickets), network.now);
+        self.request_ids += 1;
+        let (ticket, now) = (Ticket(self.request_ids), network.now);
         let arrival =
-            network.stall_ends(asker, Site::Store).unwrap_or(now) + self.dice.within(self.latency);
-        let flaky = now < self.flaky_until && self.dice.chance(0.5);
+            network.stall_ends(asker, Site::Store).unwrap_or(now) + self.rng.within(self.latency);
+        let flaky = now < self.flaky_until && self.rng.chance(0.5);
         if now < self.frozen_until && matches!(request, StoreRequest::Swap { .. }) {
             self.steps.add(now + millis(100), Step::Reply(asker, ticket, StoreReply::Failed));
         } else if flaky || arrival > now + TIMEOUT {
-            let failure = now + if flaky { self.dice.millis(1, 1000) } else { TIMEOUT };
+            let failure = now + if flaky { self.rng.millis(1, 1000) } else { TIMEOUT };
             self.steps.add(failure, Step::Reply(asker, ticket, StoreReply::Failed));
-            if self.dice.chance(0.5) {
-                self.steps.add(arrival + self.dice.millis(1, 1500), Step::Apply(request, None));
+            if self.rng.chance(0.5) {
+                self.steps.add(arrival + self.rng.millis(1, 1500), Step::Apply(request, None));
             }
         } else {
             self.steps.add(arrival, Step::Apply(request, Some((asker, ticket))));
@@ -101,7 +101,7 @@ impl Store {
                     let reply = self.apply(request, &mut commits);
                     let Some((asker, ticket)) = asker else { continue };
                     let sent = network.stall_ends(Site::Store, asker).unwrap_or(network.now);
-                    let arrival = sent + self.dice.within(self.latency);
+                    let arrival = sent + self.rng.within(self.latency);
                     self.steps.add(arrival, Step::Reply(asker, ticket, reply));
                 }
                 Step::Reply(asker, ticket, reply) => {
@@ -120,7 +120,7 @@ impl Store {
         if let Some(copy) = self.backups.iter().find(|map| Some(map.version()) == version) {
             self.map = Some(copy.clone());
         } else if !self.backups.is_empty() {
-            let age = self.dice.magnitude(1, self.backups.len());
+            let age = self.rng.magnitude(1, self.backups.len());
             self.map = Some(self.backups[self.backups.len() - age].clone());
         }
     }

@@ -11,7 +11,7 @@ const SAMPLED_BATCHES: usize = 200;
 impl Stage<'_> {
     /// m+1 nodes of a stripe freeze or are cut off. All their data must return with them.
     pub fn too_many_away(&mut self) -> Result<()> {
-        let victims = self.stripe_mates(self.m() + 1);
+        let victims = self.stripe_peers(self.m() + 1);
         let strike = if self.rng.bool() { Self::pause } else { Self::isolate };
         self.beyond_repair(&victims, strike).map(drop)
     }
@@ -26,14 +26,14 @@ impl Stage<'_> {
     /// m+1 nodes of a stripe die. Their slots stay shut, even when empty nodes take their
     /// addresses, until the operator accepts the loss.
     pub fn too_many_dead(&mut self) -> Result<()> {
-        let victims = self.stripe_mates(self.m() + 1);
+        let victims = self.stripe_peers(self.m() + 1);
         let theirs = self.beyond_repair(&victims, Self::kill)?;
         self.heal()?;
         self.let_run(200..500);
         let lost = self.await_refusals(&theirs)?;
         self.load.record().excuse_loss(&lost, || {
             self.cluster.run(&["accept-loss", "--yes"])?;
-            self.load.ballast().fill(&lost).context("stall")
+            self.load.cold_data().fill(&lost).context("stall")
         })
     }
 
@@ -59,10 +59,10 @@ impl Stage<'_> {
 
     /// Waits until the slots that `status` names are refused, and a sample of the rest are read.
     fn await_refusals(&mut self, theirs: &Slots) -> Result<Slots> {
-        let ballast = self.load.ballast();
+        let ballast = self.load.cold_data();
         let mut unread: Vec<_> = ballast.batches().take(SAMPLED_BATCHES).collect();
         let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
-            let status = cluster.survey()?;
+            let status = cluster.statuses()?;
             let lost = status.lost_slots();
             // A planned move may have taken a lane from a victim just before the blow.
             let is_decided = !lost.0.is_empty() || status.health == "protected";

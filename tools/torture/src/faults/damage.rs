@@ -33,6 +33,6 @@ impl ExcusedDamage {
     /// Scrubs the cluster, which must find nothing more.
     pub fn scrub(&self, cluster: &Cluster) -> Result<()> {
         cluster.run(&["scrub"])?;
-        self.check(&cluster.survey()?)
+        self.check(&cluster.statuses()?)
     }
 }

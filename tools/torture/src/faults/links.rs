@@ -30,9 +30,9 @@ impl Stage<'_> {
             _ => [peers, controllers].concat(),
         };
         if self.rng.bool() {
-            self.disturb(&victim, &others, Passage::Cut);
+            self.set_links(&victim, &others, Passage::Cut);
         } else {
-            self.disturb(&others, &victim, Passage::Cut);
+            self.set_links(&others, &victim, Passage::Cut);
         }
         self.let_run(200..1500);
         Ok(())
@@ -41,8 +41,8 @@ impl Stage<'_> {
     /// A few links fail one way, while all the rest work.
     pub fn partial_partition(&mut self) -> Result<()> {
         for _ in 0..self.rng.usize(1..=3) {
-            let pair = self.stripe_mates(2);
-            self.disturb(&pair[..1], &pair[1..], Passage::Cut);
+            let pair = self.stripe_peers(2);
+            self.set_links(&pair[..1], &pair[1..], Passage::Cut);
             self.let_run(0..200);
         }
         self.let_run(200..1300);
@@ -55,9 +55,9 @@ impl Stage<'_> {
         let (slow, others) =
             (&victims[..1], [self.nodes_but(&victims[..1]), self.controllers()].concat());
         if self.rng.bool() {
-            self.disturb(slow, &others, Passage::Lagging(lag));
+            self.set_links(slow, &others, Passage::Lagging(lag));
         } else {
-            self.disturb(&others, slow, Passage::Lagging(lag));
+            self.set_links(&others, slow, Passage::Lagging(lag));
         }
         self.let_run(100..600);
         if self.m() > 1 && self.rng.bool() {
@@ -73,9 +73,9 @@ impl Stage<'_> {
         let others = [self.nodes_but(&victim), self.controllers()].concat();
         let lag = Passage::Lagging(Duration::from_millis(20));
         if self.rng.bool() {
-            self.disturb(&victim, &others, lag);
+            self.set_links(&victim, &others, lag);
         } else {
-            self.disturb(&others, &victim, lag);
+            self.set_links(&others, &victim, lag);
         }
         for _ in 0..self.rng.usize(1..=3) {
             self.let_run(60..250);

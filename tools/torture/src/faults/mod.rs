@@ -93,7 +93,11 @@ impl<'a> Director<'a> {
         ensure!(!repertoire.is_empty(), "none of those faults suits this cluster");
         let mut rng = Rng::with_seed(!load.workload().seed);
         let stage = Stage {
-            calm: cluster.watch("full protection", PATIENCE, recovery::at_full_strength)?,
+            healthy_status: cluster.watch(
+                "full protection",
+                PATIENCE,
+                recovery::fully_protected,
+            )?,
             client: Client::new(load.target(), PROBE_WAIT),
             rng: rng.fork(),
             spare: None,
@@ -106,7 +110,7 @@ impl<'a> Director<'a> {
     }
 
     /// Plays one episode. Returns its name, and how long the cluster took to recover once healed.
-    pub fn play_next(&mut self) -> Result<(&'static str, Duration)> {
+    pub fn run_next_episode(&mut self) -> Result<(&'static str, Duration)> {
         let Episode { name, play, .. } = self.deal();
         self.stage.rng = self.rng.fork();
         // Its connections may be to processes that have since been killed.

@@ -17,7 +17,7 @@ impl Stage<'_> {
     pub fn crash(&mut self) -> Result<()> {
         self.perhaps_slow_repair()?;
         let count = self.rng.usize(1..=self.m());
-        let victims = self.stripe_mates(count);
+        let victims = self.stripe_peers(count);
         self.kill(&victims);
         self.let_run(100..900);
         Ok(())
@@ -42,7 +42,7 @@ impl Stage<'_> {
 
     /// m nodes of a stripe freeze for 5 s, or about the 10 s after which its last slack is spent.
     pub fn long_freeze(&mut self) -> Result<()> {
-        let victims = self.stripe_mates(self.m());
+        let victims = self.stripe_peers(self.m());
         self.pause(&victims);
         let millis = if self.rng.bool() { 5000..5001 } else { 9500..11_500 };
         self.let_run(millis);
@@ -57,7 +57,7 @@ impl Stage<'_> {
         let mut peers = self.nodes_but(&[owner]);
         self.rng.shuffle(&mut peers);
         peers.truncate(peers.len() / 2);
-        self.disturb(&[owner], &peers, Passage::Cut);
+        self.set_links(&[owner], &peers, Passage::Cut);
         self.let_run(60..220);
         self.kill(&[owner]);
         if self.rng.bool() {
@@ -78,7 +78,7 @@ impl Stage<'_> {
             self.kill(&[owner, laggard]);
         } else {
             // Too brief for anyone to be blamed: an eviction would be a third failure.
-            self.disturb(&[owner], &[laggard], Passage::Lagging(Duration::from_millis(60)));
+            self.set_links(&[owner], &[laggard], Passage::Lagging(Duration::from_millis(60)));
             self.let_run(60..150);
             let leader = holders[k..].iter().find(|&&parity| parity != laggard);
             self.kill(&[owner, *leader.context("a stripe has two parities")?]);
@@ -100,7 +100,7 @@ impl Stage<'_> {
 
     fn two_in_a_row(&mut self, gap_millis: Range<u64>) -> Result<()> {
         self.perhaps_slow_repair()?;
-        let victims = self.stripe_mates(2);
+        let victims = self.stripe_peers(2);
         self.kill(&victims[..1]);
         self.let_run(gap_millis);
         self.fail_somehow(victims[1]);

@@ -23,7 +23,7 @@ impl Stage<'_> {
         if self.rng.bool() {
             return Ok(());
         }
-        self.usual_repair_rate = Some(self.calm.repair_rate());
+        self.usual_repair_rate = Some(self.healthy_status.repair_rate());
         self.set_repair_rate(SLOW_REPAIR_BYTES_PER_S)
     }
 
@@ -40,17 +40,17 @@ impl Stage<'_> {
         let left = || limit.saturating_sub(healed.elapsed());
         self.await_service("INCR", limit)?;
         loop {
-            self.cluster.watch("full protection", left(), at_full_strength)?;
+            self.cluster.watch("full protection", left(), fully_protected)?;
             let took = healed.elapsed();
             thread::sleep(CALM);
-            match at_full_strength(self.cluster) {
-                Ok(status) => self.calm = status,
+            match fully_protected(self.cluster) {
+                Ok(status) => self.healthy_status = status,
                 Err(relapse) if left().is_zero() => {
                     return Err(relapse.context("stall: protection does not last"));
                 }
                 Err(_) => continue,
             }
-            return self.excused_damage.check(&self.calm).map(|()| took);
+            return self.excused_damage.check(&self.healthy_status).map(|()| took);
         }
     }
 
@@ -82,7 +82,7 @@ fn probe(client: &mut Client, command: &str, slots: &mut Vec<Slot>) -> Result<()
 }
 
 /// The status, if the cluster is protected and a controller hears every running node.
-pub fn at_full_strength(cluster: &Cluster) -> Result<Status> {
+pub fn fully_protected(cluster: &Cluster) -> Result<Status> {
     let status = cluster.check_health("protected")?;
     ensure!(status.controller.is_some(), "no controller answers");
     for node in cluster.running_nodes() {

@@ -24,7 +24,7 @@ pub struct Stage<'a> {
     pub rng: Rng,
     pub client: Client,
     /// The status from just before this episode: protected, with every node living.
-    pub calm: Status,
+    pub healthy_status: Status,
     /// The node that has been drained and stopped, and is the next to join.
     pub spare: Option<usize>,
     /// The rate of repair to go back to, while repair is slowed.
@@ -50,8 +50,9 @@ impl Stage<'_> {
     pub fn victims(&mut self, count: usize) -> Vec<Part> {
         let mut nodes = self.cluster.running_nodes();
         self.rng.shuffle(&mut nodes);
-        let data_lanes =
-            |node| self.calm.living_at(&self.cluster.address(node)).map_or(0, |it| it.data_lanes);
+        let data_lanes = |node| {
+            self.healthy_status.living_at(&self.cluster.address(node)).map_or(0, |it| it.data_lanes)
+        };
         nodes.sort_by_key(|&node| data_lanes(node) == 0);
         nodes.into_iter().take(count).map(Part::Node).collect()
     }
@@ -62,14 +63,14 @@ impl Stage<'_> {
 
     /// The holders of any one stripe: k owners, then m parities.
     pub fn any_stripe(&mut self) -> Vec<Part> {
-        let stripe = self.rng.choice(&self.calm.stripes).expect("a cluster has stripes");
+        let stripe = self.rng.choice(&self.healthy_status.stripes).expect("a cluster has stripes");
         let holders =
             stripe.places.iter().flatten().filter_map(|lane| self.cluster.node_at(&lane.address));
         holders.map(Part::Node).collect()
     }
 
     /// `count` holders of one stripe.
-    pub fn stripe_mates(&mut self, count: usize) -> Vec<Part> {
+    pub fn stripe_peers(&mut self, count: usize) -> Vec<Part> {
         let holders = self.any_stripe();
         let mut mates = self.rng.choose_multiple(holders, count);
         self.rng.shuffle(&mut mates);
@@ -86,7 +87,7 @@ impl Stage<'_> {
     }
 
     pub fn address(&self, part: Part) -> String {
-        self.cluster.seat(part).client.to_string()
+        self.cluster.supervised(part).client.to_string()
     }
 
     /// Who owns each slot, as `witness` has it.
@@ -113,7 +114,7 @@ impl Stage<'_> {
     }
 
     /// Disturbs all that `senders` send to `receivers`.
-    pub fn disturb(&mut self, senders: &[Part], receivers: &[Part], passage: Passage) {
+    pub fn set_links(&mut self, senders: &[Part], receivers: &[Part], passage: Passage) {
         for (from, to) in pairs(senders, receivers) {
             self.cluster.network().set(from, to, passage);
         }
@@ -124,7 +125,7 @@ impl Stage<'_> {
     }
 
     /// Cuts every link between two sides, both ways.
-    pub fn part(&mut self, these: &[Part], those: &[Part]) {
+    pub fn cut_between(&mut self, these: &[Part], those: &[Part]) {
         for (from, to) in pairs(these, those).chain(pairs(those, these)) {
             self.cluster.network().set(from, to, Passage::Cut);
         }
@@ -136,7 +137,7 @@ impl Stage<'_> {
 
     /// Cuts `these` off from all but the clients.
     pub fn isolate(&mut self, these: &[Part]) {
-        self.part(these, &[self.nodes_but(these), self.controllers()].concat());
+        self.cut_between(these, &[self.nodes_but(these), self.controllers()].concat());
     }
 
     /// Breaks the connections between two sides.
@@ -149,7 +150,7 @@ impl Stage<'_> {
     pub fn heal(&mut self) -> Result<()> {
         self.cluster.network().heal();
         for part in self.cluster.parts() {
-            match self.cluster.seat(part).state() {
+            match self.cluster.supervised(part).state() {
                 State::Paused => self.cluster.resume(part),
                 State::Killed if Some(part) != self.spare.map(Part::Node) => {
                     self.cluster.restart(part)?
@@ -163,7 +164,7 @@ impl Stage<'_> {
 
     pub fn mark(&self, family: Family, label: String) {
         let record = self.load.record();
-        record.timeline().marks.push(Mark { span: record.now()..NEVER, family, label });
+        record.timeline().marks.push(Mark { span: record.now()..NEVER, category: family, label });
     }
 
     pub fn end_marks(&self) {
@@ -176,7 +177,7 @@ impl Stage<'_> {
         let racks = || parts.iter().filter_map(|part| self.cluster.plan().rack_of(part.node()?));
         let is_one_rack = racks().min().is_some() && racks().min() == racks().max();
         match parts[0] {
-            Part::Node(_) if parts.len() > self.m() && !is_one_rack => Family::Beyond,
+            Part::Node(_) if parts.len() > self.m() && !is_one_rack => Family::BeyondParity,
             Part::Node(_) => usual,
             Part::Controller(_) | Part::Etcd(_) => Family::Control,
         }

@@ -39,9 +39,9 @@ impl Stage<'_> {
         match self.rng.u8(..8) {
             0 | 1 => self.pause(&victims),
             2 => self.isolate(&victims),
-            3 => self.disturb(&victims, &others, Passage::Cut),
-            4 => self.disturb(&others, &victims, Passage::Cut),
-            5 => self.disturb(&victims, &others, lag),
+            3 => self.set_links(&victims, &others, Passage::Cut),
+            4 => self.set_links(&others, &victims, Passage::Cut),
+            5 => self.set_links(&victims, &others, lag),
             6 => self.reset(&victims, &others),
             _ => {
                 let controller = self.rng.usize(..self.cluster.plan().controllers());

@@ -28,7 +28,7 @@ impl Stage<'_> {
             drain.join().expect("the drain panicked")
         })?;
 
-        let left = self.cluster.survey()?.living_at(&leaving).map_or(0, Member::lanes);
+        let left = self.cluster.statuses()?.living_at(&leaving).map_or(0, Member::lanes);
         ensure!(left == 0, "node{leaver} was drained, and still has {left} lanes");
         self.cluster.kill(Part::Node(leaver));
         self.spare = Some(leaver);
@@ -38,7 +38,7 @@ impl Stage<'_> {
     fn upset_move(&mut self, newcomer: usize, leaver: usize) -> Result<()> {
         self.cluster.watch("the drain to begin", self.stall_limit(), |cluster| {
             let is_draining =
-                cluster.survey()?.living_at(&cluster.address(leaver)).map(|it| it.draining);
+                cluster.statuses()?.living_at(&cluster.address(leaver)).map(|it| it.draining);
             ensure!(is_draining == Some(true), "it has not");
             Ok(())
         })?;
@@ -62,7 +62,8 @@ impl Stage<'_> {
         self.mark(Family::Membership, format!("join node{newcomer}"));
         let what = format!("node{newcomer} to take a lane");
         self.cluster.watch(&what, self.stall_limit(), |cluster| {
-            let lanes = cluster.survey()?.living_at(&cluster.address(newcomer)).map(Member::lanes);
+            let lanes =
+                cluster.statuses()?.living_at(&cluster.address(newcomer)).map(Member::lanes);
             ensure!(lanes > Some(0), "it has none");
             Ok(newcomer)
         })
@@ -88,7 +89,7 @@ impl Stage<'_> {
         self.mark(Family::Flip, format!("flip a {lane} bit of {victim}"));
         self.let_run(0..300);
         self.cluster.run(&["scrub"])?;
-        self.excused_damage.excuse(&self.cluster.survey()?);
+        self.excused_damage.excuse(&self.cluster.statuses()?);
         Ok(())
     }
 }

@@ -90,7 +90,7 @@ pub enum Answer {
     /// A watched key changed, so the transaction did nothing.
     Interrupted,
     /// Something that no state explains: a corrupt value, or an error.
-    Nonsense(String),
+    Malformed(String),
 }
 
 /// All that a key can hold. Each kind of key uses its own fields.

@@ -48,7 +48,7 @@ impl Ballast<'_> {
     }
 
     fn batch_count(self) -> u64 {
-        (self.0.workload.ballast_bytes / MEAN_BATCH_BYTES).max(1)
+        (self.0.workload.cold_data_bytes / MEAN_BATCH_BYTES).max(1)
     }
 
     /// Writes what belongs in `slots`. Writing it twice does no harm, so this alone resends.

@@ -27,17 +27,18 @@ const BACK_OFF: Duration = Duration::from_millis(15);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Temper {
     /// Soon gives up and asks for new routes: the first to reach a new owner.
-    Eager,
+    ShortTimeout,
     /// Keeps its request waiting: a former owner that wakes finds a write that it must not save.
-    Patient,
+    LongTimeout,
     /// Only reads, and leaves a node only when sent away: a former owner that wakes finds a read
     /// that began after its successor's writes.
-    Loyal,
+    Sticky,
 }
 
 impl Temper {
     /// The members of a crew.
-    pub const CREW: [Self; 4] = [Self::Eager, Self::Eager, Self::Patient, Self::Loyal];
+    pub const GROUP: [Self; 4] =
+        [Self::ShortTimeout, Self::ShortTimeout, Self::LongTimeout, Self::Sticky];
 }
 
 /// A key, and its history so far.
@@ -55,7 +56,7 @@ impl Subject {
     }
 
     /// Performs `op`, and records what came of it.
-    pub fn undergo(&self, scene: &Scene, client: &mut Client, op: Op) -> Entry {
+    pub fn perform(&self, scene: &Scene, client: &mut Client, op: Op) -> Entry {
         let node = client.route(self.key.slot);
         let start = scene.record.now();
         let outcome = request::perform(client, &node, &self.key, op);
@@ -98,22 +99,25 @@ impl Crew {
 
     /// Plays one member until the load stops.
     pub fn work(&self, scene: &Scene, temper: Temper, mut rng: Rng) {
-        let wait = if temper == Temper::Patient { LONG_WAIT } else { SHORT_WAIT };
+        let wait = if temper == Temper::LongTimeout { LONG_WAIT } else { SHORT_WAIT };
         let mut client = Client::new(&scene.target, wait);
         while scene.is_running() {
             thread::sleep(scene.workload.mean_pause().mul_f64(2.0 * rng.f64()));
             let Some(subject) = self.subject(scene, &mut rng) else { continue };
-            let op = if temper == Temper::Loyal || rng.u8(..4) == 0 {
+            let op = if temper == Temper::Sticky || rng.u8(..4) == 0 {
                 subject.kind.read()
             } else {
                 subject.kind.write(&mut rng, scene.stamp(), subject.latest_value())
             };
-            let entry = subject.undergo(scene, &mut client, op);
+            let entry = subject.perform(scene, &mut client, op);
             match (&entry.outcome, temper) {
-                (Ok(_), _) | (Err(Miss::TimedOut), Temper::Loyal) => {}
+                (Ok(_), _) | (Err(Miss::TimedOut), Temper::Sticky) => {}
                 (Err(Miss::Refused(why)), _) if why.starts_with("MOVED") => {}
-                (Err(Miss::TimedOut), Temper::Patient) => scene.record.add_hang(entry),
-                (Err(Miss::Refused(_) | Miss::Unknown(_)), Temper::Patient | Temper::Loyal) => {
+                (Err(Miss::TimedOut), Temper::LongTimeout) => scene.record.add_hang(entry),
+                (
+                    Err(Miss::Refused(_) | Miss::Unknown(_)),
+                    Temper::LongTimeout | Temper::Sticky,
+                ) => {
                     thread::sleep(BACK_OFF);
                 }
                 (Err(_), _) => {
@@ -138,7 +142,7 @@ impl Crew {
     }
 
     /// Retires its last key.
-    pub fn disband(&self, scene: &Scene) {
+    pub fn finish(&self, scene: &Scene) {
         scene.retired.push(self.0.lock().unwrap().clone(), scene.record.now());
     }
 }

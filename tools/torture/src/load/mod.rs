@@ -33,13 +33,13 @@ pub struct Workload {
     /// Picks the requests.
     pub seed: u64,
     /// How many keys are in use at once, each by four clients.
-    pub crews: usize,
+    pub client_groups: usize,
     /// About how many requests all clients send in a second, if none has to wait.
     pub rate: u32,
     /// The kinds of key.
     pub kinds: Vec<Kind>,
     /// How much cold data lies beside them.
-    pub ballast_bytes: u64,
+    pub cold_data_bytes: u64,
     /// How far the nodes' clocks may be from each other, for judging expiry.
     pub clock_error: Duration,
     /// How long a cluster with no fault in force may keep a key from its clients.
@@ -50,10 +50,10 @@ impl Default for Workload {
     fn default() -> Self {
         Self {
             seed: fastrand::u64(..),
-            crews: 24,
+            client_groups: 24,
             rate: 5000,
             kinds: Kind::value_variants().to_vec(),
-            ballast_bytes: 32 << 20,
+            cold_data_bytes: 32 << 20,
             clock_error: Duration::from_millis(5),
             stall_limit: Duration::from_secs(30),
         }
@@ -62,7 +62,7 @@ impl Default for Workload {
 
 impl Workload {
     fn mean_pause(&self) -> Duration {
-        Duration::from_secs((self.crews * Temper::CREW.len()) as u64) / self.rate
+        Duration::from_secs((self.client_groups * Temper::GROUP.len()) as u64) / self.rate
     }
 }
 
@@ -91,7 +91,7 @@ impl Scene {
 /// Clients at work on a cluster.
 pub struct Load {
     scene: Arc<Scene>,
-    crews: Vec<Arc<Crew>>,
+    client_groups: Vec<Arc<Crew>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -104,16 +104,17 @@ impl Load {
         let prefix = format!("torture:{:08x}", fastrand::u32(..));
         let scene =
             Scene { target, workload, record, prefix, stamps, retired, running: true.into() };
-        let mut load = Self { scene: Arc::new(scene), crews: Vec::new(), threads: Vec::new() };
-        load.ballast().fill(&Slots::all())?;
+        let mut load =
+            Self { scene: Arc::new(scene), client_groups: Vec::new(), threads: Vec::new() };
+        load.cold_data().fill(&Slots::all())?;
 
-        for _ in 0..load.workload().crews {
+        for _ in 0..load.workload().client_groups {
             let crew = Arc::new(Crew::new(&load.scene, &mut rng));
-            for temper in Temper::CREW {
+            for temper in Temper::GROUP {
                 let (crew, rng) = (crew.clone(), rng.fork());
                 load.spawn(move |scene| crew.work(scene, temper, rng));
             }
-            load.crews.push(crew);
+            load.client_groups.push(crew);
         }
         for rng in [(); PATROLS].map(|()| rng.fork()) {
             load.spawn(|scene| Ballast(scene).patrol(rng));
@@ -143,7 +144,7 @@ impl Load {
     }
 
     /// Its cold data.
-    pub fn ballast(&self) -> Ballast<'_> {
+    pub fn cold_data(&self) -> Ballast<'_> {
         Ballast(&self.scene)
     }
 
@@ -153,9 +154,9 @@ impl Load {
         for thread in self.threads.drain(..) {
             thread.join().expect("a client panicked");
         }
-        self.crews.drain(..).for_each(|crew| crew.disband(&self.scene));
+        self.client_groups.drain(..).for_each(|crew| crew.finish(&self.scene));
         self.scene.retired.check_the_rest(&self.scene);
-        self.record().require(|| self.ballast().read_back().context("stall"));
+        self.record().require(|| self.cold_data().read_back().context("stall"));
     }
 }
 

@@ -36,7 +36,7 @@ impl Key {
 /// Performs `op` at `node`, once.
 pub fn perform(client: &mut Client, node: &str, key: &Key, op: Op) -> Result<Answer, Miss> {
     if let Op::Move { item, from, by: Means::Transaction } = op {
-        return trade(client, node, key, item, from).inspect_err(|_| client.hang_up(node));
+        return trade(client, node, key, item, from).inspect_err(|_| client.disconnect(node));
     }
     let reply = client.send_to(node, &commands(key, op))?;
     Ok(understand(op, &reply).unwrap_or_else(|| nonsense(&reply)))
@@ -137,5 +137,5 @@ fn number<N: std::str::FromStr>(digits: &[u8]) -> Option<N> {
 }
 
 fn nonsense(reply: &Value) -> Answer {
-    Answer::Nonsense(format!("{reply:?}").chars().take(200).collect())
+    Answer::Malformed(format!("{reply:?}").chars().take(200).collect())
 }

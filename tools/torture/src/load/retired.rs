@@ -78,7 +78,7 @@ fn close(scene: &Scene, client: &mut Client, subject: &Arc<Subject>) -> bool {
         return false;
     }
     // The first try may only be redirected.
-    let mut read = || subject.undergo(scene, client, subject.kind.read()).outcome.is_ok();
+    let mut read = || subject.perform(scene, client, subject.kind.read()).outcome.is_ok();
     if !read() && !read() {
         client.refresh();
         return false;

@@ -25,7 +25,7 @@ pub enum Family {
     /// A controller or a member of etcd is killed or frozen.
     Control,
     /// More than m nodes fail at once.
-    Beyond,
+    BeyondParity,
     /// A node joins or is drained.
     Membership,
     /// A bit flips.
@@ -39,7 +39,7 @@ impl Family {
         Self::Pause,
         Self::Link,
         Self::Control,
-        Self::Beyond,
+        Self::BeyondParity,
         Self::Membership,
         Self::Flip,
     ];
@@ -51,7 +51,7 @@ impl Family {
             Self::Pause => "pause",
             Self::Link => "link",
             Self::Control => "control plane",
-            Self::Beyond => "more than m",
+            Self::BeyondParity => "more than m",
             Self::Membership => "join or drain",
             Self::Flip => "bit flip",
         }
@@ -64,7 +64,7 @@ pub struct Mark {
     /// From when it struck until it was healed.
     pub span: Range<Duration>,
     /// Its family.
-    pub family: Family,
+    pub category: Family,
     /// What was done to whom.
     pub label: String,
 }
@@ -94,20 +94,20 @@ impl AddAssign for Tally {
 /// The requests that began in one stretch of time.
 #[derive(Clone)]
 struct Column {
-    tally: Tally,
+    counts: Tally,
     /// Answered requests, by the logarithm of their microseconds.
     latencies: [u32; BUCKETS],
 }
 
 impl Column {
     const EMPTY: Self = Self {
-        tally: Tally { reads: 0, writes: 0, refused: 0, unknown: 0 },
+        counts: Tally { reads: 0, writes: 0, refused: 0, unknown: 0 },
         latencies: [0; BUCKETS],
     };
 
     fn merge(columns: &[Self]) -> Self {
         columns.iter().fold(Self::EMPTY, |mut sum, column| {
-            sum.tally += column.tally;
+            sum.counts += column.counts;
             sum.latencies.iter_mut().zip(column.latencies).for_each(|(sum, count)| *sum += count);
             sum
         })
@@ -115,7 +115,7 @@ impl Column {
 
     /// The latency in microseconds that `share` of the answers kept to.
     fn quantile_us(&self, share: f64) -> Option<f64> {
-        let rank = (((self.tally.reads + self.tally.writes) as f64 * share).ceil() as u32).max(1);
+        let rank = (((self.counts.reads + self.counts.writes) as f64 * share).ceil() as u32).max(1);
         let mut seen = 0;
         let bucket = self.latencies.iter().position(|count| {
             seen += count;
@@ -143,10 +143,10 @@ impl Timeline {
     pub(crate) fn add_request(&mut self, entry: &Entry) {
         let column = self.column_at(entry.span.start);
         match &entry.outcome {
-            Ok(_) if entry.op.is_read() => column.tally.reads += 1,
-            Ok(_) => column.tally.writes += 1,
-            Err(miss) if miss.is_open() => column.tally.unknown += 1,
-            Err(_) => column.tally.refused += 1,
+            Ok(_) if entry.op.is_read() => column.counts.reads += 1,
+            Ok(_) => column.counts.writes += 1,
+            Err(miss) if miss.is_open() => column.counts.unknown += 1,
+            Err(_) => column.counts.refused += 1,
         }
         if entry.outcome.is_ok() {
             let micros = (entry.span.end - entry.span.start).as_micros() as f64;
@@ -168,7 +168,7 @@ impl Timeline {
     /// What came of all requests so far.
     pub fn total(&self) -> Tally {
         self.columns.iter().fold(Tally::default(), |mut sum, column| {
-            sum += column.tally;
+            sum += column.counts;
             sum
         })
     }

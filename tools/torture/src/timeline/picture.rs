@@ -69,7 +69,7 @@ impl Canvas<'_> {
         for family in Family::ALL {
             let top = FAULTS_TOP + FAULT_ROW * f64::from(family as u8);
             self.text(ACROSS.start - 8.0, top + 10.0, r#"text-anchor="end""#, family.name());
-            for mark in self.timeline.marks.iter().filter(|mark| mark.family == family) {
+            for mark in self.timeline.marks.iter().filter(|mark| mark.category == family) {
                 let x = self.x(mark.span.start.as_secs_f64());
                 let width = (self.x(mark.span.end.as_secs_f64()) - x).max(1.0);
                 self.shapes.push(format!(
@@ -105,11 +105,12 @@ impl Canvas<'_> {
     fn throughput(&mut self) {
         let per_s = |count: u64| count as f64 / self.timeline.column_span.as_secs_f64();
         let (_, all, _) = LAYERS[0];
-        let peak = self.timeline.columns.iter().map(|it| per_s(all(&it.tally))).fold(1.0, f64::max);
+        let peak =
+            self.timeline.columns.iter().map(|it| per_s(all(&it.counts))).fold(1.0, f64::max);
         let top = (peak / 1000.0).ceil() * 1000.0;
         let y = |rate: f64| THROUGHPUT.end - rate / top * (THROUGHPUT.end - THROUGHPUT.start);
         let layers = LAYERS.map(|(_, count, colour)| {
-            (self.line('L', |it| Some(y(per_s(count(&it.tally))))), colour)
+            (self.line('L', |it| Some(y(per_s(count(&it.counts))))), colour)
         });
         for rate in [0.0, top / 2.0, top] {
             self.level(y(rate), &format!("{rate:.0}"));
@@ -165,7 +166,7 @@ fn colour(family: Family) -> &'static str {
         Family::Pause => "#bc4c00",
         Family::Link => "#0969da",
         Family::Control => "#8250df",
-        Family::Beyond => INK,
+        Family::BeyondParity => INK,
         Family::Membership => "#1a7f37",
         Family::Flip => "#bf3989",
     }

@@ -21,7 +21,7 @@ const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
 pub struct Members {
     members: Vec<Arc<Member>>,
-    favourite: usize,
+    preferred: usize,
 }
 
 struct Member {
@@ -40,14 +40,14 @@ impl Members {
             link: Mutex::default(),
             dialling: Arc::default(),
         };
-        Self { members: urls.iter().map(member).map(Arc::new).collect(), favourite: 0 }
+        Self { members: urls.iter().map(member).map(Arc::new).collect(), preferred: 0 }
     }
 
     /// A linearizable read of one small key.
     pub async fn get(&mut self, key: String) -> anyhow::Result<GetResponse> {
         let mut attempts = JoinSet::new();
         for (index, member) in self.members.iter().enumerate() {
-            let (member, key, waits) = (member.clone(), key.clone(), index != self.favourite);
+            let (member, key, waits) = (member.clone(), key.clone(), index != self.preferred);
             attempts.spawn(async move {
                 if waits {
                     sleep(HEDGE).await;
@@ -60,7 +60,7 @@ impl Members {
         while let Some(attempt) = attempts.join_next().await {
             match attempt? {
                 Ok((index, found)) => {
-                    self.favourite = index;
+                    self.preferred = index;
                     return Ok(found);
                 }
                 Err(error) => failures.push(format!("{error:#}")),
@@ -75,13 +75,13 @@ impl Members {
         txn: Txn,
         limit: Duration,
     ) -> impl Future<Output = anyhow::Result<TxnResponse>> + use<> {
-        let member = self.members[self.favourite].clone();
+        let member = self.members[self.preferred].clone();
         async move { member.call(limit, |mut kv| async move { kv.txn(txn).await }).await }
     }
 
     /// Has etcd forget its history before `revision`. A failure is made good by the next call.
     pub fn compact(&self, revision: i64) {
-        let Some(mut kv) = self.members[self.favourite].link().clone() else { return };
+        let Some(mut kv) = self.members[self.preferred].link().clone() else { return };
         tokio::spawn(timeout(CONNECT_TIMEOUT, async move {
             if let Err(error) = kv.compact(revision, None).await {
                 tracing::debug!("etcd did not compact its history: {error}");
@@ -106,7 +106,7 @@ impl Member {
                 // The login may have lapsed, or etcd been restored without it.
                 *self.link() = None;
             }
-            outcome.map_err(brief)
+            outcome.map_err(short_error)
         };
         let outcome = timeout(limit, attempt).await;
         (outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {limit:?}"))))
@@ -123,7 +123,7 @@ impl Member {
         let dial = tokio::spawn(async move {
             let _dialling = dialling;
             let connect = Client::connect([&member.url], Some(member.options.clone()));
-            let client = timeout(CONNECT_TIMEOUT, connect).await?.map_err(brief)?;
+            let client = timeout(CONNECT_TIMEOUT, connect).await?.map_err(short_error)?;
             let kv = client.kv_client().max_decoding_message_size(MAX_RESPONSE_BYTES);
             *member.link() = Some(kv.clone());
             Ok(kv)
@@ -133,7 +133,7 @@ impl Member {
 }
 
 /// The error without the dump of its headers.
-fn brief(error: Error) -> anyhow::Error {
+fn short_error(error: Error) -> anyhow::Error {
     match error {
         Error::GRpcStatus(status) => anyhow!("{}", status.message()),
         other => other.into(),

@@ -32,7 +32,7 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_BACKLOG: Backlog = Backlog { changes: 256, bytes: 512 << 10 };
 
 pub struct EtcdStore {
-    members: Members,
+    client: Members,
     prefix: String,
     compacts: bool,
     /// The map that etcd held when last seen.
@@ -61,7 +61,7 @@ impl EtcdStore {
     /// Checks the settings. etcd need not be up yet.
     pub fn open(args: &EtcdArgs) -> anyhow::Result<Self> {
         Ok(Self {
-            members: Members::new(&args.etcd, args.connect_options()?),
+            client: Members::new(&args.etcd, args.connect_options()?),
             prefix: args.etcd_prefix.trim_end_matches('/').to_owned(),
             compacts: !args.etcd_keep_history,
             seen: None,
@@ -85,7 +85,7 @@ impl EtcdStore {
 
     /// Several reads, all of one moment.
     async fn get<const N: usize>(&mut self, gets: [TxnOp; N]) -> anyhow::Result<[GetResponse; N]> {
-        let response = self.members.txn(Txn::new().and_then(gets), LOAD_TIMEOUT).await?;
+        let response = self.client.txn(Txn::new().and_then(gets), LOAD_TIMEOUT).await?;
         let found = response.op_responses().into_iter().filter_map(|answer| match answer {
             TxnOpResponse::Get(found) => Some(found),
             _ => None,
@@ -129,7 +129,7 @@ impl EtcdStore {
         let records = records.iter().map(KeyValue::value);
         let changes = records.clone().map(record::unpack).collect::<Result<_, _>>()?;
         let mut log = MapLog::default();
-        log.apply(Update::Whole(base))?;
+        log.apply(Update::Snapshot(base))?;
         log.apply(Update::Changes(changes))?;
         let map = log.map().expect("the log was given a map");
         ensure!(map.version() == goal, "its changes end at {}, not at {goal}", map.version());
@@ -168,7 +168,7 @@ impl EtcdStore {
 
 impl Store for EtcdStore {
     async fn read(&mut self) -> anyhow::Result<Option<Arc<Map>>> {
-        let version = version_in(&self.members.get(self.key("version")).await?)?;
+        let version = version_in(&self.client.get(self.key("version")).await?)?;
         if version != self.seen.as_deref().map(Map::version) && !self.follow().await? {
             self.load().await?;
         }
@@ -187,7 +187,7 @@ impl Store for EtcdStore {
         };
         operations.push(TxnOp::put(self.key("version"), map.version().to_string(), None));
         let txn = Txn::new().when([self.holds(expected)]).and_then(operations);
-        let response = self.members.txn(txn, SWAP_TIMEOUT).await?;
+        let response = self.client.txn(txn, SWAP_TIMEOUT).await?;
         if !response.succeeded() {
             return Ok(false);
         }
@@ -195,7 +195,7 @@ impl Store for EtcdStore {
             && let Some(TxnOpResponse::Get(replaced)) = response.op_responses().first()
             && let Some(replaced) = replaced.kvs().first()
         {
-            self.members.compact(replaced.mod_revision());
+            self.client.compact(replaced.mod_revision());
         }
         (self.seen, self.backlog) = (Some(map), backlog);
         Ok(true)
@@ -207,7 +207,7 @@ impl Store for EtcdStore {
         let key = self.key("trial");
         let never = Compare::create_revision(key.clone(), CompareOp::Less, 0);
         let txn = Txn::new().when([never]).and_then([TxnOp::put(key, "", None)]);
-        let response = self.members.txn(txn, LOAD_TIMEOUT);
+        let response = self.client.txn(txn, LOAD_TIMEOUT);
         async move { response.await.map(drop) }
     }
 }

@@ -28,7 +28,7 @@ pub fn open(etcd: &Cluster) -> EtcdStore {
 }
 
 async fn raw(etcd: &Cluster) -> Client {
-    Client::connect([etcd.seat(Part::Etcd(0)).client.to_string()], None).await.unwrap()
+    Client::connect([etcd.supervised(Part::Etcd(0)).client.to_string()], None).await.unwrap()
 }
 
 #[tokio::test]

@@ -62,7 +62,7 @@ async fn reads_with_a_frozen_member() {
     let leader = etcd.etcd_leader();
     let follower = (0..3).map(Part::Etcd).find(|&member| Some(member) != leader).unwrap();
     let mut store =
-        open_with(&format!("--etcd {},{}", etcd.seat(follower).client, etcd.etcd_urls()));
+        open_with(&format!("--etcd {},{}", etcd.supervised(follower).client, etcd.etcd_urls()));
     let options = ConnectOptions::new().with_timeout(Duration::from_millis(100));
     let urls: Vec<_> = etcd.etcd_urls().split(',').map(String::from).collect();
     let mut balanced = Client::connect(urls, Some(options)).await.unwrap();

@@ -69,8 +69,8 @@ async fn keeps_the_contract<S: Store>(open: impl Fn() -> S) {
     let latest = advance(&mut store, first.clone(), 20).await;
     assert!(!swap(&mut store, Some(&first), &rival, Some(change)).await, "a stale swap fails");
     let ask = |known: &Map| StoreRequest::Read { known: Some(known.version()) };
-    assert!(matches!(answer(&mut store, ask(&latest)).await, Ok(StoreReply::Unchanged)));
-    assert!(matches!(answer(&mut store, ask(&rival)).await, Ok(StoreReply::Found(_))));
+    assert!(matches!(execute(&mut store, ask(&latest)).await, Ok(StoreReply::Unchanged)));
+    assert!(matches!(execute(&mut store, ask(&rival)).await, Ok(StoreReply::Found(_))));
 
     drop(store);
     let mut store = open();

@@ -56,7 +56,7 @@ pub struct Unevenness {
 
 impl Unevenness {
     pub fn of(map: &Map) -> Self {
-        let willing = map.members.iter().filter(|(_, member)| member.is_willing());
+        let willing = map.members.iter().filter(|(_, member)| member.accepts_lanes());
         let mut loads: BTreeMap<_, _> = willing.map(|(&node, _)| (node, [0, 0])).collect();
         let mut longest = vec![0; map.stripes.len()];
         for range in &map.slots {

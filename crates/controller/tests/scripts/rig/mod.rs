@@ -35,7 +35,7 @@ pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> Profile {
     }
 }
 
-pub fn founding(code: Code, nodes: usize) -> Founding {
+pub fn bootstrap_config(code: Code, nodes: usize) -> Founding {
     Founding { code, nodes, stripes: None, pod_hosts: 24, hash_key: 1 }
 }
 
@@ -51,7 +51,7 @@ pub struct Seat {
 pub struct Rig {
     pub now: Now,
     pub nodes: Vec<Node>,
-    pub seats: Vec<Seat>,
+    pub controllers: Vec<Seat>,
     pub store: Option<Arc<Map>>,
     pub store_is_down: bool,
     /// Swaps take place, but are answered as failed.
@@ -61,7 +61,7 @@ pub struct Rig {
     pub conflicts: usize,
     /// The most real time that a controller has taken over one step.
     pub longest_turn: Duration,
-    founding: Founding,
+    bootstrap_config: Founding,
     cuts: BTreeSet<(usize, usize)>,
     replies: Vec<Reply>,
 }
@@ -73,7 +73,7 @@ impl Rig {
     }
 
     pub fn formed(code: Code, profiles: impl ExactSizeIterator<Item = Profile>) -> Self {
-        let mut rig = Self::new(founding(code, profiles.len()));
+        let mut rig = Self::new(bootstrap_config(code, profiles.len()));
         profiles.for_each(|profile| rig.start(profile));
         rig.settle();
         rig.run(ms(600));
@@ -84,14 +84,14 @@ impl Rig {
         let mut rig = Self {
             now: Now { instant: Instant(1_000_000), unix_us: 1_800_000_000_000_000 },
             nodes: Vec::new(),
-            seats: Vec::new(),
+            controllers: Vec::new(),
             store: None,
             store_is_down: false,
             store_is_slow: false,
             stored: Vec::new(),
             conflicts: 0,
             longest_turn: Duration::ZERO,
-            founding,
+            bootstrap_config: founding,
             cuts: BTreeSet::new(),
             replies: Vec::new(),
         };
@@ -100,20 +100,20 @@ impl Rig {
     }
 
     pub fn add_controller(&mut self) {
-        let seed = self.now.unix_us + self.seats.len() as u64;
-        let controller = Controller::new(self.founding.clone(), seed, self.now);
+        let seed = self.now.unix_us + self.controllers.len() as u64;
+        let controller = Controller::new(self.bootstrap_config.clone(), seed, self.now);
         let (deaf_to, greeted) = Default::default();
-        self.seats.push(Seat { controller, paused: false, deaf_to, greeted, request: None });
+        self.controllers.push(Seat { controller, paused: false, deaf_to, greeted, request: None });
     }
 
     pub fn restart_controllers(&mut self) {
-        self.seats.clear();
+        self.controllers.clear();
         self.add_controller();
     }
 
     pub fn start(&mut self, profile: Profile) {
         let mut node = Node::new(NodeId(self.nodes.len() as u64), profile);
-        node.beat_at = self.now.instant + STEP * (self.nodes.len() % 20) as u32;
+        node.heartbeat_at = self.now.instant + STEP * (self.nodes.len() % 20) as u32;
         self.nodes.push(node);
     }
 
@@ -139,7 +139,7 @@ impl Rig {
         }
     }
 
-    pub fn mend(&mut self, a: usize, b: usize) {
+    pub fn restore_link(&mut self, a: usize, b: usize) {
         self.cuts.retain(|&link| link != (a, b) && link != (b, a));
     }
 
@@ -156,24 +156,24 @@ impl Rig {
     }
 
     pub fn status(&self) -> Status {
-        self.seats[0].controller.status()
+        self.controllers[0].controller.status()
     }
 
     pub fn lanes(&self, node: usize) -> usize {
         holders_where(&self.map(), |holder| holder.node == self.nodes[node].id)
     }
 
-    pub fn presence(&self, node: usize) -> Option<Presence> {
-        self.map().members.get(&self.nodes[node].id).map(|member| member.presence)
+    pub fn member_state(&self, node: usize) -> Option<Presence> {
+        self.map().members.get(&self.nodes[node].id).map(|member| member.state)
     }
 
     /// Whether a node has the stored map, and the controller is sure enough of that map to act.
     pub fn is_in_step(&self, node: usize) -> bool {
-        self.nodes[node].log.map() == Some(&self.map()) && self.status().brake.is_none()
+        self.nodes[node].log.map() == Some(&self.map()) && self.status().suspended_reason.is_none()
     }
 
-    pub fn order(&mut self, order: Order) -> Reply {
-        self.seats[0].controller.handle_order(Ticket(0), order, self.now);
+    pub fn admin_request(&mut self, order: Order) -> Reply {
+        self.controllers[0].controller.handle_admin_request(Ticket(0), order, self.now);
         self.until("the order is answered", |rig| !rig.replies.is_empty());
         self.replies.remove(0)
     }
@@ -210,31 +210,34 @@ impl Rig {
     fn step(&mut self) {
         self.now.instant = self.now.instant + STEP;
         self.now.unix_us += STEP.as_micros() as u64;
-        let beats = self.beats();
-        for seat in (0..self.seats.len()).filter(|&it| !self.seats[it].paused).collect::<Vec<_>>() {
+        let beats = self.heartbeats();
+        for seat in (0..self.controllers.len())
+            .filter(|&it| !self.controllers[it].paused)
+            .collect::<Vec<_>>()
+        {
             let reply = self.serve_store(seat);
             #[allow(clippy::disallowed_methods, reason = "only figures are made of it")]
             let began = std::time::Instant::now();
             if let Some(reply) = reply {
-                self.seats[seat].controller.handle_store(reply, self.now);
+                self.controllers[seat].controller.handle_store(reply, self.now);
             }
             self.deliver(seat, &beats);
-            self.seats[seat].controller.handle_turn(self.now);
+            self.controllers[seat].controller.handle_turn(self.now);
             self.longest_turn = self.longest_turn.max(began.elapsed());
-            while let Some(output) = self.seats[seat].controller.poll_output() {
+            while let Some(output) = self.controllers[seat].controller.poll_output() {
                 self.carry_out(seat, output);
             }
         }
     }
 
-    fn beats(&mut self) -> BTreeMap<usize, Beat> {
+    fn heartbeats(&mut self) -> BTreeMap<usize, Beat> {
         let (now, states) =
             (self.now.instant, self.nodes.iter().map(|it| it.state).collect::<Vec<_>>());
         let due = self
             .nodes
             .iter_mut()
             .enumerate()
-            .filter(|(_, it)| it.state == State::Running && it.beat_at <= now);
+            .filter(|(_, it)| it.state == State::Running && it.heartbeat_at <= now);
         due.map(|(from, node)| {
             let echo = |NodeId(to)| match states[to as usize] {
                 _ if self.cuts.contains(&(from, to as usize)) => Echo::Nothing,
@@ -242,14 +245,14 @@ impl Rig {
                 State::Paused => Echo::Nothing,
                 State::Killed => Echo::Refusal,
             };
-            node.beat_at = now + BEAT;
-            (from, node.beat(echo, now))
+            node.heartbeat_at = now + BEAT;
+            (from, node.heartbeat(echo, now))
         })
         .collect()
     }
 
     fn deliver(&mut self, seat: usize, beats: &BTreeMap<usize, Beat>) {
-        let Seat { controller, deaf_to, greeted, .. } = &mut self.seats[seat];
+        let Seat { controller, deaf_to, greeted, .. } = &mut self.controllers[seat];
         let is_lost = |&n: &usize| match self.nodes[n].state {
             State::Killed => true,
             _ => deaf_to.contains(&n),
@@ -263,13 +266,13 @@ impl Rig {
             if greeted.insert(n) {
                 say(FromNode::Hello { node: node.id, profile: node.profile.clone() });
             }
-            say(FromNode::Beat(beat.clone()));
-            say(FromNode::Vitals(Box::new(node.vitals.clone())));
+            say(FromNode::Heartbeat(beat.clone()));
+            say(FromNode::Stats(Box::new(node.stats.clone())));
         }
     }
 
     fn serve_store(&mut self, seat: usize) -> Option<StoreReply> {
-        let request = self.seats[seat].request.take()?;
+        let request = self.controllers[seat].request.take()?;
         let held = self.store.as_ref().map(|map| map.version());
         Some(match request {
             _ if self.store_is_down => StoreReply::Failed,
@@ -294,17 +297,17 @@ impl Rig {
     }
 
     fn carry_out(&mut self, seat: usize, output: Output) {
-        let Seat { controller, request, greeted, .. } = &mut self.seats[seat];
+        let Seat { controller, request, greeted, .. } = &mut self.controllers[seat];
         match output {
             Output::Store(next) => assert!(request.replace(next).is_none(), "one at a time"),
             Output::Reply(_, reply) => self.replies.push(reply),
             Output::Close(Session(n)) => drop(greeted.remove(&(n as usize))),
             Output::Send(session, message) => {
                 let node = &mut self.nodes[session.0 as usize];
-                if let (ToNode::ShowMap, Some(map)) = (&message, node.log.map()) {
+                if let (ToNode::RequestMap, Some(map)) = (&message, node.log.map()) {
                     controller.handle_message(session, FromNode::Map(map.clone()), self.now);
                 }
-                node.hear(message, self.now.instant);
+                node.receive(message, self.now.instant);
             }
         }
     }

@@ -30,12 +30,12 @@ pub struct Node {
     pub profile: Profile,
     pub state: State,
     pub log: MapLog,
-    pub vitals: Vitals,
+    pub stats: Vitals,
     /// Whether it finishes its rebuilds.
     pub rebuilds: bool,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
-    pub beat_at: Instant,
+    pub heartbeat_at: Instant,
     unfinished: Vec<(LaneId, Version)>,
     /// The peers that it has sent something, and when.
     awaited: BTreeMap<NodeId, Instant>,
@@ -48,11 +48,11 @@ impl Node {
             profile,
             state: State::Running,
             log: MapLog::default(),
-            vitals: Vitals::default(),
+            stats: Vitals::default(),
             rebuilds: true,
             rejection: None,
             whole_maps_received: 0,
-            beat_at: Instant::default(),
+            heartbeat_at: Instant::default(),
             unfinished: Vec::new(),
             awaited: BTreeMap::new(),
         }
@@ -62,27 +62,27 @@ impl Node {
         self.log.map().map(|map| map.version())
     }
 
-    pub fn hear(&mut self, message: ToNode, now: Instant) {
+    pub fn receive(&mut self, message: ToNode, now: Instant) {
         match message {
             ToNode::Update(update) => {
-                self.whole_maps_received += usize::from(matches!(update, Update::Whole(_)));
+                self.whole_maps_received += usize::from(matches!(update, Update::Snapshot(_)));
                 if self.log.apply(update) == Ok(true) {
                     self.find_unfinished();
                 }
             }
             ToNode::Probe(peer) => self.send_to(peer, now),
             ToNode::Rejected(reason) => self.rejection = Some(reason),
-            ToNode::ShowMap => {}
+            ToNode::RequestMap => {}
         }
     }
 
     pub fn send_to(&mut self, peer: NodeId, now: Instant) {
         self.awaited.entry(peer).or_insert(now);
         // A refusal is news, and is reported at once.
-        self.beat_at = now;
+        self.heartbeat_at = now;
     }
 
-    pub fn beat(&mut self, echo: impl Fn(NodeId) -> Echo, now: Instant) -> Beat {
+    pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> Echo, now: Instant) -> Beat {
         self.awaited.retain(|&peer, _| echo(peer) != Echo::Answer);
         let suspect = |(&peer, &sent_at)| match echo(peer) {
             Echo::Refusal => Some((peer, Sign::Gone)),
@@ -97,7 +97,7 @@ impl Node {
 
     fn find_unfinished(&mut self) {
         self.unfinished.clear();
-        for (id, stripe) in self.log.map().iter().flat_map(|map| map.each_stripe()) {
+        for (id, stripe) in self.log.map().iter().flat_map(|map| map.stripes_with_ids()) {
             let own = stripe.holders().filter(|(_, it)| it.node == self.id && !it.whole);
             self.unfinished
                 .extend(own.map(|(place, it)| (LaneId { stripe: id, place }, it.incarnation)));
