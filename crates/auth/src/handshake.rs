@@ -155,37 +155,37 @@ impl Handshake {
         role: Role,
         target: Role,
         address: &str,
-        keys: &Keys,
+        credentials: &Keys,
         binding: &[u8],
         output: &mut Vec<u8>,
     ) -> Self {
         let welcome = if target == Role::Node { &[Role::Node] } else { &[Role::Controller] };
-        let mut dialer = Self::new(Side::Dialer, role, welcome, keys.secret(), binding);
-        (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(keys));
+        let mut dialer = Self::new(Side::Dialer, role, welcome, credentials.secret(), binding);
+        (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(credentials));
         dialer.send_hello(output);
         dialer
     }
 
     /// Starts as the `role` that accepted. A node gives the `address` that it advertises. A
     /// controller advertises none, and may be reached by many.
-    pub fn accept(role: Role, address: Option<&str>, keys: &Keys, binding: &[u8]) -> Self {
+    pub fn accept(role: Role, address: Option<&str>, credentials: &Keys, binding: &[u8]) -> Self {
         let welcome: &[Role] =
             if role == Role::Node { &[Role::Node] } else { &[Role::Node, Role::Operator] };
-        let listener = Self::new(Side::Listener, role, welcome, keys.secret(), binding);
-        Self { address: address.map(digest_of), needs_tls: needs_tls(keys), ..listener }
+        let listener = Self::new(Side::Listener, role, welcome, credentials.secret(), binding);
+        Self { address: address.map(digest_of), needs_tls: needs_tls(credentials), ..listener }
     }
 
     fn new(
         side: Side,
         role: Role,
-        welcome: &'static [Role],
+        accepted_roles: &'static [Role],
         secret: hmac::Key,
         tls: &[u8],
     ) -> Self {
         Self {
             side,
             role,
-            accepted_roles: welcome,
+            accepted_roles,
             versions: Versions::announced(),
             secret,
             address: None,
@@ -331,8 +331,8 @@ fn digest_of(address: &str) -> digest::Digest {
     digest::digest(&digest::SHA256, address.as_bytes())
 }
 
-fn needs_tls(keys: &Keys) -> bool {
-    keys.has_secret() && keys.tls().is_none()
+fn needs_tls(credentials: &Keys) -> bool {
+    credentials.has_secret() && credentials.tls().is_none()
 }
 
 #[cfg(test)]

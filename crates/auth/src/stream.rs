@@ -44,11 +44,11 @@ pub struct Listener {
 
 impl Listener {
     /// Listens, if the credentials allow it there.
-    pub fn bind(address: SocketAddr, keys: Keys) -> anyhow::Result<Self> {
-        keys.require_secret(address)?;
+    pub fn bind(address: SocketAddr, credentials: Keys) -> anyhow::Result<Self> {
+        credentials.require_secret(address)?;
         Ok(Self {
             socket: TcpListener::from_std(super::listen(address, "--listen")?)?,
-            credentials: keys,
+            credentials,
         })
     }
 
@@ -59,10 +59,10 @@ impl Listener {
 
     /// Passes on each that gets through, for ever. The rest are logged and closed.
     pub async fn run<F: Future<Output = ()>>(self, pass_on: impl Fn(Admitted) -> F) {
-        let (keys, pass_on, warnings) =
+        let (credentials, pass_on, warnings) =
             (&self.credentials, &pass_on, &Mutex::new(Throttle::default()));
         let serve = |socket, address| async move {
-            let error = match authenticate(socket, address, keys).await {
+            let error = match authenticate(socket, address, credentials).await {
                 Ok(admitted) => return pass_on(admitted).await,
                 Err(error) => error,
             };
@@ -85,16 +85,16 @@ fn has_hung_up(error: &anyhow::Error) -> bool {
 async fn authenticate(
     socket: TcpStream,
     address: SocketAddr,
-    keys: &Keys,
+    credentials: &Keys,
 ) -> anyhow::Result<Admitted> {
-    let (binding, mut stream): (Vec<u8>, Stream) = match keys.tls() {
+    let (binding, mut stream): (Vec<u8>, Stream) = match credentials.tls() {
         Some(tls) => {
             let stream = TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explained)?;
             (channel_binding(stream.get_ref().1)?.into(), Box::new(stream))
         }
         None => (Vec::new(), Box::new(socket)),
     };
-    let mut handshake = Handshake::accept(Role::Controller, None, keys, &binding);
+    let mut handshake = Handshake::accept(Role::Controller, None, credentials, &binding);
     let role = finish(&mut handshake, Vec::new(), &mut stream).await?;
     if let Some(key) = handshake.session_key() {
         stream =
@@ -104,12 +104,18 @@ async fn authenticate(
 }
 
 /// Connects to a controller, as an operator.
-pub async fn connect(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
+pub async fn connect(address: &str, credentials: &Keys) -> anyhow::Result<Stream> {
     let connected = with_handshake_timeout(async {
-        let (binding, mut stream) = dial(address, keys).await?;
+        let (binding, mut stream) = dial(address, credentials).await?;
         let mut hello = Vec::new();
-        let mut handshake =
-            Handshake::dial(Role::Operator, Role::Controller, address, keys, &binding, &mut hello);
+        let mut handshake = Handshake::dial(
+            Role::Operator,
+            Role::Controller,
+            address,
+            credentials,
+            &binding,
+            &mut hello,
+        );
         finish(&mut handshake, hello, &mut stream).await?;
         if let Some((config, name)) = handshake.session_key().map(|key| key.client()) {
             let secured = TlsConnector::from(config).connect(name, stream).await;
@@ -121,15 +127,15 @@ pub async fn connect(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
 }
 
 /// Connects to a node's client port. `AUTH` is left to the caller.
-pub async fn connect_as_client(address: &str, keys: &Keys) -> anyhow::Result<Stream> {
-    let connected = with_handshake_timeout(dial(address, keys)).await;
+pub async fn connect_as_client(address: &str, credentials: &Keys) -> anyhow::Result<Stream> {
+    let connected = with_handshake_timeout(dial(address, credentials)).await;
     Ok(connected.with_context(|| format!("cannot talk to the node at {address}"))?.1)
 }
 
-async fn dial(address: &str, keys: &Keys) -> anyhow::Result<(Vec<u8>, Stream)> {
+async fn dial(address: &str, credentials: &Keys) -> anyhow::Result<(Vec<u8>, Stream)> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
-    let Some(tls) = keys.tls() else { return Ok((Vec::new(), Box::new(socket))) };
+    let Some(tls) = credentials.tls() else { return Ok((Vec::new(), Box::new(socket))) };
     let (config, name) = tls.client(address)?;
     let stream = TlsConnector::from(config).connect(name, socket).await.map_err(explained)?;
     Ok((channel_binding(stream.get_ref().1)?.into(), Box::new(stream)))

@@ -91,12 +91,12 @@ impl Connection {
         &mut self,
         batch: impl Iterator<Item = Request>,
         wait: Option<&Wait>,
-        examiner: &mut Examiner,
+        verifier: &mut Examiner,
         now: Instant,
     ) -> io::Result<()> {
         let mut owed_wait = None;
         for request in batch {
-            let attempt = examiner.encode(request, now, &mut self.output);
+            let attempt = verifier.encode(request, now, &mut self.output);
             if wait.is_some() && matches!(attempt, Attempt::Write(..)) {
                 owed_wait = wait;
                 self.awaited.push_back(Awaited::Unconfirmed(attempt));
@@ -112,20 +112,20 @@ impl Connection {
         until_blocked(self.write())
     }
 
-    pub fn handle_ready(&mut self, examiner: &mut Examiner) -> io::Result<()> {
+    pub fn handle_ready(&mut self, verifier: &mut Examiner) -> io::Result<()> {
         until_blocked(self.write())?;
-        until_blocked(self.read(examiner))?;
+        until_blocked(self.read(verifier))?;
         // Reading may have finished a TLS handshake that held the output up.
         until_blocked(self.write())
     }
 
-    pub fn abandon(self, cause: &str, examiner: &mut Examiner) {
+    pub fn abandon(self, cause: &str, verifier: &mut Examiner) {
         let sent = self.awaited.into_iter().filter_map(|awaited| match awaited {
             Awaited::Attempt(attempt) | Awaited::Unconfirmed(attempt) => Some(attempt),
             Awaited::Greeting | Awaited::Wait { .. } => None,
         });
         let applied = self.unconfirmed.into_iter().map(|(attempt, _)| attempt);
-        applied.chain(sent).for_each(|attempt| examiner.handle_timeout(attempt, cause));
+        applied.chain(sent).for_each(|attempt| verifier.handle_timeout(attempt, cause));
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -141,7 +141,7 @@ impl Connection {
     }
 
     /// Stops at the last awaited reply, which spares a system call that would find nothing.
-    fn read(&mut self, examiner: &mut Examiner) -> io::Result<()> {
+    fn read(&mut self, verifier: &mut Examiner) -> io::Result<()> {
         loop {
             let wanted = self.filled + READ_ROOM.max(self.filled).max(self.awaited.len() << 11);
             if self.input.len() < wanted {
@@ -151,14 +151,14 @@ impl Connection {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),
                 length => self.filled += length,
             }
-            self.take_replies(examiner)?;
+            self.take_replies(verifier)?;
             if self.is_idle() {
                 return Ok(());
             }
         }
     }
 
-    fn take_replies(&mut self, examiner: &mut Examiner) -> io::Result<()> {
+    fn take_replies(&mut self, verifier: &mut Examiner) -> io::Result<()> {
         let now = Instant::now();
         let mut rest = &self.input[..self.filled];
         while let Some((reply, length)) = Reply::parse(rest).map_err(io::Error::other)? {
@@ -174,14 +174,14 @@ impl Connection {
                     self.unconfirmed.push((write, Reply::Integer(deleted)));
                 }
                 (Some(Awaited::Attempt(attempt) | Awaited::Unconfirmed(attempt)), reply) => {
-                    examiner.handle_reply(attempt, &reply, now);
+                    verifier.handle_reply(attempt, &reply, now);
                 }
                 (Some(Awaited::Wait { replicas }), reply) => {
                     for (write, applied) in self.unconfirmed.drain(..) {
                         if reply.as_integer() >= Some(replicas) {
-                            examiner.handle_reply(write, &applied, now);
+                            verifier.handle_reply(write, &applied, now);
                         } else {
-                            examiner.handle_timeout(write, "too few replicas");
+                            verifier.handle_timeout(write, "too few replicas");
                         }
                     }
                 }

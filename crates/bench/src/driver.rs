@@ -67,9 +67,9 @@ impl Driver<'_> {
     fn gather(&self, intervals: Receiver<Interval>, start: Instant) -> Vec<Tally> {
         let bar = self.progress_bar();
         let (mut timeline, mut answered) = (Vec::new(), 0);
-        for Interval { index, stats: tally } in intervals {
-            add_at(&mut timeline, index, &tally);
-            answered += tally.answered();
+        for Interval { index, stats } in intervals {
+            add_at(&mut timeline, index, &stats);
+            answered += stats.answered();
             let elapsed_ms = start.elapsed().as_millis() as u64;
             bar.set_position(if self.phase == Phase::Run { elapsed_ms } else { answered });
             bar.set_message(format!("{}/s", HumanCount(answered * 1000 / elapsed_ms.max(1))));

@@ -78,16 +78,16 @@ impl<'a> Examiner<'a> {
     }
 
     pub fn encode(&mut self, request: Request, now: Instant, out: &mut Vec<u8>) -> Attempt {
-        let Workload { dataset, oracle: ledger, expiry, .. } = self.workload;
+        let Workload { dataset, oracle, expiry, .. } = self.workload;
         let key = request.key;
         let name = dataset.name(key, &mut self.name);
         match request.operation {
             Operation::Get => {
                 encode_request(out, &[b"GET", name]);
-                Attempt::Read(request, ledger.min_version(key))
+                Attempt::Read(request, oracle.min_version(key))
             }
             Operation::Set => {
-                let write = ledger.begin(key, self.workload.present_until(now));
+                let write = oracle.begin(key, self.workload.present_until(now));
                 let value = dataset.value(key, write.version, &mut self.rng, &mut self.value);
                 match expiry.words() {
                     None => encode_request(out, &[b"SET", name, value]),
@@ -97,7 +97,7 @@ impl<'a> Examiner<'a> {
             }
             Operation::Delete => {
                 encode_request(out, &[b"DEL", name]);
-                Attempt::Write(request, ledger.begin(key, Millis::START))
+                Attempt::Write(request, oracle.begin(key, Millis::START))
             }
         }
     }
@@ -107,7 +107,9 @@ impl<'a> Examiner<'a> {
             return self.handle_error(attempt, &String::from_utf8_lossy(error));
         }
         let (request, verdict) = match attempt {
-            Attempt::Read(request, floor) => (request, self.judge(request.key, floor, reply, now)),
+            Attempt::Read(request, min_version) => {
+                (request, self.judge(request.key, min_version, reply, now))
+            }
             Attempt::Write(request, write) => {
                 self.workload.oracle.settle(request.key, write, Fate::Saved);
                 let sound = matches!(
@@ -146,23 +148,29 @@ impl<'a> Examiner<'a> {
     fn handle_error(&mut self, attempt: Attempt, error: &str) {
         let mut words = error.split(' ');
         let kind = words.next().unwrap_or_default();
-        let fate = if REFUSALS.contains(&kind) { Fate::Refused } else { Fate::Unknown };
+        let outcome = if REFUSALS.contains(&kind) { Fate::Refused } else { Fate::Unknown };
         let moved_to = words.nth(1).filter(|_| kind == "MOVED").map(|to| Address(to.to_owned()));
-        self.retry(attempt, fate, kind, moved_to.filter(|to| !to.host().is_empty()));
+        self.retry(attempt, outcome, kind, moved_to.filter(|to| !to.host().is_empty()));
     }
 
-    fn retry(&mut self, attempt: Attempt, fate: Fate, kind: &str, moved_to: Option<Address>) {
+    fn retry(&mut self, attempt: Attempt, outcome: Fate, kind: &str, moved_to: Option<Address>) {
         let (Attempt::Read(mut request, _) | Attempt::Write(mut request, _)) = attempt;
         if let Attempt::Write(_, write) = attempt {
-            self.workload.oracle.settle(request.key, write, fate);
+            self.workload.oracle.settle(request.key, write, outcome);
         }
         self.stats.count_errors(kind, 1);
         request.failures += 1;
         self.retries.push(Retry { request, moved_to });
     }
 
-    fn judge(&mut self, key: Key, floor: Floor, reply: &Reply, now: Instant) -> Result<(), Wrong> {
-        let Workload { dataset, oracle: ledger, .. } = self.workload;
+    fn judge(
+        &mut self,
+        key: Key,
+        min_version: Floor,
+        reply: &Reply,
+        now: Instant,
+    ) -> Result<(), Wrong> {
+        let Workload { dataset, oracle, .. } = self.workload;
         let found = match reply {
             Reply::Null => None,
             Reply::Bulk(value) => {
@@ -172,7 +180,7 @@ impl<'a> Examiner<'a> {
             }
             _ => return Err(Wrong::Corrupt),
         };
-        ledger.check(key, floor, found, self.workload.millis(now))
+        oracle.check(key, min_version, found, self.workload.millis(now))
     }
 
     fn close(&mut self, request: Request, now: Instant) -> Duration {

@@ -88,9 +88,9 @@ struct Unsettled {
 
 impl Ledger {
     pub fn new(keys: u32, present_until: Millis) -> Self {
-        let floor = Floor { version: Version::EARLIER, present_until }.pack();
+        let min_version = Floor { version: Version::EARLIER, present_until }.pack();
         Self {
-            floors: (0..keys).map(|_| AtomicU64::new(floor)).collect(),
+            floors: (0..keys).map(|_| AtomicU64::new(min_version)).collect(),
             last_sent: (0..keys).map(|_| AtomicU32::new(0)).collect(),
             shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
         }
@@ -102,17 +102,17 @@ impl Ledger {
         let version = Version(self.last_sent[key.0 as usize].fetch_add(1, SeqCst) + 1);
         let own = Floor { version, present_until };
         let oldest = shard.in_flight.iter().find(|(other, _)| *other == key);
-        let floor = oldest.map_or(own, |(_, floor)| *floor);
+        let min_version = oldest.map_or(own, |(_, min_version)| *min_version);
         shard.in_flight.push_back((key, own));
-        Write { version, floor }
+        Write { version, floor: min_version }
     }
 
-    pub fn settle(&self, key: Key, write: Write, fate: Fate) {
+    pub fn settle(&self, key: Key, write: Write, outcome: Fate) {
         let mut shard = self.shard(key);
         let is_it = |(other, own): &(Key, Floor)| (*other, own.version) == (key, write.version);
         let place = shard.in_flight.iter().position(is_it);
         let (_, own) = place.and_then(|at| shard.in_flight.remove(at)).expect("settled only once");
-        match fate {
+        match outcome {
             Fate::Saved => _ = self.floors[key.0 as usize].fetch_max(write.floor.pack(), SeqCst),
             Fate::Refused => {}
             Fate::Unknown => {
@@ -127,18 +127,22 @@ impl Ledger {
         Floor::unpack(self.floors[key.0 as usize].load(SeqCst))
     }
 
-    /// Judges a read that was sent at `floor`, and answered by `now`.
+    /// Judges a read that was sent at `min_version`, and answered by `now`.
     pub fn check(
         &self,
         key: Key,
-        floor: Floor,
+        min_version: Floor,
         found: Option<Version>,
         now: Millis,
     ) -> Result<(), Wrong> {
         let wrong = match found {
-            None if now < floor.present_until => Wrong::Missing,
-            Some(found) if found < floor.version => Wrong::Stale { found, floor: floor.version },
-            Some(found) if found > floor.version && found > self.last_sent(key) => Wrong::Corrupt,
+            None if now < min_version.present_until => Wrong::Missing,
+            Some(found) if found < min_version.version => {
+                Wrong::Stale { found, floor: min_version.version }
+            }
+            Some(found) if found > min_version.version && found > self.last_sent(key) => {
+                Wrong::Corrupt
+            }
             _ => return Ok(()),
         };
         if self.shard(key).excused.contains(&(key, found)) { Ok(()) } else { Err(wrong) }
@@ -159,67 +163,67 @@ mod tests {
 
     const KEY: Key = Key(0);
 
-    fn write(ledger: &Ledger, present_until: Millis, fate: Fate) -> Option<Version> {
-        let write = ledger.begin(KEY, present_until);
-        ledger.settle(KEY, write, fate);
+    fn write(oracle: &Ledger, present_until: Millis, outcome: Fate) -> Option<Version> {
+        let write = oracle.begin(KEY, present_until);
+        oracle.settle(KEY, write, outcome);
         Some(write.version)
     }
 
-    fn may_find(ledger: &Ledger, found: Option<Version>) -> bool {
-        ledger.check(KEY, ledger.min_version(KEY), found, Millis(100)).is_ok()
+    fn may_find(oracle: &Ledger, found: Option<Version>) -> bool {
+        oracle.check(KEY, oracle.min_version(KEY), found, Millis(100)).is_ok()
     }
 
     #[test]
     fn a_saved_write_hides_all_before_it() {
-        let ledger = Ledger::new(1, Millis::START);
-        assert!(may_find(&ledger, None) && may_find(&ledger, Some(Version::EARLIER)));
+        let oracle = Ledger::new(1, Millis::START);
+        assert!(may_find(&oracle, None) && may_find(&oracle, Some(Version::EARLIER)));
 
-        let first = write(&ledger, Millis::FOREVER, Fate::Saved);
-        let second = write(&ledger, Millis::FOREVER, Fate::Saved);
-        assert!(may_find(&ledger, second));
+        let first = write(&oracle, Millis::FOREVER, Fate::Saved);
+        let second = write(&oracle, Millis::FOREVER, Fate::Saved);
+        assert!(may_find(&oracle, second));
         for wrong in [None, Some(Version::EARLIER), first, Some(Version(3))] {
-            assert!(!may_find(&ledger, wrong));
+            assert!(!may_find(&oracle, wrong));
         }
     }
 
     #[test]
     fn a_read_may_miss_a_write_saved_after_it_was_sent() {
-        let ledger = Ledger::new(1, Millis::START);
-        let first = write(&ledger, Millis::FOREVER, Fate::Saved);
-        let floor = ledger.min_version(KEY);
-        write(&ledger, Millis::FOREVER, Fate::Saved);
-        assert_eq!(ledger.check(KEY, floor, first, Millis(100)), Ok(()));
+        let oracle = Ledger::new(1, Millis::START);
+        let first = write(&oracle, Millis::FOREVER, Fate::Saved);
+        let min_version = oracle.min_version(KEY);
+        write(&oracle, Millis::FOREVER, Fate::Saved);
+        assert_eq!(oracle.check(KEY, min_version, first, Millis(100)), Ok(()));
     }
 
     #[test]
     fn the_floor_rises_under_writes_that_always_overlap() {
-        let ledger = Ledger::new(1, Millis::START);
-        let mut older = ledger.begin(KEY, Millis::FOREVER);
+        let oracle = Ledger::new(1, Millis::START);
+        let mut older = oracle.begin(KEY, Millis::FOREVER);
         for _ in 0..10 {
-            let newer = ledger.begin(KEY, Millis::FOREVER);
-            ledger.settle(KEY, std::mem::replace(&mut older, newer), Fate::Saved);
+            let newer = oracle.begin(KEY, Millis::FOREVER);
+            oracle.settle(KEY, std::mem::replace(&mut older, newer), Fate::Saved);
         }
-        let findable: Vec<_> = (0..20).filter(|&n| may_find(&ledger, Some(Version(n)))).collect();
+        let findable: Vec<_> = (0..20).filter(|&n| may_find(&oracle, Some(Version(n)))).collect();
         assert_eq!(findable, [9, 10, 11]);
     }
 
     #[test]
     fn a_write_of_unknown_outcome_may_land_late_but_a_refused_one_may_not() {
-        let ledger = Ledger::new(1, Millis::START);
-        let unknown = write(&ledger, Millis::FOREVER, Fate::Unknown);
-        let refused = write(&ledger, Millis::FOREVER, Fate::Refused);
-        write(&ledger, Millis::FOREVER, Fate::Saved);
-        assert!(may_find(&ledger, unknown) && !may_find(&ledger, refused));
+        let oracle = Ledger::new(1, Millis::START);
+        let unknown = write(&oracle, Millis::FOREVER, Fate::Unknown);
+        let refused = write(&oracle, Millis::FOREVER, Fate::Refused);
+        write(&oracle, Millis::FOREVER, Fate::Saved);
+        assert!(may_find(&oracle, unknown) && !may_find(&oracle, refused));
     }
 
     #[test]
     fn a_key_may_be_missing_only_once_expired_or_deleted() {
-        let ledger = Ledger::new(1, Millis::START);
-        write(&ledger, Millis(100), Fate::Saved);
-        assert!(may_find(&ledger, None));
-        let last = write(&ledger, Millis(101), Fate::Saved);
-        assert!(!may_find(&ledger, None));
-        write(&ledger, Millis::START, Fate::Saved);
-        assert!(may_find(&ledger, None) && !may_find(&ledger, last));
+        let oracle = Ledger::new(1, Millis::START);
+        write(&oracle, Millis(100), Fate::Saved);
+        assert!(may_find(&oracle, None));
+        let last = write(&oracle, Millis(101), Fate::Saved);
+        assert!(!may_find(&oracle, None));
+        write(&oracle, Millis::START, Fate::Saved);
+        assert!(may_find(&oracle, None) && !may_find(&oracle, last));
     }
 }

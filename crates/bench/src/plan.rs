@@ -47,7 +47,7 @@ impl Plan {
         let threads = given(client.threads, cores.div_ceil(4));
         let connections = given(client.connections, (2048 / nodes).clamp(1, 64)).div_ceil(threads);
 
-        let (pace, connections, pipeline) = match (phase, traffic.rate) {
+        let (mode, connections, pipeline) = match (phase, traffic.rate) {
             (Phase::Run, None) => (Pace::ClosedLoop, connections, given(traffic.pipeline, 1)),
             (Phase::Run, Some(rate)) => {
                 let thread_rate = f64::from(rate.get()) / threads as f64;
@@ -60,7 +60,7 @@ impl Plan {
             _ => (Pace::Sweep, connections.min(2), 64),
         };
         Self {
-            mode: pace,
+            mode,
             threads,
             connections,
             pipeline,

@@ -60,23 +60,23 @@ impl<'a> Pool<'a> {
     }
 
     /// Gives a batch to each idle connection, while there are batches of `least` requests.
-    pub fn send(&mut self, least: usize, examiner: &mut Examiner, now: Instant) {
+    pub fn send(&mut self, least: usize, verifier: &mut Examiner, now: Instant) {
         while self.queue.len() >= least
             && let Some(index) = self.idle.pop()
         {
             let connection = self.connections[index].as_mut().expect("an idle connection is open");
             let batch = self.queue.drain(..self.queue.len().min(self.plan.pipeline));
-            if connection.send(batch, self.plan.wait.as_ref(), examiner, now).is_err() {
-                self.close(index, "connection lost", examiner);
+            if connection.send(batch, self.plan.wait.as_ref(), verifier, now).is_err() {
+                self.close(index, "connection lost", verifier);
             }
         }
     }
 
-    pub fn handle_ready(&mut self, index: usize, examiner: &mut Examiner) {
+    pub fn handle_ready(&mut self, index: usize, verifier: &mut Examiner) {
         let Some(connection) = &mut self.connections[index] else { return };
         let was_idle = connection.is_idle();
-        if connection.handle_ready(examiner).is_err() {
-            return self.close(index, "connection lost", examiner);
+        if connection.handle_ready(verifier).is_err() {
+            return self.close(index, "connection lost", verifier);
         }
         if !was_idle && connection.is_idle() {
             self.heard = connection.silent_since;
@@ -85,25 +85,25 @@ impl<'a> Pool<'a> {
     }
 
     /// Does all that depends on time passing.
-    pub fn check_timeouts(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
+    pub fn check_timeouts(&mut self, registry: &Registry, verifier: &mut Examiner, now: Instant) {
         self.stalled = self.is_stalled(now);
         for index in 0..self.connections.len() {
             let Some(connection) = &self.connections[index] else { continue };
             if self.stalled && !self.in_map {
-                self.close(index, "node replaced", examiner);
+                self.close(index, "node replaced", verifier);
             } else if !connection.is_idle() && now - connection.silent_since > self.plan.timeout {
-                self.close(index, "timeout", examiner);
+                self.close(index, "timeout", verifier);
             }
         }
         if self.in_map && now >= self.next_dial {
-            self.dial(registry, examiner, now);
+            self.dial(registry, verifier, now);
         }
-        let patience = self.plan.give_up_after;
-        while let Some(request) = self.queue.pop_front_if(|it| now - it.due > patience) {
-            examiner.give_up(request, now);
+        let give_up_after = self.plan.give_up_after;
+        while let Some(request) = self.queue.pop_front_if(|it| now - it.due > give_up_after) {
+            verifier.give_up(request, now);
         }
         if self.queue.front().is_some_and(|request| now - request.due > LINGER) {
-            self.send(1, examiner, now);
+            self.send(1, verifier, now);
         }
     }
 
@@ -113,23 +113,23 @@ impl<'a> Pool<'a> {
         greeted.peek().is_none() || (now - self.heard > STALL && greeted.any(overdue))
     }
 
-    fn dial(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
+    fn dial(&mut self, registry: &Registry, verifier: &mut Examiner, now: Instant) {
         self.next_dial = now + REDIAL_GAP;
         for (index, place) in self.connections.iter_mut().enumerate().filter(|it| it.1.is_none()) {
             let token = Token(self.first_token + index);
             match Connection::open(&self.address, &self.plan.dialer, registry, token) {
                 Ok(connection) => *place = Some(connection),
-                Err(_) => return examiner.stats.count_errors("cannot connect", 1),
+                Err(_) => return verifier.stats.count_errors("cannot connect", 1),
             }
         }
     }
 
-    fn close(&mut self, index: usize, cause: &str, examiner: &mut Examiner) {
+    fn close(&mut self, index: usize, cause: &str, verifier: &mut Examiner) {
         let connection = self.connections[index].take().expect("only an open connection closes");
         self.idle.retain(|&idle| idle != index);
         if !connection.is_greeted() {
-            examiner.stats.count_errors("cannot connect", 1);
+            verifier.stats.count_errors("cannot connect", 1);
         }
-        connection.abandon(cause, examiner);
+        connection.abandon(cause, verifier);
     }
 }

@@ -119,8 +119,8 @@ impl PhaseReport {
         }
         let lag_ms = later.started_unix_ms - self.started_unix_ms;
         let lag_intervals = ((lag_ms + self.interval_ms / 2) / self.interval_ms) as usize;
-        for (index, tally) in later.timeline.iter().enumerate() {
-            add_at(&mut self.timeline, lag_intervals + index, tally);
+        for (index, stats) in later.timeline.iter().enumerate() {
+            add_at(&mut self.timeline, lag_intervals + index, stats);
         }
         self.total.add(&later.total);
         self.seconds = self.seconds.max(lag_ms as f64 / 1e3 + later.seconds);
@@ -128,11 +128,11 @@ impl PhaseReport {
     }
 }
 
-pub(crate) fn add_at(timeline: &mut Vec<Tally>, index: usize, tally: &Tally) {
+pub(crate) fn add_at(timeline: &mut Vec<Tally>, index: usize, stats: &Tally) {
     if timeline.len() <= index {
         timeline.resize_with(index + 1, Tally::default);
     }
-    timeline[index].add(tally);
+    timeline[index].add(stats);
 }
 
 impl Tally {
@@ -183,7 +183,7 @@ impl Tally {
 impl<'a> FromIterator<&'a Tally> for Tally {
     fn from_iter<I: IntoIterator<Item = &'a Tally>>(tallies: I) -> Self {
         let mut sum = Self::default();
-        tallies.into_iter().for_each(|tally| sum.add(tally));
+        tallies.into_iter().for_each(|stats| sum.add(stats));
         sum
     }
 }
@@ -194,11 +194,11 @@ mod tests {
 
     /// Two seconds of 100 reads a second, by way of JSON.
     fn saved_report(started_unix_ms: u64, latency: Duration) -> Report {
-        let mut tally = Tally::default();
-        (0..100).for_each(|_| tally.reads.record(latency));
+        let mut stats = Tally::default();
+        (0..100).for_each(|_| stats.reads.record(latency));
         let second = Duration::from_secs(1);
         let phase =
-            PhaseReport::new(Phase::Run, started_unix_ms, 2 * second, second, vec![tally; 2]);
+            PhaseReport::new(Phase::Run, started_unix_ms, 2 * second, second, vec![stats; 2]);
         let json = serde_json::to_string(&Report { phases: vec![phase] }).unwrap();
         serde_json::from_str(&json).unwrap()
     }

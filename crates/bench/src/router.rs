@@ -54,20 +54,20 @@ impl<'a> Router<'a> {
     }
 
     /// Sends every batch of `least` requests that has a connection to go on.
-    pub fn send(&mut self, least: usize, examiner: &mut Examiner, now: Instant) {
+    pub fn send(&mut self, least: usize, verifier: &mut Examiner, now: Instant) {
         for place in self.stirred.drain(..) {
-            self.pools[place].send(least, examiner, now);
+            self.pools[place].send(least, verifier, now);
         }
     }
 
-    pub fn handle_ready(&mut self, Token(token): Token, examiner: &mut Examiner) {
+    pub fn handle_ready(&mut self, Token(token): Token, verifier: &mut Examiner) {
         let place = token / self.plan.connections;
-        self.pools[place].handle_ready(token % self.plan.connections, examiner);
+        self.pools[place].handle_ready(token % self.plan.connections, verifier);
         self.stirred.push(place);
     }
 
-    pub fn check_timeouts(&mut self, registry: &Registry, examiner: &mut Examiner, now: Instant) {
-        self.pools.iter_mut().for_each(|pool| pool.check_timeouts(registry, examiner, now));
+    pub fn check_timeouts(&mut self, registry: &Registry, verifier: &mut Examiner, now: Instant) {
+        self.pools.iter_mut().for_each(|pool| pool.check_timeouts(registry, verifier, now));
     }
 
     pub fn redirect(&mut self, slot: Slot, owner: &Address) {

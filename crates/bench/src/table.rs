@@ -53,13 +53,13 @@ fn write_phase(f: &mut Formatter<'_>, phase: &PhaseReport) -> fmt::Result {
 fn write_timeline(f: &mut Formatter<'_>, phase: &PhaseReport) -> fmt::Result {
     writeln!(f)?;
     write_row(f, "from", ["a second", "read p99", "write p99", "errors"].map(String::from))?;
-    for (index, tally) in (0..).zip(&phase.timeline) {
+    for (index, stats) in (0..).zip(&phase.timeline) {
         let from = format!("{:.2} s", (index * phase.interval_ms) as f64 / 1e3);
         let cells = [
-            HumanCount(tally.answered() * 1000 / phase.interval_ms).to_string(),
-            time(tally.reads.percentiles().p99_us),
-            time(tally.writes.percentiles().p99_us),
-            HumanCount(tally.errors.values().sum()).to_string(),
+            HumanCount(stats.answered() * 1000 / phase.interval_ms).to_string(),
+            time(stats.reads.percentiles().p99_us),
+            time(stats.writes.percentiles().p99_us),
+            HumanCount(stats.errors.values().sum()).to_string(),
         ];
         write_row(f, &from, cells)?;
     }

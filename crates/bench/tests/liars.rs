@@ -92,10 +92,10 @@ struct Line {
 }
 
 /// The tally of the last phase.
-fn bench(vice: Vice, flags: &str) -> Tally {
+fn bench(fault: Vice, flags: &str) -> Tally {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let at = listener.local_addr().unwrap();
-    let server = Server { vice, port: at.port(), sets: 0, values: HashMap::new() };
+    let server = Server { vice: fault, port: at.port(), sets: 0, values: HashMap::new() };
     let server = Arc::new(Mutex::new(server));
     thread::spawn(move || {
         for socket in listener.incoming().flatten() {
@@ -146,8 +146,8 @@ fn a_key_that_an_earlier_benchmark_loaded_must_be_there() {
 
 #[test]
 fn failed_writes_are_sent_again() {
-    for vice in [Vice::Refuses, Vice::AppliesAndHangsUp] {
-        let verify = bench(vice, "--phases load,load,verify");
+    for fault in [Vice::Refuses, Vice::AppliesAndHangsUp] {
+        let verify = bench(fault, "--phases load,load,verify");
         assert_eq!((verify.found, verify.wrong), (100, 0));
     }
 }

@@ -145,8 +145,9 @@ impl Map {
         for (index, (place, holder)) in stripe.holders().enumerate() {
             require(is_member(holder.node) && holder.incarnation <= stripe.epoch)?;
             require(place < self.code.k || !holder.stand_in)?;
-            let mut mates = stripe.holders().take(index).filter(|(_, it)| it.node == holder.node);
-            require(holder.stand_in || mates.all(|(_, mate)| mate.stand_in))?;
+            let mut stripe_peers =
+                stripe.holders().take(index).filter(|(_, it)| it.node == holder.node);
+            require(holder.stand_in || stripe_peers.all(|(_, mate)| mate.stand_in))?;
         }
         let Some(incoming) = stripe.incoming else { return Ok(()) };
         require(matches!(stripe.places.get(usize::from(incoming.place)), Some(Some(_))))?;

@@ -122,7 +122,7 @@ impl Context<'_> {
                 space.depend_on_all();
             }
             match outcome {
-                Err(Failure::Abort(halt)) => Err(halt),
+                Err(Failure::Abort(abort)) => Err(abort),
                 Err(Failure::LimitExceeded(_) | Failure::Yield) => {
                     has_changed = space.transaction_size().changed_bytes > 0;
                     Err(Halt::Full)

@@ -68,7 +68,7 @@ impl From<String> for Failure {
 }
 
 impl From<Halt> for Failure {
-    fn from(halt: Halt) -> Self {
-        Self::Abort(halt)
+    fn from(abort: Halt) -> Self {
+        Self::Abort(abort)
     }
 }

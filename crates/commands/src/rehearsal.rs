@@ -22,13 +22,13 @@ const MAX_SKIMMED_REQUESTS: usize = 512;
 pub type Stage<'a> = &'a mut dyn FnMut(Slot, Work<'_>) -> ControlFlow<()>;
 
 impl Clients {
-    /// Offers the requests in `input` to `stage`, each on its own. Nothing is answered or counted.
-    pub fn dry_run(&mut self, input: &[u8], now_us: u64, stage: Stage<'_>) {
+    /// Offers the requests in `input` to `dry_run`, each on its own. Nothing is answered or counted.
+    pub fn dry_run(&mut self, input: &[u8], now_us: u64, dry_run: Stage<'_>) {
         let Self { parser, meter, shared } = self;
         meter.start(0);
         meter.start_clock();
         for_each_request(parser, input, |command, args| {
-            dry_run_request(shared, meter, command, args, now_us, stage)
+            dry_run_request(shared, meter, command, args, now_us, dry_run)
         });
     }
 
@@ -75,16 +75,16 @@ fn dry_run_request(
     command: &Command,
     args: Args<'_>,
     now_us: u64,
-    stage: Stage<'_>,
+    dry_run: Stage<'_>,
 ) -> ControlFlow<()> {
     let is_plain_write = command.has_flag(Flag::Write) && command.keys != KeyWords::Counted;
     let (Run::Data(handler), Ok(Some(slot)), true) =
         (command.handler, command.slot(args), is_plain_write)
     else {
         let mut keys = command.keys_in(args);
-        return keys.try_for_each(|key| stage(slot_of(key), &mut |keys| keys.get(key).map(drop)));
+        return keys.try_for_each(|key| dry_run(slot_of(key), &mut |keys| keys.get(key).map(drop)));
     };
-    stage(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), Halt> {
+    dry_run(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), Halt> {
         let (mut watches, mut reply) = (Watches::new(0), Vec::new());
         meter.begin_transaction();
         let mut txn = Txn {
@@ -96,6 +96,10 @@ fn dry_run_request(
             random: &mut shared.random,
             scripts: &shared.scripts,
         };
-        if let Err(Failure::Abort(halt)) = handler.run(&mut txn, args) { Err(halt) } else { Ok(()) }
+        if let Err(Failure::Abort(abort)) = handler.run(&mut txn, args) {
+            Err(abort)
+        } else {
+            Ok(())
+        }
     })
 }

@@ -104,6 +104,6 @@ impl Session {
     pub fn held_bytes(&self) -> usize {
         self.queue.as_ref().map_or(0, Queue::held_bytes)
             + self.watches.held_bytes()
-            + self.scan.as_ref().map_or(0, |sweep| sweep.held_bytes())
+            + self.scan.as_ref().map_or(0, |scan| scan.held_bytes())
     }
 }

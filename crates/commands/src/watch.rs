@@ -69,14 +69,14 @@ impl Watches {
         &mut self,
         own: &mut SessionWatches,
         key: &[u8],
-        tenure: Option<u64>,
+        generation: Option<u64>,
         existed: bool,
     ) {
         let Entry::Vacant(place) = own.by_key.entry(key.into()) else { return };
         let hash = self.hasher.hash(key);
         let watched = self.keys.entry(hash).or_default();
         watched.watchers += 1;
-        place.insert(Watch { generation: tenure, existed, hash, writes: watched.writes });
+        place.insert(Watch { generation, existed, hash, writes: watched.writes });
         own.key_bytes += key.len();
     }
 

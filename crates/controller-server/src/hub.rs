@@ -35,11 +35,11 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub fn new(controller: Controller, store: Desk, page: Option<Page>) -> Self {
+    pub fn new(controller: Controller, store: Desk, dashboard: Option<Page>) -> Self {
         Self {
             controller,
             store,
-            dashboard: page,
+            dashboard,
             publish_at: Instant::default(),
             sessions: HashMap::new(),
             admin_requests: HashMap::new(),
@@ -86,10 +86,10 @@ impl Hub {
                 self.sessions.remove(&session);
                 self.controller.handle_close(session, now);
             }
-            Event::AdminRequest(order, reply) => {
+            Event::AdminRequest(request, reply) => {
                 self.next_id += 1;
                 self.admin_requests.insert(Ticket(self.next_id), reply);
-                self.controller.handle_admin_request(Ticket(self.next_id), order, now);
+                self.controller.handle_admin_request(Ticket(self.next_id), request, now);
             }
         }
     }

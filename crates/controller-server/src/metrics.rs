@@ -41,25 +41,25 @@ impl StoreVitals {
 
 /// The body of a controller's `/metrics`.
 pub fn of_controller(status: &Status, store: &StoreVitals, now: Instant) -> String {
-    let mut sheet = Sheet::new("stripewell");
-    add_safety(&mut sheet, status);
-    add_work(&mut sheet, status);
-    add_memory(&mut sheet, &status.memory);
+    let mut metrics = Sheet::new("stripewell");
+    add_safety(&mut metrics, status);
+    add_work(&mut metrics, status);
+    add_memory(&mut metrics, &status.memory);
     let is_up = store.answers(now) && store.is_writable;
-    sheet.gauge("store_up", "Whether the map's store can be read and written", is_up.into());
-    sheet.counter("store_swaps", "Changes that this controller made to the map", store.swaps);
-    sheet.counter("store_failures", "Requests to the store that got no answer", store.failures);
-    sheet.histogram("store_request_seconds", "How long the store took", store.requests);
-    sheet.render()
+    metrics.gauge("store_up", "Whether the map's store can be read and written", is_up.into());
+    metrics.counter("store_swaps", "Changes that this controller made to the map", store.swaps);
+    metrics.counter("store_failures", "Requests to the store that got no answer", store.failures);
+    metrics.histogram("store_request_seconds", "How long the store took", store.requests);
+    metrics.render()
 }
 
-fn add_safety(sheet: &mut Sheet, status: &Status) {
+fn add_safety(metrics: &mut Sheet, status: &Status) {
     use Health::{Degraded, Forming, Protected, Repairing, Unavailable};
     let healths = [Protected, Repairing, Degraded, Unavailable, Forming];
     let current = healths.map(|health| (health, u64::from(health == status.health)));
-    sheet.gauges("health", "1 for the cluster's health, and 0 for the others", "health", current);
+    metrics.gauges("health", "1 for the cluster's health, and 0 for the others", "health", current);
     let suspended = status.suspended_reason.is_some();
-    sheet.gauge(
+    metrics.gauge(
         "evictions_suspended",
         "Whether this controller holds back evictions",
         suspended.into(),
@@ -70,16 +70,20 @@ fn add_safety(sheet: &mut Sheet, status: &Status) {
     let counts = &status.stripe_counts;
     let counts = [counts.protected, counts.repairing, counts.degraded, counts.unavailable];
     let counts = healths.into_iter().zip(counts.map(|count| count as u64));
-    sheet.gauges("stripes", "Stripes by health", "health", counts);
-    sheet.gauge("slack", "How many more failures the weakest stripe survives", status.slack.into());
+    metrics.gauges("stripes", "Stripes by health", "health", counts);
+    metrics.gauge(
+        "slack",
+        "How many more failures the weakest stripe survives",
+        status.slack.into(),
+    );
     let lost: usize = status.lost_slots.iter().map(SlotRange::count).sum();
-    sheet.gauge("lost_slots", "Slots whose keys are refused", lost as f64);
+    metrics.gauge("lost_slots", "Slots whose keys are refused", lost as f64);
     let living = status.nodes.iter().filter(|node| node.living).count() as u64;
     let nodes = [("living", living), ("away", status.nodes.len() as u64 - living)];
-    sheet.gauges("nodes", "Members of the cluster", "state", nodes);
+    metrics.gauges("nodes", "Members of the cluster", "state", nodes);
 }
 
-fn add_work(sheet: &mut Sheet, Status { repair, traffic, .. }: &Status) {
+fn add_work(metrics: &mut Sheet, Status { repair, traffic, .. }: &Status) {
     for (name, help, value) in [
         ("repair_lanes", "Lanes that are not yet whole", repair.lanes as u64),
         ("repair_moves", "Planned moves under way", repair.moves as u64),
@@ -87,16 +91,20 @@ fn add_work(sheet: &mut Sheet, Status { repair, traffic, .. }: &Status) {
         ("repair_limit_bytes_per_second", "The most that one node sends", repair.limit_bytes_per_s),
         ("keys", "Keys on living nodes", traffic.keys),
     ] {
-        sheet.gauge(name, help, value as f64);
+        metrics.gauge(name, help, value as f64);
     }
 }
 
-fn add_memory(sheet: &mut Sheet, memory: &Memory) {
+fn add_memory(metrics: &mut Sheet, memory: &Memory) {
     let parts = memory.parts();
-    sheet.gauges("memory_bytes", "Where the living nodes' memory goes", "part", parts);
-    sheet.gauge("raw_bytes", "Live keys and values", memory.raw as f64);
-    sheet.gauge("resident_bytes", "The living nodes' resident memory", memory.resident as f64);
+    metrics.gauges("memory_bytes", "Where the living nodes' memory goes", "part", parts);
+    metrics.gauge("raw_bytes", "Live keys and values", memory.raw as f64);
+    metrics.gauge("resident_bytes", "The living nodes' resident memory", memory.resident as f64);
     if let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) {
-        sheet.gauge("memory_ratio", "Resident over raw, once there is enough data to tell", ratio);
+        metrics.gauge(
+            "memory_ratio",
+            "Resident over raw, once there is enough data to tell",
+            ratio,
+        );
     }
 }

@@ -30,36 +30,37 @@ struct Tally {
 type Meter = tokio::sync::mpsc::Sender<oneshot::Sender<Duration>>;
 
 /// The controller runs until its meter is dropped.
-fn start_controller(stripes: Option<u16>, keys: Keys) -> (SocketAddr, Meter) {
+fn start_controller(stripes: Option<u16>, credentials: Keys) -> (SocketAddr, Meter) {
     let (tell, address) = mpsc::channel();
     let (meter, mut questions): (Meter, _) = tokio::sync::mpsc::channel(1);
     let serve = async move {
-        let founding = Founding {
+        let bootstrap = Founding {
             code: Code { k: 4, m: 2 },
             nodes: NODES,
             stripes,
             pod_hosts: 24,
             hash_key: 1,
         };
-        let listener = auth::Listener::bind(([127, 0, 0, 1], 0).into(), keys).unwrap();
+        let listener = auth::Listener::bind(([127, 0, 0, 1], 0).into(), credentials).unwrap();
         tell.send(listener.address().unwrap()).unwrap();
-        let controller = Controller::new(founding, 1, clock::now());
-        let hub = Hub::new(controller, Desk::open(FileStore::on(|_| Ok(()))), None);
+        let controller = Controller::new(bootstrap, 1, clock::now());
+        let event_loop = Hub::new(controller, Desk::open(FileStore::on(|_| Ok(()))), None);
         let answer = async {
             while let Some(question) = questions.recv().await {
                 question.send(clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()).unwrap();
             }
         };
-        tokio::select! { _ = hub.run(listener) => {}, () = answer => {} }
+        tokio::select! { _ = event_loop.run(listener) => {}, () = answer => {} }
     };
     thread::spawn(|| runtime().unwrap().block_on(serve));
     (address.recv().unwrap(), meter)
 }
 
-async fn dial(controller: SocketAddr, keys: &Keys) -> anyhow::Result<TcpStream> {
+async fn dial(controller: SocketAddr, credentials: &Keys) -> anyhow::Result<TcpStream> {
     let (mut socket, mut output) = (TcpStream::connect(controller).await?, Vec::new());
     socket.set_nodelay(true)?;
-    let mut handshake = Handshake::dial(Role::Node, Role::Controller, "", keys, &[], &mut output);
+    let mut handshake =
+        Handshake::dial(Role::Node, Role::Controller, "", credentials, &[], &mut output);
     loop {
         socket.write_all(&std::mem::take(&mut output)).await?;
         let mut input = vec![0; handshake.bytes_needed()];
@@ -101,14 +102,14 @@ async fn act_as_node(index: usize, socket: TcpStream, tally: Arc<Tally>) -> anyh
 /// Returns once every node has a map.
 async fn gather_nodes(stripes: Option<u16>) -> (Arc<Tally>, Meter) {
     process::raise_file_limit();
-    let keys = auth::Args::default().load().unwrap();
-    let (controller, meter) = start_controller(stripes, keys.clone());
+    let credentials = auth::Args::default().load().unwrap();
+    let (controller, meter) = start_controller(stripes, credentials.clone());
     let tally = Arc::<Tally>::default();
     for index in 0..NODES {
-        let (keys, tally) = (keys.clone(), tally.clone());
-        tokio::spawn(
-            async move { act_as_node(index, dial(controller, &keys).await?, tally).await },
-        );
+        let (credentials, tally) = (credentials.clone(), tally.clone());
+        tokio::spawn(async move {
+            act_as_node(index, dial(controller, &credentials).await?, tally).await
+        });
     }
     let all_have_map = async {
         while tally.nodes_with_map.load(Relaxed) < NODES {

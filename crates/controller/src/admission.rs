@@ -17,9 +17,10 @@ const GRACE: Duration = Duration::from_secs(2);
 impl Controller {
     /// Whether some node has a map, or has called and is about to say whether it has.
     pub(crate) fn may_know_a_map(&self) -> bool {
-        self.nodes.records.values().any(|contact| {
-            let is_mute = contact.session.is_some_and(|line| line.heartbeat_at.is_none());
-            contact.claim.is_some() || is_mute && self.now - contact.last_heard_at < GRACE
+        self.nodes.records.values().any(|record| {
+            let is_mute =
+                record.session.is_some_and(|node_session| node_session.heartbeat_at.is_none());
+            record.claim.is_some() || is_mute && self.now - record.last_heard_at < GRACE
         })
     }
 
@@ -29,18 +30,18 @@ impl Controller {
     /// node that has seen the latest drop and keeps its name was not the one dropped.
     pub(crate) fn join_candidates(&self) -> BTreeMap<NodeId, Profile> {
         let map = self.map().map(Arc::as_ref);
-        let may_join = |contact: &Contact| match contact.map_relation(map) {
+        let may_join = |record: &Contact| match record.map_relation(map) {
             Footing::NoMap => true,
             Footing::Ours(version) => version >= self.last_drop,
             Footing::Ahead(_) | Footing::Forked => false,
         };
         let mut by_address = BTreeMap::new();
-        for (node, contact) in self.non_members().filter(|(_, it)| may_join(it)) {
-            if self.member_at_same_address(&contact.profile).is_none() {
+        for (node, record) in self.non_members().filter(|(_, it)| may_join(it)) {
+            if self.member_at_same_address(&record.profile).is_none() {
                 let rival =
-                    by_address.entry(&contact.profile.peer_address).or_insert((node, contact));
-                if rival.1.steady_since < contact.steady_since {
-                    *rival = (node, contact);
+                    by_address.entry(&record.profile.peer_address).or_insert((node, record));
+                if rival.1.steady_since < record.steady_since {
+                    *rival = (node, record);
                 }
             }
         }
@@ -67,7 +68,7 @@ impl Controller {
         if !self.join_candidates().is_empty() {
             self.plan_timer.plan_soon(self.batch_delay());
         }
-        let doubles = self.non_members().filter(|(_, contact)| self.is_duplicate(contact));
+        let doubles = self.non_members().filter(|(_, record)| self.is_duplicate(record));
         let doubles = doubles
             .filter_map(|(_, it)| Some((it.session?.session, it.profile.peer_address.clone())));
         for (session, address) in doubles.collect::<Vec<_>>() {
@@ -79,11 +80,10 @@ impl Controller {
     }
 
     /// Whether the node has nothing to lose, and an address at which a member goes on beating.
-    fn is_duplicate(&self, contact: &Contact) -> bool {
-        let occupant = self
-            .member_at_same_address(&contact.profile)
-            .and_then(|it| self.nodes.records.get(&it));
-        contact.claim.is_none()
-            && occupant.is_some_and(|it| it.last_heard_at >= contact.steady_since + GRACE)
+    fn is_duplicate(&self, record: &Contact) -> bool {
+        let occupant =
+            self.member_at_same_address(&record.profile).and_then(|it| self.nodes.records.get(&it));
+        record.claim.is_none()
+            && occupant.is_some_and(|it| it.last_heard_at >= record.steady_since + GRACE)
     }
 }

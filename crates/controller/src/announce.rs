@@ -26,11 +26,14 @@ impl Controller {
         if self.store.is_in_sync() {
             self.bring_up_to_date(node);
         }
-        let line = self.nodes.records.get_mut(&node).and_then(|contact| contact.session.as_mut());
-        if let Some(line) = line.filter(|line| self.now - line.answered_at >= KEEPALIVE_INTERVAL) {
-            line.answered_at = self.now;
+        let node_session =
+            self.nodes.records.get_mut(&node).and_then(|record| record.session.as_mut());
+        if let Some(node_session) = node_session
+            .filter(|node_session| self.now - node_session.answered_at >= KEEPALIVE_INTERVAL)
+        {
+            node_session.answered_at = self.now;
             let keepalive = ToNode::Update(Update::Changes(Vec::new()));
-            self.outputs.push_back(Output::Send(line.session, keepalive));
+            self.outputs.push_back(Output::Send(node_session.session, keepalive));
         }
     }
 
@@ -48,18 +51,20 @@ impl Controller {
     /// dropped is told too, so that it starts afresh; one that has yet to join is not.
     fn bring_up_to_date(&mut self, node: NodeId) {
         let map = self.store.map().map(Arc::as_ref);
-        let Some(contact) = self.nodes.records.get_mut(&node) else { return };
-        let may_follow = match contact.map_relation(map) {
+        let Some(record) = self.nodes.records.get_mut(&node) else { return };
+        let may_follow = match record.map_relation(map) {
             Footing::Ours(_) => true,
             Footing::NoMap => map.is_some_and(|map| map.members.contains_key(&node)),
             Footing::Ahead(_) | Footing::Forked => false,
         };
-        let line =
-            contact.session.as_mut().filter(|line| may_follow && line.heartbeat_at.is_some());
-        let Some(line) = line else { return };
-        if let Some(update) = self.store.log().update_from(line.sent) {
-            line.sent = map.map(|map| map.version());
-            self.outputs.push_back(Output::Send(line.session, ToNode::Update(update)));
+        let node_session = record
+            .session
+            .as_mut()
+            .filter(|node_session| may_follow && node_session.heartbeat_at.is_some());
+        let Some(node_session) = node_session else { return };
+        if let Some(update) = self.store.log().update_from(node_session.sent) {
+            node_session.sent = map.map(|map| map.version());
+            self.outputs.push_back(Output::Send(node_session.session, ToNode::Update(update)));
         }
     }
 }

@@ -86,11 +86,11 @@ impl Controller {
         let is_quorate =
             nodes.len() >= self.bootstrap_config.nodes.max(1) && !self.may_know_a_map();
         let verdict = is_quorate.then(|| self.bootstrap_config.check(&nodes));
-        let unfit = verdict.and_then(Result::err);
-        if let Some(unfit) = unfit.filter(|&unfit| self.bootstrap_error != Some(unfit)) {
-            error!("cannot form a cluster yet: {unfit}");
+        let error = verdict.and_then(Result::err);
+        if let Some(error) = error.filter(|&error| self.bootstrap_error != Some(error)) {
+            error!("cannot form a cluster yet: {error}");
         }
-        self.bootstrap_error = unfit;
+        self.bootstrap_error = error;
         if verdict == Some(Ok(()))
             && self.now - *self.plan_timer.wanting_since.get_or_insert(self.now) >= LAST_CALL
         {
@@ -105,9 +105,9 @@ impl Controller {
     }
 
     fn propose_change(&mut self, map: &Arc<Map>, now: Now) {
-        let draft = self.build_next_map(map, now);
+        let builder = self.build_next_map(map, now);
         let wake_at = self.timers.take_wake();
-        let Some((next, change)) = draft.finish(map) else {
+        let Some((next, change)) = builder.finish(map) else {
             self.plan_timer.wanting_since = None;
             wake_at.into_iter().for_each(|at| self.plan_timer.plan_at(at));
             return self.answer_admin_requests();
@@ -131,36 +131,36 @@ impl Controller {
         let version = self.store.next_version(now);
         let applicants = self.join_candidates();
         let evidence = Evidence::gather(map, &self.nodes, self.awake_since, self.now);
-        let mut outlook = plan_input(&evidence, &self.detector, &self.nodes);
-        let mut draft = Draft::new(map.clone(), version);
+        let mut input = plan_input(&evidence, &self.detector, &self.nodes);
+        let mut builder = Draft::new(map.clone(), version);
 
-        plan::update_member_states(&mut draft, &outlook);
+        plan::update_member_states(&mut builder, &input);
         for (node, profile) in applicants.into_iter().take(JOINS_PER_CHANGE) {
-            outlook
+            input
                 .reports
                 .insert(node, member_report(Standing::Living, self.nodes.records.get(&node)));
-            plan::admit(&mut draft, node, profile);
+            plan::admit(&mut builder, node, profile);
         }
         if self.map_quorum == Mandate::Awaited {
-            let is_accepted = self.admin_requests.accept_loss_alone(&mut draft, &outlook);
-            return if is_accepted { draft } else { Draft::new(map.clone(), version) };
+            let is_accepted = self.admin_requests.accept_loss_alone(&mut builder, &input);
+            return if is_accepted { builder } else { Draft::new(map.clone(), version) };
         }
-        plan::repair(&mut draft, &outlook, &mut self.timers);
-        self.admin_requests.apply(&mut draft, &outlook);
-        plan::drop_departed(&mut draft, &outlook);
-        plan::regroup(&mut draft.map, self.bootstrap_config.pod_hosts);
-        plan::migrate(&mut draft, &outlook);
-        plan::start_moves(&mut draft, &outlook);
-        draft
+        plan::repair(&mut builder, &input, &mut self.timers);
+        self.admin_requests.apply(&mut builder, &input);
+        plan::drop_departed(&mut builder, &input);
+        plan::regroup(&mut builder.map, self.bootstrap_config.pod_hosts);
+        plan::migrate(&mut builder, &input);
+        plan::start_moves(&mut builder, &input);
+        builder
     }
 
     pub(crate) fn answer_admin_requests(&mut self) {
         let done = self.admin_requests.take_done().into_iter();
-        self.outputs.extend(done.map(|(ticket, reply)| Output::Reply(ticket, reply)));
+        self.outputs.extend(done.map(|(id, reply)| Output::Reply(id, reply)));
     }
 
     pub(crate) fn refuse_overdue_admin_requests(&mut self) {
-        for (ticket, was_tried) in self.admin_requests.take_overdue(self.now) {
+        for (id, was_tried) in self.admin_requests.take_overdue(self.now) {
             let reason = match self.suspended_reason() {
                 _ if was_tried => {
                     "the store did not confirm it, so it may or may not be done".into()
@@ -168,31 +168,31 @@ impl Controller {
                 Some(hindrance) => hindrance,
                 None => "the cluster has not formed yet".to_owned(),
             };
-            self.outputs.push_back(Output::Reply(ticket, Reply::Refused(reason)));
+            self.outputs.push_back(Output::Reply(id, Reply::Refused(reason)));
         }
     }
 }
 
-fn plan_input<'a>(evidence: &Evidence, detector: &Detector, roster: &'a Roster) -> Outlook<'a> {
-    let braked = detector.quorum().is_minority();
-    if braked {
+fn plan_input<'a>(evidence: &Evidence, detector: &Detector, nodes: &'a Roster) -> Outlook<'a> {
+    let evictions_suspended = detector.quorum().is_minority();
+    if evictions_suspended {
         probes::reach(Rare::EvictionsSuspended);
     }
     let describe = |&node: &NodeId| {
-        let report = member_report(detector.liveness(node), roster.records.get(&node));
+        let report = member_report(detector.liveness(node), nodes.records.get(&node));
         (node, Report { heard: evidence.heard.contains_key(&node), ..report })
     };
     let reports = evidence.map.members.keys().map(describe).collect();
     let (congested, unwitnessed) =
         (detector.congestion.pods().collect(), detector.unwitnessed(evidence));
-    Outlook { now: evidence.now, evictions_suspended: braked, congested, reports, unwitnessed }
+    Outlook { now: evidence.now, evictions_suspended, congested, reports, unwitnessed }
 }
 
-fn member_report(standing: Standing, contact: Option<&Contact>) -> Report<'_> {
+fn member_report(liveness: Standing, record: Option<&Contact>) -> Report<'_> {
     Report {
-        liveness: standing,
+        liveness,
         heard: true,
-        whole: contact.map_or(&[], |contact| &contact.whole),
-        stats: contact.and_then(|contact| contact.stats.as_ref()).map(|pulse| &pulse.stats),
+        whole: record.map_or(&[], |record| &record.whole),
+        stats: record.and_then(|record| record.stats.as_ref()).map(|sample| &sample.stats),
     }
 }

@@ -110,7 +110,7 @@ pub(crate) struct Detector {
 
 impl Detector {
     pub fn liveness(&self, node: NodeId) -> Standing {
-        self.members.get(&node).map_or(Standing::Unknown, |watch| watch.liveness)
+        self.members.get(&node).map_or(Standing::Unknown, |health| health.liveness)
     }
 
     pub fn quorum(&self) -> Census {
@@ -128,8 +128,8 @@ impl Detector {
 
     /// Forgets how long members have been out, since the controller was not watching.
     pub fn restart(&mut self) {
-        for watch in self.members.values_mut() {
-            (watch.down_since, watch.healthy_since) = (None, None);
+        for health in self.members.values_mut() {
+            (health.down_since, health.healthy_since) = (None, None);
         }
     }
 
@@ -138,17 +138,17 @@ impl Detector {
         self.lanes = new.lane_counts();
         self.members.retain(|node, _| new.members.contains_key(node));
         for (node, member) in &new.members {
-            let watch = self.members.entry(*node).or_default();
+            let health = self.members.entry(*node).or_default();
             let Some(was) = old.and_then(|old| old.members.get(node)) else { continue };
             let is_contradicted = match (was.state, member.state) {
                 (Presence::Up, Presence::Silent) => {
-                    let recent = watch.flaps.filter(|&(at, _)| now - at < FORGIVENESS);
-                    watch.flaps = Some((now, recent.map_or(0, |(_, count)| count + 1)));
-                    watch.liveness == Standing::Living
+                    let recent = health.flaps.filter(|&(at, _)| now - at < FORGIVENESS);
+                    health.flaps = Some((now, recent.map_or(0, |(_, count)| count + 1)));
+                    health.liveness == Standing::Living
                 }
                 (Presence::Silent, Presence::Up) => {
-                    watch.vouched_at = (!is_own).then_some(now);
-                    matches!(watch.liveness, Standing::Absent { cause: Absence::Silent, .. })
+                    health.vouched_at = (!is_own).then_some(now);
+                    matches!(health.liveness, Standing::Absent { cause: Absence::Silent, .. })
                 }
                 _ => false,
             };
@@ -162,23 +162,24 @@ impl Detector {
     pub fn assess(&mut self, evidence: &Evidence) -> Shift {
         self.congestion.expire(evidence.now);
         let dead = evidence.proven_dead();
-        let census = self.count_quorum(evidence, &dead);
-        let was = (std::mem::replace(&mut self.quorum, census), self.overruled_at);
-        let hears_most = 2 * census.heard > census.needed;
+        let quorum = self.count_quorum(evidence, &dead);
+        let was = (std::mem::replace(&mut self.quorum, quorum), self.overruled_at);
+        let hears_most = 2 * quorum.heard > quorum.needed;
         self.overruled_at.take_if(|at| hears_most || evidence.now - *at > DEFERENCE);
 
         let findings = self.find_failures(evidence, dead);
-        let mut shift = if was == (census, self.overruled_at) { Shift::None } else { Shift::Minor };
-        for (&node, watch) in &mut self.members {
-            let standing = watch.update(node, evidence, &findings, self.lanes.contains_key(&node));
-            shift = shift.max(match standing {
-                _ if standing == watch.liveness => Shift::None,
+        let mut severity =
+            if was == (quorum, self.overruled_at) { Shift::None } else { Shift::Minor };
+        for (&node, health) in &mut self.members {
+            let liveness = health.update(node, evidence, &findings, self.lanes.contains_key(&node));
+            severity = severity.max(match liveness {
+                _ if liveness == health.liveness => Shift::None,
                 Standing::Living | Standing::Unknown => Shift::Minor,
                 Standing::Absent { .. } | Standing::Dead { .. } => Shift::Major,
             });
-            watch.liveness = standing;
+            health.liveness = liveness;
         }
-        shift
+        severity
     }
 
     /// The members that only an operator can give up: none is heard who could speak for them.
@@ -191,29 +192,29 @@ impl Detector {
     }
 
     fn count_quorum(&self, evidence: &Evidence, dead: &BTreeSet<NodeId>) -> Census {
-        let mut census = Census { dead: dead.len(), ..Census::default() };
+        let mut quorum = Census { dead: dead.len(), ..Census::default() };
         for &node in evidence.map.members.keys().filter(|node| !dead.contains(node)) {
             let is_heard = evidence.heard.contains_key(&node);
             let is_expected = is_heard || evidence.is_up(node);
-            census.heard += usize::from(is_heard);
-            census.expected += usize::from(is_expected);
-            census.needed += usize::from(is_expected || self.holds_lanes(node));
+            quorum.heard += usize::from(is_heard);
+            quorum.expected += usize::from(is_expected);
+            quorum.needed += usize::from(is_expected || self.holds_lanes(node));
         }
-        census
+        quorum
     }
 
     fn find_failures(&self, evidence: &Evidence, dead: BTreeSet<NodeId>) -> Findings {
         // Evicting a node that is merely slow adds a rebuild to the load that slowed it.
         let (late, is_minority) = (evidence.late_neighbours(), self.quorum.is_minority());
         let is_congested = |node| self.congestion.affects(evidence.pod(node));
-        let patience = |node| match is_congested(node) {
+        let timeout = |node| match is_congested(node) {
             true => CONGESTED_PATIENCE,
             false => scaled_timeout(late(node) + 2 * usize::from(is_minority)),
         };
 
         let is_unreachable = evidence.peers_confirm_silence();
         let is_silent =
-            |&node: &NodeId| evidence.silence(node) >= patience(node) && is_unreachable(node);
+            |&node: &NodeId| evidence.silence(node) >= timeout(node) && is_unreachable(node);
         let unheard = evidence.map.members.keys().filter(|it| !evidence.heard.contains_key(it));
         let silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).collect();
 
@@ -226,7 +227,7 @@ impl Detector {
         let ages = evidence.ages_by_host(&culprits);
         let tolerance = |node| {
             let ages = ages.get(&evidence.pod(node)).map_or(&[][..], Vec::as_slice);
-            patience(node).max(stall_threshold(ages, is_congested(node)))
+            timeout(node).max(stall_threshold(ages, is_congested(node)))
         };
         let blamed = culprits.iter().filter(|&(&node, &age)| age >= tolerance(node));
         let blamed = blamed.map(|(&node, _)| node).collect();
@@ -239,8 +240,8 @@ impl Detector {
 }
 
 /// The patience that is due with this many signs that the trouble is not one node's.
-fn scaled_timeout(signs: usize) -> Duration {
-    PATIENCE * signs.clamp(1, MAX_PATIENCE_FACTOR) as u32
+fn scaled_timeout(failures: usize) -> Duration {
+    PATIENCE * failures.clamp(1, MAX_PATIENCE_FACTOR) as u32
 }
 
 /// How old a stall must be to count, beside the `ages` of the oldest at each host of its pod.

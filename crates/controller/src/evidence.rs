@@ -47,14 +47,13 @@ pub(crate) struct Evidence<'a> {
 }
 
 impl<'a> Evidence<'a> {
-    pub fn gather(map: &'a Map, roster: &'a Roster, awake_since: Instant, now: Instant) -> Self {
+    pub fn gather(map: &'a Map, nodes: &'a Roster, awake_since: Instant, now: Instant) -> Self {
         let (mut heard, mut forked) = (BTreeMap::new(), BTreeSet::new());
-        for (&node, contact) in roster.records.iter().filter(|(it, _)| map.members.contains_key(it))
-        {
-            if contact.map_relation(Some(map)) == Footing::Forked {
+        for (&node, record) in nodes.records.iter().filter(|(it, _)| map.members.contains_key(it)) {
+            if record.map_relation(Some(map)) == Footing::Forked {
                 forked.insert(node);
-            } else if contact.is_heard(awake_since, now) {
-                heard.insert(node, contact);
+            } else if record.is_heard(awake_since, now) {
+                heard.insert(node, record);
             }
         }
 
@@ -62,16 +61,16 @@ impl<'a> Evidence<'a> {
         let steady_since = |node| heard.get(node).map_or(awake_since, |it| it.steady_since);
         let mut towards: FxHashMap<NodeId, (Instant, Vec<Stall>)> =
             map.members.keys().map(|node| (*node, (steady_since(node), Vec::new()))).collect();
-        for (&reporter, contact) in &heard {
-            for it in contact.suspicions.iter().filter(|it| it.peer != reporter) {
+        for (&reporter, record) in &heard {
+            for it in record.suspicions.iter().filter(|it| it.peer != reporter) {
                 if let Some((peer_since, stalls)) = towards.get_mut(&it.peer) {
-                    let age = now - it.since.max(contact.steady_since).max(*peer_since);
+                    let age = now - it.since.max(record.steady_since).max(*peer_since);
                     stalls.push(Stall { reporter, peer: it.peer, is_gone: it.is_gone, age });
                 }
             }
         }
         let stalls = map.members.keys().flat_map(|node| &towards[node].1).copied().collect();
-        Self { map, now, nodes: roster, awake_since, heard, forked, stalls }
+        Self { map, now, nodes, awake_since, heard, forked, stalls }
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -80,12 +79,12 @@ impl<'a> Evidence<'a> {
 
     /// For how long the controller has listened to the node in vain.
     pub fn silence(&self, node: NodeId) -> Duration {
-        let spoke_at = self.nodes.records.get(&node).map(|contact| contact.last_heard_at);
+        let spoke_at = self.nodes.records.get(&node).map(|record| record.last_heard_at);
         self.now - spoke_at.unwrap_or_default().max(self.awake_since)
     }
 
     pub fn has_disconnected(&self, node: NodeId) -> bool {
-        self.nodes.records.get(&node).is_some_and(|contact| contact.session.is_none())
+        self.nodes.records.get(&node).is_some_and(|record| record.session.is_none())
     }
 
     /// The members whose port is closed or has passed to another node, and which do not beat.
@@ -98,10 +97,10 @@ impl<'a> Evidence<'a> {
         }
         let callers = self.nodes.heard(self.awake_since, self.now);
         let mut latest = BTreeMap::new();
-        for (_, contact) in callers {
+        for (_, record) in callers {
             let spoke_at =
-                latest.entry(&contact.profile.peer_address).or_insert(contact.last_heard_at);
-            *spoke_at = contact.last_heard_at.max(*spoke_at);
+                latest.entry(&record.profile.peer_address).or_insert(record.last_heard_at);
+            *spoke_at = record.last_heard_at.max(*spoke_at);
         }
         // One that spoke from there only before the member did may be its late predecessor.
         let is_taken = |node, address| {
@@ -131,7 +130,7 @@ impl<'a> Evidence<'a> {
     pub fn late_neighbours(&self) -> impl Fn(NodeId) -> usize {
         let is_late = |it: &&Contact| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_MEMORY);
         let mut by_pod: BTreeMap<PodId, usize> = BTreeMap::new();
-        for (&node, _) in self.heard.iter().filter(|(_, contact)| is_late(contact)) {
+        for (&node, _) in self.heard.iter().filter(|(_, record)| is_late(record)) {
             *by_pod.entry(self.pod(node)).or_default() += 1;
         }
         move |node| {

@@ -45,20 +45,20 @@ impl Inquiry {
     /// The probes that are due.
     pub fn due_probes(&mut self, evidence: &Evidence, detector: &Detector) -> BTreeSet<Probe> {
         self.probed_at.retain(|_, &mut at| evidence.now - at < PROBE_GAP);
-        let mut doubts = probe_reasons(evidence, detector);
-        doubts.retain(|(node, _)| !self.probed_at.contains_key(node));
+        let mut reasons = probe_reasons(evidence, detector);
+        reasons.retain(|(node, _)| !self.probed_at.contains_key(node));
         let mut probes = BTreeSet::new();
-        if doubts.is_empty() {
+        if reasons.is_empty() {
             return probes;
         }
 
-        let panel = Panel::of(evidence);
-        for (node, doubt) in doubts {
+        let candidates = Panel::of(evidence);
+        for (node, reason) in reasons {
             self.probed_at.insert(node, evidence.now);
-            for other in panel.choose(node, doubt) {
+            for other in candidates.choose(node, reason) {
                 probes.insert(Probe { prober: other, peer: node });
                 probes.extend(
-                    (doubt != Doubt::Unheard).then_some(Probe { prober: node, peer: other }),
+                    (reason != Doubt::Unheard).then_some(Probe { prober: node, peer: other }),
                 );
             }
         }
@@ -71,7 +71,7 @@ fn probe_reasons(evidence: &Evidence, detector: &Detector) -> Vec<(NodeId, Doubt
     let stalls = evidence.stalls.iter().map(|stall| stall.ends());
     let stalled: BTreeSet<_> =
         stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().collect();
-    let doubt = |node| match detector.liveness(node) {
+    let reason = |node| match detector.liveness(node) {
         Standing::Dead { .. } => None,
         _ if evidence.has_disconnected(node) || evidence.silence(node) >= UNEASE => {
             Some(Doubt::Unheard)
@@ -80,7 +80,7 @@ fn probe_reasons(evidence: &Evidence, detector: &Detector) -> Vec<(NodeId, Doubt
         _ if !evidence.is_up(node) => Some(Doubt::Returning),
         _ => stalled.contains(&node).then_some(Doubt::Stalled),
     };
-    evidence.map.members.keys().filter_map(|&node| Some((node, doubt(node)?))).collect()
+    evidence.map.members.keys().filter_map(|&node| Some((node, reason(node)?))).collect()
 }
 
 /// The members that can be asked.
@@ -107,14 +107,15 @@ impl<'a> Panel<'a> {
 
     /// Pod-mates already have links to the node. Others are asked only once those have had time
     /// to speak up, and always the same ones, so that probing opens few connections.
-    fn choose(&self, node: NodeId, doubt: Doubt) -> Vec<NodeId> {
+    fn choose(&self, node: NodeId, reason: Doubt) -> Vec<NodeId> {
         let members = &self.evidence.map.members;
-        let mates = self.by_pod.get(&members[&node].pod).map_or(&[][..], Vec::as_slice);
-        if doubt == Doubt::Returning {
-            return ring_after(mates, node).take(TRIAL_LINKS).collect();
+        let stripe_peers = self.by_pod.get(&members[&node].pod).map_or(&[][..], Vec::as_slice);
+        if reason == Doubt::Returning {
+            return ring_after(stripe_peers, node).take(TRIAL_LINKS).collect();
         }
         let is_apart = |other: &NodeId| members[other].profile.host != members[&node].profile.host;
-        let mut chosen: Vec<_> = ring_after(mates, node).filter(is_apart).take(PROBERS).collect();
+        let mut chosen: Vec<_> =
+            ring_after(stripe_peers, node).filter(is_apart).take(PROBERS).collect();
         if self.evidence.silence(node) >= PATIENCE {
             let others = ring_after(&self.everyone, node).filter(|other| !chosen.contains(other));
             let others: Vec<_> = others.take(PROBERS - chosen.len()).collect();

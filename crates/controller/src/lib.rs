@@ -107,9 +107,9 @@ pub struct Controller {
 
 impl Controller {
     /// A controller that has read nothing yet. `seed` must be random.
-    pub fn new(founding: Founding, seed: u64, now: Now) -> Self {
+    pub fn new(bootstrap_config: Founding, seed: u64, now: Now) -> Self {
         Self {
-            bootstrap_config: founding,
+            bootstrap_config,
             seed,
             bootstrap_error: None,
             now: now.instant,
@@ -139,11 +139,11 @@ impl Controller {
         match (message, self.nodes.node_of(session)) {
             (FromNode::Hello { node, profile }, _) => self.handle_hello(session, node, profile),
             (_, None) => self.outputs.push_back(Output::Close(session)),
-            (FromNode::Heartbeat(beat), Some(_)) => self.handle_heartbeat(session, beat),
+            (FromNode::Heartbeat(heartbeat), Some(_)) => self.handle_heartbeat(session, heartbeat),
             (FromNode::Map(map), Some((node, _))) => self.handle_node_map(node, map),
-            (FromNode::Stats(vitals), Some((node, contact))) => {
-                contact.record_stats(*vitals, self.now);
-                contact.forget_past_incarnations(node, self.store.map().map(Arc::as_ref));
+            (FromNode::Stats(stats), Some((node, record))) => {
+                record.record_stats(*stats, self.now);
+                record.forget_past_incarnations(node, self.store.map().map(Arc::as_ref));
             }
         }
     }
@@ -158,9 +158,9 @@ impl Controller {
     /// The store has replied.
     pub fn handle_store(&mut self, reply: StoreReply, now: Now) {
         self.advance(now);
-        let (before, doubts) = (self.map().cloned(), self.store.resync_count());
+        let (before, reasons) = (self.map().cloned(), self.store.resync_count());
         let finding = self.store.handle_reply(reply, self.now);
-        self.catch_up_with_store(before.as_deref(), doubts);
+        self.catch_up_with_store(before.as_deref(), reasons);
 
         let (Finding::InSync(round) | Finding::Committed(round)) = finding else {
             return self.plan_timer.plan_at(self.now);
@@ -182,12 +182,12 @@ impl Controller {
     }
 
     /// An operator has asked for something. One [`Output::Reply`] will bear the ticket.
-    pub fn handle_admin_request(&mut self, ticket: Ticket, order: Order, now: Now) {
+    pub fn handle_admin_request(&mut self, id: Ticket, request: Order, now: Now) {
         self.advance(now);
-        if order == Order::Status {
-            self.outputs.push_back(Output::Reply(ticket, Reply::Status(Box::new(self.status()))));
+        if request == Order::Status {
+            self.outputs.push_back(Output::Reply(id, Reply::Status(Box::new(self.status()))));
         } else {
-            self.admin_requests.add(ticket, order, self.store.request_round(), self.now);
+            self.admin_requests.add(id, request, self.store.request_round(), self.now);
         }
     }
 
@@ -252,11 +252,11 @@ impl Controller {
         self.outputs.extend(former.map(Output::Close));
     }
 
-    fn handle_heartbeat(&mut self, session: Session, beat: Beat) {
-        let Some((node, contact)) = self.nodes.node_of(session) else { return };
+    fn handle_heartbeat(&mut self, session: Session, heartbeat: Beat) {
+        let Some((node, record)) = self.nodes.node_of(session) else { return };
         let round = self.store.request_round();
-        let news = contact.record_heartbeat(beat, self.awake_since, self.now);
-        if let Footing::Ahead(version) = contact.map_relation(self.store.map().map(Arc::as_ref)) {
+        let news = record.record_heartbeat(heartbeat, self.awake_since, self.now);
+        if let Footing::Ahead(version) = record.map_relation(self.store.map().map(Arc::as_ref)) {
             self.timeline.record_claim(node, version, round);
         }
         self.answer_heartbeat(node);
@@ -277,9 +277,9 @@ impl Controller {
         let Some(map) = self.store.map() else { return };
         for stall in withdrawn {
             let witness = |node| {
-                let (member, contact) = (map.members.get(&node)?, self.nodes.records.get(&node)?);
-                let is_steady = contact.is_heard(self.awake_since, self.now)
-                    && stall.since - contact.steady_since >= EARSHOT;
+                let (member, record) = (map.members.get(&node)?, self.nodes.records.get(&node)?);
+                let is_steady = record.is_heard(self.awake_since, self.now)
+                    && stall.since - record.steady_since >= EARSHOT;
                 (is_steady || self.detector.congestion.affects(member.pod)).then_some(member)
             };
             if let (Some(one), Some(other)) = (witness(reporter), witness(stall.peer)) {
@@ -290,20 +290,20 @@ impl Controller {
 
     /// A node has shown the map that the store lacks.
     fn handle_node_map(&mut self, node: NodeId, shown: Arc<Map>) {
-        let (before, doubts) = (self.map().cloned(), self.store.resync_count());
+        let (before, reasons) = (self.map().cloned(), self.store.resync_count());
         if self.store.adopt(shown.clone()).is_err() {
-            self.nodes.records.entry(node).and_modify(|contact| contact.is_forked = true);
+            self.nodes.records.entry(node).and_modify(|record| record.is_forked = true);
             self.review_at = self.now;
             if shown.validate().is_ok() {
                 self.timeline.record_rival(shown, self.now);
             }
         }
-        self.catch_up_with_store(before.as_deref(), doubts);
+        self.catch_up_with_store(before.as_deref(), reasons);
     }
 
-    /// Catches up with whatever the ledger has done since it had the map `before`, and `doubts`.
-    fn catch_up_with_store(&mut self, before: Option<&Map>, doubts: u64) {
-        if self.store.resync_count() != doubts {
+    /// Catches up with whatever the ledger has done since it had the map `before`, and `reasons`.
+    fn catch_up_with_store(&mut self, before: Option<&Map>, reasons: u64) {
+        if self.store.resync_count() != reasons {
             self.map_quorum = Mandate::Awaited;
             self.reset_silence_timers();
         }
@@ -335,8 +335,8 @@ impl Controller {
 
     fn handle_map_change(&mut self, old: &Map, new: &Map) {
         self.change_logger.log(old, new, |node| self.detector.liveness(node), self.now);
-        for (&node, contact) in &mut self.nodes.records {
-            contact.forget_past_incarnations(node, Some(new));
+        for (&node, record) in &mut self.nodes.records {
+            record.forget_past_incarnations(node, Some(new));
         }
         let skipped = !new.history.between(old.version()).is_empty();
         if skipped || old.members.keys().any(|node| !new.members.contains_key(node)) {

@@ -29,14 +29,8 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub fn add(&mut self, ticket: Ticket, order: Order, round: Round, now: Instant) {
-        self.pending.push(Pending {
-            id: ticket,
-            request: order,
-            received_at: now,
-            round,
-            reply: None,
-        });
+    pub fn add(&mut self, id: Ticket, request: Order, round: Round, now: Instant) {
+        self.pending.push(Pending { id, request, received_at: now, round, reply: None });
     }
 
     /// Notes that the store agreed with the map in `round`.
@@ -55,12 +49,12 @@ impl Orders {
     }
 
     /// Writes every order into the draft. One that is refused leaves no trace there.
-    pub fn apply(&mut self, draft: &mut Draft, outlook: &Outlook) {
+    pub fn apply(&mut self, builder: &mut Draft, input: &Outlook) {
         for pending in self.pending.iter_mut().filter(|it| it.round <= self.confirmed_round) {
-            let mut trial = draft.clone();
-            pending.reply = Some(match pending.apply(&mut trial, outlook) {
+            let mut trial = builder.clone();
+            pending.reply = Some(match pending.apply(&mut trial, input) {
                 Ok(reply) => {
-                    *draft = trial;
+                    *builder = trial;
                     reply
                 }
                 Err(reason) => Reply::Refused(reason),
@@ -70,8 +64,8 @@ impl Orders {
 
     /// Writes only an accepted loss into the draft, and tells whether there was any. The other
     /// orders wait, and so does this one if nothing is yet known to be lost.
-    pub fn accept_loss_alone(&mut self, draft: &mut Draft, outlook: &Outlook) -> bool {
-        let lost = plan::accept_loss(draft, outlook).filter(|slots| !slots.is_empty());
+    pub fn accept_loss_alone(&mut self, builder: &mut Draft, input: &Outlook) -> bool {
+        let lost = plan::accept_loss(builder, input).filter(|slots| !slots.is_empty());
         for pending in &mut self.pending {
             let slots = lost.as_ref().filter(|_| pending.request == Order::AcceptLoss);
             pending.reply = slots.cloned().map(Reply::LossAccepted);
@@ -94,11 +88,11 @@ impl Orders {
 
 impl Pending {
     /// An earlier try may have been stored without the store saying so.
-    fn apply(&self, draft: &mut Draft, outlook: &Outlook) -> Result<Reply, String> {
+    fn apply(&self, builder: &mut Draft, input: &Outlook) -> Result<Reply, String> {
         match &self.request {
             Order::Status => unreachable!("the status is given at once"),
             Order::Scrub => {
-                let round = &mut draft.map.settings.scrub_round;
+                let round = &mut builder.map.settings.scrub_round;
                 let is_begun =
                     matches!(self.reply, Some(Reply::Scrubbing { round: it }) if it <= *round);
                 *round = round.saturating_add(u64::from(!is_begun));
@@ -108,14 +102,14 @@ impl Pending {
                 Err("the repair rate must be above zero, or nothing is ever rebuilt".to_owned())
             }
             Order::SetRepairRate { bytes_per_s } => {
-                draft.map.settings.repair_bytes_per_s = *bytes_per_s;
+                builder.map.settings.repair_bytes_per_s = *bytes_per_s;
                 Ok(Reply::Done)
             }
-            Order::Drain { address } => drain(address, draft, outlook),
+            Order::Drain { address } => drain(address, builder, input),
             Order::CancelDrain { address } => {
-                set_draining(&mut draft.map, address, false).map(|_| Reply::Done)
+                set_draining(&mut builder.map, address, false).map(|_| Reply::Done)
             }
-            Order::AcceptLoss => match (plan::accept_loss(draft, outlook), &self.reply) {
+            Order::AcceptLoss => match (plan::accept_loss(builder, input), &self.reply) {
                 (None, _) => Err("no node is up to take the lost lanes: start some".to_owned()),
                 (Some(none), Some(tried @ Reply::LossAccepted(_))) if none.is_empty() => {
                     Ok(tried.clone())
@@ -126,15 +120,15 @@ impl Pending {
     }
 }
 
-fn drain(address: &str, draft: &mut Draft, outlook: &Outlook) -> Result<Reply, String> {
-    let node = set_draining(&mut draft.map, address, true)?;
-    plan::check_drains(draft, outlook).map_err(|lane| {
+fn drain(address: &str, builder: &mut Draft, input: &Outlook) -> Result<Reply, String> {
+    let node = set_draining(&mut builder.map, address, true)?;
+    plan::check_drains(builder, input).map_err(|lane| {
         format!(
             "draining {address} would cost protection: lane {lane} has nowhere to go, since every \
              other node is away, full, or shares a host or rack with its stripe. Add a node first"
         )
     })?;
-    let lanes = draft.map.lane_counts().get(&node).copied().unwrap_or(0);
+    let lanes = builder.map.lane_counts().get(&node).copied().unwrap_or(0);
     Ok(Reply::Draining { node, lanes })
 }
 

@@ -37,18 +37,18 @@ impl Controller {
 
     fn status_of(&self, map: &Map) -> Status {
         let heard = self.nodes.heard(Instant::default(), self.now);
-        let footings: BTreeMap<_, _> =
+        let relations: BTreeMap<_, _> =
             heard.map(|(node, it)| (node, it.map_relation(Some(map)))).collect();
         let mut status = Status::compose(map, |node| News {
-            heard: match footings.get(&node) {
+            heard: match relations.get(&node) {
                 Some(Footing::Ours(_)) => true,
                 Some(Footing::Ahead(_)) => !self.timeline.is_store_behind(),
                 Some(Footing::NoMap | Footing::Forked) | None => false,
             },
-            stats: self.nodes.records.get(&node).and_then(|contact| contact.stats.as_ref()),
+            stats: self.nodes.records.get(&node).and_then(|record| record.stats.as_ref()),
         });
 
-        let is_blank = |node| footings.get(node) == Some(&Footing::NoMap);
+        let is_blank = |node| relations.get(node) == Some(&Footing::NoMap);
         let is_early = self.now - self.awake_since < SETTLING || map.members.keys().any(is_blank);
         let is_loss_known = map.stripes.iter().any(|stripe| stripe.halted)
             || !status.scrub.undecodable_lanes.is_empty();
@@ -56,7 +56,7 @@ impl Controller {
             (status.health, status.lost_slots) = (Health::Degraded, Vec::new());
             status.summary = "This controller has yet to hear from some nodes.".to_owned();
         }
-        for (node, _) in footings.iter().filter(|(_, footing)| **footing == Footing::Forked) {
+        for (node, _) in relations.iter().filter(|(_, relation)| **relation == Footing::Forked) {
             let address = &self.nodes.records[node].profile.client_address;
             let warning =
                 format!("{address} has the map of another cluster or timeline: restart it.");
@@ -69,16 +69,16 @@ impl Controller {
         let (heard, wanted) =
             (self.non_members().count(), pluralize(self.bootstrap_config.nodes, "node"));
         match self.bootstrap_error {
-            Some(unfit) => format!("Cannot form a cluster yet: {unfit}."),
+            Some(error) => format!("Cannot form a cluster yet: {error}."),
             None => format!("Waiting for {wanted} to form a cluster: {heard} so far."),
         }
     }
 
     /// What keeps this controller from changing the map as it otherwise would.
     pub(crate) fn suspended_reason(&self) -> Option<String> {
-        let census = self.detector.quorum();
+        let quorum = self.detector.quorum();
         let hears = |of| {
-            format!("this controller hears only {} of {}", census.heard, pluralize(of, "node"))
+            format!("this controller hears only {} of {}", quorum.heard, pluralize(of, "node"))
         };
         if self.store.is_failing() {
             Some("the store does not answer, so nothing can be repaired".into())
@@ -91,12 +91,12 @@ impl Controller {
         } else if self.map_quorum == Mandate::Awaited {
             Some(format!(
                 "{}, too few to be sure that its map is the latest",
-                hears(census.expected)
+                hears(quorum.expected)
             ))
         } else if self.detector.is_overruled() {
-            Some(format!("{}, and defers to one that hears more", hears(census.needed)))
-        } else if census.is_minority() {
-            Some(format!("{}, and evicts none for silence", hears(census.needed)))
+            Some(format!("{}, and defers to one that hears more", hears(quorum.needed)))
+        } else if quorum.is_minority() {
+            Some(format!("{}, and evicts none for silence", hears(quorum.needed)))
         } else {
             None
         }

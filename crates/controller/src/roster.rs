@@ -97,7 +97,7 @@ impl Contact {
 
     /// Whether it has beaten in the last moments, and not before `since`.
     pub fn is_heard(&self, since: Instant, now: Instant) -> bool {
-        let beat_at = self.session.and_then(|line| line.heartbeat_at);
+        let beat_at = self.session.and_then(|node_session| node_session.heartbeat_at);
         beat_at.is_some_and(|at| at >= since && now - at < EARSHOT)
     }
 
@@ -114,15 +114,20 @@ impl Contact {
     /// The controller has changed timelines, so what it made of this node's map no longer holds.
     pub fn forget_timeline(&mut self) {
         self.is_forked = false;
-        if let Some(line) = &mut self.session {
-            line.sent = self.claim.map(|(_, version)| version);
+        if let Some(node_session) = &mut self.session {
+            node_session.sent = self.claim.map(|(_, version)| version);
         }
     }
 
     /// Takes a beat. The controller has been listening since `awake_since`.
-    pub fn record_heartbeat(&mut self, beat: Beat, awake_since: Instant, now: Instant) -> News {
+    pub fn record_heartbeat(
+        &mut self,
+        heartbeat: Beat,
+        awake_since: Instant,
+        now: Instant,
+    ) -> News {
         let was_heard = self.is_heard(awake_since, now);
-        let suspicions = self.suspicions_of(&beat, now);
+        let suspicions = self.suspicions_of(&heartbeat, now);
         let gist = |it: &Suspicion| (it.peer, it.is_gone);
         let gone = |all: &[Suspicion]| all.iter().filter(|it| it.is_gone).count();
         let is_withdrawn =
@@ -130,49 +135,49 @@ impl Contact {
         let news = News {
             death: gone(&suspicions) > gone(&self.suspicions),
             health: !was_heard || !suspicions.iter().map(gist).eq(self.suspicions.iter().map(gist)),
-            lanes: !beat.whole.is_empty() && beat.whole != self.whole,
+            lanes: !heartbeat.whole.is_empty() && heartbeat.whole != self.whole,
             withdrawn: self.suspicions.iter().copied().filter(is_withdrawn).collect(),
         };
-        if let Some(line) = &mut self.session {
-            if !was_heard && line.heartbeat_at.is_some_and(|at| at >= awake_since) {
+        if let Some(node_session) = &mut self.session {
+            if !was_heard && node_session.heartbeat_at.is_some_and(|at| at >= awake_since) {
                 self.late_at = Some(now);
             }
-            line.record_heartbeat(
-                beat.map.map(|(_, version)| version),
-                beat.map == self.claim,
+            node_session.record_heartbeat(
+                heartbeat.map.map(|(_, version)| version),
+                heartbeat.map == self.claim,
                 now,
             );
         }
         if !was_heard {
             self.steady_since = now;
         }
-        (self.last_heard_at, self.claim) = (now, beat.map);
-        (self.whole, self.suspicions) = (beat.whole, suspicions);
+        (self.last_heard_at, self.claim) = (now, heartbeat.map);
+        (self.whole, self.suspicions) = (heartbeat.whole, suspicions);
         news
     }
 
-    pub fn record_stats(&mut self, vitals: Vitals, now: Instant) {
-        self.stats = Some(Pulse::after(self.stats.as_ref(), vitals, now));
+    pub fn record_stats(&mut self, stats: Vitals, now: Instant) {
+        self.stats = Some(Pulse::after(self.stats.as_ref(), stats, now));
         self.stats_version = self.claim.map(|(_, version)| version);
     }
 
     /// Drops word of damage in lanes that have since begun anew, or a loss could be accepted twice.
     pub fn forget_past_incarnations(&mut self, node: NodeId, map: Option<&Map>) {
-        let Some(pulse) = &mut self.stats else { return };
-        pulse.stats.undecodable_lanes.retain(|&lane| {
+        let Some(sample) = &mut self.stats else { return };
+        sample.stats.undecodable_lanes.retain(|&lane| {
             let holder = map.and_then(|map| map.holder(lane));
             holder.is_some_and(|it| it.node == node && Some(it.incarnation) <= self.stats_version)
         });
     }
 
-    fn suspicions_of(&self, beat: &Beat, now: Instant) -> Vec<Suspicion> {
-        let signs: BTreeMap<NodeId, Sign> = beat.suspects.iter().copied().collect();
-        let suspicion = |(peer, sign)| {
+    fn suspicions_of(&self, heartbeat: &Beat, now: Instant) -> Vec<Suspicion> {
+        let failures: BTreeMap<NodeId, Sign> = heartbeat.suspects.iter().copied().collect();
+        let suspicion = |(peer, failure)| {
             let known = self.suspicions.binary_search_by_key(&peer, |it| it.peer);
             let since = known.map_or(now, |at| self.suspicions[at].since);
-            Suspicion { peer, is_gone: sign == Sign::Gone, since }
+            Suspicion { peer, is_gone: failure == Sign::Gone, since }
         };
-        signs.into_iter().map(suspicion).collect()
+        failures.into_iter().map(suspicion).collect()
     }
 }
 
@@ -207,17 +212,17 @@ impl Roster {
     ) -> Option<Session> {
         self.close(session);
         self.sessions.insert(session, node);
-        let contact = self.records.entry(node).or_insert_with(|| Contact::new(profile, now));
-        let line =
+        let record = self.records.entry(node).or_insert_with(|| Contact::new(profile, now));
+        let node_session =
             Line { session, heartbeat_at: None, sent: None, answered_at: now, resent_from: None };
-        let former = contact.session.replace(line)?.session;
+        let former = record.session.replace(node_session)?.session;
         self.sessions.remove(&former);
         Some(former)
     }
 
     pub fn close(&mut self, session: Session) {
-        if let Some((_, contact)) = self.node_of(session) {
-            contact.session = None;
+        if let Some((_, record)) = self.node_of(session) {
+            record.session = None;
         }
         self.sessions.remove(&session);
     }
@@ -233,14 +238,14 @@ impl Roster {
 
     /// The nodes that have beaten in the last moments, and not before `since`.
     pub fn heard(&self, since: Instant, now: Instant) -> impl Iterator<Item = (NodeId, &Contact)> {
-        let contacts = self.records.iter().map(|(&node, contact)| (node, contact));
-        contacts.filter(move |(_, contact)| contact.is_heard(since, now))
+        let records = self.records.iter().map(|(&node, record)| (node, record));
+        records.filter(move |(_, record)| record.is_heard(since, now))
     }
 
     pub fn forget_departed(&mut self, map: Option<&Map>, now: Instant) {
-        self.records.retain(|node, contact| {
-            contact.session.is_some()
-                || now - contact.last_heard_at < MEMORY
+        self.records.retain(|node, record| {
+            record.session.is_some()
+                || now - record.last_heard_at < MEMORY
                 || map.is_some_and(|map| map.members.contains_key(node))
         });
     }

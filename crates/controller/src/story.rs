@@ -50,12 +50,12 @@ impl Story {
         &mut self,
         old: &Map,
         new: &Map,
-        standing: impl Fn(NodeId) -> Standing,
+        liveness: impl Fn(NodeId) -> Standing,
         now: Instant,
     ) {
         debug!(version = %new.version(), "the map has changed");
         for (&node, member) in &new.members {
-            log_member_change(old.members.get(&node), member, standing(node));
+            log_member_change(old.members.get(&node), member, liveness(node));
         }
         for (_, member) in old.members.iter().filter(|(node, _)| !new.members.contains_key(node)) {
             debug!("dropped {} from the map", member.profile.client_address);
@@ -64,12 +64,12 @@ impl Story {
             info!(settings = ?new.settings, "the settings have changed");
         }
 
-        let mut tally = Tally::default();
+        let mut summary = Tally::default();
         for (was, is) in old.stripes.iter().zip(&new.stripes).filter(|(a, b)| a.epoch != b.epoch) {
-            tally.add(was, is, usize::from(new.code.k));
+            summary.add(was, is, usize::from(new.code.k));
         }
-        tally.log();
-        self.moved += tally.moved;
+        summary.log();
+        self.moved += summary.moved;
         if self.moved > 0 && new.stripes.iter().all(|stripe| stripe.incoming.is_none()) {
             info!("moved {}", pluralize(std::mem::take(&mut self.moved), "lane"));
         }
@@ -87,10 +87,10 @@ fn is_whole(map: &Map) -> bool {
     map.stripes.iter().flat_map(|stripe| &stripe.places).all(|place| place.is_some_and(is_sound))
 }
 
-fn log_member_change(was: Option<&Member>, is: &Member, standing: Standing) {
+fn log_member_change(was: Option<&Member>, is: &Member, liveness: Standing) {
     let (address, host, pod) = (&is.profile.client_address, &is.profile.host, is.pod);
     let Some(was) = was else { return info!(%host, %pod, "{address} has joined") };
-    match (is.state, standing) {
+    match (is.state, liveness) {
         _ if is.state == was.state => {}
         (Presence::Up, _) => info!(%host, "{address} is back"),
         (Presence::Dead, _) => warn!(%host, "{address} is dead"),

@@ -58,22 +58,22 @@ impl Timeline {
         &mut self,
         round: Round,
         map: Option<&Map>,
-        roster: &mut Roster,
+        nodes: &mut Roster,
         now: Instant,
     ) {
         self.confirmed_round = round;
         // Only one rival is kept, so nodes on a third timeline must show their maps again.
         if self.rival.take_if(|rival| map.is_some_and(|map| map.descends_from(rival))).is_some() {
-            roster.records.values_mut().for_each(|contact| contact.is_forked = false);
+            nodes.records.values_mut().for_each(|record| record.is_forked = false);
         }
         self.claims.retain(|node, claim| {
-            let Some(contact) = roster.records.get_mut(node) else { return false };
-            let Footing::Ahead(latest) = contact.map_relation(map) else { return false };
+            let Some(record) = nodes.records.get_mut(node) else { return false };
+            let Footing::Ahead(latest) = record.map_relation(map) else { return false };
             if map.is_some_and(|map| map.history.includes(claim.version)) {
                 *claim = Claim { version: latest, round: round.next(), asked_at: None };
             }
-            contact.is_forked = claim.round <= round && follows(self.rival.as_deref(), contact);
-            !contact.is_forked && now - contact.last_heard_at < CLAIM_LIFE
+            record.is_forked = claim.round <= round && follows(self.rival.as_deref(), record);
+            !record.is_forked && now - record.last_heard_at < CLAIM_LIFE
         });
     }
 
@@ -111,7 +111,7 @@ impl Timeline {
     pub fn reconcile(
         &mut self,
         map: &Map,
-        roster: &Roster,
+        nodes: &Roster,
         version_after: impl Fn(Version) -> Version,
         now: Instant,
     ) -> Option<Arc<Map>> {
@@ -124,7 +124,7 @@ impl Timeline {
             warn!("some nodes are on a timeline that the store has lost: merging it in");
             return Some(Arc::new(merged));
         }
-        (now - self.rival_since >= RIVAL_GRACE && prevails(rival, map, roster)).then(|| {
+        (now - self.rival_since >= RIVAL_GRACE && prevails(rival, map, nodes)).then(|| {
             warn!("most nodes are on a timeline that the store has lost: writing it back");
             rival.clone()
         })
@@ -137,20 +137,20 @@ impl Timeline {
 }
 
 /// Each timeline may have most of its own members, so the rival must also outnumber `map`'s nodes.
-fn prevails(rival: &Map, map: &Map, roster: &Roster) -> bool {
+fn prevails(rival: &Map, map: &Map, nodes: &Roster) -> bool {
     let living = || rival.members.iter().filter(|(_, it)| it.state != Presence::Dead);
-    let contacts = living().filter_map(|(node, _)| roster.records.get(node));
-    let forked = contacts.filter(|it| it.map_relation(Some(map)) == Footing::Forked);
-    let followers = forked.filter(|contact| follows(Some(rival), contact)).count();
+    let records = living().filter_map(|(node, _)| nodes.records.get(node));
+    let forked = records.filter(|it| it.map_relation(Some(map)) == Footing::Forked);
+    let followers = forked.filter(|record| follows(Some(rival), record)).count();
     let is_loyal = |it: &&Contact| {
         let is_ours = matches!(it.map_relation(Some(map)), Footing::Ours(_));
         it.session.is_some() && is_ours && !follows(Some(rival), it)
     };
-    2 * followers > living().count() && followers > roster.records.values().filter(is_loyal).count()
+    2 * followers > living().count() && followers > nodes.records.values().filter(is_loyal).count()
 }
 
-fn follows(rival: Option<&Map>, contact: &Contact) -> bool {
-    rival.zip(contact.claim).is_some_and(|(rival, (cluster, version))| {
+fn follows(rival: Option<&Map>, record: &Contact) -> bool {
+    rival.zip(record.claim).is_some_and(|(rival, (cluster, version))| {
         rival.cluster == cluster && rival.history.includes(version)
     })
 }

@@ -90,8 +90,8 @@ impl Content {
     #[inline]
     pub fn size(self) -> u32 {
         match self {
-            Self::Record(shape) => shape.size(),
-            Self::Index(piece) => piece.level.size(),
+            Self::Record(meta) => meta.size(),
+            Self::Index(index_block) => index_block.level.size(),
         }
     }
 }
@@ -118,8 +118,8 @@ impl Block {
     /// This block, which a slot of the index led to.
     #[inline]
     pub fn record(self) -> Record {
-        let Content::Record(shape) = self.content else { panic!("the index leads to {self:?}") };
-        Record { span: self.span, meta: shape }
+        let Content::Record(meta) = self.content else { panic!("the index leads to {self:?}") };
+        Record { span: self.span, meta }
     }
 }
 
@@ -233,7 +233,7 @@ impl Record {
 pub const PIECE_TRAILER_BYTES: u32 = 5;
 
 /// The last bytes of a piece.
-pub fn index_trailer(piece: Piece) -> [u8; PIECE_TRAILER_BYTES as usize] {
-    let [a, b, c, d] = piece.number.to_le_bytes();
-    [a, b, c, d, piece.level as u8]
+pub fn index_trailer(index_block: Piece) -> [u8; PIECE_TRAILER_BYTES as usize] {
+    let [a, b, c, d] = index_block.number.to_le_bytes();
+    [a, b, c, d, index_block.level as u8]
 }

@@ -32,19 +32,19 @@ impl Table<'_> {
         let block = self.heap.block(span.end)?;
         assert_eq!(block.span, span, "a block tells its own size");
         match block.content {
-            Content::Record(shape) => {
-                let record = Record { span, meta: shape };
+            Content::Record(meta) => {
+                let record = Record { span, meta };
                 let found =
                     self.heap.find(self.heap.bytes(record.key())?, self.hash_of(record)?)?;
                 assert_eq!(found.map(|found| found.record.span), Some(span), "its key finds it");
                 counted.keys += 1;
-                counted.expiring_keys += u32::from(shape.expires_at_ms.is_some());
-                counted.raw_bytes += shape.raw_bytes();
+                counted.expiring_keys += u32::from(meta.expires_at_ms.is_some());
+                counted.raw_bytes += meta.raw_bytes();
                 counted.record_bytes += span.size();
                 return Ok(());
             }
             Content::Index(Piece { level: Level::Overflow, number }) => assert_eq!(number, bucket),
-            Content::Index(piece) => assert_eq!(self.heap.start_of(piece)?, span.start),
+            Content::Index(index_block) => assert_eq!(self.heap.start_of(index_block)?, span.start),
         }
         counted.index_bytes += span.size();
         Ok(())
@@ -53,11 +53,14 @@ impl Table<'_> {
     /// Every byte under the top is in one block, or in one hole, or is uncharted and free.
     fn check_free_map(&mut self, mut blocks: Vec<Span>) {
         let length = self.heap.memory.length();
-        let chart = self.heap.free_map();
-        let (top, holes) = (chart.top(), chart.holes());
+        let free_map = self.heap.free_map();
+        let (top, holes) = (free_map.top(), free_map.holes());
         assert!(top <= length || length == 0, "the top is within the length");
         assert_eq!(holes.iter().map(Span::size).sum::<u32>(), holes.bytes());
-        assert_eq!(chart.unknown_ranges().map(Span::size).sum::<u32>(), chart.unknown_bytes());
+        assert_eq!(
+            free_map.unknown_ranges().map(Span::size).sum::<u32>(),
+            free_map.unknown_bytes()
+        );
         for hole in holes.iter() {
             assert!(hole.end < top && holes.starting_at(hole.end).is_none(), "{hole:?} is merged");
             assert_eq!(holes.ending_at(hole.end), Some(hole));
@@ -66,7 +69,7 @@ impl Table<'_> {
 
         blocks.extend(holes.iter().chain([Span::starting_at(top, 0)]));
         blocks.sort_unstable_by_key(|span| span.start);
-        let (mut reached, mut uncharted) = (FLOOR, chart.unknown_ranges().peekable());
+        let (mut reached, mut uncharted) = (FLOOR, free_map.unknown_ranges().peekable());
         for span in blocks {
             assert!(reached <= span.start, "{span:?} overlaps nothing");
             while uncharted.next_if(|run| run.end <= reached).is_some() {}

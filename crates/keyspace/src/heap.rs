@@ -50,11 +50,11 @@ impl<'t> Heap<'t> {
     /// The memory's chart, which is begun if it has been forgotten.
     pub fn free_map(&mut self) -> &mut Chart {
         let top = if self.stored_header.keys == 0 { FLOOR } else { self.memory.length() };
-        let chart = self.memory.free_map();
-        if !chart.is_initialized() {
-            chart.initialize(top);
+        let free_map = self.memory.free_map();
+        if !free_map.is_initialized() {
+            free_map.initialize(top);
         }
-        chart
+        free_map
     }
 
     /// The bytes of the memory that are in no block.
@@ -187,17 +187,17 @@ impl<'t> Heap<'t> {
         match self.memory.resize(end) {
             Ok(()) => Ok(true),
             Err(Halt::Full) => Ok(false),
-            Err(halt) => Err(halt),
+            Err(abort) => Err(abort),
         }
     }
 
     /// Takes a block out of use, together with the holes beside it.
     fn vacate(&mut self, block: Span) -> Vacancy {
-        let chart = self.free_map();
-        chart.mark_used(block);
+        let free_map = self.free_map();
+        free_map.mark_used(block);
         let (below, above) =
-            (chart.holes().ending_at(block.start), chart.holes().starting_at(block.end));
-        below.into_iter().chain(above).for_each(|hole| chart.remove_hole(hole));
+            (free_map.holes().ending_at(block.start), free_map.holes().starting_at(block.end));
+        below.into_iter().chain(above).for_each(|hole| free_map.remove_hole(hole));
         Vacancy(Span { start: below.unwrap_or(block).start, end: above.unwrap_or(block).end })
     }
 

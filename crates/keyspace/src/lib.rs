@@ -118,17 +118,12 @@ impl<'m> Keyspace<'m> {
     pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Result<bool, Halt> {
         self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
-            let shape = Shape { expires_at_ms, ..found.record.meta };
-            if shape.size() == found.record.meta.size() {
-                table.rewrite_meta(hash, found.record, key, shape)?;
+            let meta = Shape { expires_at_ms, ..found.record.meta };
+            if meta.size() == found.record.meta.size() {
+                table.rewrite_meta(hash, found.record, key, meta)?;
             } else {
                 let value = &table.heap.bytes(found.record.value())?.to_vec();
-                table.replace(
-                    hash,
-                    found,
-                    key,
-                    Entry { kind: shape.kind, expires_at_ms, value },
-                )?;
+                table.replace(hash, found, key, Entry { kind: meta.kind, expires_at_ms, value })?;
             }
             Ok(true)
         })
@@ -194,11 +189,11 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Does one short step of expiry, compaction and shrinking. With nothing to do, it is nearly free.
-    pub fn maintain(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
+    pub fn maintain(&mut self, maintenance: &mut Chores) -> Result<Backlog, Halt> {
         // A step that halts will run again, so it must not have moved the chores on.
-        let mut advanced = chores.clone();
+        let mut advanced = maintenance.clone();
         let backlog = self.open()?.maintain(&mut advanced)?;
-        *chores = advanced;
+        *maintenance = advanced;
         Ok(backlog)
     }
 

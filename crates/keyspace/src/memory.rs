@@ -63,7 +63,7 @@ pub trait Memory {
     fn free_map(&mut self) -> &mut Chart;
 
     /// Notes what the transaction meant by its reads and writes.
-    fn record_access(&mut self, touch: Touch);
+    fn record_access(&mut self, access: Touch);
 
     /// How large the transaction has grown. A memory whose commits are free need not count.
     fn transaction_size(&self) -> TransactionSize {

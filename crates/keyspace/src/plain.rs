@@ -142,8 +142,8 @@ impl Memory for PlainMemory {
         &mut self.free_map
     }
 
-    fn record_access(&mut self, touch: Touch) {
-        self.accesses.push(touch);
+    fn record_access(&mut self, access: Touch) {
+        self.accesses.push(access);
     }
 
     fn transaction_size(&self) -> TransactionSize {

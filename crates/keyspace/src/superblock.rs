@@ -40,8 +40,8 @@ pub enum FormatError {
 
 impl Superblock {
     /// The superblock of a lane of the present format.
-    pub fn new(slots: RangeInclusive<u16>, hash_seed: u64) -> Self {
-        let (first_slot, last_slot) = slots.into_inner();
+    pub fn new(entries: RangeInclusive<u16>, hash_seed: u64) -> Self {
+        let (first_slot, last_slot) = entries.into_inner();
         Self { magic: MAGIC, format: LANE_FORMAT, first_slot, last_slot, hash_seed }
     }
 

@@ -44,31 +44,31 @@ impl<'t> Table<'t> {
 
     pub fn insert(&mut self, hash: Hash, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
         self.heap.create_index()?;
-        let shape = Shape::of(key, entry);
-        let span = self.heap.allocate(shape.size())?.ok_or(Halt::Full)?;
-        self.write_record(Record { span, meta: shape }, key, entry.value)?;
-        self.count_change(hash, None, Some(shape));
+        let meta = Shape::of(key, entry);
+        let span = self.heap.allocate(meta.size())?.ok_or(Halt::Full)?;
+        self.write_record(Record { span, meta }, key, entry.value)?;
+        self.count_change(hash, None, Some(meta));
         self.heap.index_insert(hash, span.end, self.seed)
     }
 
     pub fn replace(
         &mut self,
         hash: Hash,
-        Found { entry_offset: seat, record: old }: Found,
+        Found { entry_offset, record: old }: Found,
         key: &[u8],
         entry: Entry<'_>,
     ) -> Result<(), Halt> {
-        let shape = Shape::of(key, entry);
-        if shape.size() == old.meta.size() && shape.value_bytes == old.meta.value_bytes {
+        let meta = Shape::of(key, entry);
+        if meta.size() == old.meta.size() && meta.value_bytes == old.meta.value_bytes {
             self.heap.memory.write(old.value().start, entry.value)?;
-            return self.rewrite_meta(hash, old, key, shape);
+            return self.rewrite_meta(hash, old, key, meta);
         }
-        let span = self.heap.reallocate(old.span, shape.size())?;
-        self.write_record(Record { span, meta: shape }, key, entry.value)?;
+        let span = self.heap.reallocate(old.span, meta.size())?;
+        self.write_record(Record { span, meta }, key, entry.value)?;
         if span.end != old.span.end {
-            self.heap.repoint(seat, span.end)?;
+            self.heap.repoint(entry_offset, span.end)?;
         }
-        self.count_change(hash, Some(old.meta), Some(shape));
+        self.count_change(hash, Some(old.meta), Some(meta));
         Ok(())
     }
 
@@ -90,7 +90,7 @@ impl<'t> Table<'t> {
     pub fn delete(
         &mut self,
         hash: Hash,
-        Found { entry_offset: seat, record }: Found,
+        Found { entry_offset, record }: Found,
     ) -> Result<(), Halt> {
         self.count_change(hash, Some(record.meta), None);
         if self.heap.header.keys == 0 {
@@ -98,7 +98,7 @@ impl<'t> Table<'t> {
             return Ok(());
         }
         self.heap.release(record.span);
-        self.heap.index_remove(hash, seat)
+        self.heap.index_remove(hash, entry_offset)
     }
 
     fn write_record(&mut self, record: Record, key: &[u8], value: &[u8]) -> Result<(), Halt> {
@@ -116,11 +116,11 @@ impl<'t> Table<'t> {
             *count = *count - old.map_or(0, measure) + new.map_or(0, measure);
         };
         recount(&mut header.keys, |_| 1);
-        recount(&mut header.expiring_keys, |shape| shape.expires_at_ms.is_some().into());
+        recount(&mut header.expiring_keys, |meta| meta.expires_at_ms.is_some().into());
         recount(&mut header.raw_bytes, Shape::raw_bytes);
         recount(&mut header.record_bytes, Shape::size);
 
-        let expiry = |shape: Option<Shape>| shape?.expires_at_ms;
+        let expiry = |meta: Option<Shape>| meta?.expires_at_ms;
         if let Some(at_ms) = expiry(new)
             && expiry(old).is_none_or(|was_ms| at_ms < was_ms)
         {

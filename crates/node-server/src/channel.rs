@@ -141,19 +141,19 @@ impl Channel {
     /// Reads once, up to `limit` bytes.
     pub fn receive<'a>(
         &mut self,
-        landing: &'a mut Landing,
+        read_buffer: &'a mut Landing,
         limit: usize,
     ) -> Result<&'a [u8], Fault> {
-        let length = self.read(&mut landing.raw[..limit])?;
-        let Some(tls) = &mut self.tls else { return Ok(&landing.raw[..length]) };
-        let decrypted = decrypt(tls, &landing.raw[..length], &mut landing.decrypted);
+        let length = self.read(&mut read_buffer.raw[..limit])?;
+        let Some(tls) = &mut self.tls else { return Ok(&read_buffer.raw[..length]) };
+        let decrypted = decrypt(tls, &read_buffer.raw[..length], &mut read_buffer.decrypted);
         // TLS may have something of its own to say, such as why it failed.
         let flushed = self.flush();
         if decrypted? == Intake::Ended {
             self.read_state = Intake::Ended;
         }
         flushed?;
-        Ok(&landing.decrypted)
+        Ok(&read_buffer.decrypted)
     }
 
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

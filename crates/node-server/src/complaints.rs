@@ -23,14 +23,14 @@ pub struct Complaints {
 impl Complaints {
     /// None yet.
     pub fn new(controllers: &[String]) -> Self {
-        let (dials, arrivals, passwords) = Default::default();
-        let hopes = Some(controllers.to_vec());
+        let (dials, accepts, passwords) = Default::default();
+        let remaining_controllers = Some(controllers.to_vec());
         Self {
-            remaining_controllers: hopes,
+            remaining_controllers,
             fatal: None,
             unreachable: Vec::new(),
             dials,
-            accepts: arrivals,
+            accepts,
             passwords,
             wrong_passwords: 0,
         }
@@ -42,30 +42,30 @@ impl Complaints {
     }
 
     /// A connection has opened.
-    pub fn handle_open(&mut self, party: Party, address: &str) {
-        if party == Party::Controller {
+    pub fn handle_open(&mut self, kind: Party, address: &str) {
+        if kind == Party::Controller {
             self.remaining_controllers = None;
             self.unreachable.retain(|known| known != address);
         }
     }
 
     /// A dial has failed.
-    pub fn log_dial_error(&mut self, party: Party, address: &str, fault: &Fault) {
-        let whom = if party == Party::Controller { "controller" } else { "node" };
-        let complaint = format!("cannot talk to the {whom} at {address}: {fault}");
-        let is_news = if is_misconfiguration(fault) {
+    pub fn log_dial_error(&mut self, kind: Party, address: &str, error: &Fault) {
+        let whom = if kind == Party::Controller { "controller" } else { "node" };
+        let complaint = format!("cannot talk to the {whom} at {address}: {error}");
+        let is_news = if is_misconfiguration(error) {
             self.mark_rejected(address, &complaint);
             self.dials.allows(clock::instant())
         } else {
-            party == Party::Controller && self.mark_unreachable(address)
+            kind == Party::Controller && self.mark_unreachable(address)
         };
         if is_news { tracing::warn!("{complaint}") } else { tracing::debug!("{complaint}") }
     }
 
     /// A connection to one of the node's ports has failed.
-    pub fn log_accept_error(&mut self, address: &str, fault: &Fault) {
-        if is_misconfiguration(fault) && self.accepts.allows(clock::instant()) {
-            tracing::warn!("turned away {address}: {fault}");
+    pub fn log_accept_error(&mut self, address: &str, error: &Fault) {
+        if is_misconfiguration(error) && self.accepts.allows(clock::instant()) {
+            tracing::warn!("turned away {address}: {error}");
         }
     }
 
@@ -93,6 +93,6 @@ impl Complaints {
     }
 }
 
-fn is_misconfiguration(fault: &Fault) -> bool {
-    matches!(fault, Fault::Handshake(_) | Fault::Tls(_))
+fn is_misconfiguration(error: &Fault) -> bool {
+    matches!(error, Fault::Handshake(_) | Fault::Tls(_))
 }

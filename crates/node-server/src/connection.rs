@@ -61,15 +61,15 @@ pub struct Connection {
 
 impl Connection {
     /// One that has just been accepted.
-    pub fn accepted(socket: TcpStream, from: SocketAddr, party: Party) -> Self {
+    pub fn accepted(socket: TcpStream, from: SocketAddr, kind: Party) -> Self {
         let (channel, address, stage) = (Channel::new(socket), from.to_string(), Stage::Accepted);
-        Self { channel, kind: party, address, id: None, stage, pending: None, queued: false }
+        Self { channel, kind, address, id: None, stage, pending: None, queued: false }
     }
 
     /// Starts to connect to `target`, for which `dial.address` stands.
-    pub fn dial(dial: Dial, target: SocketAddr, keys: &Keys) -> Result<Self, Fault> {
-        let Dial { id, kind: party, address } = dial;
-        let tls = keys.tls().map(|tls| tls.client(&address)).transpose()?;
+    pub fn dial(dial: Dial, target: SocketAddr, credentials: &Keys) -> Result<Self, Fault> {
+        let Dial { id, kind, address } = dial;
+        let tls = credentials.tls().map(|tls| tls.client(&address)).transpose()?;
         let tls = tls.map(|(config, name)| ClientConnection::new(config, name)).transpose()?;
         let socket = TcpStream::connect(target).map_err(Fault::of_dial)?;
         socket.set_nodelay(true)?;
@@ -77,15 +77,7 @@ impl Connection {
         if let Some(session) = tls {
             channel.start_tls(session);
         }
-        Ok(Self {
-            channel,
-            kind: party,
-            address,
-            id: Some(id),
-            stage,
-            pending: None,
-            queued: false,
-        })
+        Ok(Self { channel, kind, address, id: Some(id), stage, pending: None, queued: false })
     }
 
     /// The node's name for it, if it is open.
@@ -128,12 +120,12 @@ impl Connection {
     /// Reads once.
     pub fn receive<'a>(
         &mut self,
-        landing: &'a mut Landing,
-        keys: &Keys,
+        read_buffer: &'a mut Landing,
+        credentials: &Keys,
     ) -> Result<&'a [u8], Fault> {
         if let Stage::Accepted = self.stage {
             self.stage = Stage::TlsHandshake;
-            if let Some(tls) = keys.tls() {
+            if let Some(tls) = credentials.tls() {
                 self.channel.start_tls(ServerConnection::new(tls.server())?);
             }
         }
@@ -143,9 +135,9 @@ impl Connection {
             _ if self.kind == Party::Client => CLIENT_READ_BYTES,
             _ => PEER_READ_BYTES,
         };
-        self.channel.receive(landing, limit).map_err(|fault| match (fault, &self.stage) {
+        self.channel.receive(read_buffer, limit).map_err(|error| match (error, &self.stage) {
             (Fault::Tls(_), Stage::Encrypting) => Refusal::Intercepted.into(),
-            (fault, _) => fault,
+            (error, _) => error,
         })
     }
 
@@ -154,12 +146,12 @@ impl Connection {
     pub fn advance(
         &mut self,
         input: &mut &[u8],
-        keys: &Keys,
+        credentials: &Keys,
         own_address: &str,
     ) -> Result<(), Fault> {
         let mut output = Vec::new();
         if matches!(self.stage, Stage::TlsHandshake) && self.channel.is_secured() {
-            self.stage = self.after_tls(keys, own_address, &mut output)?;
+            self.stage = self.after_tls(credentials, own_address, &mut output)?;
         }
         if let Stage::SecretHandshake(handshake) = &mut self.stage {
             let outcome = handshake.handle_bytes(input, &mut output);
@@ -182,17 +174,24 @@ impl Connection {
         Ok(())
     }
 
-    fn after_tls(&self, keys: &Keys, own_address: &str, output: &mut Vec<u8>) -> io::Result<Stage> {
+    fn after_tls(
+        &self,
+        credentials: &Keys,
+        own_address: &str,
+        output: &mut Vec<u8>,
+    ) -> io::Result<Stage> {
         let target = match self.kind {
-            Party::Client if keys.password().is_none() => return Ok(Stage::Open),
+            Party::Client if credentials.password().is_none() => return Ok(Stage::Open),
             Party::Client => return Ok(Stage::Authenticating(Box::default())),
             Party::Peer => Role::Node,
             Party::Controller => Role::Controller,
         };
         let binding = self.channel.channel_binding()?;
         Ok(Stage::SecretHandshake(Box::new(match self.id {
-            Some(_) => Handshake::dial(Role::Node, target, &self.address, keys, &binding, output),
-            None => Handshake::accept(Role::Node, Some(own_address), keys, &binding),
+            Some(_) => {
+                Handshake::dial(Role::Node, target, &self.address, credentials, &binding, output)
+            }
+            None => Handshake::accept(Role::Node, Some(own_address), credentials, &binding),
         })))
     }
 

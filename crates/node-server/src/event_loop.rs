@@ -51,10 +51,10 @@ impl EventLoop {
         node: Node,
         clients: TcpListener,
         peers: TcpListener,
-        keys: Keys,
+        credentials: Keys,
         profile: &Profile,
         controllers: &[String],
-        board: Option<NodeBoard>,
+        metrics: Option<NodeBoard>,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         let registry = poll.registry().try_clone()?;
@@ -68,8 +68,14 @@ impl EventLoop {
             signals,
             clients: Entrance::new(clients, &registry, CLIENTS)?,
             peers: Entrance::new(peers, &registry, PEERS)?,
-            sockets: Sockets::new(registry, keys, profile, resolver, Complaints::new(controllers)),
-            metrics: board,
+            sockets: Sockets::new(
+                registry,
+                credentials,
+                profile,
+                resolver,
+                Complaints::new(controllers),
+            ),
+            metrics,
             housekeeping_at: Instant::default(),
             woke: clock::instant(),
         })
@@ -129,21 +135,21 @@ impl EventLoop {
     }
 
     fn accept(&mut self) {
-        let entrances = [(&mut self.peers, Party::Peer), (&mut self.clients, Party::Client)];
-        for (entrance, party) in entrances {
+        let acceptors = [(&mut self.peers, Party::Peer), (&mut self.clients, Party::Client)];
+        for (acceptor, kind) in acceptors {
             for _ in 0..ACCEPTS_PER_TURN {
-                let arrival = entrance.accept(|error| self.sockets.recovers_from(error));
+                let arrival = acceptor.accept(|error| self.sockets.recovers_from(error));
                 let Some((socket, from)) = arrival else { break };
-                self.sockets.handle_accept(socket, from, party, &mut self.node);
+                self.sockets.handle_accept(socket, from, kind, &mut self.node);
             }
         }
     }
 
     fn do_housekeeping(&mut self) {
-        if let Some(board) = &self.metrics {
+        if let Some(metrics) = &self.metrics {
             let is_member = |map: &Map| map.members.contains_key(&self.node.id());
             let ready = self.node.map().is_some_and(is_member);
-            board.publish(self.node.stats(), ready);
+            metrics.publish(self.node.stats(), ready);
         }
         self.sockets.shrink();
         process::trim_heap();

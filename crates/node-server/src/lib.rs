@@ -79,10 +79,10 @@ pub struct Args {
 
 /// Runs a node until it is told to stop.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let keys = args.auth.load()?;
+    let credentials = args.auth.load()?;
     let peer_listen = args.peer_listen.unwrap_or(SocketAddr::new(args.listen.ip(), 0));
-    keys.require_password(args.listen)?;
-    keys.require_secret(peer_listen)?;
+    credentials.require_password(args.listen)?;
+    credentials.require_secret(peer_listen)?;
     ensure!(
         peer_listen != args.listen || peer_listen.port() == 0,
         "clients and peers cannot share {peer_listen}: change --peer-listen"
@@ -92,7 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let profile = args.profile(clients.local_addr()?, peers.local_addr()?)?;
     let advertised = [&profile.client_address, &profile.peer_address].map(String::as_str);
     let hosts = Hosts::new(args.http_host.iter().map(String::as_str).chain(advertised));
-    let board = args.http.map(|address| NodeBoard::serve(address, hosts)).transpose()?;
+    let metrics = args.http.map(|address| NodeBoard::serve(address, hosts)).transpose()?;
     tracing::info!(
         clients = %profile.client_address,
         peers = %profile.peer_address,
@@ -100,8 +100,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "node started"
     );
     pallbearers::spawn();
-    let node = Node::new(args.settings(profile.clone(), &keys), clock::now());
-    EventLoop::new(node, clients, peers, keys, &profile, &args.controller, board)?.run()
+    let node = Node::new(args.settings(profile.clone(), &credentials), clock::now());
+    EventLoop::new(node, clients, peers, credentials, &profile, &args.controller, metrics)?.run()
 }
 
 impl Args {
@@ -123,7 +123,7 @@ impl Args {
         })
     }
 
-    fn settings(&self, profile: Profile, keys: &auth::Keys) -> node::Settings {
+    fn settings(&self, profile: Profile, credentials: &auth::Keys) -> node::Settings {
         node::Settings {
             profile,
             controllers: self.controller.clone(),
@@ -132,7 +132,7 @@ impl Args {
             verify_reads: self.verify_reads,
             max_clients: self.clients_that_fit(),
             commands: commands::Settings {
-                password: keys.password().map(str::to_owned),
+                password: credentials.password().map(str::to_owned),
                 limits: self.memory.map_or(RequestLimits::MAX, RequestLimits::for_memory),
                 scripts_enabled: !self.no_scripts,
                 process_id: std::process::id(),

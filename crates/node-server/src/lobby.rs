@@ -35,10 +35,10 @@ impl Lobby {
     }
 
     /// Starts a wait.
-    pub fn insert(&mut self, room: Room, token: Token, now: Instant) -> Ticket {
+    pub fn insert(&mut self, class: Room, token: Token, now: Instant) -> Ticket {
         let deadline = now + HANDSHAKE_TIMEOUT;
-        self.classes[room as usize].insert((deadline, token));
-        Ticket { class: room, deadline }
+        self.classes[class as usize].insert((deadline, token));
+        Ticket { class, deadline }
     }
 
     /// Ends a wait.

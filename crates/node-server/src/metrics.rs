@@ -20,20 +20,20 @@ struct Notice {
 
 impl NodeBoard {
     pub(crate) fn serve(address: SocketAddr, hosts: Hosts) -> anyhow::Result<Self> {
-        let board = Self(Arc::default());
-        board.publish(Vitals::default(), false);
-        let shared = board.0.clone();
+        let metrics = Self(Arc::default());
+        metrics.publish(Vitals::default(), false);
+        let shared = metrics.0.clone();
         http::serve(auth::listen(address, "--http")?, hosts, move |path| {
-            let notice = shared.lock().expect("nothing panics under this lock").clone();
-            notice.respond(path, clock::instant())
+            let snapshot = shared.lock().expect("nothing panics under this lock").clone();
+            snapshot.respond(path, clock::instant())
         })?;
-        Ok(board)
+        Ok(metrics)
     }
 
     /// Call this every second. A node is `ready` once it can route clients.
-    pub(crate) fn publish(&self, vitals: Vitals, ready: bool) {
-        let notice = Arc::new(Notice { stats: vitals, ready, at: clock::instant() });
-        *self.0.lock().expect("nothing panics under this lock") = notice;
+    pub(crate) fn publish(&self, stats: Vitals, ready: bool) {
+        let snapshot = Arc::new(Notice { stats, ready, at: clock::instant() });
+        *self.0.lock().expect("nothing panics under this lock") = snapshot;
     }
 }
 
@@ -51,46 +51,42 @@ impl Notice {
 }
 
 /// The body of a node's `/metrics`.
-pub fn of_node(vitals: &Vitals, ready: bool) -> String {
-    let mut sheet = Sheet::new("stripewell_node");
+pub fn of_node(stats: &Vitals, ready: bool) -> String {
+    let mut metrics = Sheet::new("stripewell_node");
     for (name, help, value) in [
         ("ready", "Whether it has joined a cluster", ready.into()),
         (
             "controllers_heard",
             "Controllers that it hears from. With none, its failure would not be repaired",
-            vitals.controllers_heard,
+            stats.controllers_heard,
         ),
-        ("uptime_seconds", "Time since it started", vitals.uptime_s),
-        ("clients", "Open client connections", vitals.clients),
-        ("keys", "Keys in its data lanes", vitals.keys),
-        ("expiring_keys", "Keys that have an expiry", vitals.expiring_keys),
-        ("lanes", "Lanes that it holds", vitals.lane_bytes.len() as u64),
-        ("repair_pending_bytes", "What it has yet to decode or fold", vitals.repair_pending_bytes),
-        ("scrub_pending_bytes", "What it has yet to scrub", vitals.scrub_pending_bytes),
+        ("uptime_seconds", "Time since it started", stats.uptime_s),
+        ("clients", "Open client connections", stats.clients),
+        ("keys", "Keys in its data lanes", stats.keys),
+        ("expiring_keys", "Keys that have an expiry", stats.expiring_keys),
+        ("lanes", "Lanes that it holds", stats.lane_bytes.len() as u64),
+        ("repair_pending_bytes", "What it has yet to decode or fold", stats.repair_pending_bytes),
+        ("scrub_pending_bytes", "What it has yet to scrub", stats.scrub_pending_bytes),
     ] {
-        sheet.gauge(name, help, value as f64);
+        metrics.gauge(name, help, value as f64);
     }
     for (name, help, value) in [
-        ("refusals", "Requests refused, or whose outcome is unknown", vitals.refusals),
-        ("repaired_bytes", "What it has decoded or folded", vitals.repair_done_bytes),
-        (
-            "page_check_passes",
-            "Times that it has checked every data page",
-            vitals.page_check_passes,
-        ),
-        ("page_check_bytes", "Data that it has checked in those passes", vitals.page_check_bytes),
-        ("damaged_data_pages", "Data pages that failed their checksums", vitals.damaged_data_pages),
-        ("damaged_parity_pages", "Parity pages that were corrected", vitals.damaged_parity_pages),
+        ("refusals", "Requests refused, or whose outcome is unknown", stats.refusals),
+        ("repaired_bytes", "What it has decoded or folded", stats.repair_done_bytes),
+        ("page_check_passes", "Times that it has checked every data page", stats.page_check_passes),
+        ("page_check_bytes", "Data that it has checked in those passes", stats.page_check_bytes),
+        ("damaged_data_pages", "Data pages that failed their checksums", stats.damaged_data_pages),
+        ("damaged_parity_pages", "Parity pages that were corrected", stats.damaged_parity_pages),
     ] {
-        sheet.counter(name, help, value);
+        metrics.counter(name, help, value);
     }
-    sheet.histogram("read_seconds", "How long reads stayed in the node", vitals.reads);
-    sheet.histogram("write_seconds", "How long writes stayed in the node", vitals.writes);
-    add_memory(&mut sheet, vitals.memory);
-    sheet.render()
+    metrics.histogram("read_seconds", "How long reads stayed in the node", stats.reads);
+    metrics.histogram("write_seconds", "How long writes stayed in the node", stats.writes);
+    add_memory(&mut metrics, stats.memory);
+    metrics.render()
 }
 
-fn add_memory(sheet: &mut Sheet, memory: MemoryUse) {
+fn add_memory(metrics: &mut Sheet, memory: MemoryUse) {
     let MemoryUse { raw, records, index, holes, parity, buffers, resident, room, .. } = memory;
     let parts = [
         ("records", records),
@@ -99,10 +95,14 @@ fn add_memory(sheet: &mut Sheet, memory: MemoryUse) {
         ("parity", parity),
         ("buffers", buffers),
     ];
-    sheet.gauges("memory_bytes", "Where its memory goes", "part", parts);
-    sheet.gauge("raw_bytes", "Live keys and values", raw as f64);
-    sheet.gauge("resident_bytes", "Its memory as the operating system counts it", resident as f64);
+    metrics.gauges("memory_bytes", "Where its memory goes", "part", parts);
+    metrics.gauge("raw_bytes", "Live keys and values", raw as f64);
+    metrics.gauge(
+        "resident_bytes",
+        "Its memory as the operating system counts it",
+        resident as f64,
+    );
     if let Some(room) = room {
-        sheet.gauge("room_bytes", "How much more its lanes could hold", room as f64);
+        metrics.gauge("room_bytes", "How much more its lanes could hold", room as f64);
     }
 }

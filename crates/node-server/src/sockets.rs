@@ -67,14 +67,14 @@ impl Sockets {
     /// No connections yet.
     pub fn new(
         registry: Registry,
-        keys: Keys,
+        credentials: Keys,
         profile: &Profile,
         resolver: Resolver,
-        complaints: Complaints,
+        errors: Complaints,
     ) -> Self {
         Self {
             registry,
-            credentials: keys,
+            credentials,
             own_address: profile.peer_address.clone(),
             connections: FxHashMap::default(),
             next_token: FIRST_TOKEN,
@@ -86,7 +86,7 @@ impl Sockets {
             pending: Lobby::new(),
             unauthenticated: Strangers::new(profile.memory_bytes),
             resolver,
-            errors: complaints,
+            errors,
             owes_turn: false,
         }
     }
@@ -105,22 +105,22 @@ impl Sockets {
         &mut self,
         socket: TcpStream,
         from: SocketAddr,
-        party: Party,
+        kind: Party,
         node: &mut Node,
     ) {
-        let mut connection = Connection::accepted(socket, from, party);
+        let mut connection = Connection::accepted(socket, from, kind);
         let token = match self.register(&mut connection) {
             Ok(token) => token,
             Err(error) => return self.errors.log_accept_error(&connection.address, &error.into()),
         };
         self.connections.insert(token, connection);
-        if party == Party::Client
+        if kind == Party::Client
             && self.credentials.password().is_none()
             && self.credentials.tls().is_none()
         {
             return self.admit(token, node, clock::now());
         }
-        self.unauthenticated.insert(party, token, from.ip(), clock::instant());
+        self.unauthenticated.insert(kind, token, from.ip(), clock::instant());
         self.enforce_limits(node);
     }
 
@@ -152,8 +152,8 @@ impl Sockets {
     /// Tells the node what has happened.
     pub fn deliver(&mut self, node: &mut Node) {
         self.read_queue(Line::Cluster, node);
-        for party in [Party::Peer, Party::Client] {
-            while let Some(token) = self.unauthenticated.next_ready(party, clock::instant()) {
+        for kind in [Party::Peer, Party::Client] {
+            while let Some(token) = self.unauthenticated.next_ready(kind, clock::instant()) {
                 self.read_or_fail(token, node);
             }
         }
@@ -176,8 +176,8 @@ impl Sockets {
         }
         while let Some(action) = node.poll_action() {
             match action {
-                Action::Dial { conn: id, kind: party, address } => {
-                    self.dial(Dial { id, kind: party, address }, node);
+                Action::Dial { conn: id, kind, address } => {
+                    self.dial(Dial { id, kind, address }, node);
                 }
                 Action::Write(id) => {
                     if let Some(&token) = self.tokens.get(&id) {
@@ -229,8 +229,8 @@ impl Sockets {
     }
 
     fn read_or_fail(&mut self, token: Token, node: &mut Node) {
-        if let Err(fault) = self.read(token, node) {
-            self.fail(token, fault, node);
+        if let Err(error) = self.read(token, node) {
+            self.fail(token, error, node);
         }
     }
 
@@ -381,20 +381,20 @@ impl Sockets {
         enqueue(&mut self.read_queues, connection, token);
     }
 
-    fn fail(&mut self, token: Token, fault: Fault, node: &mut Node) {
-        let Connection { kind: party, address, id, stage, .. } = self.remove(token);
+    fn fail(&mut self, token: Token, error: Fault, node: &mut Node) {
+        let Connection { kind, address, id, stage, .. } = self.remove(token);
         match (stage, id) {
             (Stage::Open | Stage::Closing | Stage::Lingering, _) => {}
-            (_, Some(_)) => self.errors.log_dial_error(party, &address, &fault),
-            (_, None) => self.errors.log_accept_error(&address, &fault),
+            (_, Some(_)) => self.errors.log_dial_error(kind, &address, &error),
+            (_, None) => self.errors.log_accept_error(&address, &error),
         }
         if let Some(id) = id {
-            self.report(id, &fault, node);
+            self.report(id, &error, node);
         }
     }
 
-    fn report(&mut self, id: ConnId, fault: &Fault, node: &mut Node) {
-        let ending = if fault.proves_absence() { Ending::Refused } else { Ending::Broken };
+    fn report(&mut self, id: ConnId, error: &Fault, node: &mut Node) {
+        let ending = if error.proves_absence() { Ending::Refused } else { Ending::Broken };
         node.handle_close(id, ending, clock::now());
         self.owes_turn = true;
     }

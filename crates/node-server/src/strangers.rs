@@ -27,16 +27,16 @@ impl Strangers {
         }
     }
 
-    pub fn insert(&mut self, party: Party, token: Token, from: IpAddr, now: Instant) {
-        self.at(party).insert(token.0, from, now);
+    pub fn insert(&mut self, kind: Party, token: Token, from: IpAddr, now: Instant) {
+        self.at(kind).insert(token.0, from, now);
     }
 
-    pub fn remove(&mut self, party: Party, token: Token) {
-        self.at(party).remove(token.0);
+    pub fn remove(&mut self, kind: Party, token: Token) {
+        self.at(kind).remove(token.0);
     }
 
-    pub fn mark_ready(&mut self, party: Party, token: Token) {
-        self.at(party).mark_ready(token.0);
+    pub fn mark_ready(&mut self, kind: Party, token: Token) {
+        self.at(kind).mark_ready(token.0);
     }
 
     /// Has a client read again once it has waited for giving a wrong password.
@@ -45,11 +45,11 @@ impl Strangers {
     }
 
     /// The next to read at a port, until its share of this turn is spent.
-    pub fn next_ready(&mut self, party: Party, now: Instant) -> Option<Token> {
+    pub fn next_ready(&mut self, kind: Party, now: Instant) -> Option<Token> {
         while let Some((_, token)) = self.delayed.pop_front_if(|(until, _)| *until <= now) {
             self.clients.mark_ready(token.0);
         }
-        self.at(party).next_ready(now).map(Token)
+        self.at(kind).next_ready(now).map(Token)
     }
 
     /// One that is out of time, or over a bound.
@@ -68,7 +68,7 @@ impl Strangers {
         [self.clients.deadline(), self.peers.deadline(), delay].into_iter().flatten().min()
     }
 
-    fn at(&mut self, party: Party) -> &mut PendingConnections {
-        if party == Party::Client { &mut self.clients } else { &mut self.peers }
+    fn at(&mut self, kind: Party) -> &mut PendingConnections {
+        if kind == Party::Client { &mut self.clients } else { &mut self.peers }
     }
 }

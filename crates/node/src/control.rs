@@ -36,7 +36,7 @@ impl Control {
 
     /// How many controllers have spoken on their present connections.
     pub fn heard_count(&self) -> usize {
-        self.conns.iter().filter(|line| line.has_spoken).count()
+        self.conns.iter().filter(|controller| controller.has_spoken).count()
     }
 
     /// Connects where it is time to, and says `hello` there. Tells whether it was time anywhere.
@@ -46,29 +46,32 @@ impl Control {
         now: Instant,
         actions: &mut Actions,
     ) -> bool {
-        let is_due = self.conns.iter().any(|line| line.dial_at <= now);
-        for line in self.conns.iter_mut().filter(|line| line.dial_at <= now) {
-            line.close(actions);
-            line.conn = Some(actions.dial(Party::Controller, &line.address));
-            line.dial_at = now + PATIENCE;
-            line.send(&hello(), actions);
+        let is_due = self.conns.iter().any(|controller| controller.dial_at <= now);
+        for controller in self.conns.iter_mut().filter(|controller| controller.dial_at <= now) {
+            controller.close(actions);
+            controller.conn = Some(actions.dial(Party::Controller, &controller.address));
+            controller.dial_at = now + PATIENCE;
+            controller.send(&hello(), actions);
         }
         is_due
     }
 
     /// Closes every connection.
     pub fn reset(&mut self, actions: &mut Actions) {
-        self.conns.iter_mut().for_each(|line| line.close(actions));
+        self.conns.iter_mut().for_each(|controller| controller.close(actions));
     }
 
     pub fn broadcast(&mut self, message: &FromNode, actions: &mut Actions) {
-        let lines = self.conns.iter_mut().filter(|line| line.output.len() < BACKLOG_BYTES);
-        lines.for_each(|line| line.send(message, actions));
+        let lines =
+            self.conns.iter_mut().filter(|controller| controller.output.len() < BACKLOG_BYTES);
+        lines.for_each(|controller| controller.send(message, actions));
     }
 
     pub fn reply(&mut self, conn: ConnId, message: &FromNode, actions: &mut Actions) {
-        if let Some(line) = self.conn_mut(conn).filter(|line| line.output.len() < BACKLOG_BYTES) {
-            line.send(message, actions);
+        if let Some(controller) =
+            self.conn_mut(conn).filter(|controller| controller.output.len() < BACKLOG_BYTES)
+        {
+            controller.send(message, actions);
         }
     }
 
@@ -81,9 +84,9 @@ impl Control {
         actions: &mut Actions,
     ) -> Vec<ToNode> {
         let (mut messages, mut malformed) = (Vec::new(), false);
-        let Some(line) = self.conn_mut(conn) else { return messages };
-        (line.dial_at, line.has_spoken) = (now + PATIENCE, true);
-        line.input.feed(bytes, |input| {
+        let Some(controller) = self.conn_mut(conn) else { return messages };
+        (controller.dial_at, controller.has_spoken) = (now + PATIENCE, true);
+        controller.input.feed(bytes, |input| {
             let mut used = 0;
             while let Ok(Some((message, length))) =
                 wire::decode(&input[used..]).inspect_err(|_| malformed = true)
@@ -93,7 +96,7 @@ impl Control {
             }
             used
         });
-        line.input.shrink();
+        controller.input.shrink();
         if malformed {
             self.handle_close(conn, now, actions);
         }
@@ -101,27 +104,27 @@ impl Control {
     }
 
     pub fn handle_close(&mut self, conn: ConnId, now: Instant, actions: &mut Actions) {
-        if let Some(line) = self.conn_mut(conn) {
-            line.close(actions);
-            line.dial_at = now + REDIAL;
+        if let Some(controller) = self.conn_mut(conn) {
+            controller.close(actions);
+            controller.dial_at = now + REDIAL;
         }
     }
 
     pub fn output(&self, conn: ConnId) -> &[u8] {
         self.conns
             .iter()
-            .find(|line| line.conn == Some(conn))
-            .map_or(&[], |line| line.output.bytes())
+            .find(|controller| controller.conn == Some(conn))
+            .map_or(&[], |controller| controller.output.bytes())
     }
 
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        if let Some(line) = self.conn_mut(conn) {
-            line.output.consume(bytes);
+        if let Some(controller) = self.conn_mut(conn) {
+            controller.output.consume(bytes);
         }
     }
 
     fn conn_mut(&mut self, conn: ConnId) -> Option<&mut Line> {
-        self.conns.iter_mut().find(|line| line.conn == Some(conn))
+        self.conns.iter_mut().find(|controller| controller.conn == Some(conn))
     }
 }
 

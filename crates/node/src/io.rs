@@ -57,14 +57,14 @@ pub(crate) struct Actions {
 
 impl Actions {
     /// A fresh name, whose lowest two bits tell the party.
-    pub fn next_conn_id(&mut self, party: Party) -> ConnId {
+    pub fn next_conn_id(&mut self, kind: Party) -> ConnId {
         self.conns_made += 1;
-        ConnId(self.conns_made << 2 | party as u64)
+        ConnId(self.conns_made << 2 | kind as u64)
     }
 
-    pub fn dial(&mut self, party: Party, address: &str) -> ConnId {
-        let conn = self.next_conn_id(party);
-        self.push(Action::Dial { conn, kind: party, address: address.to_owned() });
+    pub fn dial(&mut self, kind: Party, address: &str) -> ConnId {
+        let conn = self.next_conn_id(kind);
+        self.push(Action::Dial { conn, kind, address: address.to_owned() });
         conn
     }
 

@@ -88,8 +88,8 @@ impl Node {
     /// Runs the first request of a client that has yet to give the password, and appends the reply.
     /// Such a client is accepted only once it has passed, so it can take nothing from the others.
     pub fn screen(&mut self, input: &[u8], reply: &mut Vec<u8>) -> commands::Screening {
-        let (callers, mut premises, _) = self.split_borrows();
-        callers.screen(input, &mut premises, reply)
+        let (clients, mut context, _) = self.split_borrows();
+        clients.screen(input, &mut context, reply)
     }
 
     /// How many more clients it would take.
@@ -98,13 +98,13 @@ impl Node {
     }
 
     /// A client or a peer has connected from `address`.
-    pub fn handle_accept(&mut self, party: Party, address: &str, now: Now) -> ConnId {
+    pub fn handle_accept(&mut self, kind: Party, address: &str, now: Now) -> ConnId {
         self.set_time(now);
-        let conn = self.actions.next_conn_id(party);
-        match party {
+        let conn = self.actions.next_conn_id(kind);
+        match kind {
             Party::Client => {
-                let (callers, premises, _) = self.split_borrows();
-                callers.handle_accept(conn, address, &premises);
+                let (clients, context, _) = self.split_borrows();
+                clients.handle_accept(conn, address, &context);
             }
             Party::Peer => self.peers.handle_accept(conn),
             Party::Controller => self.actions.push(Action::Close(conn)),
@@ -119,8 +119,8 @@ impl Node {
             Party::Client => {
                 self.lanes.handle_request(now.instant);
                 self.clients.handle_turn_time(now.instant - self.turn_began.unwrap_or(now.instant));
-                let (callers, mut premises, actions) = self.split_borrows();
-                callers.handle_bytes(conn, bytes, &mut premises, actions);
+                let (clients, mut context, actions) = self.split_borrows();
+                clients.handle_bytes(conn, bytes, &mut context, actions);
             }
             Party::Peer => self.handle_peer_bytes(conn, bytes),
             Party::Controller => self.handle_controller_bytes(conn, bytes),
@@ -128,11 +128,11 @@ impl Node {
     }
 
     /// A connection has ended, or could not be made.
-    pub fn handle_close(&mut self, conn: ConnId, ending: Ending, now: Now) {
+    pub fn handle_close(&mut self, conn: ConnId, reason: Ending, now: Now) {
         self.set_time(now);
         match conn.kind() {
-            Party::Client => self.clients.handle_close(conn, ending, &mut self.actions),
-            Party::Peer => self.peers.handle_close(conn, ending, &mut self.actions),
+            Party::Client => self.clients.handle_close(conn, reason, &mut self.actions),
+            Party::Peer => self.peers.handle_close(conn, reason, &mut self.actions),
             Party::Controller => {
                 self.controllers.handle_close(conn, now.instant, &mut self.actions)
             }
@@ -160,10 +160,10 @@ impl Node {
         self.read_loopback();
 
         self.flush_lanes();
-        let (callers, mut premises, actions) = self.split_borrows();
-        callers.handle_turn_time(busy);
-        let busy = busy + callers.resume(&mut premises, actions);
-        premises.lanes.run_background_work(premises.txn_options, busy, premises.peers);
+        let (clients, mut context, actions) = self.split_borrows();
+        clients.handle_turn_time(busy);
+        let busy = busy + clients.resume(&mut context, actions);
+        context.lanes.run_background_work(context.txn_options, busy, context.peers);
         self.flush_lanes();
 
         if let Some(map) = self.membership.map() {
@@ -231,8 +231,8 @@ impl Node {
 
     /// Its figures.
     pub fn stats(&mut self) -> Vitals {
-        let (callers, mut premises, _) = self.split_borrows();
-        vitals::gather(&mut premises, callers.stats())
+        let (clients, mut context, _) = self.split_borrows();
+        vitals::gather(&mut context, clients.stats())
     }
 
     /// The lanes that it holds.
@@ -287,23 +287,23 @@ impl Node {
     #[inline]
     fn split_borrows(&mut self) -> (&mut Callers, Premises<'_>, &mut Actions) {
         let (settings, map, now) = (&self.settings, self.membership.latest_map(), self.now);
-        let terms = Terms {
+        let txn_options = Terms {
             now: now.instant,
             unix_ms: now.unix_us / 1000,
             verify: if settings.verify_reads { Care::Always } else { Care::OnWrite },
             may_look_back: false,
         };
         let (lanes, peers, started) = (&mut self.lanes, &mut self.peers, self.started);
-        let premises = Premises {
+        let context = Premises {
             settings,
             controllers: &self.controllers,
             map,
             lanes,
             peers,
-            txn_options: terms,
+            txn_options,
             unix_us: now.unix_us,
             started,
         };
-        (&mut self.clients, premises, &mut self.actions)
+        (&mut self.clients, context, &mut self.actions)
     }
 }

@@ -32,8 +32,8 @@ impl Node {
     }
 
     pub(crate) fn read_loopback(&mut self) {
-        let letters = self.peers.take_loopback();
-        self.read_messages(self.id(), &letters).expect("a node can read its own letters");
+        let messages = self.peers.take_loopback();
+        self.read_messages(self.id(), &messages).expect("a node can read its own letters");
     }
 
     /// Acts on the letters that the map has now caught up with.
@@ -42,9 +42,9 @@ impl Node {
             while let Some(map) = self.membership.map()
                 && let Some(bytes) = self.peers.take_deferred(peer, map)
             {
-                let (letter, _) =
+                let (message, _) =
                     Letter::decode_first(&mut &*bytes).expect("it was read once before");
-                self.handle_peer_message(peer, letter);
+                self.handle_peer_message(peer, message);
             }
             self.peers.handle_caught_up(peer, &mut self.actions);
         }
@@ -56,48 +56,48 @@ impl Node {
             match self.peers.receive(conn, input, map, &mut self.actions)? {
                 Arrival::Incomplete => return Ok(()),
                 Arrival::Handled(length) => *input = &input[length..],
-                Arrival::Messages(length, peer, letters) => {
+                Arrival::Messages(length, peer, messages) => {
                     *input = &input[length..];
-                    self.read_messages(peer, letters)?;
+                    self.read_messages(peer, messages)?;
                 }
-                Arrival::Skipped(length, peer, letters) => {
+                Arrival::Skipped(length, peer, messages) => {
                     *input = &input[length..];
-                    self.read_map_messages(peer, letters)?;
+                    self.read_map_messages(peer, messages)?;
                 }
             }
         }
     }
 
     /// Acts on just the letters that ask for a map or bring one. Those do no harm a second time.
-    fn read_map_messages(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
-        while !letters.is_empty() {
-            if let (letter @ (Letter::WantMap(_) | Letter::Map(_)), _) =
-                Letter::decode_first(&mut letters)?
+    fn read_map_messages(&mut self, peer: NodeId, mut messages: &[u8]) -> Result<(), Malformed> {
+        while !messages.is_empty() {
+            if let (message @ (Letter::WantMap(_) | Letter::Map(_)), _) =
+                Letter::decode_first(&mut messages)?
             {
-                self.handle_peer_message(peer, letter);
+                self.handle_peer_message(peer, message);
             }
         }
         Ok(())
     }
 
-    fn read_messages(&mut self, peer: NodeId, mut letters: &[u8]) -> Result<(), Malformed> {
-        while !letters.is_empty() {
-            let (letter, bytes) = Letter::decode_first(&mut letters)?;
-            if !self.defer_if_ahead(peer, &letter, bytes) {
-                self.handle_peer_message(peer, letter);
+    fn read_messages(&mut self, peer: NodeId, mut messages: &[u8]) -> Result<(), Malformed> {
+        while !messages.is_empty() {
+            let (message, bytes) = Letter::decode_first(&mut messages)?;
+            if !self.defer_if_ahead(peer, &message, bytes) {
+                self.handle_peer_message(peer, message);
             }
         }
         Ok(())
     }
 
-    fn defer_if_ahead(&mut self, peer: NodeId, letter: &Letter<'_>, bytes: &[u8]) -> bool {
-        let (Some(version), Some(map)) = (letter.min_map_version(), self.membership.map()) else {
+    fn defer_if_ahead(&mut self, peer: NodeId, message: &Letter<'_>, bytes: &[u8]) -> bool {
+        let (Some(version), Some(map)) = (message.min_map_version(), self.membership.map()) else {
             return false;
         };
         // Waiting for the answer's map is the second guard of [answer-in-stream]: an evicted
         // parity learns of its eviction first. So that bug is planted here too.
         if !follows_rule(Rule::AnswerInStream)
-            && matches!(letter, Letter::Lane(_, it) if it.is_page_reply())
+            && matches!(message, Letter::Lane(_, it) if it.is_page_reply())
         {
             return false;
         }

@@ -86,8 +86,8 @@ impl Node {
         };
         let (now, is_member) = (self.now.instant, map.members.contains_key(&self.peers.id()));
         if is_member {
-            let mates = map.stripe_peers(self.peers.id());
-            self.peers.handle_map(map, &mates, &mut self.actions);
+            let stripe_peers = map.stripe_peers(self.peers.id());
+            self.peers.handle_map(map, &stripe_peers, &mut self.actions);
             self.lanes.handle_map(map, known, now, &mut self.peers);
         }
         self.clients.wake_all();
@@ -121,16 +121,16 @@ impl Node {
     }
 
     pub(crate) fn report_stats(&mut self) {
-        let vitals = FromNode::Stats(Box::new(self.stats()));
-        self.controllers.broadcast(&vitals, &mut self.actions);
+        let stats = FromNode::Stats(Box::new(self.stats()));
+        self.controllers.broadcast(&stats, &mut self.actions);
     }
 
     pub(crate) fn send_heartbeat(&mut self) {
-        let beat = Beat {
+        let heartbeat = Beat {
             map: self.membership.latest_map().map(|map| (map.cluster, map.version())),
             whole: self.lanes.newly_whole(),
             suspects: self.peers.suspects(),
         };
-        self.controllers.broadcast(&FromNode::Heartbeat(beat), &mut self.actions);
+        self.controllers.broadcast(&FromNode::Heartbeat(heartbeat), &mut self.actions);
     }
 }

@@ -4,20 +4,18 @@ use cluster::Vitals;
 
 use crate::callers::{Premises, Tally};
 
-pub fn gather(premises: &mut Premises<'_>, tally: &Tally) -> Vitals {
-    let Premises {
-        settings, controllers: control, lanes, peers, txn_options: terms, started, ..
-    } = premises;
-    let mut vitals = lanes.stats(*terms, peers);
-    vitals.memory.buffers += (peers.buffer_bytes() + tally.buffer_bytes) as u64;
-    vitals.memory.resident = (settings.resident_bytes)();
+pub fn gather(context: &mut Premises<'_>, tally: &Tally) -> Vitals {
+    let Premises { settings, controllers, lanes, peers, txn_options, started, .. } = context;
+    let mut stats = lanes.stats(*txn_options, peers);
+    stats.memory.buffers += (peers.buffer_bytes() + tally.buffer_bytes) as u64;
+    stats.memory.resident = (settings.resident_bytes)();
     Vitals {
-        uptime_s: (terms.now - *started).as_secs(),
+        uptime_s: (txn_options.now - *started).as_secs(),
         clients: tally.clients as u64,
         reads: tally.reads,
         writes: tally.writes,
         refusals: tally.refusals,
-        controllers_heard: control.heard_count() as u64,
-        ..vitals
+        controllers_heard: controllers.heard_count() as u64,
+        ..stats
     }
 }

@@ -25,20 +25,18 @@ pub struct Args {
     target: Target,
 }
 
-pub async fn run(
-    Args { node: address, cancel, wait: patience, target }: Args,
-) -> anyhow::Result<ExitCode> {
-    let mut switchboard = target.controller_client().await?;
+pub async fn run(Args { node: address, cancel, wait, target }: Args) -> anyhow::Result<ExitCode> {
+    let mut client = target.controller_client().await?;
     if cancel {
-        switchboard.request(Order::CancelDrain { address: address.clone() }).await?;
+        client.request(Order::CancelDrain { address: address.clone() }).await?;
         print_line(format!("{address} will take its share of lanes again."));
         return Ok(ExitCode::SUCCESS);
     }
-    let (id, lanes) = match switchboard.request(Order::Drain { address: address.clone() }).await? {
+    let (id, lanes) = match client.request(Order::Drain { address: address.clone() }).await? {
         Reply::Draining { node, lanes } => (node.to_string(), lanes),
         other => return Err(unexpected(&other)),
     };
-    let ordered = switchboard.status().await?.version;
+    let ordered = client.status().await?.version;
     let judge = |status: &Status| {
         // Another controller may not have read of the order yet.
         if status.version < ordered {
@@ -48,7 +46,7 @@ pub async fn run(
         }
     };
     let work = (&*format!("Draining {address}"), "{pos}/{len} lanes");
-    vigil::wait(&mut switchboard, patience, work, judge).await.map_err(|error| {
+    vigil::wait(&mut client, wait, work, judge).await.map_err(|error| {
         anyhow!(
             "{address} is not drained: {error:#}\nTo call it off, run this again with --cancel."
         )

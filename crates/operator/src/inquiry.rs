@@ -13,26 +13,26 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// The addresses at which the node reaches its controllers.
-pub async fn controllers(at: &str, keys: &Keys) -> anyhow::Result<Vec<String>> {
-    let addresses = ask(at, keys, &[&["STRIPEWELL", "CONTROLLERS"]]).await?;
+pub async fn controllers(at: &str, credentials: &Keys) -> anyhow::Result<Vec<String>> {
+    let addresses = ask(at, credentials, &[&["STRIPEWELL", "CONTROLLERS"]]).await?;
     ensure!(!addresses.is_empty(), "the node at {at} knows of no controller");
     Ok(addresses)
 }
 
 /// What the node's own map tells.
-pub async fn status(at: &str, keys: &Keys) -> anyhow::Result<Status> {
+pub async fn status(at: &str, credentials: &Keys) -> anyhow::Result<Status> {
     let question: &[&str] = &["STRIPEWELL", "STATUS"];
-    let json = match keys.password() {
-        Some(password) => ask(at, keys, &[&["AUTH", password], question]).await?,
-        None => ask(at, keys, &[question]).await?,
+    let json = match credentials.password() {
+        Some(password) => ask(at, credentials, &[&["AUTH", password], question]).await?,
+        None => ask(at, credentials, &[question]).await?,
     };
     serde_json::from_str(&json.concat()).context("the node's status cannot be read")
 }
 
 /// Sends the commands, and returns the strings of the last reply.
-async fn ask(at: &str, keys: &Keys, commands: &[&[&str]]) -> anyhow::Result<Vec<String>> {
+async fn ask(at: &str, credentials: &Keys, commands: &[&[&str]]) -> anyhow::Result<Vec<String>> {
     let exchange = async {
-        let mut node = auth::connect_as_client(at, keys).await?;
+        let mut node = auth::connect_as_client(at, credentials).await?;
         let mut reply = Vec::new();
         for words in commands {
             reply =

@@ -64,9 +64,9 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 /// Whether the cluster of this controller has formed, and is protected.
-pub async fn is_protected(controller: &str, keys: &Keys) -> anyhow::Result<bool> {
-    let mut switchboard = Switchboard::new(vec![controller.to_owned()], keys.clone());
-    Ok(switchboard.status().await?.health == Health::Protected)
+pub async fn is_protected(controller: &str, credentials: &Keys) -> anyhow::Result<bool> {
+    let mut client = Switchboard::new(vec![controller.to_owned()], credentials.clone());
+    Ok(client.status().await?.health == Health::Protected)
 }
 
 /// Prints, and minds no reader that has gone, as `head` does.

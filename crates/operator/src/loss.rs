@@ -24,8 +24,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let mut switchboard = args.target.controller_client().await?;
-    let status = switchboard.status().await?;
+    let mut client = args.target.controller_client().await?;
+    let status = client.status().await?;
     if status.lost_slots.is_empty() {
         print_line(format!("No slot is lost, so nothing was changed. {}", status.summary));
         return Ok(ExitCode::SUCCESS);
@@ -55,7 +55,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             Vec::from_iter(silent).join(", ")
         );
     }
-    match switchboard.request(Order::AcceptLoss).await? {
+    match client.request(Order::AcceptLoss).await? {
         Reply::LossAccepted(slots) => print_line(format!("Reopened, empty, {}", describe(&slots))),
         other => return Err(unexpected(&other)),
     }

@@ -120,8 +120,8 @@ impl Report<'_> {
     fn memory(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let memory = &self.status.memory;
         let (resident, raw) = (bytes(memory.resident), bytes(memory.raw));
-        let keys = amount(self.status.traffic.keys);
-        let sizes = format!("{resident} resident for {raw} in {keys} keys");
+        let credentials = amount(self.status.traffic.keys);
+        let sizes = format!("{resident} resident for {raw} in {credentials} keys");
         let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) else {
             return row(out, "Memory", format!("{sizes}  {}", style("too few for a ratio").dim()));
         };
@@ -196,14 +196,14 @@ fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
 
 fn cells(node: &NodeStatus) -> [String; 7] {
     let condition = Condition::of(node);
-    let vitals = node.stats.as_ref().filter(|_| node.living);
+    let stats = node.stats.as_ref().filter(|_| node.living);
     let requests = node.traffic.reads_per_s + node.traffic.writes_per_s;
-    let [keys, memory, requests] = vitals.map_or(["-"; 3].map(String::from), |it| {
+    let [credentials, memory, requests] = stats.map_or(["-"; 3].map(String::from), |it| {
         [amount(it.keys), bytes(it.memory.resident), amount(requests)]
     });
     let host = node.rack.iter().fold(node.host.clone(), |host, rack| format!("{rack}/{host}"));
     let state = tint(condition).apply_to(condition.name()).to_string();
-    [node.address.clone(), host, state, node.lanes().to_string(), keys, memory, requests]
+    [node.address.clone(), host, state, node.lanes().to_string(), credentials, memory, requests]
 }
 
 fn row(out: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {

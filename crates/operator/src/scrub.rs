@@ -48,16 +48,16 @@ struct Damage {
 /// Succeeds if all the data is sound at the end, whether or not any had to be repaired.
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let start = Instant::now();
-    let mut switchboard = args.target.controller_client().await?;
-    let before = switchboard.status().await?;
+    let mut client = args.target.controller_client().await?;
+    let before = client.status().await?;
     can_finish(&before)?;
-    let round = match switchboard.request(Order::Scrub).await? {
+    let round = match client.request(Order::Scrub).await? {
         Reply::Scrubbing { round } => round,
         other => return Err(unexpected(&other)),
     };
     let judge = |status: &Status| can_finish(status).map(|()| progress(status, round));
     let work = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
-    let after = vigil::wait(&mut switchboard, args.wait, work, judge).await;
+    let after = vigil::wait(&mut client, args.wait, work, judge).await;
     let findings = Findings::between(&before, &after.context("the scrub did not finish")?, start);
     print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
     Ok(if findings.undecodable_lanes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -107,8 +107,8 @@ impl Findings {
 }
 
 impl Damage {
-    fn of(vitals: Option<&Vitals>) -> Self {
-        vitals.map_or_else(Self::default, |it| Self {
+    fn of(stats: Option<&Vitals>) -> Self {
+        stats.map_or_else(Self::default, |it| Self {
             damaged_data_pages: it.damaged_data_pages,
             damaged_parity_pages: it.damaged_parity_pages,
         })

@@ -44,16 +44,16 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn ask(target: &Target) -> anyhow::Result<Answer> {
-    let mut switchboard = target.controller_client().await?;
-    let answer = (switchboard.status().await)
-        .map(|status| Answer { status, controller: switchboard.controller().map(Into::into) });
+    let mut client = target.controller_client().await?;
+    let answer = (client.status().await)
+        .map(|status| Answer { status, controller: client.controller().map(Into::into) });
     let trouble = match &answer {
         Ok(Answer { status, .. }) if status.version.is_some() => return answer,
         Ok(_) => "no controller has the map".to_owned(),
         Err(error) => format!("{error:#}"),
     };
     let Some(at) = target.node() else { return answer };
-    match inquiry::status(at, switchboard.credentials()).await {
+    match inquiry::status(at, client.credentials()).await {
         Ok(mut status) if status.version.is_some() => {
             status.warnings.push(format!(
                 "This is only what the map of the node at {at} tells, because {trouble}. Without a \

@@ -35,22 +35,22 @@ impl Target {
     }
 
     pub(crate) async fn controller_client(&self) -> anyhow::Result<Switchboard> {
-        let keys = self.auth.load()?;
+        let credentials = self.auth.load()?;
         let controllers = match self.node().filter(|_| self.controller.is_empty()) {
-            Some(at) => inquiry::controllers(at, &keys).await.map_err(|error| {
+            Some(at) => inquiry::controllers(at, &credentials).await.map_err(|error| {
                 anyhow!(
                     "{error:#}\nName a running node with --at, or a controller with --controller."
                 )
             })?,
             None => self.controller.clone(),
         };
-        Ok(Switchboard::new(controllers, keys))
+        Ok(Switchboard::new(controllers, credentials))
     }
 }
 
 impl Switchboard {
-    pub fn new(controllers: Vec<String>, keys: Keys) -> Self {
-        Self { controllers, credentials: keys, conn: None }
+    pub fn new(controllers: Vec<String>, credentials: Keys) -> Self {
+        Self { controllers, credentials, conn: None }
     }
 
     pub fn credentials(&self) -> &Keys {
@@ -76,12 +76,12 @@ impl Switchboard {
     }
 
     /// Gives an order. A refusal is an error.
-    pub async fn request(&mut self, order: Order) -> anyhow::Result<Reply> {
+    pub async fn request(&mut self, request: Order) -> anyhow::Result<Reply> {
         if self.conn.is_none() {
             self.status().await?;
         }
         let mut line = self.conn.take().expect("a controller has just answered");
-        let reply = timeout(ORDER_TIMEOUT, line.request(&order)).await;
+        let reply = timeout(ORDER_TIMEOUT, line.request(&request)).await;
         let reply = reply.map_err(Into::into).flatten().with_context(|| {
             format!("the controller at {} did not reply; it is safe to try again", line.address)
         })?;
@@ -121,10 +121,10 @@ fn living(status: &Status) -> usize {
 }
 
 impl Line {
-    async fn connect(address: String, keys: Keys) -> anyhow::Result<(Self, Status)> {
+    async fn connect(address: String, credentials: Keys) -> anyhow::Result<(Self, Status)> {
         let late = format!("the controller at {address} gave no answer in {STATUS_TIMEOUT:?}");
         let call = async {
-            let frames = Frames::new(auth::connect(&address, &keys).await?);
+            let frames = Frames::new(auth::connect(&address, &credentials).await?);
             let mut line = Self { address, frames };
             let status = line.status().await?;
             Ok((line, status))
@@ -139,8 +139,8 @@ impl Line {
         }
     }
 
-    async fn request(&mut self, order: &Order) -> anyhow::Result<Reply> {
-        self.frames.send(order).await?;
+    async fn request(&mut self, request: &Order) -> anyhow::Result<Reply> {
+        self.frames.send(request).await?;
         Ok(self.frames.receive().await?)
     }
 }

@@ -29,8 +29,8 @@ pub enum Progress {
 /// Asks `judge` about each new status until the work is finished, and returns a status whose
 /// figures all date from after that. `units` is the part of the bar's template that counts.
 pub async fn wait(
-    switchboard: &mut Switchboard,
-    Patience { stall_timeout: patience }: Patience,
+    client: &mut Switchboard,
+    Patience { stall_timeout }: Patience,
     (work, units): (&str, &str),
     mut judge: impl FnMut(&Status) -> anyhow::Result<Progress>,
 ) -> anyhow::Result<Status> {
@@ -39,10 +39,10 @@ pub async fn wait(
     let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
     let (mut last_left, mut moved_at) = (None, Instant::now());
     loop {
-        let obstacle = match switchboard.status().await {
+        let obstacle = match client.status().await {
             Ok(status) => {
                 let Progress::Left(left) = judge(&status)? else {
-                    return Ok(refreshed(switchboard, status).await);
+                    return Ok(refreshed(client, status).await);
                 };
                 // The work may be waiting its turn behind a rebuild.
                 if last_left.replace(left) != Some(left) || status.repair.bytes_per_s > 0 {
@@ -55,8 +55,8 @@ pub async fn wait(
             }
             Err(error) => format!("{error:#}"),
         };
-        if moved_at.elapsed() > Duration::from_secs(patience) {
-            bail!("no progress in {patience} s, though the order still stands: {obstacle}");
+        if moved_at.elapsed() > Duration::from_secs(stall_timeout) {
+            bail!("no progress in {stall_timeout} s, though the order still stands: {obstacle}");
         }
         sleep(POLL).await;
     }
@@ -69,7 +69,7 @@ fn describe(status: &Status) -> String {
     remarks.fold(start, |text, remark| format!("{text} {remark}"))
 }
 
-async fn refreshed(switchboard: &mut Switchboard, mut status: Status) -> Status {
+async fn refreshed(client: &mut Switchboard, mut status: Status) -> Status {
     let stamp = |node: &NodeStatus| Some((node.id.clone(), node.stats.as_ref()?.uptime_s));
     let stale: std::collections::HashSet<_> = status.nodes.iter().filter_map(stamp).collect();
     let is_stale =
@@ -77,7 +77,7 @@ async fn refreshed(switchboard: &mut Switchboard, mut status: Status) -> Status 
     let start = Instant::now();
     while status.nodes.iter().any(is_stale) && start.elapsed() < FRESHNESS_TIMEOUT {
         sleep(POLL).await;
-        status = switchboard.status().await.unwrap_or(status);
+        status = client.status().await.unwrap_or(status);
     }
     status
 }

@@ -27,21 +27,20 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    /// The pulse that follows `last` when `vitals` arrive.
-    pub fn after(last: Option<&Self>, vitals: Vitals, at: Instant) -> Self {
-        let before = last.map_or(&vitals, |last| &last.stats);
+    /// The pulse that follows `last` when `stats` arrive.
+    pub fn after(last: Option<&Self>, stats: Vitals, at: Instant) -> Self {
+        let before = last.map_or(&stats, |last| &last.stats);
         let is_idle = |it: &Vitals| it.repair_pending_bytes == 0;
-        let under_way = last.filter(|last| !is_idle(&last.stats) || !is_idle(&vitals));
+        let under_way = last.filter(|last| !is_idle(&last.stats) || !is_idle(&stats));
         Self {
             at,
             span: last.map_or(Duration::ZERO, |last| at - last.at),
-            reads: vitals.reads.since(&before.reads),
-            writes: vitals.writes.since(&before.writes),
-            refusals: vitals.refusals.saturating_sub(before.refusals),
-            repaired_bytes: vitals.repair_done_bytes.saturating_sub(before.repair_done_bytes),
-            repair_base_bytes: under_way
-                .map_or(vitals.repair_done_bytes, |it| it.repair_base_bytes),
-            stats: vitals,
+            reads: stats.reads.since(&before.reads),
+            writes: stats.writes.since(&before.writes),
+            refusals: stats.refusals.saturating_sub(before.refusals),
+            repaired_bytes: stats.repair_done_bytes.saturating_sub(before.repair_done_bytes),
+            repair_base_bytes: under_way.map_or(stats.repair_done_bytes, |it| it.repair_base_bytes),
+            stats,
         }
     }
 
@@ -50,8 +49,8 @@ impl Pulse {
     }
 }
 
-fn sum(pulses: &[&Pulse], figure: impl Fn(&Pulse) -> u64) -> u64 {
-    pulses.iter().fold(0, |sum, pulse| sum.saturating_add(figure(pulse)))
+fn sum(samples: &[&Pulse], figure: impl Fn(&Pulse) -> u64) -> u64 {
+    samples.iter().fold(0, |sum, sample| sum.saturating_add(figure(sample)))
 }
 
 /// What clients are doing, over the last second or so.
@@ -74,15 +73,15 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub(crate) fn of(pulses: &[&Pulse]) -> Self {
+    pub(crate) fn of(samples: &[&Pulse]) -> Self {
         Self {
-            clients: sum(pulses, |it| it.stats.clients),
-            keys: sum(pulses, |it| it.stats.keys),
-            reads_per_s: sum(pulses, |it| it.per_s(it.reads.count())),
-            writes_per_s: sum(pulses, |it| it.per_s(it.writes.count())),
-            refusals_per_s: sum(pulses, |it| it.per_s(it.refusals)),
-            read_latency: Percentiles::of(pulses.iter().map(|it| &it.reads).sum()),
-            write_latency: Percentiles::of(pulses.iter().map(|it| &it.writes).sum()),
+            clients: sum(samples, |it| it.stats.clients),
+            keys: sum(samples, |it| it.stats.keys),
+            reads_per_s: sum(samples, |it| it.per_s(it.reads.count())),
+            writes_per_s: sum(samples, |it| it.per_s(it.writes.count())),
+            refusals_per_s: sum(samples, |it| it.per_s(it.refusals)),
+            read_latency: Percentiles::of(samples.iter().map(|it| &it.reads).sum()),
+            write_latency: Percentiles::of(samples.iter().map(|it| &it.writes).sum()),
         }
     }
 }
@@ -128,15 +127,15 @@ pub struct Repair {
 }
 
 impl Repair {
-    pub(crate) fn of(map: &Map, pulses: &[&Pulse]) -> Self {
+    pub(crate) fn of(map: &Map, samples: &[&Pulse]) -> Self {
         let holders = map.stripes.iter().flat_map(|stripe| stripe.placed());
-        let pending_bytes = sum(pulses, |it| it.stats.repair_pending_bytes);
-        let bytes_per_s = sum(pulses, |it| it.per_s(it.repaired_bytes));
+        let pending_bytes = sum(samples, |it| it.stats.repair_pending_bytes);
+        let bytes_per_s = sum(samples, |it| it.per_s(it.repaired_bytes));
         let done = |it: &Pulse| it.stats.repair_done_bytes.saturating_sub(it.repair_base_bytes);
         Self {
             lanes: holders.filter(|(_, holder)| !holder.whole).count(),
             moves: map.stripes.iter().filter(|stripe| stripe.incoming.is_some()).count(),
-            done_bytes: sum(pulses, done),
+            done_bytes: sum(samples, done),
             pending_bytes,
             bytes_per_s,
             seconds_left: (pending_bytes > 0 && bytes_per_s > 0)
@@ -169,18 +168,18 @@ impl Scrub {
     pub(crate) fn of<'a>(
         round: u64,
         holders: impl Iterator<Item = &'a NodeStatus>,
-        pulses: &[&Pulse],
+        samples: &[&Pulse],
     ) -> Self {
         let finished = |node: &NodeStatus| node.stats.as_ref().map_or(0, |it| it.scrub_round);
         let rounds: Vec<_> = holders.map(finished).collect();
-        let undecodable = pulses.iter().flat_map(|it| &it.stats.undecodable_lanes);
+        let undecodable = samples.iter().flat_map(|it| &it.stats.undecodable_lanes);
         Self {
             round,
             finished_round: rounds.iter().copied().min().unwrap_or(round),
             pending_nodes: rounds.iter().filter(|&&finished| finished < round).count(),
-            pending_bytes: sum(pulses, |it| it.stats.scrub_pending_bytes),
-            damaged_data_pages: sum(pulses, |it| it.stats.damaged_data_pages),
-            damaged_parity_pages: sum(pulses, |it| it.stats.damaged_parity_pages),
+            pending_bytes: sum(samples, |it| it.stats.scrub_pending_bytes),
+            damaged_data_pages: sum(samples, |it| it.stats.damaged_data_pages),
+            damaged_parity_pages: sum(samples, |it| it.stats.damaged_parity_pages),
             undecodable_lanes: undecodable.copied().collect(),
         }
     }
@@ -227,15 +226,15 @@ impl Memory {
         ]
     }
 
-    pub(crate) fn of(map: &Map, pulses: &[&Pulse]) -> Self {
+    pub(crate) fn of(map: &Map, samples: &[&Pulse]) -> Self {
         let mut memory = Self {
-            raw: sum(pulses, |it| it.stats.memory.raw),
-            records: sum(pulses, |it| it.stats.memory.records),
-            index: sum(pulses, |it| it.stats.memory.index),
-            holes: sum(pulses, |it| it.stats.memory.holes),
-            parity: sum(pulses, |it| it.stats.memory.parity),
-            buffers: sum(pulses, |it| it.stats.memory.buffers),
-            resident: sum(pulses, |it| it.stats.memory.resident),
+            raw: sum(samples, |it| it.stats.memory.raw),
+            records: sum(samples, |it| it.stats.memory.records),
+            index: sum(samples, |it| it.stats.memory.index),
+            holes: sum(samples, |it| it.stats.memory.holes),
+            parity: sum(samples, |it| it.stats.memory.parity),
+            buffers: sum(samples, |it| it.stats.memory.buffers),
+            resident: sum(samples, |it| it.stats.memory.resident),
             ..Self::default()
         };
         let parts = [memory.records, memory.index, memory.holes, memory.parity, memory.buffers];
@@ -243,9 +242,9 @@ impl Memory {
         memory.ratio = (memory.raw > 0).then(|| memory.resident as f64 / memory.raw as f64);
         let data_lanes = map.stripes.len() as u64 * u64::from(map.code.k);
         memory.ratio_is_meaningful = is_ratio_meaningful(memory.raw, data_lanes);
-        let Self { raw, records, index, ratio_is_meaningful: telling, .. } = memory;
+        let Self { raw, records, index, ratio_is_meaningful, .. } = memory;
         let data = MemoryUse { raw, records, index, ..MemoryUse::default() };
-        let skew = || telling.then(|| memory.warn_of_skew(map.code)).flatten();
+        let skew = || ratio_is_meaningful.then(|| memory.warn_of_skew(map.code)).flatten();
         memory.warning = memory_warning(&data, map.code, data_lanes).or_else(skew);
         memory
     }

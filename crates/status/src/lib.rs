@@ -156,9 +156,9 @@ impl Status {
     pub fn compose<'a>(map: &Map, news: impl Fn(NodeId) -> News<'a>) -> Self {
         let nodes = describe_members(map, &news);
         let living = || nodes.iter().filter(|(_, node)| node.living);
-        let pulses: Vec<_> = living().filter_map(|(&id, _)| news(id).stats).collect();
+        let samples: Vec<_> = living().filter_map(|(&id, _)| news(id).stats).collect();
         let holders = nodes.values().filter(|node| node.parity_lanes > 0);
-        let scrub = Scrub::of(map.settings.scrub_round, holders, &pulses);
+        let scrub = Scrub::of(map.settings.scrub_round, holders, &samples);
 
         let survey =
             stripes::summarize_stripes(map, |node| nodes[&node].living, &scrub.undecodable_lanes);
@@ -172,10 +172,10 @@ impl Status {
             lost_slots: survey.lost_slots,
             stripe_counts: counts,
             stripes: survey.stripes,
-            repair: Repair::of(map, &pulses),
+            repair: Repair::of(map, &samples),
             scrub,
-            memory: Memory::of(map, &pulses),
-            traffic: Traffic::of(&pulses),
+            memory: Memory::of(map, &samples),
+            traffic: Traffic::of(&samples),
             nodes: nodes.into_values().collect(),
             ..Self::default()
         };
@@ -193,7 +193,7 @@ fn describe_members<'a>(
     news: impl Fn(NodeId) -> News<'a>,
 ) -> BTreeMap<NodeId, NodeStatus> {
     let describe = |id: NodeId| {
-        let (member, News { heard, stats: pulse }) = (&map.members[&id], news(id));
+        let (member, News { heard, stats }) = (&map.members[&id], news(id));
         NodeStatus {
             id: id.to_string(),
             address: member.profile.client_address.clone(),
@@ -210,26 +210,26 @@ fn describe_members<'a>(
             incoming_lanes: 0,
             slots: 0,
             memory_bytes: member.profile.memory_bytes,
-            traffic: Traffic::of(pulse.filter(|_| heard).as_slice()),
-            stats: pulse.map(|it| Vitals { lane_bytes: Vec::new(), ..it.stats.clone() }),
+            traffic: Traffic::of(stats.filter(|_| heard).as_slice()),
+            stats: stats.map(|it| Vitals { lane_bytes: Vec::new(), ..it.stats.clone() }),
         }
     };
     let mut nodes: BTreeMap<_, _> = map.members.keys().map(|&id| (id, describe(id))).collect();
-    let mut tally = |id, add: &dyn Fn(&mut NodeStatus)| nodes.get_mut(&id).map(add);
+    let mut summary = |id, add: &dyn Fn(&mut NodeStatus)| nodes.get_mut(&id).map(add);
     for stripe in &map.stripes {
         for (place, holder) in stripe.placed() {
-            tally(holder.node, &|node| {
+            summary(holder.node, &|node| {
                 node.data_lanes += usize::from(place < map.code.k);
                 node.parity_lanes += usize::from(place >= map.code.k);
                 node.unfinished_lanes += usize::from(!holder.whole);
             });
         }
         if let Some(incoming) = stripe.incoming {
-            tally(incoming.holder.node, &|node| node.incoming_lanes += 1);
+            summary(incoming.holder.node, &|node| node.incoming_lanes += 1);
         }
     }
     for range in &map.slots {
-        tally(map.owner(range.lane).node, &|node| node.slots += range.count());
+        summary(map.owner(range.lane).node, &|node| node.slots += range.count());
     }
     nodes
 }

@@ -99,8 +99,8 @@ impl Tail {
         self.size_bytes
     }
 
-    pub fn push(&mut self, delta: &[u8], length_before: u32, spares: &mut Spares) {
-        self.entries.push_back(Entry { delta: spares.copy(delta), length_before });
+    pub fn push(&mut self, delta: &[u8], length_before: u32, pool: &mut Spares) {
+        self.entries.push_back(Entry { delta: pool.copy(delta), length_before });
         self.size_bytes += delta.len();
     }
 
@@ -127,13 +127,13 @@ impl Tail {
     }
 
     /// Forgets the deltas up to `stable`.
-    pub fn advance_stable(&mut self, stable: Position, spares: &mut Spares) {
+    pub fn advance_stable(&mut self, stable: Position, pool: &mut Spares) {
         while self.stable < stable
             && let Some(entry) = self.entries.pop_front()
         {
             self.size_bytes -= entry.delta.len();
             self.stable.0 += 1;
-            spares.recycle(entry.delta);
+            pool.recycle(entry.delta);
         }
     }
 

@@ -31,7 +31,7 @@ impl DormantLane {
     }
 
     /// Ends its life.
-    pub fn discard(self, remains: &mut Remains) {
-        remains.add(self.pages);
+    pub fn discard(self, deferred_free: &mut Remains) {
+        deferred_free.add(self.pages);
     }
 }

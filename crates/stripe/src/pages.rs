@@ -125,9 +125,9 @@ impl Pages {
     /// Notes some pages, with their checksums.
     #[inline]
     pub fn prefetch_pages(&self, pages: Range<u32>, prefetches: &mut Prefetches) {
-        let image = self.slice(Span { first: pages.start, count: pages.end - pages.start });
-        prefetches.push(image.checksums);
-        prefetches.push(image.bytes);
+        let slice = self.slice(Span { first: pages.start, count: pages.end - pages.start });
+        prefetches.push(slice.checksums);
+        prefetches.push(slice.bytes);
     }
 
     /// Does a delta to a data lane, or undoes it.
@@ -148,8 +148,8 @@ impl Pages {
     }
 
     /// Whether an image of one page of the data lane at `place` matches its checksum.
-    pub fn checksum_matches(&self, place: u8, image: Image<'_>) -> bool {
-        image.bytes.is_empty() || image.checksums == self.checksum(place, image)
+    pub fn checksum_matches(&self, place: u8, slice: Image<'_>) -> bool {
+        slice.bytes.is_empty() || slice.checksums == self.checksum(place, slice)
     }
 
     /// Brings a data page's checksum up to date, and appends that change to `delta`.
@@ -170,9 +170,9 @@ impl Pages {
 
     /// Not linear, or any sum of sound pages would pass. Zero for a page of zeros, so that a lane
     /// grows with no delta. Salted, so that a page passes nowhere but in its own place.
-    fn checksum(&self, place: u8, image: Image<'_>) -> Sum {
-        let salt = (u64::from(image.first) << 8 | u64::from(place)) << 1 | 1;
-        let hash = XxHash3_64::oneshot(image.bytes) ^ self.hash_of_zeros;
+    fn checksum(&self, place: u8, slice: Image<'_>) -> Sum {
+        let salt = (u64::from(slice.first) << 8 | u64::from(place)) << 1 | 1;
+        let hash = XxHash3_64::oneshot(slice.bytes) ^ self.hash_of_zeros;
         let mixed = hash.wrapping_mul(salt.wrapping_mul(0x9E37_79B9_7F4A_7C15));
         ((mixed >> 32) as u32).to_le_bytes()
     }
@@ -221,8 +221,8 @@ pub struct Sheet {
 
 impl Sheet {
     /// The image, filled out to `span` with zeros.
-    pub fn new(geometry: Geometry, span: Span, image: Image<'_>) -> Self {
-        let planes = image.extents(&geometry).map(|extent| {
+    pub fn new(geometry: Geometry, span: Span, slice: Image<'_>) -> Self {
+        let planes = slice.extents(&geometry).map(|extent| {
             let size = span.count as usize * bytes_per_page(&geometry, extent.plane);
             let mut plane = Vec::with_capacity(size);
             plane.extend_from_slice(extent.bytes);
@@ -257,18 +257,18 @@ impl Sheet {
         }
     }
 
-    pub fn add_slice(&mut self, factor: u8, image: Image<'_>) {
-        image.extents(&self.geometry).into_iter().for_each(|extent| self.add(factor, extent));
+    pub fn add_slice(&mut self, factor: u8, slice: Image<'_>) {
+        slice.extents(&self.geometry).into_iter().for_each(|extent| self.add(factor, extent));
     }
 
     /// Some of its pages.
     pub fn slice(&self, span: Span) -> Image<'_> {
-        let [bytes, sums] = [Plane::Bytes, Plane::Checksums].map(|plane| {
+        let [bytes, checksums] = [Plane::Bytes, Plane::Checksums].map(|plane| {
             let unit = bytes_per_page(&self.geometry, plane);
             let skipped = (span.first - self.span.first) as usize;
             &self.planes[plane as usize][skipped * unit..][..span.count as usize * unit]
         });
-        Image { first: span.first, bytes, checksums: sums }
+        Image { first: span.first, bytes, checksums }
     }
 }
 
@@ -304,17 +304,17 @@ mod tests {
     #[test]
     fn a_page_is_sound_only_in_its_own_place() {
         let pages = sealed(1);
-        let image = pages.slice(Span::page(0));
-        assert!(pages.checksum_matches(0, image));
-        assert!(!pages.checksum_matches(1, image));
-        assert!(!pages.checksum_matches(0, Image { first: 1, ..image }));
+        let slice = pages.slice(Span::page(0));
+        assert!(pages.checksum_matches(0, slice));
+        assert!(!pages.checksum_matches(1, slice));
+        assert!(!pages.checksum_matches(0, Image { first: 1, ..slice }));
     }
 
     #[test]
     fn a_sum_of_sound_pages_is_not_sound() {
         let span = Span::page(0);
-        let mut sheet = Sheet::zeros(GEOMETRY, span);
-        [1, 2, 4].into_iter().for_each(|fill| sheet.add_slice(1, sealed(fill).slice(span)));
-        assert!(!sealed(0).checksum_matches(0, sheet.slice(span)));
+        let mut buf = Sheet::zeros(GEOMETRY, span);
+        [1, 2, 4].into_iter().for_each(|fill| buf.add_slice(1, sealed(fill).slice(span)));
+        assert!(!sealed(0).checksum_matches(0, buf.slice(span)));
     }
 }

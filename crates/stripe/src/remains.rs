@@ -42,17 +42,17 @@ mod tests {
 
     #[test]
     fn all_goes_back_but_never_much_at_once() {
-        let mut remains = Remains::default();
+        let mut deferred_free = Remains::default();
         for length in [10_000, 0, 3_000] {
             let mut pages = Pages::new(Geometry::MINIATURE);
             pages.resize_to(length);
-            remains.add(pages);
+            deferred_free.add(pages);
         }
         for _ in 0..14 {
-            let before = remains.size_bytes();
-            remains.release(1024);
-            assert!(before - remains.size_bytes() < 1200);
+            let before = deferred_free.size_bytes();
+            deferred_free.release(1024);
+            assert!(before - deferred_free.size_bytes() < 1200);
         }
-        assert!(remains.is_empty());
+        assert!(deferred_free.is_empty());
     }
 }

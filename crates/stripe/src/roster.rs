@@ -71,8 +71,8 @@ impl Roster {
 
     /// All who get the deltas of the data lane at `place`.
     pub(crate) fn followers(&self, place: u8) -> impl Iterator<Item = Member> + '_ {
-        let follows = |seat: &Seat| seat.place == place || usize::from(seat.place) >= self.k();
-        let incoming = self.incoming.filter(follows).map(|seat| Member { id: seat, whole: false });
+        let follows = |id: &Seat| id.place == place || usize::from(id.place) >= self.k();
+        let incoming = self.incoming.filter(follows).map(|id| Member { id, whole: false });
         self.parities.iter().copied().chain(incoming)
     }
 }

@@ -62,10 +62,10 @@ fn a_controller_reports_the_cluster_as_it_is() {
 
 #[test]
 fn latencies_become_a_cumulative_histogram_in_seconds() {
-    let mut vitals = Vitals::default();
-    vitals.reads.record(100, 3);
-    vitals.reads.record(60_000_000, 1);
-    let scraped = of_node(&vitals, true);
+    let mut stats = Vitals::default();
+    stats.reads.record(100, 3);
+    stats.reads.record(60_000_000, 1);
+    let scraped = of_node(&stats, true);
     for (bound, count) in [("0.000064", 0), ("0.000128", 3), ("4.194304", 3), ("+Inf", 4)] {
         let line = format!("stripewell_node_read_seconds_bucket{{le=\"{bound}\"}} {count}\n");
         assert!(scraped.contains(&line), "no {line} in {scraped}");

@@ -52,7 +52,7 @@ impl Cluster {
     /// Forms a cluster, and lets it settle.
     pub fn form(Shape { memory_bytes, stripes }: Shape) -> anyhow::Result<Self> {
         let now = Now { instant: Instant(1), unix_us: 1_800_000_000_000_000 };
-        let founding = Founding {
+        let bootstrap = Founding {
             code: CODE,
             nodes: NODES,
             stripes: Some(stripes),
@@ -62,7 +62,7 @@ impl Cluster {
         let mut cluster = Self {
             now,
             nodes: (0..NODES).map(|index| NodeProcess::new(index, memory_bytes, now)).collect(),
-            controller: Controller::new(founding, 1, now),
+            controller: Controller::new(bootstrap, 1, now),
             sessions: BTreeMap::new(),
             sessions_made: 0,
             stored: None,

@@ -30,9 +30,9 @@ fn a_flipped_bit_that_nothing_touches_is_found_within_ten_minutes() {
 
     cluster.run_for(TEN_MINUTES).unwrap();
 
-    let vitals = cluster.owner(KEY).unwrap().stats();
-    assert_eq!((vitals.damaged_data_pages, vitals.repair_pending_bytes), (LANE_MIB - 1, 0));
-    assert!(vitals.page_check_passes >= 2 && vitals.page_check_bytes >= 2 * (LANE_MIB << 20));
+    let stats = cluster.owner(KEY).unwrap().stats();
+    assert_eq!((stats.damaged_data_pages, stats.repair_pending_bytes), (LANE_MIB - 1, 0));
+    assert!(stats.page_check_passes >= 2 && stats.page_check_bytes >= 2 * (LANE_MIB << 20));
 }
 
 /// For `journal/043`: `cargo test -p stripewell-hostile cost_of -- --ignored --nocapture`.

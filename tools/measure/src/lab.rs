@@ -60,12 +60,12 @@ impl Lab {
         wanted && (contender != Contender::Baseline || self.baseline.is_some())
     }
 
-    pub fn trial(&self, contender: Contender, seating: Seating) -> Trial<'_> {
+    pub fn trial(&self, contender: Contender, pinning: Seating) -> Trial<'_> {
         let baseline = self.baseline.as_ref().filter(|_| contender == Contender::Baseline);
-        let pinned = seating == Seating::Pinned;
+        let pinned = pinning == Seating::Pinned;
         Trial {
             contender,
-            pinning: seating,
+            pinning,
             stripewell: baseline.unwrap_or(&self.stripewell),
             bench: &self.bench,
             server_cores: if pinned { &self.server_cores } else { &self.cores },

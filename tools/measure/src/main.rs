@@ -70,11 +70,12 @@ fn run(args: Args) -> anyhow::Result<()> {
     }
 
     let chosen = suites::choose(&args.what)?;
-    let lab = Lab::prepare(&args)?;
+    let environment = Lab::prepare(&args)?;
     let runs = args.runs.unwrap_or(if args.quick { 1 } else { 3 });
     let mut measured = Vec::new();
     for suite in &chosen {
-        let results = schedule::measure(&lab, suite, runs, |so_far| so_far.save(out, suite.name))?;
+        let results =
+            schedule::measure(&environment, suite, runs, |so_far| so_far.save(out, suite.name))?;
         measured.push(results);
     }
     for suite in suites::all().iter().filter(|it| chosen.iter().any(|suite| suite.name == it.name))

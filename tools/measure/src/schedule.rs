@@ -12,7 +12,7 @@ use crate::results::{Record, Results, Run};
 
 /// Calls `keep` after each experiment, so that an interrupted suite loses little.
 pub fn measure(
-    lab: &Lab,
+    environment: &Lab,
     suite: &Suite,
     runs: usize,
     keep: impl Fn(&Results) -> anyhow::Result<()>,
@@ -20,13 +20,13 @@ pub fn measure(
     let mut results = Results::default();
     for round in 0..runs {
         for experiment in &suite.experiments {
-            if !experiment.contenders.iter().any(|&contender| lab.admits(contender)) {
+            if !experiment.contenders.iter().any(|&contender| environment.admits(contender)) {
                 continue;
             }
             eprintln!("{}/{}, run {} of {runs}", suite.name, experiment.name, round + 1);
-            let fresh = || Record { setting: lab.setting.clone(), runs: BTreeMap::new() };
+            let fresh = || Record { setting: environment.setting.clone(), runs: BTreeMap::new() };
             let record = results.0.entry(experiment.name.clone()).or_insert_with(fresh);
-            for (contender, run) in take_turns(lab, suite.pinning, experiment, round)? {
+            for (contender, run) in take_turns(environment, suite.pinning, experiment, round)? {
                 record.runs.entry(contender).or_default().push(run);
             }
             keep(&results)?;
@@ -36,25 +36,26 @@ pub fn measure(
 }
 
 fn take_turns(
-    lab: &Lab,
-    seating: Seating,
+    environment: &Lab,
+    pinning: Seating,
     experiment: &Experiment,
     round: usize,
 ) -> anyhow::Result<Vec<(Contender, Run)>> {
     let mut contenders = experiment.contenders.to_vec();
-    contenders.retain(|&contender| lab.admits(contender));
+    contenders.retain(|&contender| environment.admits(contender));
     if round % 2 == 1 {
         contenders.reverse();
     }
-    let at_once = match seating {
-        Seating::SideBySide { bytes } => {
-            ((machine::available_bytes()? / bytes) as usize).min(lab.cores.count() / 8).max(1)
-        }
+    let at_once = match pinning {
+        Seating::SideBySide { bytes } => ((machine::available_bytes()? / bytes) as usize)
+            .min(environment.cores.count() / 8)
+            .max(1),
         Seating::Pinned | Seating::WholeMachine => 1,
     };
     let run_together = |group: &[Contender]| {
         thread::scope(|scope| {
-            let start = |&who| scope.spawn(move || (who, run(lab, seating, experiment, who)));
+            let start =
+                |&who| scope.spawn(move || (who, run(environment, pinning, experiment, who)));
             let threads: Vec<_> = group.iter().map(start).collect();
             threads.into_iter().map(|it| it.join().expect("a run panicked")).collect::<Vec<_>>()
         })
@@ -62,9 +63,9 @@ fn take_turns(
     Ok(contenders.chunks(at_once).flat_map(run_together).collect())
 }
 
-fn run(lab: &Lab, seating: Seating, experiment: &Experiment, contender: Contender) -> Run {
+fn run(environment: &Lab, pinning: Seating, experiment: &Experiment, contender: Contender) -> Run {
     let start = Instant::now();
-    let run = (experiment.procedure)(&lab.trial(contender, seating))
+    let run = (experiment.procedure)(&environment.trial(contender, pinning))
         .unwrap_or_else(|error| Run { failure: Some(format!("{error:#}")), ..Run::default() });
 
     let shown = run.figures.iter().map(|(it, &value)| format!("{it:?} {}", it.show(value)));

@@ -23,49 +23,51 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn new(scenario: Rc<Scenario>, dice: Dice) -> Self {
-        let (nodes, controllers, used_seats) = Default::default();
-        Self { nodes, controllers, used_addresses: used_seats, scenario, rng: dice }
+    pub fn new(scenario: Rc<Scenario>, rng: Dice) -> Self {
+        let (nodes, controllers, used_addresses) = Default::default();
+        Self { nodes, controllers, used_addresses, scenario, rng }
     }
 
-    /// Starts an empty process at `site`, unless one runs there.
-    pub fn start(&mut self, site: Site, network: &mut Network) {
-        if network.machine_state(site) == Power::Running {
+    /// Starts an empty process at `actor`, unless one runs there.
+    pub fn start(&mut self, actor: Site, network: &mut Network) {
+        if network.machine_state(actor) == Power::Running {
             return;
         }
-        network.set_machine_state(site, Power::Running);
-        network.wake(site, network.now);
+        network.set_machine_state(actor, Power::Running);
+        network.wake(actor, network.now);
         let (seed, clock) = (self.rng.seed(), self.new_clock());
-        match site {
-            Site::Node(seat) => {
-                self.used_addresses.insert(seat);
-                let settings = self.settings(seat, seed);
-                self.nodes.insert(seat, NodeProcess::new(site, settings, clock, network));
+        match actor {
+            Site::Node(node_address) => {
+                self.used_addresses.insert(node_address);
+                let settings = self.settings(node_address, seed);
+                self.nodes.insert(node_address, NodeProcess::new(actor, settings, clock, network));
             }
             Site::Controller(index) => {
-                let founding = self.scenario.bootstrap_config(seed);
-                let process = ControllerProcess::new(site, founding, seed, clock, network);
+                let bootstrap = self.scenario.bootstrap_config(seed);
+                let process = ControllerProcess::new(actor, bootstrap, seed, clock, network);
                 self.controllers.insert(index, process);
             }
-            _ => unreachable!("{site:?} is always there"),
+            _ => unreachable!("{actor:?} is always there"),
         }
     }
 
-    /// Ends the process at `site`, and leaves its machine with this `power`.
-    pub fn end(&mut self, site: Site, power: Power, network: &mut Network) {
-        network.set_machine_state(site, power);
-        match site {
-            Site::Node(seat) => drop(self.nodes.remove(&seat)),
+    /// Ends the process at `actor`, and leaves its machine with this `power`.
+    pub fn end(&mut self, actor: Site, power: Power, network: &mut Network) {
+        network.set_machine_state(actor, power);
+        match actor {
+            Site::Node(node_address) => drop(self.nodes.remove(&node_address)),
             Site::Controller(index) => drop(self.controllers.remove(&index)),
-            _ => unreachable!("{site:?} is always there"),
+            _ => unreachable!("{actor:?} is always there"),
         }
     }
 
-    /// Makes the wall clock at `site` jump.
-    pub fn step_clock(&mut self, site: Site) {
+    /// Makes the wall clock at `actor` jump.
+    pub fn step_clock(&mut self, actor: Site) {
         let skew_us = self.new_clock().skew_us;
-        let clock = match site {
-            Site::Node(seat) => self.nodes.get_mut(&seat).map(|process| &mut process.clock),
+        let clock = match actor {
+            Site::Node(node_address) => {
+                self.nodes.get_mut(&node_address).map(|process| &mut process.clock)
+            }
             Site::Controller(i) => self.controllers.get_mut(&i).map(|process| &mut process.clock),
             _ => None,
         };
@@ -76,11 +78,11 @@ impl Fleet {
 
     /// The seat of the node with this name, if it lives.
     pub fn address_of(&self, id: NodeId) -> Option<Seat> {
-        self.living().find(|(_, node)| node.id() == id).map(|(seat, _)| seat)
+        self.living().find(|(_, node)| node.id() == id).map(|(node_address, _)| node_address)
     }
 
     pub fn living(&self) -> impl Iterator<Item = (Seat, &Node)> {
-        self.nodes.iter().map(|(seat, process)| (*seat, &process.node))
+        self.nodes.iter().map(|(node_address, process)| (*node_address, &process.node))
     }
 
     fn new_clock(&mut self) -> Clock {
@@ -93,11 +95,11 @@ impl Fleet {
         }
     }
 
-    fn settings(&self, seat: Seat, seed: u64) -> node::Settings {
+    fn settings(&self, node_address: Seat, seed: u64) -> node::Settings {
         let controllers = (0..self.scenario.controllers).map(Site::Controller);
         node::Settings {
-            profile: self.scenario.profile(seat),
-            controllers: controllers.map(|site| site.address(Port::Control)).collect(),
+            profile: self.scenario.profile(node_address),
+            controllers: controllers.map(|actor| actor.address(Port::Control)).collect(),
             seed,
             confirm_reads: self.scenario.confirm_reads,
             verify_reads: self.scenario.verify_reads,
@@ -105,7 +107,7 @@ impl Fleet {
             commands: commands::Settings {
                 password: None,
                 scripts_enabled: true,
-                process_id: seat.0 as u32,
+                process_id: node_address.0 as u32,
                 seed,
                 stopwatch_us: stopwatch::stopwatch_us,
                 cpu_time_us: stopwatch::cpu_time_us,

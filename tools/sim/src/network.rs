@@ -106,12 +106,12 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(wiring: Wiring, dice: Dice) -> Self {
+    pub fn new(profile: Wiring, rng: Dice) -> Self {
         Self {
             now: Time::ZERO,
             scheduler: Scheduler::default(),
-            wiring,
-            rng: dice,
+            wiring: profile,
+            rng,
             events: Agenda::default(),
             ends: Vec::new(),
             machines: FxHashMap::default(),
@@ -124,9 +124,9 @@ impl Network {
     pub fn next_turn(&mut self, limit: Time) -> Option<Site> {
         loop {
             let horizon = self.events.next_due().map_or(limit, |due| due.min(limit));
-            if let Some((due, site)) = self.scheduler.take_due(horizon) {
+            if let Some((due, actor)) = self.scheduler.take_due(horizon) {
                 self.now = self.now.max(due);
-                return Some(site);
+                return Some(actor);
             }
             self.now = horizon;
             match self.events.take_due(limit)?.1 {
@@ -136,10 +136,10 @@ impl Network {
         }
     }
 
-    /// Gives `site` a turn at `at`, or a moment later.
-    pub fn wake(&mut self, site: Site, at: Time) {
+    /// Gives `actor` a turn at `at`, or a moment later.
+    pub fn wake(&mut self, actor: Site, at: Time) {
         let delay = Duration::from_micros(1) + self.rng.within(self.wiring.reaction);
-        self.scheduler.wake(site, at.max(self.now) + delay);
+        self.scheduler.wake(actor, at.max(self.now) + delay);
     }
 
     /// A hash of every byte written so far, and its time.
@@ -147,17 +147,17 @@ impl Network {
         self.digest.finish()
     }
 
-    /// What has happened to the sockets of `site` since it last asked, in no particular order.
-    pub fn poll(&mut self, site: Site) -> Vec<Readiness> {
-        let mut ready = std::mem::take(&mut self.machine(site).ready);
+    /// What has happened to the sockets of `actor` since it last asked, in no particular order.
+    pub fn poll(&mut self, actor: Site) -> Vec<Readiness> {
+        let mut ready = std::mem::take(&mut self.machine(actor).ready);
         self.rng.shuffle(&mut ready);
         ready
     }
 
     pub fn dial(&mut self, from: Site, to: Site, port: Port) -> Socket {
         let socket = Socket(self.ends.len());
-        self.ends.extend([from, to].map(|site| End {
-            actor: site,
+        self.ends.extend([from, to].map(|actor| End {
+            actor,
             state: State::Connecting,
             input: VecDeque::new(),
             arrived: 0,
@@ -221,19 +221,19 @@ impl Network {
         self.release(socket);
     }
 
-    pub fn machine_state(&self, site: Site) -> Power {
-        self.machines.get(&site).map_or(Power::Stopped, |machine| machine.power)
+    pub fn machine_state(&self, actor: Site) -> Power {
+        self.machines.get(&actor).map_or(Power::Stopped, |machine| machine.power)
     }
 
-    /// Starts or ends the process at `site`. Any that ran there loses its connections.
-    pub fn set_machine_state(&mut self, site: Site, power: Power) {
-        for socket in self.sockets(site) {
+    /// Starts or ends the process at `actor`. Any that ran there loses its connections.
+    pub fn set_machine_state(&mut self, actor: Site, power: Power) {
+        for socket in self.sockets(actor) {
             let farewell = self.rng.pick(&[Ending::Finished, Ending::Broken]);
             self.sever(socket.other(), (power != Power::PoweredOff).then_some(farewell));
             self.release(socket);
         }
-        *self.machine(site) = Machine { power, ready: Vec::new() };
-        self.scheduler.forget(site);
+        *self.machine(actor) = Machine { power, ready: Vec::new() };
+        self.scheduler.forget(actor);
     }
 
     /// Holds back all that `from` sends `to`.
@@ -302,13 +302,13 @@ impl Network {
     }
 
     fn carry(&mut self, to: Socket) {
-        let site = self.ends[to.0].actor;
-        if let Some(until) = self.stall_ends(self.remote(to), site) {
+        let actor = self.ends[to.0].actor;
+        if let Some(until) = self.stall_ends(self.remote(to), actor) {
             let due = until + self.latency();
             return self.events.add(due, Event::Deliver { to });
         }
         let sender_waits = self.ends[to.other().0].state != State::Closed;
-        if sender_waits && self.machine_state(site) == Power::PoweredOff {
+        if sender_waits && self.machine_state(actor) == Power::PoweredOff {
             return self.events.add(self.now + RETRANSMIT, Event::Deliver { to });
         }
         self.ends[to.0].carrying = false;
@@ -359,30 +359,30 @@ impl Network {
         }
     }
 
-    fn notify(&mut self, site: Site, readiness: Readiness) {
-        let ready = &mut self.machine(site).ready;
+    fn notify(&mut self, actor: Site, readiness: Readiness) {
+        let ready = &mut self.machine(actor).ready;
         if !ready.contains(&readiness) {
             ready.push(readiness);
-            self.wake(site, self.now);
+            self.wake(actor, self.now);
         }
     }
 
-    /// The sockets that the process at `site` has, or has yet to accept.
-    fn sockets(&self, site: Site) -> Vec<Socket> {
+    /// The sockets that the process at `actor` has, or has yet to accept.
+    fn sockets(&self, actor: Site) -> Vec<Socket> {
         let held = |socket: &Socket| match self.ends[socket.0].state {
             State::Closed => false,
             State::Connecting => socket.0.is_multiple_of(2),
             _ => true,
         };
         (0..self.ends.len())
-            .filter(|&i| self.ends[i].actor == site)
+            .filter(|&i| self.ends[i].actor == actor)
             .map(Socket)
             .filter(held)
             .collect()
     }
 
-    fn machine(&mut self, site: Site) -> &mut Machine {
-        self.machines.entry(site).or_default()
+    fn machine(&mut self, actor: Site) -> &mut Machine {
+        self.machines.entry(actor).or_default()
     }
 
     fn latency(&mut self) -> Duration {

@@ -16,13 +16,13 @@ use crate::world::World;
 
 /// One 2+2 stripe with keys in it, on so many nodes.
 fn cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
-    let mut dice = Dice::new(0);
+    let mut rng = Dice::new(0);
     let layout = Layout::of_one_stripe(Code { k: 2, m: 2 }, nodes);
     let plain =
-        Scenario { keys: 20, memory_bytes: None, merciless: true, ..Scenario::new(&mut dice) };
+        Scenario { keys: 20, memory_bytes: None, merciless: true, ..Scenario::new(&mut rng) };
     let mut scenario = Scenario { layout, confirm_reads: false, ..plain };
     adjust(&mut scenario);
-    let mut world = World::new(scenario, dice);
+    let mut world = World::new(scenario, rng);
     world.bootstrap().unwrap();
     world.audit().unwrap();
     world
@@ -40,8 +40,8 @@ impl World {
     }
 
     fn kill(&mut self, places: &[u8]) {
-        for site in places.iter().map(|&place| self.holder(place)).collect::<Vec<_>>() {
-            self.inject(Fault::End(site, Power::Stopped));
+        for actor in places.iter().map(|&place| self.holder(place)).collect::<Vec<_>>() {
+            self.inject(Fault::End(actor, Power::Stopped));
         }
     }
 }

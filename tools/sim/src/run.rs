@@ -35,8 +35,8 @@ pub struct Report {
 pub fn run(seed: u64, bug: Option<Rule>) -> Report {
     probes::plant_bug(bug);
     probes::take_reached();
-    let mut dice = Dice::new(seed);
-    let mut world = World::new(Scenario::new(&mut dice.fork()), dice);
+    let mut rng = Dice::new(seed);
+    let mut world = World::new(Scenario::new(&mut rng.fork()), rng);
     let verdict =
         catch_panic(|| world.run_phases()).unwrap_or_else(|text| Err(Violation::Panic(text)));
     probes::plant_bug(None);

@@ -71,56 +71,55 @@ pub enum Storm {
 }
 
 impl Scenario {
-    pub fn new(dice: &mut Dice) -> Self {
-        let mut scenario = Self::random(dice);
-        if dice.chance(0.25) {
-            scenario.stage(dice.pick(Plot::ALL), dice);
+    pub fn new(rng: &mut Dice) -> Self {
+        let mut scenario = Self::random(rng);
+        if rng.chance(0.25) {
+            scenario.stage(rng.pick(Plot::ALL), rng);
         }
         scenario
     }
 
     /// Makes room for a plot: parities and spares to lose, and a network that lets it keep time.
-    fn stage(&mut self, plot: Plot, dice: &mut Dice) {
-        let code = Code { k: dice.pick(&[2, 2, 3]), m: dice.pick(&[2, 2, 2, 3]) };
+    fn stage(&mut self, scripted: Plot, rng: &mut Dice) {
+        let code = Code { k: rng.pick(&[2, 2, 3]), m: rng.pick(&[2, 2, 2, 3]) };
         self.layout = Layout::of_one_stripe(code, code.width() + 3);
-        self.controllers = if plot == Plot::LeaseWithoutStore { 2 } else { 1 };
-        self.network.latency = dice.millis(2, 4);
-        self.store_latency = dice.micros(200, 2000);
-        (self.keys, self.largest_value) = (dice.between(4, 8), dice.magnitude(8, 64));
-        self.storms[0] = Storm::Scripted(plot);
+        self.controllers = if scripted == Plot::LeaseWithoutStore { 2 } else { 1 };
+        self.network.latency = rng.millis(2, 4);
+        self.store_latency = rng.micros(200, 2000);
+        (self.keys, self.largest_value) = (rng.between(4, 8), rng.magnitude(8, 64));
+        self.storms[0] = Storm::Scripted(scripted);
     }
 
-    fn random(dice: &mut Dice) -> Self {
-        let layout = Layout::new(dice);
-        let storms: Vec<Storm> =
-            (0..dice.pick(&[1, 1, 2, 2, 3])).map(|_| Storm::new(dice)).collect();
-        let share = dice.pick(&[0.15, 0.3, 0.6]);
-        let mut troubles = dice.some(Trouble::ALL.iter().copied(), share);
-        troubles.push(dice.pick(Trouble::EVICTING));
+    fn random(rng: &mut Dice) -> Self {
+        let layout = Layout::new(rng);
+        let storms: Vec<Storm> = (0..rng.pick(&[1, 1, 2, 2, 3])).map(|_| Storm::new(rng)).collect();
+        let share = rng.pick(&[0.15, 0.3, 0.6]);
+        let mut fault_patterns = rng.some(Trouble::ALL.iter().copied(), share);
+        fault_patterns.push(rng.pick(Trouble::EVICTING));
         Self {
             layout,
-            controllers: dice.pick(&[1, 1, 2, 3]),
-            confirm_reads: dice.chance(0.15),
-            verify_reads: storms.contains(&Storm::Decay) || dice.chance(0.1),
-            memory_bytes: dice.chance(0.12).then(|| dice.magnitude(16 << 10, 256 << 10) as u64),
+            controllers: rng.pick(&[1, 1, 2, 3]),
+            confirm_reads: rng.chance(0.15),
+            verify_reads: storms.contains(&Storm::Decay) || rng.chance(0.1),
+            memory_bytes: rng.chance(0.12).then(|| rng.magnitude(16 << 10, 256 << 10) as u64),
             network: Wiring {
-                latency: dice.micros(100, 8000),
-                reaction: dice.micros(10, 1000),
-                buffer_bytes: dice.magnitude(1 << 10, 1 << 16),
-                fragmentation: dice.pick(&[0.0, 0.05, 0.4]),
+                latency: rng.micros(100, 8000),
+                reaction: rng.micros(10, 1000),
+                buffer_bytes: rng.magnitude(1 << 10, 1 << 16),
+                fragmentation: rng.pick(&[0.0, 0.05, 0.4]),
             },
-            store_latency: dice.micros(200, 30_000),
-            drift: dice.chance(0.6),
-            skew: millis(dice.pick(&[0, 0, 20, 300, 5000])),
-            clients: dice.between(3, 6),
-            keys: dice.magnitude(4, 64),
-            largest_value: dice.magnitude(16, 1024),
+            store_latency: rng.micros(200, 30_000),
+            drift: rng.chance(0.6),
+            skew: millis(rng.pick(&[0, 0, 20, 300, 5000])),
+            clients: rng.between(3, 6),
+            keys: rng.magnitude(4, 64),
+            largest_value: rng.magnitude(16, 1024),
             storms,
-            fault_patterns: troubles,
-            fault_interval: dice.millis(150, 1500),
-            targeting: dice.pick(&[0.0, 0.3, 0.6, 0.9]),
-            triggers: (0..dice.between(0, 3)).map(|_| dice.pick(Rare::ALL)).collect(),
-            merciless: dice.chance(0.15),
+            fault_patterns,
+            fault_interval: rng.millis(150, 1500),
+            targeting: rng.pick(&[0.0, 0.3, 0.6, 0.9]),
+            triggers: (0..rng.between(0, 3)).map(|_| rng.pick(Rare::ALL)).collect(),
+            merciless: rng.chance(0.15),
         }
     }
 
@@ -130,32 +129,32 @@ impl Scenario {
         Founding { code, nodes, stripes: Some(stripes), pod_hosts, hash_key }
     }
 
-    pub fn profile(&self, seat: Seat) -> Profile {
+    pub fn profile(&self, node_address: Seat) -> Profile {
         Profile {
-            client_address: Site::Node(seat).address(Port::Client),
-            peer_address: Site::Node(seat).address(Port::Peer),
-            host: format!("host{:02}", self.layout.host(seat)),
-            rack: self.layout.rack(seat).map(|rack| format!("rack{rack:02}")),
+            client_address: Site::Node(node_address).address(Port::Client),
+            peer_address: Site::Node(node_address).address(Port::Peer),
+            host: format!("host{:02}", self.layout.host(node_address)),
+            rack: self.layout.rack(node_address).map(|rack| format!("rack{rack:02}")),
             memory_bytes: self.memory_bytes,
         }
     }
 }
 
 impl Layout {
-    fn new(dice: &mut Dice) -> Self {
-        let k = if dice.chance(0.9) { dice.pick(&[2, 2, 3, 3, 4]) } else { dice.between(5, 10) };
-        let m = dice.pick(&[1, 2, 2, 2, 3]);
-        let pod_hosts = k + m + dice.pick(&[0, 1, 1, 2, 2, 3, 4]);
-        let pods = if pod_hosts <= 7 && dice.chance(0.12) { 2 } else { 1 };
+    fn new(rng: &mut Dice) -> Self {
+        let k = if rng.chance(0.9) { rng.pick(&[2, 2, 3, 3, 4]) } else { rng.between(5, 10) };
+        let m = rng.pick(&[1, 2, 2, 2, 3]);
+        let pod_hosts = k + m + rng.pick(&[0, 1, 1, 2, 2, 3, 4]);
+        let pods = if pod_hosts <= 7 && rng.chance(0.12) { 2 } else { 1 };
         let hosts = pods * pod_hosts;
         Self {
             code: Code { k: k as u8, m: m as u8 },
-            stripes: (pods * dice.pick(&[1, 1, 1, 2, 2, 3, 5])) as u16,
+            stripes: (pods * rng.pick(&[1, 1, 1, 2, 2, 3, 5])) as u16,
             pods,
             pod_hosts,
-            nodes_per_host: if hosts <= 7 && dice.chance(0.15) { 2 } else { 1 },
-            racks: dice.chance(0.25).then(|| dice.between((k + m).div_ceil(m), pod_hosts)),
-            late_hosts: dice.pick(&[0, 1, 2]),
+            nodes_per_host: if hosts <= 7 && rng.chance(0.15) { 2 } else { 1 },
+            racks: rng.chance(0.25).then(|| rng.between((k + m).div_ceil(m), pod_hosts)),
+            late_hosts: rng.pick(&[0, 1, 2]),
         }
     }
 
@@ -172,21 +171,21 @@ impl Layout {
         (0..(self.pods * self.pod_hosts + self.late_hosts) * self.nodes_per_host).map(Seat)
     }
 
-    pub fn host(self, seat: Seat) -> usize {
-        seat.0 / self.nodes_per_host
+    pub fn host(self, node_address: Seat) -> usize {
+        node_address.0 / self.nodes_per_host
     }
 
-    pub fn rack(self, seat: Seat) -> Option<usize> {
-        self.racks.map(|racks| self.host(seat) % racks)
+    pub fn rack(self, node_address: Seat) -> Option<usize> {
+        self.racks.map(|racks| self.host(node_address) % racks)
     }
 }
 
 impl Storm {
-    fn new(dice: &mut Dice) -> Self {
-        match dice.between(1, 20) {
+    fn new(rng: &mut Dice) -> Self {
+        match rng.between(1, 20) {
             1 => Self::Long,
             2 | 3 => Self::Decay,
-            _ => Self::Brief(dice.millis(700, 4000)),
+            _ => Self::Brief(rng.millis(700, 4000)),
         }
     }
 }

@@ -19,35 +19,35 @@ struct Sleeper {
 }
 
 impl Scheduler {
-    /// Gives `site` a turn no later than `at`, or than the end of its pause.
-    pub fn wake(&mut self, site: Site, at: Time) {
-        let sleeper = self.sleepers.entry(site).or_default();
+    /// Gives `actor` a turn no later than `at`, or than the end of its pause.
+    pub fn wake(&mut self, actor: Site, at: Time) {
+        let sleeper = self.sleepers.entry(actor).or_default();
         let at = at.max(sleeper.paused_until);
         if sleeper.alarm.is_none_or(|alarm| at < alarm) {
             sleeper.alarm = Some(at);
-            self.agenda.add(at, site);
+            self.agenda.add(at, actor);
         }
     }
 
-    pub fn pause(&mut self, site: Site, until: Time) {
-        let sleeper = self.sleepers.entry(site).or_default();
+    pub fn pause(&mut self, actor: Site, until: Time) {
+        let sleeper = self.sleepers.entry(actor).or_default();
         sleeper.paused_until = sleeper.paused_until.max(until);
         sleeper.alarm = None;
-        self.wake(site, until);
+        self.wake(actor, until);
     }
 
     /// Forgets the alarm and the pause of a process that has ended.
-    pub fn forget(&mut self, site: Site) {
-        self.sleepers.remove(&site);
+    pub fn forget(&mut self, actor: Site) {
+        self.sleepers.remove(&actor);
     }
 
     /// The next turn, if it is due by `limit`.
     pub fn take_due(&mut self, limit: Time) -> Option<(Time, Site)> {
         loop {
-            let (due, site) = self.agenda.take_due(limit)?;
-            let Some(sleeper) = self.sleepers.get_mut(&site) else { continue };
+            let (due, actor) = self.agenda.take_due(limit)?;
+            let Some(sleeper) = self.sleepers.get_mut(&actor) else { continue };
             if sleeper.alarm.take_if(|alarm| *alarm == due).is_some() {
-                return Some((due, site));
+                return Some((due, actor));
             }
         }
     }

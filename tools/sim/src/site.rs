@@ -37,11 +37,11 @@ impl Site {
             let (name, port) = address.split_once(':')?;
             let ports = [Port::Client, Port::Peer, Port::Control];
             let port = ports.into_iter().find(|known| port.parse() == Ok(*known as u16))?;
-            let site = match port {
+            let actor = match port {
                 Port::Control => Self::Controller(name.strip_prefix("controller")?.parse().ok()?),
                 _ => Self::Node(Seat(name.strip_prefix("node")?.parse().ok()?)),
             };
-            Some((site, port))
+            Some((actor, port))
         };
         parse().unwrap_or_else(|| panic!("nobody was given the address {address:?}"))
     }
@@ -56,7 +56,7 @@ impl Seat {
     /// The seat that has this client or peer address.
     pub fn at(address: &str) -> Self {
         match Site::at(address) {
-            (Site::Node(seat), _) => seat,
+            (Site::Node(node_address), _) => node_address,
             _ => panic!("{address:?} is no node's address"),
         }
     }
@@ -71,7 +71,7 @@ impl fmt::Debug for Seat {
 impl fmt::Debug for Site {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Node(seat) => seat.fmt(out),
+            Self::Node(node_address) => node_address.fmt(out),
             Self::Controller(index) => write!(out, "controller{index}"),
             Self::Client(index) => write!(out, "client{index}"),
             Self::Store => out.write_str("store"),

@@ -43,8 +43,8 @@ impl World {
 
     pub fn bootstrap(&mut self) -> Result<(), Violation> {
         self.start_controllers();
-        for seat in self.scenario.layout.initial_nodes() {
-            self.processes.start(Site::Node(seat), &mut self.network);
+        for node_address in self.scenario.layout.initial_nodes() {
+            self.processes.start(Site::Node(node_address), &mut self.network);
         }
         let formed =
             |world: &mut Self| world.loss_oracle.map.clone().ok_or("no cluster forms".into());
@@ -100,7 +100,9 @@ impl World {
     fn await_page_checks(&mut self) -> Result<(), Violation> {
         self.run_to(TIME_TO_NOTICE_DAMAGE, |world| {
             match world.processes.living().find(|(_, node)| node.has_unnoticed_damage()) {
-                Some((seat, _)) => Err(format!("{seat:?} still serves a flipped bit")),
+                Some((node_address, _)) => {
+                    Err(format!("{node_address:?} still serves a flipped bit"))
+                }
                 None => Ok(()),
             }
         })
@@ -129,8 +131,8 @@ impl World {
 
     /// Starts about this share of the nodes that have run and are down.
     fn start_nodes(&mut self, share: f64) {
-        for seat in self.rng.some(self.processes.used_addresses.clone(), share) {
-            self.inject(Fault::Start(Site::Node(seat)));
+        for node_address in self.rng.some(self.processes.used_addresses.clone(), share) {
+            self.inject(Fault::Start(Site::Node(node_address)));
         }
     }
 
@@ -169,10 +171,10 @@ impl World {
         let is_stray = |node: &Node| node.map().is_some_and(has_forked);
         let strays =
             self.processes.living().filter(|(_, node)| self.store.has_forgotten && is_stray(node));
-        for seat in strays.map(|(seat, _)| seat).collect::<Vec<_>>() {
-            if self.loss_oracle.can_spare(seat, &self.processes) {
-                self.inject(Fault::End(Site::Node(seat), Power::Stopped));
-                self.inject(Fault::Start(Site::Node(seat)));
+        for node_address in strays.map(|(node_address, _)| node_address).collect::<Vec<_>>() {
+            if self.loss_oracle.can_spare(node_address, &self.processes) {
+                self.inject(Fault::End(Site::Node(node_address), Power::Stopped));
+                self.inject(Fault::Start(Site::Node(node_address)));
             }
         }
     }
@@ -183,8 +185,8 @@ impl World {
         let mut given = None;
         self.run_to(TIME_TO_MEND, |world| {
             given = given.or_else(|| world.admin_request(order.clone()));
-            let (index, ticket) = given.expect("controllers run in a calm");
-            match world.processes.controllers[&index].replies.get(&ticket) {
+            let (index, id) = given.expect("controllers run in a calm");
+            match world.processes.controllers[&index].replies.get(&id) {
                 None => Err(format!("{order:?} is not answered")),
                 Some(Reply::Refused(reason)) => {
                     given = None;

@@ -18,8 +18,8 @@ thread_local! {
 /// Prints what is logged at `level` or above while `run` runs on this thread.
 pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
     let stamp: fn(&mut Writer<'_>) -> fmt::Result = |out| {
-        let (time, site) = SPEAKER.get();
-        let name = site.map(|site| format!("{site:?}")).unwrap_or_default();
+        let (time, actor) = SPEAKER.get();
+        let name = actor.map(|actor| format!("{actor:?}")).unwrap_or_default();
         write!(out, "{:10.6} {name:11}", time.as_secs_f64())
     };
     let printer = tracing_subscriber::fmt().with_max_level(level).with_timer(stamp);
@@ -29,8 +29,8 @@ pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
 }
 
 /// Puts this time and name on the lines that follow.
-pub fn enter(time: Time, site: Option<Site>) {
-    SPEAKER.set((time, site));
+pub fn enter(time: Time, actor: Option<Site>) {
+    SPEAKER.set((time, actor));
 }
 
 /// Tells what a swap changed.
@@ -43,8 +43,8 @@ pub fn commit(Commit { before, after }: &Commit) {
     for (id, member) in &after.members {
         if before.as_ref().and_then(|map| map.members.get(id)) != Some(member) {
             let draining = if member.draining { ", draining" } else { "" };
-            let (seat, pod) = (Seat::of(*id, after), member.pod);
-            info!("  {seat:?} ({id}, pod {pod}) is {:?}{draining}", member.state);
+            let (node_address, pod) = (Seat::of(*id, after), member.pod);
+            info!("  {node_address:?} ({id}, pod {pod}) is {:?}{draining}", member.state);
         }
     }
     for (id, stripe) in after.stripes_with_ids() {

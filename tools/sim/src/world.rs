@@ -45,24 +45,24 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(scenario: Scenario, mut dice: Dice) -> Self {
+    pub fn new(scenario: Scenario, mut rng: Dice) -> Self {
         let scenario = Rc::new(scenario);
-        let tempers = (0..scenario.clients).map(|index| Temper::new(index, &mut dice));
-        let tempers: Vec<Temper> = tempers.chain([Temper::AUDITOR]).collect();
-        let client = |(index, temper)| Client::new(Site::Client(index), temper, dice.fork());
+        let behaviours = (0..scenario.clients).map(|index| Temper::new(index, &mut rng));
+        let behaviours: Vec<Temper> = behaviours.chain([Temper::AUDITOR]).collect();
+        let client = |(index, behaviour)| Client::new(Site::Client(index), behaviour, rng.fork());
         Self {
-            clients: tempers.into_iter().enumerate().map(client).collect(),
-            network: Network::new(scenario.network, dice.fork()),
-            processes: Fleet::new(scenario.clone(), dice.fork()),
-            store: Store::new(scenario.store_latency, dice.fork()),
-            workload: Workload::new(&scenario, dice.fork()),
-            nemesis: Nemesis::new(scenario.clone(), dice.fork()),
+            clients: behaviours.into_iter().enumerate().map(client).collect(),
+            network: Network::new(scenario.network, rng.fork()),
+            processes: Fleet::new(scenario.clone(), rng.fork()),
+            store: Store::new(scenario.store_latency, rng.fork()),
+            workload: Workload::new(&scenario, rng.fork()),
+            nemesis: Nemesis::new(scenario.clone(), rng.fork()),
             loss_oracle: Ledger::default(),
             flipped: false,
             turns: 0,
             reached: [0; Rare::ALL.len()],
             scenario,
-            rng: dice,
+            rng,
         }
     }
 
@@ -87,12 +87,12 @@ impl World {
 
     pub fn run_until(&mut self, time: Time) -> Result<(), Violation> {
         self.wake_nemesis();
-        while let Some(site) = self.network.next_turn(time.max(self.network.now)) {
-            trace::enter(self.network.now, Some(site));
-            self.turn(site)?;
+        while let Some(actor) = self.network.next_turn(time.max(self.network.now)) {
+            trace::enter(self.network.now, Some(actor));
+            self.turn(actor)?;
             self.turns += 1;
             if self.turns > MOST_TURNS {
-                return Err(Violation::Stuck(format!("{site:?} is still spinning")));
+                return Err(Violation::Stuck(format!("{actor:?} is still spinning")));
             }
         }
         trace::enter(self.network.now, None);
@@ -116,9 +116,9 @@ impl World {
         }
     }
 
-    fn turn(&mut self, site: Site) -> Result<(), Violation> {
-        match site {
-            Site::Node(seat) => self.node_turn(seat)?,
+    fn turn(&mut self, actor: Site) -> Result<(), Violation> {
+        match actor {
+            Site::Node(node_address) => self.node_turn(node_address)?,
             Site::Controller(index) => {
                 if let Some(process) = self.processes.controllers.get_mut(&index) {
                     process.turn(&mut self.network, &mut self.store);
@@ -140,20 +140,20 @@ impl World {
                 self.wake_nemesis();
             }
         }
-        self.count_rare_paths(site)
+        self.count_rare_paths(actor)
     }
 
-    fn node_turn(&mut self, seat: Seat) -> Result<(), Violation> {
-        let Some(process) = self.processes.nodes.get_mut(&seat) else { return Ok(()) };
+    fn node_turn(&mut self, node_address: Seat) -> Result<(), Violation> {
+        let Some(process) = self.processes.nodes.get_mut(&node_address) else { return Ok(()) };
         process.turn(&mut self.network);
-        self.loss_oracle.follow(seat, &process.node)?;
+        self.loss_oracle.follow(node_address, &process.node)?;
         let Some(reason) = process.node.rejection() else { return Ok(()) };
         if !self.store.has_forgotten {
-            return Err(Violation::Stuck(format!("{seat:?} was turned away: {reason}")));
+            return Err(Violation::Stuck(format!("{node_address:?} was turned away: {reason}")));
         }
         // It is on a timeline that the store has lost. Its process ends, and is started again.
-        self.processes.end(Site::Node(seat), Power::Stopped, &mut self.network);
-        self.processes.start(Site::Node(seat), &mut self.network);
+        self.processes.end(Site::Node(node_address), Power::Stopped, &mut self.network);
+        self.processes.start(Site::Node(node_address), &mut self.network);
         Ok(())
     }
 
@@ -181,7 +181,7 @@ impl World {
         Ok(())
     }
 
-    fn count_rare_paths(&mut self, site: Site) -> Result<(), Violation> {
+    fn count_rare_paths(&mut self, actor: Site) -> Result<(), Violation> {
         for (&path, visits) in Rare::ALL.iter().zip(probes::take_reached()) {
             if visits == 0 {
                 continue;
@@ -189,10 +189,10 @@ impl World {
             tracing::debug!("rare path: {}", path.name());
             self.reached[path as usize] += visits;
             if SIGNS_OF_DAMAGE.contains(&path) && !self.flipped {
-                return Err(Violation::Damaged(format!("{} at {site:?}", path.name())));
+                return Err(Violation::Damaged(format!("{} at {actor:?}", path.name())));
             }
-            if let Site::Node(seat) = site {
-                self.nemesis.handle_rare(path, seat, self.network.now);
+            if let Site::Node(node_address) = actor {
+                self.nemesis.handle_rare(path, node_address, self.network.now);
                 self.wake_nemesis();
             }
         }

@@ -22,9 +22,9 @@ impl Socket {
     ///
     /// This asks the kernel for that one socket: reading `/proc/net/tcp` takes 16 ms.
     pub fn that_dialled(from: u16, to: u16) -> Option<Self> {
-        let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
+        let (category, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
         let kernel =
-            net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol).ok()?;
+            net::socket_with(category, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol).ok()?;
         net::send(&kernel, &request(from, to), SendFlags::empty()).ok()?;
         let mut reply = [0; 512];
         net::recv(&kernel, &mut reply, RecvFlags::empty()).ok()?;

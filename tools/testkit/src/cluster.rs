@@ -36,19 +36,19 @@ impl Cluster {
     /// Starts the processes, and waits for nothing.
     pub fn launch(plan: Plan) -> Result<Self> {
         let members = if plan.store == Store::File { 0 } else { etcd::MEMBERS };
-        let parts: Vec<_> = ((0..members).map(Part::Etcd))
+        let processes: Vec<_> = ((0..members).map(Part::Etcd))
             .chain((0..plan.controllers()).map(Part::Controller))
             .chain((0..plan.nodes).map(Part::Node))
             .collect();
-        let gated = |part| plan.breakable_links && !matches!(part, Part::Etcd(_));
-        let seats = parts.iter().map(|&part| Ok((part, Seat::new(gated(part))?)));
+        let gated = |process| plan.breakable_links && !matches!(process, Part::Etcd(_));
+        let seats = processes.iter().map(|&process| Ok((process, Seat::new(gated(process))?)));
         let mut cluster = Self {
             processes: seats.collect::<Result<_>>()?,
             network: plan.breakable_links.then(Network::new).transpose()?,
             dir: TempDir::with_prefix("stripewell-")?,
             plan,
         };
-        parts.into_iter().try_for_each(|part| cluster.restart(part))?;
+        processes.into_iter().try_for_each(|process| cluster.restart(process))?;
         Ok(cluster)
     }
 
@@ -69,8 +69,8 @@ impl Cluster {
     }
 
     /// One process and its addresses.
-    pub fn supervised(&self, part: Part) -> &Seat {
-        &self.processes[&part]
+    pub fn supervised(&self, process: Part) -> &Seat {
+        &self.processes[&process]
     }
 
     /// Every part that there has been.
@@ -80,7 +80,7 @@ impl Cluster {
 
     /// Every node that there has been.
     pub fn nodes(&self) -> std::ops::Range<usize> {
-        0..self.processes.keys().filter(|part| matches!(part, Part::Node(_))).count()
+        0..self.processes.keys().filter(|process| matches!(process, Part::Node(_))).count()
     }
 
     /// The nodes that are neither killed nor paused.
@@ -118,59 +118,63 @@ impl Cluster {
 
     /// The member of etcd that leads, if any does.
     pub fn etcd_leader(&self) -> Option<Part> {
-        let mut members = self.processes.iter().filter(|(part, _)| matches!(part, Part::Etcd(_)));
-        members.find(|(_, seat)| etcd::leads(seat).unwrap_or(false)).map(|(&part, _)| part)
+        let mut members =
+            self.processes.iter().filter(|(process, _)| matches!(process, Part::Etcd(_)));
+        members
+            .find(|(_, supervised)| etcd::leads(supervised).unwrap_or(false))
+            .map(|(&process, _)| process)
     }
 
     /// Kills a process, as `kill -9` does.
-    pub fn kill(&mut self, part: Part) {
-        self.change(part, State::Killed, Process::kill);
+    pub fn kill(&mut self, process: Part) {
+        self.change(process, State::Killed, Process::kill);
         if let Some(network) = &mut self.network {
-            network.close_gate(part);
+            network.close_gate(process);
         }
     }
 
     /// Freezes a process.
-    pub fn pause(&mut self, part: Part) {
-        self.change(part, State::Paused, Process::pause);
+    pub fn pause(&mut self, process: Part) {
+        self.change(process, State::Paused, Process::pause);
     }
 
     /// Lets a frozen process run.
-    pub fn resume(&mut self, part: Part) {
-        self.change(part, State::Running, Process::resume);
+    pub fn resume(&mut self, process: Part) {
+        self.change(process, State::Running, Process::resume);
     }
 
     /// Starts a new process at the same addresses, killing the old one if it lives.
     pub fn restart(&mut self, part: Part) -> Result<()> {
         self.kill(part);
         let (command, log) = (self.command_for(part), self.log_path(part));
-        let seat = self.processes.get_mut(&part).expect("it was just killed");
-        if let (Some(network), Some(gate)) = (&mut self.network, &seat.gate) {
-            network.open_gate(part, gate.address(), seat.peer.address())?;
+        let supervised = self.processes.get_mut(&part).expect("it was just killed");
+        if let (Some(network), Some(gate)) = (&mut self.network, &supervised.gate) {
+            network.open_gate(part, gate.address(), supervised.peer.address())?;
         }
         let process = Process::spawn(command, &log)?;
         if let Some(network) = &self.network {
             network.admit(part, process.id());
         }
-        (seat.process, seat.state) = (Some(process), State::Running);
-        seat.starts += 1;
+        (supervised.process, supervised.state) = (Some(process), State::Running);
+        supervised.starts += 1;
         Ok(())
     }
 
     /// Starts one more node, with `flags` beside the plan's, and returns its number.
     pub fn add_node(&mut self, flags: &[&str]) -> Result<usize> {
         let node = self.nodes().end;
-        let mut seat = Seat::new(self.plan.breakable_links)?;
-        seat.flags = flags.iter().map(ToString::to_string).collect();
-        self.processes.insert(Part::Node(node), seat);
+        let mut supervised = Seat::new(self.plan.breakable_links)?;
+        supervised.flags = flags.iter().map(ToString::to_string).collect();
+        self.processes.insert(Part::Node(node), supervised);
         self.restart(Part::Node(node))?;
         Ok(node)
     }
 
-    fn change(&mut self, part: Part, state: State, act: fn(&mut Process)) {
-        let seat = self.processes.get_mut(&part).unwrap_or_else(|| panic!("there is no {part}"));
-        seat.process.as_mut().map(act);
-        seat.state = state;
+    fn change(&mut self, process: Part, state: State, act: fn(&mut Process)) {
+        let supervised =
+            self.processes.get_mut(&process).unwrap_or_else(|| panic!("there is no {process}"));
+        supervised.process.as_mut().map(act);
+        supervised.state = state;
     }
 
     /// Runs commands with the plan's binary and environment.
@@ -232,9 +236,13 @@ impl Cluster {
 
     fn check_is_running(&self, member: &Member) -> Result<()> {
         let Some(node) = self.node_at(&member.address) else { return Ok(()) };
-        let seat = self.supervised(Part::Node(node));
-        ensure!(seat.state == State::Running, "node{node} is {:?}, and has lanes", seat.state);
-        if seat.starts > 1 {
+        let supervised = self.supervised(Part::Node(node));
+        ensure!(
+            supervised.state == State::Running,
+            "node{node} is {:?}, and has lanes",
+            supervised.state
+        );
+        if supervised.starts > 1 {
             let mut connection = self.target().connect(&member.address, Duration::from_secs(1))?;
             let id: String = redis::cmd("CLUSTER").arg("MYID").query(&mut connection)?;
             ensure!(id.contains(&member.id), "the former node{node} has lanes");
@@ -244,11 +252,14 @@ impl Cluster {
 
     /// Fails if any process has ended by itself.
     pub fn check_alive(&mut self) -> Result<()> {
-        for (part, seat) in
-            self.processes.iter_mut().filter(|(_, seat)| seat.state != State::Killed)
+        for (process, supervised) in
+            self.processes.iter_mut().filter(|(_, supervised)| supervised.state != State::Killed)
         {
-            if let Some(ending) = seat.process.as_mut().and_then(Process::ended) {
-                bail!("{part} ended by itself ({ending}):\n{}", tail(&seat.process().log()));
+            if let Some(ending) = supervised.process.as_mut().and_then(Process::ended) {
+                bail!(
+                    "{process} ended by itself ({ending}):\n{}",
+                    tail(&supervised.process().log())
+                );
             }
         }
         Ok(())
@@ -256,20 +267,20 @@ impl Cluster {
 
     /// Copies every log into `folder`.
     pub fn save_logs(&self, folder: &Path) -> Result<()> {
-        for part in self.parts() {
-            fs::copy(self.log_path(part), folder.join(format!("{part}.log")))?;
+        for process in self.parts() {
+            fs::copy(self.log_path(process), folder.join(format!("{process}.log")))?;
         }
         Ok(())
     }
 
-    fn log_path(&self, part: Part) -> PathBuf {
-        self.dir().join(format!("{part}.log"))
+    fn log_path(&self, process: Part) -> PathBuf {
+        self.dir().join(format!("{process}.log"))
     }
 
     fn show_logs(&mut self) {
-        for (part, seat) in &self.processes {
-            let log = seat.process.as_ref().map(Process::log).unwrap_or_default();
-            eprintln!("---- {part} ({:?}) ----\n{}", seat.state, tail(&log));
+        for (process, supervised) in &self.processes {
+            let log = supervised.process.as_ref().map(Process::log).unwrap_or_default();
+            eprintln!("---- {process} ({:?}) ----\n{}", supervised.state, tail(&log));
         }
         self.dir.disable_cleanup(true);
         eprintln!("the whole logs are in {}", self.dir().display());

@@ -15,9 +15,12 @@ pub const MEMBERS: usize = 3;
 
 /// The command that runs one of `members`, or runs it again on the data that it left.
 pub fn command(index: usize, members: &[&Seat], dir: &Path) -> Command {
-    let url = |seat: &Seat| format!("http://{}", seat.peer);
-    let all: Vec<_> =
-        members.iter().enumerate().map(|(i, seat)| format!("e{i}={}", url(seat))).collect();
+    let url = |supervised: &Seat| format!("http://{}", supervised.peer);
+    let all: Vec<_> = members
+        .iter()
+        .enumerate()
+        .map(|(i, supervised)| format!("e{i}={}", url(supervised)))
+        .collect();
     let (clients, peers) = (format!("http://{}", members[index].client), url(members[index]));
     let mut command = Command::new("etcd");
     command.args(["--name", &format!("e{index}"), "--initial-cluster", &all.join(",")]);

@@ -5,19 +5,22 @@ use std::process::Command;
 use crate::{Cluster, Part, Seat, Store, etcd};
 
 impl Cluster {
-    pub(crate) fn command_for(&self, part: Part) -> Command {
-        let mut command = match part {
+    pub(crate) fn command_for(&self, process: Part) -> Command {
+        let mut command = match process {
             Part::Node(index) => self.node_command(index),
             Part::Controller(index) => self.controller_command(index),
             Part::Etcd(index) => etcd::command(index, &self.etcd_members(), self.dir()),
         };
-        command.args(&self.supervised(part).flags);
+        command.args(&self.supervised(process).flags);
         command
     }
 
     /// The client URLs of etcd's members, with commas between.
     pub fn etcd_urls(&self) -> String {
-        let urls = self.etcd_members().into_iter().map(|seat| format!("http://{}", seat.client));
+        let urls = self
+            .etcd_members()
+            .into_iter()
+            .map(|supervised| format!("http://{}", supervised.client));
         urls.collect::<Vec<_>>().join(",")
     }
 
@@ -26,15 +29,15 @@ impl Cluster {
     }
 
     fn node_command(&self, index: usize) -> Command {
-        let (plan, seat) = (self.plan(), self.supervised(Part::Node(index)));
+        let (plan, supervised) = (self.plan(), self.supervised(Part::Node(index)));
         let controllers: Vec<_> = (0..plan.controllers())
             .map(|index| self.supervised(Part::Controller(index)).advertised().to_string())
             .collect();
         let mut command = self.operator().command(&["node"]);
-        command.args(["--listen", &seat.client.to_string()]);
-        command.args(["--peer-listen", &seat.peer.to_string()]);
-        command.args(["--peer-advertise", &seat.advertised().to_string()]);
-        command.args(["--http", &seat.http.to_string()]);
+        command.args(["--listen", &supervised.client.to_string()]);
+        command.args(["--peer-listen", &supervised.peer.to_string()]);
+        command.args(["--peer-advertise", &supervised.advertised().to_string()]);
+        command.args(["--http", &supervised.http.to_string()]);
         command.args(["--controller", &controllers.join(",")]);
         command.args(["--host", &format!("host{}", plan.host_of(index))]);
         if let Some(rack) = plan.rack_of(index) {
@@ -45,9 +48,14 @@ impl Cluster {
     }
 
     fn controller_command(&self, index: usize) -> Command {
-        let (plan, seat) = (self.plan(), self.supervised(Part::Controller(index)));
+        let (plan, supervised) = (self.plan(), self.supervised(Part::Controller(index)));
         let mut command = self.operator().command(&["controller"]);
-        command.args(["--listen", &seat.peer.to_string(), "--http", &seat.http.to_string()]);
+        command.args([
+            "--listen",
+            &supervised.peer.to_string(),
+            "--http",
+            &supervised.http.to_string(),
+        ]);
         command.args(["--code", &format!("{}+{}", plan.k, plan.m)]);
         command.args(["--nodes", &plan.nodes.to_string()]);
         match plan.store {

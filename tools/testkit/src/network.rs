@@ -67,8 +67,8 @@ impl Network {
     }
 
     /// Sets what becomes of all that `from` sends to `to`, whichever of them dialled.
-    pub fn set(&self, from: Part, to: Part, passage: Passage) {
-        self.wiring.link(from, to).send_modify(|link| link.passage = passage);
+    pub fn set(&self, from: Part, to: Part, mode: Passage) {
+        self.wiring.link(from, to).send_modify(|link| link.passage = mode);
     }
 
     /// Breaks the connections between two processes, and loses whatever was in flight.
@@ -89,25 +89,25 @@ impl Network {
     /// gate comes first, or the process could advertise a port that refuses.
     pub(crate) fn open_gate(
         &mut self,
-        part: Part,
+        process: Part,
         front: SocketAddr,
         back: SocketAddr,
     ) -> Result<()> {
         let listener = self.runtime.block_on(TcpListener::bind(front))?;
-        let gate = self.runtime.spawn(keep_gate(self.wiring.clone(), part, listener, back));
-        self.gates.insert(part, gate);
+        let gate = self.runtime.spawn(keep_gate(self.wiring.clone(), process, listener, back));
+        self.gates.insert(process, gate);
         Ok(())
     }
 
-    /// Learns which process plays `part`.
-    pub(crate) fn admit(&self, part: Part, pid: u32) {
-        self.wiring.pids.lock().unwrap().insert(part, pid);
+    /// Learns which process plays `process`.
+    pub(crate) fn admit(&self, process: Part, pid: u32) {
+        self.wiring.pids.lock().unwrap().insert(process, pid);
     }
 
     /// Closes the gate of a process that has died. What it sent before may still arrive.
-    pub(crate) fn close_gate(&mut self, part: Part) {
-        self.wiring.pids.lock().unwrap().remove(&part);
-        if let Some(gate) = self.gates.remove(&part) {
+    pub(crate) fn close_gate(&mut self, process: Part) {
+        self.wiring.pids.lock().unwrap().remove(&process);
+        if let Some(gate) = self.gates.remove(&process) {
             gate.abort();
             self.runtime.block_on(gate).ok();
         }
@@ -122,24 +122,24 @@ impl Wiring {
     fn caller(&self, from: SocketAddr, to: SocketAddr) -> Option<Part> {
         let socket = Socket::that_dialled(from.port(), to.port())?;
         let pids = self.pids.lock().unwrap().clone();
-        pids.into_iter().find(|&(_, pid)| socket.is_held_by(pid)).map(|(part, _)| part)
+        pids.into_iter().find(|&(_, pid)| socket.is_held_by(pid)).map(|(process, _)| process)
     }
 
     /// Whether the process has ended by itself, and nobody has noticed yet.
-    fn has_ended(&self, part: Part) -> bool {
-        let Some(pid) = self.pids.lock().unwrap().get(&part).copied() else { return false };
+    fn has_ended(&self, process: Part) -> bool {
+        let Some(pid) = self.pids.lock().unwrap().get(&process).copied() else { return false };
         fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
     }
 }
 
-async fn keep_gate(wiring: Arc<Wiring>, part: Part, listener: TcpListener, back: SocketAddr) {
+async fn keep_gate(wiring: Arc<Wiring>, process: Part, listener: TcpListener, back: SocketAddr) {
     loop {
         let accepted = listener.accept().await;
-        if wiring.has_ended(part) {
+        if wiring.has_ended(process) {
             return;
         }
         match accepted {
-            Ok((near, _)) => drop(task::spawn(relay(wiring.clone(), part, near, back))),
+            Ok((near, _)) => drop(task::spawn(relay(wiring.clone(), process, near, back))),
             Err(_) => sleep(Duration::from_millis(10)).await,
         }
     }
@@ -201,8 +201,8 @@ async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &watch::Sende
 /// Waits until bytes that were sent at `sent` may arrive.
 async fn hold(link: &mut watch::Receiver<Link>, sent: Instant) {
     loop {
-        let passage = link.borrow_and_update().passage;
-        match passage {
+        let mode = link.borrow_and_update().passage;
+        match mode {
             Passage::Clear => return,
             Passage::Cut => drop(link.changed().await),
             Passage::Lagging(lag) => tokio::select! {

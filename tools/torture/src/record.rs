@@ -92,10 +92,10 @@ impl Record {
         self.fail_with_story(headline, "");
     }
 
-    pub(crate) fn fail_with_story(&self, headline: String, story: &str) {
+    pub(crate) fn fail_with_story(&self, headline: String, details: &str) {
         let failures = &mut self.findings().failures;
         if failures.len() < MOST_FAILURES {
-            failures.push(Failure { at: self.now(), headline, details: story.to_owned() });
+            failures.push(Failure { at: self.now(), headline, details: details.to_owned() });
         }
     }
 

@@ -64,8 +64,8 @@ fn fault_counts(record: &Record) -> String {
     if marks.is_empty() {
         return "No faults were injected from here.".to_owned();
     }
-    let count = |family: Family| {
-        format!("{} {}", family.name(), marks.iter().filter(|it| it.category == family).count())
+    let count = |category: Family| {
+        format!("{} {}", category.name(), marks.iter().filter(|it| it.category == category).count())
     };
     format!("{} faults: {}.", marks.len(), Family::ALL.map(count).join(", "))
 }

@@ -69,17 +69,17 @@ impl Trial {
 
     fn direct(&self, cluster: &mut Cluster) -> Result<()> {
         let mut load = Load::start(cluster.target(), self.workload.clone(), self.record.clone())?;
-        let mut director = Director::new(cluster, &load, &self.args.episodes())?;
+        let mut nemesis = Director::new(cluster, &load, &self.args.episodes())?;
         let end = self.record.now() + self.args.duration;
         while self.goes_on(end) {
             self.record.require(|| {
-                let (name, recovery) = director.run_next_episode()?;
+                let (name, recovery) = nemesis.run_next_episode()?;
                 let news = format!("{name:<19} recovered in {:4.1} s", recovery.as_secs_f64());
                 println!("{}", report::progress(&self.record, &news));
                 Ok(())
             });
         }
-        let excused = director.into_excused_damage();
+        let excused = nemesis.into_excused_damage();
         println!("Reading everything back");
         load.finish();
         self.record.require(|| self.check_hangs());

@@ -47,16 +47,16 @@ impl Report {
 fn info(context: &mut Context, args: Args) -> Outcome {
     let asked = |name: &str| args.skip(1).iter().any(|word| word.is_keyword(name));
     let everything = args.len() == 1 || asked("all") || asked("default") || asked("everything");
-    let (vitals, mut report) = (context.host.stats(), Report::default());
+    let (stats, mut report) = (context.host.stats(), Report::default());
     for (title, fill) in SECTIONS.iter().filter(|(title, _)| everything || asked(title)) {
         report.heading(title);
-        fill(&mut report, context, &vitals);
+        fill(&mut report, context, &stats);
     }
     context.reply.verbatim(&report.0);
     Ok(())
 }
 
-fn server(report: &mut Report, context: &Context, vitals: &Vitals) {
+fn server(report: &mut Report, context: &Context, stats: &Vitals) {
     report.field("redis_version", REDIS_VERSION);
     report.field("stripewell_version", env!("CARGO_PKG_VERSION"));
     report.field("redis_mode", "cluster");
@@ -67,8 +67,8 @@ fn server(report: &mut Report, context: &Context, vitals: &Vitals) {
         report.field("tcp_port", split_address(&member.profile.client_address).1);
     }
     report.field("server_time_usec", context.now_us);
-    report.field("uptime_in_seconds", vitals.uptime_s);
-    report.field("uptime_in_days", vitals.uptime_s / 86_400);
+    report.field("uptime_in_seconds", stats.uptime_s);
+    report.field("uptime_in_days", stats.uptime_s / 86_400);
 }
 
 fn clients(report: &mut Report, context: &Context, _: &Vitals) {
@@ -110,18 +110,18 @@ fn persistence(report: &mut Report, _: &Context, _: &Vitals) {
     report.field("aof_enabled", 0);
 }
 
-fn stats(report: &mut Report, context: &Context, vitals: &Vitals) {
+fn stats(report: &mut Report, context: &Context, stats: &Vitals) {
     report.field("total_connections_received", context.shared.connections);
     report.field("total_commands_processed", context.shared.requests);
     report.field("total_error_replies", context.shared.errors);
     report.field("evicted_keys", 0);
-    report.field("key_reads", vitals.reads.count());
-    report.field("key_writes", vitals.writes.count());
-    report.field("key_refusals", vitals.refusals);
-    report.field("repair_pending_bytes", vitals.repair_pending_bytes);
-    report.field("repair_done_bytes", vitals.repair_done_bytes);
-    report.field("damaged_data_pages", vitals.damaged_data_pages);
-    report.field("damaged_parity_pages", vitals.damaged_parity_pages);
+    report.field("key_reads", stats.reads.count());
+    report.field("key_writes", stats.writes.count());
+    report.field("key_refusals", stats.refusals);
+    report.field("repair_pending_bytes", stats.repair_pending_bytes);
+    report.field("repair_done_bytes", stats.repair_done_bytes);
+    report.field("damaged_data_pages", stats.damaged_data_pages);
+    report.field("damaged_parity_pages", stats.damaged_parity_pages);
 }
 
 fn replication(report: &mut Report, _: &Context, _: &Vitals) {
@@ -130,14 +130,14 @@ fn replication(report: &mut Report, _: &Context, _: &Vitals) {
     report.field("master_repl_offset", 0);
 }
 
-fn cluster(report: &mut Report, context: &Context, vitals: &Vitals) {
+fn cluster(report: &mut Report, context: &Context, stats: &Vitals) {
     report.field("cluster_enabled", 1);
     if let Some(map) = context.host.map() {
         report.field("code", format_args!("{}+{}", map.code.k, map.code.m));
         report.field("map_version", map.version());
     }
-    report.field("lanes", vitals.lane_bytes.len());
-    report.field("controllers_heard", vitals.controllers_heard);
+    report.field("lanes", stats.lane_bytes.len());
+    report.field("controllers_heard", stats.controllers_heard);
 }
 
 fn keyspace(report: &mut Report, _: &Context, Vitals { keys, expiring_keys, .. }: &Vitals) {

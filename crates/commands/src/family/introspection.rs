@@ -208,11 +208,10 @@ fn docs(context: &mut Context, args: Args) -> Outcome {
 
 fn write_docs(command: &Command, reply: &mut Writer) {
     let top = command.name.split('|').next();
-    let family =
-        FAMILIES.iter().find(|family| family.commands().any(|known| Some(known.name) == top));
+    let group = FAMILIES.iter().find(|group| group.commands().any(|known| Some(known.name) == top));
     reply.key(command.name).map(if command.subcommands.is_empty() { 2 } else { 3 });
     reply.key("summary").bulk(command.summary);
-    reply.key("group").bulk(family.expect("every command has a family").group);
+    reply.key("group").bulk(group.expect("every command has a family").group);
     if !command.subcommands.is_empty() {
         reply.key("subcommands").map(command.subcommands.len());
         command.subcommands.iter().for_each(|subcommand| write_docs(subcommand, reply));

@@ -141,12 +141,12 @@ fn resume(
     body: impl FnOnce(&mut Context, &mut Sweep) -> Outcome,
 ) -> Outcome {
     let kept = context.session().scan.take();
-    context.shared.session_bytes -= kept.as_ref().map_or(0, |sweep| sweep.held_bytes());
-    let mut sweep = kept.unwrap_or_else(|| Box::new(Sweep { cursor: start, ..Sweep::default() }));
-    let outcome = body(context, &mut sweep);
+    context.shared.session_bytes -= kept.as_ref().map_or(0, |scan| scan.held_bytes());
+    let mut scan = kept.unwrap_or_else(|| Box::new(Sweep { cursor: start, ..Sweep::default() }));
+    let outcome = body(context, &mut scan);
     if let Err(Failure::Wait | Failure::Yield) = outcome {
-        context.shared.session_bytes += sweep.held_bytes();
-        context.session().scan = Some(sweep);
+        context.shared.session_bytes += scan.held_bytes();
+        context.session().scan = Some(scan);
     }
     outcome
 }
@@ -154,13 +154,13 @@ fn resume(
 /// Takes one `step` for each of this node's lanes that the sweep has yet to pass.
 fn each_lane(
     context: &mut Context,
-    sweep: &mut Sweep,
+    scan: &mut Sweep,
     mut step: impl FnMut(&mut Context, &mut Sweep, LaneId) -> Outcome,
 ) -> Outcome {
     let lanes = own_lanes(context)?;
-    while let Some(cursor) = sweep.cursor.next_in_lanes(&lanes) {
-        step(context, sweep, cursor.lane)?;
-        sweep.cursor = cursor.advance(0);
+    while let Some(cursor) = scan.cursor.next_in_lanes(&lanes) {
+        step(context, scan, cursor.lane)?;
+        scan.cursor = cursor.advance(0);
         context.meter.yield_if_due()?;
     }
     Ok(())
@@ -189,28 +189,28 @@ impl Search<'_> {
     };
 
     /// Goes through `lanes` from the sweep's cursor.
-    fn run(self, context: &mut Context, sweep: &mut Sweep, lanes: &[LaneId]) -> Outcome {
+    fn run(self, context: &mut Context, scan: &mut Sweep, lanes: &[LaneId]) -> Outcome {
         loop {
-            self.match_batch(context, sweep)?;
-            let is_enough = |most| sweep.visited >= most || sweep.found.len() >= MAX_SCAN_BYTES;
-            if sweep.count == self.max_found || self.max_visited.is_some_and(is_enough) {
+            self.match_batch(context, scan)?;
+            let is_enough = |most| scan.visited >= most || scan.found.len() >= MAX_SCAN_BYTES;
+            if scan.count == self.max_found || self.max_visited.is_some_and(is_enough) {
                 return Ok(());
             }
             let is_partial = self.max_visited.is_some();
-            if !is_partial && sweep.cursor.within != 0 && !lanes.contains(&sweep.cursor.lane) {
+            if !is_partial && scan.cursor.within != 0 && !lanes.contains(&scan.cursor.lane) {
                 return fail(LANE_MOVED);
             }
-            let Some(cursor) = sweep.cursor.next_in_lanes(lanes) else { return Ok(()) };
-            match self.read_batch(context, sweep, cursor) {
-                Err(Failure::Wait) if is_partial && sweep.visited > 0 => return Ok(()),
+            let Some(cursor) = scan.cursor.next_in_lanes(lanes) else { return Ok(()) };
+            match self.read_batch(context, scan, cursor) {
+                Err(Failure::Wait) if is_partial && scan.visited > 0 => return Ok(()),
                 outcome => outcome?,
             }
             context.meter.yield_if_due()?;
         }
     }
 
-    fn read_batch(self, context: &mut Context, sweep: &mut Sweep, at: Cursor) -> Outcome {
-        let count = self.max_visited.map_or(usize::MAX, |most| most - sweep.visited);
+    fn read_batch(self, context: &mut Context, scan: &mut Sweep, at: Cursor) -> Outcome {
+        let count = self.max_visited.map_or(usize::MAX, |most| most - scan.visited);
         let (batch, visited, next) = on_lane(context, at.lane, |space| {
             let (mut batch, mut visited) = (OwnedArgs::default(), 0);
             let next =
@@ -224,23 +224,23 @@ impl Search<'_> {
                 })?;
             Ok((batch, visited, next))
         })?;
-        (sweep.batch, sweep.matched, sweep.cursor) = (batch, 0, at.advance(next));
-        sweep.visited += usize::max(visited, 1);
+        (scan.batch, scan.matched, scan.cursor) = (batch, 0, at.advance(next));
+        scan.visited += usize::max(visited, 1);
         Ok(())
     }
 
-    fn match_batch(self, context: &Context, sweep: &mut Sweep) -> Outcome {
-        while sweep.count < self.max_found
-            && let Some(key) = sweep.batch.as_args().get(sweep.matched)
+    fn match_batch(self, context: &Context, scan: &mut Sweep) -> Outcome {
+        while scan.count < self.max_found
+            && let Some(key) = scan.batch.as_args().get(scan.matched)
         {
             if self.pattern.matches(key, context.meter)? {
-                sweep.count += 1;
+                scan.count += 1;
                 if !self.counts_only {
-                    Writer::new(&mut sweep.found, context.reply.protocol).bulk(key);
-                    context.meter.check_size(sweep.found.len())?;
+                    Writer::new(&mut scan.found, context.reply.protocol).bulk(key);
+                    context.meter.check_size(scan.found.len())?;
                 }
             }
-            sweep.matched += 1;
+            scan.matched += 1;
             context.meter.yield_if_due()?;
         }
         Ok(())
@@ -256,27 +256,27 @@ fn own_lane_of(context: &Context, slot: Slot) -> Outcome<Vec<LaneId>> {
 
 pub fn count_keys_in_slot(context: &mut Context, slot: Slot) -> Outcome {
     let search = Search { slot: Some(slot), counts_only: true, ..Search::ALL };
-    resume(context, Cursor::default(), |context, sweep| {
-        search.run(context, sweep, &own_lane_of(context, slot)?)?;
-        context.reply.count(sweep.count);
+    resume(context, Cursor::default(), |context, scan| {
+        search.run(context, scan, &own_lane_of(context, slot)?)?;
+        context.reply.count(scan.count);
         Ok(())
     })
 }
 
 pub fn list_keys_in_slot(context: &mut Context, slot: Slot, max_found: usize) -> Outcome {
     let search = Search { slot: Some(slot), max_found, ..Search::ALL };
-    resume(context, Cursor::default(), |context, sweep| {
-        search.run(context, sweep, &own_lane_of(context, slot)?)?;
-        sweep.write_found(&mut context.reply);
+    resume(context, Cursor::default(), |context, scan| {
+        search.run(context, scan, &own_lane_of(context, slot)?)?;
+        scan.write_found(&mut context.reply);
         Ok(())
     })
 }
 
 fn keys(context: &mut Context, args: Args) -> Outcome {
     let search = Search { pattern: Glob::new(&args[1])?, ..Search::ALL };
-    resume(context, Cursor::default(), |context, sweep| {
-        search.run(context, sweep, &own_lanes(context)?)?;
-        sweep.write_found(&mut context.reply);
+    resume(context, Cursor::default(), |context, scan| {
+        search.run(context, scan, &own_lanes(context)?)?;
+        scan.write_found(&mut context.reply);
         Ok(())
     })
 }
@@ -285,25 +285,23 @@ fn scan(context: &mut Context, args: Args) -> Outcome {
     let start = Cursor::from_number(parse_cursor(&args[1])?);
     let ScanOptions { pattern, kind, count } = ScanOptions::parse(args.skip(2))?;
     let search = Search { pattern, kind, max_visited: Some(count), ..Search::ALL };
-    resume(context, start, |context, sweep| {
+    resume(context, start, |context, scan| {
         let lanes = own_lanes(context)?;
-        search.run(context, sweep, &lanes)?;
+        search.run(context, scan, &lanes)?;
         context.reply.array(2);
-        context
-            .reply
-            .bulk(sweep.cursor.next_in_lanes(&lanes).map_or(0, Cursor::number).to_string());
-        sweep.write_found(&mut context.reply);
+        context.reply.bulk(scan.cursor.next_in_lanes(&lanes).map_or(0, Cursor::number).to_string());
+        scan.write_found(&mut context.reply);
         Ok(())
     })
 }
 
 fn dbsize(context: &mut Context, _: Args) -> Outcome {
-    resume(context, Cursor::default(), |context, sweep| {
-        each_lane(context, sweep, |context, sweep, lane| {
-            sweep.count += on_lane(context, lane, |space| space.usage())?.keys as usize;
+    resume(context, Cursor::default(), |context, scan| {
+        each_lane(context, scan, |context, scan, lane| {
+            scan.count += on_lane(context, lane, |space| space.usage())?.keys as usize;
             Ok(())
         })?;
-        context.reply.count(sweep.count);
+        context.reply.count(scan.count);
         Ok(())
     })
 }
@@ -314,15 +312,15 @@ fn flush(context: &mut Context, args: Args) -> Outcome {
     {
         return fail(SYNTAX);
     }
-    resume(context, Cursor::default(), |context, sweep| {
-        let outcome = each_lane(context, sweep, |context, sweep, lane| {
+    resume(context, Cursor::default(), |context, scan| {
+        let outcome = each_lane(context, scan, |context, scan, lane| {
             on_lane(context, lane, |space| space.clear())?;
-            sweep.count += 1;
+            scan.count += 1;
             Ok(())
         });
         match outcome {
             // The usual errors promise that nothing was applied.
-            Err(Failure::Reply(error)) if sweep.count > 0 => {
+            Err(Failure::Reply(error)) if scan.count > 0 => {
                 fail(format!("UNCERTAIN Only some keys were deleted: {error}"))
             }
             outcome => outcome.map(|()| context.reply.ok()),
@@ -331,16 +329,16 @@ fn flush(context: &mut Context, args: Args) -> Outcome {
 }
 
 fn randomkey(context: &mut Context, _: Args) -> Outcome {
-    resume(context, Cursor::default(), |context, sweep| {
-        each_lane(context, sweep, |context, sweep, lane| {
+    resume(context, Cursor::default(), |context, scan| {
+        each_lane(context, scan, |context, scan, lane| {
             // A fresh draw at each offer could need a fresh page each time, and never finish.
-            let random = *sweep.draw.get_or_insert_with(|| context.shared.random.next());
+            let random = *scan.draw.get_or_insert_with(|| context.shared.random.next());
             if let Some(key) = on_lane(context, lane, |space| space.random_key(random))? {
-                sweep.batch.push(&key);
+                scan.batch.push(&key);
             }
             Ok(())
         })?;
-        let keys = sweep.batch.as_args();
+        let keys = scan.batch.as_args();
         context.reply.optional_bulk(keys.get(context.shared.random.below(keys.len())));
         Ok(())
     })

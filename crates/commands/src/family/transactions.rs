@@ -77,11 +77,11 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
         existed = keys.iter().map(|key| txn.keys.exists(key)).collect::<Outcome<_>>()?;
         Ok(())
     })?;
-    let tenure = lane_generation(context, slot)?;
+    let generation = lane_generation(context, slot)?;
     let mut own = std::mem::take(&mut context.session().watches);
     context.shared.session_bytes -= own.held_bytes();
     for (key, existed) in keys.iter().zip(existed) {
-        context.shared.watches.begin(&mut own, key, tenure, existed);
+        context.shared.watches.begin(&mut own, key, generation, existed);
     }
     context.shared.session_bytes += own.held_bytes();
     context.session().watches = own;
@@ -215,10 +215,10 @@ fn expected_keys<'w>(
     watches: &'w SessionWatches,
     slot: Option<Slot>,
 ) -> Outcome<Option<Vec<Expected<'w>>>> {
-    let tenure = lane_generation(context, slot)?;
+    let generation = lane_generation(context, slot)?;
     let expected = watches.iter().map(|(key, watch)| {
-        let intact = tenure.is_some()
-            && watch.generation == tenure
+        let intact = generation.is_some()
+            && watch.generation == generation
             && !context.shared.watches.was_written(watch);
         intact.then_some((key, watch.existed))
     });

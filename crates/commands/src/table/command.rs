@@ -130,17 +130,17 @@ const fn declare(
     name: &'static str,
     arity: i8,
     flags: &[Flag],
-    run: Run,
+    handler: Run,
     summary: &'static str,
 ) -> Command {
     match flags {
-        [first, rest @ ..] => declare(name, arity, rest, run, summary).with_flags(*first),
+        [first, rest @ ..] => declare(name, arity, rest, handler, summary).with_flags(*first),
         [] => Command {
             name,
             arity,
             flags: 0,
             keys: KeyWords::None,
-            handler: run,
+            handler,
             subcommands: &[],
             summary,
             difference: None,

@@ -7,11 +7,11 @@ use crate::family::FAMILIES;
 /// The manual of commands, in Markdown.
 pub fn manual() -> String {
     let mut text = include_str!("preface.md").to_owned();
-    for family in FAMILIES {
-        text += &format!("\n## {}\n\n", family.title);
+    for group in FAMILIES {
+        text += &format!("\n## {}\n\n", group.title);
         text += "| command | what it does | works in | how it differs from Redis |\n|---|---|---|---|\n";
         // DEBUG is in no release build.
-        let released = family.commands().filter(|command| command.name != "debug");
+        let released = group.commands().filter(|command| command.name != "debug");
         let mut commands: Vec<_> = released.flat_map(callable).collect();
         commands.sort_by_key(|command| command.name);
         text.extend(commands.into_iter().map(row));

@@ -83,14 +83,14 @@ impl Twins {
 
     fn both(&mut self, client: usize, words: &Words) -> [Vec<u8>; 2] {
         let random = &mut self.requests.0;
-        let upset = |random: &mut fastrand::Rng| match random.u8(..4) {
+        let fault = |random: &mut fastrand::Rng| match random.u8(..4) {
             0 => Upset::Wait,
             1 => Upset::Nothing,
             _ => Upset::AbsentAfter(random.u32(..40)),
         };
         // A SCAN that must wait rightly returns early, with a cursor that Redis has no need of.
         let upsets = if words[0] == b"scan" { 0 } else { random.u8(..4) };
-        self.ours.host.faults = (0..upsets).map(|_| upset(random)).collect();
+        self.ours.host.faults = (0..upsets).map(|_| fault(random)).collect();
         let shown: Vec<_> =
             words.iter().map(|word| format!("\"{}\"", word.escape_ascii())).collect();
         self.recent.drain(..self.recent.len().saturating_sub(8));

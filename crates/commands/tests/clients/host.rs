@@ -115,8 +115,8 @@ impl Host for TestHost {
             }
             Route::Lost => return Err(Stop::Refused("CLUSTERDOWN lost")),
         }
-        let upset = self.faults.pop().unwrap_or(Upset::Nothing);
-        let accesses = match upset {
+        let fault = self.faults.pop().unwrap_or(Upset::Nothing);
+        let accesses = match fault {
             Upset::Wait => return Err(Stop::Wait),
             Upset::AbsentAfter(accesses) => accesses,
             Upset::Nothing | Upset::Refuse(_) => u32::MAX,
@@ -133,7 +133,7 @@ impl Host for TestHost {
             "a halt was swallowed"
         );
 
-        let stop = match (upset, outcome) {
+        let stop = match (fault, outcome) {
             (Upset::AbsentAfter(_), _) => Stop::Wait,
             (Upset::Refuse(error), _) => Stop::Refused(error),
             (_, Err(_)) => Stop::Refused("OOM full"),

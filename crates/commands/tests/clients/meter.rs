@@ -17,10 +17,10 @@ const STEP_US: u64 = 100;
 
 /// A node whose clocks stand still until `prepare` is done.
 fn timed(prepare: impl FnOnce(&mut Desk)) -> Desk {
-    let mut desk = Desk::with(clocks::stepping(0, 0));
-    prepare(&mut desk);
+    let mut clients = Desk::with(clocks::stepping(0, 0));
+    prepare(&mut clients);
     clocks::set_steps(STEP_US, STEP_US);
-    desk
+    clients
 }
 
 fn request(start: &str, rest: impl IntoIterator<Item = String>) -> Vec<String> {
@@ -41,19 +41,19 @@ fn slow_pattern() -> String {
 }
 
 #[track_caller]
-fn runs_out_of_time(desk: &mut Desk, words: &[String]) {
+fn runs_out_of_time(clients: &mut Desk, words: &[String]) {
     let began_us = clocks::cpu_time_us();
-    let reply = desk.send(words);
+    let reply = clients.send(words);
     assert!(reply == OUT_OF_TIME, "{} {} gave {reply:.100}", words[0], words.len());
     assert!(clocks::cpu_time_us() - began_us < 26_000);
 }
 
 #[test]
 fn any_command_that_takes_too_long_is_rolled_back() {
-    let mut desk = timed(|desk| {
-        desk.send(&request("hset {k}many", pairs(40_000)));
-        desk.send(&["hset", "{k}long", &"a".repeat(20_000), "v"]);
-        desk.ask("setrange {k}text 3000 v");
+    let mut clients = timed(|clients| {
+        clients.send(&request("hset {k}many", pairs(40_000)));
+        clients.send(&["hset", "{k}long", &"a".repeat(20_000), "v"]);
+        clients.ask("setrange {k}text 3000 v");
     });
     for words in [
         request("mset", pairs(40_000)),
@@ -72,17 +72,18 @@ fn any_command_that_takes_too_long_is_rolled_back() {
         request("command info", vec!["cluster".to_owned(); 5_000]),
         request("command docs", vec!["cluster".to_owned(); 5_000]),
     ] {
-        runs_out_of_time(&mut desk, &words);
+        runs_out_of_time(&mut clients, &words);
     }
-    assert_eq!(desk.ask("dbsize"), "3");
-    assert_eq!(desk.ask("hlen {k}many"), "40000");
-    assert_eq!(desk.clients.held_bytes(), 0);
+    assert_eq!(clients.ask("dbsize"), "3");
+    assert_eq!(clients.ask("hlen {k}many"), "40000");
+    assert_eq!(clients.clients.held_bytes(), 0);
 }
 
 #[test]
 fn a_list_of_very_many_clients_is_bounded() {
-    let mut desk = timed(|desk| (0..100_000).for_each(|_| _ = desk.clients.open("10.1.1.3:3", 0)));
-    runs_out_of_time(&mut desk, &request("client list", []));
+    let mut clients =
+        timed(|clients| (0..100_000).for_each(|_| _ = clients.clients.open("10.1.1.3:3", 0)));
+    runs_out_of_time(&mut clients, &request("client list", []));
 }
 
 #[test]
@@ -93,122 +94,124 @@ fn a_transaction_shares_one_meter_and_is_rolled_back_whole() {
         ("incrbyfloat {k}n 1e-4900", 1_000),
         ("eval \"return 1\" 0", 1_000),
     ] {
-        let mut desk = timed(|desk| {
-            desk.ask("client setname before; multi; client setname after; set k v");
-            (0..times).for_each(|_| assert_eq!(desk.ask(queued), "QUEUED"));
+        let mut clients = timed(|clients| {
+            clients.ask("client setname before; multi; client setname after; set k v");
+            (0..times).for_each(|_| assert_eq!(clients.ask(queued), "QUEUED"));
         });
-        runs_out_of_time(&mut desk, &request("exec", []));
-        assert_eq!(desk.ask("dbsize"), "0");
-        assert_eq!(desk.ask("client getname"), "before");
+        runs_out_of_time(&mut clients, &request("exec", []));
+        assert_eq!(clients.ask("dbsize"), "0");
+        assert_eq!(clients.ask("client getname"), "before");
     }
 }
 
 #[test]
 fn a_transaction_that_does_not_run_leaves_its_connection_as_it_was() {
-    let mut desk = Desk::new();
-    desk.ask("watch k; multi; unwatch; client setname after");
-    desk.other_asks("set k v");
-    desk.host.faults = vec![Upset::Wait];
-    assert_eq!(desk.ask("exec"), "nil");
-    assert_eq!(desk.ask("client getname"), "nil");
+    let mut clients = Desk::new();
+    clients.ask("watch k; multi; unwatch; client setname after");
+    clients.other_asks("set k v");
+    clients.host.faults = vec![Upset::Wait];
+    assert_eq!(clients.ask("exec"), "nil");
+    assert_eq!(clients.ask("client getname"), "nil");
 }
 
 #[test]
 fn a_command_with_too_many_words_is_refused_before_it_looks_at_them() {
-    let mut desk = Desk::new();
-    format_reply(desk.send(&request("mset", pairs(524_000 / 2))), "at most 100,000 arguments");
-    desk.ask("multi");
-    format_reply(desk.send(&request("info", keys(100_000))), "at most 100,000 arguments");
-    format_reply(desk.ask("exec"), "EXECABORT");
+    let mut clients = Desk::new();
+    format_reply(clients.send(&request("mset", pairs(524_000 / 2))), "at most 100,000 arguments");
+    clients.ask("multi");
+    format_reply(clients.send(&request("info", keys(100_000))), "at most 100,000 arguments");
+    format_reply(clients.ask("exec"), "EXECABORT");
 }
 
 /// Queues writes of so many megabytes, and then commands that only take time.
-fn queue_large_write(desk: &mut Desk, megabytes: usize) {
-    desk.ask("multi");
-    keys(megabytes).for_each(|key| _ = desk.send(&["set", &key, &"v".repeat(1_000_000)]));
-    (0..1_000).for_each(|_| _ = desk.ask("ping"));
+fn queue_large_write(clients: &mut Desk, megabytes: usize) {
+    clients.ask("multi");
+    keys(megabytes).for_each(|key| _ = clients.send(&["set", &key, &"v".repeat(1_000_000)]));
+    (0..1_000).for_each(|_| _ = clients.ask("ping"));
 }
 
 #[test]
 fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
-    let mut desk = timed(|desk| queue_large_write(desk, 8));
+    let mut clients = timed(|clients| queue_large_write(clients, 8));
     let mut retries = 0;
-    let (reply, longest_us) = offer(&mut desk, &["exec"], |_| retries += 1);
+    let (reply, longest_us) = offer(&mut clients, &["exec"], |_| retries += 1);
     assert_eq!((reply, retries), (format!("-{OUT_OF_TIME}\r\n").into_bytes(), 3));
     assert!(longest_us < 22_000, "{longest_us}");
-    assert_eq!(desk.ask("dbsize"), "0");
+    assert_eq!(clients.ask("dbsize"), "0");
 
-    queue_large_write(&mut desk, 8);
-    let (reply, _) = offer(&mut desk, &["exec"], |_| clocks::set_steps(1, 1));
+    queue_large_write(&mut clients, 8);
+    let (reply, _) = offer(&mut clients, &["exec"], |_| clocks::set_steps(1, 1));
     assert!(reply.starts_with(b"*1008\r\n"));
-    assert_eq!(desk.ask("dbsize"), "8");
+    assert_eq!(clients.ask("dbsize"), "8");
 }
 
 #[test]
 fn a_write_too_large_for_a_followers_turn_is_refused() {
-    let mut desk = Desk::new();
-    queue_large_write(&mut desk, 10);
-    format_reply(desk.ask("exec"), "may change at most 9 MiB");
-    assert_eq!(desk.ask("dbsize"), "0");
+    let mut clients = Desk::new();
+    queue_large_write(&mut clients, 10);
+    format_reply(clients.ask("exec"), "may change at most 9 MiB");
+    assert_eq!(clients.ask("dbsize"), "0");
 }
 
 #[test]
 fn pauses_of_the_process_fail_no_request() {
-    let mut desk = Desk::with(clocks::stepping(5_000_000, 1));
-    assert_eq!(desk.send(&request("mset", pairs(5_000))), "OK");
-    assert_eq!(desk.send(&request("exists", keys(5_000))), "5000");
+    let mut clients = Desk::with(clocks::stepping(5_000_000, 1));
+    assert_eq!(clients.send(&request("mset", pairs(5_000))), "OK");
+    assert_eq!(clients.send(&request("exists", keys(5_000))), "5000");
 }
 
 #[test]
 fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
-    let mut desk =
-        timed(|desk| _ = desk.ask("multi; incr n; eval \"return redis.call('incr', 'n')\" 1 n"));
+    let mut clients = timed(|clients| {
+        _ = clients.ask("multi; incr n; eval \"return redis.call('incr', 'n')\" 1 n")
+    });
     clocks::set_steps(15_000, 15_000);
-    let (reply, _) = offer(&mut desk, &["exec"], |_| clocks::set_steps(1, 1));
+    let (reply, _) = offer(&mut clients, &["exec"], |_| clocks::set_steps(1, 1));
     assert_eq!(reply, b"*2\r\n:1\r\n:2\r\n");
 }
 
 #[test]
 fn a_small_request_reads_no_clock() {
     let unread = || panic!("a clock was read");
-    let mut desk = Desk::with(Settings { stopwatch_us: unread, cpu_time_us: unread, ..SETTINGS });
-    assert_eq!(desk.ask("set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k"), "v");
+    let mut clients =
+        Desk::with(Settings { stopwatch_us: unread, cpu_time_us: unread, ..SETTINGS });
+    assert_eq!(clients.ask("set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k"), "v");
 }
 
 #[test]
 fn a_slow_read_is_not_run_again_to_look_back() {
-    let mut desk = timed(|_| {});
-    desk.send(&request("mget", keys(10)));
-    assert!(desk.host.could_rerun);
-    desk.send(&request("mget", keys(4_000)));
-    assert!(!desk.host.could_rerun);
+    let mut clients = timed(|_| {});
+    clients.send(&request("mget", keys(10)));
+    assert!(clients.host.could_rerun);
+    clients.send(&request("mget", keys(4_000)));
+    assert!(!clients.host.could_rerun);
 }
 
 #[test]
 fn no_reply_outgrows_the_limit_whichever_command_writes_it() {
-    let mut desk =
+    let mut clients =
         Desk::with(Settings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS });
     let words = request("command getkeys mget", vec!["k".repeat(100); 90_000]);
     let (mut input, mut reply) = (Vec::new(), Vec::new());
     encode_request(&mut input, &words);
-    desk.clients.step(desk.ids[0], &input, &mut desk.host, &mut reply);
+    clients.clients.step(clients.ids[0], &input, &mut clients.host, &mut reply);
     format_reply(String::from_utf8_lossy(&reply).into(), "less on a node with under 4 GiB");
     assert!(reply.capacity() <= 6 << 20);
 }
 
 /// Offers a request until it is answered. Gives its reply, and the longest that an offer took.
-fn offer(desk: &mut Desk, words: &[&str], mut between: impl FnMut(&mut Desk)) -> (Vec<u8>, u64) {
+fn offer(clients: &mut Desk, words: &[&str], mut between: impl FnMut(&mut Desk)) -> (Vec<u8>, u64) {
     let (mut input, mut reply, mut longest_us) = (Vec::new(), Vec::new(), 0);
     encode_request(&mut input, words);
     for yields in 0.. {
         let began_us = clocks::cpu_time_us();
-        let step = desk.clients.step(desk.ids[0], &input, &mut desk.host, &mut reply);
+        let step = clients.clients.step(clients.ids[0], &input, &mut clients.host, &mut reply);
         longest_us = longest_us.max(clocks::cpu_time_us() - began_us);
         if step != Step::Yielded {
             assert!(yields > 0, "{} never yielded", words[0]);
             break;
         }
-        between(desk);
+        between(clients);
     }
     (reply, longest_us)
 }
@@ -223,31 +226,33 @@ fn members(reply: &Reply<'_>) -> Vec<String> {
 
 #[test]
 fn keys_yields_and_lists_each_key_once_however_many_there_are() {
-    let mut desk = timed(|desk| {
+    let mut clients = timed(|clients| {
         let all: Vec<_> = pairs(510_000).collect();
-        all.chunks(20_000).for_each(|some| _ = desk.send(&request("mset", some.to_vec())));
+        all.chunks(20_000).for_each(|some| _ = clients.send(&request("mset", some.to_vec())));
     });
     let mut most_held = 0;
-    let (reply, longest_us) =
-        offer(&mut desk, &["keys", "*"], |desk| most_held = desk.clients.held_by(desk.ids[0]));
+    let (reply, longest_us) = offer(&mut clients, &["keys", "*"], |clients| {
+        most_held = clients.clients.held_by(clients.ids[0])
+    });
     let listed = members(&Reply::parse(&reply).unwrap().unwrap().0);
     assert_eq!(listed.len(), 510_000);
     assert!(BTreeSet::from_iter(listed) == keys(510_000).collect());
     assert!(longest_us < 4_000 && most_held > reply.len() / 2, "{longest_us} {most_held}");
-    assert_eq!(desk.clients.held_bytes(), 0);
+    assert_eq!(clients.clients.held_bytes(), 0);
 
-    let (count, _) = offer(&mut desk, &["cluster", "countkeysinslot", "7629"], |_| {});
+    let (count, _) = offer(&mut clients, &["cluster", "countkeysinslot", "7629"], |_| {});
     assert_eq!(count, b":510000\r\n");
 }
 
 #[test]
 fn a_scan_with_a_slow_pattern_yields_between_keys() {
     let name = |number: usize| format!("{number:04}{}{}", "a".repeat(1000), ["b", "c"][number % 2]);
-    let mut desk = timed(|desk| (0..40).for_each(|n| _ = desk.send(&["set", &name(n), "v"])));
+    let mut clients =
+        timed(|clients| (0..40).for_each(|n| _ = clients.send(&["set", &name(n), "v"])));
     // One key may read the clock some hundred times.
     clocks::set_steps(10, 10);
     let (reply, longest_us) =
-        offer(&mut desk, &["scan", "0", "match", &slow_pattern(), "count", "1000"], |_| {});
+        offer(&mut clients, &["scan", "0", "match", &slow_pattern(), "count", "1000"], |_| {});
     let (reply, _) = Reply::parse(&reply).unwrap().unwrap();
     let found = BTreeSet::from_iter(members(&reply.as_array().unwrap()[1]));
     assert!(found == (0..40).step_by(2).map(name).collect() && longest_us < 5_000);
@@ -255,18 +260,19 @@ fn a_scan_with_a_slow_pattern_yields_between_keys() {
 
 #[test]
 fn sweeps_of_whole_lanes_yield_between_lanes() {
-    let mut desk = timed(|desk| (0..100).for_each(|n| _ = desk.ask(&format!("set {n} v"))));
+    let mut clients =
+        timed(|clients| (0..100).for_each(|n| _ = clients.ask(&format!("set {n} v"))));
     clocks::set_steps(3_000, 3_000);
-    assert_eq!(offer(&mut desk, &["dbsize"], |_| {}).0, b":100\r\n");
-    assert_eq!(offer(&mut desk, &["flushall"], |_| {}).0, b"+OK\r\n");
-    assert_eq!(offer(&mut desk, &["randomkey"], |_| {}).0, b"$-1\r\n");
+    assert_eq!(offer(&mut clients, &["dbsize"], |_| {}).0, b":100\r\n");
+    assert_eq!(offer(&mut clients, &["flushall"], |_| {}).0, b"+OK\r\n");
+    assert_eq!(offer(&mut clients, &["randomkey"], |_| {}).0, b"$-1\r\n");
 }
 
 #[test]
 fn keys_does_not_return_part_of_a_lane_that_has_moved_away() {
-    let mut desk = timed(|desk| _ = desk.send(&request("mset", pairs(2_000))));
-    let (reply, _) = offer(&mut desk, &["keys", "*"], |desk| {
-        let stripe = &mut desk.host.map.as_mut().unwrap().stripes[0];
+    let mut clients = timed(|clients| _ = clients.send(&request("mset", pairs(2_000))));
+    let (reply, _) = offer(&mut clients, &["keys", "*"], |clients| {
+        let stripe = &mut clients.host.map.as_mut().unwrap().stripes[0];
         stripe.places[1].as_mut().unwrap().node = cluster::NodeId(3);
     });
     assert!(reply.starts_with(b"-TRYAGAIN"));
@@ -274,40 +280,40 @@ fn keys_does_not_return_part_of_a_lane_that_has_moved_away() {
 
 #[test]
 fn the_queue_of_a_closed_client_is_dropped_at_once() {
-    let mut desk = Desk::new();
-    format_reply(desk.ask("multi"), "OK");
-    format_reply(desk.ask("set k v"), "QUEUED");
-    desk.clients.close(desk.ids[0]);
-    assert!(desk.clients.held_bytes() == 0 && !desk.clients.has_closed());
+    let mut clients = Desk::new();
+    format_reply(clients.ask("multi"), "OK");
+    format_reply(clients.ask("set k v"), "QUEUED");
+    clients.clients.close(clients.ids[0]);
+    assert!(clients.clients.held_bytes() == 0 && !clients.clients.has_closed());
 }
 
 #[test]
 fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
-    let mut desk = Desk::with(clocks::stepping(1, 1));
+    let mut clients = Desk::with(clocks::stepping(1, 1));
     let script = "local t = {} for i = 1, 1e5 do t[i] = {i} end while true do end";
     let began_us = clocks::cpu_time_us();
-    assert_eq!(desk.send(&["eval", script, "0"]), OUT_OF_TIME);
+    assert_eq!(clients.send(&["eval", script, "0"]), OUT_OF_TIME);
     assert!(clocks::cpu_time_us() - began_us < 16_000);
 }
 
 #[test]
 fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
-    let mut desk = Desk::new();
+    let mut clients = Desk::new();
     format_reply(
-        desk.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))),
+        clients.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))),
         "at most",
     );
     for _ in 0..5 {
-        desk.ids[0] = desk.clients.open("10.1.1.3:3", 0);
-        assert_eq!(desk.send(&request("watch", keys(10_000))), "OK");
-        desk.clients.close(desk.ids[0]);
+        clients.ids[0] = clients.clients.open("10.1.1.3:3", 0);
+        assert_eq!(clients.send(&request("watch", keys(10_000))), "OK");
+        clients.clients.close(clients.ids[0]);
     }
-    assert_eq!(desk.clients.held_bytes(), 0);
+    assert_eq!(clients.clients.held_bytes(), 0);
     for _ in 0..5 {
-        assert!(desk.clients.has_closed());
-        desk.clients.release_closed();
+        assert!(clients.clients.has_closed());
+        clients.clients.release_closed();
     }
-    assert!(!desk.clients.has_closed());
+    assert!(!clients.clients.has_closed());
 }
 
 #[test]

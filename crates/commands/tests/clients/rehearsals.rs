@@ -23,12 +23,12 @@ fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
 
 #[test]
 fn a_rehearsal_breaks_no_watch() {
-    let mut desk = Desk::new();
-    desk.ask("WATCH a");
-    desk.clients.dry_run(b"SET a 1\r\n", 0, &mut |_, work| {
+    let mut clients = Desk::new();
+    clients.ask("WATCH a");
+    clients.clients.dry_run(b"SET a 1\r\n", 0, &mut |_, work| {
         work(&mut Keyspace::new(&mut PlainMemory::default(), Superblock::new(0..=0, 0), 0))
             .unwrap();
         ControlFlow::Continue(())
     });
-    assert_eq!(desk.ask("MULTI;SET a 2;EXEC"), "[OK]");
+    assert_eq!(clients.ask("MULTI;SET a 2;EXEC"), "[OK]");
 }

@@ -6,17 +6,18 @@ use crate::clocks;
 use crate::desk::{Desk, format_reply};
 use crate::host::{SETTINGS, Upset};
 
-fn eval(desk: &mut Desk, script: &str) -> String {
-    desk.send(&["eval", script, "1", "k"])
+fn eval(clients: &mut Desk, script: &str) -> String {
+    clients.send(&["eval", script, "1", "k"])
 }
 
 /// The script writes, and then does `mischief`.
 #[track_caller]
-fn is_rolled_back(desk: &mut Desk, mischief: &str, limit: &str) {
-    let reply = eval(desk, &format!("redis.call('set', KEYS[1], 1) {mischief} return 'survived'"));
+fn is_rolled_back(clients: &mut Desk, mischief: &str, limit: &str) {
+    let reply =
+        eval(clients, &format!("redis.call('set', KEYS[1], 1) {mischief} return 'survived'"));
     assert!(reply.contains(limit), "{mischief} gave {reply:.200}");
-    assert_eq!(desk.ask("exists k"), "0");
-    assert_eq!(eval(desk, "return 1"), "1");
+    assert_eq!(clients.ask("exists k"), "0");
+    assert_eq!(eval(clients, "return 1"), "1");
 }
 
 #[test]
@@ -43,11 +44,11 @@ fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
     let run = "eval 'for i = 1, 50000 do end' 0;".repeat(20);
     let load = (0..20).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
     for requests in [run, load.collect()] {
-        let mut desk = Desk::with(clocks::stepping(100, 100));
-        format_reply(desk.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
-        assert_eq!(desk.ask("exists k"), "0");
+        let mut clients = Desk::with(clocks::stepping(100, 100));
+        format_reply(clients.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
+        assert_eq!(clients.ask("exists k"), "0");
         for alone in requests.split_terminator(';') {
-            assert!(!desk.ask(alone).starts_with("ERR"));
+            assert!(!clients.ask(alone).starts_with("ERR"));
         }
     }
 }
@@ -68,11 +69,11 @@ fn a_greedy_script_is_rolled_back() {
 
 #[test]
 fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
-    let mut desk = Desk::with(clocks::stepping(10, 10));
+    let mut clients = Desk::with(clocks::stepping(10, 10));
     let mut time_us = |strings| {
         let started_us = clocks::cpu_time_us();
         let hoard = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
-        format_reply(eval(&mut desk, &format!("{hoard} while true do end")), "25 ms");
+        format_reply(eval(&mut clients, &format!("{hoard} while true do end")), "25 ms");
         clocks::cpu_time_us() - started_us
     };
     assert!(time_us(60_000) < 20_000 && time_us(0) > 25_000);
@@ -88,7 +89,7 @@ fn a_script_may_take_less_memory_on_a_small_node() {
 
 #[test]
 fn scripts_can_be_turned_off() {
-    let mut desk = Desk::with(Settings { scripts_enabled: false, ..SETTINGS });
+    let mut clients = Desk::with(Settings { scripts_enabled: false, ..SETTINGS });
     let digest = Desk::new().ask("script load 'return 1'");
     for request in [
         "eval 'return 1' 0",
@@ -98,7 +99,7 @@ fn scripts_can_be_turned_off() {
         "script flush; script load 'return 1'",
         "multi; eval 'return 1' 0; exec",
     ] {
-        format_reply(desk.ask(request), "scripts are turned off");
+        format_reply(clients.ask(request), "scripts are turned off");
     }
 }
 
@@ -116,15 +117,15 @@ fn an_absent_page_cannot_be_caught() {
     let script = "local ok = pcall(redis.call, 'incr', KEYS[1]) redis.pcall('incr', KEYS[1]) \
                   return {ok, xpcall(function() return redis.call('incr', KEYS[1]) end, type)}";
     for accesses in 0..60 {
-        let mut desk = Desk::new();
-        desk.host.faults = vec![Upset::AbsentAfter(accesses)];
-        assert_eq!(eval(&mut desk, script), "[1 1 3]");
+        let mut clients = Desk::new();
+        clients.host.faults = vec![Upset::AbsentAfter(accesses)];
+        assert_eq!(eval(&mut clients, script), "[1 1 3]");
     }
 }
 
 #[test]
 fn nothing_passes_from_one_script_to_the_next() {
-    let mut desk = Desk::new();
+    let mut clients = Desk::new();
     for attempt in [
         "leak = 1",
         "_G.leak = 1",
@@ -132,69 +133,70 @@ fn nothing_passes_from_one_script_to_the_next() {
         "rawset(math, 'leak', 1)",
         "table.insert(redis, 1)",
     ] {
-        format_reply(eval(&mut desk, attempt), "readonly table");
+        format_reply(eval(&mut clients, attempt), "readonly table");
     }
-    format_reply(eval(&mut desk, "setmetatable(_G, nil)"), "protected metatable");
-    format_reply(eval(&mut desk, "getmetatable('').__index.leak = 1"), "attempt to index");
-    eval(&mut desk, "KEYS.leak = 1 redis.setresp(3)");
+    format_reply(eval(&mut clients, "setmetatable(_G, nil)"), "protected metatable");
+    format_reply(eval(&mut clients, "getmetatable('').__index.leak = 1"), "attempt to index");
+    eval(&mut clients, "KEYS.leak = 1 redis.setresp(3)");
     assert_eq!(
-        eval(&mut desk, "return {type(KEYS.leak), type(redis.call('get', 'k'))}"),
+        eval(&mut clients, "return {type(KEYS.leak), type(redis.call('get', 'k'))}"),
         "[nil boolean]"
     );
 }
 
 #[test]
 fn there_is_no_way_out() {
-    let mut desk = Desk::new();
+    let mut clients = Desk::new();
     for name in "os io debug package require dofile loadfile load loadstring getfenv setfenv newproxy coroutine".split(' ') {
-        format_reply(eval(&mut desk, &format!("return {name}")), "nonexistent global");
+        format_reply(eval(&mut clients, &format!("return {name}")), "nonexistent global");
     }
     let bytecode_header = "\x1bLuaQ\0\x01\x04\x08\x04\x08\0";
-    format_reply(desk.send(&["eval", bytecode_header, "0"]), "unexpected symbol");
+    format_reply(clients.send(&["eval", bytecode_header, "0"]), "unexpected symbol");
 }
 
 #[test]
 fn extremes_are_errors_rather_than_crashes() {
-    let mut desk = Desk::new();
-    format_reply(eval(&mut desk, "return unpack({}, 0, 2^31 - 1)"), "too many results");
-    format_reply(eval(&mut desk, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"), "too complex");
-    format_reply(eval(&mut desk, "table.insert({}, -2^31, 1)"), "out of range");
-    format_reply(eval(&mut desk, "local function f() return 1 + f() end f()"), "stack overflow");
-    format_reply(eval(&mut desk, "local t = {} t[1] = t return t"), "stack limit");
-    format_reply(eval(&mut desk, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
-    format_reply(eval(&mut desk, "return cjson.decode(('['):rep(1e5))"), "recursion limit");
+    let mut clients = Desk::new();
+    format_reply(eval(&mut clients, "return unpack({}, 0, 2^31 - 1)"), "too many results");
+    format_reply(eval(&mut clients, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"), "too complex");
+    format_reply(eval(&mut clients, "table.insert({}, -2^31, 1)"), "out of range");
+    format_reply(eval(&mut clients, "local function f() return 1 + f() end f()"), "stack overflow");
+    format_reply(eval(&mut clients, "local t = {} t[1] = t return t"), "stack limit");
+    format_reply(eval(&mut clients, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
+    format_reply(eval(&mut clients, "return cjson.decode(('['):rep(1e5))"), "recursion limit");
     // `unpack` gives at most 8,000 values.
     for count in 7950..8010 {
         for function in ["redis.call", "redis.pcall", "redis.sha1hex", "string.find", "bit.bor"] {
             eval(
-                &mut desk,
+                &mut clients,
                 &format!(
                     "local t = {{'mget'}} for i = 2, {count} do t[i] = 'k' end return {function}(unpack(t))"
                 ),
             );
         }
     }
-    assert_eq!(eval(&mut desk, "return 1"), "1");
+    assert_eq!(eval(&mut clients, "return 1"), "1");
 }
 
 #[test]
 fn a_script_has_every_key_of_its_slot_and_no_other() {
-    let mut desk = Desk::new();
-    assert_eq!(eval(&mut desk, "return redis.call('incr', '{k}undeclared')"), "1");
-    format_reply(eval(&mut desk, "return redis.call('incr', 'elsewhere')"), "same slot");
-    format_reply(desk.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
+    let mut clients = Desk::new();
+    assert_eq!(eval(&mut clients, "return redis.call('incr', '{k}undeclared')"), "1");
+    format_reply(eval(&mut clients, "return redis.call('incr', 'elsewhere')"), "same slot");
+    format_reply(clients.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
 }
 
 #[test]
 fn the_cache_keeps_the_scripts_in_use() {
-    let mut desk = Desk::new();
-    let (used, unused) = (desk.ask("script load 'return 1'"), desk.ask("script load 'return 2'"));
+    let mut clients = Desk::new();
+    let (used, unused) =
+        (clients.ask("script load 'return 1'"), clients.ask("script load 'return 2'"));
     for number in 0..3000 {
-        desk.send(&["script", "load", &format!("return '{number}'")]);
-        assert_eq!(desk.ask(&format!("evalsha {} 0", used.to_uppercase())), "1");
+        clients.send(&["script", "load", &format!("return '{number}'")]);
+        assert_eq!(clients.ask(&format!("evalsha {} 0", used.to_uppercase())), "1");
     }
-    format_reply(desk.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
+    format_reply(clients.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
     // A node closes clients to bring this down, which would free no script.
-    assert_eq!(desk.clients.held_bytes(), 0);
-    format_reply(desk.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
+    assert_eq!(clients.clients.held_bytes(), 0);
+    format_reply(clients.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
 }

@@ -26,22 +26,22 @@ fn without_the_password_only_the_door_answers() {
 
 #[test]
 fn the_password_opens_one_connection_until_it_is_reset() {
-    let mut desk = locked();
+    let mut clients = locked();
     for wrong in ["auth sesam", "auth ''", "auth root sesame", "hello 3 auth default open"] {
-        format_reply(desk.ask(wrong), "WRONGPASS");
+        format_reply(clients.ask(wrong), "WRONGPASS");
     }
-    format_reply(desk.ask("hello 3"), "NOAUTH");
-    format_reply(desk.ask("get k"), "NOAUTH");
-    assert_eq!(desk.ask("auth sesame; get k"), "nil");
-    format_reply(desk.other_asks("get k"), "NOAUTH");
-    format_reply(desk.other_asks("hello 3 auth default sesame setname second"), "proto=3");
-    format_reply(desk.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
-    format_reply(desk.ask("reset; get k"), "NOAUTH");
+    format_reply(clients.ask("hello 3"), "NOAUTH");
+    format_reply(clients.ask("get k"), "NOAUTH");
+    assert_eq!(clients.ask("auth sesame; get k"), "nil");
+    format_reply(clients.other_asks("get k"), "NOAUTH");
+    format_reply(clients.other_asks("hello 3 auth default sesame setname second"), "proto=3");
+    format_reply(clients.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
+    format_reply(clients.ask("reset; get k"), "NOAUTH");
 }
 
 #[test]
 fn screening_answers_a_stranger_and_leaves_the_right_password_to_be_run() {
-    let mut desk = locked();
+    let mut clients = locked();
     for (request, screening, reply) in [
         ("auth ses", Screening::Incomplete, ""),
         ("get k\r\nauth sesame\r\n", Screening::Answered { consumed: 7 }, "-NOAUTH"),
@@ -53,25 +53,34 @@ fn screening_answers_a_stranger_and_leaves_the_right_password_to_be_run() {
         ("quit\r\n", Screening::Close, "+OK"),
     ] {
         let mut output = Vec::new();
-        assert_eq!(desk.clients.screen(request.as_bytes(), &mut desk.host, &mut output), screening);
+        assert_eq!(
+            clients.clients.screen(request.as_bytes(), &mut clients.host, &mut output),
+            screening
+        );
         assert!(output.starts_with(reply.as_bytes()) && output.is_empty() == reply.is_empty());
     }
 }
 
 #[test]
 fn a_stranger_cannot_make_the_node_buffer_much() {
-    let (mut desk, request) = (locked(), b"*2\r\n$4\r\nauth\r\n$100000\r\n");
-    desk.other_asks("auth sesame");
-    let steps = desk.ids.map(|id| desk.clients.step(id, request, &mut desk.host, &mut Vec::new()));
+    let (mut clients, request) = (locked(), b"*2\r\n$4\r\nauth\r\n$100000\r\n");
+    clients.other_asks("auth sesame");
+    let steps =
+        clients.ids.map(|id| clients.clients.step(id, request, &mut clients.host, &mut Vec::new()));
     assert_eq!(steps, [Step::Close, Step::Incomplete]);
 }
 
 #[test]
 fn quitting_and_speaking_http_close_the_connection() {
     for request in ["quit\r\n", "POST / HTTP/1.1\r\n", "Host: localhost\r\n"] {
-        let mut desk = Desk::new();
+        let mut clients = Desk::new();
         assert_eq!(
-            desk.clients.step(desk.ids[0], request.as_bytes(), &mut desk.host, &mut Vec::new()),
+            clients.clients.step(
+                clients.ids[0],
+                request.as_bytes(),
+                &mut clients.host,
+                &mut Vec::new()
+            ),
             Step::Close
         );
     }
@@ -79,12 +88,15 @@ fn quitting_and_speaking_http_close_the_connection() {
 
 #[test]
 fn the_table_tells_clients_where_keys_are() {
-    let mut desk = Desk::new();
-    format_reply(desk.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
-    format_reply(desk.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
-    format_reply(desk.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
-    assert_eq!(desk.ask("command getkeys evalsha x 2 a b c"), "[a b]");
-    format_reply(desk.ask("hello 3; command docs"), "get=[summary=Returns a string. group=string]");
+    let mut clients = Desk::new();
+    format_reply(clients.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
+    format_reply(clients.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
+    format_reply(clients.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
+    assert_eq!(clients.ask("command getkeys evalsha x 2 a b c"), "[a b]");
+    format_reply(
+        clients.ask("hello 3; command docs"),
+        "get=[summary=Returns a string. group=string]",
+    );
 }
 
 #[test]

@@ -45,8 +45,8 @@ impl Page {
         let mut trend = self.latest().trend.clone();
         trend.push_back(Sample::of(&status, now));
         trend.drain(..trend.len().saturating_sub(MAX_SAMPLES));
-        let news = Arc::new(News { status, store, trend, at: now.instant });
-        *self.0.lock().expect("nothing panics under this lock") = news;
+        let snapshot = Arc::new(News { status, store, trend, at: now.instant });
+        *self.0.lock().expect("nothing panics under this lock") = snapshot;
     }
 
     fn latest(&self) -> Arc<News> {

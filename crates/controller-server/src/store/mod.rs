@@ -71,16 +71,8 @@ impl Desk {
                 }
             }
         });
-        let (asked_at, vitals, complaints) = Default::default();
-        Self {
-            requests,
-            outcomes,
-            submitted_at: asked_at,
-            stats: vitals,
-            write_probe,
-            log_throttle: complaints,
-            failing: false,
-        }
+        let (submitted_at, stats, log_throttle) = Default::default();
+        Self { requests, outcomes, submitted_at, stats, write_probe, log_throttle, failing: false }
     }
 
     pub fn submit(&mut self, request: StoreRequest) {

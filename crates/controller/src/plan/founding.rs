@@ -92,13 +92,13 @@ impl Founding {
         };
 
         let reports = nodes.keys().map(|&node| (node, Report::NEWCOMER)).collect();
-        let outlook = Outlook { reports, ..Outlook::default() };
-        let mut draft = Draft::new(map, version);
-        migration::assign_stripes_to_pods(&mut draft.map);
-        place_lanes(&mut draft, &outlook);
-        rebalance(&mut draft, &outlook);
-        gather_slots(&mut draft.map);
-        Ok(draft.map)
+        let input = Outlook { reports, ..Outlook::default() };
+        let mut builder = Draft::new(map, version);
+        migration::assign_stripes_to_pods(&mut builder.map);
+        place_lanes(&mut builder, &input);
+        rebalance(&mut builder, &input);
+        gather_slots(&mut builder.map);
+        Ok(builder.map)
     }
 
     fn stripe_count(&self, nodes: usize) -> Result<usize, Unfit> {
@@ -129,31 +129,31 @@ fn assign_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
     shares.into_iter().map(range).collect()
 }
 
-fn place_lanes(draft: &mut Draft, outlook: &Outlook) {
-    let mut layout = Layout::of(&draft.map, outlook);
-    for id in draft.stripe_ids() {
+fn place_lanes(builder: &mut Draft, input: &Outlook) {
+    let mut placement = Layout::of(&builder.map, input);
+    for id in builder.stripe_ids() {
         // Parities first: they are fewer, so each one that strays from even counts for more.
-        for place in (0..draft.map.code.width() as u8).rev() {
-            let (lane, stripe) = (LaneId { stripe: id, place }, draft.map.stripe(id));
-            let node = layout.replacement(lane, stripe).expect("the domains have been checked");
-            layout.record_lane(node, lane, stripe);
-            draft.assign(lane, Some(Holder { whole: true, ..draft.new_holder(node) }));
+        for place in (0..builder.map.code.width() as u8).rev() {
+            let (lane, stripe) = (LaneId { stripe: id, place }, builder.map.stripe(id));
+            let node = placement.replacement(lane, stripe).expect("the domains have been checked");
+            placement.record_lane(node, lane, stripe);
+            builder.assign(lane, Some(Holder { whole: true, ..builder.new_holder(node) }));
         }
     }
 }
 
 /// Makes at once the moves that the new cluster would otherwise begin its life with.
-fn rebalance(draft: &mut Draft, outlook: &Outlook) {
+fn rebalance(builder: &mut Draft, input: &Outlook) {
     for _ in 0..POLISHING_ROUNDS {
-        moves::start_moves(draft, outlook);
-        let moving = draft.map.stripes_with_ids().filter_map(|(id, it)| Some((id, it.incoming?)));
+        moves::start_moves(builder, input);
+        let moving = builder.map.stripes_with_ids().filter_map(|(id, it)| Some((id, it.incoming?)));
         let moving: Vec<_> = moving.collect();
         if moving.is_empty() {
             return;
         }
         for (stripe, incoming) in moving {
             let holder = Holder { whole: true, ..incoming.holder };
-            draft.assign(LaneId { stripe, place: incoming.place }, Some(holder));
+            builder.assign(LaneId { stripe, place: incoming.place }, Some(holder));
         }
     }
 }

@@ -58,16 +58,16 @@ pub(crate) struct Layout {
 struct Neighbours(Vec<(usize, usize)>);
 
 impl Neighbours {
-    fn on_host(&self, site: &Site) -> usize {
-        self.0.iter().filter(|&&(host, _)| host == site.host).count()
+    fn on_host(&self, node_load: &Site) -> usize {
+        self.0.iter().filter(|&&(host, _)| host == node_load.host).count()
     }
 
-    fn in_rack(&self, site: &Site) -> usize {
-        self.0.iter().filter(|&&(_, rack)| rack == site.rack).count()
+    fn in_rack(&self, node_load: &Site) -> usize {
+        self.0.iter().filter(|&&(_, rack)| rack == node_load.rack).count()
     }
 
-    fn allow(&self, site: &Site, lanes_per_rack: usize) -> bool {
-        self.on_host(site) == 0 && self.in_rack(site) < lanes_per_rack
+    fn allow(&self, node_load: &Site, lanes_per_rack: usize) -> bool {
+        self.on_host(node_load) == 0 && self.in_rack(node_load) < lanes_per_rack
     }
 }
 
@@ -87,22 +87,22 @@ impl Site {
 }
 
 impl Layout {
-    pub fn of(map: &Map, outlook: &Outlook) -> Self {
-        let mut layout = Self {
+    pub fn of(map: &Map, input: &Outlook) -> Self {
+        let mut placement = Self {
             code: map.code,
             seed: map.cluster.0,
             pods: pod_members(map),
-            nodes: node_loads(map, outlook),
+            nodes: node_loads(map, input),
             weights: stripe_weights(map),
             lane_bytes: vec![0; map.stripes.len()],
         };
         for (id, stripe) in map.stripes_with_ids() {
-            layout.count_stripe(id, stripe);
+            placement.count_stripe(id, stripe);
         }
-        if layout.nodes.values().any(|site| site.room_bytes != u64::MAX) {
-            layout.reserve_room(map, outlook);
+        if placement.nodes.values().any(|node_load| node_load.room_bytes != u64::MAX) {
+            placement.reserve_room(map, input);
         }
-        layout
+        placement
     }
 
     /// The same, for placing lanes that start empty and so fit anywhere.
@@ -129,8 +129,8 @@ impl Layout {
     pub(super) fn record_lane(&mut self, node: NodeId, lane: LaneId, stripe: &Stripe) {
         let (weight, bytes) = (self.weight(lane.stripe), self.bytes(lane));
         *self.load_mut(node, lane.place, stripe.pod) += weight;
-        let site = self.node_load_mut(node);
-        site.room_bytes = site.room_bytes.saturating_sub(bytes);
+        let node_load = self.node_load_mut(node);
+        node_load.room_bytes = node_load.room_bytes.saturating_sub(bytes);
     }
 
     /// Notes that `lane` is to be moved.
@@ -147,20 +147,32 @@ impl Layout {
     pub(super) fn replacement(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
         let neighbours = self.used_domains(lane, stripe, true);
         let (most, wanted) = (usize::from(self.code.m), self.lanes_per_rack(stripe));
-        let fits = |site: &&Site| self.can_take(site, lane, stripe) && neighbours.allow(site, most);
-        let rank = |site: &&Site| {
-            (site.draining, !neighbours.allow(site, wanted), self.rank(site, lane, stripe))
+        let fits = |node_load: &&Site| {
+            self.can_take(node_load, lane, stripe) && neighbours.allow(node_load, most)
+        };
+        let rank = |node_load: &&Site| {
+            (
+                node_load.draining,
+                !neighbours.allow(node_load, wanted),
+                self.rank(node_load, lane, stripe),
+            )
         };
         let at_home = self.pod_nodes(stripe.pod).filter(fits).min_by_key(rank);
-        at_home.or_else(|| self.nodes.values().filter(fits).min_by_key(rank)).map(|site| site.node)
+        at_home
+            .or_else(|| self.nodes.values().filter(fits).min_by_key(rank))
+            .map(|node_load| node_load.node)
     }
 
     /// The best node to serve reads of a data lane that has no [`Self::replacement`].
     pub(super) fn stand_in(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
         let neighbours = self.used_domains(lane, stripe, true);
-        let able = self.nodes.values().filter(|site| site.living && self.has_room(site, lane));
-        let rank = |site: &&Site| (neighbours.on_host(site), self.rank(site, lane, stripe));
-        able.min_by_key(rank).map(|site| site.node)
+        let able = self
+            .nodes
+            .values()
+            .filter(|node_load| node_load.living && self.has_room(node_load, lane));
+        let rank =
+            |node_load: &&Site| (neighbours.on_host(node_load), self.rank(node_load, lane, stripe));
+        able.min_by_key(rank).map(|node_load| node_load.node)
     }
 
     /// The best node for `lane` among those where it would be well placed.
@@ -168,28 +180,33 @@ impl Layout {
         let neighbours = self.used_domains(lane, stripe, true);
         let wanted = self.lanes_per_rack(stripe);
         self.pod_nodes(stripe.pod)
-            .filter(|site| self.can_take(site, lane, stripe) && neighbours.allow(site, wanted))
-            .min_by_key(|site| {
-                (site.relative_load(self.kind(lane.place)), self.tiebreak(site, lane))
+            .filter(|node_load| {
+                self.can_take(node_load, lane, stripe) && neighbours.allow(node_load, wanted)
+            })
+            .min_by_key(|node_load| {
+                (node_load.relative_load(self.kind(lane.place)), self.tiebreak(node_load, lane))
             })
     }
 
     /// The first of these sites of its pod where `lane` would be well placed.
     pub(super) fn first_fit<'a>(
         &self,
-        mut sites: impl Iterator<Item = &'a Site>,
+        mut node_loads: impl Iterator<Item = &'a Site>,
         lane: LaneId,
         stripe: &Stripe,
     ) -> Option<&'a Site> {
         let (neighbours, wanted) =
             (self.used_domains(lane, stripe, true), self.lanes_per_rack(stripe));
-        sites.find(|site| neighbours.allow(site, wanted) && self.can_take(site, lane, stripe))
+        node_loads.find(|node_load| {
+            neighbours.allow(node_load, wanted) && self.can_take(node_load, lane, stripe)
+        })
     }
 
     /// Whether `node` is in the stripe's pod, and in a rack that is not crowded.
     pub(super) fn is_well_placed(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
-        let (site, wanted) = (self.node_load(node), self.lanes_per_rack(stripe));
-        site.pod == stripe.pod && self.used_domains(lane, stripe, false).allow(site, wanted)
+        let (node_load, wanted) = (self.node_load(node), self.lanes_per_rack(stripe));
+        node_load.pod == stripe.pod
+            && self.used_domains(lane, stripe, false).allow(node_load, wanted)
     }
 
     /// Whether `node` no longer shares a failure domain with the stripe's proper holders.
@@ -209,17 +226,19 @@ impl Layout {
     fn used_domains(&self, lane: LaneId, stripe: &Stripe, with_stand_ins: bool) -> Neighbours {
         let others = stripe.placed().filter(|&(place, _)| place != lane.place);
         let counted = others.filter(|(_, holder)| with_stand_ins || !holder.stand_in);
-        let sites = counted.map(|(_, holder)| self.node_load(holder.node));
-        Neighbours(sites.map(|site| (site.host, site.rack)).collect())
+        let node_loads = counted.map(|(_, holder)| self.node_load(holder.node));
+        Neighbours(node_loads.map(|node_load| (node_load.host, node_load.rack)).collect())
     }
 
-    fn can_take(&self, site: &Site, lane: LaneId, stripe: &Stripe) -> bool {
+    fn can_take(&self, node_load: &Site, lane: LaneId, stripe: &Stripe) -> bool {
         let holder = stripe.places[usize::from(lane.place)];
-        site.living && self.has_room(site, lane) && holder.is_none_or(|it| it.node != site.node)
+        node_load.living
+            && self.has_room(node_load, lane)
+            && holder.is_none_or(|it| it.node != node_load.node)
     }
 
-    fn has_room(&self, site: &Site, lane: LaneId) -> bool {
-        site.room_bytes >= self.bytes(lane)
+    fn has_room(&self, node_load: &Site, lane: LaneId) -> bool {
+        node_load.room_bytes >= self.bytes(lane)
     }
 
     fn bytes(&self, lane: LaneId) -> u64 {
@@ -228,16 +247,16 @@ impl Layout {
 
     /// Lightest first. Ties fall as if by lot, which spreads a node's stripe-mates over its pod.
     /// Loads count in whole lanes, or a slot more or less would settle every tie the same way.
-    fn rank(&self, site: &Site, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
-        let is_guest = site.pod != stripe.pod;
-        let load = if is_guest { site.total() } else { site.load(self.kind(lane.place)) };
+    fn rank(&self, node_load: &Site, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
+        let is_guest = node_load.pod != stripe.pod;
+        let load = if is_guest { node_load.total() } else { node_load.load(self.kind(lane.place)) };
         let weight = self.weight(lane.stripe);
-        let [load, total] = [load, site.total()].map(|slots| (slots + weight / 2) / weight);
-        (is_guest, load, site.moves, total, self.tiebreak(site, lane))
+        let [load, total] = [load, node_load.total()].map(|slots| (slots + weight / 2) / weight);
+        (is_guest, load, node_load.moves, total, self.tiebreak(node_load, lane))
     }
 
-    fn tiebreak(&self, site: &Site, lane: LaneId) -> (u64, NodeId) {
-        (stable_hash((self.seed, lane, site.node)), site.node)
+    fn tiebreak(&self, node_load: &Site, lane: LaneId) -> (u64, NodeId) {
+        (stable_hash((self.seed, lane, node_load.node)), node_load.node)
     }
 
     fn node_load_mut(&mut self, node: NodeId) -> &mut Site {
@@ -246,8 +265,12 @@ impl Layout {
 
     fn load_mut(&mut self, node: NodeId, place: u8, pod: PodId) -> &mut u32 {
         let kind = self.kind(place);
-        let site = self.node_load_mut(node);
-        if site.pod == pod { &mut site.loads[kind as usize] } else { &mut site.foreign_load }
+        let node_load = self.node_load_mut(node);
+        if node_load.pod == pod {
+            &mut node_load.loads[kind as usize]
+        } else {
+            &mut node_load.foreign_load
+        }
     }
 
     fn count_stripe(&mut self, id: StripeId, stripe: &Stripe) {
@@ -261,10 +284,10 @@ impl Layout {
     }
 
     /// Learns the lanes' lengths, and sets aside what nodes have been given but do not yet show.
-    fn reserve_room(&mut self, map: &Map, outlook: &Outlook) {
+    fn reserve_room(&mut self, map: &Map, input: &Outlook) {
         let mut shown = FxHashMap::default();
-        for (&node, report) in &outlook.reports {
-            for &(lane, bytes) in report.stats.iter().flat_map(|vitals| &vitals.lane_bytes) {
+        for (&node, report) in &input.reports {
+            for &(lane, bytes) in report.stats.iter().flat_map(|stats| &stats.lane_bytes) {
                 let Some(longest) = self.lane_bytes.get_mut(usize::from(lane.stripe.0)) else {
                     continue;
                 };
@@ -279,8 +302,8 @@ impl Layout {
                     Some(_) if holder.whole => 0,
                     held => self.bytes(lane) - held.unwrap_or(&0),
                 };
-                let site = self.node_load_mut(holder.node);
-                site.room_bytes = site.room_bytes.saturating_sub(owed);
+                let node_load = self.node_load_mut(holder.node);
+                node_load.room_bytes = node_load.room_bytes.saturating_sub(owed);
             }
         }
     }
@@ -293,29 +316,29 @@ pub(crate) fn stable_hash(of: impl Hash) -> u64 {
     FxBuildHasher.hash_one(rough ^ (rough >> 29))
 }
 
-fn node_loads(map: &Map, outlook: &Outlook) -> FxHashMap<NodeId, Site> {
+fn node_loads(map: &Map, input: &Outlook) -> FxHashMap<NodeId, Site> {
     fn number<T: Ord>(names: &mut BTreeMap<T, usize>, name: T) -> usize {
         let next = names.len();
         *names.entry(name).or_insert(next)
     }
     let (mut hosts, mut racks) = (BTreeMap::new(), BTreeMap::new());
-    let sites = map.members.iter().map(|(&node, member)| {
-        let room = outlook.reports.get(&node).and_then(|report| report.stats?.memory.room);
-        let site = Site {
+    let node_loads = map.members.iter().map(|(&node, member)| {
+        let room = input.reports.get(&node).and_then(|report| report.stats?.memory.room);
+        let node_load = Site {
             node,
             pod: member.pod,
             host: number(&mut hosts, &member.profile.host),
             rack: number(&mut racks, Rack::of(&member.profile)),
-            living: outlook.is_living(node),
+            living: input.is_living(node),
             draining: member.draining,
             loads: [0; 2],
             foreign_load: 0,
             room_bytes: room.or(member.profile.memory_bytes).unwrap_or(u64::MAX),
             moves: 0,
         };
-        (node, site)
+        (node, node_load)
     });
-    sites.collect()
+    node_loads.collect()
 }
 
 fn pod_members(map: &Map) -> BTreeMap<PodId, Pod> {

@@ -10,33 +10,34 @@ use super::{Draft, Layout, Outlook};
 
 /// Reopens every lost lane, empty, and returns the slots of those. It returns nothing, and leaves
 /// the draft unfit for use, if there is no node to put them on.
-pub(crate) fn accept_loss(draft: &mut Draft, outlook: &Outlook) -> Option<Vec<SlotRange>> {
-    mark_dead(outlook.unwitnessed.iter().copied(), draft, outlook);
-    let reporting = outlook.reports.values().filter(|report| report.heard);
-    let vitals = reporting.filter_map(|report| report.stats);
+pub(crate) fn accept_loss(builder: &mut Draft, input: &Outlook) -> Option<Vec<SlotRange>> {
+    mark_dead(input.unwitnessed.iter().copied(), builder, input);
+    let reporting = input.reports.values().filter(|report| report.heard);
+    let stats = reporting.filter_map(|report| report.stats);
     let undecodable: BTreeSet<LaneId> =
-        vitals.flat_map(|it| &it.undecodable_lanes).copied().collect();
+        stats.flat_map(|it| &it.undecodable_lanes).copied().collect();
 
-    let mut layout = Layout::of(&draft.map, outlook).without_data();
+    let mut placement = Layout::of(&builder.map, input).without_data();
     let (mut lost, mut mourned) = (BTreeSet::new(), BTreeSet::new());
-    for id in draft.stripe_ids() {
-        let stripe = draft.map.stripe(id).clone();
+    for id in builder.stripe_ids() {
+        let stripe = builder.map.stripe(id).clone();
         let is_intact = |&(place, holder): &(u8, Holder)| {
             let lane = LaneId { stripe: id, place };
-            holder.whole && !draft.is_away(holder.node) && !undecodable.contains(&lane)
+            holder.whole && !builder.is_away(holder.node) && !undecodable.contains(&lane)
         };
         let intact: Vec<u8> = stripe.placed().filter(is_intact).map(|(place, _)| place).collect();
-        let k = draft.map.code.k;
+        let k = builder.map.code.k;
         let is_damaged = (0..k).any(|place| undecodable.contains(&LaneId { stripe: id, place }));
         if intact.len() < usize::from(k) || is_damaged {
             let emptied: Vec<u8> = (0..k).filter(|place| !intact.contains(place)).collect();
-            mourned.extend(stripe.placed().map(|(_, it)| it.node).filter(|&it| draft.is_away(it)));
-            reopen(id, &stripe, &emptied, draft, &mut layout)?;
+            mourned
+                .extend(stripe.placed().map(|(_, it)| it.node).filter(|&it| builder.is_away(it)));
+            reopen(id, &stripe, &emptied, builder, &mut placement)?;
             lost.extend(emptied.into_iter().map(|place| LaneId { stripe: id, place }));
         }
     }
-    mark_dead(mourned, draft, outlook);
-    Some(draft.map.slots.iter().filter(|range| lost.contains(&range.lane)).copied().collect())
+    mark_dead(mourned, builder, input);
+    Some(builder.map.slots.iter().filter(|range| lost.contains(&range.lane)).copied().collect())
 }
 
 /// Starts the `emptied` data lanes from nothing, and every parity afresh from the data.
@@ -44,32 +45,32 @@ fn reopen(
     id: StripeId,
     was: &Stripe,
     emptied: &[u8],
-    draft: &mut Draft,
-    layout: &mut Layout,
+    builder: &mut Draft,
+    placement: &mut Layout,
 ) -> Option<()> {
     probes::reach(Rare::LossAccepted);
-    let code = draft.map.code;
+    let code = builder.map.code;
     let renewed = || emptied.iter().copied().chain(code.k..code.width() as u8);
     for place in renewed() {
-        let kept = was.places[usize::from(place)].filter(|holder| !draft.is_away(holder.node));
-        let kept = kept.map(|it| Holder { stand_in: it.stand_in, ..draft.new_holder(it.node) });
-        draft.stripe_mut(id).places[usize::from(place)] = kept;
+        let kept = was.places[usize::from(place)].filter(|holder| !builder.is_away(holder.node));
+        let kept = kept.map(|it| Holder { stand_in: it.stand_in, ..builder.new_holder(it.node) });
+        builder.stripe_mut(id).places[usize::from(place)] = kept;
     }
     for place in renewed() {
         let lane = LaneId { stripe: id, place };
-        let holder = draft.map.stripe(id).places[usize::from(place)];
-        let holder = holder.or_else(|| successor(lane, layout, draft));
+        let holder = builder.map.stripe(id).places[usize::from(place)];
+        let holder = holder.or_else(|| successor(lane, placement, builder));
         let holder = if place < code.k { Some(Holder { whole: true, ..holder? }) } else { holder };
-        draft.assign(lane, holder);
+        builder.assign(lane, holder);
     }
-    draft.stripe_mut(id).halted = false;
+    builder.stripe_mut(id).halted = false;
     Some(())
 }
 
 /// The operator's word is as good as proof, so no other stripe need wait for these nodes.
-fn mark_dead(nodes: impl IntoIterator<Item = NodeId>, draft: &mut Draft, outlook: &Outlook) {
-    let is_heard = |node: &NodeId| outlook.reports.get(node).is_some_and(|report| report.heard);
+fn mark_dead(nodes: impl IntoIterator<Item = NodeId>, builder: &mut Draft, input: &Outlook) {
+    let is_heard = |node: &NodeId| input.reports.get(node).is_some_and(|report| report.heard);
     for node in nodes.into_iter().filter(|node| !is_heard(node)) {
-        draft.map.members.entry(node).and_modify(|member| member.state = Presence::Dead);
+        builder.map.members.entry(node).and_modify(|member| member.state = Presence::Dead);
     }
 }

@@ -13,9 +13,9 @@ const MOURNING: Duration = Duration::from_secs(5);
 const VIGIL: Duration = Duration::from_secs(30);
 
 /// Brings each member's presence into line with its standing.
-pub(crate) fn update_member_states(draft: &mut Draft, outlook: &Outlook) {
-    for (&node, member) in &mut draft.map.members {
-        member.state = match outlook.liveness(node) {
+pub(crate) fn update_member_states(builder: &mut Draft, input: &Outlook) {
+    for (&node, member) in &mut builder.map.members {
+        member.state = match input.liveness(node) {
             Standing::Living => Presence::Up,
             Standing::Absent { .. } if member.state == Presence::Up => Presence::Silent,
             Standing::Absent { .. } | Standing::Unknown => member.state,
@@ -25,31 +25,31 @@ pub(crate) fn update_member_states(draft: &mut Draft, outlook: &Outlook) {
 }
 
 /// Adds a member, with no lanes.
-pub(crate) fn admit(draft: &mut Draft, node: NodeId, profile: Profile) {
-    let pod = pods::pod_for(&draft.map, &profile);
+pub(crate) fn admit(builder: &mut Draft, node: NodeId, profile: Profile) {
+    let pod = pods::pod_for(&builder.map, &profile);
     let member = Member { profile, pod, state: Presence::Up, draining: false };
-    draft.map.members.insert(node, member);
+    builder.map.members.insert(node, member);
 }
 
 /// Drops the members that hold nothing and are not coming back.
-pub(crate) fn drop_departed(draft: &mut Draft, outlook: &Outlook) {
-    let members = &draft.map.members;
+pub(crate) fn drop_departed(builder: &mut Draft, input: &Outlook) {
+    let members = &builder.map.members;
     let living = members.values().filter(|member| member.state == Presence::Up);
     let taken: BTreeSet<_> = living.map(|member| &member.profile.peer_address).collect();
     let is_rebuilding = |pod| {
-        let stripes = draft.map.stripes.iter().filter(|stripe| stripe.pod == pod);
+        let stripes = builder.map.stripes.iter().filter(|stripe| stripe.pod == pod);
         stripes.flat_map(Stripe::placed).any(|(_, holder)| !holder.whole)
     };
-    let has_halted = draft.map.stripes.iter().any(|stripe| stripe.halted);
-    let has_departed = |node: NodeId, member: &Member| match outlook.liveness(node) {
+    let has_halted = builder.map.stripes.iter().any(|stripe| stripe.halted);
+    let has_departed = |node: NodeId, member: &Member| match input.liveness(node) {
         Standing::Dead { .. } if taken.contains(&member.profile.peer_address) => true,
         Standing::Dead { .. } if is_rebuilding(member.pod) => false,
         Standing::Dead { since } | Standing::Absent { since, cause: Absence::Forked } => {
-            outlook.now - since >= MOURNING
+            input.now - since >= MOURNING
         }
         // It may be one of those that an operator must stop before accepting the loss.
         Standing::Absent { cause: Absence::Silent, .. } if has_halted => false,
-        Standing::Absent { since, cause: Absence::Silent } => outlook.now - since >= VIGIL,
+        Standing::Absent { since, cause: Absence::Silent } => input.now - since >= VIGIL,
         Standing::Absent { cause: Absence::Blamed, .. } | Standing::Living | Standing::Unknown => {
             false
         }
@@ -59,8 +59,8 @@ pub(crate) fn drop_departed(draft: &mut Draft, outlook: &Outlook) {
     if departed.is_empty() {
         return;
     }
-    let lanes = draft.map.lane_counts();
+    let lanes = builder.map.lane_counts();
     for node in departed.iter().filter(|node| !lanes.contains_key(node)) {
-        draft.map.members.remove(node);
+        builder.map.members.remove(node);
     }
 }

@@ -28,38 +28,38 @@ impl Burden {
 }
 
 /// The pod that one more stripe of this weight would burden least.
-fn lightest(burdens: &BTreeMap<PodId, Burden>, weight: u32) -> Option<PodId> {
-    let with = |burden: &Burden| burden.per_node(f64::from(weight) / 2.0);
-    burdens.iter().min_by(|a, b| with(a.1).total_cmp(&with(b.1))).map(|(&pod, _)| pod)
+fn lightest(loads: &BTreeMap<PodId, Burden>, weight: u32) -> Option<PodId> {
+    let with = |load: &Burden| load.per_node(f64::from(weight) / 2.0);
+    loads.iter().min_by(|a, b| with(a.1).total_cmp(&with(b.1))).map(|(&pod, _)| pod)
 }
 
 /// Shares the stripes of a new cluster among its pods.
 pub(super) fn assign_stripes_to_pods(map: &mut Map) {
-    let mut burdens: BTreeMap<PodId, Burden> = BTreeMap::new();
+    let mut loads: BTreeMap<PodId, Burden> = BTreeMap::new();
     for member in map.members.values() {
-        burdens.entry(member.pod).or_default().nodes += 1;
+        loads.entry(member.pod).or_default().nodes += 1;
     }
     for (weight, stripe) in stripe_weights(map).into_iter().zip(&mut map.stripes) {
-        stripe.pod = lightest(&burdens, weight).expect("a cluster has a pod");
-        burdens.entry(stripe.pod).or_default().weight += weight;
+        stripe.pod = lightest(&loads, weight).expect("a cluster has a pod");
+        loads.entry(stripe.pod).or_default().weight += weight;
     }
 }
 
 /// Gives the stripes of pods that are no more, and then some of heavy pods, to light ones.
-pub(crate) fn migrate(draft: &mut Draft, outlook: &Outlook) {
-    let mut migration = Migration::new(&draft.map);
-    for id in draft.stripe_ids() {
-        let stripe = draft.map.stripe(id);
+pub(crate) fn migrate(builder: &mut Draft, input: &Outlook) {
+    let mut migration = Migration::new(&builder.map);
+    for id in builder.stripe_ids() {
+        let stripe = builder.map.stripe(id);
         if !migration.loads.contains_key(&stripe.pod)
-            && moves::can_start_moves(stripe, outlook)
+            && moves::can_start_moves(stripe, input)
             && let Some(to) = lightest(&migration.loads, migration.weight(id))
         {
-            migration.migrate(id, to, draft);
+            migration.migrate(id, to, builder);
         }
     }
-    migration.leave_out_unsettled(&draft.map, outlook);
-    while let Some((id, to)) = migration.next(&draft.map, outlook) {
-        migration.migrate(id, to, draft);
+    migration.leave_out_unsettled(&builder.map, input);
+    while let Some((id, to)) = migration.next(&builder.map, input) {
+        migration.migrate(id, to, builder);
     }
 }
 
@@ -72,32 +72,32 @@ struct Migration {
 impl Migration {
     fn new(map: &Map) -> Self {
         let pods = staying_members(map).into_iter().filter(|(_, it)| holds_stripes(it, map.code));
-        let mut burdens: BTreeMap<_, _> =
+        let mut loads: BTreeMap<_, _> =
             pods.map(|(pod, it)| (pod, Burden { weight: 0, nodes: it.len() })).collect();
         let weights = stripe_weights(map);
         for (stripe, weight) in map.stripes.iter().zip(&weights) {
-            burdens.entry(stripe.pod).and_modify(|burden| burden.weight += weight);
+            loads.entry(stripe.pod).and_modify(|load| load.weight += weight);
         }
-        Self { loads: burdens, weights }
+        Self { loads, weights }
     }
 
     fn weight(&self, id: StripeId) -> u32 {
         self.weights[usize::from(id.0)]
     }
 
-    fn migrate(&mut self, id: StripeId, to: PodId, draft: &mut Draft) {
+    fn migrate(&mut self, id: StripeId, to: PodId, builder: &mut Draft) {
         let (from, weight) =
-            (std::mem::replace(&mut draft.stripe_mut(id).pod, to), self.weight(id));
-        self.loads.entry(from).and_modify(|burden| burden.weight -= weight);
-        self.loads.entry(to).and_modify(|burden| burden.weight += weight);
+            (std::mem::replace(&mut builder.stripe_mut(id).pod, to), self.weight(id));
+        self.loads.entry(from).and_modify(|load| load.weight -= weight);
+        self.loads.entry(to).and_modify(|load| load.weight += weight);
     }
 
     /// A pod that is rebuilding or congested has better things to do, and one with a silent node
     /// does not yet know its size.
-    fn leave_out_unsettled(&mut self, map: &Map, outlook: &Outlook) {
+    fn leave_out_unsettled(&mut self, map: &Map, input: &Outlook) {
         let silent = map.members.values().filter(|it| it.state == Presence::Silent);
         let rebuilding = map.stripes.iter().filter(|it| it.placed().any(|(_, it)| !it.whole));
-        let busy = rebuilding.map(|it| it.pod).chain(outlook.congested.iter().copied());
+        let busy = rebuilding.map(|it| it.pod).chain(input.congested.iter().copied());
         for pod in silent.map(|it| it.pod).chain(busy) {
             self.loads.remove(&pod);
         }
@@ -105,11 +105,11 @@ impl Migration {
 
     /// The heaviest pod and the lightest, if either is too far from the mean.
     fn extremes(&self, map: &Map) -> Option<(PodId, PodId)> {
-        let levels = || self.loads.iter().map(|(&pod, burden)| (pod, burden.per_node(0.0)));
+        let levels = || self.loads.iter().map(|(&pod, load)| (pod, load.per_node(0.0)));
         let (from, high) = levels().max_by(|a, b| a.1.total_cmp(&b.1))?;
         let (to, low) = levels().min_by(|a, b| a.1.total_cmp(&b.1))?;
-        let weight: u32 = self.loads.values().map(|burden| burden.weight).sum();
-        let nodes: usize = self.loads.values().map(|burden| burden.nodes).sum();
+        let weight: u32 = self.loads.values().map(|load| load.weight).sum();
+        let nodes: usize = self.loads.values().map(|load| load.nodes).sum();
         let mean = f64::from(weight) / nodes as f64;
 
         let scarcer_lanes = map.stripes.len() * usize::from(map.code.m.min(map.code.k));
@@ -120,7 +120,7 @@ impl Migration {
 
     /// The stripe that is cheapest to send next, and where to. Each that is sent lowers the sum of
     /// the squares of the nodes' loads, so they cannot go round in a circle.
-    fn next(&self, map: &Map, outlook: &Outlook) -> Option<(StripeId, PodId)> {
+    fn next(&self, map: &Map, input: &Outlook) -> Option<(StripeId, PodId)> {
         let (from, to) = self.extremes(map)?;
         let helps = |id| {
             let half = f64::from(self.weight(id)) / 2.0;
@@ -131,7 +131,7 @@ impl Migration {
         };
         let stripes =
             map.stripes_with_ids().filter(|&(id, stripe)| stripe.pod == from && helps(id));
-        let calm = stripes.filter(|(_, stripe)| moves::can_start_moves(stripe, outlook));
+        let calm = stripes.filter(|(_, stripe)| moves::can_start_moves(stripe, input));
         let (id, _) = calm.max_by_key(|(_, it)| lanes_in(it, to) - lanes_in(it, from))?;
         Some((id, to))
     }

@@ -16,20 +16,19 @@ const MOVES_PER_CHANGE: usize = 512;
 const TOLERANCE: f64 = 0.03;
 
 /// Whether a move may start in the stripe.
-pub(super) fn can_start_moves(stripe: &Stripe, outlook: &Outlook) -> bool {
-    let is_sound = |holder: Holder| holder.whole && outlook.is_living(holder.node);
+pub(super) fn can_start_moves(stripe: &Stripe, input: &Outlook) -> bool {
+    let is_sound = |holder: Holder| holder.whole && input.is_living(holder.node);
     !stripe.halted && stripe.incoming.is_none() && stripe.placed().all(|(_, it)| is_sound(it))
 }
 
 /// Starts as many moves as are called for and allowed.
-pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
-    let mut mover =
-        Mover { placement: Layout::of(&draft.map, outlook), builder: draft, started: 0 };
+pub(crate) fn start_moves(builder: &mut Draft, input: &Outlook) {
+    let mut planner = Mover { placement: Layout::of(&builder.map, input), builder, started: 0 };
     let mut movable: BTreeMap<NodeId, Vec<LaneId>> = BTreeMap::new();
-    let mut troubled = outlook.congested.clone();
-    for id in mover.builder.stripe_ids() {
-        let stripe = mover.builder.map.stripe(id);
-        if can_start_moves(stripe, outlook) {
+    let mut troubled = input.congested.clone();
+    for id in planner.builder.stripe_ids() {
+        let stripe = planner.builder.map.stripe(id);
+        if can_start_moves(stripe, input) {
             for (place, holder) in stripe.placed() {
                 movable.entry(holder.node).or_default().push(LaneId { stripe: id, place });
             }
@@ -39,30 +38,31 @@ pub(crate) fn start_moves(draft: &mut Draft, outlook: &Outlook) {
     }
 
     for (&node, lanes) in &movable {
-        lanes.iter().for_each(|&lane| mover.move_misplaced(node, lane));
+        lanes.iter().for_each(|&lane| planner.move_misplaced(node, lane));
     }
     // Evenness can wait until a pod has its protection back, and a calm network.
-    let pods = mover.placement.pods.keys().filter(|pod| !troubled.contains(pod));
+    let pods = planner.placement.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
-        mover.rebalance(pod, Reach::AcrossMean, &movable);
-        if mover.placement.pod_nodes(pod).all(|site| site.moves == 0) {
-            mover.rebalance(pod, Reach::Anywhere, &movable);
+        planner.rebalance(pod, Reach::AcrossMean, &movable);
+        if planner.placement.pod_nodes(pod).all(|node_load| node_load.moves == 0) {
+            planner.rebalance(pod, Reach::Anywhere, &movable);
         }
     }
 }
 
 /// Finds a lane of a draining node that has nowhere to go, if there is one.
-pub(crate) fn check_drains(draft: &Draft, outlook: &Outlook) -> Result<(), LaneId> {
-    let mut layout = Layout::of(&draft.map, outlook);
-    for (id, stripe) in draft.map.stripes_with_ids() {
+pub(crate) fn check_drains(builder: &Draft, input: &Outlook) -> Result<(), LaneId> {
+    let mut placement = Layout::of(&builder.map, input);
+    for (id, stripe) in builder.map.stripes_with_ids() {
         let mut drained = stripe.clone();
         for (place, holder) in stripe.placed() {
-            if layout.node_load(holder.node).draining {
+            if placement.node_load(holder.node).draining {
                 let lane = LaneId { stripe: id, place };
-                let heir = layout.replacement(lane, &drained);
-                let heir = heir.filter(|&node| !layout.node_load(node).draining).ok_or(lane)?;
-                layout.record_lane(heir, lane, &drained);
-                drained.places[usize::from(place)] = Some(draft.new_holder(heir));
+                let successor = placement.replacement(lane, &drained);
+                let successor =
+                    successor.filter(|&node| !placement.node_load(node).draining).ok_or(lane)?;
+                placement.record_lane(successor, lane, &drained);
+                drained.places[usize::from(place)] = Some(builder.new_holder(successor));
             }
         }
     }
@@ -98,12 +98,13 @@ struct Mover<'a> {
 impl Mover<'_> {
     /// Moves a lane that is where it should not be.
     fn move_misplaced(&mut self, from: NodeId, lane: LaneId) {
-        let (stripe, site) = (self.builder.map.stripe(lane.stripe), self.placement.node_load(from));
-        if stripe.incoming.is_some() || !is_free(site) || !self.may_start() {
+        let (stripe, node_load) =
+            (self.builder.map.stripe(lane.stripe), self.placement.node_load(from));
+        if stripe.incoming.is_some() || !is_free(node_load) || !self.may_start() {
             return;
         }
         let is_stand_in = stripe.places[usize::from(lane.place)].is_some_and(|it| it.stand_in);
-        let to = if is_stand_in || site.draining {
+        let to = if is_stand_in || node_load.draining {
             self.placement.replacement(lane, stripe).map(|node| self.placement.node_load(node))
         } else if !self.placement.is_well_placed(from, lane, stripe) {
             self.placement.destination(lane, stripe)
@@ -127,10 +128,10 @@ impl Mover<'_> {
     }
 
     fn lanes_of(&self, pod: PodId, kind: Kind, movable: &BTreeMap<NodeId, Vec<LaneId>>) -> Untried {
-        let lanes = |site: &Site| {
-            let mut lanes = movable.get(&site.node)?.clone();
+        let lanes = |node_load: &Site| {
+            let mut lanes = movable.get(&node_load.node)?.clone();
             lanes.retain(|lane| self.placement.kind(lane.place) == kind);
-            Some((site.node, lanes.into_iter()))
+            Some((node_load.node, lanes.into_iter()))
         };
         self.placement.pod_nodes(pod).filter_map(lanes).collect()
     }
@@ -146,27 +147,30 @@ impl Mover<'_> {
         reach: Reach,
         untried: &mut Untried,
     ) -> Option<Move> {
-        let mut sites: Vec<_> = self.placement.pod_nodes(pod).collect();
-        sites.sort_by_key(|site| site.relative_load(kind));
-        let load = |site: &Site| f64::from(site.load(kind));
-        let mean = sites.iter().map(|site| load(site)).sum::<f64>() / sites.len() as f64;
+        let mut node_loads: Vec<_> = self.placement.pod_nodes(pod).collect();
+        node_loads.sort_by_key(|node_load| node_load.relative_load(kind));
+        let load = |node_load: &Site| f64::from(node_load.load(kind));
+        let mean = node_loads.iter().map(|node_load| load(node_load)).sum::<f64>()
+            / node_loads.len() as f64;
         let is_worth = |from: &Site, to: &Site, lane: LaneId| {
             let weight = self.placement.weight(lane.stripe);
             (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
                 && (load(from) - mean).max(mean - load(to)) > mean * TOLERANCE
         };
         let is_anywhere = reach == Reach::Anywhere;
-        let may_take = |site: &Site| is_free(site) && (is_anywhere || load(site) < mean);
-        let may_give = |site: &&Site| is_free(site) && (is_anywhere || load(site) > mean);
-        sites.iter().find(|site| may_take(site))?;
-        let mut givers: Vec<_> = sites.iter().copied().filter(may_give).collect();
-        givers.sort_by_key(|site| Reverse((site.load(kind), site.total())));
+        let may_take =
+            |node_load: &Site| is_free(node_load) && (is_anywhere || load(node_load) < mean);
+        let may_give =
+            |node_load: &&Site| is_free(node_load) && (is_anywhere || load(node_load) > mean);
+        node_loads.iter().find(|node_load| may_take(node_load))?;
+        let mut givers: Vec<_> = node_loads.iter().copied().filter(may_give).collect();
+        givers.sort_by_key(|node_load| Reverse((node_load.load(kind), node_load.total())));
 
         givers.into_iter().find_map(|from| {
             untried.get_mut(&from.node)?.find_map(|lane| {
                 let stripe = self.builder.map.stripe(lane.stripe);
                 let is_open = stripe.incoming.is_none() && stripe.pod == pod;
-                let lighter = sites.iter().copied().take_while(|to| load(to) < load(from));
+                let lighter = node_loads.iter().copied().take_while(|to| load(to) < load(from));
                 // The first that fits is as good as the destination, which is dearer to find.
                 let best = is_open.then(|| self.placement.first_fit(lighter, lane, stripe))??;
                 let is_due = may_take(best) && is_worth(from, best, lane);
@@ -189,6 +193,6 @@ impl Mover<'_> {
     }
 }
 
-fn is_free(site: &Site) -> bool {
-    site.moves < MOVES_PER_NODE
+fn is_free(node_load: &Site) -> bool {
+    node_load.moves < MOVES_PER_NODE
 }

@@ -6,8 +6,8 @@ use probes::{Rare, Rule};
 use super::{Draft, Layout, Outlook, Standing, Timers};
 
 /// Does for every stripe what its holders' standing calls for.
-pub(crate) fn repair(draft: &mut Draft, outlook: &Outlook, timers: &mut Timers) {
-    let mut repair = Repair { placement: None, builder: draft, input: outlook, timers };
+pub(crate) fn repair(builder: &mut Draft, input: &Outlook, timers: &mut Timers) {
+    let mut repair = Repair { placement: None, builder, input, timers };
     for id in repair.builder.stripe_ids() {
         repair.repair_stripe(id);
     }
@@ -122,8 +122,8 @@ impl Repair<'_> {
 
     /// A data lane for which not even a stand-in has room stays where it is.
     fn evict(&mut self, lane: LaneId, holder: Holder) {
-        let (layout, draft) = self.placement();
-        let heir = successor(lane, layout, draft);
+        let (placement, builder) = self.placement();
+        let heir = successor(lane, placement, builder);
         if heir.is_none() && self.is_data(lane) {
             return;
         }
@@ -134,8 +134,8 @@ impl Repair<'_> {
     }
 
     fn fill(&mut self, lane: LaneId) {
-        let (layout, draft) = self.placement();
-        if let Some(heir) = successor(lane, layout, draft) {
+        let (placement, builder) = self.placement();
+        if let Some(heir) = successor(lane, placement, builder) {
             probes::reach(Rare::VacancyFilled);
             self.builder.assign(lane, Some(heir));
         }
@@ -143,9 +143,9 @@ impl Repair<'_> {
 
     /// A stand-in whose neighbour has gone is as good as any owner.
     fn promote(&mut self, lane: LaneId, holder: Holder) {
-        let (layout, draft) = self.placement();
-        let stripe = draft.map.stripe(lane.stripe);
-        if stripe.incoming.is_none() && layout.has_own_host(holder.node, lane, stripe) {
+        let (placement, builder) = self.placement();
+        let stripe = builder.map.stripe(lane.stripe);
+        if stripe.incoming.is_none() && placement.has_own_host(holder.node, lane, stripe) {
             let promoted = Holder { stand_in: false, ..holder };
             self.builder.stripe_mut(lane.stripe).places[usize::from(lane.place)] = Some(promoted);
         }
@@ -160,17 +160,17 @@ impl Repair<'_> {
 }
 
 /// The next holder of a lane, booked in the layout: a proper one, or else a data lane's stand-in.
-pub(super) fn successor(lane: LaneId, layout: &mut Layout, draft: &Draft) -> Option<Holder> {
-    let stripe = draft.map.stripe(lane.stripe);
-    let heir = match layout.replacement(lane, stripe) {
-        Some(node) => draft.new_holder(node),
-        None if lane.place >= draft.map.code.k => return None,
+pub(super) fn successor(lane: LaneId, placement: &mut Layout, builder: &Draft) -> Option<Holder> {
+    let stripe = builder.map.stripe(lane.stripe);
+    let successor = match placement.replacement(lane, stripe) {
+        Some(node) => builder.new_holder(node),
+        None if lane.place >= builder.map.code.k => return None,
         None => {
-            let node = layout.stand_in(lane, stripe)?;
+            let node = placement.stand_in(lane, stripe)?;
             probes::reach(Rare::StandInChosen);
-            Holder { stand_in: true, ..draft.new_holder(node) }
+            Holder { stand_in: true, ..builder.new_holder(node) }
         }
     };
-    layout.record_lane(heir.node, lane, stripe);
-    Some(heir)
+    placement.record_lane(successor.node, lane, stripe);
+    Some(successor)
 }

@@ -15,31 +15,32 @@ fn longest_turns() {
     for (nodes, per_host) in [(240, 1), (240, 20), (1000, 1), (1000, 20)] {
         let at = |n| profile(n, per_host, Some(RACKS));
         let in_rack = |rack| (0..nodes).filter(move |n| n / per_host % RACKS == rack);
-        let mut rig = Rig::formed(SIX_TWO, (0..nodes).map(at));
-        print!("{nodes} nodes, {per_host} a host: formed {:.0?}", rig.longest_turn);
+        let mut cluster = Rig::formed(SIX_TWO, (0..nodes).map(at));
+        print!("{nodes} nodes, {per_host} a host: formed {:.0?}", cluster.longest_turn);
         let mut time = |what: &str, event: &dyn Fn(&mut Rig)| {
-            (rig.longest_turn, rig.stored) = (ms(0), rig.stored.split_off(rig.stored.len() - 1));
-            event(&mut rig);
-            rig.settle();
-            print!(", {what} {:.0?} in {} changes", rig.longest_turn, rig.stored.len() - 1);
+            (cluster.longest_turn, cluster.stored) =
+                (ms(0), cluster.stored.split_off(cluster.stored.len() - 1));
+            event(&mut cluster);
+            cluster.settle();
+            print!(", {what} {:.0?} in {} changes", cluster.longest_turn, cluster.stored.len() - 1);
         };
         time("calm", &|_| {});
-        time("a rack dies", &|rig| rig.set(in_rack(0), Killed));
-        time("comes back", &|rig| in_rack(0).for_each(|n| rig.restart(n)));
-        time("a rack pauses", &|rig| {
-            rig.set(in_rack(1), Paused);
-            rig.run(ms(2000));
-            rig.set(in_rack(1), Running);
+        time("a rack dies", &|cluster| cluster.set(in_rack(0), Killed));
+        time("comes back", &|cluster| in_rack(0).for_each(|n| cluster.restart(n)));
+        time("a rack pauses", &|cluster| {
+            cluster.set(in_rack(1), Paused);
+            cluster.run(ms(2000));
+            cluster.set(in_rack(1), Running);
         });
-        time("every link stalls", &|rig| {
-            let map = rig.map();
+        time("every link stalls", &|cluster| {
+            let map = cluster.map();
             for &node in map.members.keys() {
                 map.stripe_peers(node)
                     .iter()
-                    .for_each(|mate| rig.cut(node.0 as usize, mate.0 as usize));
+                    .for_each(|mate| cluster.cut(node.0 as usize, mate.0 as usize));
             }
-            rig.run(ms(2000));
-            rig.heal();
+            cluster.run(ms(2000));
+            cluster.heal();
         });
         println!();
     }
@@ -56,17 +57,17 @@ fn unevenness_on_the_way_to_eightfold() {
         (SIX_TWO, 12, Some(6)),
         (SIX_TWO, 24, Some(12)),
     ] {
-        let mut rig = Rig::formed(code, (0..founders).map(|n| profile(n, 1, racks)));
+        let mut cluster = Rig::formed(code, (0..founders).map(|n| profile(n, 1, racks)));
         let mut seen = Vec::new();
         for n in founders..8 * founders {
-            rig.start(profile(n, 1, racks));
-            rig.settle();
-            seen.push(Unevenness::of(&rig.map()));
+            cluster.start(profile(n, 1, racks));
+            cluster.settle();
+            seen.push(Unevenness::of(&cluster.map()));
         }
         for n in 0..founders / 2 {
-            rig.set([n], Killed);
-            rig.settle();
-            seen.push(Unevenness::of(&rig.map()));
+            cluster.set([n], Killed);
+            cluster.settle();
+            seen.push(Unevenness::of(&cluster.map()));
         }
         report(&format!("{code} from {founders} nodes, in {racks:?} racks"), &seen);
     }
@@ -80,12 +81,12 @@ fn unevenness_with_no_host_to_spare() {
             let nodes = code.width() + 2;
             let pairs = (0..nodes).flat_map(|a| (0..a).map(move |b| (a, b)));
             let lose = |(a, b)| {
-                let mut rig = Rig::formed(code, (0..nodes).map(|n| profile(n, 1, None)));
-                rig.set([a], Killed);
-                rig.run(gap);
-                rig.set([b], Killed);
-                rig.settle();
-                Unevenness::of(&rig.map())
+                let mut cluster = Rig::formed(code, (0..nodes).map(|n| profile(n, 1, None)));
+                cluster.set([a], Killed);
+                cluster.run(gap);
+                cluster.set([b], Killed);
+                cluster.settle();
+                Unevenness::of(&cluster.map())
             };
             report(&format!("{code}, any two lost {how}"), &pairs.map(lose).collect::<Vec<_>>());
         }

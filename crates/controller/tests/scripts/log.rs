@@ -12,15 +12,15 @@ use crate::rig::*;
 
 /// The versions of a small map, through a crash and a join.
 fn versions() -> Vec<Arc<Map>> {
-    let mut rig =
+    let mut cluster =
         Rig::new(Founding { stripes: Some(2), ..bootstrap_config(Code { k: 2, m: 1 }, 3) });
-    (0..3).for_each(|_| rig.join());
-    rig.settle();
-    rig.set([0], Killed);
-    rig.run(ms(6000));
-    rig.join();
-    rig.settle();
-    rig.stored.into_iter().map(|(_, map)| map).collect()
+    (0..3).for_each(|_| cluster.join());
+    cluster.settle();
+    cluster.set([0], Killed);
+    cluster.run(ms(6000));
+    cluster.join();
+    cluster.settle();
+    cluster.stored.into_iter().map(|(_, map)| map).collect()
 }
 
 fn log_of(maps: &[Arc<Map>]) -> MapLog {

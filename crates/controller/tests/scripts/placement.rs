@@ -8,9 +8,9 @@ use stripewell_controller::*;
 
 use crate::rig::*;
 
-fn form_with(founding: Founding, per_host: usize, racks: Option<usize>) -> Result<Map, Unfit> {
-    let nodes = (0..founding.nodes).map(|n| (NodeId(n as u64), profile(n, per_host, racks)));
-    founding.first_map(&nodes.collect(), 7, Version(1))
+fn form_with(bootstrap: Founding, per_host: usize, racks: Option<usize>) -> Result<Map, Unfit> {
+    let nodes = (0..bootstrap.nodes).map(|n| (NodeId(n as u64), profile(n, per_host, racks)));
+    bootstrap.first_map(&nodes.collect(), 7, Version(1))
 }
 
 fn form(nodes: usize, per_host: usize, racks: Option<usize>) -> Map {
@@ -124,13 +124,13 @@ fn a_layout_that_cannot_protect_is_refused_with_the_reason() {
 
 #[test]
 fn formation_waits_for_a_layout_that_can_protect() {
-    let mut rig = Rig::new(bootstrap_config(FOUR_TWO, 6));
-    (0..6).for_each(|n| rig.start(profile(n, 2, None)));
-    rig.run(ms(1000));
-    assert_eq!(rig.status().health, Health::Forming);
-    assert!(rig.status().summary.contains("needs 6 hosts"));
+    let mut cluster = Rig::new(bootstrap_config(FOUR_TWO, 6));
+    (0..6).for_each(|n| cluster.start(profile(n, 2, None)));
+    cluster.run(ms(1000));
+    assert_eq!(cluster.status().health, Health::Forming);
+    assert!(cluster.status().summary.contains("needs 6 hosts"));
 
-    (6..12).for_each(|n| rig.start(profile(n, 2, None)));
-    rig.settle();
-    assert_even(&rig.map());
+    (6..12).for_each(|n| cluster.start(profile(n, 2, None)));
+    cluster.settle();
+    assert_even(&cluster.map());
 }

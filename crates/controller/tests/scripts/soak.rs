@@ -45,41 +45,45 @@ fn event() -> impl Strategy<Value = Event> {
     })
 }
 
-fn happen(event: Event, rig: &mut Rig) {
-    let alive: Vec<_> = (0..rig.nodes.len()).filter(|&n| rig.nodes[n].state != Killed).collect();
-    let (node, seats) = (|n: usize| alive[n % alive.len()], rig.controllers.len());
+fn happen(event: Event, cluster: &mut Rig) {
+    let alive: Vec<_> =
+        (0..cluster.nodes.len()).filter(|&n| cluster.nodes[n].state != Killed).collect();
+    let (node, seats) = (|n: usize| alive[n % alive.len()], cluster.controllers.len());
     match event {
-        Event::Pause(n) => rig.set([node(n)], Paused),
-        Event::Resume(n) => rig.set([node(n)], Running),
+        Event::Pause(n) => cluster.set([node(n)], Paused),
+        Event::Resume(n) => cluster.set([node(n)], Running),
         Event::Replace(n) => {
-            rig.set([node(n)], Killed);
-            rig.restart(node(n));
+            cluster.set([node(n)], Killed);
+            cluster.restart(node(n));
         }
-        Event::Join => rig.join(),
-        Event::Cut(a, b) => rig.cut(node(a), node(b)),
-        Event::Deafen(seat, n) => {
-            rig.controllers[seat % seats].deaf_to.insert(node(n));
+        Event::Join => cluster.join(),
+        Event::Cut(a, b) => cluster.cut(node(a), node(b)),
+        Event::Deafen(controller, n) => {
+            cluster.controllers[controller % seats].deaf_to.insert(node(n));
         }
         Event::Heal => {
-            rig.heal();
-            rig.set(alive.iter().copied(), Running);
-            for seat in &mut rig.controllers {
-                (seat.paused, seat.deaf_to) = Default::default();
+            cluster.heal();
+            cluster.set(alive.iter().copied(), Running);
+            for controller in &mut cluster.controllers {
+                (controller.paused, controller.deaf_to) = Default::default();
             }
         }
         Event::Drain(n) => {
-            let order = Order::Drain { address: rig.nodes[node(n)].profile.client_address.clone() };
-            rig.controllers[0].paused = false;
-            rig.admin_request(order);
+            let request =
+                Order::Drain { address: cluster.nodes[node(n)].profile.client_address.clone() };
+            cluster.controllers[0].paused = false;
+            cluster.admin_request(request);
         }
-        Event::HoldRebuilds(held) => rig.hold_rebuilds(held),
-        Event::PauseController(seat) => rig.controllers[seat % seats].paused = true,
+        Event::HoldRebuilds(held) => cluster.hold_rebuilds(held),
+        Event::PauseController(controller) => cluster.controllers[controller % seats].paused = true,
         Event::RestartControllers => {
-            rig.restart_controllers();
-            rig.add_controller();
+            cluster.restart_controllers();
+            cluster.add_controller();
         }
-        Event::StoreDown(down) => rig.store_is_down = down,
-        Event::RestoreStore(n) => rig.store = Some(rig.stored[n % rig.stored.len()].1.clone()),
+        Event::StoreDown(down) => cluster.store_is_down = down,
+        Event::RestoreStore(n) => {
+            cluster.store = Some(cluster.stored[n % cluster.stored.len()].1.clone())
+        }
     }
 }
 

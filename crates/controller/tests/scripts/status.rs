@@ -9,44 +9,44 @@ use crate::rig::*;
 
 #[test]
 fn a_crash_is_never_called_protected_before_it_is_repaired() {
-    let mut rig = Rig::of(8);
-    let (lost, stripes) = (rig.lanes(0), rig.map().stripes.len());
-    rig.hold_rebuilds(true);
-    rig.set([0], Killed);
-    rig.run(ms(5));
-    assert_eq!(rig.status().health, Health::Degraded);
+    let mut cluster = Rig::of(8);
+    let (lost, stripes) = (cluster.lanes(0), cluster.map().stripes.len());
+    cluster.hold_rebuilds(true);
+    cluster.set([0], Killed);
+    cluster.run(ms(5));
+    assert_eq!(cluster.status().health, Health::Degraded);
 
-    rig.run(ms(100));
-    let status = rig.status();
+    cluster.run(ms(100));
+    let status = cluster.status();
     assert_eq!((status.health, status.slack, status.repair.lanes), (Health::Repairing, 1, lost));
     assert_eq!(status.stripe_counts.by_slack, [0, lost, stripes - lost]);
 }
 
 #[test]
 fn a_scrub_is_over_when_the_last_node_says_so() {
-    let mut rig = Rig::of(8);
-    assert_eq!(rig.admin_request(Order::Scrub), Reply::Scrubbing { round: 1 });
+    let mut cluster = Rig::of(8);
+    assert_eq!(cluster.admin_request(Order::Scrub), Reply::Scrubbing { round: 1 });
     for node in 0..8 {
         assert_eq!(
-            (rig.status().scrub.finished_round, rig.status().scrub.pending_nodes),
+            (cluster.status().scrub.finished_round, cluster.status().scrub.pending_nodes),
             (0, 8 - node)
         );
-        rig.nodes[node].stats.scrub_round = 1;
-        rig.run(BEAT);
+        cluster.nodes[node].stats.scrub_round = 1;
+        cluster.run(BEAT);
     }
-    assert_eq!(rig.status().scrub.finished_round, 1);
+    assert_eq!(cluster.status().scrub.finished_round, 1);
 }
 
 #[test]
 fn the_time_left_follows_from_the_pace() {
-    let mut rig = Rig::of(8);
-    assert_eq!(rig.admin_request(Order::SetRepairRate { bytes_per_s: 1000 }), Reply::Done);
+    let mut cluster = Rig::of(8);
+    assert_eq!(cluster.admin_request(Order::SetRepairRate { bytes_per_s: 1000 }), Reply::Done);
     for done in [0, 100, 200] {
-        rig.nodes[0].stats.repair_done_bytes = done;
-        rig.nodes[0].stats.repair_pending_bytes = 5200 - done;
-        rig.run(BEAT);
+        cluster.nodes[0].stats.repair_done_bytes = done;
+        cluster.nodes[0].stats.repair_pending_bytes = 5200 - done;
+        cluster.run(BEAT);
     }
-    let repair = rig.status().repair;
+    let repair = cluster.status().repair;
     assert_eq!((repair.done_bytes, repair.bytes_per_s, repair.seconds_left), (200, 1000, Some(5)));
     assert_eq!(repair.limit_bytes_per_s, 1000);
 }
@@ -54,11 +54,11 @@ fn the_time_left_follows_from_the_pace() {
 #[test]
 fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() {
     let warning = |raw: u64, overhead_percent: u64| {
-        let mut rig = Rig::of(8);
+        let mut cluster = Rig::of(8);
         let records = raw + raw * overhead_percent / 100;
-        rig.nodes[0].stats.memory = MemoryUse { raw, records, ..MemoryUse::default() };
-        rig.run(BEAT);
-        rig.status().memory.warning
+        cluster.nodes[0].stats.memory = MemoryUse { raw, records, ..MemoryUse::default() };
+        cluster.run(BEAT);
+        cluster.status().memory.warning
     };
     assert!(warning(1 << 30, 16).is_some_and(|it| it.contains("--code 5+2")));
     assert_eq!(warning(1 << 30, 4), None);
@@ -68,11 +68,11 @@ fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() 
 #[test]
 fn data_under_a_few_hash_tags_gets_a_warning_too() {
     let warning = |parity| {
-        let mut rig = Rig::of(8);
-        rig.nodes[0].stats.memory =
+        let mut cluster = Rig::of(8);
+        cluster.nodes[0].stats.memory =
             MemoryUse { raw: 1 << 30, records: 1 << 30, parity, ..MemoryUse::default() };
-        rig.run(BEAT);
-        rig.status().memory.warning
+        cluster.run(BEAT);
+        cluster.status().memory.warning
     };
     assert!(warning(2 << 30).is_some_and(|it| it.contains("hash tags")));
     assert_eq!(warning(1 << 29), None);

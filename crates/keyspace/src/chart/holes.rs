@@ -40,8 +40,8 @@ impl Edge {
         self.0 & 1 == 1
     }
 
-    fn position(self, district: usize) -> u32 {
-        district as u32 * DISTRICT_BYTES + u32::from(self.0 >> 1)
+    fn position(self, chunk: usize) -> u32 {
+        chunk as u32 * DISTRICT_BYTES + u32::from(self.0 >> 1)
     }
 }
 
@@ -56,26 +56,26 @@ impl Holes {
     }
 
     pub fn starting_at(&self, start: u32) -> Option<Span> {
-        let (district, rank) = self.find(start, true)?;
-        let within = self.chunks[district].get(rank + 1).map(|edge| edge.position(district));
+        let (chunk, rank) = self.find(start, true)?;
+        let within = self.chunks[chunk].get(rank + 1).map(|edge| edge.position(chunk));
         let beyond = || {
-            let mut later = self.chunks.iter().enumerate().skip(district + 1);
-            later.find_map(|(district, edges)| Some(edges.first()?.position(district)))
+            let mut later = self.chunks.iter().enumerate().skip(chunk + 1);
+            later.find_map(|(chunk, edges)| Some(edges.first()?.position(chunk)))
         };
         Some(Span { start, end: within.or_else(beyond)? })
     }
 
     pub fn ending_at(&self, end: u32) -> Option<Span> {
-        let (district, rank) = self.find(end, false)?;
-        let (start, _) = self.down_from(district, rank).next()?;
+        let (chunk, rank) = self.find(end, false)?;
+        let (start, _) = self.down_from(chunk, rank).next()?;
         Some(Span { start, end })
     }
 
     /// The highest hole that ends at or below `ceiling`.
     pub fn below(&self, ceiling: u32) -> Option<Span> {
-        let (district, edge) = Edge::at(ceiling, true);
-        let rank = self.chunks.get(district).map_or(0, |it| it.partition_point(|&it| it < edge));
-        let mut edges = self.down_from(district, rank).skip_while(|(_, edge)| edge.is_start());
+        let (chunk, edge) = Edge::at(ceiling, true);
+        let rank = self.chunks.get(chunk).map_or(0, |it| it.partition_point(|&it| it < edge));
+        let mut edges = self.down_from(chunk, rank).skip_while(|(_, edge)| edge.is_start());
         Some(Span { end: edges.next()?.0, start: edges.next()?.0 })
     }
 
@@ -86,11 +86,11 @@ impl Holes {
     }
 
     pub fn insert(&mut self, hole: Span, is_listed: bool) {
-        for (district, edge) in Edge::both_of(hole) {
-            if self.chunks.len() <= district {
-                self.chunks.resize_with(district + 1, Vec::new);
+        for (chunk, edge) in Edge::both_of(hole) {
+            if self.chunks.len() <= chunk {
+                self.chunks.resize_with(chunk + 1, Vec::new);
             }
-            let edges = &mut self.chunks[district];
+            let edges = &mut self.chunks[chunk];
             if edges.len() == edges.capacity() {
                 edges.reserve_exact(ROOM_EDGES);
             }
@@ -104,8 +104,8 @@ impl Holes {
 
     /// Tells whether it was listed.
     pub fn remove(&mut self, hole: Span) -> bool {
-        for (district, edge) in Edge::both_of(hole) {
-            let edges = &mut self.chunks[district];
+        for (chunk, edge) in Edge::both_of(hole) {
+            let edges = &mut self.chunks[chunk];
             edges.remove(edges.binary_search(&edge).expect("it is a hole"));
             if edges.capacity() > edges.len() + 3 * ROOM_EDGES {
                 edges.shrink_to(edges.len() + ROOM_EDGES);
@@ -122,15 +122,15 @@ impl Holes {
 
     /// The district of an edge and its rank there, if there is such an edge.
     fn find(&self, at: u32, is_start: bool) -> Option<(usize, usize)> {
-        let (district, edge) = Edge::at(at, is_start);
-        Some((district, self.chunks.get(district)?.binary_search(&edge).ok()?))
+        let (chunk, edge) = Edge::at(at, is_start);
+        Some((chunk, self.chunks.get(chunk)?.binary_search(&edge).ok()?))
     }
 
-    /// The edges below the one at `rank` in `district`, going down, with their positions.
-    fn down_from(&self, district: usize, rank: usize) -> impl Iterator<Item = (u32, Edge)> {
-        let districts = self.chunks.iter().enumerate().take(district + 1).rev();
+    /// The edges below the one at `rank` in `chunk`, going down, with their positions.
+    fn down_from(&self, chunk: usize, rank: usize) -> impl Iterator<Item = (u32, Edge)> {
+        let districts = self.chunks.iter().enumerate().take(chunk + 1).rev();
         districts.flat_map(move |(number, edges)| {
-            let below = if number == district { &edges[..rank] } else { edges };
+            let below = if number == chunk { &edges[..rank] } else { edges };
             below.iter().rev().map(move |&edge| (edge.position(number), edge))
         })
     }

@@ -61,8 +61,8 @@ impl Chart {
 
     /// Starts afresh, with all below `top` uncharted.
     pub(crate) fn initialize(&mut self, top: u32) {
-        let uncharted = (top > FLOOR).then_some((FLOOR, top)).into_iter().collect();
-        let fresh = Self { top, unknown: uncharted, unknown_bytes: top - FLOOR, ..Self::default() };
+        let unknown = (top > FLOOR).then_some((FLOOR, top)).into_iter().collect();
+        let fresh = Self { top, unknown, unknown_bytes: top - FLOOR, ..Self::default() };
         let former = Box::new(std::mem::replace(self, fresh));
         self.undo_log.push(Undo::Initialized { former });
     }

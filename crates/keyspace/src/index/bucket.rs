@@ -15,8 +15,8 @@ pub const HOME_SLOTS: u32 = 16;
 pub const OVERFLOW_SLOTS: u32 = 8;
 const SLOT_BYTES: usize = 5;
 
-pub const fn link_bytes(slots: u32) -> u32 {
-    4 + slots * SLOT_BYTES as u32
+pub const fn link_bytes(entries: u32) -> u32 {
+    4 + entries * SLOT_BYTES as u32
 }
 
 /// How many overflow pieces a bucket of so many keys has.
@@ -64,8 +64,8 @@ pub fn home_start(bucket: u32, word: &impl Fn(u32) -> Result<u32, Halt>) -> Resu
 impl<'h> Link<'h> {
     #[inline]
     pub fn decode(start: u32, bytes: &'h [u8]) -> Self {
-        let (next, slots) = bytes.split_first_chunk().expect("a link starts with a word");
-        Self { start, next: u32::from_le_bytes(*next), entries: slots.as_chunks().0 }
+        let (next, entries) = bytes.split_first_chunk().expect("a link starts with a word");
+        Self { start, next: u32::from_le_bytes(*next), entries: entries.as_chunks().0 }
     }
 
     /// The seats that bear `tag`, with the ends of their records. The tags are compared without a
@@ -73,7 +73,7 @@ impl<'h> Link<'h> {
     #[inline]
     pub fn entries_with_tag(self, tag: u8) -> impl Iterator<Item = (Seat, u32)> {
         let mut ranks =
-            self.entries.iter().rfold(0u32, |ranks, slot| ranks << 1 | u32::from(slot[0] == tag));
+            self.entries.iter().rfold(0u32, |ranks, entry| ranks << 1 | u32::from(entry[0] == tag));
         std::iter::from_fn(move || {
             let rank = ranks.trailing_zeros() as usize;
             let end = Slot::decode(self.entries.get(rank)?).record_end;
@@ -87,7 +87,7 @@ impl<'h> Link<'h> {
     }
 
     fn used_entries(self) -> usize {
-        self.entries.partition_point(|slot| Slot::decode(slot).record_end != 0)
+        self.entries.partition_point(|entry| Slot::decode(entry).record_end != 0)
     }
 }
 
@@ -108,9 +108,9 @@ impl Heap<'_> {
     ) -> Result<Option<(Seat, T)>, Halt> {
         let mut link = self.home_link(bucket)?;
         loop {
-            for (seat, record_end) in link.entries_with_tag(tag) {
+            for (entry_offset, record_end) in link.entries_with_tag(tag) {
                 if let Some(found) = accept(record_end)? {
-                    return Ok(Some((seat, found)));
+                    return Ok(Some((entry_offset, found)));
                 }
             }
             let Some(next) = self.next_link(link)? else { return Ok(None) };
@@ -119,13 +119,13 @@ impl Heap<'_> {
     }
 
     pub fn bucket_contents(&self, bucket: u32) -> Result<Contents, Halt> {
-        let mut slots = Vec::with_capacity(2 * HOME_SLOTS as usize);
+        let mut entries = Vec::with_capacity(2 * HOME_SLOTS as usize);
         let mut overflows = Vec::new();
         let mut link = self.home_link(bucket)?;
         loop {
-            slots.extend(link.entries[..link.used_entries()].iter().map(Slot::decode));
+            entries.extend(link.entries[..link.used_entries()].iter().map(Slot::decode));
             let Some(next) = self.next_link(link)? else {
-                return Ok(Contents { entries: slots, overflows });
+                return Ok(Contents { entries, overflows });
             };
             overflows.push(next.start);
             link = next;
@@ -133,8 +133,8 @@ impl Heap<'_> {
     }
 
     /// Notes that the record of a slot has moved.
-    pub fn repoint(&mut self, seat: Seat, record_end: u32) -> Result<(), Halt> {
-        self.set_word(seat.0 + 1, record_end)
+    pub fn repoint(&mut self, entry_offset: Seat, record_end: u32) -> Result<(), Halt> {
+        self.set_word(entry_offset.0 + 1, record_end)
     }
 
     /// Where `bucket` keeps the pointer to its overflow piece at `start`.
@@ -146,27 +146,27 @@ impl Heap<'_> {
         Ok(link.start)
     }
 
-    pub(super) fn push_entry(&mut self, bucket: u32, slot: Slot) -> Result<(), Halt> {
+    pub(super) fn push_entry(&mut self, bucket: u32, entry: Slot) -> Result<(), Halt> {
         let last = self.last_link(bucket)?;
         if last.used_entries() < last.entries.len() {
-            return self.memory.write(last.entry_offset(last.used_entries()).0, &slot.encode());
+            return self.memory.write(last.entry_offset(last.used_entries()).0, &entry.encode());
         }
         let pointer = last.start;
-        let piece = Piece { level: Level::Overflow, number: bucket };
-        let start = self.allocate_index_block(piece)?.ok_or(Halt::Full)?;
-        self.write_link(start, OVERFLOW_SLOTS, &[slot], 0)?;
+        let index_block = Piece { level: Level::Overflow, number: bucket };
+        let start = self.allocate_index_block(index_block)?.ok_or(Halt::Full)?;
+        self.write_link(start, OVERFLOW_SLOTS, &[entry], 0)?;
         self.set_word(pointer, start)
     }
 
     /// Fills the seat with the bucket's last slot.
-    pub(super) fn remove_entry(&mut self, bucket: u32, seat: Seat) -> Result<(), Halt> {
+    pub(super) fn remove_entry(&mut self, bucket: u32, entry_offset: Seat) -> Result<(), Halt> {
         let link = self.last_link(bucket)?;
         let (start, rank) = (link.start, link.used_entries() - 1);
         let (last_seat, last_slot) = (link.entry_offset(rank), link.entries[rank]);
         let empties_overflow = rank == 0 && link.entries.len() == OVERFLOW_SLOTS as usize;
 
-        if seat != last_seat {
-            self.memory.write(seat.0, &last_slot)?;
+        if entry_offset != last_seat {
+            self.memory.write(entry_offset.0, &last_slot)?;
         }
         if !empties_overflow {
             return self.memory.write(last_seat.0, &Slot::default().encode());
@@ -176,29 +176,35 @@ impl Heap<'_> {
         Ok(())
     }
 
-    /// Makes `bucket` hold just `slots`, taking the overflow pieces that it needs from `spares`.
+    /// Makes `bucket` hold just `entries`, taking the overflow pieces that it needs from `spares`.
     pub(super) fn fill_bucket(
         &mut self,
         bucket: u32,
-        slots: &[Slot],
+        entries: &[Slot],
         spares: &mut Vec<u32>,
     ) -> Result<(), Halt> {
-        let (at_home, rest) = slots.split_at(slots.len().min(HOME_SLOTS as usize));
+        let (at_home, rest) = entries.split_at(entries.len().min(HOME_SLOTS as usize));
         let mut next = 0;
-        for slots in rest.chunks(OVERFLOW_SLOTS as usize).rev() {
+        for entries in rest.chunks(OVERFLOW_SLOTS as usize).rev() {
             let start = spares.pop().expect("the caller has enough spares");
-            self.write_link(start, OVERFLOW_SLOTS, slots, next)?;
+            self.write_link(start, OVERFLOW_SLOTS, entries, next)?;
             self.write_index_trailer(Piece { level: Level::Overflow, number: bucket }, start)?;
             next = start;
         }
         self.write_link(self.home_start(bucket)?, HOME_SLOTS, at_home, next)
     }
 
-    fn write_link(&mut self, start: u32, room: u32, slots: &[Slot], next: u32) -> Result<(), Halt> {
+    fn write_link(
+        &mut self,
+        start: u32,
+        room: u32,
+        entries: &[Slot],
+        next: u32,
+    ) -> Result<(), Halt> {
         let mut bytes = [0; link_bytes(HOME_SLOTS) as usize];
         bytes[..4].copy_from_slice(&next.to_le_bytes());
-        for (seat, slot) in bytes[4..].as_chunks_mut().0.iter_mut().zip(slots) {
-            *seat = slot.encode();
+        for (entry_offset, entry) in bytes[4..].as_chunks_mut().0.iter_mut().zip(entries) {
+            *entry_offset = entry.encode();
         }
         self.memory.write(start, &bytes[..link_bytes(room) as usize])
     }

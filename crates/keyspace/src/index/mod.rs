@@ -82,7 +82,7 @@ impl Heap<'_> {
             let record = self.record(end)?;
             Ok((self.bytes(record.key())? == key).then_some(record))
         })?;
-        Ok(found.map(|(seat, record)| Found { entry_offset: seat, record }))
+        Ok(found.map(|(entry_offset, record)| Found { entry_offset, record }))
     }
 
     /// The seat of a record that is known to be there. It reads no record.
@@ -94,13 +94,14 @@ impl Heap<'_> {
 
     /// The records of some slots. All are fetched before any is decoded, so that the processor
     /// waits for their cache misses together.
-    pub fn records(&self, slots: &[Slot]) -> Result<Vec<Record>, Halt> {
-        let mut trailers = vec![[0; TRAILER_BYTES]; slots.len()];
-        for (trailer, slot) in trailers.iter_mut().zip(slots) {
-            *trailer = self.trailer(slot.record_end)?;
+    pub fn records(&self, entries: &[Slot]) -> Result<Vec<Record>, Halt> {
+        let mut trailers = vec![[0; TRAILER_BYTES]; entries.len()];
+        for (trailer, entry) in trailers.iter_mut().zip(entries) {
+            *trailer = self.trailer(entry.record_end)?;
         }
-        let decode = |(slot, trailer): (&Slot, _)| Block::decode(slot.record_end, trailer).record();
-        Ok(slots.iter().zip(trailers).map(decode).collect())
+        let decode =
+            |(entry, trailer): (&Slot, _)| Block::decode(entry.record_end, trailer).record();
+        Ok(entries.iter().zip(trailers).map(decode).collect())
     }
 
     /// Makes the first bucket, if there is none.
@@ -124,8 +125,8 @@ impl Heap<'_> {
         Ok(())
     }
 
-    pub fn index_remove(&mut self, hash: Hash, seat: Seat) -> Result<(), Halt> {
-        self.remove_entry(self.bucket_of(hash), seat)
+    pub fn index_remove(&mut self, hash: Hash, entry_offset: Seat) -> Result<(), Halt> {
+        self.remove_entry(self.bucket_of(hash), entry_offset)
     }
 
     /// Adds a bucket, if there is room. Without it chains are longer, and that is all.
@@ -138,12 +139,11 @@ impl Heap<'_> {
         }
         self.header.buckets += 1;
 
-        let Contents { entries: slots, mut overflows } =
-            self.bucket_contents(parent_bucket(new))?;
+        let Contents { entries, mut overflows } = self.bucket_contents(parent_bucket(new))?;
         let (mut staying, mut leaving) = (Vec::new(), Vec::new());
-        for (&slot, record) in slots.iter().zip(self.records(&slots)?) {
+        for (&entry, record) in entries.iter().zip(self.records(&entries)?) {
             let hash = Hash::of(self.bytes(record.key())?, seed);
-            if self.bucket_of(hash) == new { &mut leaving } else { &mut staying }.push(slot);
+            if self.bucket_of(hash) == new { &mut leaving } else { &mut staying }.push(entry);
         }
         self.fill_bucket(parent_bucket(new), &staying, &mut overflows)?;
         self.fill_bucket(new, &leaving, &mut overflows)?;
@@ -158,14 +158,13 @@ impl Heap<'_> {
     /// Takes the last bucket away, unless there is no room for the longer chain that this makes.
     pub fn merge_bucket(&mut self) -> Result<bool, Halt> {
         let last = self.header.buckets - 1;
-        let Contents { entries: mut slots, mut overflows } =
-            self.bucket_contents(parent_bucket(last))?;
+        let Contents { mut entries, mut overflows } = self.bucket_contents(parent_bucket(last))?;
         let leaving = self.bucket_contents(last)?;
-        slots.extend(leaving.entries);
+        entries.extend(leaving.entries);
         overflows.extend(leaving.overflows);
 
         let inherited = overflows.len();
-        while overflows.len() < overflows_for(slots.len()) {
+        while overflows.len() < overflows_for(entries.len()) {
             match self.allocate_index_block(Piece {
                 level: Level::Overflow,
                 number: parent_bucket(last),
@@ -177,7 +176,7 @@ impl Heap<'_> {
                 }
             }
         }
-        self.fill_bucket(parent_bucket(last), &slots, &mut overflows)?;
+        self.fill_bucket(parent_bucket(last), &entries, &mut overflows)?;
         self.release_overflows(&overflows);
         self.header.buckets = last;
         if last.is_multiple_of(BUCKETS_PER_SEGMENT) {

@@ -88,47 +88,48 @@ impl Piece {
 }
 
 impl Heap<'_> {
-    /// Where the directory keeps the start of `piece`.
-    pub fn pointer_to(&self, piece: Piece) -> Result<u32, Halt> {
-        piece.pointer(&|at| self.word(at))
+    /// Where the directory keeps the start of `index_block`.
+    pub fn pointer_to(&self, index_block: Piece) -> Result<u32, Halt> {
+        index_block.pointer(&|at| self.word(at))
     }
 
-    pub fn start_of(&self, piece: Piece) -> Result<u32, Halt> {
-        self.word(self.pointer_to(piece)?)
+    pub fn start_of(&self, index_block: Piece) -> Result<u32, Halt> {
+        self.word(self.pointer_to(index_block)?)
     }
 
     /// Adds the next piece of a level to the directory, if there is room. It holds whatever bytes
     /// were there before.
-    pub(super) fn add_index_block(&mut self, piece: Piece) -> Result<bool, Halt> {
-        let Some(start) = self.allocate_index_block(piece)? else { return Ok(false) };
-        if let Some(parent) = piece.parent_if_first_child()
+    pub(super) fn add_index_block(&mut self, index_block: Piece) -> Result<bool, Halt> {
+        let Some(start) = self.allocate_index_block(index_block)? else { return Ok(false) };
+        if let Some(parent) = index_block.parent_if_first_child()
             && !self.add_index_block(parent)?
         {
-            self.release_index_block(piece.level, start);
+            self.release_index_block(index_block.level, start);
             return Ok(false);
         }
-        self.set_word(self.pointer_to(piece)?, start)?;
+        self.set_word(self.pointer_to(index_block)?, start)?;
         Ok(true)
     }
 
     /// Removes the last piece of a level from the directory.
-    pub(super) fn remove_index_block(&mut self, piece: Piece) -> Result<(), Halt> {
-        self.release_index_block(piece.level, self.start_of(piece)?);
-        piece.parent_if_first_child().map_or(Ok(()), |parent| self.remove_index_block(parent))
+    pub(super) fn remove_index_block(&mut self, index_block: Piece) -> Result<(), Halt> {
+        self.release_index_block(index_block.level, self.start_of(index_block)?);
+        index_block.parent_if_first_child().map_or(Ok(()), |parent| self.remove_index_block(parent))
     }
 
     /// The pieces that belong to `bucket`: its `overflows`, and what came into the directory with it.
     pub fn index_blocks_of(&self, bucket: u32, overflows: &[u32]) -> Result<Vec<Span>, Halt> {
         let segment = bucket.is_multiple_of(BUCKETS_PER_SEGMENT).then(|| Piece::segment_of(bucket));
-        let directory = std::iter::successors(segment, |piece| piece.parent_if_first_child())
-            .map(|piece| Ok(piece.level.span(self.start_of(piece)?)));
+        let directory =
+            std::iter::successors(segment, |index_block| index_block.parent_if_first_child())
+                .map(|index_block| Ok(index_block.level.span(self.start_of(index_block)?)));
         overflows.iter().map(|&start| Ok(Level::Overflow.span(start))).chain(directory).collect()
     }
 
-    pub(super) fn allocate_index_block(&mut self, piece: Piece) -> Result<Option<u32>, Halt> {
-        let Some(span) = self.allocate(piece.level.size())? else { return Ok(None) };
+    pub(super) fn allocate_index_block(&mut self, index_block: Piece) -> Result<Option<u32>, Halt> {
+        let Some(span) = self.allocate(index_block.level.size())? else { return Ok(None) };
         self.header.index_bytes += span.size();
-        self.write_index_trailer(piece, span.start)?;
+        self.write_index_trailer(index_block, span.start)?;
         Ok(Some(span.start))
     }
 
@@ -137,7 +138,14 @@ impl Heap<'_> {
         self.release(level.span(start));
     }
 
-    pub(super) fn write_index_trailer(&mut self, piece: Piece, start: u32) -> Result<(), Halt> {
-        self.memory.write(piece.level.span(start).end - PIECE_TRAILER_BYTES, &index_trailer(piece))
+    pub(super) fn write_index_trailer(
+        &mut self,
+        index_block: Piece,
+        start: u32,
+    ) -> Result<(), Halt> {
+        self.memory.write(
+            index_block.level.span(start).end - PIECE_TRAILER_BYTES,
+            &index_trailer(index_block),
+        )
     }
 }

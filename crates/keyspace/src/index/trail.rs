@@ -48,10 +48,10 @@ impl Trail {
     #[inline]
     fn follow(&self, lane: &[u8]) -> Option<(Range<u32>, Option<Stop>)> {
         let from = |at: u32| lane.get(at as usize..);
-        let to_link = |start: u32, slots| {
+        let to_link = |start: u32, entries| {
             Some((
-                start..start.checked_add(link_bytes(slots))?,
-                Some(Stop::Link { start, entries: slots }),
+                start..start.checked_add(link_bytes(entries))?,
+                Some(Stop::Link { start, entries }),
             ))
         };
         match self.next {
@@ -64,8 +64,8 @@ impl Trail {
                     HOME_SLOTS,
                 )
             }
-            Stop::Link { start, entries: slots } => {
-                let link = Link::decode(start, from(start)?.get(..link_bytes(slots) as usize)?);
+            Stop::Link { start, entries } => {
+                let link = Link::decode(start, from(start)?.get(..link_bytes(entries) as usize)?);
                 let Some((_, end)) = link.entries_with_tag(self.hash.tag()).next() else {
                     return (link.next != 0).then(|| to_link(link.next, OVERFLOW_SLOTS))?;
                 };

@@ -31,7 +31,7 @@ enum Obstacle {
 
 impl Table<'_> {
     /// Does a little towards a lower top, unless nothing is worth doing.
-    pub(super) fn compact(&mut self, broom: &mut u32, budget: &mut Budget) -> Result<bool, Halt> {
+    pub(super) fn compact(&mut self, cursor: &mut u32, budget: &mut Budget) -> Result<bool, Halt> {
         if !self.is_more_free_than_one_in(LOOSE) {
             return Ok(false);
         }
@@ -46,7 +46,7 @@ impl Table<'_> {
             Obstacle::Oversized(block, hole) => self.move_block(block, hole, Side::Low, budget)?,
             Obstacle::Movable(block) => {
                 if !self.move_down(block, budget)? {
-                    self.make_room(block, broom, budget)?;
+                    self.make_room(block, cursor, budget)?;
                 }
             }
         }
@@ -54,8 +54,8 @@ impl Table<'_> {
     }
 
     fn is_more_free_than_one_in(&mut self, share: u32) -> bool {
-        let chart = self.heap.free_map();
-        chart.holes().bytes() > NEGLIGIBLE_BYTES.max(chart.top() / share)
+        let free_map = self.heap.free_map();
+        free_map.holes().bytes() > NEGLIGIBLE_BYTES.max(free_map.top() / share)
     }
 
     fn topmost_block(&mut self) -> Result<Block, Halt> {
@@ -98,20 +98,20 @@ impl Table<'_> {
     fn make_room(
         &mut self,
         block: Block,
-        broom: &mut u32,
+        cursor: &mut u32,
         budget: &mut Budget,
     ) -> Result<(), Halt> {
         let ceiling = block.span.start;
         while !budget.is_spent() {
             budget.spend(Budget::READ_COST);
-            match self.heap.free_map().holes().below(ceiling.min(*broom)) {
+            match self.heap.free_map().holes().below(ceiling.min(*cursor)) {
                 Some(hole) if hole.size() >= block.span.size() => {
                     return self.move_block(block, hole, Side::Low, budget);
                 }
                 Some(hole) if hole.start > FLOOR => {
-                    *broom = self.widen_hole(hole, ceiling, budget)?
+                    *cursor = self.widen_hole(hole, ceiling, budget)?
                 }
-                _ => *broom = ceiling,
+                _ => *cursor = ceiling,
             }
         }
         Ok(())
@@ -140,16 +140,16 @@ impl Table<'_> {
     ) -> Result<(), Halt> {
         budget.spend(span.size() + Budget::CHANGE_COST);
         let pointer = match content {
-            Content::Record(shape) => {
-                let hash = self.hash_of(Record { span, meta: shape })?;
-                let seat = self.heap.entry_offset_of(hash, span.end)?;
+            Content::Record(meta) => {
+                let hash = self.hash_of(Record { span, meta })?;
+                let entry_offset = self.heap.entry_offset_of(hash, span.end)?;
                 let moved = self.heap.relocate(span, hole, side)?;
-                return self.heap.repoint(seat, moved.end);
+                return self.heap.repoint(entry_offset, moved.end);
             }
             Content::Index(Piece { level: Level::Overflow, number }) => {
                 self.heap.pointer_to_overflow(number, span.start)?
             }
-            Content::Index(piece) => self.heap.pointer_to(piece)?,
+            Content::Index(index_block) => self.heap.pointer_to(index_block)?,
         };
         let moved = self.heap.relocate(span, hole, side)?;
         self.heap.set_word(pointer, moved.start)

@@ -39,7 +39,7 @@ struct Lap {
 
 impl Table<'_> {
     pub(super) fn expire(&mut self, sweep: &mut Sweep, budget: &mut Budget) -> Result<(), Halt> {
-        let Some(mut lap) = sweep.pass.take().or_else(|| self.begin_expiry_pass(sweep)) else {
+        let Some(mut pass) = sweep.pass.take().or_else(|| self.begin_expiry_pass(sweep)) else {
             return Ok(());
         };
         if sweep.samples_left == 0 {
@@ -47,11 +47,11 @@ impl Table<'_> {
         }
         while sweep.samples_left > 0 && !budget.is_spent() {
             if self.heap.header.expiring_keys > 0 {
-                self.expire_bucket(&mut lap, &mut sweep.samples_left, budget)?;
+                self.expire_bucket(&mut pass, &mut sweep.samples_left, budget)?;
             }
-            if lap.cursor == 0 || self.heap.header.expiring_keys == 0 {
+            if pass.cursor == 0 || self.heap.header.expiring_keys == 0 {
                 let latest_ms = self.now_ms.saturating_add(LONGEST_REST_MS);
-                sweep.idle_until_ms = lap.soonest_ms.min(latest_ms);
+                sweep.idle_until_ms = pass.soonest_ms.min(latest_ms);
                 if self.now_ms > sweep.idle_until_ms {
                     // The next lap is due at once, but in a transaction of its own.
                     budget.spend(u32::MAX);
@@ -59,7 +59,7 @@ impl Table<'_> {
                 return Ok(());
             }
         }
-        sweep.pass = Some(lap);
+        sweep.pass = Some(pass);
         Ok(())
     }
 
@@ -78,22 +78,22 @@ impl Table<'_> {
 
     fn expire_bucket(
         &mut self,
-        lap: &mut Lap,
-        looks: &mut u32,
+        pass: &mut Lap,
+        samples: &mut u32,
         budget: &mut Budget,
     ) -> Result<(), Halt> {
         let bucket;
-        (bucket, lap.cursor) = self.heap.bucket_at(lap.cursor);
+        (bucket, pass.cursor) = self.heap.bucket_at(pass.cursor);
         let records = self.records_in(bucket)?;
-        *looks = looks.saturating_sub(records.len().max(1) as u32);
+        *samples = samples.saturating_sub(records.len().max(1) as u32);
         budget.spend((1 + records.len() as u32) * Budget::READ_COST);
 
-        for Record { span, meta: shape } in records.into_iter().rev() {
-            lap.soonest_ms = lap.soonest_ms.min(shape.expires_at_ms.unwrap_or(u64::MAX));
-            if shape.has_expired(self.now_ms) {
-                self.reclaim(Record { span, meta: shape })?;
+        for Record { span, meta } in records.into_iter().rev() {
+            pass.soonest_ms = pass.soonest_ms.min(meta.expires_at_ms.unwrap_or(u64::MAX));
+            if meta.has_expired(self.now_ms) {
+                self.reclaim(Record { span, meta })?;
                 budget.spend(Budget::CHANGE_COST);
-                *looks += REWARD_LOOKS.min(MAX_REWARD_LOOKS.saturating_sub(*looks));
+                *samples += REWARD_LOOKS.min(MAX_REWARD_LOOKS.saturating_sub(*samples));
             }
         }
         Ok(())

@@ -53,18 +53,18 @@ impl Budget {
 impl Table<'_> {
     /// Expiry goes first and the index next, so that nothing is moved that is about to go. The
     /// survey leaves no budget until it is over, so compaction knows every hole.
-    pub fn maintain(&mut self, chores: &mut Chores) -> Result<Backlog, Halt> {
+    pub fn maintain(&mut self, maintenance: &mut Chores) -> Result<Backlog, Halt> {
         let mut budget = Budget::FULL;
-        self.expire(&mut chores.expiry, &mut budget)?;
-        self.rebuild_free_map(&mut chores.rebuild_cursor, &mut budget)?;
+        self.expire(&mut maintenance.expiry, &mut budget)?;
+        self.rebuild_free_map(&mut maintenance.rebuild_cursor, &mut budget)?;
         while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
             budget.spend(2 * Budget::CHANGE_COST);
         }
         let is_untidy =
-            self.heap.header.keys == 0 || self.heap.free_bytes() > chores.tolerated_bytes;
+            self.heap.header.keys == 0 || self.heap.free_bytes() > maintenance.tolerated_bytes;
         while is_untidy
             && !budget.is_spent()
-            && self.compact(&mut chores.compaction_cursor, &mut budget)?
+            && self.compact(&mut maintenance.compaction_cursor, &mut budget)?
         {}
         self.heap.close()?;
 

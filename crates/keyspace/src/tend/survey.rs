@@ -35,8 +35,8 @@ impl Table<'_> {
     /// the rest, however keys have moved between buckets meanwhile.
     fn has_seen_every_block(&mut self) -> bool {
         let used_bytes = self.heap.header.used_bytes();
-        let chart = self.heap.free_map();
-        chart.top() - FLOOR - chart.holes().bytes() - chart.unknown_bytes() == used_bytes
+        let free_map = self.heap.free_map();
+        free_map.top() - FLOOR - free_map.holes().bytes() - free_map.unknown_bytes() == used_bytes
     }
 
     /// The records and pieces that belong to `bucket`. Every block belongs to one.

@@ -52,9 +52,9 @@ fn pages_read(lane: &Lane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32> {
 
 fn touches<T>(lane: &mut Lane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<Touch> {
     work(&mut Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms));
-    let touches = lane.memory.accesses().to_vec();
+    let accesses = lane.memory.accesses().to_vec();
     lane.memory.roll_back();
-    touches
+    accesses
 }
 
 #[test]
@@ -120,14 +120,14 @@ fn what_changes_nothing_writes_nothing() {
 fn an_idle_lane_is_tended_by_reading_its_header_and_at_most_its_topmost_trailer() {
     let mut lane = Lane::loaded(3500, MIX, LIFE);
     lane.churn(3, MIX, LIFE);
-    let mut chores = Chores::default();
+    let mut maintenance = Chores::default();
     for _ in 0..100 {
-        lane.request(|keyspace| keyspace.maintain(&mut chores));
+        lane.request(|keyspace| keyspace.maintain(&mut maintenance));
     }
     for _ in 0..1000 {
         lane.now_ms += 100;
         let tend = |keyspace: &mut Keyspace<'_>| {
-            assert_eq!(keyspace.maintain(&mut chores), Ok(Backlog::Clear));
+            assert_eq!(keyspace.maintain(&mut maintenance), Ok(Backlog::Clear));
         };
         let top_page = (lane.memory.length() - 1) / 1024;
         assert!(pages_read(&lane, tend).iter().all(|page| [0, top_page].contains(page)));

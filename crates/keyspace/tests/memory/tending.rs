@@ -54,10 +54,10 @@ fn a_new_owner_finds_the_holes_again_while_the_lane_is_written_and_its_index_cha
 fn small_lanes_keep_the_holes_that_are_tolerated() {
     let mut lane = Lane::loaded(100, MIX, None);
     lane.delete_half();
-    let mut chores = Chores::default();
-    chores.tolerated_bytes = lane.memory.length();
+    let mut maintenance = Chores::default();
+    maintenance.tolerated_bytes = lane.memory.length();
     let length = lane.memory.length();
-    while lane.request(|keyspace| keyspace.maintain(&mut chores)) == Backlog::Urgent {}
+    while lane.request(|keyspace| keyspace.maintain(&mut maintenance)) == Backlog::Urgent {}
     assert_eq!(lane.memory.length(), length);
 }
 
@@ -91,14 +91,14 @@ fn expiry_survives_lost_chores_and_rolled_back_steps() {
     lane.request(|keyspace| keyspace.maintain(&mut Chores::default()));
 
     lane.now_ms += HOUR_MS;
-    let mut chores = Chores::default();
+    let mut maintenance = Chores::default();
     for _ in 0..100 {
         Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms)
-            .maintain(&mut chores)
+            .maintain(&mut maintenance)
             .unwrap();
         lane.memory.roll_back();
     }
-    while lane.request(|keyspace| keyspace.maintain(&mut chores)) == Backlog::Urgent {}
+    while lane.request(|keyspace| keyspace.maintain(&mut maintenance)) == Backlog::Urgent {}
     assert_eq!(lane.memory.length(), 0);
 }
 

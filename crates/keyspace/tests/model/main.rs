@@ -55,7 +55,7 @@ fn mishap() -> impl Strategy<Value = Mishap> {
 
 fn transaction() -> impl Strategy<Value = Transaction> {
     (vec(operation(), 1..4), mishap())
-        .prop_map(|(operations, mishap)| Transaction { operations, fault: mishap })
+        .prop_map(|(operations, fault)| Transaction { operations, fault })
 }
 
 proptest! {

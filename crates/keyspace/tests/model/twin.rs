@@ -118,9 +118,9 @@ impl Twins {
         Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), self.model.now_ms)
     }
 
-    fn transact(&mut self, operations: &[Operation], mishap: Mishap) {
+    fn transact(&mut self, operations: &[Operation], fault: Mishap) {
         let before = self.model.clone();
-        match mishap {
+        match fault {
             Mishap::Absent { after } => self.memory.accesses_left.set(Some(after)),
             Mishap::Full { room } => {
                 self.memory.plain.limit = Some(self.memory.length() + u32::from(room));
@@ -138,7 +138,7 @@ impl Twins {
         self.memory.accesses_left.set(None);
         self.memory.plain.limit = None;
 
-        if outcome.is_ok() && !matches!(mishap, Mishap::Retracted) {
+        if outcome.is_ok() && !matches!(fault, Mishap::Retracted) {
             return self.memory.plain.commit();
         }
         self.memory.plain.roll_back();
@@ -327,7 +327,7 @@ impl Memory for Faulty {
         self.plain.free_map()
     }
 
-    fn record_access(&mut self, touch: Touch) {
-        self.plain.record_access(touch);
+    fn record_access(&mut self, access: Touch) {
+        self.plain.record_access(access);
     }
 }

@@ -105,23 +105,18 @@ impl Caller {
     }
 
     /// Takes more input, and runs it unless an earlier request waits.
-    pub fn handle_bytes(
-        &mut self,
-        bytes: &[u8],
-        counter: &mut Counter,
-        premises: &mut Premises<'_>,
-    ) {
+    pub fn handle_bytes(&mut self, bytes: &[u8], runner: &mut Counter, context: &mut Premises<'_>) {
         if self.state == State::Idle && self.input.is_empty() {
-            let horizon = queue_prefetches(bytes, counter, premises);
-            self.prefetched_bytes = horizon.bytes;
-            match horizon.keys {
+            let lookahead = queue_prefetches(bytes, runner, context);
+            self.prefetched_bytes = lookahead.bytes;
+            match lookahead.keys {
                 0 => {}
                 1..BATCH_KEYS => self.state = State::Yielded,
-                BATCH_KEYS.. => premises.lanes.prefetch(),
+                BATCH_KEYS.. => context.lanes.prefetch(),
             }
         }
         match self.state {
-            State::Idle => self.run(bytes, counter, premises),
+            State::Idle => self.run(bytes, runner, context),
             State::Waiting { .. } | State::OutputFull | State::Yielded => {
                 self.input.tail_mut().extend(bytes)
             }
@@ -130,24 +125,24 @@ impl Caller {
     }
 
     /// Tries the requests that had to wait.
-    pub fn resume(&mut self, counter: &mut Counter, premises: &mut Premises<'_>) {
+    pub fn resume(&mut self, runner: &mut Counter, context: &mut Premises<'_>) {
         // While its lane is congested, a write would only run in full and be rolled back again.
         if let State::Waiting { since, wait } = &mut self.state
             && wait.is_for_followers
         {
-            match premises.lanes.backpressure(wait.lane, premises.peers) {
-                Some(denial) if premises.txn_options.now - *since < PATIENCE => {
+            match context.lanes.backpressure(wait.lane, context.peers) {
+                Some(denial) if context.txn_options.now - *since < PATIENCE => {
                     reach(Rare::WriteLeftWaiting);
-                    *wait = Wait::after(denial, wait.lane, premises.txn_options.now);
-                    counter.backlogged.insert(wait.lane);
+                    *wait = Wait::after(denial, wait.lane, context.txn_options.now);
+                    runner.backlogged.insert(wait.lane);
                     return;
                 }
                 Some(_) => {}
-                None => _ = counter.backlogged.remove(&wait.lane),
+                None => _ = runner.backlogged.remove(&wait.lane),
             }
         }
         if matches!(self.state, State::Waiting { .. } | State::OutputFull | State::Yielded) {
-            self.run(&[], counter, premises);
+            self.run(&[], runner, context);
         }
     }
 
@@ -202,27 +197,26 @@ impl Caller {
         self.replies.shrink_buffers();
     }
 
-    fn run(&mut self, fresh: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) {
+    fn run(&mut self, fresh: &[u8], runner: &mut Counter, context: &mut Premises<'_>) {
         let mut input = std::mem::take(&mut self.input);
         input.feed(fresh, |input| {
             let mut used = 0;
             loop {
                 if self.prefetched_bytes == 0 && used < input.len() {
-                    self.prefetched_bytes =
-                        queue_prefetches(&input[used..], counter, premises).bytes;
-                    premises.lanes.prefetch();
+                    self.prefetched_bytes = queue_prefetches(&input[used..], runner, context).bytes;
+                    context.lanes.prefetch();
                 }
-                let Some(length) = self.step(&input[used..], counter, premises) else { break };
+                let Some(length) = self.step(&input[used..], runner, context) else { break };
                 self.prefetched_bytes = self.prefetched_bytes.saturating_sub(length);
                 used += length;
             }
             used
         });
-        if self.wait().is_some_and(|wait| premises.lanes.lacks_pages(wait.lane))
-            && self.next_dry_run <= premises.txn_options.now
-            && !counter.has_overrun()
+        if self.wait().is_some_and(|wait| context.lanes.lacks_pages(wait.lane))
+            && self.next_dry_run <= context.txn_options.now
+            && !runner.has_overrun()
         {
-            self.next_dry_run = dry_run(input.bytes(), counter, premises);
+            self.next_dry_run = dry_run(input.bytes(), runner, context);
         }
         self.input = input;
     }
@@ -232,22 +226,22 @@ impl Caller {
     fn step(
         &mut self,
         input: &[u8],
-        counter: &mut Counter,
-        premises: &mut Premises<'_>,
+        runner: &mut Counter,
+        node: &mut Premises<'_>,
     ) -> Option<usize> {
-        let now = premises.txn_options.now;
+        let now = node.txn_options.now;
         let since = self.waiting_since().unwrap_or(now);
         if input.is_empty() {
             self.state = State::Idle;
             return None;
         }
         let is_choked =
-            self.replies.len() > counter.reply_bytes() || self.replies.held_count() >= MOST_HOLDS;
+            self.replies.len() > runner.reply_bytes() || self.replies.held_count() >= MOST_HOLDS;
         if is_choked && self.wait().is_none() {
             self.state = State::OutputFull;
             return None;
         }
-        if counter.is_out_of_time() && self.wait().is_none() {
+        if runner.is_out_of_time() && self.wait().is_none() {
             reach(Rare::SliceSpent);
             self.state = State::Yielded;
             return None;
@@ -258,27 +252,27 @@ impl Caller {
         }
 
         let mut attempt = Attempt {
-            node: premises,
-            stats: &mut counter.stats,
-            gates: &mut counter.gates,
+            node,
+            stats: &mut runner.stats,
+            gates: &mut runner.gates,
             is_overdue: self.overdue_bytes > 0,
             arrived: if self.waited.0 > 0 { self.waited.1 } else { now },
             may_look_back: self.replies.held_count() == 0,
-            backlogged: &counter.backlogged,
+            backlogged: &runner.backlogged,
             is_write: false,
             wait: None,
             ran_txn: false,
         };
         let before = self.replies.len();
-        let step = counter.engine.step(self.client, input, &mut attempt, self.replies.tail_mut());
-        let Attempt { wait, ran_txn: ran, .. } = attempt;
-        counter.backlogged.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
-        counter.gates.drain(..).for_each(|condition| self.replies.add_gate(condition));
+        let step = runner.engine.step(self.client, input, &mut attempt, self.replies.tail_mut());
+        let Attempt { wait, ran_txn, .. } = attempt;
+        runner.backlogged.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
+        runner.gates.drain(..).for_each(|gate| self.replies.add_gate(gate));
 
         if let Step::Answered { .. } | Step::Close = step {
             let is_held = self.replies.finish(self.replies.len() - before, since);
-            if ran && !is_held {
-                counter.stats.record_immediate_read(now - since);
+            if ran_txn && !is_held {
+                runner.stats.record_immediate_read(now - since);
             }
         }
         self.state = match step {
@@ -287,7 +281,7 @@ impl Caller {
                 State::Waiting { since, wait: wait.expect("only the node makes a request wait") }
             }
             Step::Yielded => {
-                self.replies.forget_met_reads(premises.lanes);
+                self.replies.forget_met_reads(node.lanes);
                 State::Yielded
             }
             Step::Close => State::Closing,

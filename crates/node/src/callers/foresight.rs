@@ -15,15 +15,11 @@ pub struct Horizon {
 }
 
 #[inline]
-pub fn queue_prefetches(
-    input: &[u8],
-    counter: &mut Counter,
-    premises: &mut Premises<'_>,
-) -> Horizon {
+pub fn queue_prefetches(input: &[u8], runner: &mut Counter, context: &mut Premises<'_>) -> Horizon {
     let mut keys = 0;
-    let bytes = counter.engine.peek_keys(&input[..input.len().min(MOST_BYTES)], |key, is_write| {
-        let Some(map) = premises.map else { return ControlFlow::Break(()) };
-        premises.lanes.queue_prefetch(map.lane_of(commands::slot_of(key)), key, is_write, map.seed);
+    let bytes = runner.engine.peek_keys(&input[..input.len().min(MOST_BYTES)], |key, is_write| {
+        let Some(map) = context.map else { return ControlFlow::Break(()) };
+        context.lanes.queue_prefetch(map.lane_of(commands::slot_of(key)), key, is_write, map.seed);
         keys += 1;
         if keys < MOST_KEYS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });

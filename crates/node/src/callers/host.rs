@@ -110,7 +110,7 @@ fn lacks_lease_quorum(map: &Map, lane: LaneId) -> bool {
 
 impl Host for Attempt<'_, '_> {
     fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop> {
-        let Premises { map, lanes, peers, txn_options: terms, .. } = &mut *self.node;
+        let Premises { map, lanes, peers, txn_options, .. } = &mut *self.node;
         let map = map.ok_or(Stop::Refused(NOT_FORMED))?;
         if self.is_write && !self.is_overdue && self.backlogged.contains(&lane) {
             // If the lane has room again, its wake may be past, and nobody else may be in line.
@@ -120,13 +120,13 @@ impl Host for Attempt<'_, '_> {
         match lanes.transact(
             lane,
             self.arrived,
-            Terms { may_look_back: self.may_look_back, ..*terms },
+            Terms { may_look_back: self.may_look_back, ..*txn_options },
             peers,
             work,
         ) {
-            Ok(condition) => {
+            Ok(gate) => {
                 self.ran_txn = true;
-                self.gates.extend(condition);
+                self.gates.extend(gate);
                 Ok(())
             }
             Err(denial) => {

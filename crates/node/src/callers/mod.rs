@@ -145,7 +145,7 @@ impl Counter {
 
 impl Callers {
     pub fn new(settings: &Settings, limits: Limits) -> Self {
-        let counter = Counter {
+        let runner = Counter {
             engine: Clients::new(settings.commands.clone()),
             limits,
             stats: Tally::default(),
@@ -156,7 +156,7 @@ impl Callers {
         };
         Self {
             conns: FxHashMap::default(),
-            runner: counter,
+            runner,
             max_clients: settings.max_clients,
             lane_waiters: FxHashMap::default(),
             woken: VecDeque::new(),
@@ -169,13 +169,13 @@ impl Callers {
         &self.runner.stats
     }
 
-    pub fn handle_accept(&mut self, conn: ConnId, address: &str, premises: &Premises<'_>) {
-        let mut caller = Caller::new(self.runner.engine.open(address, premises.unix_us));
+    pub fn handle_accept(&mut self, conn: ConnId, address: &str, context: &Premises<'_>) {
+        let mut client_conn = Caller::new(self.runner.engine.open(address, context.unix_us));
         if self.conns.len() >= self.max_clients {
-            caller.reject(TOO_MANY, premises.txn_options.now);
-            caller.wake(conn, &mut self.woken);
+            client_conn.reject(TOO_MANY, context.txn_options.now);
+            client_conn.wake(conn, &mut self.woken);
         }
-        self.conns.insert(conn, caller);
+        self.conns.insert(conn, client_conn);
         self.runner.stats.clients = self.conns.len();
     }
 
@@ -183,20 +183,20 @@ impl Callers {
         &mut self,
         conn: ConnId,
         bytes: &[u8],
-        premises: &mut Premises<'_>,
+        context: &mut Premises<'_>,
         actions: &mut Actions,
     ) {
-        if let Some(caller) = self.conns.get_mut(&conn) {
-            caller.handle_bytes(bytes, &mut self.runner, premises);
-            self.after_progress(conn, premises, actions);
+        if let Some(client_conn) = self.conns.get_mut(&conn) {
+            client_conn.handle_bytes(bytes, &mut self.runner, context);
+            self.after_progress(conn, context, actions);
         }
     }
 
-    pub fn handle_close(&mut self, conn: ConnId, ending: Ending, actions: &mut Actions) {
+    pub fn handle_close(&mut self, conn: ConnId, reason: Ending, actions: &mut Actions) {
         match self.conns.get_mut(&conn) {
-            Some(caller) if ending == Ending::Finished => {
-                caller.input_closed = true;
-                caller.wake(conn, &mut self.woken);
+            Some(client_conn) if reason == Ending::Finished => {
+                client_conn.input_closed = true;
+                client_conn.wake(conn, &mut self.woken);
             }
             _ => self.close(conn, actions),
         }
@@ -204,21 +204,21 @@ impl Callers {
 
     #[inline]
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        self.conns.get(&conn).map_or(&[], |caller| caller.replies.output())
+        self.conns.get(&conn).map_or(&[], |client_conn| client_conn.replies.output())
     }
 
     #[inline]
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        let Some(caller) = self.conns.get_mut(&conn) else { return };
-        caller.replies.handle_written(bytes);
-        if caller.is_output_full() || caller.is_done() || self.runner.memory_is_short() {
-            caller.wake(conn, &mut self.woken);
+        let Some(client_conn) = self.conns.get_mut(&conn) else { return };
+        client_conn.replies.handle_written(bytes);
+        if client_conn.is_output_full() || client_conn.is_done() || self.runner.memory_is_short() {
+            client_conn.wake(conn, &mut self.woken);
         }
     }
 
     #[inline]
     pub fn wants_input(&self, conn: ConnId) -> bool {
-        self.conns.get(&conn).is_some_and(|caller| caller.is_reading)
+        self.conns.get(&conn).is_some_and(|client_conn| client_conn.is_reading)
     }
 
     /// This turn has taken so long already, on whatever. If that is as long as an overrun slice,
@@ -243,24 +243,24 @@ impl Callers {
             conns.sort_by_cached_key(|conn| self.conns.get(conn).and_then(Caller::waiting_since));
         }
         for conn in conns.drain(..) {
-            if let Some(caller) = self.conns.get_mut(&conn) {
-                caller.awaited_lanes.retain(|&watched| watched != lane);
-                caller.wake(conn, &mut self.woken);
+            if let Some(client_conn) = self.conns.get_mut(&conn) {
+                client_conn.awaited_lanes.retain(|&watched| watched != lane);
+                client_conn.wake(conn, &mut self.woken);
             }
         }
     }
 
     pub fn wake_all(&mut self) {
         for &conn in self.lane_waiters.values().flatten() {
-            if let Some(caller) = self.conns.get_mut(&conn) {
-                caller.wake(conn, &mut self.woken);
+            if let Some(client_conn) = self.conns.get_mut(&conn) {
+                client_conn.wake(conn, &mut self.woken);
             }
         }
     }
 
     /// Goes on with the connections that have been woken, and tells how long that took.
-    pub fn resume(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Duration {
-        if self.wake_all_at.take_if(|alarm| *alarm <= premises.txn_options.now).is_some() {
+    pub fn resume(&mut self, context: &mut Premises<'_>, actions: &mut Actions) -> Duration {
+        if self.wake_all_at.take_if(|alarm| *alarm <= context.txn_options.now).is_some() {
             self.wake_all();
         }
         // What closed clients held is no longer counted, so nothing may be added until it is gone.
@@ -275,27 +275,27 @@ impl Callers {
                 reach(Rare::SliceOverran);
                 Pace::Cooldown
             }
-            Pace::Normal | Pace::Cooldown => self.run_woken(premises, actions),
+            Pace::Normal | Pace::Cooldown => self.run_woken(context, actions),
         };
         Duration::from_micros(
             began_us.map_or(0, |began_us| (self.runner.stopwatch_us)() - began_us),
         )
     }
 
-    fn run_woken(&mut self, premises: &mut Premises<'_>, actions: &mut Actions) -> Pace {
+    fn run_woken(&mut self, context: &mut Premises<'_>, actions: &mut Actions) -> Pace {
         self.runner.slice_ends_us = None;
-        premises.lanes.prefetch();
+        context.lanes.prefetch();
         for _ in 0..self.woken.len() {
             let Some(conn) = self.woken.pop_front() else { break };
-            let Some(caller) = self.conns.get_mut(&conn) else { continue };
-            caller.is_woken = false;
-            caller.replies.release(
-                premises.lanes,
-                premises.txn_options.now,
+            let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
+            client_conn.is_woken = false;
+            client_conn.replies.release(
+                context.lanes,
+                context.txn_options.now,
                 &mut self.runner.stats,
             );
-            caller.resume(&mut self.runner, premises);
-            self.after_progress(conn, premises, actions);
+            client_conn.resume(&mut self.runner, context);
+            self.after_progress(conn, context, actions);
             if self.runner.is_out_of_time() {
                 break;
             }
@@ -309,9 +309,9 @@ impl Callers {
 
     /// Counts this turn's prompt reads as having taken all of it.
     pub fn end_turn(&mut self, took: Duration) {
-        let tally = &mut self.runner.stats;
-        let reads = std::mem::take(&mut tally.immediate_reads);
-        tally.record(false, took, reads);
+        let stats = &mut self.runner.stats;
+        let reads = std::mem::take(&mut stats.immediate_reads);
+        stats.record(false, took, reads);
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
@@ -323,15 +323,15 @@ impl Callers {
     pub fn shrink_buffers(&mut self, actions: &mut Actions) {
         self.lane_waiters.retain(|_, conns| !conns.is_empty());
         self.conns.shrink_to(2 * self.conns.len());
-        for (&conn, caller) in &mut self.conns {
-            caller.shrink_buffers();
-            caller.counted_bytes = caller.buffer_bytes();
-            if !caller.is_reading {
-                caller.wake(conn, &mut self.woken);
+        for (&conn, client_conn) in &mut self.conns {
+            client_conn.shrink_buffers();
+            client_conn.counted_bytes = client_conn.buffer_bytes();
+            if !client_conn.is_reading {
+                client_conn.wake(conn, &mut self.woken);
             }
         }
         self.runner.stats.buffer_bytes =
-            self.conns.values().map(|caller| caller.counted_bytes).sum();
+            self.conns.values().map(|client_conn| client_conn.counted_bytes).sum();
         if !self.is_over_limit() {
             return;
         }
@@ -347,51 +347,52 @@ impl Callers {
     }
 
     fn is_over_limit(&self) -> bool {
-        let Counter { engine: clients, limits, stats: tally, .. } = &self.runner;
-        tally.buffer_bytes + clients.held_bytes() > 2 * limits.client_bytes
+        let Counter { engine, limits, stats, .. } = &self.runner;
+        stats.buffer_bytes + engine.held_bytes() > 2 * limits.client_bytes
     }
 
     /// Sees to what follows from a connection's progress: output, watches, reading and closing.
     #[inline]
-    fn after_progress(&mut self, conn: ConnId, premises: &Premises<'_>, actions: &mut Actions) {
-        let Some(caller) = self.conns.get_mut(&conn) else { return };
-        let held_on = caller.replies.release(
-            premises.lanes,
-            premises.txn_options.now,
+    fn after_progress(&mut self, conn: ConnId, context: &Premises<'_>, actions: &mut Actions) {
+        let Some(client_conn) = self.conns.get_mut(&conn) else { return };
+        let held_on = client_conn.replies.release(
+            context.lanes,
+            context.txn_options.now,
             &mut self.runner.stats,
         );
-        if caller.is_done() {
+        if client_conn.is_done() {
             return self.close(conn, actions);
         }
-        if caller.has_yielded() {
-            caller.wake(conn, &mut self.woken);
+        if client_conn.has_yielded() {
+            client_conn.wake(conn, &mut self.woken);
         }
-        let wait = caller.wait();
+        let wait = client_conn.wait();
         let mut alarm = wait.and_then(|wait| wait.until);
-        if !caller.replies.output().is_empty() {
+        if !client_conn.replies.output().is_empty() {
             let is_ahead =
-                |&until: &Instant| premises.txn_options.now < until && !caller.is_output_full();
-            match caller.replies.coalesces_until().filter(is_ahead) {
+                |&until: &Instant| context.txn_options.now < until && !client_conn.is_output_full();
+            match client_conn.replies.coalesces_until().filter(is_ahead) {
                 Some(until) => alarm = alarm.into_iter().chain([until]).min(),
                 None => actions.push(Action::Write(conn)),
             }
         }
         for lane in held_on.into_iter().chain(wait.map(|wait| wait.lane)) {
-            if !caller.awaited_lanes.contains(&lane) {
-                caller.awaited_lanes.push(lane);
+            if !client_conn.awaited_lanes.contains(&lane) {
+                client_conn.awaited_lanes.push(lane);
                 self.lane_waiters.entry(lane).or_default().push(conn);
             }
         }
         self.wake_all_at = self.wake_all_at.into_iter().chain(alarm).min();
 
         if self.runner.memory_is_short() {
-            caller.shrink_buffers();
+            client_conn.shrink_buffers();
         }
-        let tally = &mut self.runner.stats;
-        tally.buffer_bytes = tally.buffer_bytes - caller.counted_bytes + caller.buffer_bytes();
-        caller.counted_bytes = caller.buffer_bytes();
-        let wants_input = caller.wants_input(self.runner.memory_is_short());
-        if !std::mem::replace(&mut caller.is_reading, wants_input) && wants_input {
+        let stats = &mut self.runner.stats;
+        stats.buffer_bytes =
+            stats.buffer_bytes - client_conn.counted_bytes + client_conn.buffer_bytes();
+        client_conn.counted_bytes = client_conn.buffer_bytes();
+        let wants_input = client_conn.wants_input(self.runner.memory_is_short());
+        if !std::mem::replace(&mut client_conn.is_reading, wants_input) && wants_input {
             actions.push(Action::Read(conn));
         }
         if self.is_over_limit() {
@@ -400,9 +401,9 @@ impl Callers {
     }
 
     fn close(&mut self, conn: ConnId, actions: &mut Actions) {
-        if let Some(caller) = self.conns.remove(&conn) {
-            self.runner.engine.close(caller.client());
-            self.runner.stats.buffer_bytes -= caller.counted_bytes;
+        if let Some(client_conn) = self.conns.remove(&conn) {
+            self.runner.engine.close(client_conn.client());
+            self.runner.stats.buffer_bytes -= client_conn.counted_bytes;
             self.runner.stats.clients = self.conns.len();
             actions.push(Action::Close(conn));
         }

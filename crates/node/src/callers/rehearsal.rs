@@ -20,19 +20,18 @@ const REST: u32 = 8;
 
 /// Sends for the next page that each request in `input` would wait for, and tells when to do so
 /// again: much sooner, and it would only find the same pages still on their way.
-pub fn dry_run(input: &[u8], counter: &mut Counter, premises: &mut Premises<'_>) -> Instant {
-    let (stopwatch_us, mut keys, mut lacked) = (counter.stopwatch_us, 0, false);
+pub fn dry_run(input: &[u8], runner: &mut Counter, context: &mut Premises<'_>) -> Instant {
+    let (stopwatch_us, mut keys, mut lacked) = (runner.stopwatch_us, 0, false);
     let ends_us = stopwatch_us() + super::SLICE_US;
     let input = &input[..input.len().min(MOST_BYTES)];
-    counter.engine.dry_run(input, premises.unix_us, &mut |slot, work| {
-        if let Some(lane) = premises.map.map(|map| map.lane_of(slot)) {
-            lacked |=
-                premises.lanes.request_pages(lane, premises.txn_options, premises.peers, work);
+    runner.engine.dry_run(input, context.unix_us, &mut |slot, work| {
+        if let Some(lane) = context.map.map(|map| map.lane_of(slot)) {
+            lacked |= context.lanes.request_pages(lane, context.txn_options, context.peers, work);
         }
         keys += 1;
         let goes_on = keys < MOST_KEYS && stopwatch_us() <= ends_us;
         if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    let gap = LEAST_GAP + premises.peers.round_trip() / 2;
-    premises.txn_options.now + if lacked { gap } else { REST * gap }
+    let gap = LEAST_GAP + context.peers.round_trip() / 2;
+    context.txn_options.now + if lacked { gap } else { REST * gap }
 }

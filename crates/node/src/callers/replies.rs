@@ -66,8 +66,8 @@ impl Replies {
 
     /// The request under way has run a transaction that its reply must wait for.
     #[inline]
-    pub fn add_gate(&mut self, condition: Condition) {
-        self.gates.push_back(condition);
+    pub fn add_gate(&mut self, gate: Condition) {
+        self.gates.push_back(gate);
         self.current_request_gates += 1;
     }
 
@@ -75,9 +75,9 @@ impl Replies {
     /// passed. Those of its reads that are met need not be kept.
     pub fn forget_met_reads(&mut self, lanes: &Lanes) {
         let earlier = self.gates.len() - self.current_request_gates;
-        while let Some(condition) = self.gates.get(earlier)
-            && !condition.wrote
-            && lanes.check_gate(condition) == Verdict::Open
+        while let Some(gate) = self.gates.get(earlier)
+            && !gate.wrote
+            && lanes.check_gate(gate) == Verdict::Open
         {
             self.gates.remove(earlier);
             self.current_request_gates -= 1;
@@ -88,27 +88,26 @@ impl Replies {
     /// its own account.
     #[inline]
     pub fn finish(&mut self, length: usize, since: Instant) -> bool {
-        let conditions = std::mem::take(&mut self.current_request_gates);
+        let gates = std::mem::take(&mut self.current_request_gates);
         match self.held.back_mut() {
-            _ if conditions > 0 => {
-                self.held.push_back(Hold { length, following_bytes: 0, gates: conditions, since });
+            _ if gates > 0 => {
+                self.held.push_back(Hold { length, following_bytes: 0, gates, since });
             }
             Some(last) => last.following_bytes += length,
             None => self.release_bytes(length, since),
         }
-        conditions > 0
+        gates > 0
     }
 
     /// Releases the replies whose wait is over, and names the lane that the next one waits for.
-    pub fn release(&mut self, lanes: &Lanes, now: Instant, tally: &mut Tally) -> Option<LaneId> {
+    pub fn release(&mut self, lanes: &Lanes, now: Instant, stats: &mut Tally) -> Option<LaneId> {
         // Errors take their replies' places all at once, since what follows them may be megabytes.
         let (mut errors, mut offset, mut awaited) = (Vec::new(), self.released, None);
         while let Some(hold) = self.held.front() {
-            let conditions = || self.gates.range(..hold.gates);
-            let wrote = conditions().any(|condition| condition.wrote);
-            let unmet = conditions()
-                .map(|c| (c.lane, lanes.check_gate(c)))
-                .find(|(_, v)| *v != Verdict::Open);
+            let gates = || self.gates.range(..hold.gates);
+            let wrote = gates().any(|gate| gate.wrote);
+            let unmet =
+                gates().map(|c| (c.lane, lanes.check_gate(c))).find(|(_, v)| *v != Verdict::Open);
             let length = match unmet {
                 Some((lane, Verdict::Pending)) if now - hold.since < PATIENCE => {
                     awaited = Some(lane);
@@ -118,18 +117,18 @@ impl Replies {
                     reach(if wrote { Rare::WriteUncertain } else { Rare::ReadUnconfirmed });
                     let error = if wrote { UNCERTAIN } else { UNCONFIRMED };
                     errors.push((offset..offset + hold.length, error));
-                    tally.refusals += 1;
+                    stats.refusals += 1;
                     error.len()
                 }
                 None => {
-                    tally.record(wrote, now - hold.since, 1);
+                    stats.record(wrote, now - hold.since, 1);
                     hold.length
                 }
             };
-            let Hold { following_bytes, gates: conditions, since, .. } = *hold;
+            let Hold { following_bytes, gates, since, .. } = *hold;
             offset += hold.length + following_bytes;
             self.release_bytes(length + following_bytes, since);
-            self.gates.drain(..conditions);
+            self.gates.drain(..gates);
             self.held.pop_front();
         }
         self.bytes.replace(&errors);

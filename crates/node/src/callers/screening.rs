@@ -10,22 +10,22 @@ impl Callers {
     pub fn screen(
         &mut self,
         input: &[u8],
-        premises: &mut Premises<'_>,
+        node: &mut Premises<'_>,
         reply: &mut Vec<u8>,
     ) -> Screening {
-        let counter = &mut self.runner;
+        let runner = &mut self.runner;
         let mut attempt = Attempt {
-            node: premises,
-            stats: &mut counter.stats,
-            gates: &mut counter.gates,
+            node,
+            stats: &mut runner.stats,
+            gates: &mut runner.gates,
             is_overdue: false,
             arrived: Instant(0),
             may_look_back: false,
-            backlogged: &counter.backlogged,
+            backlogged: &runner.backlogged,
             is_write: false,
             wait: None,
             ran_txn: false,
         };
-        counter.engine.screen(input, &mut attempt, reply)
+        runner.engine.screen(input, &mut attempt, reply)
     }
 }

@@ -73,8 +73,8 @@ impl Lanes {
         }
     }
 
-    pub(super) fn run_maintenance(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
-        let slice = self.maintenance.pacer.begin_turn(terms.now, busy);
+    pub(super) fn run_maintenance(&mut self, options: Terms, busy: Duration, peers: &mut Peers) {
+        let slice = self.maintenance.pacer.begin_turn(options.now, busy);
         if self.maintenance.due.is_empty() {
             return;
         }
@@ -82,14 +82,14 @@ impl Lanes {
         unsaved.retain(|step| self.check_gate(step) == Verdict::Pending);
         self.maintenance.unsaved = unsaved;
         if let Some(slice) = slice {
-            let took = self.maintain_for(slice, terms, peers);
-            self.maintenance.pacer.handle_slice(terms.now, took);
+            let took = self.maintain_for(slice, options, peers);
+            self.maintenance.pacer.handle_slice(options.now, took);
         }
     }
 
     /// Does steps until `slice` is over, and tells how long they took.
-    fn maintain_for(&mut self, slice: Duration, terms: Terms, peers: &mut Peers) -> Duration {
-        let terms = Terms { verify: Care::Always, ..terms };
+    fn maintain_for(&mut self, slice: Duration, options: Terms, peers: &mut Peers) -> Duration {
+        let options = Terms { verify: Care::Always, ..options };
         let unsaved_steps = UNSAVED_STEPS + slice.div_duration_f32(SLICE_A_STEP) as usize;
         let stopwatch_us = self.maintenance.stopwatch_us;
         let (began_us, mut took) = (stopwatch_us(), Duration::ZERO);
@@ -98,7 +98,7 @@ impl Lanes {
             if took >= slice || !self.maintenance.has_room(unsaved_steps) {
                 break;
             }
-            let backlog = self.maintain(self.maintenance.due[0], terms, peers);
+            let backlog = self.maintain(self.maintenance.due[0], options, peers);
             took = Duration::from_micros(stopwatch_us() - began_us);
             streak += 1;
             if backlog == Backlog::Clear || streak == STEPS_IN_A_ROW || took >= slice {
@@ -110,20 +110,20 @@ impl Lanes {
     }
 
     /// Does one step in a lane. One that cannot be done waits for the next tick.
-    fn maintain(&mut self, id: LaneId, terms: Terms, peers: &mut Peers) -> Backlog {
+    fn maintain(&mut self, id: LaneId, options: Terms, peers: &mut Peers) -> Backlog {
         let Some(data) = self.data_mut(id) else { return Backlog::Clear };
-        let (mut chores, before) = (data.maintenance.clone(), data.owner.position());
+        let (mut maintenance, before) = (data.maintenance.clone(), data.owner.position());
         let mut backlog = Backlog::Clear;
-        let outcome = self.run_transaction(id, terms, peers, &mut |keys| {
-            backlog = keys.maintain(&mut chores)?;
+        let outcome = self.run_transaction(id, options, peers, &mut |keys| {
+            backlog = keys.maintain(&mut maintenance)?;
             Ok(())
         });
         let Some(data) = self.data_mut(id) else { return Backlog::Clear };
         data.maintenance_due = backlog == Backlog::Urgent && outcome.is_ok();
-        let Ok(condition) = outcome else { return Backlog::Clear };
-        data.maintenance = chores;
+        let Ok(gate) = outcome else { return Backlog::Clear };
+        data.maintenance = maintenance;
         let changed = data.owner.position() > before;
-        self.maintenance.unsaved.extend(condition.filter(|_| changed));
+        self.maintenance.unsaved.extend(gate.filter(|_| changed));
         backlog
     }
 }

@@ -100,11 +100,11 @@ pub struct DataLane {
 }
 
 impl DataLane {
-    pub fn new(owner: Owner, superblock: Superblock, tenure: u64, now: Instant) -> Self {
+    pub fn new(owner: Owner, superblock: Superblock, generation: u64, now: Instant) -> Self {
         Self {
             owner,
             superblock,
-            generation: tenure,
+            generation,
             maintenance: Chores::default(),
             maintenance_due: false,
             usage: Usage::default(),
@@ -126,19 +126,19 @@ impl DataLane {
 
     /// Takes what the map now allows, and tells whether answers that are waiting must fail: they
     /// would be retracted, or saved by too few.
-    pub fn set_access(&mut self, access: Access, port: &mut dyn Port) -> bool {
+    pub fn set_access(&mut self, access: Access, io: &mut dyn Port) -> bool {
         let before = self.access;
         if !(access == Access::Halting && self.is_halted()) {
             self.access = access;
         }
         let weakened = self.access != before && self.access != Access::Open;
-        self.finish_halting(port) || weakened
+        self.finish_halting(io) || weakened
     }
 
     /// Retracts what is unsaved, if that is due and can be done, and tells whether it did.
-    pub fn finish_halting(&mut self, port: &mut dyn Port) -> bool {
+    pub fn finish_halting(&mut self, io: &mut dyn Port) -> bool {
         let done =
-            self.access == Access::Halting && self.owner.is_serving() && self.owner.retract(port);
+            self.access == Access::Halting && self.owner.is_serving() && self.owner.retract(io);
         if done {
             self.access = Access::Halted;
             // It shows the room that the retracted writes took and left. [forget-free-map]
@@ -162,63 +162,63 @@ impl DataLane {
     #[inline]
     pub fn transact(
         &mut self,
-        terms: Terms,
-        desk: &mut Desk,
-        port: &mut LanePort<'_>,
+        options: Terms,
+        buffers: &mut Desk,
+        io: &mut LanePort<'_>,
         work: Work<'_>,
     ) -> Result<Outcome, Denial> {
         if !self.owner.is_serving() {
             return Err(Denial::NotServing);
         }
         let position = self.owner.position();
-        let outcome = self.run(terms, desk, port, work)?;
+        let outcome = self.run(options, buffers, io, work)?;
         let waits_for_others =
             (self.owner.stable().0 + 1..=position.0).contains(&outcome.position.0);
-        if !waits_for_others || !self.may_look_back(terms, desk) {
+        if !waits_for_others || !self.may_look_back(options, buffers) {
             return Ok(outcome);
         }
-        if let Err(later) = self.pay_for_look_back(terms.now) {
+        if let Err(later) = self.pay_for_look_back(options.now) {
             // Waiting for the write is quicker, unless it will not be saved soon.
-            return if self.owner.is_stalled(port) {
+            return if self.owner.is_stalled(io) {
                 Err(Denial::FormerOwnerMayRead(later))
             } else {
                 Ok(outcome)
             };
         }
         let mut past = Chart::default();
-        let mut memory = LaneMemory::begin(&mut self.owner, &mut past, terms, desk, port);
+        let mut memory = LaneMemory::begin(&mut self.owner, &mut past, options, buffers, io);
         memory.transaction.look_back();
-        let ran = memory.run(self.superblock, terms, work).is_ok();
+        let ran = memory.run(self.superblock, options, work).is_ok();
         if ran && !memory.transaction.has_changes() && only_reads(memory.accesses) {
             reach(Rare::LookedBack);
             return Ok(Outcome { position: Position::default(), wrote: false });
         }
         drop(memory);
-        self.run(terms, desk, port, work)
+        self.run(options, buffers, io, work)
     }
 
     /// Why a write that ran now would have to wait for the followers, if it would.
-    pub fn backpressure(&self, port: &mut LanePort<'_>) -> Option<Denial> {
+    pub fn backpressure(&self, io: &mut LanePort<'_>) -> Option<Denial> {
         if self.access != Access::Open || !self.owner.is_serving() {
             None
-        } else if self.owner.is_backlogged(port) {
+        } else if self.owner.is_backlogged(io) {
             Some(Denial::LaneBacklogged)
         } else {
-            port.peers.is_backlogged().then_some(Denial::LinksBacklogged)
+            io.peers.is_backlogged().then_some(Denial::LinksBacklogged)
         }
     }
 
     /// Runs `work` and rolls it back, so that the pages that it lacks are sent for.
     pub fn dry_run(
         &mut self,
-        terms: Terms,
-        desk: &mut Desk,
-        port: &mut LanePort<'_>,
+        options: Terms,
+        buffers: &mut Desk,
+        io: &mut LanePort<'_>,
         work: Work<'_>,
     ) -> Result<(), Denial> {
-        LaneMemory::begin(&mut self.owner, &mut self.free_map, terms, desk, port).run(
+        LaneMemory::begin(&mut self.owner, &mut self.free_map, options, buffers, io).run(
             self.superblock,
-            terms,
+            options,
             work,
         )
     }
@@ -226,9 +226,9 @@ impl DataLane {
     /// Whether the transaction that has just run was a read that could be ordered before the
     /// unsaved writes instead. Nobody has been told of those, and under the lease no later owner
     /// can have shown them.
-    fn may_look_back(&self, terms: Terms, desk: &Desk) -> bool {
-        terms.may_look_back
-            && only_reads(&desk.accesses)
+    fn may_look_back(&self, options: Terms, buffers: &Desk) -> bool {
+        options.may_look_back
+            && only_reads(&buffers.accesses)
             && !self.unsaved.has_barrier_above(self.owner.stable())
             && self.owner.unsaved_bytes() <= MAX_LOOK_BACK_BYTES
     }
@@ -247,22 +247,26 @@ impl DataLane {
     #[inline]
     fn run(
         &mut self,
-        terms: Terms,
-        desk: &mut Desk,
-        port: &mut LanePort<'_>,
+        options: Terms,
+        buffers: &mut Desk,
+        io: &mut LanePort<'_>,
         work: Work<'_>,
     ) -> Result<Outcome, Denial> {
-        let backlogged = port.peers.is_backlogged();
-        let mut memory = LaneMemory::begin(&mut self.owner, &mut self.free_map, terms, desk, port);
-        memory.run(self.superblock, terms, work)?;
+        let backlogged = io.peers.is_backlogged();
+        let mut memory =
+            LaneMemory::begin(&mut self.owner, &mut self.free_map, options, buffers, io);
+        memory.run(self.superblock, options, work)?;
         if !memory.transaction.has_changes() {
             drop(memory);
             self.free_map.commit();
-            return Ok(Outcome { position: self.latest_write_seen(&desk.accesses), wrote: false });
+            return Ok(Outcome {
+                position: self.latest_write_seen(&buffers.accesses),
+                wrote: false,
+            });
         }
 
-        let LaneMemory { transaction, free_map: chart, accesses: touches } = memory;
-        let wrote = touches.iter().any(|it| matches!(it, Touch::Changed(_) | Touch::ChangedAll));
+        let LaneMemory { transaction, free_map, accesses } = memory;
+        let wrote = accesses.iter().any(|it| matches!(it, Touch::Changed(_) | Touch::ChangedAll));
         match self.access {
             Access::Halting | Access::Halted => return Err(Denial::Unprotected),
             Access::ReadOnly if wrote => return Err(Denial::Unprotected),
@@ -270,19 +274,19 @@ impl DataLane {
             _ if backlogged && wrote => return Err(Denial::LinksBacklogged),
             Access::Open | Access::ReadOnly => {}
         }
-        chart.commit();
+        free_map.commit();
         let position = transaction.commit();
-        self.unsaved.record(touches, position);
+        self.unsaved.record(accesses, position);
         Ok(Outcome { position, wrote })
     }
 
     /// A read waits for the unsaved writes that it saw. [read-waits]
     #[inline]
-    fn latest_write_seen(&self, touches: &[Touch]) -> Position {
+    fn latest_write_seen(&self, accesses: &[Touch]) -> Position {
         let shows_unsaved =
             self.owner.stable() < self.owner.position() && self.access != Access::Halted;
         if shows_unsaved && follows_rule(Rule::ReadWaits) {
-            self.unsaved.seen_by(touches)
+            self.unsaved.seen_by(accesses)
         } else {
             Position::default()
         }
@@ -290,6 +294,6 @@ impl DataLane {
 }
 
 /// A write that leaves the same bytes is still a write: it breaks a watch.
-fn only_reads(touches: &[Touch]) -> bool {
-    touches.iter().all(|touch| matches!(touch, Touch::Read(_)))
+fn only_reads(accesses: &[Touch]) -> bool {
+    accesses.iter().all(|access| matches!(access, Touch::Read(_)))
 }

@@ -14,10 +14,10 @@ const RETIREMENT: Duration = Duration::from_secs(1);
 const RELEASE_BYTES: usize = 256 << 10;
 
 impl Lane {
-    pub(super) fn discard(self, remains: &mut Remains) {
+    pub(super) fn discard(self, deferred_free: &mut Remains) {
         match self.role {
-            Role::Data(data) => data.owner.discard(remains),
-            Role::Parity(parity) => parity.discard(remains),
+            Role::Data(data) => data.owner.discard(deferred_free),
+            Role::Parity(parity) => parity.discard(deferred_free),
         }
     }
 

@@ -30,10 +30,10 @@ pub struct Counts {
 
 impl Lanes {
     /// The lanes' part of the node's figures.
-    pub fn stats(&mut self, terms: Terms, peers: &mut Peers) -> Vitals {
-        self.read_usage(terms, peers);
-        let mut vitals = Vitals { scrub_round: self.scrub.finished_round(), ..Vitals::default() };
-        let (memory, counts) = (&mut vitals.memory, &mut self.counters);
+    pub fn stats(&mut self, options: Terms, peers: &mut Peers) -> Vitals {
+        self.read_usage(options, peers);
+        let mut stats = Vitals { scrub_round: self.scrub.finished_round(), ..Vitals::default() };
+        let (memory, counts) = (&mut stats.memory, &mut self.counters);
         for (&id, lane) in &mut self.table {
             match &mut lane.role {
                 Role::Data(data) if lane.state == Standing::Retiring => {
@@ -41,24 +41,24 @@ impl Lanes {
                 }
                 Role::Data(data) => {
                     let (owner, usage) = (&mut data.owner, data.usage);
-                    vitals.keys += usage.keys;
-                    vitals.expiring_keys += usage.expiring_keys;
+                    stats.keys += usage.keys;
+                    stats.expiring_keys += usage.expiring_keys;
                     memory.raw += usage.raw_bytes;
                     memory.records += usage.record_bytes;
                     memory.holes += usage.hole_bytes;
                     memory.index +=
                         usage.index_bytes + owner.page_bytes() - u64::from(owner.length());
                     memory.buffers += owner.buffer_bytes() as u64;
-                    vitals.lane_bytes.push((id, owner.length()));
-                    vitals.repair_pending_bytes += owner.unrepaired_bytes();
-                    vitals.undecodable_lanes.extend(owner.is_undecodable().then_some(id));
+                    stats.lane_bytes.push((id, owner.length()));
+                    stats.repair_pending_bytes += owner.unrepaired_bytes();
+                    stats.undecodable_lanes.extend(owner.is_undecodable().then_some(id));
                     counts.repaired_bytes += owner.take_repaired_bytes();
                     counts.damaged_data_pages += owner.take_damaged_pages();
                 }
                 Role::Parity(parity) => {
                     memory.parity += parity.page_bytes();
                     memory.buffers += parity.buffer_bytes() as u64;
-                    vitals.lane_bytes.push((id, parity.length()));
+                    stats.lane_bytes.push((id, parity.length()));
                     counts.damaged_parity_pages += parity.take_corrected_pages();
                 }
             }
@@ -77,14 +77,14 @@ impl Lanes {
             repair_done_bytes: counts.repaired_bytes,
             damaged_data_pages: counts.damaged_data_pages,
             damaged_parity_pages: counts.damaged_parity_pages,
-            ..vitals
+            ..stats
         }
     }
 
     pub fn views(&self) -> Vec<LaneView<'_>> {
         let current = self.table.iter().filter(|(_, lane)| lane.state != Standing::Retiring);
         let views = current.map(|(&id, lane)| {
-            let (bytes, at_rest) = match &lane.role {
+            let (bytes, quiescent) = match &lane.role {
                 Role::Parity(parity) => (parity.bytes(), parity.is_quiescent()),
                 Role::Data(data) => (data.owner.bytes(), data.owner.is_quiescent()),
             };
@@ -93,7 +93,7 @@ impl Lanes {
                 incarnation: lane.incarnation(),
                 bytes,
                 whole: lane.is_whole() && (lane.data().is_none() || self.leases.is_established(id)),
-                quiescent: at_rest,
+                quiescent,
             }
         });
         views.collect()
@@ -108,11 +108,11 @@ impl Lanes {
         })
     }
 
-    fn read_usage(&mut self, terms: Terms, peers: &mut Peers) {
-        let terms = Terms { verify: Care::Always, ..terms };
+    fn read_usage(&mut self, options: Terms, peers: &mut Peers) {
+        let options = Terms { verify: Care::Always, ..options };
         for id in self.table.keys().copied().collect::<Vec<_>>() {
             let mut usage = None;
-            let _ = self.run_transaction(id, terms, peers, &mut |keys| {
+            let _ = self.run_transaction(id, options, peers, &mut |keys| {
                 keys.usage().map(|read| usage = Some(read))
             });
             if let (Some(data), Some(usage)) = (self.data_mut(id), usage) {

@@ -31,21 +31,21 @@ impl Lanes {
 
     /// Follows the trails of the foreseen keys, in step with each other.
     pub fn prefetch(&mut self) {
-        let Self { prefetch_keys: foreseen, table, resources: budget, .. } = self;
-        let prefetches = &mut budget.shared_buffers.prefetch_queue;
+        let Self { prefetch_keys, table, resources, .. } = self;
+        let prefetch_queue = &mut resources.shared_buffers.prefetch_queue;
         for _ in 0..MOST_STEPS {
-            if foreseen.is_empty() {
+            if prefetch_keys.is_empty() {
                 return;
             }
-            foreseen.retain_mut(|Foreseen { lane, probe: trail, is_write }| {
+            prefetch_keys.retain_mut(|Foreseen { lane, probe, is_write }| {
                 let Some(data) = table.get(lane).and_then(|lane| lane.data()) else { return false };
-                trail.step(data.owner.bytes(), |bytes| match is_write {
-                    true => data.owner.prefetch_pages(bytes, prefetches),
-                    false => data.owner.prefetch_bytes(bytes, prefetches),
+                probe.step(data.owner.bytes(), |bytes| match is_write {
+                    true => data.owner.prefetch_pages(bytes, prefetch_queue),
+                    false => data.owner.prefetch_bytes(bytes, prefetch_queue),
                 })
             });
-            prefetches.issue();
+            prefetch_queue.issue();
         }
-        foreseen.clear();
+        prefetch_keys.clear();
     }
 }

@@ -17,18 +17,18 @@ impl<'t> LaneMemory<'t> {
     #[inline]
     pub fn begin(
         owner: &'t mut Owner,
-        chart: &'t mut Chart,
-        terms: Terms,
-        desk: &'t mut Desk,
-        port: &'t mut dyn Port,
+        free_map: &'t mut Chart,
+        options: Terms,
+        buffers: &'t mut Desk,
+        io: &'t mut dyn Port,
     ) -> Self {
         // What an earlier transaction did not commit, it has rolled back in the bytes already.
-        chart.roll_back();
-        desk.accesses.clear();
+        free_map.roll_back();
+        buffers.accesses.clear();
         Self {
-            transaction: owner.begin(terms.verify, &mut desk.delta, port),
-            free_map: chart,
-            accesses: &mut desk.accesses,
+            transaction: owner.begin(options.verify, &mut buffers.delta, io),
+            free_map,
+            accesses: &mut buffers.accesses,
         }
     }
 
@@ -36,10 +36,10 @@ impl<'t> LaneMemory<'t> {
     pub fn run(
         &mut self,
         superblock: Superblock,
-        terms: Terms,
+        options: Terms,
         work: Work<'_>,
     ) -> Result<(), Denial> {
-        work(&mut Keyspace::new(self, superblock, terms.unix_ms)).map_err(|halt| match halt {
+        work(&mut Keyspace::new(self, superblock, options.unix_ms)).map_err(|abort| match abort {
             Halt::Absent => Denial::Pending,
             Halt::Full => Denial::Full,
             Halt::WrongSuperblock => Denial::Unreadable,
@@ -68,8 +68,8 @@ impl Memory for LaneMemory<'_> {
         self.free_map
     }
 
-    fn record_access(&mut self, touch: Touch) {
-        self.accesses.push(touch);
+    fn record_access(&mut self, access: Touch) {
+        self.accesses.push(access);
     }
 
     fn transaction_size(&self) -> TransactionSize {
@@ -81,8 +81,8 @@ impl Memory for LaneMemory<'_> {
     }
 }
 
-fn to_abort(obstacle: Obstacle) -> Halt {
-    match obstacle {
+fn to_abort(error: Obstacle) -> Halt {
+    match error {
         Obstacle::Pending => Halt::Absent,
         Obstacle::Full => Halt::Full,
     }

@@ -144,9 +144,9 @@ impl Lane {
     fn role_and_io<'a>(
         &mut self,
         peers: &'a mut Peers,
-        budget: &'a mut Budget,
+        resources: &'a mut Budget,
     ) -> (&mut Role, LanePort<'a>) {
-        (&mut self.role, LanePort { envelope: self.envelope, peers, resources: budget })
+        (&mut self.role, LanePort { envelope: self.envelope, peers, resources })
     }
 
     #[inline]
@@ -202,11 +202,11 @@ impl Lanes {
         let current = |lane: &&mut Box<Lane>| lane.incarnation().0 == to.incarnation;
         let Some(lane) = self.table.get_mut(&id).filter(current) else { return };
         match lane.role_and_io(peers, &mut self.resources) {
-            (Role::Data(data), mut port) => {
-                data.owner.handle_message(from.on_node(peer.0), message, &mut port)
+            (Role::Data(data), mut io) => {
+                data.owner.handle_message(from.on_node(peer.0), message, &mut io)
             }
-            (Role::Parity(parity), mut port) => {
-                parity.handle_message(from.on_node(peer.0), message, &mut port)
+            (Role::Parity(parity), mut io) => {
+                parity.handle_message(from.on_node(peer.0), message, &mut io)
             }
         }
         lane.mark_dirty(id, &mut self.dirty);
@@ -219,18 +219,18 @@ impl Lanes {
         &mut self,
         id: LaneId,
         arrived: Instant,
-        terms: Terms,
+        options: Terms,
         peers: &mut Peers,
         work: Work<'_>,
     ) -> Result<Option<Condition>, Denial> {
-        if !self.leases.covers(id, arrived, terms.now) {
+        if !self.leases.covers(id, arrived, options.now) {
             return Err(if self.leases.is_established(id) {
                 Denial::NoLease
             } else {
                 Denial::NotServing
             });
         }
-        self.run_transaction(id, terms, peers, work)
+        self.run_transaction(id, options, peers, work)
     }
 
     /// Runs `work` on a lane's keys. That takes no lease if no client sees what it read.
@@ -238,15 +238,15 @@ impl Lanes {
     fn run_transaction(
         &mut self,
         id: LaneId,
-        terms: Terms,
+        options: Terms,
         peers: &mut Peers,
         work: Work<'_>,
     ) -> Result<Option<Condition>, Denial> {
         let lane = self.table.get_mut(&id).ok_or(Denial::NotServing)?;
-        let (Role::Data(data), mut port) = lane.role_and_io(peers, &mut self.resources) else {
+        let (Role::Data(data), mut io) = lane.role_and_io(peers, &mut self.resources) else {
             return Err(Denial::NotServing);
         };
-        let outcome = data.transact(terms, &mut self.txn_buffers, &mut port, work)?;
+        let outcome = data.transact(options, &mut self.txn_buffers, &mut io, work)?;
         let Outcome { position, wrote } = outcome;
         let waits = wrote || data.owner.stable() < position;
         Ok(waits.then_some(Condition { lane: id, generation: data.generation, position, wrote }))
@@ -255,7 +255,7 @@ impl Lanes {
     /// Why a write that ran now would have to wait for a lane's followers, if it would.
     pub fn backpressure(&mut self, id: LaneId, peers: &mut Peers) -> Option<Denial> {
         match self.table.get_mut(&id)?.role_and_io(peers, &mut self.resources) {
-            (Role::Data(data), mut port) => data.backpressure(&mut port),
+            (Role::Data(data), mut io) => data.backpressure(&mut io),
             (Role::Parity(_), _) => None,
         }
     }
@@ -264,23 +264,23 @@ impl Lanes {
     pub fn request_pages(
         &mut self,
         id: LaneId,
-        terms: Terms,
+        options: Terms,
         peers: &mut Peers,
         work: Work<'_>,
     ) -> bool {
         match self.table.get_mut(&id).map(|lane| lane.role_and_io(peers, &mut self.resources)) {
-            Some((Role::Data(data), mut port)) if data.lacks_pages() => {
-                data.dry_run(terms, &mut self.txn_buffers, &mut port, work) == Err(Denial::Pending)
+            Some((Role::Data(data), mut io)) if data.lacks_pages() => {
+                data.dry_run(options, &mut self.txn_buffers, &mut io, work) == Err(Denial::Pending)
             }
             _ => false,
         }
     }
 
     #[inline]
-    pub fn check_gate(&self, condition: &Condition) -> Verdict {
-        match self.data(condition.lane) {
-            Some(data) if data.generation != condition.generation => Verdict::Failed,
-            Some(data) if condition.position <= data.owner.stable() => Verdict::Open,
+    pub fn check_gate(&self, gate: &Condition) -> Verdict {
+        match self.data(gate.lane) {
+            Some(data) if data.generation != gate.generation => Verdict::Failed,
+            Some(data) if gate.position <= data.owner.stable() => Verdict::Open,
             Some(_) => Verdict::Pending,
             None => Verdict::Failed,
         }
@@ -317,13 +317,13 @@ impl Lanes {
         for id in self.dirty.drain(..) {
             stirred(id);
             let Some(lane) = self.table.get_mut(&id) else { continue };
-            let standing = lane.state;
+            let state = lane.state;
             match lane.role_and_io(peers, &mut self.resources) {
-                (Role::Parity(parity), mut port) => parity.flush(&mut port),
-                (Role::Data(data), mut port) => {
-                    data.owner.flush(&mut port);
+                (Role::Parity(parity), mut io) => parity.flush(&mut io),
+                (Role::Data(data), mut io) => {
+                    data.owner.flush(&mut io);
                     data.forget_saved();
-                    data.owner.hand_over(&mut port);
+                    data.owner.hand_over(&mut io);
                     if data.owner.take_handover() {
                         self.leases.handle_handover(id, now);
                     }
@@ -333,8 +333,7 @@ impl Lanes {
                 self.repairs.enqueue(id, lane.slack);
             }
             lane.is_dirty = false;
-            if standing == Standing::Unfinished && lane.is_whole() && self.leases.is_recognized(id)
-            {
+            if state == Standing::Unfinished && lane.is_whole() && self.leases.is_recognized(id) {
                 (lane.state, self.heartbeat_due) = (Standing::Finished, true);
             }
         }
@@ -358,14 +357,14 @@ impl Lanes {
         for (&id, lane) in &mut self.table {
             match lane.role_and_io(peers, &mut self.resources) {
                 (Role::Parity(parity), _) => parity.tick(),
-                (Role::Data(data), mut port) => {
-                    data.owner.tick(&mut port);
+                (Role::Data(data), mut io) => {
+                    data.owner.tick(&mut io);
                     // A node gives up a lane that it has lost, so nobody would ask for these deltas.
-                    data.owner.drop_replay_log(&mut port);
+                    data.owner.drop_replay_log(&mut io);
                     if now - data.since > HANDOVER {
-                        data.owner.stop_waiting(&mut port);
+                        data.owner.stop_waiting(&mut io);
                     }
-                    if data.finish_halting(&mut port) {
+                    if data.finish_halting(&mut io) {
                         self.last_generation += 1;
                         data.generation = self.last_generation;
                     }
@@ -381,11 +380,11 @@ impl Lanes {
     }
 
     /// Does a turn's share of repair, scrubbing and chores. The turn has been `busy` so far.
-    pub fn run_background_work(&mut self, terms: Terms, busy: Duration, peers: &mut Peers) {
-        self.repair(terms.now, peers);
+    pub fn run_background_work(&mut self, options: Terms, busy: Duration, peers: &mut Peers) {
+        self.repair(options.now, peers);
         self.scrub(peers);
-        self.check_pages(terms.now, peers);
-        self.run_maintenance(terms, busy, peers);
+        self.check_pages(options.now, peers);
+        self.run_maintenance(options, busy, peers);
         self.free_deferred(busy);
     }
 

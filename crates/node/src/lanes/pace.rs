@@ -52,17 +52,18 @@ impl Pace {
         self.steadily_busy = busy.min(std::mem::replace(&mut self.busy, busy));
         // What a busy turn has to send would wait for the chores.
         let due = if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + LEEWAY };
-        let Some(gait) = self.duty_cycle(now) else { return Some(UNATTENDED_SLICE) };
-        (due <= now)
-            .then(|| (self.steadily_busy / (gait.share - 1)).clamp(gait.slice, LONGEST_SLICE))
+        let Some(duty_cycle) = self.duty_cycle(now) else { return Some(UNATTENDED_SLICE) };
+        (due <= now).then(|| {
+            (self.steadily_busy / (duty_cycle.share - 1)).clamp(duty_cycle.slice, LONGEST_SLICE)
+        })
     }
 
     /// Chores that began `now` took this long.
     pub fn handle_slice(&mut self, now: Instant, took: Duration) {
-        let Some(gait) = self.duty_cycle(now) else { return };
+        let Some(duty_cycle) = self.duty_cycle(now) else { return };
         let saved_us = (LEEWAY + self.steadily_busy).as_micros() as u64;
         let since = self.next_slice_at.max(Instant(now.0.saturating_sub(saved_us)));
-        self.next_slice_at = since + took.min(LONGEST_SLICE) * gait.share;
+        self.next_slice_at = since + took.min(LONGEST_SLICE) * duty_cycle.share;
     }
 
     pub fn has_clients(&self, now: Instant) -> bool {
@@ -111,9 +112,9 @@ mod tests {
 
     #[test]
     fn chores_get_their_share_and_no_more_whether_or_not_there_are_gaps() {
-        for (is_behind, gait) in [(false, STROLL), (true, HURRY)] {
+        for (is_behind, duty_cycle) in [(false, STROLL), (true, HURRY)] {
             for turns_us in [&[30, 0][..], &[30], &[700]] {
-                let share = share(attended(is_behind), turns_us) * f64::from(gait.share);
+                let share = share(attended(is_behind), turns_us) * f64::from(duty_cycle.share);
                 assert!((0.9..1.1).contains(&share), "{is_behind}, {turns_us:?}: {share}");
             }
         }

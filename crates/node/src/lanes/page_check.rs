@@ -76,8 +76,8 @@ impl Lanes {
             .get_mut(&id)
             .map(|lane| lane.role_and_io(peers, &mut self.resources))
         {
-            Some((Role::Data(data), mut port)) => {
-                data.owner.check_pages(check.next_page, wanted, &mut port)
+            Some((Role::Data(data), mut io)) => {
+                data.owner.check_pages(check.next_page, wanted, &mut io)
             }
             _ => 0,
         };

@@ -45,54 +45,50 @@ impl Lanes {
             }
             return;
         };
-        let mates: Vec<NodeId> = view.stripe.holders().map(|(_, mate)| mate.node).collect();
-        let former =
-            held.iter().flat_map(|lane| &lane.stripe_peers).filter(|node| !mates.contains(node));
-        for &mate in mates.iter().chain(former) {
+        let stripe_peers: Vec<NodeId> = view.stripe.holders().map(|(_, mate)| mate.node).collect();
+        let former = held
+            .iter()
+            .flat_map(|lane| &lane.stripe_peers)
+            .filter(|node| !stripe_peers.contains(node));
+        for &mate in stripe_peers.iter().chain(former) {
             peers.send(mate, &Letter::EpochNotice(view.stripe.epoch));
         }
 
         let from = Tenure::of(holder_id(place, holder));
         let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
-        let mut port = LanePort { envelope, peers, resources: &mut self.resources };
+        let mut io = LanePort { envelope, peers, resources: &mut self.resources };
         if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
             former.discard(&mut self.deferred_free);
         }
-        let (geometry, roster) = (self.limits.geometry, view.config());
-        let mut tenure = || {
+        let (geometry, config) = (self.limits.geometry, view.config());
+        let mut generation = || {
             self.last_generation += 1;
             self.last_generation
         };
         let mut own =
-            |owner| Role::Data(DataLane::new(owner, view.superblock(place), tenure(), now));
+            |owner| Role::Data(DataLane::new(owner, view.superblock(place), generation(), now));
         let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
-            (None, true) if holder.whole => own(Owner::empty(geometry, place, roster, &mut port)),
-            (None, true) => own(Owner::take_over(geometry, place, roster, &mut port)),
-            (None, false) => Role::Parity(Parity::new(geometry, place, holder.whole, roster)),
-            (Some(Role::Parity(copy)), true) => own(Owner::inherit(geometry, place, roster, copy)),
+            (None, true) if holder.whole => own(Owner::empty(geometry, place, config, &mut io)),
+            (None, true) => own(Owner::take_over(geometry, place, config, &mut io)),
+            (None, false) => Role::Parity(Parity::new(geometry, place, holder.whole, config)),
+            (Some(Role::Parity(copy)), true) => own(Owner::inherit(geometry, place, config, copy)),
             (Some(Role::Parity(mut parity)), false) => {
-                parity.handle_config(roster);
+                parity.handle_config(config);
                 Role::Parity(parity)
             }
             (Some(Role::Data(mut data)), _) => {
-                data.owner.handle_config(roster, &mut port);
+                data.owner.handle_config(config, &mut io);
                 Role::Data(data)
             }
         };
         if let Role::Data(data) = &mut role
-            && data.set_access(view.access(holder), &mut port)
+            && data.set_access(view.access(holder), &mut io)
         {
-            data.generation = tenure();
+            data.generation = generation();
         }
-        let standing = if holder.whole { Standing::Whole } else { Standing::Unfinished };
-        let lane = Lane {
-            envelope,
-            role,
-            stripe_peers: mates,
-            state: standing,
-            slack: view.slack(),
-            is_dirty: false,
-        };
+        let state = if holder.whole { Standing::Whole } else { Standing::Unfinished };
+        let lane =
+            Lane { envelope, role, stripe_peers, state, slack: view.slack(), is_dirty: false };
         self.table.insert(id, Box::new(lane));
     }
 }

@@ -90,32 +90,29 @@ impl Lanes {
         for (slack, id) in &self.repairs.lanes {
             let lane =
                 self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
-            if let Some((Role::Parity(parity), mut port)) = lane {
-                is_pressed |= parity.send_residuals(&mut port) && *slack == 0;
+            if let Some((Role::Parity(parity), mut io)) = lane {
+                is_pressed |= parity.send_residuals(&mut io) && *slack == 0;
             }
         }
-        self.each_repair(peers, |owner, slack, port| {
-            is_pressed |= owner.answer_rebuild_requests(port) && slack == 0;
+        self.each_repair(peers, |owner, slack, io| {
+            is_pressed |= owner.answer_rebuild_requests(io) && slack == 0;
             under_way += owner.rebuild_decodes_in_flight();
         });
-        let mut advance = |owner: &mut Owner, scope, port: &mut LanePort<'_>| {
-            let decodes = owner.start_rebuild_decodes(
-                scope,
-                window.saturating_sub(under_way + started),
-                port,
-            );
+        let mut advance = |owner: &mut Owner, scope, io: &mut LanePort<'_>| {
+            let decodes =
+                owner.start_rebuild_decodes(scope, window.saturating_sub(under_way + started), io);
             started += decodes;
-            owner.fold(scope, port) || decodes > 0
+            owner.fold(scope, io) || decodes > 0
         };
-        self.each_repair(peers, |owner, slack, port| {
-            is_pressed |= slack == 0 && advance(owner, Scope::NextToBeWhole, port);
+        self.each_repair(peers, |owner, slack, io| {
+            is_pressed |= slack == 0 && advance(owner, Scope::NextToBeWhole, io);
         });
         if is_pressed {
             self.repairs.yields_until = now + RIGHT_OF_WAY;
         } else if self.repairs.yields_until <= now {
-            self.each_repair(peers, |owner, _, port| _ = advance(owner, Scope::All, port));
+            self.each_repair(peers, |owner, _, io| _ = advance(owner, Scope::All, io));
         }
-        self.each_repair(peers, |owner, _, port| owner.answer_scrub_requests(port));
+        self.each_repair(peers, |owner, _, io| owner.answer_scrub_requests(io));
 
         self.repairs.period.1 += started;
         let has_work = |id| self.table.get(&id).is_some_and(|lane| lane.has_background_work());
@@ -133,8 +130,8 @@ impl Lanes {
         for (slack, id) in &self.repairs.lanes {
             let lane =
                 self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
-            if let Some((Role::Data(data), mut port)) = lane {
-                visit(&mut data.owner, *slack, &mut port);
+            if let Some((Role::Data(data), mut io)) = lane {
+                visit(&mut data.owner, *slack, &mut io);
             }
         }
     }

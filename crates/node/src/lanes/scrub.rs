@@ -55,8 +55,8 @@ impl Lanes {
         while index < LANES_AT_ONCE.min(self.scrub.pending.len()) {
             let lane = self.table.get_mut(&self.scrub.pending[index]);
             match lane.map(|lane| lane.role_and_io(peers, &mut self.resources)) {
-                Some((Role::Parity(parity), mut port)) if parity.unscrubbed_bytes() > 0 => {
-                    parity.scrub(&mut port);
+                Some((Role::Parity(parity), mut io)) if parity.unscrubbed_bytes() > 0 => {
+                    parity.scrub(&mut io);
                     index += 1;
                 }
                 _ => _ = self.scrub.pending.remove(index),
@@ -81,13 +81,13 @@ impl Lanes {
         let count = self.table.values().filter(|lane| has_pages(lane)).count();
         let turn = (self.scrub.ticks / TICKS_A_SPAN) as usize % count.max(1);
         let lane = self.table.values_mut().filter(|lane| has_pages(lane)).nth(turn);
-        if let Some((Role::Parity(parity), mut port)) =
+        if let Some((Role::Parity(parity), mut io)) =
             lane.map(|lane| lane.role_and_io(peers, &mut self.resources))
         {
             if parity.unscrubbed_bytes() == 0 {
                 parity.restart_scrub();
             }
-            parity.scrub(&mut port);
+            parity.scrub(&mut io);
         }
     }
 }

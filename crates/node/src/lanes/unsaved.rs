@@ -21,9 +21,9 @@ struct Change {
 }
 
 impl UnsavedKeys {
-    pub fn record(&mut self, touches: &[Touch], position: Position) {
-        for touch in touches {
-            match *touch {
+    pub fn record(&mut self, accesses: &[Touch], position: Position) {
+        for access in accesses {
+            match *access {
                 Touch::Changed(key) | Touch::Expired(key) => {
                     self.latest.insert(key, position);
                     self.in_order.push_back(Change { position, key });
@@ -44,8 +44,8 @@ impl UnsavedKeys {
     }
 
     /// The latest change that a transaction could have seen.
-    pub fn seen_by(&self, touches: &[Touch]) -> Position {
-        let latest = |touch: &Touch| match *touch {
+    pub fn seen_by(&self, accesses: &[Touch]) -> Position {
+        let latest = |access: &Touch| match *access {
             Touch::Read(key) | Touch::Changed(key) | Touch::Expired(key) => {
                 self.latest.get(&key).copied()
             }
@@ -53,7 +53,7 @@ impl UnsavedKeys {
                 self.in_order.back().map(|change| change.position)
             }
         };
-        touches.iter().filter_map(latest).fold(self.latest_clear, Position::max)
+        accesses.iter().filter_map(latest).fold(self.latest_clear, Position::max)
     }
 
     pub fn forget_up_to(&mut self, stable: Position) {

@@ -38,23 +38,23 @@ impl EarlyLetters {
 
     /// The start of the first frame that has not been acted on in full.
     pub fn first_frame_offset(&self) -> Option<u64> {
-        self.queue.front().map(|letter| letter.frame_offset)
+        self.queue.front().map(|message| message.frame_offset)
     }
 
-    pub fn push(&mut self, frame_offset: u64, presumes: Version, bytes: &[u8]) {
-        let letter = EarlyLetter { frame_offset, min_map_version: presumes, bytes: bytes.into() };
-        self.size_bytes += letter.size_bytes();
-        self.queue.push_back(letter);
+    pub fn push(&mut self, frame_offset: u64, min_map_version: Version, bytes: &[u8]) {
+        let message = EarlyLetter { frame_offset, min_map_version, bytes: bytes.into() };
+        self.size_bytes += message.size_bytes();
+        self.queue.push_back(message);
     }
 
     /// Takes the first letter, if `map` has caught up with it.
     pub fn pop(&mut self, map: &Map) -> Option<Box<[u8]>> {
-        let letter =
-            self.queue.pop_front_if(|letter| map.history.includes(letter.min_map_version))?;
-        self.size_bytes -= letter.size_bytes();
+        let message =
+            self.queue.pop_front_if(|message| map.history.includes(message.min_map_version))?;
+        self.size_bytes -= message.size_bytes();
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
         }
-        Some(letter.bytes)
+        Some(message.bytes)
     }
 }

@@ -71,23 +71,23 @@ mod tests {
     use super::*;
 
     /// Has each round trip take this many milliseconds, for many ticks, and tells the estimate.
-    fn after(gauge: &mut Gauge, took_ms: u64, is_calm: bool) -> u128 {
+    fn after(rtt: &mut Gauge, took_ms: u64, is_calm: bool) -> u128 {
         for _ in 0..100 {
-            let (start, end) = (gauge.flushed, gauge.flushed + 1);
-            gauge.handle_flush(end, start, Instant(0));
-            gauge.handle_acknowledged(end, Instant(took_ms * 1000 + 1));
-            gauge.tick(is_calm);
+            let (start, end) = (rtt.flushed, rtt.flushed + 1);
+            rtt.handle_flush(end, start, Instant(0));
+            rtt.handle_acknowledged(end, Instant(took_ms * 1000 + 1));
+            rtt.tick(is_calm);
         }
-        gauge.round_trip().unwrap().as_millis()
+        rtt.round_trip().unwrap().as_millis()
     }
 
     #[test]
     fn a_busy_path_counts_as_long_but_not_for_a_transfers_own_queue_or_a_late_acknowledgement() {
-        let mut gauge = Gauge::default();
-        assert_eq!(after(&mut gauge, 2, true), 2);
-        assert_eq!(after(&mut gauge, 10, true), 10);
-        assert_eq!(after(&mut gauge, 15, false), 10);
-        assert_eq!(after(&mut gauge, 4, false), 4);
-        assert_eq!(after(&mut gauge, 100, true), 16);
+        let mut rtt = Gauge::default();
+        assert_eq!(after(&mut rtt, 2, true), 2);
+        assert_eq!(after(&mut rtt, 10, true), 10);
+        assert_eq!(after(&mut rtt, 15, false), 10);
+        assert_eq!(after(&mut rtt, 4, false), 4);
+        assert_eq!(after(&mut rtt, 100, true), 16);
     }
 }

@@ -74,8 +74,8 @@ impl From<Packed> for Envelope {
 }
 
 impl Tenure {
-    pub fn of(seat: Seat) -> Self {
-        Self { place: seat.place, incarnation: seat.incarnation.0 }
+    pub fn of(holder: Seat) -> Self {
+        Self { place: holder.place, incarnation: holder.incarnation.0 }
     }
 
     pub fn on_node(self, node: u64) -> Seat {
@@ -113,10 +113,10 @@ impl<'a> Letter<'a> {
 
     /// Takes the first letter off `input`, and gives its bytes too.
     pub fn decode_first(input: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
-        let (letter, rest) = postcard::take_from_bytes(input).map_err(|_| Malformed)?;
+        let (message, rest) = postcard::take_from_bytes(input).map_err(|_| Malformed)?;
         let bytes = &input[..input.len() - rest.len()];
         *input = rest;
-        Ok((letter, bytes))
+        Ok((message, bytes))
     }
 
     /// Whether it may wait a moment for others. Takeovers and decodes take many hops, and may not.

@@ -52,7 +52,7 @@ pub struct Link {
 
 impl Link {
     pub fn new(member_at: Version, dials_first: bool, now: Instant) -> Self {
-        let courtesy = if dials_first { Duration::ZERO } else { COURTESY };
+        let tiebreak_delay = if dials_first { Duration::ZERO } else { COURTESY };
         Self {
             stream: Stream::default(),
             address: None,
@@ -65,9 +65,9 @@ impl Link {
             is_listed: false,
             is_urgent: false,
             is_crossed: false,
-            tiebreak_delay: courtesy,
+            tiebreak_delay,
             redial_backoff: Duration::ZERO,
-            dialled: now + courtesy,
+            dialled: now + tiebreak_delay,
         }
     }
 
@@ -108,14 +108,14 @@ impl Link {
     /// When to dial next, if at all, on a node that has this many `stalled` links.
     pub fn dial_at(&self, stalled: usize) -> Option<Instant> {
         self.address.as_ref()?;
-        let patience = (STUCK_PER_LINK * stalled as u32).clamp(STUCK, LONGEST_STUCK);
+        let timeout = (STUCK_PER_LINK * stalled as u32).clamp(STUCK, LONGEST_STUCK);
         match (self.conn, self.stream.waiting_since()) {
             // With a connection for each direction, TCP spends a packet on every acknowledgement.
             // One end dials a third, and both take to that.
             (Some(_), _) if self.is_crossed && self.tiebreak_delay.is_zero() => {
                 Some(self.dialled + STUCK)
             }
-            (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + patience),
+            (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + timeout),
             (None, waiting) => (self.is_stripe_peer || waiting.is_some()).then_some(self.dialled),
         }
     }

@@ -88,18 +88,23 @@ impl Peers {
         self.now = now;
     }
 
-    /// Forgets the peers that the map has dropped, and connects to `mates`.
-    pub fn handle_map(&mut self, map: &Map, mates: &BTreeSet<NodeId>, actions: &mut Actions) {
+    /// Forgets the peers that the map has dropped, and connects to `stripe_peers`.
+    pub fn handle_map(
+        &mut self,
+        map: &Map,
+        stripe_peers: &BTreeSet<NodeId>,
+        actions: &mut Actions,
+    ) {
         let dropped = self.links.extract_if(|&peer, link| is_dropped(map, peer, link.member_at));
         for (_, link) in dropped.collect::<Vec<_>>() {
             self.discard(link.conn, actions);
             self.discard(link.previous_conn, actions);
         }
-        for &mate in mates {
+        for &mate in stripe_peers {
             self.link(mate, map.version(), map);
         }
         for (peer, link) in &mut self.links {
-            link.is_stripe_peer = mates.contains(peer);
+            link.is_stripe_peer = stripe_peers.contains(peer);
             link.address = map.members.get(peer).map(|member| member.profile.peer_address.clone());
         }
         self.review_at = self.now;
@@ -112,16 +117,16 @@ impl Peers {
     }
 
     /// Queues a letter, and tells its size. One to a peer that the map has dropped goes nowhere.
-    pub fn send(&mut self, to: NodeId, letter: &Letter<'_>) -> usize {
+    pub fn send(&mut self, to: NodeId, message: &Letter<'_>) -> usize {
         if to == self.id {
             let before = self.loopback.len();
-            letter.encode(&mut self.loopback);
+            message.encode(&mut self.loopback);
             return self.loopback.len() - before;
         }
         let full_bytes = self.limits.frame_bytes;
-        let Some(link) = self.open(to, !letter.can_coalesce()) else { return 0 };
+        let Some(link) = self.open(to, !message.can_coalesce()) else { return 0 };
         let before = link.stream.unacknowledged_bytes();
-        link.stream.push(letter, full_bytes);
+        link.stream.push(message, full_bytes);
         let bytes = link.stream.unacknowledged_bytes() - before;
         self.backlog_bytes += bytes;
         bytes
@@ -304,7 +309,7 @@ impl Peers {
 
     pub fn shrink_buffers(&mut self) {
         self.links.values_mut().for_each(|link| link.stream.shrink_buffers());
-        self.conns.values_mut().for_each(|wire| wire.input.shrink());
+        self.conns.values_mut().for_each(|peer_conn| peer_conn.input.shrink());
     }
 
     /// The node has worked for so long since it last said so.
@@ -341,7 +346,7 @@ impl Peers {
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        let inputs = self.conns.values().map(|wire| wire.input.capacity());
+        let inputs = self.conns.values().map(|peer_conn| peer_conn.input.capacity());
         self.links.values().map(|link| link.stream.buffer_bytes()).chain(inputs).sum()
     }
 

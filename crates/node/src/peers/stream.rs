@@ -54,9 +54,9 @@ pub enum Receipt {
 
 impl Stream {
     /// Adds a letter. A frame is closed once it has `full_bytes`, so that the receiver can begin.
-    pub fn push(&mut self, letter: &Letter<'_>, full_bytes: usize) {
+    pub fn push(&mut self, message: &Letter<'_>, full_bytes: usize) {
         self.open();
-        letter.encode(self.frames.tail_mut());
+        message.encode(self.frames.tail_mut());
         self.awaited = self.end();
         if self.end() - self.sealed >= full_bytes as u64 {
             self.seal();
@@ -118,8 +118,8 @@ impl Stream {
     }
 
     /// Sets aside a letter of the last frame that was received.
-    pub fn defer(&mut self, presumes: Version, letter: &[u8]) {
-        self.deferred.push(self.last_frame_offset, presumes, letter);
+    pub fn defer(&mut self, presumes: Version, message: &[u8]) {
+        self.deferred.push(self.last_frame_offset, presumes, message);
     }
 
     /// Whether frames were skipped that have not come again.
@@ -194,13 +194,13 @@ mod tests {
     use super::*;
 
     /// Moves up to `count` bytes from one end to the other, and collects the notices that arrive.
-    fn carry(from: &mut Stream, wire: &mut Buffer, to: &mut Stream, count: usize) -> Vec<u64> {
+    fn carry(from: &mut Stream, peer_conn: &mut Buffer, to: &mut Stream, count: usize) -> Vec<u64> {
         from.flush(Instant(0));
         let bytes = from.output()[..count.min(from.output().len())].to_vec();
         from.handle_written(bytes.len());
-        wire.tail_mut().extend(bytes);
+        peer_conn.tail_mut().extend(bytes);
         let mut notices = Vec::new();
-        while let Some(mut frame) = Frame::decode(wire.bytes()).unwrap() {
+        while let Some(mut frame) = Frame::decode(peer_conn.bytes()).unwrap() {
             let (length, receipt) = (frame.len(), to.receive(&frame, true, Instant(0)).unwrap());
             while receipt == Receipt::New && !frame.messages.is_empty() {
                 notices.extend(
@@ -211,7 +211,7 @@ mod tests {
                         .map(|v| v.0),
                 );
             }
-            wire.consume(length);
+            peer_conn.consume(length);
         }
         notices
     }

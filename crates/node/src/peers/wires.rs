@@ -64,7 +64,7 @@ impl Peers {
     }
 
     pub fn input(&mut self, conn: ConnId) -> Option<&mut Buffer> {
-        self.conns.get_mut(&conn).map(|wire| &mut wire.input)
+        self.conns.get_mut(&conn).map(|peer_conn| &mut peer_conn.input)
     }
 
     /// Takes the greeting or frame at the start of `input`.
@@ -80,10 +80,10 @@ impl Peers {
             State::Open(peer) => peer,
             State::Misdirected(_) => return Ok(Arrival::Handled(input.len())),
             State::Accepted(_) | State::Dialled(_) => {
-                let Some(greeting) = Greeting::decode(input) else {
+                let Some(preamble) = Greeting::decode(input) else {
                     return Ok(Arrival::Incomplete);
                 };
-                self.handle_preamble(conn, greeting, map, actions)?;
+                self.handle_preamble(conn, preamble, map, actions)?;
                 return Ok(Arrival::Handled(GREETING_BYTES));
             }
         };
@@ -109,11 +109,13 @@ impl Peers {
         })
     }
 
-    pub fn handle_close(&mut self, conn: ConnId, ending: Ending, actions: &mut Actions) {
-        let Some(wire) = self.conns.remove(&conn) else { return };
+    pub fn handle_close(&mut self, conn: ConnId, reason: Ending, actions: &mut Actions) {
+        let Some(peer_conn) = self.conns.remove(&conn) else { return };
         actions.push(Action::Close(conn));
-        let Some(link) = wire.peer().and_then(|peer| self.links.get_mut(&peer)) else { return };
-        if ending == Ending::Refused && !link.is_gone {
+        let Some(link) = peer_conn.peer().and_then(|peer| self.links.get_mut(&peer)) else {
+            return;
+        };
+        if reason == Ending::Refused && !link.is_gone {
             (link.is_gone, self.heartbeat_due) = (true, true);
         }
         let spare = link.handle_close(conn, self.now);
@@ -122,26 +124,26 @@ impl Peers {
     }
 
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        let Some(wire) = self.conns.get(&conn) else { return &[] };
-        match wire.peer().and_then(|peer| self.links.get(&peer)) {
-            Some(link) if link.conn == Some(conn) && wire.preamble.is_empty() => {
+        let Some(peer_conn) = self.conns.get(&conn) else { return &[] };
+        match peer_conn.peer().and_then(|peer| self.links.get(&peer)) {
+            Some(link) if link.conn == Some(conn) && peer_conn.preamble.is_empty() => {
                 link.stream.output()
             }
-            _ => wire.preamble.bytes(),
+            _ => peer_conn.preamble.bytes(),
         }
     }
 
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        let Some(wire) = self.conns.get_mut(&conn) else { return };
-        match wire.peer().and_then(|peer| self.links.get_mut(&peer)) {
-            Some(link) if link.conn == Some(conn) && wire.preamble.is_empty() => {
+        let Some(peer_conn) = self.conns.get_mut(&conn) else { return };
+        match peer_conn.peer().and_then(|peer| self.links.get_mut(&peer)) {
+            Some(link) if link.conn == Some(conn) && peer_conn.preamble.is_empty() => {
                 link.stream.handle_written(bytes);
                 if link.stream.output().len() > self.limits.window_bytes {
                     // A slow link is taking a long frame, which cannot be acknowledged yet.
                     link.stream.reset_stall_timer(self.now);
                 }
             }
-            _ => wire.preamble.consume(bytes),
+            _ => peer_conn.preamble.consume(bytes),
         }
     }
 
@@ -163,11 +165,11 @@ impl Peers {
 
     pub(super) fn close_unidentified(&mut self, actions: &mut Actions) {
         let now = self.now;
-        let overstays = |wire: &Wire| match wire.state {
+        let overstays = |peer_conn: &Wire| match peer_conn.state {
             State::Accepted(since) | State::Misdirected(since) => now - since > STRANGER_PATIENCE,
             State::Dialled(_) | State::Open(_) => false,
         };
-        let strangers = self.conns.extract_if(|_, wire| overstays(wire));
+        let strangers = self.conns.extract_if(|_, peer_conn| overstays(peer_conn));
         strangers.for_each(|(conn, _)| actions.push(Action::Close(conn)));
     }
 
@@ -176,11 +178,11 @@ impl Peers {
     fn handle_preamble(
         &mut self,
         conn: ConnId,
-        greeting: Greeting,
+        preamble: Greeting,
         map: Option<&Map>,
         actions: &mut Actions,
     ) -> Result<(), Malformed> {
-        let (peer, state) = (greeting.from, self.conns[&conn].state);
+        let (peer, state) = (preamble.from, self.conns[&conn].state);
         let state = match state {
             State::Dialled(expected) if expected != peer => {
                 reach(Rare::AnotherNodeAnswered);
@@ -188,14 +190,14 @@ impl Peers {
                 return Err(Malformed);
             }
             State::Dialled(_) => State::Open(peer),
-            State::Accepted(since) if greeting.to != self.id => {
+            State::Accepted(since) if preamble.to != self.id => {
                 self.send_preamble(conn, peer, map, actions);
                 State::Misdirected(since)
             }
             _ => {
-                let ours = |map: &&Map| map.cluster == greeting.cluster && peer != self.id;
+                let ours = |map: &&Map| map.cluster == preamble.cluster && peer != self.id;
                 let map = map.filter(ours).ok_or(Malformed)?;
-                self.link(peer, greeting.version, map).ok_or(Malformed)?;
+                self.link(peer, preamble.version, map).ok_or(Malformed)?;
                 self.send_preamble(conn, peer, Some(map), actions);
                 self.adopt(conn, peer, actions);
                 State::Open(peer)
@@ -215,10 +217,10 @@ impl Peers {
         map: Option<&Map>,
         actions: &mut Actions,
     ) {
-        let Some(wire) = self.conns.get_mut(&conn) else { return };
+        let Some(peer_conn) = self.conns.get_mut(&conn) else { return };
         let nowhere = (cluster::ClusterId(0), cluster::Version(0));
         let (cluster, version) = map.map_or(nowhere, |map| (map.cluster, map.version()));
-        Greeting { cluster, from: self.id, to, version }.encode(wire.preamble.tail_mut());
+        Greeting { cluster, from: self.id, to, version }.encode(peer_conn.preamble.tail_mut());
         actions.push(Action::Write(conn));
     }
 

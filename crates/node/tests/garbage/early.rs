@@ -13,10 +13,10 @@ const MAP_TAG: u8 = 3;
 const GREETING_BYTES: usize = 32;
 
 /// Many frames of letters from the future, and then one with the map that they presume.
-fn flood(siege: &Siege) -> (Vec<u8>, Vec<u8>) {
-    let mut map = siege.node.map().unwrap().clone();
+fn flood(target: &Siege) -> (Vec<u8>, Vec<u8>) {
+    let mut map = target.node.map().unwrap().clone();
     map.history = History::try_from(vec![(Version(1), Version(2))]).unwrap();
-    let peer = NodeId(u64::from_le_bytes(siege.preamble()[8..16].try_into().unwrap()));
+    let peer = NodeId(u64::from_le_bytes(target.preamble()[8..16].try_into().unwrap()));
     map.members.insert(peer, map.members[&NodeId(1)].clone());
     let update = postcard::to_stdvec(&Update::Snapshot(Arc::new(map))).unwrap();
 
@@ -28,22 +28,22 @@ fn flood(siege: &Siege) -> (Vec<u8>, Vec<u8>) {
     (notices, map)
 }
 
-fn connect(siege: &mut Siege) -> ConnId {
-    let (conn, greeting) = (siege.accept(Party::Peer), siege.preamble());
-    siege.node.handle_bytes(conn, &greeting, siege.now);
-    siege.node.handle_written(conn, GREETING_BYTES);
+fn connect(target: &mut Siege) -> ConnId {
+    let (conn, preamble) = (target.accept(Party::Peer), target.preamble());
+    target.node.handle_bytes(conn, &preamble, target.now);
+    target.node.handle_written(conn, GREETING_BYTES);
     conn
 }
 
 /// Sends frames, and tells how much of the stream the node then acknowledges, if it is connected.
-fn send(siege: &mut Siege, conn: ConnId, frames: &[u8]) -> Option<u64> {
-    siege.node.handle_bytes(conn, frames, siege.now);
-    siege.now.instant.0 += 100_000;
-    siege.node.handle_turn(siege.now);
-    if std::iter::from_fn(|| siege.node.poll_action()).any(|it| it == Action::Close(conn)) {
+fn send(target: &mut Siege, conn: ConnId, frames: &[u8]) -> Option<u64> {
+    target.node.handle_bytes(conn, frames, target.now);
+    target.now.instant.0 += 100_000;
+    target.node.handle_turn(target.now);
+    if std::iter::from_fn(|| target.node.poll_action()).any(|it| it == Action::Close(conn)) {
         return None;
     }
-    let (mut output, mut acknowledged) = (siege.node.output(conn), 0);
+    let (mut output, mut acknowledged) = (target.node.output(conn), 0);
     while let Some(header) = output.first_chunk::<24>() {
         acknowledged = u64::from_le_bytes(header[16..].try_into().unwrap());
         output = &output[u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize..];
@@ -53,18 +53,18 @@ fn send(siege: &mut Siege, conn: ConnId, frames: &[u8]) -> Option<u64> {
 
 #[test]
 fn letters_ahead_of_the_map_are_counted_bounded_and_not_acknowledged_until_it_comes() {
-    let mut siege = Siege::new();
-    let (notices, map) = flood(&siege);
-    let conn = connect(&mut siege);
-    let before = siege.node.stats().memory.buffers;
+    let mut target = Siege::new();
+    let (notices, map) = flood(&target);
+    let conn = connect(&mut target);
+    let before = target.node.stats().memory.buffers;
 
-    assert_eq!(send(&mut siege, conn, &notices), Some(0));
-    let held = siege.node.stats().memory.buffers - before;
+    assert_eq!(send(&mut target, conn, &notices), Some(0));
+    let held = target.node.stats().memory.buffers - before;
     assert!((1 << 10..4 << 10).contains(&held), "{held} bytes, where the bound is 1 KiB");
 
-    assert_eq!(send(&mut siege, conn, &map), None, "it hangs up, to be sent the rest again");
-    assert_eq!(siege.node.map().unwrap().version(), Version(2));
+    assert_eq!(send(&mut target, conn, &map), None, "it hangs up, to be sent the rest again");
+    assert_eq!(target.node.map().unwrap().version(), Version(2));
 
-    let (conn, all) = (connect(&mut siege), [notices, map].concat());
-    assert_eq!(send(&mut siege, conn, &all), Some(all.len() as u64));
+    let (conn, all) = (connect(&mut target), [notices, map].concat());
+    assert_eq!(send(&mut target, conn, &all), Some(all.len() as u64));
 }

@@ -39,30 +39,30 @@ pub struct Siege {
 impl Siege {
     pub fn new() -> Self {
         let now = Now { instant: Instant(1), unix_us: 1 };
-        let mut siege = Self { node: Node::new(settings(), now), now, controller: None, blows: 0 };
-        siege.turn();
+        let mut target = Self { node: Node::new(settings(), now), now, controller: None, blows: 0 };
+        target.turn();
         let mut update = Vec::new();
         wire::encode(
-            &ToNode::Update(Update::Snapshot(Arc::new(map(siege.node.id())))),
+            &ToNode::Update(Update::Snapshot(Arc::new(map(target.node.id())))),
             &mut update,
         );
-        siege.feed(Disguise::Controller, &update);
-        assert!(siege.node.map().is_some());
-        siege
+        target.feed(Disguise::Controller, &update);
+        assert!(target.node.map().is_some());
+        target
     }
 
     /// Sends bytes, and tells whether the node closed the connection.
-    pub fn feed(&mut self, disguise: Disguise, bytes: &[u8]) -> bool {
+    pub fn feed(&mut self, framing: Disguise, bytes: &[u8]) -> bool {
         self.blows += 1;
-        let greeting = self.preamble();
-        let (conn, bytes) = match (disguise, self.controller) {
+        let preamble = self.preamble();
+        let (conn, bytes) = match (framing, self.controller) {
             (Disguise::Controller, Some(conn)) => (conn, bytes.to_vec()),
             (Disguise::Controller | Disguise::None, _) => {
                 (self.accept(Party::Peer), bytes.to_vec())
             }
-            (Disguise::AfterPreamble, _) => (self.accept(Party::Peer), [&greeting, bytes].concat()),
+            (Disguise::AfterPreamble, _) => (self.accept(Party::Peer), [&preamble, bytes].concat()),
             (Disguise::Framed, _) => {
-                (self.accept(Party::Peer), [greeting, frame(0, bytes)].concat())
+                (self.accept(Party::Peer), [preamble, frame(0, bytes)].concat())
             }
         };
         self.node.handle_bytes(conn, &bytes, self.now);
@@ -82,8 +82,8 @@ impl Siege {
         words.map(u64::to_le_bytes).concat()
     }
 
-    pub fn accept(&mut self, party: Party) -> ConnId {
-        self.node.handle_accept(party, "somewhere:1", self.now)
+    pub fn accept(&mut self, kind: Party) -> ConnId {
+        self.node.handle_accept(kind, "somewhere:1", self.now)
     }
 
     /// Lets some time pass, and tells which connections were closed.
@@ -103,9 +103,9 @@ impl Siege {
     }
 }
 
-pub fn frame(offset: u64, letters: &[u8]) -> Vec<u8> {
-    let length = 24 + letters.len() as u32;
-    let rest = [&length.to_le_bytes()[..], &offset.to_le_bytes(), &[0; 8], letters].concat();
+pub fn frame(offset: u64, messages: &[u8]) -> Vec<u8> {
+    let length = 24 + messages.len() as u32;
+    let rest = [&length.to_le_bytes()[..], &offset.to_le_bytes(), &[0; 8], messages].concat();
     [&(XxHash3_64::oneshot(&rest) as u32).to_le_bytes()[..], &rest].concat()
 }
 

@@ -19,11 +19,11 @@ impl Credit {
         Self { granted_bytes: length, claimed_bytes: None }
     }
 
-    fn claim(&mut self, follower: Seat, bytes: u32, port: &mut dyn Port) {
+    fn claim(&mut self, follower: Seat, bytes: u32, io: &mut dyn Port) {
         if self.claimed_bytes.is_none() {
             self.claimed_bytes = Some(bytes);
             self.granted_bytes = self.granted_bytes.min(bytes);
-            port.send(follower, &Message::ToFollower(Down::Claim { bytes }));
+            io.send(follower, &Message::ToFollower(Down::Claim { bytes }));
         }
     }
 }
@@ -35,11 +35,7 @@ impl Owner {
     }
 
     /// Whether the lane may grow to `length`. Claims more when it comes near its limit.
-    pub(super) fn reserve_space(
-        &mut self,
-        length: u32,
-        port: &mut dyn Port,
-    ) -> Result<(), Obstacle> {
+    pub(super) fn reserve_space(&mut self, length: u32, io: &mut dyn Port) -> Result<(), Obstacle> {
         let (slack, wanted) = self.headroom_and_claim(length);
         if length > wanted {
             return Err(Obstacle::Full);
@@ -49,7 +45,7 @@ impl Owner {
         {
             // A transaction runs again for each claim, so one that grows far doubles its reach.
             let ample = wanted.saturating_add(length.saturating_sub(self.length));
-            self.claim_space(ample.min(self.pages.geometry().capacity_bytes), port);
+            self.claim_space(ample.min(self.pages.geometry().capacity_bytes), io);
         }
         if length <= self.granted_length() {
             Ok(())
@@ -71,7 +67,7 @@ impl Owner {
 
     /// Gives up the room that a lane which has shrunk no longer needs, or that it cannot use since
     /// another holder has refused as much. No lane then keeps more than its stripe's parities do.
-    pub(super) fn release_space(&mut self, port: &mut dyn Port) {
+    pub(super) fn release_space(&mut self, io: &mut dyn Port) {
         let was_awaited = std::mem::take(&mut self.awaited_space);
         let (slack, wanted) = match std::mem::take(&mut self.space_refused) {
             true => (0, self.granted_length()),
@@ -84,17 +80,17 @@ impl Owner {
         }
         for follower in self.followers.iter_mut().filter(|f| excessive(f.credit.granted_bytes)) {
             reach(Rare::SpaceReleased);
-            follower.credit.claim(follower.id, wanted, port);
+            follower.credit.claim(follower.id, wanted, io);
         }
     }
 
-    fn claim_space(&mut self, bytes: u32, port: &mut dyn Port) {
+    fn claim_space(&mut self, bytes: u32, io: &mut dyn Port) {
         let reserved = self.reserved_bytes();
-        self.reserved_bytes = port.reserve(reserved, bytes.max(reserved));
+        self.reserved_bytes = io.reserve(reserved, bytes.max(reserved));
         self.space_refused = self.reserved_bytes < bytes;
         let bytes = bytes.min(self.reserved_bytes);
         for follower in self.followers.iter_mut().filter(|f| f.credit.granted_bytes < bytes) {
-            follower.credit.claim(follower.id, bytes, port);
+            follower.credit.claim(follower.id, bytes, io);
         }
     }
 

@@ -77,17 +77,11 @@ impl Decode {
 impl Owner {
     /// Starts up to `most` more decodes of the background sweep, and tells how many. It starts none
     /// that would wait for a data lane that is not listening.
-    pub fn start_rebuild_decodes(
-        &mut self,
-        scope: Scope,
-        most: usize,
-        port: &mut dyn Port,
-    ) -> usize {
+    pub fn start_rebuild_decodes(&mut self, scope: Scope, most: usize, io: &mut dyn Port) -> usize {
         let is_due = self.is_serving()
             && !self.absent.is_empty()
-            && self.should_repair(scope, self.place, port);
-        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_unreachable_parity(port)
-        {
+            && self.should_repair(scope, self.place, io);
+        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_unreachable_parity(io) {
             return 0;
         }
         // A page that failed its checksum may lie behind the sweep.
@@ -100,7 +94,7 @@ impl Owner {
             let Some(page) = self.absent.next(self.decodes.cursor) else { break };
             let span = Span::around(page, self.pages.geometry().bulk_pages);
             self.decodes.cursor = span.end();
-            self.start_decode(span, false, port);
+            self.start_decode(span, false, io);
         }
         self.decodes.pending.len() - before
     }
@@ -117,7 +111,7 @@ impl Owner {
     }
 
     /// Sends for those of `pages` that are absent, and those just below, ahead of all background work.
-    pub(super) fn request_pages(&mut self, pages: Range<u32>, port: &mut dyn Port) {
+    pub(super) fn request_pages(&mut self, pages: Range<u32>, io: &mut dyn Port) {
         let Geometry { bulk_pages, trailing_pages, .. } = *self.pages.geometry();
         let lowest = pages.start.saturating_sub(trailing_pages);
         for page in pages.rev() {
@@ -128,36 +122,36 @@ impl Owner {
             {
                 let from = lowest.max((page + 1).saturating_sub(bulk_pages));
                 let first = self.absent.next(from).unwrap_or(page);
-                self.start_decode(Span { first, count: page + 1 - first }, true, port);
+                self.start_decode(Span { first, count: page + 1 - first }, true, io);
             }
         }
     }
 
     /// Between two epochs another lane may have had a new owner, and changed a page that it now
     /// lacks again. So residuals of different epochs are never combined. [one-epoch]
-    pub(super) fn restart_decodes(&mut self, port: &mut dyn Port) {
+    pub(super) fn restart_decodes(&mut self, io: &mut dyn Port) {
         for index in 0..self.decodes.pending.len() {
             reach(Rare::DecodeRestarted);
             if follows_rule(Rule::OneEpoch) {
-                self.retry_decode(index, port);
+                self.retry_decode(index, io);
             } else {
                 self.decodes.pending[index].asked.clear();
-                self.ask_parities(index, usize::MAX, port);
+                self.ask_parities(index, usize::MAX, io);
             }
         }
     }
 
     /// Tries again those that rest, and turns to the other parities where one has gone quiet.
-    pub(super) fn retry_stalled_decodes(&mut self, port: &mut dyn Port) {
+    pub(super) fn retry_stalled_decodes(&mut self, io: &mut dyn Port) {
         let awaits = self.decodes.awaited_rebuild_decodes() > 0;
         self.decodes.ticks_without_progress =
             if awaits { self.decodes.ticks_without_progress + 1 } else { 0 };
         for index in 0..self.decodes.pending.len() {
             let asked = &self.decodes.pending[index].asked;
             if asked.is_empty() {
-                self.retry_decode(index, port);
-            } else if !asked.iter().all(|&parity| port.is_reachable(parity)) {
-                self.ask_parities(index, usize::MAX, port);
+                self.retry_decode(index, io);
+            } else if !asked.iter().all(|&parity| io.is_reachable(parity)) {
+                self.ask_parities(index, usize::MAX, io);
             }
         }
     }
@@ -168,8 +162,8 @@ impl Owner {
         request: u64,
         epoch: Epoch,
         absent: Vec<u64>,
-        image: Image<'_>,
-        port: &mut dyn Port,
+        slice: Image<'_>,
+        io: &mut dyn Port,
     ) {
         let pending = &mut self.decodes.pending;
         let Some(index) = pending.iter().position(|d| d.request == request) else { return };
@@ -179,9 +173,9 @@ impl Owner {
         );
         let decode = &mut pending[index];
         let (span, row) = (decode.span, usize::from(from.place) - self.config.k());
-        let sheet = Sheet::new(*self.pages.geometry(), span, image);
+        let pages = Sheet::new(*self.pages.geometry(), span, slice);
         decode.residuals.retain(|residual| residual.row != row);
-        decode.residuals.push(Residual { row, absent, pages: sheet });
+        decode.residuals.push(Residual { row, absent, pages });
 
         let (residuals, wanted) = (std::mem::take(&mut decode.residuals), decode.wanted);
         let solved = self.solve(&residuals, wanted);
@@ -196,18 +190,18 @@ impl Owner {
             decode.failed_tries += 1;
             decode.asked.clear();
             if decode.failed_tries <= 2 {
-                self.retry_decode(index, port);
+                self.retry_decode(index, io);
             }
         }
         self.decodes.pending.retain(|decode| decode.wanted != 0);
     }
 
     /// Whether a decode would wait for another data lane that is not listening.
-    fn awaits_unreachable_parity(&self, port: &dyn Port) -> bool {
-        !self.config.owners.iter().all(|owner| port.is_reachable(owner.id))
+    fn awaits_unreachable_parity(&self, io: &dyn Port) -> bool {
+        !self.config.owners.iter().all(|owner| io.is_reachable(owner.id))
     }
 
-    fn start_decode(&mut self, span: Span, urgent: bool, port: &mut dyn Port) {
+    fn start_decode(&mut self, span: Span, urgent: bool, io: &mut dyn Port) {
         self.decodes.pending.push(Decode {
             request: 0,
             span,
@@ -217,11 +211,11 @@ impl Owner {
             residuals: Vec::new(),
             failed_tries: 0,
         });
-        self.retry_decode(self.decodes.pending.len() - 1, port);
+        self.retry_decode(self.decodes.pending.len() - 1, io);
     }
 
     /// Asks afresh: at first as few parities as should do, and after a failure all of them.
-    fn retry_decode(&mut self, index: usize, port: &mut dyn Port) {
+    fn retry_decode(&mut self, index: usize, io: &mut dyn Port) {
         self.decodes.requests_made += 1;
         let decode = &mut self.decodes.pending[index];
         decode.request = self.decodes.requests_made;
@@ -229,27 +223,23 @@ impl Owner {
         decode.residuals.clear();
         let lacking = self.config.owners.iter().filter(|o| !o.whole || o.id.place == self.place);
         let count = if decode.failed_tries == 0 { lacking.count() } else { usize::MAX };
-        self.ask_parities(index, count, port);
+        self.ask_parities(index, count, io);
     }
 
     /// Asks up to `count` more parities, by turns, and those that are listening first.
-    fn ask_parities(&mut self, index: usize, count: usize, port: &mut dyn Port) {
-        let need = self.decodes.pending[index].priority();
+    fn ask_parities(&mut self, index: usize, count: usize, io: &mut dyn Port) {
+        let priority = self.decodes.pending[index].priority();
         let Decode { request, span, ref mut asked, .. } = self.decodes.pending[index];
         let mut parities: Vec<Seat> =
             self.config.whole_parities().filter(|parity| !asked.contains(parity)).collect();
         let turn = request as usize % parities.len().max(1);
         parities.rotate_left(turn);
-        parities.sort_by_key(|&parity| !port.is_reachable(parity));
-        let decode = Message::ToFollower(Down::Decode {
-            request,
-            epoch: self.config.epoch,
-            span,
-            priority: need,
-        });
+        parities.sort_by_key(|&parity| !io.is_reachable(parity));
+        let decode =
+            Message::ToFollower(Down::Decode { request, epoch: self.config.epoch, span, priority });
         for parity in parities.into_iter().take(count) {
             asked.push(parity);
-            port.send(parity, &decode);
+            io.send(parity, &decode);
         }
     }
 }

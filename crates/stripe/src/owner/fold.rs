@@ -27,21 +27,21 @@ impl Folding {
 
 impl Owner {
     /// Makes the followers those of the roster.
-    pub(super) fn open_streams(&mut self, port: &mut dyn Port) {
+    pub(super) fn open_streams(&mut self, io: &mut dyn Port) {
         let members: Vec<Member> = self.config.followers(self.place).collect();
         self.followers.retain(|follower| members.iter().any(|m| m.id == follower.id));
         for member in members {
             // A holder that returns with its pages begins as a learner, once it has asked to.
             if self.follower(member.id).is_none() && self.config.returning() != Some(member.id) {
-                self.open_stream(member, port);
+                self.open_stream(member, io);
             }
         }
-        self.advance_stable(port);
+        self.advance_stable(io);
     }
 
     /// No parity becomes whole without this lane's folds. So one that is whole and new to this
     /// owner has been there all along, and stands where the owner begins.
-    fn open_stream(&mut self, Member { id: seat, whole }: Member, port: &mut dyn Port) {
+    fn open_stream(&mut self, Member { id, whole }: Member, io: &mut dyn Port) {
         let (position, length) = (self.position(), self.length);
         let folding = (!whole).then(|| Folding {
             unfolded: PageSet::below(self.pages.geometry().page_count(length)),
@@ -49,7 +49,7 @@ impl Owner {
             last_fold: position,
         });
         self.followers.push(Follower {
-            id: seat,
+            id,
             held: self.stable(),
             // A parity that was there before this owner has yet to hear that the cut is stable.
             sent_stable_mark: Position::default(),
@@ -64,9 +64,9 @@ impl Owner {
             reach(Rare::JoinedWithUnsavedWrites);
             self.list_pages(delta, &mut pages);
         }
-        pages.retain(|&page| self.verify(page, port));
-        self.fold_ahead(&pages, port);
-        port.send(seat, &Message::ToFollower(Down::Join { position, length }));
+        pages.retain(|&page| self.verify(page, io));
+        self.fold_ahead(&pages, io);
+        io.send(id, &Message::ToFollower(Down::Join { position, length }));
     }
 
     pub(super) fn is_folding(&self) -> bool {
@@ -74,7 +74,7 @@ impl Owner {
     }
 
     /// Folds pages that have just been verified into every follower that lacks them.
-    pub(super) fn fold_ahead(&mut self, pages: &[u32], port: &mut dyn Port) {
+    pub(super) fn fold_ahead(&mut self, pages: &[u32], io: &mut dyn Port) {
         let position = self.position();
         for follower in &mut self.followers {
             let Some(folding) = &mut follower.folding else { continue };
@@ -84,42 +84,42 @@ impl Owner {
                     folding.unfolded.remove(page);
                     folding.last_fold = position;
                     self.repaired_pages += 1;
-                    let image = self.pages.slice(Span::page(page));
-                    port.send(follower.id, &Message::ToFollower(Down::Fold(image)));
+                    let slice = self.pages.slice(Span::page(page));
+                    io.send(follower.id, &Message::ToFollower(Down::Fold(slice)));
                 }
             }
         }
     }
 
     /// Folds in the background, for as long as the port has bandwidth. Tells whether it did.
-    pub fn fold(&mut self, scope: Scope, port: &mut dyn Port) -> bool {
+    pub fn fold(&mut self, scope: Scope, io: &mut dyn Port) -> bool {
         let before = self.repaired_pages;
         if self.is_serving() && self.is_folding() {
             for follower in 0..self.followers.len() {
-                let seat = self.followers[follower].id;
-                while self.should_repair(scope, seat.place, port)
-                    && port.has_bandwidth(seat)
-                    && self.fold_run(follower, port)
+                let holder = self.followers[follower].id;
+                while self.should_repair(scope, holder.place, io)
+                    && io.has_bandwidth(holder)
+                    && self.fold_run(follower, io)
                 {}
             }
-            self.finish_folds(port);
+            self.finish_folds(io);
         }
         self.repaired_pages > before
     }
 
     /// Folds the next run of pages, unless it has yet to be decoded.
-    fn fold_run(&mut self, follower: usize, port: &mut dyn Port) -> bool {
+    fn fold_run(&mut self, follower: usize, io: &mut dyn Port) -> bool {
         let Some(mut folding) = self.followers[follower].folding.take() else { return false };
         let first = folding.unfolded.next(folding.cursor).unwrap_or(folding.cursor);
         let run = (first..first + self.pages.geometry().bulk_pages)
-            .take_while(|&page| folding.unfolded.contains(page) && self.verify(page, port));
+            .take_while(|&page| folding.unfolded.contains(page) && self.verify(page, io));
         let span = Span { first, count: run.count() as u32 };
         if span.count > 0 {
             span.pages().for_each(|page| folding.unfolded.remove(page));
             folding.last_fold = self.position();
             self.repaired_pages += span.count;
             let fold = Message::ToFollower(Down::Fold(self.pages.slice(span)));
-            port.send_bulk(self.followers[follower].id, &fold);
+            io.send_bulk(self.followers[follower].id, &fold);
         }
         folding.cursor = span.end();
         self.followers[follower].folding = Some(folding);
@@ -128,7 +128,7 @@ impl Owner {
 
     /// A fold shows unsaved writes, which its receiver could not undo at a cut. So it is told that
     /// it has the lane only once those are saved. [whole-when-stable]
-    pub(super) fn finish_folds(&mut self, port: &mut dyn Port) {
+    pub(super) fn finish_folds(&mut self, io: &mut dyn Port) {
         let stable = self.stable();
         let finished = |folding: &mut Folding| {
             let saved = folding.last_fold <= stable || !follows_rule(Rule::WholeWhenStable);
@@ -136,7 +136,7 @@ impl Owner {
         };
         for follower in &mut self.followers {
             if follower.folding.take_if(finished).is_some() {
-                port.send(follower.id, &Message::ToFollower(Down::Folded));
+                io.send(follower.id, &Message::ToFollower(Down::Folded));
             }
         }
     }

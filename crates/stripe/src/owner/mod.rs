@@ -104,38 +104,38 @@ struct Ask {
 
 impl Owner {
     /// An empty lane, at the start of its history.
-    pub fn empty(geometry: Geometry, place: u8, roster: Roster, port: &mut dyn Port) -> Self {
-        let mut owner = Self::new(geometry, place, roster, Phase::Serving);
-        owner.open_streams(port);
+    pub fn empty(geometry: Geometry, place: u8, config: Roster, io: &mut dyn Port) -> Self {
+        let mut owner = Self::new(geometry, place, config, Phase::Serving);
+        owner.open_streams(io);
         owner
     }
 
     /// A lane whose former owner is gone, and all its pages with it.
-    pub fn take_over(geometry: Geometry, place: u8, roster: Roster, port: &mut dyn Port) -> Self {
-        let mut owner = Self::new(geometry, place, roster, Phase::TakingOver(Takeover::new(None)));
-        owner.fence(port);
+    pub fn take_over(geometry: Geometry, place: u8, config: Roster, io: &mut dyn Port) -> Self {
+        let mut owner = Self::new(geometry, place, config, Phase::TakingOver(Takeover::new(None)));
+        owner.fence(io);
         owner
     }
 
     /// A lane that has moved here, into `copy`. It waits for the former owner to hand over, or
     /// for [`Self::stop_waiting`].
-    pub fn inherit(geometry: Geometry, place: u8, roster: Roster, copy: Parity) -> Self {
-        Self::new(geometry, place, roster, Phase::TakingOver(Takeover::new(Some(copy))))
+    pub fn inherit(geometry: Geometry, place: u8, config: Roster, copy: Parity) -> Self {
+        Self::new(geometry, place, config, Phase::TakingOver(Takeover::new(Some(copy))))
     }
 
     /// A lane on the pages that it had, if no write can have been saved since without them. Its
     /// unsaved deltas are kept or undone by a cut, as at any takeover.
-    pub fn reopen(lane: DormantLane, place: u8, roster: Roster, port: &mut dyn Port) -> Self {
-        let (geometry, copy) = (*lane.pages.geometry(), Parity::reopen(lane, roster.clone()));
-        let mut owner = Self::inherit(geometry, place, roster, copy);
-        owner.fence(port);
+    pub fn reopen(lane: DormantLane, place: u8, config: Roster, io: &mut dyn Port) -> Self {
+        let (geometry, copy) = (*lane.pages.geometry(), Parity::reopen(lane, config.clone()));
+        let mut owner = Self::inherit(geometry, place, config, copy);
+        owner.fence(io);
         owner
     }
 
-    fn new(geometry: Geometry, place: u8, roster: Roster, phase: Phase) -> Self {
+    fn new(geometry: Geometry, place: u8, config: Roster, phase: Phase) -> Self {
         Self {
             place,
-            config: roster,
+            config,
             phase,
             handed_over: false,
             pages: Pages::new(geometry),
@@ -159,8 +159,8 @@ impl Owner {
     }
 
     /// The stripe has a new roster, in which this is still the lane's owner.
-    pub fn handle_config(&mut self, roster: Roster, port: &mut dyn Port) {
-        let former = std::mem::replace(&mut self.config, roster);
+    pub fn handle_config(&mut self, config: Roster, io: &mut dyn Port) {
+        let former = std::mem::replace(&mut self.config, config);
         self.learner.take_if(|learner| self.config.returning() != Some(learner.id()));
         for parity in former.whole_parities() {
             if self.is_serving()
@@ -175,42 +175,42 @@ impl Owner {
             self.handle_return(returned.place);
         }
         match self.phase {
-            Phase::TakingOver(_) => self.restart_takeover(port),
+            Phase::TakingOver(_) => self.restart_takeover(io),
             Phase::Serving => {
-                self.open_streams(port);
-                self.restart_decodes(port);
+                self.open_streams(io);
+                self.restart_decodes(io);
             }
             Phase::Retiring { .. } | Phase::Retired => {}
         }
     }
 
     /// Takes the next message from another holder.
-    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
+    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, io: &mut dyn Port) {
         let message = match message {
             Message::ToOwner(message) => message,
-            Message::ToFollower(message) => return self.handle_predecessor(from, message, port),
+            Message::ToFollower(message) => return self.handle_predecessor(from, message, io),
         };
         match message {
-            Up::Held { position } => self.handle_held(from, position, port),
+            Up::Held { position } => self.handle_held(from, position, io),
             Up::Granted { bytes } => self.handle_granted(from, bytes),
-            Up::Fenced { epoch, stands_at } => self.handle_fenced(from, epoch, stands_at, port),
-            Up::Resume { stands_at } => self.handle_resume(from, stands_at, port),
-            Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, port),
-            Up::PageRequest { scratch, span, priority: need } => {
-                self.handle_page_request(Ask { parity: from, scratch, span, priority: need }, port);
+            Up::Fenced { epoch, stands_at } => self.handle_fenced(from, epoch, stands_at, io),
+            Up::Resume { stands_at } => self.handle_resume(from, stands_at, io),
+            Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, io),
+            Up::PageRequest { scratch, span, priority } => {
+                self.handle_page_request(Ask { parity: from, scratch, span, priority }, io);
             }
-            Up::Residual { request, epoch, absent, pages: image } => {
-                self.handle_residual(from, request, epoch, absent, image, port);
+            Up::Residual { request, epoch, absent, pages } => {
+                self.handle_residual(from, request, epoch, absent, pages, io);
             }
         }
     }
 
     /// Sends what is best gathered over a turn of the loop.
-    pub fn flush(&mut self, port: &mut dyn Port) {
+    pub fn flush(&mut self, io: &mut dyn Port) {
         if self.unmarked_bytes > MARK_BYTES {
-            self.send_stable_marks(port);
+            self.send_stable_marks(io);
         }
-        self.finish_folds(port);
+        self.finish_folds(io);
         if self.is_serving() {
             self.pages.trim(self.length);
         }
@@ -218,11 +218,11 @@ impl Owner {
 
     /// Passes the stable mark on, tries again what failed, and gives memory back. Call it now
     /// and then.
-    pub fn tick(&mut self, port: &mut dyn Port) {
+    pub fn tick(&mut self, io: &mut dyn Port) {
         if self.is_serving() {
-            self.send_stable_marks(port);
-            self.retry_stalled_decodes(port);
-            self.release_space(port);
+            self.send_stable_marks(io);
+            self.retry_stalled_decodes(io);
+            self.release_space(io);
             self.pages.resize_to(self.length);
             self.unstable.shrink_buffers();
         }
@@ -233,27 +233,27 @@ impl Owner {
 
     /// Shows pages for other lanes' sweeps, for as long as the port has bandwidth. Tells whether it
     /// showed any.
-    pub fn answer_rebuild_requests(&mut self, port: &mut dyn Port) -> bool {
+    pub fn answer_rebuild_requests(&mut self, io: &mut dyn Port) -> bool {
         let before = self.page_requests.len();
         if self.is_serving() {
-            self.answer_page_requests(Need::Rebuild, port);
+            self.answer_page_requests(Need::Rebuild, io);
         }
         self.page_requests.len() < before
     }
 
     /// Shows pages to the parities that are scrubbing. They never stop asking, so this is for the
     /// bandwidth that every lane's repairs have left over.
-    pub fn answer_scrub_requests(&mut self, port: &mut dyn Port) {
+    pub fn answer_scrub_requests(&mut self, io: &mut dyn Port) {
         if self.is_serving() {
-            self.answer_page_requests(Need::Scrub, port);
+            self.answer_page_requests(Need::Scrub, io);
         }
     }
 
     /// Checks up to `count` pages from `first` on against their checksums, and tells how many there
     /// were. One that fails is given up, and decoded again.
-    pub fn check_pages(&mut self, first: u32, count: u32, port: &mut dyn Port) -> u32 {
+    pub fn check_pages(&mut self, first: u32, count: u32, io: &mut dyn Port) -> u32 {
         let pages = first..self.page_count().min(first.saturating_add(count));
-        pages.clone().for_each(|page| _ = self.verify(page, port));
+        pages.clone().for_each(|page| _ = self.verify(page, io));
         pages.len() as u32
     }
 
@@ -350,10 +350,10 @@ impl Owner {
 
     /// Whether to do background work for the lane at `place`. A rebuild rests while the place's
     /// former holder is catching up, which takes a small fraction of the time.
-    fn should_repair(&self, scope: Scope, place: u8, port: &dyn Port) -> bool {
+    fn should_repair(&self, scope: Scope, place: u8, io: &dyn Port) -> bool {
         let is_next = || self.config.next_to_be_whole().is_some_and(|it| it.place == place);
         let is_returning =
-            self.config.returning().is_some_and(|it| it.place == place && port.is_reachable(it));
+            self.config.returning().is_some_and(|it| it.place == place && io.is_reachable(it));
         (scope == Scope::All || is_next()) && !is_returning
     }
 
@@ -361,8 +361,8 @@ impl Owner {
         self.config.owners[usize::from(self.place)].id.incarnation
     }
 
-    fn follower(&mut self, seat: Seat) -> Option<&mut Follower> {
-        self.followers.iter_mut().find(|follower| follower.id == seat)
+    fn follower(&mut self, holder: Seat) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.id == holder)
     }
 
     /// Whether a page matches its checksum. [check-pages]
@@ -372,7 +372,7 @@ impl Owner {
     }
 
     /// Whether a page is present and sound. One that is not sound is given up, and decoded again.
-    fn verify(&mut self, page: u32, port: &mut dyn Port) -> bool {
+    fn verify(&mut self, page: u32, io: &mut dyn Port) -> bool {
         if self.absent.contains(page) {
             return false;
         }
@@ -384,53 +384,59 @@ impl Owner {
         self.pages.clear(page);
         if page < self.pages.geometry().page_count(self.length) {
             self.absent.insert(page);
-            self.request_pages(page..page + 1, port);
+            self.request_pages(page..page + 1, io);
         }
         false
     }
 
     /// A question that cannot be answered yet is set aside: it must not hold up its link.
-    fn handle_page_request(&mut self, ask: Ask, port: &mut dyn Port) {
+    fn handle_page_request(&mut self, request: Ask, io: &mut dyn Port) {
         match self.phase {
-            Phase::Serving if ask.priority == Need::Urgent => self.answer_page_request(&ask, port),
-            Phase::Serving => self.page_requests.push_back(ask),
+            Phase::Serving if request.priority == Need::Urgent => {
+                self.answer_page_request(&request, io)
+            }
+            Phase::Serving => self.page_requests.push_back(request),
             Phase::TakingOver(_) => {
                 reach(Rare::PageRequestDuringTakeover);
-                self.page_requests.push_back(ask);
+                self.page_requests.push_back(request);
             }
             Phase::Retiring { .. } | Phase::Retired => {}
         }
     }
 
     /// Answers what is at least as pressing as `least`, as bandwidth allows.
-    fn answer_page_requests(&mut self, least: Need, port: &mut dyn Port) {
+    fn answer_page_requests(&mut self, least: Need, io: &mut dyn Port) {
         for _ in 0..self.page_requests.len() {
-            let Some(ask) = self.page_requests.pop_front() else { break };
-            let has_turn = ask.priority <= least && port.has_bandwidth(ask.parity);
-            if has_turn || ask.priority == Need::Urgent || self.follower(ask.parity).is_none() {
-                self.answer_page_request(&ask, port);
+            let Some(request) = self.page_requests.pop_front() else { break };
+            let has_turn = request.priority <= least && io.has_bandwidth(request.parity);
+            if has_turn
+                || request.priority == Need::Urgent
+                || self.follower(request.parity).is_none()
+            {
+                self.answer_page_request(&request, io);
             } else {
-                self.page_requests.push_back(ask);
+                self.page_requests.push_back(request);
             }
         }
     }
 
     /// Shows pages only to a parity that has had every delta in them. [answer-in-stream]
-    fn answer_page_request(&mut self, ask: &Ask, port: &mut dyn Port) {
-        if self.follower(ask.parity).is_none() && follows_rule(Rule::AnswerInStream) {
+    fn answer_page_request(&mut self, request: &Ask, io: &mut dyn Port) {
+        if self.follower(request.parity).is_none() && follows_rule(Rule::AnswerInStream) {
             return reach(Rare::FormerParityIgnored);
         }
-        let lacking = ask.span.pages().filter(|&page| !self.verify(page, port));
-        let absent = lacking.fold(0, |mask, page| mask | ask.span.bit(page));
+        let lacking = request.span.pages().filter(|&page| !self.verify(page, io));
+        let absent = lacking.fold(0, |mask, page| mask | request.span.bit(page));
         // There is no need to send the zeros that absent pages at the end would show as.
-        let shown = ask.span.pages_in(!absent).last().map_or(0, |last| last + 1 - ask.span.first);
-        let image = self.pages.slice(Span { count: shown, ..ask.span });
+        let shown =
+            request.span.pages_in(!absent).last().map_or(0, |last| last + 1 - request.span.first);
+        let pages = self.pages.slice(Span { count: shown, ..request.span });
         let answer =
-            Message::ToFollower(Down::PageReply { scratch: ask.scratch, absent, pages: image });
-        if ask.priority == Need::Urgent {
-            port.send(ask.parity, &answer)
+            Message::ToFollower(Down::PageReply { scratch: request.scratch, absent, pages });
+        if request.priority == Need::Urgent {
+            io.send(request.parity, &answer)
         } else {
-            port.send_bulk(ask.parity, &answer)
+            io.send_bulk(request.parity, &answer)
         }
     }
 }

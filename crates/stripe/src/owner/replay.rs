@@ -52,8 +52,8 @@ pub enum Learner {
 
 impl Learner {
     pub fn id(&self) -> Seat {
-        let (Self::Waiting { id: seat, .. } | Self::Replaying { id: seat, .. }) = self;
-        *seat
+        let (Self::Waiting { id, .. } | Self::Replaying { id, .. }) = self;
+        *id
     }
 }
 
@@ -76,27 +76,27 @@ impl Owner {
     }
 
     /// Stops keeping deltas. A holder that comes back after this must be rebuilt.
-    pub fn drop_replay_log(&mut self, port: &mut dyn Port) {
+    pub fn drop_replay_log(&mut self, io: &mut dyn Port) {
         self.replay_log = None;
         if let Some(learner) = self.learner.take() {
-            port.send(learner.id(), &Message::ToFollower(Down::CannotReplay));
+            io.send(learner.id(), &Message::ToFollower(Down::CannotReplay));
         }
     }
 
     /// Sends the learner what it lacks, for as long as the port has bandwidth. Tells whether it sent
     /// anything.
-    pub fn replay(&mut self, port: &mut dyn Port) -> bool {
-        let Some(Learner::Replaying { id: seat, sent: before }) = self.learner else {
+    pub fn replay(&mut self, io: &mut dyn Port) -> bool {
+        let Some(Learner::Replaying { id, sent: before }) = self.learner else {
             return false;
         };
         let mut sent = before;
-        while sent < self.stable() && port.has_bandwidth(seat) {
+        while sent < self.stable() && io.has_bandwidth(id) {
             sent.0 += 1;
-            port.send_bulk(seat, &self.delta_at(sent));
+            io.send_bulk(id, &self.delta_at(sent));
         }
-        self.learner = Some(Learner::Replaying { id: seat, sent });
+        self.learner = Some(Learner::Replaying { id, sent });
         if sent >= self.stable() {
-            self.promote(seat, sent, port);
+            self.promote(id, sent, io);
         }
         sent > before
     }
@@ -116,29 +116,24 @@ impl Owner {
         });
     }
 
-    pub(super) fn handle_resume(
-        &mut self,
-        seat: Seat,
-        stands_at: StreamPosition,
-        port: &mut dyn Port,
-    ) {
-        if self.config.returning() != Some(seat) {
+    pub(super) fn handle_resume(&mut self, id: Seat, stands_at: StreamPosition, io: &mut dyn Port) {
+        if self.config.returning() != Some(id) {
             return;
         }
         if !self.is_serving() {
-            self.learner = Some(Learner::Waiting { id: seat, stands_at });
+            self.learner = Some(Learner::Waiting { id, stands_at });
             return;
         }
         // With no log, it can still resume if nothing has been saved since it left.
         let first = self.replay_log.as_ref().map_or(self.stable(), |log| log.start);
         let Some(position) = self.last_shared(stands_at).filter(|&shared| first <= shared) else {
             self.learner = None;
-            return port.send(seat, &Message::ToFollower(Down::CannotReplay));
+            return io.send(id, &Message::ToFollower(Down::CannotReplay));
         };
-        port.send(seat, &Message::ToFollower(Down::Rewind { position }));
-        self.learner = Some(Learner::Replaying { id: seat, sent: position });
+        io.send(id, &Message::ToFollower(Down::Rewind { position }));
+        self.learner = Some(Learner::Replaying { id, sent: position });
         if position >= self.stable() {
-            self.promote(seat, position, port);
+            self.promote(id, position, io);
         }
     }
 
@@ -154,14 +149,14 @@ impl Owner {
     }
 
     /// Sends the unsaved deltas above `sent`, and from now on has writes wait for the learner too.
-    fn promote(&mut self, seat: Seat, sent: Position, port: &mut dyn Port) {
+    fn promote(&mut self, id: Seat, sent: Position, io: &mut dyn Port) {
         for position in (sent.0 + 1..=self.position().0).map(Position) {
-            port.send(seat, &self.delta_at(position));
+            io.send(id, &self.delta_at(position));
         }
-        port.send(seat, &Message::ToFollower(Down::Folded));
+        io.send(id, &Message::ToFollower(Down::Folded));
         self.learner = None;
         self.followers.push(Follower {
-            id: seat,
+            id,
             held: self.stable(),
             sent_stable_mark: Position::default(),
             credit: Credit::for_length(self.length),

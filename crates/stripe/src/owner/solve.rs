@@ -64,24 +64,24 @@ impl Owner {
             reach(Rare::SeveralLanesSolved);
         }
         let rows: Vec<usize> = residuals.iter().map(|residual| residual.row).collect();
-        let mut sheet = Sheet::zeros(*self.pages.geometry(), span);
+        let mut buf = Sheet::zeros(*self.pages.geometry(), span);
         for (residual, factor) in residuals.iter().zip(code::recovery_factors(&rows, lanes, place))
         {
-            sheet.add_slice(factor, residual.pages.slice(span));
+            buf.add_slice(factor, residual.pages.slice(span));
         }
         self.pages.populate(span);
-        let is_installed = |&page: &u32| self.install_page(page, sheet.slice(Span::page(page)));
+        let is_installed = |&page: &u32| self.install_page(page, buf.slice(Span::page(page)));
         span.pages_in(pages).filter(is_installed).fold(0, |mask, page| mask | span.bit(page))
     }
 
     /// Takes a page, if it is sound. [check-pages]
-    fn install_page(&mut self, page: u32, image: Image<'_>) -> bool {
-        if !self.pages.checksum_matches(self.place, image) && follows_rule(Rule::CheckPages) {
+    fn install_page(&mut self, page: u32, slice: Image<'_>) -> bool {
+        if !self.pages.checksum_matches(self.place, slice) && follows_rule(Rule::CheckPages) {
             reach(Rare::DecodedPageCorrupt);
             return false;
         }
         self.pages.clear(page);
-        image.extents(self.pages.geometry()).into_iter().for_each(|it| self.pages.add(1, it));
+        slice.extents(self.pages.geometry()).into_iter().for_each(|it| self.pages.add(1, it));
         self.absent.remove(page);
         self.repaired_pages += 1;
         true

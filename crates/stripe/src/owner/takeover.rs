@@ -42,7 +42,7 @@ impl Takeover {
     /// Whether this is the answer that was awaited from `parity`.
     fn accept_reply(&mut self, parity: Seat) -> bool {
         let before = self.awaited.len();
-        self.awaited.retain(|&seat| seat != parity);
+        self.awaited.retain(|&holder| holder != parity);
         self.awaited.len() < before
     }
 }
@@ -50,19 +50,19 @@ impl Takeover {
 impl Owner {
     /// Takes no more transactions, if the lane has gone to one of its followers, and tells whether
     /// it has. What is unsaved goes on being saved until the heir fences it.
-    pub fn retire(&mut self, heir: Seat) -> bool {
-        let planned = self.is_serving() && self.follower(heir).is_some();
+    pub fn retire(&mut self, successor: Seat) -> bool {
+        let planned = self.is_serving() && self.follower(successor).is_some();
         if planned {
-            self.phase = Phase::Retiring { successor: heir };
+            self.phase = Phase::Retiring { successor };
             self.page_requests.clear();
         }
         planned
     }
 
     /// Stops serving, and keeps the pages if it has them all and has not given them to an heir.
-    pub fn into_dormant(self, remains: &mut Remains) -> Option<DormantLane> {
+    pub fn into_dormant(self, deferred_free: &mut Remains) -> Option<DormantLane> {
         if !self.is_whole() {
-            self.discard(remains);
+            self.discard(deferred_free);
             return None;
         }
         let mut streams = Stream::all(self.place, true, &self.config);
@@ -71,63 +71,58 @@ impl Owner {
     }
 
     /// Ends its life.
-    pub fn discard(self, remains: &mut Remains) {
-        remains.add(self.pages);
+    pub fn discard(self, deferred_free: &mut Remains) {
+        deferred_free.add(self.pages);
     }
 
     /// Lets the heir of a retiring lane serve at once, if all is saved.
-    pub fn hand_over(&mut self, port: &mut dyn Port) {
-        if let (Phase::Retiring { successor: heir }, true) =
+    pub fn hand_over(&mut self, io: &mut dyn Port) {
+        if let (Phase::Retiring { successor }, true) =
             (&self.phase, self.stable() == self.position())
         {
-            port.send(*heir, &Message::ToFollower(Down::Handover));
+            io.send(*successor, &Message::ToFollower(Down::Handover));
             self.phase = Phase::Retired;
         }
     }
 
     /// Takes the lane from a former owner that has not handed it over.
-    pub fn stop_waiting(&mut self, port: &mut dyn Port) {
+    pub fn stop_waiting(&mut self, io: &mut dyn Port) {
         if let Phase::TakingOver(Takeover { step: Step::Waiting, .. }) = self.phase {
             reach(Rare::HandoverMissed);
-            self.fence(port);
+            self.fence(io);
         }
     }
 
-    pub(super) fn handle_predecessor(
-        &mut self,
-        from: Seat,
-        message: Down<'_>,
-        port: &mut dyn Port,
-    ) {
+    pub(super) fn handle_predecessor(&mut self, from: Seat, message: Down<'_>, io: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         let (Step::Waiting, Some(copy)) = (takeover.step, &mut takeover.copy) else { return };
         if let Down::Handover = message {
             reach(Rare::HandedOver);
             self.handed_over = true;
-            self.fence(port);
+            self.fence(io);
         } else {
-            copy.handle_message(from, Message::ToFollower(message), port);
-            copy.flush(port);
+            copy.handle_message(from, Message::ToFollower(message), io);
+            copy.flush(io);
         }
     }
 
     /// The set of whole parities may have changed, so the answers so far count for nothing.
-    pub(super) fn restart_takeover(&mut self, port: &mut dyn Port) {
+    pub(super) fn restart_takeover(&mut self, io: &mut dyn Port) {
         if !matches!(self.phase, Phase::TakingOver(Takeover { step: Step::Waiting, .. })) {
             reach(Rare::TakeoverRestarted);
-            self.fence(port);
+            self.fence(io);
         }
     }
 
-    pub(super) fn fence(&mut self, port: &mut dyn Port) {
+    pub(super) fn fence(&mut self, io: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &self.phase else { return };
         let copy = takeover.copy.as_ref().map(|copy| copy.stands_at(self.place.into()));
         let lowest = copy.map(|copy| copy.position);
         self.lineage.ancestors = Vec::from_iter(copy.map(|copy| copy.author));
         let epoch = self.config.epoch;
-        self.begin_step(Step::Fencing { lowest }, Down::Fence { epoch }, port);
+        self.begin_step(Step::Fencing { lowest }, Down::Fence { epoch }, io);
         if let (Some(cut), 0) = (lowest, self.config.whole_parities().count()) {
-            self.start_serving(cut, None, port);
+            self.start_serving(cut, None, io);
         }
     }
 
@@ -136,7 +131,7 @@ impl Owner {
         from: Seat,
         epoch: Epoch,
         StreamPosition { author, position, .. }: StreamPosition,
-        port: &mut dyn Port,
+        io: &mut dyn Port,
     ) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         let Step::Fencing { lowest } = takeover.step else { return };
@@ -147,7 +142,7 @@ impl Owner {
         let cut = lowest.map_or(position, |lowest| lowest.min(position));
         takeover.step = Step::Fencing { lowest: Some(cut) };
         if takeover.awaited.is_empty() {
-            self.begin_step(Step::Cutting { cut }, Down::Cut { epoch, cut }, port);
+            self.begin_step(Step::Cutting { cut }, Down::Cut { epoch, cut }, io);
         }
     }
 
@@ -158,7 +153,7 @@ impl Owner {
         from: Seat,
         epoch: Epoch,
         length: u32,
-        port: &mut dyn Port,
+        io: &mut dyn Port,
     ) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         let Step::Cutting { cut } = takeover.step else { return };
@@ -166,20 +161,20 @@ impl Owner {
             return;
         }
         if takeover.awaited.is_empty() || !follows_rule(Rule::CutConfirmed) {
-            self.start_serving(cut, Some(length), port);
+            self.start_serving(cut, Some(length), io);
         }
     }
 
-    fn begin_step(&mut self, step: Step, message: Down<'_>, port: &mut dyn Port) {
+    fn begin_step(&mut self, step: Step, message: Down<'_>, io: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         takeover.step = step;
         takeover.awaited = self.config.whole_parities().collect();
         let message = Message::ToFollower(message);
-        takeover.awaited.iter().for_each(|&parity| port.send(parity, &message));
+        takeover.awaited.iter().for_each(|&parity| io.send(parity, &message));
     }
 
     /// `length` is the lane's at the cut, as the parities have it.
-    fn start_serving(&mut self, cut: Position, length: Option<u32>, port: &mut dyn Port) {
+    fn start_serving(&mut self, cut: Position, length: Option<u32>, io: &mut dyn Port) {
         let Phase::TakingOver(takeover) = &mut self.phase else { return };
         let has_copy = takeover.copy.is_some();
         if let Some(copy) = &mut takeover.copy {
@@ -199,10 +194,10 @@ impl Owner {
         if !has_copy {
             self.await_return(self.place);
         }
-        self.open_streams(port);
-        if let Some(Learner::Waiting { id: seat, stands_at }) = self.learner {
-            self.handle_resume(seat, stands_at, port);
+        self.open_streams(io);
+        if let Some(Learner::Waiting { id, stands_at }) = self.learner {
+            self.handle_resume(id, stands_at, io);
         }
-        self.answer_page_requests(Need::Rebuild, port);
+        self.answer_page_requests(Need::Rebuild, io);
     }
 }

@@ -121,21 +121,13 @@ impl Owner {
     #[inline]
     pub fn begin<'t>(
         &'t mut self,
-        care: Care,
-        draft: &'t mut Draft,
-        port: &'t mut dyn Port,
+        verify: Care,
+        buffers: &'t mut Draft,
+        io: &'t mut dyn Port,
     ) -> Transaction<'t> {
         assert!(self.is_serving(), "only a serving owner takes transactions");
         let (length, miss) = (self.length, Cell::new(None));
-        Transaction {
-            length,
-            base: (length, 0),
-            owner: self,
-            buffers: draft,
-            io: port,
-            verify: care,
-            miss,
-        }
+        Transaction { length, base: (length, 0), owner: self, buffers, io, verify, miss }
     }
 }
 

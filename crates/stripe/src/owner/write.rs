@@ -24,30 +24,30 @@ impl Owner {
     }
 
     /// Whether further writes should wait: too much is unsaved, or none would be saved soon.
-    pub fn is_backlogged(&self, port: &dyn Port) -> bool {
-        self.unstable.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(port)
+    pub fn is_backlogged(&self, io: &dyn Port) -> bool {
+        self.unstable.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(io)
     }
 
     /// Whether a follower is not listening, so that nothing will be saved soon.
-    pub fn is_stalled(&self, port: &dyn Port) -> bool {
-        !self.followers.iter().all(|follower| port.is_reachable(follower.id))
+    pub fn is_stalled(&self, io: &dyn Port) -> bool {
+        !self.followers.iter().all(|follower| io.is_reachable(follower.id))
     }
 
     /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
     /// Fails while one of their pages is absent.
-    pub fn retract(&mut self, port: &mut dyn Port) -> bool {
+    pub fn retract(&mut self, io: &mut dyn Port) -> bool {
         let Some(length) = self.unstable.length_at(self.retracted) else { return true };
         let delta = self.unstable.above(self.retracted).collect::<Vec<_>>().concat();
         let mut pages = Vec::new();
         self.list_pages(&delta, &mut pages);
-        if !pages.iter().all(|&page| self.verify(page, port)) {
+        if !pages.iter().all(|&page| self.verify(page, io)) {
             return false;
         }
         reach(Rare::WritesRetracted);
-        self.fold_ahead(&pages, port);
+        self.fold_ahead(&pages, io);
         self.pages.grow_to(length);
         self.pages.xor_delta(&delta);
-        self.retracted = self.publish(&delta, length, port);
+        self.retracted = self.publish(&delta, length, io);
         true
     }
 
@@ -61,28 +61,28 @@ impl Owner {
     }
 
     /// Gives a delta that is done to the pages the next position, and streams it.
-    pub(super) fn publish(&mut self, extents: &[u8], length: u32, port: &mut dyn Port) -> Position {
-        self.unstable.push(extents, self.length, &mut port.shared_buffers().pool);
+    pub(super) fn publish(&mut self, extents: &[u8], length: u32, io: &mut dyn Port) -> Position {
+        self.unstable.push(extents, self.length, &mut io.shared_buffers().pool);
         (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
         let delta = Message::ToFollower(Down::Delta { position, stable, length, extents });
         for follower in &mut self.followers {
             follower.sent_stable_mark = stable;
-            port.send(follower.id, &delta);
+            io.send(follower.id, &delta);
         }
-        self.advance_stable(port);
+        self.advance_stable(io);
         position
     }
 
-    pub(super) fn handle_held(&mut self, from: Seat, position: Position, port: &mut dyn Port) {
+    pub(super) fn handle_held(&mut self, from: Seat, position: Position, io: &mut dyn Port) {
         let Some(follower) = self.follower(from) else { return };
         follower.held = position;
         assert!(position <= self.position(), "nobody holds what was never sent");
-        self.advance_stable(port);
+        self.advance_stable(io);
     }
 
     /// Raises the stable mark to what every follower holds. [ack-all]
-    pub(super) fn advance_stable(&mut self, port: &mut dyn Port) {
+    pub(super) fn advance_stable(&mut self, io: &mut dyn Port) {
         let held = self.followers.iter().map(|follower| follower.held);
         let stable = if follows_rule(Rule::AckAll) { held.min() } else { held.max() };
         let (stable, before) = (stable.unwrap_or(self.position()), self.unstable.size_bytes());
@@ -91,19 +91,19 @@ impl Owner {
                 .filter_map(|it| self.unstable.entry(Position(it)));
             saved.for_each(|(delta, length_before)| log.push(delta, length_before));
         }
-        self.unstable.advance_stable(stable, &mut port.shared_buffers().pool);
+        self.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
         self.unmarked_bytes += before - self.unstable.size_bytes();
     }
 
     /// The mark rides on deltas. This is for when the next may be long in coming.
-    pub(super) fn send_stable_marks(&mut self, port: &mut dyn Port) {
+    pub(super) fn send_stable_marks(&mut self, io: &mut dyn Port) {
         let stable = self.stable();
         self.unmarked_bytes = 0;
         for follower in
             self.followers.iter_mut().filter(|follower| follower.sent_stable_mark < stable)
         {
             follower.sent_stable_mark = stable;
-            port.send(follower.id, &Message::ToFollower(Down::StableMark { stable }));
+            io.send(follower.id, &Message::ToFollower(Down::StableMark { stable }));
         }
     }
 }

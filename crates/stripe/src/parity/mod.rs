@@ -64,9 +64,9 @@ enum StreamContents {
 
 impl Stream {
     /// The streams of the lane at `place`, before any delta. `whole` if the data lanes are empty too.
-    pub(crate) fn all(place: u8, whole: bool, roster: &Roster) -> Vec<Self> {
+    pub(crate) fn all(place: u8, whole: bool, config: &Roster) -> Vec<Self> {
         let stream = |lane: usize| {
-            let factor = match usize::from(place).checked_sub(roster.k()) {
+            let factor = match usize::from(place).checked_sub(config.k()) {
                 Some(row) => code::coefficient(row, lane),
                 None => u8::from(lane == usize::from(place)),
             };
@@ -75,7 +75,7 @@ impl Stream {
                 lane,
                 factor,
                 owner: None,
-                author: roster.owners[lane].id.incarnation,
+                author: config.owners[lane].id.incarnation,
                 unstable: Tail::default(),
                 applied: Position::default(),
                 length: 0,
@@ -88,7 +88,7 @@ impl Stream {
                 ack_due: false,
             }
         };
-        (0..roster.k()).map(stream).collect()
+        (0..config.k()).map(stream).collect()
     }
 
     /// Stands where the lane's owner stood, on that owner's own pages.
@@ -128,28 +128,28 @@ impl Stream {
 
 impl Parity {
     /// A lane of zeros. It is `whole` only if the data lanes start out empty with it.
-    pub fn new(geometry: Geometry, place: u8, whole: bool, roster: Roster) -> Self {
-        let streams = Stream::all(place, whole, &roster);
-        Self::reopen(DormantLane { pages: Pages::new(geometry), streams }, roster)
+    pub fn new(geometry: Geometry, place: u8, whole: bool, config: Roster) -> Self {
+        let streams = Stream::all(place, whole, &config);
+        Self::reopen(DormantLane { pages: Pages::new(geometry), streams }, config)
     }
 
     /// A former holder's lane, as the roster's returning copy. It asks each owner for what it lacks.
-    pub fn resume(lane: DormantLane, roster: Roster, port: &mut dyn Port) -> Self {
-        let mut parity = Self::reopen(lane, roster);
+    pub fn resume(lane: DormantLane, config: Roster, io: &mut dyn Port) -> Self {
+        let mut parity = Self::reopen(lane, config);
         for stream in parity.streams.iter_mut().filter(|stream| stream.factor != 0) {
             (stream.contents, stream.ack_due) = (StreamContents::Behind, false);
             let resume = Up::Resume { stands_at: stream.stands_at() };
-            port.send(parity.config.owners[stream.lane].id, &Message::ToOwner(resume));
+            io.send(parity.config.owners[stream.lane].id, &Message::ToOwner(resume));
         }
         parity
     }
 
     /// A lane on the pages that it had. Every data lane must then be taken over, with a fence and a
     /// cut, since the deltas that were on their way here are lost.
-    pub fn reopen(DormantLane { pages, streams }: DormantLane, roster: Roster) -> Self {
+    pub fn reopen(DormantLane { pages, streams }: DormantLane, config: Roster) -> Self {
         Self {
             streams,
-            config: roster,
+            config,
             pages,
             scratches: Vec::new(),
             unsent_residuals: VecDeque::new(),
@@ -159,14 +159,14 @@ impl Parity {
     }
 
     /// The stripe has a new roster. Those who wanted residuals will ask again.
-    pub fn handle_config(&mut self, roster: Roster) {
-        self.config = roster;
+    pub fn handle_config(&mut self, config: Roster) {
+        self.config = config;
         self.scratches.clear();
         self.unsent_residuals.clear();
     }
 
     /// Takes the next message of an owner's stream.
-    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, port: &mut dyn Port) {
+    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, io: &mut dyn Port) {
         let Message::ToFollower(message) = message else { return };
         if !self.accept_owner(from) {
             return reach(Rare::FormerOwnerRefused);
@@ -182,19 +182,19 @@ impl Parity {
         ) {
             stream.author = from.incarnation;
         }
-        let mut reply = |message| port.send(from, &Message::ToOwner(message));
+        let mut reply = |message| io.send(from, &Message::ToOwner(message));
         match message {
             Down::Delta { position, stable, length, extents } => {
                 assert_eq!(position.0, stream.unstable.position().0 + 1, "a stream has no gaps");
-                let Supplies { prefetch_queue: prefetches, pool: spares } = port.shared_buffers();
+                let Supplies { prefetch_queue, pool } = io.shared_buffers();
                 delta::extents(extents)
-                    .for_each(|extent| self.pages.prefetch_extent(extent, prefetches));
-                stream.unstable.advance_stable(stable.min(stream.applied), spares);
-                stream.unstable.push(extents, stream.length, spares);
+                    .for_each(|extent| self.pages.prefetch_extent(extent, prefetch_queue));
+                stream.unstable.advance_stable(stable.min(stream.applied), pool);
+                stream.unstable.push(extents, stream.length, pool);
                 (stream.length, stream.ack_due) = (length, true);
             }
             Down::StableMark { stable } => {
-                stream.unstable.advance_stable(stable, &mut port.shared_buffers().pool)
+                stream.unstable.advance_stable(stable, &mut io.shared_buffers().pool)
             }
             Down::Fence { epoch } => reply(Up::Fenced { epoch, stands_at: stream.stands_at() }),
             Down::Cut { epoch, cut } => {
@@ -205,10 +205,10 @@ impl Parity {
                 (stream.unstable, stream.applied) = (Tail::starting_at(position), position);
                 (stream.length, stream.ack_due) = (length, true);
             }
-            Down::Fold(image) => {
+            Down::Fold(pages) => {
                 self.pages.grow_to(stream.length);
-                self.pages.populate(image.span());
-                let extents = image.extents(self.pages.geometry());
+                self.pages.populate(pages.span());
+                let extents = pages.extents(self.pages.geometry());
                 extents
                     .into_iter()
                     .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
@@ -216,30 +216,26 @@ impl Parity {
             Down::Folded => stream.contents = StreamContents::Current,
             Down::Rewind { position } => self.cut(lane, position),
             Down::CannotReplay => stream.contents = StreamContents::TooOld,
-            Down::Decode { request, epoch, span, priority: need } if epoch == self.config.epoch => {
-                self.start_scratch(
-                    span,
-                    Purpose::Decode { owner: from, request, priority: need },
-                    port,
-                );
+            Down::Decode { request, epoch, span, priority } if epoch == self.config.epoch => {
+                self.start_scratch(span, Purpose::Decode { owner: from, request, priority }, io);
             }
-            Down::PageReply { scratch, absent, pages: image } => {
-                self.handle_page_reply(lane, scratch, absent, image, port);
+            Down::PageReply { scratch, absent, pages } => {
+                self.handle_page_reply(lane, scratch, absent, pages, io);
             }
-            Down::Claim { bytes } => self.handle_claim(from, bytes, port),
+            Down::Claim { bytes } => self.handle_claim(from, bytes, io),
             Down::Decode { .. } | Down::Handover => {}
         }
     }
 
     /// Acknowledges all that has come since the last call, with one message for each owner.
-    pub fn flush(&mut self, port: &mut dyn Port) {
+    pub fn flush(&mut self, io: &mut dyn Port) {
         self.apply_pending();
         if self.is_whole() {
             self.pages.trim(self.length());
         }
         for stream in &mut self.streams {
             if let (true, Some(owner)) = (std::mem::take(&mut stream.ack_due), stream.owner) {
-                port.send(
+                io.send(
                     owner,
                     &Message::ToOwner(Up::Held { position: stream.unstable.position() }),
                 );
@@ -261,11 +257,11 @@ impl Parity {
     }
 
     /// Stops following, and keeps the pages unless some have yet to be folded or are too old to use.
-    pub fn into_dormant(mut self, remains: &mut Remains) -> Option<DormantLane> {
+    pub fn into_dormant(mut self, deferred_free: &mut Remains) -> Option<DormantLane> {
         let is_usable =
             |it: &Stream| matches!(it.contents, StreamContents::Behind | StreamContents::Current);
         if !self.streams.iter().all(is_usable) {
-            self.discard(remains);
+            self.discard(deferred_free);
             return None;
         }
         self.apply_pending();
@@ -278,8 +274,8 @@ impl Parity {
     }
 
     /// Ends its life.
-    pub fn discard(self, remains: &mut Remains) {
-        remains.add(self.pages);
+    pub fn discard(self, deferred_free: &mut Remains) {
+        deferred_free.add(self.pages);
     }
 
     /// Whether every data lane is folded in.
@@ -374,9 +370,9 @@ impl Parity {
     }
 
     /// Only the longest claim costs memory.
-    fn handle_claim(&mut self, owner: Seat, bytes: u32, port: &mut dyn Port) {
-        let bytes = port.reserve(bytes.min(self.reserved_bytes()), bytes);
+    fn handle_claim(&mut self, owner: Seat, bytes: u32, io: &mut dyn Port) {
+        let bytes = io.reserve(bytes.min(self.reserved_bytes()), bytes);
         self.streams[usize::from(owner.place)].claimed_bytes = bytes;
-        port.send(owner, &Message::ToOwner(Up::Granted { bytes }));
+        io.send(owner, &Message::ToOwner(Up::Granted { bytes }));
     }
 }

@@ -51,23 +51,20 @@ impl Scratch {
 }
 
 impl Parity {
-    pub(super) fn start_scratch(&mut self, span: Span, purpose: Purpose, port: &mut dyn Port) {
-        let (requester, need) = match purpose {
-            Purpose::Decode { owner, priority: need, .. } => (Some(owner.place), need),
+    pub(super) fn start_scratch(&mut self, span: Span, purpose: Purpose, io: &mut dyn Port) {
+        let (requester, priority) = match purpose {
+            Purpose::Decode { owner, priority, .. } => (Some(owner.place), priority),
             Purpose::Scrub => (None, Need::Scrub),
         };
         self.scratches_made += 1;
         let (id, mut awaited) = (self.scratches_made, 0);
         for owner in self.config.owners.iter().filter(|o| Some(o.id.place) != requester) {
             awaited |= 1 << owner.id.place;
-            port.send(
-                owner.id,
-                &Message::ToOwner(Up::PageRequest { scratch: id, span, priority: need }),
-            );
+            io.send(owner.id, &Message::ToOwner(Up::PageRequest { scratch: id, span, priority }));
         }
-        let sheet = Sheet::new(*self.pages.geometry(), span, self.pages.slice(span));
+        let pages = Sheet::new(*self.pages.geometry(), span, self.pages.slice(span));
         let absent = vec![0; self.config.k()];
-        self.scratches.push(Scratch { id, purpose, pages: sheet, awaited, absent });
+        self.scratches.push(Scratch { id, purpose, pages, awaited, absent });
     }
 
     pub(super) fn handle_page_reply(
@@ -75,8 +72,8 @@ impl Parity {
         lane: usize,
         id: u64,
         absent: u64,
-        image: Image<'_>,
-        port: &mut dyn Port,
+        slice: Image<'_>,
+        io: &mut dyn Port,
     ) {
         let Some(index) = self.scratches.iter().position(|scratch| scratch.id == id) else {
             return reach(Rare::PageReplyOutlivedScratch);
@@ -85,10 +82,10 @@ impl Parity {
         assert!(scratch.awaited >> lane & 1 != 0, "a lane answers once");
         scratch.awaited &= !(1 << lane);
         scratch.absent[lane] = absent;
-        scratch.pages.add_slice(self.streams[lane].factor, image);
+        scratch.pages.add_slice(self.streams[lane].factor, slice);
         if scratch.awaited == 0 {
             let scratch = self.scratches.swap_remove(index);
-            self.finish_scratch(scratch, port);
+            self.finish_scratch(scratch, io);
         }
     }
 
@@ -99,12 +96,12 @@ impl Parity {
 
     /// Sends the residuals of background decodes, for as long as the port has bandwidth. Tells
     /// whether it sent any.
-    pub fn send_residuals(&mut self, port: &mut dyn Port) -> bool {
+    pub fn send_residuals(&mut self, io: &mut dyn Port) -> bool {
         let before = self.unsent_residuals.len();
         for scratch in std::mem::take(&mut self.unsent_residuals) {
             match scratch.purpose {
-                Purpose::Decode { owner, request, .. } if port.has_bandwidth(owner) => {
-                    port.send_bulk(owner, &self.residual(&scratch, request));
+                Purpose::Decode { owner, request, .. } if io.has_bandwidth(owner) => {
+                    io.send_bulk(owner, &self.residual(&scratch, request));
                 }
                 _ => self.unsent_residuals.push_back(scratch),
             }
@@ -112,7 +109,7 @@ impl Parity {
         self.unsent_residuals.len() < before
     }
 
-    fn finish_scratch(&mut self, scratch: Scratch, port: &mut dyn Port) {
+    fn finish_scratch(&mut self, scratch: Scratch, io: &mut dyn Port) {
         match scratch.purpose {
             Purpose::Scrub => {
                 self.correct_errors(
@@ -121,7 +118,7 @@ impl Parity {
                 );
             }
             Purpose::Decode { owner, request, priority: Need::Urgent } => {
-                port.send(owner, &self.residual(&scratch, request));
+                io.send(owner, &self.residual(&scratch, request));
             }
             Purpose::Decode { .. } => self.unsent_residuals.push_back(scratch),
         }
@@ -129,10 +126,10 @@ impl Parity {
 
     fn residual<'s>(
         &self,
-        Scratch { pages: sheet, absent, .. }: &'s Scratch,
+        Scratch { pages, absent, .. }: &'s Scratch,
         request: u64,
     ) -> Message<'s> {
-        let (epoch, image) = (self.config.epoch, sheet.slice(sheet.span()));
+        let (epoch, image) = (self.config.epoch, pages.slice(pages.span()));
         Message::ToOwner(Up::Residual { request, epoch, absent: absent.clone(), pages: image })
     }
 }

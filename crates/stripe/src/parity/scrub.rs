@@ -43,12 +43,12 @@ impl Parity {
     }
 
     /// Starts checking the next span, unless one is being checked. Only for a whole parity.
-    pub fn scrub(&mut self, port: &mut dyn Port) {
+    pub fn scrub(&mut self, io: &mut dyn Port) {
         let busy = self.scratches.iter().any(|scratch| scratch.purpose == Purpose::Scrub);
         if self.is_whole() && !busy && !self.scrub.paused && self.unscrubbed_bytes() > 0 {
             self.apply_pending();
             let span = Span::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
-            self.start_scratch(span, Purpose::Scrub, port);
+            self.start_scratch(span, Purpose::Scrub, io);
         }
     }
 
@@ -57,10 +57,10 @@ impl Parity {
         std::mem::take(&mut self.scrub.corrected_pages)
     }
 
-    /// Removes the errors that remain on `sheet`, but for the pages that some lane lacked.
-    pub(super) fn correct_errors(&mut self, sheet: &Sheet, absent: u64) {
-        let span = sheet.span();
-        for error in span.pages_in(!absent).map(|page| sheet.slice(Span::page(page))) {
+    /// Removes the errors that remain on `buf`, but for the pages that some lane lacked.
+    pub(super) fn correct_errors(&mut self, buf: &Sheet, absent: u64) {
+        let span = buf.span();
+        for error in span.pages_in(!absent).map(|page| buf.slice(Span::page(page))) {
             if !error.is_zero() {
                 reach(Rare::ParityPageCorrected);
                 self.scrub.corrected_pages += 1;

@@ -64,26 +64,26 @@ impl Port for Outlet<'_> {
 impl Bench {
     /// A 3+2 stripe whose data lane `i` is full of the byte `i + 1`.
     pub fn new() -> Self {
-        let seat = |place: u8| Seat { node: place.into(), place, incarnation: Incarnation(0) };
-        let member = |place| Member { id: seat(place), whole: true };
+        let holder = |place: u8| Seat { node: place.into(), place, incarnation: Incarnation(0) };
+        let member = |place| Member { id: holder(place), whole: true };
         let (owners, parities) = ((0..K).map(member).collect(), [P, Q].map(member).to_vec());
-        let roster =
+        let config =
             Roster { epoch: Epoch(0), owners, parities, incoming: None, incoming_has_pages: false };
         let mut links = Links::new();
         let owner = |place: u8| {
-            let port = &mut Outlet {
+            let io = &mut Outlet {
                 from: place.into(),
                 links: &mut links,
                 supplies: Supplies::default(),
             };
-            (place.into(), Owner::empty(GEOMETRY, place, roster.clone(), port))
+            (place.into(), Owner::empty(GEOMETRY, place, config.clone(), io))
         };
-        let parity = |place: u8| (place.into(), Parity::new(GEOMETRY, place, true, roster.clone()));
+        let parity = |place: u8| (place.into(), Parity::new(GEOMETRY, place, true, config.clone()));
         let mut bench = Self {
-            holders: (0..=Q).map(seat).collect(),
+            holders: (0..=Q).map(holder).collect(),
             owners: (0..K).map(owner).collect(),
             parities: [P, Q].map(parity).into(),
-            config: roster,
+            config,
             links,
             stalled: BTreeSet::new(),
         };
@@ -112,46 +112,46 @@ impl Bench {
     }
 
     pub fn write(&mut self, node: u64, offset: u32, bytes: &[u8]) -> Result<Position, Obstacle> {
-        let (mut draft, port) = (
+        let (mut buffers, io) = (
             Draft::default(),
             &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
         );
         let owner = self.owners.get_mut(&node).unwrap();
-        let mut transaction = owner.begin(Care::OnWrite, &mut draft, port);
+        let mut transaction = owner.begin(Care::OnWrite, &mut buffers, io);
         transaction.resize(LENGTH.max(offset + bytes.len() as u32))?;
         transaction.write(offset, bytes)?;
         Ok(transaction.commit())
     }
 
     pub fn empty(&mut self, node: u64) {
-        let (mut draft, port) = (
+        let (mut buffers, io) = (
             Draft::default(),
             &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
         );
         let mut transaction =
-            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
+            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut buffers, io);
         transaction.resize(0).unwrap();
         transaction.commit();
     }
 
     /// Reads a byte as it was at the stable mark.
     pub fn look_back(&mut self, node: u64, offset: u32) -> u8 {
-        let (mut draft, port) = (
+        let (mut buffers, io) = (
             Draft::default(),
             &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
         );
         let mut transaction =
-            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
+            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut buffers, io);
         transaction.look_back();
         transaction.read(offset, 1).unwrap()[0]
     }
 
     pub fn try_read(&mut self, node: u64, offset: u32) -> Result<u8, Obstacle> {
-        let (mut draft, port) = (
+        let (mut buffers, io) = (
             Draft::default(),
             &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
         );
-        let transaction = self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut draft, port);
+        let transaction = self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut buffers, io);
         transaction.read(offset, 1).map(|bytes| bytes[0])
     }
 
@@ -173,11 +173,10 @@ impl Bench {
 
     /// Has an owner tick and start one more background decode, and tells whether it did.
     pub fn start_rebuild(&mut self, node: u64, scope: Scope) -> bool {
-        let port =
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
         let owner = self.owners.get_mut(&node).unwrap();
-        owner.tick(port);
-        owner.start_rebuild_decodes(scope, 1, port) == 1
+        owner.tick(io);
+        owner.start_rebuild_decodes(scope, 1, io) == 1
     }
 
     pub fn stall(&mut self, from: u64, to: u64) {
@@ -194,9 +193,9 @@ impl Bench {
         self.config.epoch.0 += 1;
         for &place in places {
             let (node, incarnation) = (self.holders.len() as u64, Incarnation(self.config.epoch.0));
-            let seat = Seat { node, place, incarnation };
-            self.holders.push(seat);
-            *self.member(place) = Member { id: seat, whole: false };
+            let id = Seat { node, place, incarnation };
+            self.holders.push(id);
+            *self.member(place) = Member { id, whole: false };
         }
         self.announce();
     }
@@ -204,29 +203,28 @@ impl Bench {
     /// Brings a replaced holder back with its pages, as the incoming copy of its place.
     pub fn bring_back(&mut self, node: u64) {
         let lane = self.take_dormant(node);
-        let seat = self.renew_seat(node);
-        (self.config.incoming, self.config.incoming_has_pages) = (Some(seat), true);
-        let port =
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
-        self.parities.insert(node, Parity::resume(lane, self.config.clone(), port));
+        let holder = self.renew_seat(node);
+        (self.config.incoming, self.config.incoming_has_pages) = (Some(holder), true);
+        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        self.parities.insert(node, Parity::resume(lane, self.config.clone(), io));
         self.announce();
     }
 
     /// Gives the incoming copy its place.
     pub fn switch(&mut self) {
-        let seat = self.config.incoming.take().unwrap();
-        assert!(self.parity(seat.node).is_whole());
+        let id = self.config.incoming.take().unwrap();
+        assert!(self.parity(id.node).is_whole());
         self.config.epoch.0 += 1;
-        *self.member(seat.place) = Member { id: seat, whole: true };
-        if seat.place < K {
-            let copy = self.parities.remove(&seat.node).unwrap();
-            let mut owner = Owner::inherit(GEOMETRY, seat.place, self.config.clone(), copy);
+        *self.member(id.place) = Member { id, whole: true };
+        if id.place < K {
+            let copy = self.parities.remove(&id.node).unwrap();
+            let mut owner = Owner::inherit(GEOMETRY, id.place, self.config.clone(), copy);
             owner.stop_waiting(&mut Outlet {
-                from: seat.node,
+                from: id.node,
                 links: &mut self.links,
                 supplies: Supplies::default(),
             });
-            self.owners.insert(seat.node, owner);
+            self.owners.insert(id.node, owner);
         }
         self.announce();
     }
@@ -240,29 +238,27 @@ impl Bench {
             self.member(place).id = self.renew_seat(node);
         }
         for (place, node) in (0..).zip(nodes) {
-            let (lane, roster) = (self.take_dormant(node), self.config.clone());
-            let port =
+            let (lane, config) = (self.take_dormant(node), self.config.clone());
+            let io =
                 &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
             if place < K {
-                self.owners.insert(node, Owner::reopen(lane, place, roster, port));
+                self.owners.insert(node, Owner::reopen(lane, place, config, io));
             } else {
-                self.parities.insert(node, Parity::reopen(lane, roster));
+                self.parities.insert(node, Parity::reopen(lane, config));
             }
         }
         self.deliver();
     }
 
     pub fn replay(&mut self, node: u64) {
-        let port =
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
-        self.owners.get_mut(&node).unwrap().replay(port);
+        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        self.owners.get_mut(&node).unwrap().replay(io);
         self.deliver();
     }
 
     pub fn drop_replay_log(&mut self, node: u64) {
-        let port =
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
-        self.owners.get_mut(&node).unwrap().drop_replay_log(port);
+        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        self.owners.get_mut(&node).unwrap().drop_replay_log(io);
         self.deliver();
     }
 
@@ -281,26 +277,26 @@ impl Bench {
     /// Stops a holder. What was on its way to or from it is for an incarnation that has ended.
     fn take_dormant(&mut self, node: u64) -> DormantLane {
         self.links.retain(|&(from, to), _| from != node && (to != node || self.stalled.is_empty()));
-        let remains = &mut Remains::default();
-        let owner = self.owners.remove(&node).and_then(|it| it.into_dormant(remains));
-        owner.or_else(|| self.parities.remove(&node)?.into_dormant(remains)).unwrap()
+        let deferred_free = &mut Remains::default();
+        let owner = self.owners.remove(&node).and_then(|it| it.into_dormant(deferred_free));
+        owner.or_else(|| self.parities.remove(&node)?.into_dormant(deferred_free)).unwrap()
     }
 
     /// Gives the roster to its holders, and starts those that are new.
     fn announce(&mut self) {
         let members = self.config.owners.iter().chain(&self.config.parities);
         for Seat { node, place, .. } in members.map(|member| member.id) {
-            let (roster, port) = (
+            let (config, io) = (
                 self.config.clone(),
                 &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
             );
             match (self.owners.get_mut(&node), self.parities.get_mut(&node)) {
-                (Some(owner), _) => owner.handle_config(roster, port),
-                (_, Some(parity)) => parity.handle_config(roster),
+                (Some(owner), _) => owner.handle_config(config, io),
+                (_, Some(parity)) => parity.handle_config(config),
                 _ if place < K => {
-                    _ = self.owners.insert(node, Owner::take_over(GEOMETRY, place, roster, port))
+                    _ = self.owners.insert(node, Owner::take_over(GEOMETRY, place, config, io))
                 }
-                _ => _ = self.parities.insert(node, Parity::new(GEOMETRY, place, false, roster)),
+                _ => _ = self.parities.insert(node, Parity::new(GEOMETRY, place, false, config)),
             }
         }
         self.deliver();
@@ -311,16 +307,16 @@ impl Bench {
         let Some(bytes) = self.links.entry((from, to)).or_default().pop_front() else {
             return false;
         };
-        let (parity, port) = (
+        let (parity, io) = (
             self.parities.get_mut(&to).unwrap(),
             &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() },
         );
         parity.handle_message(
             self.holders[from as usize],
             postcard::from_bytes(&bytes).unwrap(),
-            port,
+            io,
         );
-        parity.flush(port);
+        parity.flush(io);
         parity.tick();
         true
     }
@@ -336,15 +332,15 @@ impl Bench {
             let bytes = queue.pop_front().unwrap();
             let (from, message) =
                 (self.holders[from as usize], postcard::from_bytes(&bytes).unwrap());
-            let port =
+            let io =
                 &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() };
             if let Some(owner) = self.owners.get_mut(&to) {
-                owner.handle_message(from, message, port);
-                owner.flush(port);
+                owner.handle_message(from, message, io);
+                owner.flush(io);
             } else if let Some(parity) = self.parities.get_mut(&to) {
-                parity.handle_message(from, message, port);
-                parity.send_residuals(port);
-                parity.flush(port);
+                parity.handle_message(from, message, io);
+                parity.send_residuals(io);
+                parity.flush(io);
             }
         }
     }
@@ -353,17 +349,17 @@ impl Bench {
     pub fn repair(&mut self) {
         for _ in 0..ROUNDS {
             for node in (0..K).map(|place| self.at(place)).collect::<Vec<_>>() {
-                let port = &mut Outlet {
+                let io = &mut Outlet {
                     from: node,
                     links: &mut self.links,
                     supplies: Supplies::default(),
                 };
                 let owner = self.owners.get_mut(&node).unwrap();
-                owner.tick(port);
-                owner.start_rebuild_decodes(Scope::All, 2, port);
-                owner.answer_rebuild_requests(port);
-                owner.fold(Scope::All, port);
-                owner.answer_scrub_requests(port);
+                owner.tick(io);
+                owner.start_rebuild_decodes(Scope::All, 2, io);
+                owner.answer_rebuild_requests(io);
+                owner.fold(Scope::All, io);
+                owner.answer_scrub_requests(io);
             }
             self.deliver();
         }

@@ -68,11 +68,11 @@ fn an_owner_that_was_taken_for_dead_saves_nothing() {
 fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
     let mut stripe = Bench::new();
     stripe.replace(&[0]);
-    let heir = stripe.at(0);
+    let successor = stripe.at(0);
     for parity in [NODE_P, NODE_Q] {
         stripe.stall(parity, 2);
     }
-    assert_eq!(stripe.try_read(heir, 10), Err(Obstacle::Pending));
+    assert_eq!(stripe.try_read(successor, 10), Err(Obstacle::Pending));
     stripe.deliver();
 
     // Lane 1 has answered, and lane 2 has yet to be asked.
@@ -81,7 +81,7 @@ fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
     stripe.deliver();
     stripe.heal();
     stripe.deliver();
-    assert_eq!(stripe.try_read(heir, 10), Ok(1));
+    assert_eq!(stripe.try_read(successor, 10), Ok(1));
 }
 
 #[test]
@@ -143,9 +143,9 @@ fn a_page_that_no_parities_can_give_back_is_never_used() {
     stripe.replace(&[0, 1]);
     stripe.repair();
 
-    let heir = stripe.at(0);
-    assert_eq!(stripe.try_read(heir, 10), Err(Obstacle::Pending));
-    assert!(stripe.owner(heir).is_undecodable());
+    let successor = stripe.at(0);
+    assert_eq!(stripe.try_read(successor, 10), Err(Obstacle::Pending));
+    assert!(stripe.owner(successor).is_undecodable());
     assert_eq!(stripe.read(0, 900), 1);
 }
 
@@ -211,12 +211,14 @@ fn of_two_lost_lanes_the_elder_heir_is_the_next_to_be_whole() {
 fn a_sweep_that_gets_no_answer_leaves_its_place_to_others() {
     let mut stripe = Bench::new();
     stripe.replace(&[0]);
-    let heir = stripe.at(0);
-    assert!(stripe.start_rebuild(heir, Scope::All) && stripe.start_rebuild(heir, Scope::All));
-    assert_eq!(stripe.owner(heir).rebuild_decodes_in_flight(), 2);
+    let successor = stripe.at(0);
+    assert!(
+        stripe.start_rebuild(successor, Scope::All) && stripe.start_rebuild(successor, Scope::All)
+    );
+    assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 2);
 
-    assert!(!stripe.start_rebuild(heir, Scope::All));
-    assert_eq!(stripe.owner(heir).rebuild_decodes_in_flight(), 0);
+    assert!(!stripe.start_rebuild(successor, Scope::All));
+    assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 0);
     stripe.repair();
     stripe.assert_coded();
 }
@@ -225,10 +227,10 @@ fn a_sweep_that_gets_no_answer_leaves_its_place_to_others() {
 fn a_lane_that_lacks_pages_can_look_back() {
     let mut stripe = Bench::new();
     stripe.replace(&[0]);
-    let heir = stripe.at(0);
+    let successor = stripe.at(0);
     stripe.read(0, 10);
-    stripe.write(heir, 10, &[9]).unwrap();
-    assert_eq!((stripe.look_back(heir, 10), stripe.owner(heir).is_whole()), (1, false));
+    stripe.write(successor, 10, &[9]).unwrap();
+    assert_eq!((stripe.look_back(successor, 10), stripe.owner(successor).is_whole()), (1, false));
 
     stripe.repair();
     assert_eq!(stripe.read(0, 10), 9);

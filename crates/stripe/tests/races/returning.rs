@@ -51,17 +51,17 @@ fn a_replaced_owner_undoes_what_the_cut_dropped_and_takes_its_lane_back() {
     stripe.stall(0, NODE_Q);
     stripe.write(0, 20, &[8]).unwrap();
     stripe.replace(&[0]);
-    let heir = stripe.at(0);
+    let successor = stripe.at(0);
     stripe.read(0, 30);
-    while stripe.write(heir, 30, &[7]).is_err() {
+    while stripe.write(successor, 30, &[7]).is_err() {
         stripe.deliver();
     }
     stripe.deliver();
 
     stripe.bring_back(0);
     stripe.heal();
-    stripe.replay(heir);
-    assert!(!stripe.owner(heir).is_whole());
+    stripe.replay(successor);
+    assert!(!stripe.owner(successor).is_whole());
     stripe.switch();
     assert_eq!([10, 20, 30].map(|offset| stripe.try_read(0, offset).unwrap()), [9, 1, 7]);
     stripe.assert_coded();

@@ -36,9 +36,9 @@ pub struct Death {
 
 impl<'a> Children<'a> {
     /// None yet.
-    pub fn new(home: &'a Home) -> anyhow::Result<Self> {
-        let (program, endings) = (std::env::current_exe()?, signal(SignalKind::child())?);
-        Ok(Self { work_dir: home, program, living: Vec::new(), exits: endings })
+    pub fn new(work_dir: &'a Home) -> anyhow::Result<Self> {
+        let (program, exits) = (std::env::current_exe()?, signal(SignalKind::child())?);
+        Ok(Self { work_dir, program, living: Vec::new(), exits })
     }
 
     /// Runs this program with `words`, and returns its process id. Call it on the main thread: the

@@ -61,7 +61,7 @@ impl<'a> Layout<'a> {
     }
 
     /// The words that start the controller.
-    pub fn controller_args(&self, home: &Home) -> Vec<OsString> {
+    pub fn controller_args(&self, work_dir: &Home) -> Vec<OsString> {
         let Args { code, nodes, stripes, pod_hosts, .. } = self.args;
         let flags = [
             ("--listen", Some(self.controller.to_string())),
@@ -72,7 +72,7 @@ impl<'a> Layout<'a> {
             ("--pod-hosts", pod_hosts.map(|hosts| hosts.to_string())),
         ];
         let mut words = self.words("controller", flags);
-        words.extend(["--dir".into(), home.map().into()]);
+        words.extend(["--dir".into(), work_dir.map().into()]);
         words
     }
 
@@ -153,8 +153,8 @@ mod tests {
             unreachable!("the command is `up`");
         };
         let dir = tempfile::tempdir()?;
-        let (layout, home) = (Layout::reserve(&args)?, Home::claim(Some(dir.path()))?);
-        for words in [layout.controller_args(&home), layout.node_args(0)] {
+        let (layout, work_dir) = (Layout::reserve(&args)?, Home::claim(Some(dir.path()))?);
+        for words in [layout.controller_args(&work_dir), layout.node_args(0)] {
             Cli::try_parse_from(std::iter::once("stripewell".into()).chain(words))?;
         }
         Ok(())

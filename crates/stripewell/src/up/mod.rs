@@ -89,25 +89,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn supervise(args: &Args) -> anyhow::Result<()> {
     let start = Instant::now();
-    let keys = args.auth.load()?;
+    let credentials = args.auth.load()?;
     let mut layout = Layout::reserve(args)?;
-    keys.require_secret(layout.controller)?;
-    let home = Home::claim(args.dir.as_deref())?;
-    let mut children = Children::new(&home)?;
+    credentials.require_secret(layout.controller)?;
+    let work_dir = Home::claim(args.dir.as_deref())?;
+    let mut children = Children::new(&work_dir)?;
 
     // On a busy machine, a thousand nodes can outvote the one process that they all wait for.
-    process::raise_priority(children.start("controller", &layout.controller_args(&home))?);
+    process::raise_priority(children.start("controller", &layout.controller_args(&work_dir))?);
     let controller = layout.controller.to_string();
-    unless_one_fails(&mut children, wait_for_controller(&controller, &keys)).await?;
+    unless_one_fails(&mut children, wait_for_controller(&controller, &credentials)).await?;
     let mut pids = Vec::new();
     for node in 0..args.nodes {
         pids.push(children.start(&format!("node{node}"), &layout.node_args(node))?);
         // Starting a thousand takes seconds, and Ctrl-C should not wait for that.
         tokio::task::yield_now().await;
     }
-    unless_one_fails(&mut children, wait_for_protection(&controller, &keys, &home)).await?;
+    unless_one_fails(&mut children, wait_for_protection(&controller, &credentials, &work_dir))
+        .await?;
     layout.release_client_ports();
-    print_line(&summary::render(&layout, &pids, &home, &keys, start.elapsed()));
+    print_line(&summary::render(&layout, &pids, &work_dir, &credentials, start.elapsed()));
 
     while !children.is_empty() {
         print_line(&children.next_exit().await.to_string());
@@ -133,18 +134,22 @@ async fn unless_one_fails(
 }
 
 /// Tries the credentials too, so that a mistake in them is reported once, and not by every node.
-async fn wait_for_controller(address: &str, keys: &Keys) -> anyhow::Result<()> {
+async fn wait_for_controller(address: &str, credentials: &Keys) -> anyhow::Result<()> {
     while TcpStream::connect(address).await.is_err() {
         sleep(POLL).await;
     }
-    auth::connect(address, keys).await.map(drop)
+    auth::connect(address, credentials).await.map(drop)
 }
 
-async fn wait_for_protection(controller: &str, keys: &Keys, home: &Home) -> anyhow::Result<()> {
+async fn wait_for_protection(
+    controller: &str,
+    credentials: &Keys,
+    work_dir: &Home,
+) -> anyhow::Result<()> {
     let mut next_notice = Instant::now() + NOTICE;
-    while !operator::is_protected(controller, keys).await.unwrap_or(false) {
+    while !operator::is_protected(controller, credentials).await.unwrap_or(false) {
         if Instant::now() >= next_notice {
-            print_line(&format!("Not protected yet: see {}", home.log("controller").display()));
+            print_line(&format!("Not protected yet: see {}", work_dir.log("controller").display()));
             next_notice += NOTICE;
         }
         sleep(POLL).await;

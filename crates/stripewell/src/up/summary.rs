@@ -22,7 +22,13 @@ pub fn print_line(text: &str) {
 }
 
 /// The cluster that has come up, and what to try with it.
-pub fn render(layout: &Layout, pids: &[u32], home: &Home, keys: &Keys, took: Duration) -> String {
+pub fn render(
+    layout: &Layout,
+    pids: &[u32],
+    work_dir: &Home,
+    credentials: &Keys,
+    took: Duration,
+) -> String {
     let (nodes, code, seconds) = (pids.len(), layout.args.code, took.as_secs_f64());
     let mut lines = vec![
         format!(
@@ -30,10 +36,10 @@ pub fn render(layout: &Layout, pids: &[u32], home: &Home, keys: &Keys, took: Dur
              {ASIDE}(ready in {seconds:.1} s){ASIDE:#}\n"
         ),
         format!("  page    http://{}", layout.dashboard),
-        format!("  logs    {}\n", home.path().display()),
+        format!("  logs    {}\n", work_dir.path().display()),
     ];
     lines.extend(node_list(layout, pids));
-    lines.extend(suggestions(layout, pids, keys));
+    lines.extend(suggestions(layout, pids, credentials));
     lines.push("\nCtrl-C stops the cluster.".into());
     lines.join("\n")
 }
@@ -53,7 +59,7 @@ fn node_list(layout: &Layout, pids: &[u32]) -> Vec<String> {
     vec![row(0), row(1), row(2), "  ...".into(), row(pids.len() - 1)]
 }
 
-fn suggestions(layout: &Layout, pids: &[u32], keys: &Keys) -> Vec<String> {
+fn suggestions(layout: &Layout, pids: &[u32], credentials: &Keys) -> Vec<String> {
     let args = layout.args;
     let program = program();
     let at = match args.port {
@@ -63,7 +69,7 @@ fn suggestions(layout: &Layout, pids: &[u32], keys: &Keys) -> Vec<String> {
     let files = args.auth.flags().map(|(flag, file)| format!(" {flag} {}", file.display()));
     let files: String = files.collect();
     let tls = args.auth.tls_ca.as_ref().map(|ca| format!(" --tls --cacert {}", ca.display()));
-    let auth = keys.password().map(|_| " --askpass");
+    let auth = credentials.password().map(|_| " --askpass");
     let client = format!("{}{}", tls.unwrap_or_default(), auth.unwrap_or_default());
     let victims: Vec<_> = pids.iter().rev().take(args.code.m.into()).map(u32::to_string).collect();
     let newcomer = layout.node_args(pids.len());

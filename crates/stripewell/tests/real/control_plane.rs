@@ -44,8 +44,8 @@ fn await_outage(cluster: &Cluster, parts: &[Part]) -> Result<()> {
 
 #[test]
 fn any_one_of_three_controllers_repairs_alone() {
-    with_cluster(on_etcd(3), |cluster, ledger| {
-        ledger.during(|| {
+    with_cluster(on_etcd(3), |cluster, oracle| {
+        oracle.during(|| {
             for survivor in 0..3 {
                 let others = [1, 2].map(|step| Part::Controller((survivor + step) % 3));
                 cluster.kill(others[0]);
@@ -61,8 +61,8 @@ fn any_one_of_three_controllers_repairs_alone() {
 
 #[test]
 fn repair_goes_on_when_the_leader_of_etcd_freezes_or_dies() {
-    with_cluster(on_etcd(2), |cluster, ledger| {
-        ledger.during(|| {
+    with_cluster(on_etcd(2), |cluster, oracle| {
+        oracle.during(|| {
             let leader = cluster.etcd_leader().expect("a cluster has just formed on it");
             cluster.pause(leader);
             lose(cluster, 0)?;
@@ -76,14 +76,14 @@ fn repair_goes_on_when_the_leader_of_etcd_freezes_or_dies() {
 }
 
 /// While `parts` are down no request fails, and a death is repaired once they are back.
-fn outage(cluster: &mut Cluster, ledger: &mut Ledger, parts: &[Part]) -> Result<()> {
-    ledger.during(|| {
+fn outage(cluster: &mut Cluster, oracle: &mut Ledger, parts: &[Part]) -> Result<()> {
+    oracle.during(|| {
         parts.iter().for_each(|&part| cluster.kill(part));
         await_outage(cluster, parts)
     })?;
-    ensure!(ledger.failures == 0, "{} requests failed", ledger.failures);
+    ensure!(oracle.failures == 0, "{} requests failed", oracle.failures);
     cluster.kill(Part::Node(0));
-    ledger.during(|| {
+    oracle.during(|| {
         parts.iter().try_for_each(|&part| cluster.restart(part))?;
         await_repair(cluster, 0)?;
         await_heard(cluster, cluster.plan().controllers())
@@ -92,20 +92,20 @@ fn outage(cluster: &mut Cluster, ledger: &mut Ledger, parts: &[Part]) -> Result<
 
 #[test]
 fn clients_are_served_while_every_controller_is_down() {
-    with_cluster(on_etcd(2), |cluster, ledger| {
-        outage(cluster, ledger, &[0, 1].map(Part::Controller))
+    with_cluster(on_etcd(2), |cluster, oracle| {
+        outage(cluster, oracle, &[0, 1].map(Part::Controller))
     });
 }
 
 #[test]
 fn clients_are_served_while_all_of_etcd_is_down() {
-    with_cluster(on_etcd(2), |cluster, ledger| outage(cluster, ledger, &ETCD));
+    with_cluster(on_etcd(2), |cluster, oracle| outage(cluster, oracle, &ETCD));
 }
 
 #[test]
 fn clients_are_served_while_the_only_controller_is_down() {
-    with_cluster(plan(Store::File), |cluster, ledger| {
-        outage(cluster, ledger, &[Part::Controller(0)])
+    with_cluster(plan(Store::File), |cluster, oracle| {
+        outage(cluster, oracle, &[Part::Controller(0)])
     });
 }
 
@@ -156,8 +156,8 @@ fn members(status: &Status) -> Vec<&str> {
 
 #[test]
 fn a_controller_that_wakes_from_a_pause_evicts_nobody() {
-    with_cluster(on_etcd(2), |cluster, ledger| {
-        ledger.during(|| {
+    with_cluster(on_etcd(2), |cluster, oracle| {
+        oracle.during(|| {
             cluster.pause(Part::Controller(0));
             let before = lose(cluster, 0)?;
             cluster.kill(Part::Controller(1));
@@ -200,8 +200,8 @@ fn restore(dir: &Path) -> Result<()> {
 }
 
 fn forgetful_store(plan: Plan) {
-    with_cluster(plan, |cluster, ledger| {
-        ledger.during(|| {
+    with_cluster(plan, |cluster, oracle| {
+        oracle.during(|| {
             tamper(cluster, back_up)?;
             let mut before = lose(cluster, 0)?;
             for (node, forget) in [(1, restore as fn(&Path) -> _), (2, empty)] {

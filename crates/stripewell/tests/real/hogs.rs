@@ -13,10 +13,10 @@ const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 /// Has a client `hog` one node, while others write. No node may be evicted.
 fn evicts_nobody(hog: impl FnOnce(&mut Client, &str) -> Result<()>) {
     // Brief silence evicts only where a stripe has slack to spare.
-    with_cluster(Plan { nodes: 5, m: 2, ..small_plan() }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 5, m: 2, ..small_plan() }, |cluster, oracle| {
         let version = cluster.status()?["version"].take();
         let (mut client, key) = connect(cluster)?;
-        ledger.during(|| hog(&mut client, &key))?;
+        oracle.during(|| hog(&mut client, &key))?;
         ensure!(cluster.status()?["version"] == version, "the map has changed");
         Ok(())
     });

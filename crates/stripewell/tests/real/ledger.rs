@@ -31,7 +31,7 @@ pub fn name(key: usize) -> String {
 impl Ledger {
     /// Writes every key.
     pub fn fill(cluster: &Cluster) -> Result<Self> {
-        let mut ledger = Self {
+        let mut oracle = Self {
             addresses: cluster.addresses(),
             clients: HashMap::new(),
             saved: vec![String::new(); KEYS],
@@ -39,8 +39,8 @@ impl Ledger {
             writes: 0,
             failures: 0,
         };
-        ledger.rewrite()?;
-        Ok(Self { failures: 0, ..ledger })
+        oracle.rewrite()?;
+        Ok(Self { failures: 0, ..oracle })
     }
 
     /// Drops its connections, which must be done when their nodes are restarted.

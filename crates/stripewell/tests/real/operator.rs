@@ -25,23 +25,23 @@ fn has_health(cluster: &Cluster, health: Health) -> Result<Status> {
 }
 
 /// The keys of `lost` must be refused, and all others right. Returns the former.
-fn survey(ledger: &mut Ledger, lost: &[SlotRange]) -> Result<Vec<usize>> {
+fn survey(oracle: &mut Ledger, lost: &[SlotRange]) -> Result<Vec<usize>> {
     let is_lost = |key: &usize| {
         let slot = commands::slot_of(name(*key).as_bytes());
         lost.iter().any(|range| (range.first..=range.last).contains(&slot))
     };
     let (refused, kept): (Vec<_>, Vec<_>) = (0..KEYS).partition(is_lost);
-    kept.into_iter().try_for_each(|key| ledger.check_key(key))?;
+    kept.into_iter().try_for_each(|key| oracle.check_key(key))?;
     for &key in refused.iter().step_by(refused.len().div_ceil(10)) {
-        let reply = wait_for("a reply", PATIENCE, || ledger.call(&["GET", &name(key)]))?;
+        let reply = wait_for("a reply", PATIENCE, || oracle.call(&["GET", &name(key)]))?;
         ensure!(reply.starts_with("-CLUSTERDOWN"), "{} of a lost lane gave {reply:.40}", name(key));
     }
     Ok(refused)
 }
 
 /// Nothing reopens the lost slots but `accept-loss --yes`, and it empties no others.
-fn accept_loss(cluster: &Cluster, ledger: &mut Ledger, lost: &[SlotRange]) -> Result<()> {
-    let refused = survey(ledger, lost)?;
+fn accept_loss(cluster: &Cluster, oracle: &mut Ledger, lost: &[SlotRange]) -> Result<()> {
+    let refused = survey(oracle, lost)?;
     let first = format!(" {}", lost[0].first);
     let report = cluster.run(&["status"])?;
     ensure!(
@@ -56,19 +56,19 @@ fn accept_loss(cluster: &Cluster, ledger: &mut Ledger, lost: &[SlotRange]) -> Re
     has_health(cluster, Health::Protected)?;
     for key in 0..KEYS {
         if refused.contains(&key) {
-            ensure!(ledger.call(&["EXISTS", &name(key)])? == "0", "{} is back", name(key));
+            ensure!(oracle.call(&["EXISTS", &name(key)])? == "0", "{} is back", name(key));
         } else {
-            ledger.check_key(key)?;
+            oracle.check_key(key)?;
         }
     }
-    ledger.rewrite()?;
+    oracle.rewrite()?;
     ensure!(cluster.run(&["scrub"])?.contains("every page is sound"));
-    ledger.check()
+    oracle.check()
 }
 
 #[test]
 fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
-    with_cluster(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, oracle| {
         let status = has_health(cluster, Health::Protected)?;
         let holders = status.stripes[0].places.iter().flatten().take(3);
         let node = |address: &String| cluster.addresses().iter().position(|it| it == address);
@@ -81,7 +81,7 @@ fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
             let counts = &status.stripe_counts;
             status.slack < 0 && counts.repairing + counts.degraded == 0
         })?;
-        accept_loss(cluster, ledger, &status.lost_slots)
+        accept_loss(cluster, oracle, &status.lost_slots)
     });
 }
 
@@ -110,15 +110,15 @@ fn a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again() {
 
 #[test]
 fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
-    with_cluster(small_plan(), |cluster, ledger| {
+    with_cluster(small_plan(), |cluster, oracle| {
         cluster.parts().into_iter().for_each(|part| cluster.kill(part));
         cluster.parts().into_iter().try_for_each(|part| cluster.restart(part))?;
-        ledger.disconnect();
+        oracle.disconnect();
         let status = await_status(cluster, "the new nodes to find every slot lost", |status| {
             let lost: usize = status.lost_slots.iter().map(SlotRange::count).sum();
             lost == 16384 && status.nodes.iter().filter(|node| node.living).count() == 4
         })?;
-        accept_loss(cluster, ledger, &status.lost_slots)
+        accept_loss(cluster, oracle, &status.lost_slots)
     });
 }
 
@@ -126,7 +126,7 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
 fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepted() {
     let controller_flags = vec!["--stripes".into(), "1".into()];
     let plan = Plan { nodes: 6, breakable_links: true, controller_flags, ..Plan::new(BINARY) };
-    with_cluster(plan, |cluster, ledger| {
+    with_cluster(plan, |cluster, oracle| {
         let places = cluster.statuses()?.stripes.remove(0).places;
         let holders: Vec<_> =
             places.iter().flatten().filter_map(|it| cluster.node_at(&it.address)).collect();
@@ -150,10 +150,10 @@ fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepte
         has_health(cluster, Health::Unavailable)?;
         parities.iter().try_for_each(|&node| cluster.restart(Part::Node(node)))?;
         cluster.add_node(&[])?;
-        ledger.disconnect();
+        oracle.disconnect();
         wait_for("the loss to be accepted, and a write at the heir", PATIENCE, || {
             cluster.run(&["accept-loss", "--yes"])?;
-            ensure!(ledger.call(&["SET", &key, "new"])? == "OK");
+            ensure!(oracle.call(&["SET", &key, "new"])? == "OK");
             Ok(())
         })?;
         let reply = former.call(&["GET", &key])?;
@@ -164,16 +164,16 @@ fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepte
 
 #[test]
 fn accepting_a_loss_when_there_is_none_changes_nothing() {
-    with_cluster(small_plan(), |cluster, ledger| {
+    with_cluster(small_plan(), |cluster, oracle| {
         ensure!(cluster.run(&["accept-loss", "--yes"])?.contains("No slot is lost"));
-        ledger.check()
+        oracle.check()
     });
 }
 
 #[test]
 fn a_node_joins_and_another_is_drained_without_a_failed_request() {
-    with_cluster(Plan { nodes: 7, ..Plan::new(BINARY) }, |cluster, ledger| {
-        ledger.during(|| {
+    with_cluster(Plan { nodes: 7, ..Plan::new(BINARY) }, |cluster, oracle| {
+        oracle.during(|| {
             let newcomer = cluster.add_node(&[])?;
             await_status(cluster, "the new node to have its share", |status| {
                 assert_eq!(status.slack, 2, "a planned move never lowers protection");
@@ -185,22 +185,22 @@ fn a_node_joins_and_another_is_drained_without_a_failed_request() {
             ensure!(member(&status, &cluster.address(6)).is_some_and(|it| it.is_drained()));
             Ok(())
         })?;
-        ensure!(ledger.failures == 0, "{} requests failed", ledger.failures);
+        ensure!(oracle.failures == 0, "{} requests failed", oracle.failures);
         // The moved lanes must be able to rebuild any two others.
         [6, 0].into_iter().for_each(|node| cluster.kill(Part::Node(node)));
         cluster.kill(Part::Node(1));
-        ledger.check()
+        oracle.check()
     });
 }
 
 #[test]
 fn a_drain_that_cannot_finish_says_why() {
-    with_cluster(Plan { nodes: 3, ..small_plan() }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 3, ..small_plan() }, |cluster, oracle| {
         expect_failure(order(cluster, "drain 127.0.0.1:1"), "127.0.0.1:1")?;
         let drain = format!("drain {} --stall-timeout 2", cluster.address(2));
         expect_failure(order(cluster, &drain), "host")?;
         has_health(cluster, Health::Protected)?;
-        ledger.churn()
+        oracle.churn()
     });
 }
 
@@ -214,7 +214,7 @@ fn damage_found(scrub: &str, kind: &str) -> Result<u64> {
 
 #[test]
 fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
-    with_cluster(Plan::new(BINARY), |cluster, ledger| {
+    with_cluster(Plan::new(BINARY), |cluster, oracle| {
         ensure!(cluster.run(&["scrub"])?.contains("every page is sound"));
         for (kind, expected) in [("data", [1, 0]), ("parity", [1, 1])] {
             ensure!(Client::connect(cluster.address(3))?.call(&["DEBUG", "FLIP", kind])? == "OK");
@@ -222,14 +222,14 @@ fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
             let found = [damage_found(&scrub, "data")?, damage_found(&scrub, "parity")?];
             ensure!(found == expected, "{scrub}");
         }
-        ledger.during(|| {
+        oracle.during(|| {
             let report = cluster.run(&["scrub"])?;
             ensure!(report.contains("every page is sound"), "{report}");
             Ok(())
         })?;
         cluster.kill(Part::Node(0));
         lose(cluster, 1)?;
-        ledger.check()
+        oracle.check()
     });
 }
 

@@ -11,8 +11,8 @@ use crate::ledger::Ledger;
 /// Plays a scene on a new cluster. If it fails, the logs are shown.
 pub fn with_cluster(plan: Plan, scene: impl FnOnce(&mut Cluster, &mut Ledger) -> Result<()>) {
     let mut cluster = Cluster::start(plan).unwrap();
-    let mut ledger = Ledger::fill(&cluster).unwrap();
-    let outcome = scene(&mut cluster, &mut ledger);
+    let mut oracle = Ledger::fill(&cluster).unwrap();
+    let outcome = scene(&mut cluster, &mut oracle);
     cluster.check_alive().and(outcome).unwrap();
 }
 

@@ -21,10 +21,10 @@ fn colliding_word(number: usize) -> String {
 fn survives(attack: impl FnOnce(&mut Client) -> Result<()>) {
     let node_flags = vec!["--memory".into(), "128MiB".into()];
     // Brief silence evicts only where a stripe has slack to spare.
-    with_cluster(Plan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, ledger| {
+    with_cluster(Plan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, oracle| {
         let version = cluster.status()?["version"].take();
         let mut client = Client::connect(cluster.address(0))?;
-        ledger.during(|| attack(&mut client))?;
+        oracle.during(|| attack(&mut client))?;
         ensure!(Client::connect(cluster.address(0))?.call(&["EVAL", "return 1", "0"])? == "1");
         ensure!(cluster.status()?["version"] == version, "the map has changed");
         Ok(())

@@ -69,9 +69,9 @@ impl Papers {
 
 #[test]
 fn a_cluster_under_tls_serves_redis_cli_through_a_death() -> Result<()> {
-    let papers = Papers::naming("127.0.0.1")?;
-    let mut cluster = papers.cluster()?;
-    let (port, ca) = (cluster.supervised(Part::Node(0)).client.number(), papers.path("ca"));
+    let certificates = Papers::naming("127.0.0.1")?;
+    let mut cluster = certificates.cluster()?;
+    let (port, ca) = (cluster.supervised(Part::Node(0)).client.number(), certificates.path("ca"));
     let flags = ["--tls", "--cacert", &ca];
     let incrs: Vec<_> = (0..40).map(|key| format!("INCR key:{key}")).collect();
     assert_eq!(redis_cli(port, &flags, &incrs)?, ["1"; 40]);
@@ -89,9 +89,9 @@ fn a_cluster_under_tls_serves_redis_cli_through_a_death() -> Result<()> {
 
 #[test]
 fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
-    let papers = Papers::naming("127.0.0.1")?;
-    let cluster = papers.cluster()?;
-    let mut client = papers.client(&cluster.address(0))?;
+    let certificates = Papers::naming("127.0.0.1")?;
+    let cluster = certificates.cluster()?;
+    let mut client = certificates.client(&cluster.address(0))?;
     let value: String = (0..1 << 17).map(|number| format!("{number:08}")).collect();
     let key = client.own_key()?;
     assert_eq!(client.call(&["SET", &key, &value])?, "OK");
@@ -109,15 +109,15 @@ fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
 
 #[test]
 fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Result<()> {
-    let papers = Papers::naming("127.0.0.1")?;
-    let mut cluster = papers.cluster()?;
+    let certificates = Papers::naming("127.0.0.1")?;
+    let mut cluster = certificates.cluster()?;
     let (node, controller) =
         (cluster.supervised(Part::Node(0)), cluster.supervised(Part::Controller(0)));
     let mut hello = Vec::new();
-    papers.session()?.write_tls(&mut hello)?;
+    certificates.session()?.write_tls(&mut hello)?;
     let ports = [&node.client, &node.peer, &controller.peer].map(Port::address);
     during_flood(&ports, &hello, || {
-        let mut client = papers.client(&cluster.address(0))?;
+        let mut client = certificates.client(&cluster.address(0))?;
         let key = client.own_key()?;
         ensure!(client.call(&["SET", &key, "1"])? == "OK");
         cluster.run(&["scrub"])
@@ -129,8 +129,8 @@ fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Resul
 #[test]
 fn no_door_answers_in_the_clear() -> Result<()> {
     const ALERT: u8 = 0x15;
-    let papers = Papers::naming("127.0.0.1")?;
-    let cluster = papers.cluster()?;
+    let certificates = Papers::naming("127.0.0.1")?;
+    let cluster = certificates.cluster()?;
     let (node, controller) =
         (cluster.supervised(Part::Node(0)), cluster.supervised(Part::Controller(0)));
     for (door, opening) in
@@ -145,13 +145,13 @@ fn no_door_answers_in_the_clear() -> Result<()> {
 
 #[test]
 fn a_mismatch_is_explained() -> Result<()> {
-    let (papers, others) = (Papers::naming("127.0.0.1")?, Papers::naming("127.0.0.1")?);
-    let (secured, plain) = (papers.cluster()?, Cluster::start(small_plan())?);
+    let (certificates, others) = (Papers::naming("127.0.0.1")?, Papers::naming("127.0.0.1")?);
+    let (secured, plain) = (certificates.cluster()?, Cluster::start(small_plan())?);
     for (cluster, flags, advice) in [
         (&secured, String::new(), "it speaks TLS and this end does not"),
         (&secured, others.flags(), "check --tls-ca here"),
-        (&secured, papers.flags(), "cluster secret differs"),
-        (&plain, papers.flags(), "both ends must speak TLS"),
+        (&secured, certificates.flags(), "cluster secret differs"),
+        (&plain, certificates.flags(), "both ends must speak TLS"),
     ] {
         let controller = &cluster.supervised(Part::Controller(0)).peer;
         for command in ["node --listen 0", "status"] {
@@ -165,17 +165,17 @@ fn a_mismatch_is_explained() -> Result<()> {
 #[test]
 fn up_passes_its_papers_on_and_checks_the_name() -> Result<()> {
     let ports = Port::reserve_run(3)?;
-    let up = |papers: &Papers| {
-        let (port, dir, flags) = (ports[0].number(), papers.path("up"), papers.flags());
+    let up = |certificates: &Papers| {
+        let (port, dir, flags) = (ports[0].number(), certificates.path("up"), certificates.flags());
         stripewell(&format!("up --nodes 3 --code 2+1 --port {port} --dir {dir} {flags}"))
     };
     let misnamed = Papers::naming("elsewhere.example")?;
     expect_failure(up(&misnamed), "not valid for name")?;
 
-    let papers = Papers::naming("127.0.0.1")?;
-    let run = Run::start(up(&papers))?;
+    let certificates = Papers::naming("127.0.0.1")?;
+    let run = Run::start(up(&certificates))?;
     run.wait_for("Ctrl-C")?;
-    let mut client = papers.client(&ports[2].to_string())?;
+    let mut client = certificates.client(&ports[2].to_string())?;
     let key = client.own_key()?;
     assert_eq!(client.call(&["SET", &key, "1"])?, "OK");
     Ok(())

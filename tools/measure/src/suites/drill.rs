@@ -139,7 +139,7 @@ pub fn watch_repair(servers: &Servers, victims: &[String]) -> anyhow::Result<Rep
 /// From a second after reads are back. `None` if the rebuild was over by then.
 fn rebuild_over_calm(traffic: &PhaseReport, struck: u64, repaired: u64) -> Option<f64> {
     let taken_over = struck + traffic.between(struck - 100, repaired).read_outage_ms as u64;
-    let p99 = |tally: Tally| (tally.reads.count() > 0).then(|| tally.reads.percentiles().p99_us);
+    let p99 = |stats: Tally| (stats.reads.count() > 0).then(|| stats.reads.percentiles().p99_us);
     let calm = p99(traffic.between(traffic.started_unix_ms + LEAD_MS, struck))?;
     Some(p99(traffic.between(taken_over + 1000, repaired))? / calm)
 }

@@ -13,7 +13,7 @@ use crate::results::Run;
 use crate::servers::{Servers, Shape};
 
 pub fn suite() -> Suite {
-    let drill = |name, fault, case, read_limit_ms| {
+    let failover = |name, fault, case, read_limit_ms| {
         Experiment::new(name, Contender::OURS, move |trial| fail(trial, fault))
             .row(Figure::ReadOutageMs, case, &[Goal::under(read_limit_ms)])
             .row(Figure::WriteOutageMs, case, &[Goal::under(1000.0)])
@@ -30,17 +30,17 @@ pub fn suite() -> Suite {
                back afterwards. The rebuild's p99 counts from 1 s after takeover.",
         pinning: Seating::Pinned,
         experiments: vec![
-            drill("kill", Fault::Kill, kill, 250.0).row(
+            failover("kill", Fault::Kill, kill, 250.0).row(
                 Figure::RebuildP99OverCalm,
                 kill,
                 &[Goal::under(3.0)],
             ),
-            drill("freeze", Fault::Freeze, freeze, 1000.0).row(
+            failover("freeze", Fault::Freeze, freeze, 1000.0).row(
                 Figure::RebuildP99OverCalm,
                 freeze,
                 &[Goal::under(3.0)],
             ),
-            drill("second-death", Fault::KillInRebuild, twice, 1000.0).row(
+            failover("second-death", Fault::KillInRebuild, twice, 1000.0).row(
                 Figure::NoSlackSeconds,
                 twice,
                 &[],

@@ -121,7 +121,7 @@ fn hot_key(trial: &Trial) -> anyhow::Result<Run> {
     let (servers, keys) = loaded(trial)?;
     let calm = at_rate(&servers, keys, "--loaded")?;
     let hot = at_rate(&servers, keys, "--loaded --hot-share 0.3333")?;
-    let p99 = |tally| both(tally).percentiles().p99_us;
+    let p99 = |stats| both(stats).percentiles().p99_us;
     let writes_per_s = |writers: usize| {
         let flags = "--phases run --duration 1s --keys 1 --read-share 0 --threads 1";
         servers.bench(&format!("{flags} --connections {writers}")).map(|run| run.throughput)
@@ -173,14 +173,14 @@ fn mix(trial: &Trial, keys: u64, flags: &str) -> String {
     format!("--phases run --keys {keys} --duration {}ms {flags}", trial.seconds(4).as_millis())
 }
 
-fn tail(tally: &Tally) -> Run {
-    let all = both(tally).percentiles();
+fn tail(stats: &Tally) -> Run {
+    let all = both(stats).percentiles();
     Run::default().with(Figure::P999Ms, all.p999_us / 1e3).with(Figure::MaxMs, all.max_us / 1e3)
 }
 
 /// Reads and writes, but for those of the hot key.
-fn both(tally: &Tally) -> Latencies {
-    let mut both = tally.reads.clone();
-    both.add(&tally.writes);
+fn both(stats: &Tally) -> Latencies {
+    let mut both = stats.reads.clone();
+    both.add(&stats.writes);
     both
 }

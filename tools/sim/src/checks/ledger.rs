@@ -34,10 +34,12 @@ impl Ledger {
         self.moved.contains(&lane)
     }
 
-    /// Whether every stripe that can be rebuilt now could still be without the node at `seat`.
-    pub fn can_spare(&self, seat: Seat, fleet: &Fleet) -> bool {
+    /// Whether every stripe that can be rebuilt now could still be without the node at `node_address`.
+    pub fn can_spare(&self, node_address: Seat, processes: &Fleet) -> bool {
         let Some(map) = &self.map else { return false };
-        let remains = |holder: &Holder| fleet.address_of(holder.node).is_some_and(|at| at != seat);
+        let remains = |holder: &Holder| {
+            processes.address_of(holder.node).is_some_and(|at| at != node_address)
+        };
         map.stripes_with_ids().all(|(id, stripe)| {
             self.is_unrecoverable(id)
                 || whole(stripe).filter(remains).count() >= usize::from(map.code.k)
@@ -46,11 +48,11 @@ impl Ledger {
 
     /// Notes the stripes that deaths have doomed. Evictions alone are no excuse: a map with under
     /// k whole lanes is the controller's doing.
-    pub fn count_deaths(&mut self, fleet: &Fleet) {
+    pub fn count_deaths(&mut self, processes: &Fleet) {
         let Some(map) = &self.map else { return };
         let k = usize::from(map.code.k);
         for (id, stripe) in map.stripes_with_ids() {
-            let living = whole(stripe).filter(|holder| fleet.address_of(holder.node).is_some());
+            let living = whole(stripe).filter(|holder| processes.address_of(holder.node).is_some());
             if living.count() < k && whole(stripe).count() >= k && self.doomed.insert(id) {
                 tracing::info!("stripe {id} has had more than m failures");
             }
@@ -61,7 +63,7 @@ impl Ledger {
     pub fn record(
         &mut self,
         commit: &Commit,
-        fleet: &Fleet,
+        processes: &Fleet,
         now: Time,
     ) -> Result<Vec<LaneId>, Violation> {
         let mut forfeits = Vec::new();
@@ -70,7 +72,7 @@ impl Ledger {
             |(stripe, it): (_, &Stripe)| Some(LaneId { stripe, place: it.incoming?.place });
         self.moved.extend(after.stripes_with_ids().filter_map(moving));
         if let Some(former) = self.map.take_if(|known| known.cluster != after.cluster) {
-            forfeits = self.forgotten(&former, fleet)?;
+            forfeits = self.forgotten(&former, processes)?;
         }
         // A swap that puts a restored store right repeats changes that were judged at the time.
         let before = self.map.replace(after.clone()).filter(|known| after.descends_from(known));
@@ -79,38 +81,38 @@ impl Ledger {
             self.slack_kept_until = Time::ZERO;
         }
         for (id, old) in before.iter().flat_map(|before| before.stripes_with_ids()) {
-            let emptied = self.emptied(id, old, after, fleet)?;
+            let emptied = self.emptied(id, old, after, processes)?;
             if !emptied.is_empty() {
                 self.doomed.remove(&id);
             } else if now < self.slack_kept_until {
-                check_slack(id, old, after, fleet)?;
+                check_slack(id, old, after, processes)?;
             }
             forfeits.extend(emptied);
         }
-        self.count_deaths(fleet);
+        self.count_deaths(processes);
         Ok(forfeits)
     }
 
     /// Goes back to the `stored` map, if the store has lost later ones and nobody else has any.
-    pub fn fall_back(&mut self, stored: &Arc<Map>, fleet: &Fleet) {
+    pub fn fall_back(&mut self, stored: &Arc<Map>, processes: &Fleet) {
         if self.map.as_ref().is_none_or(|latest| latest.version() == stored.version()) {
             return;
         }
-        let controllers = fleet.controllers.values().filter_map(|it| it.controller.map());
+        let controllers = processes.controllers.values().filter_map(|it| it.controller.map());
         let mut maps =
-            fleet.living().filter_map(|(_, it)| it.map()).chain(controllers.map(Arc::as_ref));
+            processes.living().filter_map(|(_, it)| it.map()).chain(controllers.map(Arc::as_ref));
         if maps.all(|map| stored.descends_from(map)) {
             self.map = Some(stored.clone());
-            self.count_deaths(fleet);
+            self.count_deaths(processes);
         }
     }
 
     /// Checks that a node's map only ever moves forward.
-    pub fn follow(&mut self, seat: Seat, node: &Node) -> Result<(), Violation> {
+    pub fn follow(&mut self, node_address: Seat, node: &Node) -> Result<(), Violation> {
         let Some(map) = node.map() else { return Ok(()) };
-        match self.versions.insert(seat, (node.id(), map.version())) {
+        match self.versions.insert(node_address, (node.id(), map.version())) {
             Some((id, last)) if id == node.id() && !map.history.includes(last) => {
-                Err(Violation::WentBackwards(seat))
+                Err(Violation::WentBackwards(node_address))
             }
             _ => Ok(()),
         }
@@ -118,11 +120,12 @@ impl Ledger {
 
     /// The data lanes of a cluster that a new one has replaced. That happens when the store is
     /// emptied after the nodes have died, for then nothing remembers it.
-    fn forgotten(&mut self, former: &Map, fleet: &Fleet) -> Result<Vec<LaneId>, Violation> {
+    fn forgotten(&mut self, former: &Map, processes: &Fleet) -> Result<Vec<LaneId>, Violation> {
         let doomed = std::mem::take(&mut self.doomed);
         let lanes = former.slots.iter().map(|range| range.lane);
         let judge = |lane: LaneId| {
-            let is_lost = doomed.contains(&lane.stripe) && !is_intact(former.owner(lane), fleet);
+            let is_lost =
+                doomed.contains(&lane.stripe) && !is_intact(former.owner(lane), processes);
             if is_lost { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
         };
         lanes.map(judge).collect()
@@ -134,7 +137,7 @@ impl Ledger {
         id: StripeId,
         old: &Stripe,
         after: &Map,
-        fleet: &Fleet,
+        processes: &Fleet,
     ) -> Result<Vec<LaneId>, Violation> {
         let data = old.placed().take(after.code.k.into());
         data.map(|(place, former)| (LaneId { stripe: id, place }, former))
@@ -143,28 +146,33 @@ impl Ledger {
                 heir != former && heir.whole && heir.incarnation == after.version()
             })
             .map(|(lane, former)| {
-                let is_lost = self.is_unrecoverable(id) && !is_intact(former, fleet);
+                let is_lost = self.is_unrecoverable(id) && !is_intact(former, processes);
                 if is_lost { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
             })
             .collect()
     }
 }
 
-fn check_slack(id: StripeId, old: &Stripe, after: &Map, fleet: &Fleet) -> Result<(), Violation> {
+fn check_slack(
+    id: StripeId,
+    old: &Stripe,
+    after: &Map,
+    processes: &Fleet,
+) -> Result<(), Violation> {
     let new = after.stripe(id);
     if whole(new).count() > usize::from(after.code.k) {
         return Ok(());
     }
     let stays_whole = |place: u8| new.places[usize::from(place)].is_some_and(|heir| heir.whole);
     let mut evicted = old.placed().filter(|(place, holder)| holder.whole && !stays_whole(*place));
-    match evicted.find_map(|(_, holder)| fleet.address_of(holder.node)) {
-        Some(seat) => Err(Violation::SlackSpent(seat, id)),
+    match evicted.find_map(|(_, holder)| processes.address_of(holder.node)) {
+        Some(node_address) => Err(Violation::SlackSpent(node_address, id)),
         None => Ok(()),
     }
 }
 
-fn is_intact(holder: Holder, fleet: &Fleet) -> bool {
-    holder.whole && fleet.address_of(holder.node).is_some()
+fn is_intact(holder: Holder, processes: &Fleet) -> bool {
+    holder.whole && processes.address_of(holder.node).is_some()
 }
 
 fn whole(stripe: &Stripe) -> impl Iterator<Item = Holder> {

@@ -164,9 +164,9 @@ impl Prefix {
 
 impl fmt::Debug for Call {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { op, connection, made, outcome: fate } = self;
+        let Self { op, connection, made, outcome } = self;
         write!(out, "{:10.6} #{connection} {op:?} -> ", made.as_secs_f64())?;
-        match fate {
+        match outcome {
             Fate::Answered(answer, at) => write!(out, "{answer:?} at {:.6}", at.as_secs_f64()),
             other => other.fmt(out),
         }
@@ -184,8 +184,8 @@ mod tests {
         vec![name].into()
     }
 
-    fn call(op: Op, made: u64, fate: Fate) -> Call {
-        Call { op, connection: made as usize, made: millis(made), outcome: fate }
+    fn call(op: Op, made: u64, outcome: Fate) -> Call {
+        Call { op, connection: made as usize, made: millis(made), outcome }
     }
 
     fn set(name: u8, made: u64, returned: u64) -> Call {
@@ -209,7 +209,7 @@ mod tests {
 
     #[test]
     fn an_unknown_write_lands_late_or_never_and_a_refused_one_never() {
-        let write = |fate| call(Op::Set(value(1), None), 0, fate);
+        let write = |outcome| call(Op::Set(value(1), None), 0, outcome);
         assert!(holds(&[write(Fate::Unknown), get(None, 1, 2), get(Some(1), 3, 4)]));
         assert!(!holds(&[write(Fate::Unknown), get(Some(1), 1, 2), get(None, 3, 4)]));
         assert!(!holds(&[write(Fate::Refused("OOM".into())), get(Some(1), 1, 2)]));
@@ -249,18 +249,18 @@ mod tests {
 
     #[test]
     fn the_search_agrees_with_trying_every_order() {
-        let mut dice = Dice::new(1);
+        let mut rng = Dice::new(1);
         let mut verdicts = [0; 2];
         for _ in 0..5000 {
             let random_call = |made| {
-                let (name, returned) = (dice.pick(&[1, 2]), made + dice.pick(&[0, 1, 4]));
-                let did = Fate::Answered(Answer::Did(dice.chance(0.5)), millis(returned));
-                match dice.between(0, 5) {
+                let (name, returned) = (rng.pick(&[1, 2]), made + rng.pick(&[0, 1, 4]));
+                let did = Fate::Answered(Answer::Did(rng.chance(0.5)), millis(returned));
+                match rng.between(0, 5) {
                     0 => set(name, made, returned),
                     1 => call(Op::Set(value(name), None), made, Fate::Unknown),
                     2 => call(Op::Delete, made, did),
                     3 => call(Op::SetIf(Some(value(name)), value(3 - name)), made, did),
-                    _ => get(dice.pick(&[None, Some(name)]), made, returned),
+                    _ => get(rng.pick(&[None, Some(name)]), made, returned),
                 }
             };
             let calls: Vec<Call> = (0..6).map(random_call).collect();

@@ -10,22 +10,22 @@ use crate::fleet::Fleet;
 use crate::site::Seat;
 
 /// Whether repair has gone as far as it can. If not, says what is left.
-pub fn recovered(map: &Map, fleet: &Fleet, ledger: &Ledger) -> Result<(), String> {
-    for (seat, node) in fleet.living() {
+pub fn recovered(map: &Map, processes: &Fleet, oracle: &Ledger) -> Result<(), String> {
+    for (node_address, node) in processes.living() {
         if node.map().map(Map::version) != Some(map.version()) {
-            return Err(format!("{seat:?} lacks the map"));
+            return Err(format!("{node_address:?} lacks the map"));
         }
         if map.members.get(&node.id()).is_none_or(|member| member.state != Presence::Up) {
-            return Err(format!("{seat:?} lives, but is not up in the map"));
+            return Err(format!("{node_address:?} lives, but is not up in the map"));
         }
     }
     for (id, member) in &map.members {
-        if member.state == Presence::Up && fleet.address_of(*id).is_none() {
+        if member.state == Presence::Up && processes.address_of(*id).is_none() {
             return Err(format!("{} is dead, but up in the map", member.profile.client_address));
         }
     }
     map.stripes_with_ids().try_for_each(|(id, stripe)| {
-        let flaw = stripe_flaw(id, stripe, map, fleet, ledger);
+        let flaw = stripe_flaw(id, stripe, map, processes, oracle);
         flaw.map_or(Ok(()), |flaw| Err(format!("stripe {id} {flaw}")))
     })
 }
@@ -34,18 +34,18 @@ fn stripe_flaw(
     id: StripeId,
     stripe: &Stripe,
     map: &Map,
-    fleet: &Fleet,
-    ledger: &Ledger,
+    processes: &Fleet,
+    oracle: &Ledger,
 ) -> Option<&'static str> {
     let any = |test: &dyn Fn(cluster::Holder) -> bool| stripe.placed().any(|(_, h)| test(h));
     let draining = any(&|holder| map.members[&holder.node].draining);
     let spare = map.members.iter().any(|(node, member)| {
         is_spare(member, stripe, map)
-            && (is_owed_room(map, fleet) || has_room(*node, member, id, fleet))
+            && (is_owed_room(map, processes) || has_room(*node, member, id, processes))
     });
     if stripe.halted {
-        (!ledger.is_unrecoverable(id)).then_some("is halted, though it lost at most m lanes")
-    } else if any(&|holder| fleet.address_of(holder.node).is_none()) {
+        (!oracle.is_unrecoverable(id)).then_some("is halted, though it lost at most m lanes")
+    } else if any(&|holder| processes.address_of(holder.node).is_none()) {
         Some("has a dead holder")
     } else if any(&|holder| !holder.whole) {
         Some("has a lane that is not whole")
@@ -72,21 +72,27 @@ fn is_spare(candidate: &Member, stripe: &Stripe, map: &Map) -> bool {
 }
 
 /// Whether so few hosts are missing that the others must have kept room for their lanes.
-fn is_owed_room(map: &Map, fleet: &Fleet) -> bool {
-    let serves = |seat: Seat| {
-        let member = fleet.nodes.get(&seat).and_then(|it| map.members.get(&it.node.id()));
+fn is_owed_room(map: &Map, processes: &Fleet) -> bool {
+    let serves = |node_address: Seat| {
+        let member =
+            processes.nodes.get(&node_address).and_then(|it| map.members.get(&it.node.id()));
         member.is_some_and(|member| !member.draining)
     };
-    let missing = fleet.used_addresses.iter().filter(|seat| !serves(**seat));
-    missing.map(|&seat| fleet.scenario.layout.host(seat)).collect::<BTreeSet<_>>().len() <= 2
+    let missing = processes.used_addresses.iter().filter(|node_address| !serves(**node_address));
+    missing
+        .map(|&node_address| processes.scenario.layout.host(node_address))
+        .collect::<BTreeSet<_>>()
+        .len()
+        <= 2
 }
 
 /// Whether a node's memory has room for one more lane of a stripe.
-fn has_room(node: NodeId, member: &Member, stripe: StripeId, fleet: &Fleet) -> bool {
+fn has_room(node: NodeId, member: &Member, stripe: StripeId, processes: &Fleet) -> bool {
     /// More than a miniature lane claims ahead of its length.
     const CLAIM_BYTES: usize = 1024;
     let Some(bound) = member.profile.memory_bytes else { return true };
-    let lanes = || fleet.living().flat_map(|(_, it)| it.lanes().into_iter().map(|v| (it.id(), v)));
+    let lanes =
+        || processes.living().flat_map(|(_, it)| it.lanes().into_iter().map(|v| (it.id(), v)));
     let held = lanes().filter(|(holder, _)| *holder == node);
     let longest = lanes()
         .filter(|(_, view)| view.lane.stripe == stripe)
@@ -96,7 +102,7 @@ fn has_room(node: NodeId, member: &Member, stripe: StripeId, fleet: &Fleet) -> b
 }
 
 /// Whether every controller tells operators the truth of a cluster that has mended.
-pub fn check_status(map: &Map, fleet: &Fleet) -> Result<(), String> {
+pub fn check_status(map: &Map, processes: &Fleet) -> Result<(), String> {
     let truth = if map.stripes.iter().any(|stripe| stripe.halted) {
         Health::Degraded..=Health::Unavailable
     } else if map.stripes.iter().any(is_short) {
@@ -104,7 +110,7 @@ pub fn check_status(map: &Map, fleet: &Fleet) -> Result<(), String> {
     } else {
         Health::Protected..=Health::Protected
     };
-    let mut statuses = fleet.controllers.values().map(|process| process.controller.status());
+    let mut statuses = processes.controllers.values().map(|process| process.controller.status());
     match statuses.find(|status| !truth.contains(&status.health)) {
         Some(status) => Err(format!("the status is {:?}: {}", status.health, status.summary)),
         None => Ok(()),
@@ -119,9 +125,9 @@ pub fn is_short(stripe: &Stripe) -> bool {
 /// The bytes of every lane of the stripes that are not halted, if nothing is on its way to any.
 pub fn quiescent_lanes<'a>(
     map: &Map,
-    fleet: &'a Fleet,
+    processes: &'a Fleet,
 ) -> Result<BTreeMap<LaneId, &'a [u8]>, String> {
-    let views = fleet.living().flat_map(|(_, node)| node.lanes());
+    let views = processes.living().flat_map(|(_, node)| node.lanes());
     let views: BTreeMap<_, _> = views.map(|view| ((view.lane, view.incarnation), view)).collect();
     let mut lanes = BTreeMap::new();
     for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| !stripe.halted) {

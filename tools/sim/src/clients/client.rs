@@ -53,16 +53,16 @@ impl Temper {
 
     /// The first two are the pair that shows a stale read: one writes to a new owner at once, and
     /// one reads from the old, and hangs up rather than wait behind a read that is held.
-    pub fn new(index: usize, dice: &mut Dice) -> Self {
+    pub fn new(index: usize, rng: &mut Dice) -> Self {
         let any_routing =
-            dice.pick(&[Routing::KnowsMap, Routing::FollowsRedirects, Routing::Sticky]);
-        let any_patience = dice.chance(0.5).then(|| dice.millis(200, 3000));
-        let (routing, writes, patience) = match index {
+            rng.pick(&[Routing::KnowsMap, Routing::FollowsRedirects, Routing::Sticky]);
+        let any_patience = rng.chance(0.5).then(|| rng.millis(200, 3000));
+        let (routing, writes, timeout) = match index {
             0 => (Routing::KnowsMap, 0.7, None),
-            1 => (Routing::FormerOwners, 0.0, Some(dice.millis(20, 60))),
-            _ => (any_routing, dice.pick(&[0.0, 0.3, 0.6, 0.9]), any_patience),
+            1 => (Routing::FormerOwners, 0.0, Some(rng.millis(20, 60))),
+            _ => (any_routing, rng.pick(&[0.0, 0.3, 0.6, 0.9]), any_patience),
         };
-        Self { routing, writes, burst: dice.pick(&[1, 2, 4]), timeout: patience }
+        Self { routing, writes, burst: rng.pick(&[1, 2, 4]), timeout }
     }
 }
 
@@ -98,16 +98,9 @@ enum Watch {
 }
 
 impl Client {
-    pub fn new(site: Site, temper: Temper, dice: Dice) -> Self {
-        let (lines, routes) = Default::default();
-        Self {
-            actor: site,
-            behaviour: temper,
-            rng: dice,
-            conns: lines,
-            routes,
-            next_burst: Time::ZERO,
-        }
+    pub fn new(actor: Site, behaviour: Temper, rng: Dice) -> Self {
+        let (conns, routes) = Default::default();
+        Self { actor, behaviour, rng, conns, routes, next_burst: Time::ZERO }
     }
 
     /// Whether it waits for no answer.
@@ -128,8 +121,8 @@ impl Client {
         map: &Map,
     ) -> Result<(), Violation> {
         network.poll(self.actor);
-        for seat in self.conns.keys().copied().collect::<Vec<_>>() {
-            self.listen(seat, network, workload)?;
+        for node_address in self.conns.keys().copied().collect::<Vec<_>>() {
+            self.listen(node_address, network, workload)?;
         }
         if self.next_burst <= network.now {
             let pause = workload.pause(network.now).filter(|_| self.behaviour.burst > 0);
@@ -154,17 +147,17 @@ impl Client {
         workload: &mut Workload,
         map: &Map,
     ) -> usize {
-        let seat = self.route(key, workload, map);
+        let node_address = self.route(key, workload, map);
         network.wake(self.actor, network.now);
-        self.conn(seat, network).send(key, op, Watch::None, workload, network.now)
+        self.conn(node_address, network).send(key, op, Watch::None, workload, network.now)
     }
 
     fn improvise(&mut self, network: &mut Network, workload: &mut Workload, map: &Map) {
         let key = workload.pick_key();
-        let seat = self.route(key, workload, map);
+        let node_address = self.route(key, workload, map);
         let writes = self.rng.chance(self.behaviour.writes) && workload.takes_writes(key);
         let transacts = workload.keys[key.0].kind == Kind::Vault && self.rng.chance(0.7);
-        let line = self.conn(seat, network);
+        let line = self.conn(node_address, network);
         if line.waiting.len() >= PIPELINE {
             return;
         }
@@ -194,9 +187,9 @@ impl Client {
         }
     }
 
-    fn conn(&mut self, seat: Seat, network: &mut Network) -> &mut Line {
-        self.conns.entry(seat).or_insert_with(|| Line {
-            stream: Stream::new(network.dial(self.actor, Site::Node(seat), Port::Client)),
+    fn conn(&mut self, node_address: Seat, network: &mut Network) -> &mut Line {
+        self.conns.entry(node_address).or_insert_with(|| Line {
+            stream: Stream::new(network.dial(self.actor, Site::Node(node_address), Port::Client)),
             waiting: VecDeque::new(),
         })
     }
@@ -204,45 +197,47 @@ impl Client {
     /// Takes in a node's replies, and hangs up if there will be no more.
     fn listen(
         &mut self,
-        seat: Seat,
+        node_address: Seat,
         network: &mut Network,
         workload: &mut Workload,
     ) -> Result<(), Violation> {
-        let line = self.conns.get_mut(&seat).expect("only this hangs up");
+        let line = self.conns.get_mut(&node_address).expect("only this hangs up");
         let open = line.stream.fill(network);
-        while let Some((request, fate)) = self.conns.get_mut(&seat).map_or(Ok(None), |line| {
-            line.next_outcome(workload, network.now)
-                .map_err(|reply| Violation::MalformedReply(seat, reply))
-        })? {
-            self.conclude(seat, &request, fate, workload, network.now);
+        while let Some((request, outcome)) =
+            self.conns.get_mut(&node_address).map_or(Ok(None), |line| {
+                line.next_outcome(workload, network.now)
+                    .map_err(|reply| Violation::MalformedReply(node_address, reply))
+            })?
+        {
+            self.conclude(node_address, &request, outcome, workload, network.now);
         }
-        let line = &self.conns[&seat];
+        let line = &self.conns[&node_address];
         let orphaned = network.is_orphan(line.stream.socket).then_some(millis(1000));
         let waited = line.waiting.front().map(|request| network.now - request.sent);
         if !open || self.behaviour.timeout.or(orphaned).is_some_and(|most| waited > Some(most)) {
-            self.hang_up(seat, network, workload);
+            self.hang_up(node_address, network, workload);
         }
         Ok(())
     }
 
     fn conclude(
         &mut self,
-        seat: Seat,
+        node_address: Seat,
         request: &Request,
-        fate: Fate,
+        outcome: Fate,
         workload: &mut Workload,
         now: Time,
     ) {
         let key = &mut workload.keys[request.key.0];
-        key.end(request.call, fate.clone());
-        debug!("{} at {seat:?}: {:?}", key.name, key.calls[request.call]);
+        key.end(request.call, outcome.clone());
+        debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         let slot = key.slot;
-        match fate {
+        match outcome {
             Fate::Answered(Answer::Value(vault), _)
                 if request.watch == Watch::Reading && workload.takes_writes(request.key) =>
             {
                 let after = traded(vault.as_ref(), self.rng.pick(&[Purse::Left, Purse::Right]));
-                let line = self.conns.get_mut(&seat).expect("it has just answered");
+                let line = self.conns.get_mut(&node_address).expect("it has just answered");
                 line.send(request.key, Op::SetIf(vault, after), Watch::None, workload, now);
             }
             Fate::Refused(_)
@@ -257,17 +252,18 @@ impl Client {
         }
     }
 
-    fn hang_up(&mut self, seat: Seat, network: &mut Network, workload: &mut Workload) {
-        let Some(line) = self.conns.remove(&seat) else { return };
+    fn hang_up(&mut self, node_address: Seat, network: &mut Network, workload: &mut Workload) {
+        let Some(line) = self.conns.remove(&node_address) else { return };
         for request in line.waiting {
             let key = &mut workload.keys[request.key.0];
             let unsent = network.was_refused(line.stream.socket);
-            let fate = if unsent { Fate::Refused("no connection".into()) } else { Fate::Unknown };
-            key.end(request.call, fate);
-            debug!("{} at {seat:?}: {:?}", key.name, key.calls[request.call]);
+            let outcome =
+                if unsent { Fate::Refused("no connection".into()) } else { Fate::Unknown };
+            key.end(request.call, outcome);
+            debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         }
         network.close(line.stream.socket);
-        self.routes.retain(|_, route| *route != seat);
+        self.routes.retain(|_, route| *route != node_address);
     }
 }
 
@@ -314,10 +310,10 @@ impl Line {
             if request.replies_to_come == 0 {
                 let key = &workload.keys[request.key.0];
                 let op = &key.calls[request.call].op;
-                let fate = dialect::outcome(key.kind, op, &reply, now)
+                let outcome = dialect::outcome(key.kind, op, &reply, now)
                     .ok_or_else(|| format!("{} to {op:?} on {}", quote(), key.name))?;
                 self.stream.input.drain(..length);
-                return Ok(self.waiting.pop_front().map(|request| (request, fate)));
+                return Ok(self.waiting.pop_front().map(|request| (request, outcome)));
             }
             if matches!(reply, Reply::Error(_)) {
                 request.watch = Watch::None;

@@ -59,13 +59,13 @@ impl Key {
         self.calls.len() - 1
     }
 
-    pub fn end(&mut self, call: usize, fate: Fate) {
+    pub fn end(&mut self, call: usize, outcome: Fate) {
         let call = &mut self.calls[call];
         if call.op != Op::Get {
             self.pending_writes -= 1;
-            self.unknown_writes += usize::from(fate == Fate::Unknown);
+            self.unknown_writes += usize::from(outcome == Fate::Unknown);
         }
-        if let Fate::Answered(answer, _) = &fate {
+        if let Fate::Answered(answer, _) = &outcome {
             match (&call.op, answer) {
                 (Op::Set(value, _) | Op::Swap(value), _)
                 | (Op::SetIf(_, value), Answer::Did(true)) => self.last_known = Some(value.clone()),
@@ -73,7 +73,7 @@ impl Key {
                 _ => {}
             }
         }
-        call.outcome = fate;
+        call.outcome = outcome;
     }
 
     /// An operator has given up its lane, so it may vanish, once.

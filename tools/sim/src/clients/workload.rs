@@ -58,11 +58,11 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(scenario: &Scenario, mut dice: Dice) -> Self {
-        let tags = (0..scenario.keys).map(|_| format!("{{{}}}", dice.between(0, 9999)));
+    pub fn new(scenario: &Scenario, mut rng: Dice) -> Self {
+        let tags = (0..scenario.keys).map(|_| format!("{{{}}}", rng.between(0, 9999)));
         let tags: Vec<String> = tags.collect();
         let new_key = |id| {
-            let kind = dice.pick(KINDS);
+            let kind = rng.pick(KINDS);
             let sharers = if kind == Kind::Field { tags.len().div_ceil(8) } else { tags.len() };
             Key::new(KeyId(id), kind, tags[id % sharers].clone())
         };
@@ -76,7 +76,7 @@ impl Workload {
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
             ebb: false,
-            rng: dice,
+            rng,
         }
     }
 

@@ -44,13 +44,15 @@ impl World {
         let now = self.network.now;
         let ends = |span: Duration| (now + span).min(self.nemesis.all_clear());
         match fault {
-            Fault::End(site, power) => {
-                self.processes.end(site, power, &mut self.network);
+            Fault::End(actor, power) => {
+                self.processes.end(actor, power, &mut self.network);
                 self.loss_oracle.count_deaths(&self.processes);
             }
-            Fault::Start(site) => self.processes.start(site, &mut self.network),
-            Fault::Pause(sites, span) => {
-                sites.into_iter().for_each(|site| self.network.scheduler.pause(site, ends(span)));
+            Fault::Start(actor) => self.processes.start(actor, &mut self.network),
+            Fault::Pause(actors, span) => {
+                actors
+                    .into_iter()
+                    .for_each(|actor| self.network.scheduler.pause(actor, ends(span)));
             }
             Fault::Stall(senders, receivers, span) => {
                 for from in senders {
@@ -58,7 +60,7 @@ impl World {
                 }
             }
             Fault::Reset(one, other) => self.network.reset(one, other),
-            Fault::StepClock(site) => self.processes.step_clock(site),
+            Fault::StepClock(actor) => self.processes.step_clock(actor),
             Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
             Fault::FreezeStore(span) => self.store.frozen_until = ends(span),
             Fault::RestoreStore(version) => self.store.restore(version),
@@ -75,9 +77,10 @@ impl World {
 
     fn is_spared(&self, fault: &Fault) -> bool {
         match *fault {
-            Fault::Start(site) => self.network.machine_state(site) == Power::Running,
-            Fault::End(Site::Node(seat), _) => {
-                !self.scenario.merciless && !self.loss_oracle.can_spare(seat, &self.processes)
+            Fault::Start(actor) => self.network.machine_state(actor) == Power::Running,
+            Fault::End(Site::Node(node_address), _) => {
+                !self.scenario.merciless
+                    && !self.loss_oracle.can_spare(node_address, &self.processes)
             }
             _ => false,
         }
@@ -85,16 +88,17 @@ impl World {
 
     fn flip(&mut self, lane: LaneId) {
         let holder = self.map().stripe(lane.stripe).places[usize::from(lane.place)];
-        let Some(seat) = holder.and_then(|holder| self.processes.address_of(holder.node)) else {
+        let Some(node_address) = holder.and_then(|holder| self.processes.address_of(holder.node))
+        else {
             return;
         };
-        let node = &mut self.processes.nodes.get_mut(&seat).expect("it lives").node;
+        let node = &mut self.processes.nodes.get_mut(&node_address).expect("it lives").node;
         let view = node.lanes().into_iter().find(|view| view.lane == lane);
         let Some(length) = view.map(|view| view.bytes.len()).filter(|length| *length > 0) else {
             return;
         };
         let bit = self.rng.between(0, length * 8 - 1) as u64;
-        info!("bit {bit} flips at {seat:?}");
+        info!("bit {bit} flips at {node_address:?}");
         self.flipped = true;
         #[cfg(debug_assertions)]
         node.flip_bit(lane, bit);

@@ -44,10 +44,10 @@ enum Plan {
 }
 
 impl Nemesis {
-    pub fn new(scenario: Rc<Scenario>, dice: Dice) -> Self {
+    pub fn new(scenario: Rc<Scenario>, rng: Dice) -> Self {
         Self {
             scenario,
-            rng: dice,
+            rng,
             agenda: Agenda::default(),
             storm: Storm::Decay,
             storm_ends: Time::ZERO,
@@ -75,17 +75,17 @@ impl Nemesis {
             Storm::Brief(length) => (length, length + self.rng.millis(200, 2000)),
             Storm::Long => (millis(4000), millis(14_000)),
             Storm::Decay => (millis(1000), millis(1100)),
-            Storm::Scripted(plot) => plot.lengths(),
+            Storm::Scripted(scripted) => scripted.lengths(),
         };
         (self.storm, self.storm_ends, self.all_clear) = (storm, now + length, now + longest);
         (self.strikes_left, self.cast) = (0, None);
         match storm {
             Storm::Brief(_) | Storm::Long => self.plan_patterns(now),
             Storm::Decay => self.plan_decay(map, now),
-            Storm::Scripted(plot) => {
-                let cast = Cast::new(busy_lane, map, &mut self.rng);
-                self.stage(map, now, |script| plot.first_stage(&cast, script));
-                self.cast = Some(cast);
+            Storm::Scripted(scripted) => {
+                let roles = Cast::new(busy_lane, map, &mut self.rng);
+                self.stage(map, now, |script| scripted.first_stage(&roles, script));
+                self.cast = Some(roles);
                 if self.rng.chance(0.2) {
                     self.plan_patterns(now);
                 }
@@ -98,7 +98,7 @@ impl Nemesis {
         loop {
             match self.agenda.take_due(now)?.1 {
                 Plan::Fault(fault) => return Some(fault),
-                Plan::Pattern(trouble, victim) => self.unfold(trouble, victim, map, now),
+                Plan::Pattern(pattern, victim) => self.unfold(pattern, victim, map, now),
             }
         }
     }
@@ -106,9 +106,9 @@ impl Nemesis {
     /// Sees a change of the map, before any node does.
     pub fn handle_change(&mut self, before: &Map, after: &Map, now: Time) {
         let has_heir = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
-        if let Storm::Scripted(plot) = self.storm {
-            if let Some(cast) = self.cast.take_if(|cast| has_heir(cast.lane)) {
-                self.stage(after, now, |script| plot.next_stage(&cast, script));
+        if let Storm::Scripted(scripted) = self.storm {
+            if let Some(roles) = self.cast.take_if(|roles| has_heir(roles.lane)) {
+                self.stage(after, now, |script| scripted.next_stage(&roles, script));
             }
             return;
         }
@@ -124,10 +124,10 @@ impl Nemesis {
     }
 
     /// Sees a node take a rare path.
-    pub fn handle_rare(&mut self, path: Rare, seat: Seat, now: Time) {
+    pub fn handle_rare(&mut self, path: Rare, node_address: Seat, now: Time) {
         if self.scenario.triggers.contains(&path) && self.takes_aim(0.3, now) {
-            let (delay, trouble) = (self.trips(2), self.rng.pick(Trouble::TARGETED));
-            self.plan(now + delay, trouble, Some(seat));
+            let (delay, pattern) = (self.trips(2), self.rng.pick(Trouble::TARGETED));
+            self.plan(now + delay, pattern, Some(node_address));
         }
     }
 
@@ -142,30 +142,31 @@ impl Nemesis {
             stripe.holders().map(|(_, h)| (Seat::of(h.node, map), h.incarnation)).collect()
         });
         let leavers = old.iter().filter(|tenure| !new.contains(tenure));
-        for &(seat, _) in self.rng.some(leavers, 0.6) {
-            self.deceive(seat, now);
+        for &(node_address, _) in self.rng.some(leavers, 0.6) {
+            self.deceive(node_address, now);
         }
         let newcomers = new.iter().filter(|tenure| !old.contains(tenure));
         for _ in 0..self.rng.between(1, 3) {
             let newcomer = self.rng.any(newcomers.clone()).filter(|_| self.rng.chance(0.6));
-            let (seat, _) = *newcomer.unwrap_or(&self.rng.pick(&new));
+            let (node_address, _) = *newcomer.unwrap_or(&self.rng.pick(&new));
             let delay = match self.rng.between(1, 4) {
                 1 => Duration::ZERO,
                 2 => self.scenario.store_latency + self.trips(10),
                 3 => self.first_writes(),
                 _ => self.rng.millis(1, 600),
             };
-            let trouble = self.rng.pick(Trouble::TARGETED);
-            self.plan(now + delay, trouble, Some(seat));
+            let pattern = self.rng.pick(Trouble::TARGETED);
+            self.plan(now + delay, pattern, Some(node_address));
         }
     }
 
     /// Keeps a replaced holder from learning of it, while clients try both it and its heir.
-    fn deceive(&mut self, seat: Seat, now: Time) {
+    fn deceive(&mut self, node_address: Seat, now: Time) {
         let controllers = (0..self.scenario.controllers).map(Site::Controller);
         let peers = self.rng.some(self.scenario.layout.node_addresses().map(Site::Node), 0.9);
         let span = self.rng.millis(100, 1500);
-        let stall = Fault::Stall(controllers.chain(peers).collect(), vec![Site::Node(seat)], span);
+        let stall =
+            Fault::Stall(controllers.chain(peers).collect(), vec![Site::Node(node_address)], span);
         self.agenda.add(now, Plan::Fault(stall));
         let takeover = now + self.scenario.store_latency + self.trips(6);
         self.rush(takeover);
@@ -178,12 +179,12 @@ impl Nemesis {
         wait.mul_f64(drift) + self.rng.within(self.scenario.store_latency) + self.trips(10)
     }
 
-    fn plan(&mut self, due: Time, trouble: Trouble, victim: Option<Seat>) {
+    fn plan(&mut self, due: Time, pattern: Trouble, victim: Option<Seat>) {
         if self.rng.chance(0.6) {
             let lead = self.trips(4);
             self.rush(due.saturating_sub(lead));
         }
-        self.agenda.add(due, Plan::Pattern(trouble, victim));
+        self.agenda.add(due, Plan::Pattern(pattern, victim));
     }
 
     fn rush(&mut self, due: Time) {
@@ -191,18 +192,18 @@ impl Nemesis {
         self.agenda.add(due, Plan::Fault(Fault::LoadBurst(span)));
     }
 
-    fn unfold(&mut self, trouble: Trouble, victim: Option<Seat>, map: &Map, now: Time) {
+    fn unfold(&mut self, pattern: Trouble, victim: Option<Seat>, map: &Map, now: Time) {
         if now > self.storm_ends {
             return;
         }
         let victim = victim.unwrap_or_else(|| self.any_holder(map));
         let long = self.storm == Storm::Long;
-        self.stage(map, now, |script| Strike { script, victim, long }.write(trouble));
+        self.stage(map, now, |script| Strike { script, victim, long }.write(pattern));
     }
 
     fn stage(&mut self, map: &Map, now: Time, write: impl FnOnce(&mut Script<'_>)) {
-        let (scenario, dice) = (&*self.scenario, &mut self.rng);
-        let mut script = Script { scenario, map, rng: dice, faults: Vec::new() };
+        let (scenario, rng) = (&*self.scenario, &mut self.rng);
+        let mut script = Script { scenario, map, rng, faults: Vec::new() };
         write(&mut script);
         for (delay, fault) in script.faults {
             self.agenda.add((now + delay).min(self.all_clear), Plan::Fault(fault));
@@ -213,8 +214,8 @@ impl Nemesis {
         self.strikes_left = MOST_STRIKES;
         let mut due = now;
         while due < self.storm_ends {
-            let trouble = self.rng.pick(&self.scenario.fault_patterns);
-            self.plan(due, trouble, None);
+            let pattern = self.rng.pick(&self.scenario.fault_patterns);
+            self.plan(due, pattern, None);
             due += self.rng.within(self.scenario.fault_interval);
         }
     }

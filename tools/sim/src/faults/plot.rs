@@ -60,10 +60,10 @@ pub struct Cast {
 
 impl Cast {
     /// The stripe must have no vacant place.
-    pub fn new(lane: LaneId, map: &Map, dice: &mut Dice) -> Self {
+    pub fn new(lane: LaneId, map: &Map, rng: &mut Dice) -> Self {
         let holders = map.stripe(lane.stripe).placed().filter(|(place, _)| *place != lane.place);
         let mut holders: Vec<_> = holders.collect();
-        dice.shuffle(&mut holders);
+        rng.shuffle(&mut holders);
         let (others, parities): (Vec<_>, Vec<_>) =
             holders.into_iter().partition(|(place, _)| *place < map.code.k);
         let sibling = LaneId { place: others[0].0, ..lane };
@@ -104,9 +104,9 @@ impl Plot {
     }
 
     /// The first act.
-    pub fn first_stage(self, cast: &Cast, script: &mut Script<'_>) {
-        script.now(Fault::FocusLoad(cast.lane));
-        let (owner, whole_run) = (cast.owner, self.lengths().1);
+    pub fn first_stage(self, roles: &Cast, script: &mut Script<'_>) {
+        script.now(Fault::FocusLoad(roles.lane));
+        let (owner, whole_run) = (roles.owner, self.lengths().1);
         match self {
             Self::EvictLeasedOwner => script.partition(vec![owner], script.nodes(), whole_run),
             Self::LateGrant => {
@@ -120,15 +120,15 @@ impl Plot {
             Self::LookBackPastCut => blame_late(owner, script),
             Self::LeaseWithoutStore => {
                 let rest = [script.nodes(), script.controllers()[1..].to_vec(), vec![Site::Store]];
-                let rest = rest.concat().into_iter().filter(|site| *site != owner).collect();
+                let rest = rest.concat().into_iter().filter(|actor| *actor != owner).collect();
                 script.partition(vec![owner, Site::Controller(0)], rest, whole_run);
             }
             Self::StoreForgetsEviction => restore(owner, whole_run, script),
-            Self::ForkedMap => fork(cast, script),
-            Self::EvictAfterHalt => halt(cast, whole_run, script),
+            Self::ForkedMap => fork(roles, script),
+            Self::EvictAfterHalt => halt(roles, whole_run, script),
             Self::HalfCut => {
                 script.load_burst(Duration::ZERO, 10);
-                script.now(Fault::Stall(vec![owner], vec![cast.parities[0]], millis(500)));
+                script.now(Fault::Stall(vec![owner], vec![roles.parities[0]], millis(500)));
                 let death = script.trips(3, 8);
                 script.at(death, Fault::End(owner, Power::Stopped));
             }
@@ -136,13 +136,13 @@ impl Plot {
                 // So slow that an owner answers one parity's question, and then none for a second.
                 script.now(Fault::AdminRequest(Order::SetRepairRate { bytes_per_s: 200 }));
                 let lead = script.trips(0, 3);
-                script.at(millis(100), Fault::End(cast.others[0], Power::Stopped));
+                script.at(millis(100), Fault::End(roles.others[0], Power::Stopped));
                 script.at(millis(100) + lead, Fault::End(owner, Power::Stopped));
             }
             Self::EvictedParityAsks => {
                 // Its questions arrive after its eviction, and the answers ahead of the news.
                 let (ghost, span) =
-                    (cast.parities[0], millis(850) + script.rng.within(millis(100)));
+                    (roles.parities[0], millis(850) + script.rng.within(millis(100)));
                 script.now(Fault::Stall(vec![ghost], script.nodes(), span));
                 script.now(Fault::Stall(script.controllers(), vec![ghost], whole_run));
                 script
@@ -157,30 +157,32 @@ impl Plot {
     }
 
     /// The second act, at the moment when the store gives the lane a new owner.
-    pub fn next_stage(self, cast: &Cast, script: &mut Script<'_>) {
-        let heir = owner_of(cast.lane, script.map);
+    pub fn next_stage(self, roles: &Cast, script: &mut Script<'_>) {
+        let heir = owner_of(roles.lane, script.map);
         match self {
             Self::EvictLeasedOwner | Self::EvictAfterHalt => {
-                script.now(Fault::Stall(script.controllers(), vec![cast.owner], millis(500)));
+                script.now(Fault::Stall(script.controllers(), vec![roles.owner], millis(500)));
                 script.load_burst(Duration::ZERO, 60);
             }
             Self::LookBackPastCut => {
                 let informers = [script.controllers(), script.nodes()].concat();
-                script.now(Fault::Stall(informers, vec![cast.owner], millis(500)));
+                script.now(Fault::Stall(informers, vec![roles.owner], millis(500)));
                 script.load_burst(Duration::ZERO, 40);
             }
             Self::HalfCut => {
                 // Held up in its fence, the heir has no time to find the other parity silent.
                 let held_up = millis(150) + script.rng.within(millis(200));
-                script.now(Fault::Stall(vec![cast.parities[0]], vec![heir], held_up));
-                script
-                    .at(millis(130), Fault::Stall(vec![heir], vec![cast.parities[1]], millis(600)));
+                script.now(Fault::Stall(vec![roles.parities[0]], vec![heir], held_up));
+                script.at(
+                    millis(130),
+                    Fault::Stall(vec![heir], vec![roles.parities[1]], millis(600)),
+                );
                 die_after_first_writes(heir, script);
             }
             Self::StaleResidual => {
                 // Clients would have the sibling's pages decoded at once.
                 let clients = (0..script.scenario.clients).map(Site::Client).collect();
-                let sibling = owner_of(cast.sibling, script.map);
+                let sibling = owner_of(roles.sibling, script.map);
                 script.now(Fault::Stall(clients, vec![sibling], millis(800)));
                 die_after_first_writes(heir, script);
             }
@@ -197,7 +199,7 @@ impl Plot {
 /// The store takes no swap until the owner is back, and its peers' word of that is held up.
 fn blame_late(owner: Site, script: &mut Script<'_>) {
     let back = millis(800) + script.rng.within(millis(100));
-    let peers: Vec<Site> = script.nodes().into_iter().filter(|site| *site != owner).collect();
+    let peers: Vec<Site> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
     script.partition(vec![owner], peers.clone(), back);
     script.now(Fault::FreezeStore(back + millis(20)));
     script.at(back, Fault::Stall(peers, script.controllers(), millis(250)));
@@ -206,7 +208,7 @@ fn blame_late(owner: Site, script: &mut Script<'_>) {
 
 fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
     let (amnesia, controllers) = (millis(1700), script.controllers());
-    let others: Vec<Site> = script.nodes().into_iter().filter(|site| *site != owner).collect();
+    let others: Vec<Site> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
     script.partition(vec![owner], others.clone(), whole_run);
     script.partition(vec![owner], controllers.clone(), amnesia);
     script.at(amnesia, Fault::Stall(others, controllers.clone(), millis(1500)));
@@ -216,14 +218,14 @@ fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
     forget(amnesia, script);
 }
 
-fn fork(cast: &Cast, script: &mut Script<'_>) {
+fn fork(roles: &Cast, script: &mut Script<'_>) {
     let (mut many, controllers) = (script.nodes(), script.controllers());
     script.rng.shuffle(&mut many);
     let few = many.split_off(many.len() - script.rng.between(1, 3));
     let (amnesia, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
     script.now(Fault::Stall(controllers.clone(), many.clone(), amnesia));
     script.partition(few.clone(), many.clone(), apart);
-    let victim = script.rng.pick(&[cast.owner, cast.parities[0]]);
+    let victim = script.rng.pick(&[roles.owner, roles.parities[0]]);
     let drain = Order::Drain { address: victim.address(Port::Client) };
     let causes = [
         Fault::End(victim, Power::Stopped),
@@ -247,12 +249,12 @@ fn forget(delay: Duration, script: &mut Script<'_>) {
     }
 }
 
-fn halt(cast: &Cast, whole_run: Duration, script: &mut Script<'_>) {
+fn halt(roles: &Cast, whole_run: Duration, script: &mut Script<'_>) {
     let (cut_off, wake) = (script.trips(5, 10), millis(1500));
     script.load_burst(Duration::ZERO, 10);
-    script.now(Fault::Stall(script.nodes(), vec![cast.owner], whole_run));
-    script.at(cut_off, Fault::Stall(vec![cast.owner], script.nodes(), whole_run));
-    let sleepers = cast.others.iter().chain(&cast.parities).take(cast.parities.len());
+    script.now(Fault::Stall(script.nodes(), vec![roles.owner], whole_run));
+    script.at(cut_off, Fault::Stall(vec![roles.owner], script.nodes(), whole_run));
+    let sleepers = roles.others.iter().chain(&roles.parities).take(roles.parities.len());
     script.at(cut_off, Fault::Pause(sleepers.copied().collect(), wake));
     let frozen = millis(600) + script.rng.within(millis(900));
     script.at(wake, Fault::FreezeStore(frozen));

@@ -99,12 +99,12 @@ pub struct Strike<'a, 's> {
 }
 
 impl Strike<'_, '_> {
-    pub fn write(&mut self, trouble: Trouble) {
+    pub fn write(&mut self, pattern: Trouble) {
         let node = Site::Node(self.victim);
         let controller =
             Site::Controller(self.script.rng.between(0, self.script.scenario.controllers - 1));
         let span = self.span();
-        match trouble {
+        match pattern {
             Trouble::Crash => self.crash(node, Power::Stopped, Duration::ZERO),
             Trouble::PowerCut => self.crash(node, Power::PoweredOff, Duration::ZERO),
             Trouble::Tear => self.tear(span),
@@ -121,8 +121,8 @@ impl Strike<'_, '_> {
                 self.script.now(Fault::Stall(controllers, vec![node], span));
             }
             Trouble::ClockStep => {
-                let site = self.script.rng.pick(&[node, node, controller]);
-                self.script.now(Fault::StepClock(site));
+                let actor = self.script.rng.pick(&[node, node, controller]);
+                self.script.now(Fault::StepClock(actor));
             }
             Trouble::ControllerCrash => {
                 let power = self.script.rng.pick(&[Power::Stopped, Power::PoweredOff]);
@@ -136,8 +136,8 @@ impl Strike<'_, '_> {
             }
             Trouble::StoreDataLoss => self.script.now(Fault::EmptyStore),
             Trouble::Join => {
-                let seats = self.script.rng.some(self.script.nodes(), 0.5);
-                seats.into_iter().for_each(|site| self.script.now(Fault::Start(site)));
+                let node_addresses = self.script.rng.some(self.script.nodes(), 0.5);
+                node_addresses.into_iter().for_each(|actor| self.script.now(Fault::Start(actor)));
             }
             Trouble::Drain => self.drain(span),
             Trouble::SlowRepair => {
@@ -160,11 +160,11 @@ impl Strike<'_, '_> {
         }
     }
 
-    fn crash(&mut self, site: Site, power: Power, delay: Duration) {
-        self.script.at(delay, Fault::End(site, power));
+    fn crash(&mut self, actor: Site, power: Power, delay: Duration) {
+        self.script.at(delay, Fault::End(actor, power));
         if self.script.rng.chance(0.8) {
             let downtime = self.script.rng.millis(1, 2500);
-            self.script.at(delay + downtime, Fault::Start(site));
+            self.script.at(delay + downtime, Fault::Start(actor));
         }
     }
 
@@ -206,21 +206,22 @@ impl Strike<'_, '_> {
     fn outage(&mut self, span: Duration) {
         let layout = self.script.scenario.layout;
         let reach = self.script.rng.between(1, 4);
-        let domain = |seat: Seat| match reach {
-            1 | 2 => layout.rack(seat).unwrap_or(layout.host(seat)),
-            3 if layout.pods > 1 => self.pod(seat),
-            _ => layout.host(seat),
+        let domain = |node_address: Seat| match reach {
+            1 | 2 => layout.rack(node_address).unwrap_or(layout.host(node_address)),
+            3 if layout.pods > 1 => self.pod(node_address),
+            _ => layout.host(node_address),
         };
-        let (struck, rest): (Vec<Seat>, Vec<Seat>) =
-            layout.node_addresses().partition(|&seat| domain(seat) == domain(self.victim));
-        let [struck, rest] =
-            [struck, rest].map(|seats| seats.into_iter().map(Site::Node).collect::<Vec<_>>());
+        let (struck, rest): (Vec<Seat>, Vec<Seat>) = layout
+            .node_addresses()
+            .partition(|&node_address| domain(node_address) == domain(self.victim));
+        let [struck, rest] = [struck, rest]
+            .map(|node_addresses| node_addresses.into_iter().map(Site::Node).collect::<Vec<_>>());
         match self.script.rng.between(1, 3) {
             1 => self.part(struck, [rest, self.script.controllers()].concat(), span),
             2 => self.silence(struck, span),
             _ => struck
                 .into_iter()
-                .for_each(|site| self.crash(site, Power::PoweredOff, Duration::ZERO)),
+                .for_each(|actor| self.crash(actor, Power::PoweredOff, Duration::ZERO)),
         }
     }
 
@@ -228,18 +229,18 @@ impl Strike<'_, '_> {
         let share = self.script.rng.pick(&[0.5, 1.0]);
         let nodes = self.script.rng.some(self.script.nodes(), share);
         if self.script.scenario.merciless && self.script.rng.chance(0.4) {
-            nodes.into_iter().for_each(|site| self.crash(site, Power::Stopped, Duration::ZERO));
+            nodes.into_iter().for_each(|actor| self.crash(actor, Power::Stopped, Duration::ZERO));
         } else {
             self.silence(nodes, span);
         }
     }
 
     /// Pauses nodes together. They wake one by one, which tempts a controller to evict the last.
-    fn silence(&mut self, sites: Vec<Site>, span: Duration) {
+    fn silence(&mut self, actors: Vec<Site>, span: Duration) {
         let spread = self.script.rng.millis(1, 800);
-        for site in sites {
+        for actor in actors {
             let span = span + self.script.rng.within(spread);
-            self.script.now(Fault::Pause(vec![site], span));
+            self.script.now(Fault::Pause(vec![actor], span));
         }
     }
 
@@ -304,23 +305,27 @@ impl Strike<'_, '_> {
     fn partner(&mut self) -> Site {
         let mut partners = Vec::new();
         for stripe in &self.script.map.stripes {
-            let seats: Vec<(u8, Seat)> = stripe
+            let node_addresses: Vec<(u8, Seat)> = stripe
                 .holders()
                 .map(|(place, h)| (place, Seat::of(h.node, self.script.map)))
                 .collect();
-            if seats.iter().any(|(_, seat)| *seat == self.victim) {
-                for (place, seat) in seats.into_iter().filter(|(_, seat)| *seat != self.victim) {
+            if node_addresses.iter().any(|(_, node_address)| *node_address == self.victim) {
+                for (place, node_address) in node_addresses
+                    .into_iter()
+                    .filter(|(_, node_address)| *node_address != self.victim)
+                {
                     let weight = if place < self.script.map.code.k { 1 } else { 3 };
-                    partners.extend(std::iter::repeat_n(Site::Node(seat), weight));
+                    partners.extend(std::iter::repeat_n(Site::Node(node_address), weight));
                 }
             }
         }
         self.script.rng.any(partners).unwrap_or_else(|| self.script.rng.pick(&self.script.nodes()))
     }
 
-    fn pod(&self, seat: Seat) -> usize {
+    fn pod(&self, node_address: Seat) -> usize {
         let mut members = self.script.map.members.values();
-        let member = members.find(|member| Seat::at(&member.profile.client_address) == seat);
+        let member =
+            members.find(|member| Seat::at(&member.profile.client_address) == node_address);
         member.map_or(usize::MAX, |member| member.pod.0.into())
     }
 }

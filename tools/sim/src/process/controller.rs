@@ -24,11 +24,17 @@ pub struct ControllerProcess {
 }
 
 impl ControllerProcess {
-    pub fn new(site: Site, founding: Founding, seed: u64, clock: Clock, network: &Network) -> Self {
+    pub fn new(
+        actor: Site,
+        bootstrap: Founding,
+        seed: u64,
+        clock: Clock,
+        network: &Network,
+    ) -> Self {
         Self {
-            controller: Controller::new(founding, seed, clock.read(network.now)),
+            controller: Controller::new(bootstrap, seed, clock.read(network.now)),
             clock,
-            actor: site,
+            actor,
             streams: BTreeMap::new(),
             asked: None,
             admin_requests: Vec::new(),
@@ -54,12 +60,12 @@ impl ControllerProcess {
             }
             self.serve(session_of(socket), network, now);
         }
-        if let Some(reply) = self.asked.and_then(|ticket| store.take_reply(ticket)) {
+        if let Some(reply) = self.asked.and_then(|id| store.take_reply(id)) {
             self.asked = None;
             self.controller.handle_store(reply, now);
         }
-        for (ticket, order) in self.admin_requests.drain(..) {
-            self.controller.handle_admin_request(ticket, order, now);
+        for (id, order) in self.admin_requests.drain(..) {
+            self.controller.handle_admin_request(id, order, now);
         }
         self.controller.handle_turn(now);
         while let Some(output) = self.controller.poll_output() {
@@ -92,7 +98,7 @@ impl ControllerProcess {
                 }
             }
             Output::Close(session) => self.close(session, network),
-            Output::Reply(ticket, reply) => drop(self.replies.insert(ticket, reply)),
+            Output::Reply(id, reply) => drop(self.replies.insert(id, reply)),
             Output::Store(request) => {
                 assert!(self.asked.is_none(), "a controller asks the store one thing at a time");
                 self.asked = Some(store.ask(self.actor, request, network));

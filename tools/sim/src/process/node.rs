@@ -31,13 +31,13 @@ struct Conn {
 }
 
 impl NodeProcess {
-    pub fn new(site: Site, settings: Settings, clock: Clock, network: &Network) -> Self {
+    pub fn new(actor: Site, settings: Settings, clock: Clock, network: &Network) -> Self {
         Self {
             busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
             stopwatch: Some(Stopwatch::new(settings.seed)),
             node: Node::new(settings, clock.read(network.now)),
             clock,
-            actor: site,
+            actor,
             conns: FxHashMap::default(),
             sockets: FxHashMap::default(),
             backlog: Vec::new(),

@@ -24,9 +24,9 @@ pub struct Stopwatch {
 
 impl Stopwatch {
     pub fn new(seed: u64) -> Self {
-        let mut dice = Dice::new(seed);
-        let gap_chance = dice.pick(&[0.0, 0.0, 0.001, 0.01]);
-        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng: dice }
+        let mut rng = Dice::new(seed);
+        let gap_chance = rng.pick(&[0.0, 0.0, 0.001, 0.01]);
+        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng }
     }
 
     /// Runs a node's `turn` with these clocks.

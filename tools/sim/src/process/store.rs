@@ -49,7 +49,7 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(latency: Duration, dice: Dice) -> Self {
+    pub fn new(latency: Duration, rng: Dice) -> Self {
         Self {
             flaky_until: Time::ZERO,
             frozen_until: Time::ZERO,
@@ -57,7 +57,7 @@ impl Store {
             map: None,
             backups: Vec::new(),
             latency,
-            rng: dice,
+            rng,
             steps: Agenda::default(),
             replies: FxHashMap::default(),
             request_ids: 0,
@@ -70,27 +70,27 @@ impl Store {
 
     pub fn ask(&mut self, asker: Site, request: StoreRequest, network: &mut Network) -> Ticket {
         self.request_ids += 1;
-        let (ticket, now) = (Ticket(self.request_ids), network.now);
+        let (id, now) = (Ticket(self.request_ids), network.now);
         let arrival =
             network.stall_ends(asker, Site::Store).unwrap_or(now) + self.rng.within(self.latency);
         let flaky = now < self.flaky_until && self.rng.chance(0.5);
         if now < self.frozen_until && matches!(request, StoreRequest::Swap { .. }) {
-            self.steps.add(now + millis(100), Step::Reply(asker, ticket, StoreReply::Failed));
+            self.steps.add(now + millis(100), Step::Reply(asker, id, StoreReply::Failed));
         } else if flaky || arrival > now + TIMEOUT {
             let failure = now + if flaky { self.rng.millis(1, 1000) } else { TIMEOUT };
-            self.steps.add(failure, Step::Reply(asker, ticket, StoreReply::Failed));
+            self.steps.add(failure, Step::Reply(asker, id, StoreReply::Failed));
             if self.rng.chance(0.5) {
                 self.steps.add(arrival + self.rng.millis(1, 1500), Step::Apply(request, None));
             }
         } else {
-            self.steps.add(arrival, Step::Apply(request, Some((asker, ticket))));
+            self.steps.add(arrival, Step::Apply(request, Some((asker, id))));
         }
         self.set_alarm(network);
-        ticket
+        id
     }
 
-    pub fn take_reply(&mut self, ticket: Ticket) -> Option<StoreReply> {
-        self.replies.remove(&ticket)
+    pub fn take_reply(&mut self, id: Ticket) -> Option<StoreReply> {
+        self.replies.remove(&id)
     }
 
     pub fn turn(&mut self, network: &mut Network) -> Vec<Commit> {
@@ -99,13 +99,13 @@ impl Store {
             match step {
                 Step::Apply(request, asker) => {
                     let reply = self.apply(request, &mut commits);
-                    let Some((asker, ticket)) = asker else { continue };
+                    let Some((asker, id)) = asker else { continue };
                     let sent = network.stall_ends(Site::Store, asker).unwrap_or(network.now);
                     let arrival = sent + self.rng.within(self.latency);
-                    self.steps.add(arrival, Step::Reply(asker, ticket, reply));
+                    self.steps.add(arrival, Step::Reply(asker, id, reply));
                 }
-                Step::Reply(asker, ticket, reply) => {
-                    self.replies.insert(ticket, reply);
+                Step::Reply(asker, id, reply) => {
+                    self.replies.insert(id, reply);
                     network.wake(asker, network.now);
                 }
             }

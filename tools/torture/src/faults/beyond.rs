@@ -54,13 +54,16 @@ impl Stage<'_> {
     }
 
     fn witness(&self, victims: &[Part]) -> Result<Part> {
-        self.running().into_iter().find(|part| !victims.contains(part)).context("no node is left")
+        self.running()
+            .into_iter()
+            .find(|process| !victims.contains(process))
+            .context("no node is left")
     }
 
     /// Waits until the slots that `status` names are refused, and a sample of the rest are read.
     fn await_refusals(&mut self, theirs: &Slots) -> Result<Slots> {
-        let ballast = self.load.cold_data();
-        let mut unread: Vec<_> = ballast.batches().take(SAMPLED_BATCHES).collect();
+        let cold_data = self.load.cold_data();
+        let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
         let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
             let status = cluster.statuses()?;
             let lost = status.lost_slots();
@@ -68,7 +71,7 @@ impl Stage<'_> {
             let is_decided = !lost.0.is_empty() || status.health == "protected";
             ensure!(is_decided, "it is {}. {}", status.health, status.summary);
             while let Some(&batch) = unread.last() {
-                sample(ballast, &mut self.client, batch, lost.contains(batch.slot()))?;
+                sample(cold_data, &mut self.client, batch, lost.contains(batch.slot()))?;
                 unread.pop();
             }
             Ok(lost)
@@ -80,8 +83,8 @@ impl Stage<'_> {
     }
 }
 
-fn sample(ballast: Ballast<'_>, client: &mut Client, batch: Batch, is_lost: bool) -> Result<()> {
-    match ballast.inspect(client, batch) {
+fn sample(cold_data: Ballast<'_>, client: &mut Client, batch: Batch, is_lost: bool) -> Result<()> {
+    match cold_data.inspect(client, batch) {
         Ok(()) if !is_lost => Ok(()),
         Err(Miss::Refused(why)) if is_lost && !why.starts_with("MOVED") => Ok(()),
         outcome => {

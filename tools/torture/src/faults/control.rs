@@ -26,23 +26,24 @@ impl Stage<'_> {
                 cluster.etcd_leader().context("it has none")
             })?;
         let all = self.rng.u8(..4) == 0;
-        let members = self.cluster.parts().into_iter().filter(|part| matches!(part, Part::Etcd(_)));
+        let members =
+            self.cluster.parts().into_iter().filter(|process| matches!(process, Part::Etcd(_)));
         self.amid_a_failover(
             &members.filter(|&member| all || member == leader).collect::<Vec<_>>(),
         );
         Ok(())
     }
 
-    fn amid_a_failover(&mut self, parts: &[Part]) {
+    fn amid_a_failover(&mut self, processes: &[Part]) {
         let (node, order) = (self.victim(), self.rng.u8(..3));
         if order == 0 {
             self.fail_somehow(node);
             self.let_run(0..40);
         }
         if self.rng.bool() {
-            self.kill(parts);
+            self.kill(processes);
         } else {
-            self.pause(parts);
+            self.pause(processes);
         }
         if order == 1 {
             self.let_run(0..500);

@@ -92,7 +92,7 @@ impl<'a> Director<'a> {
             episodes.iter().filter(|it| (it.suits)(cluster.plan())).copied().collect();
         ensure!(!repertoire.is_empty(), "none of those faults suits this cluster");
         let mut rng = Rng::with_seed(!load.workload().seed);
-        let stage = Stage {
+        let injector = Stage {
             healthy_status: cluster.watch(
                 "full protection",
                 PATIENCE,
@@ -106,7 +106,7 @@ impl<'a> Director<'a> {
             cluster,
             load,
         };
-        Ok(Self { stage, repertoire, deck: Vec::new(), rng })
+        Ok(Self { stage: injector, repertoire, deck: Vec::new(), rng })
     }
 
     /// Plays one episode. Returns its name, and how long the cluster took to recover once healed.

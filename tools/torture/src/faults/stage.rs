@@ -72,22 +72,22 @@ impl Stage<'_> {
     /// `count` holders of one stripe.
     pub fn stripe_peers(&mut self, count: usize) -> Vec<Part> {
         let holders = self.any_stripe();
-        let mut mates = self.rng.choose_multiple(holders, count);
-        self.rng.shuffle(&mut mates);
-        mates
+        let mut stripe_peers = self.rng.choose_multiple(holders, count);
+        self.rng.shuffle(&mut stripe_peers);
+        stripe_peers
     }
 
     /// The nodes, but for `these`.
     pub fn nodes_but(&self, these: &[Part]) -> Vec<Part> {
-        self.cluster.nodes().map(Part::Node).filter(|part| !these.contains(part)).collect()
+        self.cluster.nodes().map(Part::Node).filter(|process| !these.contains(process)).collect()
     }
 
     pub fn controllers(&self) -> Vec<Part> {
         (0..self.cluster.plan().controllers()).map(Part::Controller).collect()
     }
 
-    pub fn address(&self, part: Part) -> String {
-        self.cluster.supervised(part).client.to_string()
+    pub fn address(&self, process: Part) -> String {
+        self.cluster.supervised(process).client.to_string()
     }
 
     /// Who owns each slot, as `witness` has it.
@@ -101,27 +101,24 @@ impl Stage<'_> {
         thread::sleep(Duration::from_millis(self.rng.u64(millis)));
     }
 
-    pub fn kill(&mut self, parts: &[Part]) {
+    pub fn kill(&mut self, processes: &[Part]) {
         // Frozen first, so that they fail at one moment.
-        parts.iter().for_each(|&part| self.cluster.pause(part));
-        self.mark(self.family_of(parts, Family::Kill), format!("kill {}", list(parts)));
-        parts.iter().for_each(|&part| self.cluster.kill(part));
+        processes.iter().for_each(|&process| self.cluster.pause(process));
+        self.mark(self.family_of(processes, Family::Kill), format!("kill {}", list(processes)));
+        processes.iter().for_each(|&process| self.cluster.kill(process));
     }
 
-    pub fn pause(&mut self, parts: &[Part]) {
-        parts.iter().for_each(|&part| self.cluster.pause(part));
-        self.mark(self.family_of(parts, Family::Pause), format!("pause {}", list(parts)));
+    pub fn pause(&mut self, processes: &[Part]) {
+        processes.iter().for_each(|&process| self.cluster.pause(process));
+        self.mark(self.family_of(processes, Family::Pause), format!("pause {}", list(processes)));
     }
 
     /// Disturbs all that `senders` send to `receivers`.
-    pub fn set_links(&mut self, senders: &[Part], receivers: &[Part], passage: Passage) {
+    pub fn set_links(&mut self, senders: &[Part], receivers: &[Part], mode: Passage) {
         for (from, to) in pairs(senders, receivers) {
-            self.cluster.network().set(from, to, passage);
+            self.cluster.network().set(from, to, mode);
         }
-        self.mark(
-            Family::Link,
-            format!("{passage:?} from {} to {}", list(senders), list(receivers)),
-        );
+        self.mark(Family::Link, format!("{mode:?} from {} to {}", list(senders), list(receivers)));
     }
 
     /// Cuts every link between two sides, both ways.
@@ -149,11 +146,11 @@ impl Stage<'_> {
     /// Undoes every fault: links clear, the frozen run, and the killed start again, empty.
     pub fn heal(&mut self) -> Result<()> {
         self.cluster.network().heal();
-        for part in self.cluster.parts() {
-            match self.cluster.supervised(part).state() {
-                State::Paused => self.cluster.resume(part),
-                State::Killed if Some(part) != self.spare.map(Part::Node) => {
-                    self.cluster.restart(part)?
+        for process in self.cluster.parts() {
+            match self.cluster.supervised(process).state() {
+                State::Paused => self.cluster.resume(process),
+                State::Killed if Some(process) != self.spare.map(Part::Node) => {
+                    self.cluster.restart(process)?
                 }
                 State::Killed | State::Running => {}
             }
@@ -162,9 +159,9 @@ impl Stage<'_> {
         Ok(())
     }
 
-    pub fn mark(&self, family: Family, label: String) {
+    pub fn mark(&self, category: Family, label: String) {
         let record = self.load.record();
-        record.timeline().marks.push(Mark { span: record.now()..NEVER, category: family, label });
+        record.timeline().marks.push(Mark { span: record.now()..NEVER, category, label });
     }
 
     pub fn end_marks(&self) {
@@ -173,11 +170,12 @@ impl Stage<'_> {
         open.for_each(|mark| mark.span.end = now);
     }
 
-    fn family_of(&self, parts: &[Part], usual: Family) -> Family {
-        let racks = || parts.iter().filter_map(|part| self.cluster.plan().rack_of(part.node()?));
+    fn family_of(&self, processes: &[Part], usual: Family) -> Family {
+        let racks =
+            || processes.iter().filter_map(|process| self.cluster.plan().rack_of(process.node()?));
         let is_one_rack = racks().min().is_some() && racks().min() == racks().max();
-        match parts[0] {
-            Part::Node(_) if parts.len() > self.m() && !is_one_rack => Family::BeyondParity,
+        match processes[0] {
+            Part::Node(_) if processes.len() > self.m() && !is_one_rack => Family::BeyondParity,
             Part::Node(_) => usual,
             Part::Controller(_) | Part::Etcd(_) => Family::Control,
         }
@@ -188,6 +186,6 @@ fn pairs<'a>(these: &'a [Part], those: &'a [Part]) -> impl Iterator<Item = (Part
     these.iter().flat_map(|&one| those.iter().map(move |&other| (one, other)))
 }
 
-fn list(parts: &[Part]) -> String {
-    parts.iter().map(Part::to_string).collect::<Vec<_>>().join(",")
+fn list(processes: &[Part]) -> String {
+    processes.iter().map(Part::to_string).collect::<Vec<_>>().join(",")
 }

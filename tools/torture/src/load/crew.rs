@@ -49,22 +49,22 @@ pub struct Subject {
 }
 
 impl Subject {
-    fn new(scene: &Scene, rng: &mut Rng, slot: Slot) -> Arc<Self> {
-        let kind = *rng.choice(&scene.workload.kinds).expect("a workload has a kind of key");
-        let name = slot.key(&format!("{}:{kind:?}:{}", scene.prefix, scene.stamp().0));
+    fn new(context: &Scene, rng: &mut Rng, slot: Slot) -> Arc<Self> {
+        let kind = *rng.choice(&context.workload.kinds).expect("a workload has a kind of key");
+        let name = slot.key(&format!("{}:{kind:?}:{}", context.prefix, context.stamp().0));
         Arc::new(Self { key: Key { slot, name }, kind, entries: Mutex::default() })
     }
 
     /// Performs `op`, and records what came of it.
-    pub fn perform(&self, scene: &Scene, client: &mut Client, op: Op) -> Entry {
+    pub fn perform(&self, context: &Scene, client: &mut Client, op: Op) -> Entry {
         let node = client.route(self.key.slot);
-        let start = scene.record.now();
+        let start = context.record.now();
         let outcome = request::perform(client, &node, &self.key, op);
         let mut entries = self.entries.lock().unwrap();
-        let entry = Entry { span: start..scene.record.now(), node, op, outcome };
+        let entry = Entry { span: start..context.record.now(), node, op, outcome };
         entries.push(entry.clone());
         drop(entries);
-        scene.record.timeline().add_request(&entry);
+        context.record.timeline().add_request(&entry);
         entry
     }
 
@@ -92,28 +92,28 @@ impl Subject {
 pub struct Crew(Mutex<Arc<Subject>>);
 
 impl Crew {
-    pub fn new(scene: &Scene, rng: &mut Rng) -> Self {
+    pub fn new(context: &Scene, rng: &mut Rng) -> Self {
         let slot = Slot(rng.u16(..Slot::COUNT));
-        Self(Mutex::new(Subject::new(scene, rng, slot)))
+        Self(Mutex::new(Subject::new(context, rng, slot)))
     }
 
     /// Plays one member until the load stops.
-    pub fn work(&self, scene: &Scene, temper: Temper, mut rng: Rng) {
-        let wait = if temper == Temper::LongTimeout { LONG_WAIT } else { SHORT_WAIT };
-        let mut client = Client::new(&scene.target, wait);
-        while scene.is_running() {
-            thread::sleep(scene.workload.mean_pause().mul_f64(2.0 * rng.f64()));
-            let Some(subject) = self.subject(scene, &mut rng) else { continue };
-            let op = if temper == Temper::Sticky || rng.u8(..4) == 0 {
-                subject.kind.read()
+    pub fn work(&self, context: &Scene, policy: Temper, mut rng: Rng) {
+        let wait = if policy == Temper::LongTimeout { LONG_WAIT } else { SHORT_WAIT };
+        let mut client = Client::new(&context.target, wait);
+        while context.is_running() {
+            thread::sleep(context.workload.mean_pause().mul_f64(2.0 * rng.f64()));
+            let Some(key_under_test) = self.subject(context, &mut rng) else { continue };
+            let op = if policy == Temper::Sticky || rng.u8(..4) == 0 {
+                key_under_test.kind.read()
             } else {
-                subject.kind.write(&mut rng, scene.stamp(), subject.latest_value())
+                key_under_test.kind.write(&mut rng, context.stamp(), key_under_test.latest_value())
             };
-            let entry = subject.perform(scene, &mut client, op);
-            match (&entry.outcome, temper) {
+            let entry = key_under_test.perform(context, &mut client, op);
+            match (&entry.outcome, policy) {
                 (Ok(_), _) | (Err(Miss::TimedOut), Temper::Sticky) => {}
                 (Err(Miss::Refused(why)), _) if why.starts_with("MOVED") => {}
-                (Err(Miss::TimedOut), Temper::LongTimeout) => scene.record.add_hang(entry),
+                (Err(Miss::TimedOut), Temper::LongTimeout) => context.record.add_hang(entry),
                 (
                     Err(Miss::Refused(_) | Miss::Unknown(_)),
                     Temper::LongTimeout | Temper::Sticky,
@@ -129,20 +129,20 @@ impl Crew {
     }
 
     /// The key to work on, or none while too many keys wait to be checked.
-    fn subject(&self, scene: &Scene, rng: &mut Rng) -> Option<Arc<Subject>> {
+    fn subject(&self, context: &Scene, rng: &mut Rng) -> Option<Arc<Subject>> {
         let mut current = self.0.lock().unwrap();
         if let Some(slot) = current.next_slot(rng) {
-            if scene.retired.is_full() {
+            if context.retired.is_full() {
                 return None;
             }
-            let spent = std::mem::replace(&mut *current, Subject::new(scene, rng, slot));
-            scene.retired.push(spent, scene.record.now());
+            let spent = std::mem::replace(&mut *current, Subject::new(context, rng, slot));
+            context.retired.push(spent, context.record.now());
         }
         Some(current.clone())
     }
 
     /// Retires its last key.
-    pub fn finish(&self, scene: &Scene) {
-        scene.retired.push(self.0.lock().unwrap().clone(), scene.record.now());
+    pub fn finish(&self, context: &Scene) {
+        context.retired.push(self.0.lock().unwrap().clone(), context.record.now());
     }
 }

@@ -102,30 +102,30 @@ impl Load {
         let mut rng = Rng::with_seed(workload.seed);
         let (stamps, retired) = Default::default();
         let prefix = format!("torture:{:08x}", fastrand::u32(..));
-        let scene =
+        let context =
             Scene { target, workload, record, prefix, stamps, retired, running: true.into() };
         let mut load =
-            Self { scene: Arc::new(scene), client_groups: Vec::new(), threads: Vec::new() };
+            Self { scene: Arc::new(context), client_groups: Vec::new(), threads: Vec::new() };
         load.cold_data().fill(&Slots::all())?;
 
         for _ in 0..load.workload().client_groups {
-            let crew = Arc::new(Crew::new(&load.scene, &mut rng));
-            for temper in Temper::GROUP {
-                let (crew, rng) = (crew.clone(), rng.fork());
-                load.spawn(move |scene| crew.work(scene, temper, rng));
+            let group = Arc::new(Crew::new(&load.scene, &mut rng));
+            for policy in Temper::GROUP {
+                let (group, rng) = (group.clone(), rng.fork());
+                load.spawn(move |context| group.work(context, policy, rng));
             }
-            load.client_groups.push(crew);
+            load.client_groups.push(group);
         }
         for rng in [(); PATROLS].map(|()| rng.fork()) {
-            load.spawn(|scene| Ballast(scene).patrol(rng));
+            load.spawn(|context| Ballast(context).patrol(rng));
         }
-        load.spawn(|scene| scene.retired.check_as_due(scene));
+        load.spawn(|context| context.retired.check_as_due(context));
         Ok(load)
     }
 
     fn spawn(&mut self, work: impl FnOnce(&Scene) + Send + 'static) {
-        let scene = self.scene.clone();
-        self.threads.push(thread::spawn(move || work(&scene)));
+        let context = self.scene.clone();
+        self.threads.push(thread::spawn(move || work(&context)));
     }
 
     /// The cluster that it loads.
@@ -154,7 +154,7 @@ impl Load {
         for thread in self.threads.drain(..) {
             thread.join().expect("a client panicked");
         }
-        self.client_groups.drain(..).for_each(|crew| crew.finish(&self.scene));
+        self.client_groups.drain(..).for_each(|group| group.finish(&self.scene));
         self.scene.retired.check_the_rest(&self.scene);
         self.record().require(|| self.cold_data().read_back().context("stall"));
     }

@@ -23,8 +23,8 @@ const ENTRIES_SHOWN: usize = 24;
 pub struct Retired(Mutex<VecDeque<(Arc<Subject>, Duration)>>);
 
 impl Retired {
-    pub fn push(&self, subject: Arc<Subject>, since: Duration) {
-        self.0.lock().unwrap().push_back((subject, since));
+    pub fn push(&self, key_under_test: Arc<Subject>, since: Duration) {
+        self.0.lock().unwrap().push_back((key_under_test, since));
     }
 
     pub fn is_full(&self) -> bool {
@@ -32,73 +32,75 @@ impl Retired {
     }
 
     /// Checks keys as they come due, until the load stops.
-    pub fn check_as_due(&self, scene: &Scene) {
-        let mut client = Client::new(&scene.target, SHORT_WAIT);
-        while scene.is_running() {
+    pub fn check_as_due(&self, context: &Scene) {
+        let mut client = Client::new(&context.target, SHORT_WAIT);
+        while context.is_running() {
             let due = self
                 .0
                 .lock()
                 .unwrap()
-                .pop_front_if(|(_, since)| *since + REST <= scene.record.now());
+                .pop_front_if(|(_, since)| *since + REST <= context.record.now());
             match due {
-                Some((subject, _)) if close(scene, &mut client, &subject) => {}
-                Some((subject, _)) => self.push(subject, scene.record.now()),
+                Some((key_under_test, _)) if close(context, &mut client, &key_under_test) => {}
+                Some((key_under_test, _)) => self.push(key_under_test, context.record.now()),
                 None => thread::sleep(NAP),
             }
         }
     }
 
     /// Checks all that are left. Those that stay unreadable fail, and are checked as they are.
-    pub fn check_the_rest(&self, scene: &Scene) {
-        let mut client = Client::new(&scene.target, SHORT_WAIT);
+    pub fn check_the_rest(&self, context: &Scene) {
+        let mut client = Client::new(&context.target, SHORT_WAIT);
         let mut left = std::mem::take(&mut *self.0.lock().unwrap());
-        let mut progressed = scene.record.now();
-        while let Some((subject, since)) = left.pop_front() {
-            if scene.record.has_failed() {
-                check(scene, &subject);
-            } else if close(scene, &mut client, &subject) {
-                progressed = scene.record.now();
-            } else if scene.record.now() < progressed + scene.workload.stall_limit {
-                left.push_back((subject, since));
+        let mut progressed = context.record.now();
+        while let Some((key_under_test, since)) = left.pop_front() {
+            if context.record.has_failed() {
+                check(context, &key_under_test);
+            } else if close(context, &mut client, &key_under_test) {
+                progressed = context.record.now();
+            } else if context.record.now() < progressed + context.workload.stall_limit {
+                left.push_back((key_under_test, since));
                 thread::sleep(NAP);
             } else {
-                let story = tell(&subject.entries.lock().unwrap());
-                scene
-                    .record
-                    .fail_with_story(format!("stall: {} cannot be read", subject.key.name), &story);
+                let details = tell(&key_under_test.entries.lock().unwrap());
+                context.record.fail_with_story(
+                    format!("stall: {} cannot be read", key_under_test.key.name),
+                    &details,
+                );
             }
         }
     }
 }
 
 /// Reads a key, checks its history and deletes it. Returns false if that must wait.
-fn close(scene: &Scene, client: &mut Client, subject: &Arc<Subject>) -> bool {
-    let has_a_request_out = Arc::strong_count(subject) > 1;
+fn close(context: &Scene, client: &mut Client, key_under_test: &Arc<Subject>) -> bool {
+    let has_a_request_out = Arc::strong_count(key_under_test) > 1;
     if has_a_request_out {
         return false;
     }
     // The first try may only be redirected.
-    let mut read = || subject.perform(scene, client, subject.kind.read()).outcome.is_ok();
+    let mut read =
+        || key_under_test.perform(context, client, key_under_test.kind.read()).outcome.is_ok();
     if !read() && !read() {
         client.refresh();
         return false;
     }
-    if check(scene, subject) {
-        client.ask(subject.key.slot, &subject.key.removal()).ok();
+    if check(context, key_under_test) {
+        client.ask(key_under_test.key.slot, &key_under_test.key.removal()).ok();
     }
     true
 }
 
-fn check(scene: &Scene, subject: &Subject) -> bool {
+fn check(context: &Scene, key_under_test: &Subject) -> bool {
     let history = History {
-        entries: std::mem::take(&mut subject.entries.lock().unwrap()),
-        wipes: scene.record.losses_of(subject.key.slot),
-        clock_error: scene.workload.clock_error,
+        entries: std::mem::take(&mut key_under_test.entries.lock().unwrap()),
+        wipes: context.record.losses_of(key_under_test.key.slot),
+        clock_error: context.workload.clock_error,
     };
-    let name = format!("{} (slot {})", subject.key.name, subject.key.slot.0);
+    let name = format!("{} (slot {})", key_under_test.key.name, key_under_test.key.slot.0);
     let headline = match history.check() {
         Verdict::Linearizable => {
-            scene.record.count_checked_key();
+            context.record.count_checked_key();
             return true;
         }
         Verdict::Undecided => format!("undecided: the search of {name} ran out of time"),
@@ -107,13 +109,13 @@ fn check(scene: &Scene, subject: &Subject) -> bool {
             format!("not linearizable: no order explains the last answer here, of {name}\n{shown}")
         }
     };
-    scene.record.fail_with_story(headline, &tell(&history.entries));
+    context.record.fail_with_story(headline, &tell(&history.entries));
     false
 }
 
 fn tell(entries: &[crate::history::Entry]) -> String {
-    entries.iter().fold(String::new(), |mut story, entry| {
-        writeln!(story, "{entry}").expect("a string takes any text");
-        story
+    entries.iter().fold(String::new(), |mut details, entry| {
+        writeln!(details, "{entry}").expect("a string takes any text");
+        details
     })
 }

@@ -66,15 +66,15 @@ impl Canvas<'_> {
     }
 
     fn faults(&mut self) {
-        for family in Family::ALL {
-            let top = FAULTS_TOP + FAULT_ROW * f64::from(family as u8);
-            self.text(ACROSS.start - 8.0, top + 10.0, r#"text-anchor="end""#, family.name());
-            for mark in self.timeline.marks.iter().filter(|mark| mark.category == family) {
+        for category in Family::ALL {
+            let top = FAULTS_TOP + FAULT_ROW * f64::from(category as u8);
+            self.text(ACROSS.start - 8.0, top + 10.0, r#"text-anchor="end""#, category.name());
+            for mark in self.timeline.marks.iter().filter(|mark| mark.category == category) {
                 let x = self.x(mark.span.start.as_secs_f64());
                 let width = (self.x(mark.span.end.as_secs_f64()) - x).max(1.0);
                 self.shapes.push(format!(
                     r#"<rect x="{x:.1}" y="{top}" width="{width:.1}" height="12" fill="{}" opacity="0.7"><title>{}</title></rect>"#,
-                    colour(family),
+                    colour(category),
                     escape(&mark.label),
                 ));
             }
@@ -160,8 +160,8 @@ impl Canvas<'_> {
     }
 }
 
-fn colour(family: Family) -> &'static str {
-    match family {
+fn colour(category: Family) -> &'static str {
+    match category {
         Family::Kill => "#cf222e",
         Family::Pause => "#bc4c00",
         Family::Link => "#0969da",

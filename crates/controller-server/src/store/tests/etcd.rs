@@ -102,8 +102,8 @@ async fn neither_the_changes_nor_the_history_pile_up() {
         map = advance(&mut stores[turn % 2], map, 100).await;
     }
     let mut raw = raw(&etcd).await;
-    let keys = raw.get("", Some(GetOptions::new().with_all_keys())).await.unwrap().count();
-    assert!(keys <= 2 + 256, "{keys} keys");
+    let credentials = raw.get("", Some(GetOptions::new().with_all_keys())).await.unwrap().count();
+    assert!(credentials <= 2 + 256, "{credentials} keys");
     let early = raw.get("/stripewell/version", Some(GetOptions::new().with_revision(2))).await;
     assert!(early.unwrap_err().to_string().contains("compacted"));
 }
@@ -136,7 +136,7 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
     let tls = format!("--etcd {url} --etcd-cert {cert} --etcd-key {key} --etcd-ca");
     read(&mut open_with(&format!("{tls} {cert}"))).await;
     let control = ["--endpoints", &url, "--cacert", &cert, "--cert", &cert, "--key", &key];
-    for order in [
+    for request in [
         "user add root:root",
         "user grant-role root root",
         "role add stripewell",
@@ -145,7 +145,8 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
         "user grant-role stripewell stripewell",
         "auth enable",
     ] {
-        let output = Command::new("etcdctl").args(control).args(order.split(' ')).output().unwrap();
+        let output =
+            Command::new("etcdctl").args(control).args(request.split(' ')).output().unwrap();
         assert!(output.status.success(), "{output:?}");
     }
 

@@ -73,15 +73,15 @@ impl Rig {
     }
 
     pub fn formed(code: Code, profiles: impl ExactSizeIterator<Item = Profile>) -> Self {
-        let mut rig = Self::new(bootstrap_config(code, profiles.len()));
-        profiles.for_each(|profile| rig.start(profile));
-        rig.settle();
-        rig.run(ms(600));
-        rig
+        let mut cluster = Self::new(bootstrap_config(code, profiles.len()));
+        profiles.for_each(|profile| cluster.start(profile));
+        cluster.settle();
+        cluster.run(ms(600));
+        cluster
     }
 
-    pub fn new(founding: Founding) -> Self {
-        let mut rig = Self {
+    pub fn new(bootstrap_config: Founding) -> Self {
+        let mut cluster = Self {
             now: Now { instant: Instant(1_000_000), unix_us: 1_800_000_000_000_000 },
             nodes: Vec::new(),
             controllers: Vec::new(),
@@ -91,12 +91,12 @@ impl Rig {
             stored: Vec::new(),
             conflicts: 0,
             longest_turn: Duration::ZERO,
-            bootstrap_config: founding,
+            bootstrap_config,
             cuts: BTreeSet::new(),
             replies: Vec::new(),
         };
-        rig.add_controller();
-        rig
+        cluster.add_controller();
+        cluster
     }
 
     pub fn add_controller(&mut self) {
@@ -172,9 +172,9 @@ impl Rig {
         self.nodes[node].log.map() == Some(&self.map()) && self.status().suspended_reason.is_none()
     }
 
-    pub fn admin_request(&mut self, order: Order) -> Reply {
-        self.controllers[0].controller.handle_admin_request(Ticket(0), order, self.now);
-        self.until("the order is answered", |rig| !rig.replies.is_empty());
+    pub fn admin_request(&mut self, request: Order) -> Reply {
+        self.controllers[0].controller.handle_admin_request(Ticket(0), request, self.now);
+        self.until("the order is answered", |cluster| !cluster.replies.is_empty());
         self.replies.remove(0)
     }
 
@@ -201,8 +201,8 @@ impl Rig {
     #[track_caller]
     pub fn settle(&mut self) {
         self.run(ms(1500));
-        self.until("the map stands still", |rig| {
-            rig.stored.last().is_some_and(|&(at, _)| rig.now.instant - at > ms(1500))
+        self.until("the map stands still", |cluster| {
+            cluster.stored.last().is_some_and(|&(at, _)| cluster.now.instant - at > ms(1500))
         });
         assert_eq!(self.status().health, Health::Protected, "{}", self.status().summary);
     }
@@ -210,22 +210,22 @@ impl Rig {
     fn step(&mut self) {
         self.now.instant = self.now.instant + STEP;
         self.now.unix_us += STEP.as_micros() as u64;
-        let beats = self.heartbeats();
-        for seat in (0..self.controllers.len())
+        let heartbeats = self.heartbeats();
+        for controller in (0..self.controllers.len())
             .filter(|&it| !self.controllers[it].paused)
             .collect::<Vec<_>>()
         {
-            let reply = self.serve_store(seat);
+            let reply = self.serve_store(controller);
             #[allow(clippy::disallowed_methods, reason = "only figures are made of it")]
             let began = std::time::Instant::now();
             if let Some(reply) = reply {
-                self.controllers[seat].controller.handle_store(reply, self.now);
+                self.controllers[controller].controller.handle_store(reply, self.now);
             }
-            self.deliver(seat, &beats);
-            self.controllers[seat].controller.handle_turn(self.now);
+            self.deliver(controller, &heartbeats);
+            self.controllers[controller].controller.handle_turn(self.now);
             self.longest_turn = self.longest_turn.max(began.elapsed());
-            while let Some(output) = self.controllers[seat].controller.poll_output() {
-                self.carry_out(seat, output);
+            while let Some(output) = self.controllers[controller].controller.poll_output() {
+                self.carry_out(controller, output);
             }
         }
     }
@@ -251,7 +251,7 @@ impl Rig {
         .collect()
     }
 
-    fn deliver(&mut self, seat: usize, beats: &BTreeMap<usize, Beat>) {
+    fn deliver(&mut self, seat: usize, heartbeats: &BTreeMap<usize, Beat>) {
         let Seat { controller, deaf_to, greeted, .. } = &mut self.controllers[seat];
         let is_lost = |&n: &usize| match self.nodes[n].state {
             State::Killed => true,
@@ -260,19 +260,19 @@ impl Rig {
         for n in greeted.extract_if(.., is_lost) {
             controller.handle_close(Session(n as u64), self.now);
         }
-        for (&n, beat) in beats.iter().filter(|(n, _)| !deaf_to.contains(n)) {
+        for (&n, heartbeat) in heartbeats.iter().filter(|(n, _)| !deaf_to.contains(n)) {
             let mut say = |message| controller.handle_message(Session(n as u64), message, self.now);
             let node = &self.nodes[n];
             if greeted.insert(n) {
                 say(FromNode::Hello { node: node.id, profile: node.profile.clone() });
             }
-            say(FromNode::Heartbeat(beat.clone()));
+            say(FromNode::Heartbeat(heartbeat.clone()));
             say(FromNode::Stats(Box::new(node.stats.clone())));
         }
     }
 
-    fn serve_store(&mut self, seat: usize) -> Option<StoreReply> {
-        let request = self.controllers[seat].request.take()?;
+    fn serve_store(&mut self, controller: usize) -> Option<StoreReply> {
+        let request = self.controllers[controller].request.take()?;
         let held = self.store.as_ref().map(|map| map.version());
         Some(match request {
             _ if self.store_is_down => StoreReply::Failed,
