@@ -4,4 +4,4 @@
 #[path = "../../crates/keyspace/tests/model/twin.rs"]
 mod twin;
 
-libfuzzer_sys::fuzz_target!(|input: (u64, Vec<twin::Transaction>)| twin::run(input.0, &input.1));
+libfuzzer_sys::fuzz_target!(|input: (u64, Vec<twin::ScriptedTxn>)| twin::run(input.0, &input.1));

@@ -5,7 +5,7 @@
 mod siege;
 
 libfuzzer_sys::fuzz_target!(|blows: Vec<(u8, &[u8])>| {
-    let mut siege = siege::Siege::new();
+    let mut siege = siege::FuzzNode::new();
     for (disguise, bytes) in blows {
         siege.feed(disguise.into(), bytes);
     }

@@ -13,7 +13,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use runtime::clock;
-use runtime::logging::Throttle;
+use runtime::logging::LogThrottle;
 use tokio::io::ReadBuf;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -40,12 +40,12 @@ async fn run<F: Future<Output = ()>>(
 ) {
     // A future is woken once for each time that it is polled, which bounds this.
     let (wakes, mut woken) = unbounded_channel();
-    let mut acceptor = Acceptor {
+    let mut acceptor = AsyncAcceptor {
         pending: PendingConnections::new(limits),
         futures: HashMap::new(),
         next_id: 0,
         wakes,
-        warnings: Throttle::default(),
+        warnings: LogThrottle::default(),
     };
     loop {
         let mut arrival = tokio::select! {
@@ -83,7 +83,7 @@ async fn run<F: Future<Output = ()>>(
     }
 }
 
-async fn sleep_until(deadline: Option<cluster::Instant>) {
+async fn sleep_until(deadline: Option<cluster::MonoTime>) {
     match deadline.map(|deadline| deadline - clock::instant()) {
         // Tokio would round this up to a millisecond.
         Some(Duration::ZERO) => {}
@@ -92,15 +92,15 @@ async fn sleep_until(deadline: Option<cluster::Instant>) {
     }
 }
 
-struct Acceptor<F> {
+struct AsyncAcceptor<F> {
     pending: PendingConnections,
     futures: HashMap<usize, (Pin<Box<F>>, Waker)>,
     next_id: usize,
     wakes: UnboundedSender<usize>,
-    warnings: Throttle,
+    warnings: LogThrottle,
 }
 
-impl<F: Future<Output = ()>> Acceptor<F> {
+impl<F: Future<Output = ()>> AsyncAcceptor<F> {
     /// The future is first polled in its turn, once the socket has input.
     fn add(
         &mut self,

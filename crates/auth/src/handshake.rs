@@ -20,7 +20,7 @@ use std::fmt;
 use ring::{digest, hmac};
 use runtime::process;
 
-use crate::Keys;
+use crate::Credentials;
 use crate::session_tls::SessionKey;
 
 const MAGIC: &[u8; 8] = b"STRIPEWL";
@@ -30,36 +30,36 @@ const ADDRESS_BYTES: usize = 32;
 const ADMITTED: u8 = 1;
 const DENIED: u8 = 0;
 const MISDIRECTED: u8 = 2;
-/// Takes the place of a [`Side`] in the HMAC that makes the session's key.
+/// Takes the place of a [`HandshakeSide`] in the HMAC that makes the session's key.
 const SESSION_KEY: u8 = 3;
 
 /// The versions that this release speaks, of peer, control and operator messages alike. A release
 /// that changes any of them raises `newest` and keeps the version before, so that it can be rolled out.
-const SPOKEN: Versions = Versions { oldest: 3, newest: 3 };
+const SUPPORTED_VERSIONS: VersionRange = VersionRange { oldest: 3, newest: 3 };
 
 /// In builds with debug assertions, this environment variable has a process announce other
 /// versions, such as `1-2`, and so stand for another release.
-const PRETENCE: &str = "STRIPEWELL_PRETEND_VERSIONS";
+const FAKE_VERSIONS_VAR: &str = "STRIPEWELL_PRETEND_VERSIONS";
 
 /// A range of protocol versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Versions {
+pub struct VersionRange {
     oldest: u16,
     newest: u16,
 }
 
-impl Versions {
+impl VersionRange {
     fn announced() -> Self {
         let pretended = || {
-            let range = std::env::var(PRETENCE).ok()?;
+            let range = std::env::var(FAKE_VERSIONS_VAR).ok()?;
             let (oldest, newest) = range.split_once('-')?;
             Some(Self { oldest: oldest.parse().ok()?, newest: newest.parse().ok()? })
         };
-        probes::ENABLED.then(pretended).flatten().unwrap_or(SPOKEN)
+        probes::ENABLED.then(pretended).flatten().unwrap_or(SUPPORTED_VERSIONS)
     }
 }
 
-impl fmt::Display for Versions {
+impl fmt::Display for VersionRange {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{} to {}", self.oldest, self.newest)
     }
@@ -67,7 +67,7 @@ impl fmt::Display for Versions {
 
 /// What a process is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum ProcessRole {
     /// It holds lanes.
     Node = 1,
     /// It keeps the map. It never dials.
@@ -78,7 +78,7 @@ pub enum Role {
 
 /// Why the other end was turned away, or turned us away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
+pub enum HandshakeError {
     /// It sent something else.
     #[error("it does not speak Stripewell's cluster protocol: check the port")]
     Garbage,
@@ -92,13 +92,13 @@ pub enum Refusal {
     )]
     Incompatible {
         /// This end's.
-        ours: Versions,
+        ours: VersionRange,
         /// The other's.
-        theirs: Versions,
+        theirs: VersionRange,
     },
     /// It has no business at this door, or is not what was dialled.
     #[error("it is in the wrong role ({0:?}) for this connection: check the port")]
-    WrongRole(Role),
+    WrongRole(ProcessRole),
     /// One end lacks the other's secret.
     #[error("its cluster secret differs: give both the same --secret-file or STRIPEWELL_SECRET")]
     WrongSecret,
@@ -112,32 +112,32 @@ pub enum Refusal {
 
 /// Who got through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pass {
+pub struct AuthenticatedPeer {
     /// What the other end is.
-    pub role: Role,
+    pub role: ProcessRole,
     /// The highest version that both speak.
     pub version: u16,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Side {
+enum HandshakeSide {
     Dialer = 1,
     Listener = 2,
 }
 
 #[derive(Clone, Copy)]
-enum Awaiting {
+enum HandshakeStep {
     Hello,
-    Result(Pass),
-    Proof(Pass),
+    Result(AuthenticatedPeer),
+    Proof(AuthenticatedPeer),
 }
 
 /// One end of a handshake.
 pub struct Handshake {
-    side: Side,
-    role: Role,
-    accepted_roles: &'static [Role],
-    versions: Versions,
+    side: HandshakeSide,
+    role: ProcessRole,
+    accepted_roles: &'static [ProcessRole],
+    versions: VersionRange,
     secret: hmac::Key,
     /// The address that a dialer dialled, or the one that a listener insists on.
     address: Option<digest::Digest>,
@@ -145,22 +145,27 @@ pub struct Handshake {
     needs_tls: bool,
     /// The TLS session's binding, each hello in the order sent, and the address dialled.
     transcript: Vec<u8>,
-    awaiting: Awaiting,
+    awaiting: HandshakeStep,
     partial: Vec<u8>,
 }
 
 impl Handshake {
     /// Starts as the `role` that dialled a `target` at `address`, by appending to `output`.
     pub fn dial(
-        role: Role,
-        target: Role,
+        role: ProcessRole,
+        target: ProcessRole,
         address: &str,
-        credentials: &Keys,
+        credentials: &Credentials,
         binding: &[u8],
         output: &mut Vec<u8>,
     ) -> Self {
-        let welcome = if target == Role::Node { &[Role::Node] } else { &[Role::Controller] };
-        let mut dialer = Self::new(Side::Dialer, role, welcome, credentials.secret(), binding);
+        let welcome = if target == ProcessRole::Node {
+            &[ProcessRole::Node]
+        } else {
+            &[ProcessRole::Controller]
+        };
+        let mut dialer =
+            Self::new(HandshakeSide::Dialer, role, welcome, credentials.secret(), binding);
         (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(credentials));
         dialer.send_hello(output);
         dialer
@@ -168,17 +173,26 @@ impl Handshake {
 
     /// Starts as the `role` that accepted. A node gives the `address` that it advertises. A
     /// controller advertises none, and may be reached by many.
-    pub fn accept(role: Role, address: Option<&str>, credentials: &Keys, binding: &[u8]) -> Self {
-        let welcome: &[Role] =
-            if role == Role::Node { &[Role::Node] } else { &[Role::Node, Role::Operator] };
-        let listener = Self::new(Side::Listener, role, welcome, credentials.secret(), binding);
+    pub fn accept(
+        role: ProcessRole,
+        address: Option<&str>,
+        credentials: &Credentials,
+        binding: &[u8],
+    ) -> Self {
+        let welcome: &[ProcessRole] = if role == ProcessRole::Node {
+            &[ProcessRole::Node]
+        } else {
+            &[ProcessRole::Node, ProcessRole::Operator]
+        };
+        let listener =
+            Self::new(HandshakeSide::Listener, role, welcome, credentials.secret(), binding);
         Self { address: address.map(digest_of), needs_tls: needs_tls(credentials), ..listener }
     }
 
     fn new(
-        side: Side,
-        role: Role,
-        accepted_roles: &'static [Role],
+        side: HandshakeSide,
+        role: ProcessRole,
+        accepted_roles: &'static [ProcessRole],
         secret: hmac::Key,
         tls: &[u8],
     ) -> Self {
@@ -186,12 +200,12 @@ impl Handshake {
             side,
             role,
             accepted_roles,
-            versions: Versions::announced(),
+            versions: VersionRange::announced(),
             secret,
             address: None,
             needs_tls: false,
             transcript: tls.to_vec(),
-            awaiting: Awaiting::Hello,
+            awaiting: HandshakeStep::Hello,
             partial: Vec::new(),
         }
     }
@@ -205,10 +219,10 @@ impl Handshake {
     /// How many more bytes complete the message that is awaited.
     pub fn bytes_needed(&self) -> usize {
         let length = match self.awaiting {
-            Awaiting::Hello => HELLO_BYTES,
-            Awaiting::Result(_) => 1,
-            Awaiting::Proof(_) if self.side == Side::Dialer => PROOF_BYTES,
-            Awaiting::Proof(_) => PROOF_BYTES + ADDRESS_BYTES,
+            HandshakeStep::Hello => HELLO_BYTES,
+            HandshakeStep::Result(_) => 1,
+            HandshakeStep::Proof(_) if self.side == HandshakeSide::Dialer => PROOF_BYTES,
+            HandshakeStep::Proof(_) => PROOF_BYTES + ADDRESS_BYTES,
         };
         length - self.partial.len()
     }
@@ -219,12 +233,12 @@ impl Handshake {
         &mut self,
         input: &mut &[u8],
         output: &mut Vec<u8>,
-    ) -> Result<Option<Pass>, Refusal> {
+    ) -> Result<Option<AuthenticatedPeer>, HandshakeError> {
         loop {
             let (taken, rest) = input.split_at(self.bytes_needed().min(input.len()));
             self.partial.extend(taken);
             *input = rest;
-            if let Awaiting::Hello = self.awaiting {
+            if let HandshakeStep::Hello = self.awaiting {
                 self.check_magic(output)?;
             }
             if self.bytes_needed() > 0 {
@@ -232,13 +246,13 @@ impl Handshake {
             }
             let message = std::mem::take(&mut self.partial);
             self.awaiting = match self.awaiting {
-                Awaiting::Hello => self.handle_hello(&message, output)?,
-                Awaiting::Result(pass) if message == [ADMITTED] => Awaiting::Proof(pass),
-                Awaiting::Result(_) if message == [MISDIRECTED] => {
-                    return Err(Refusal::Misdirected);
+                HandshakeStep::Hello => self.handle_hello(&message, output)?,
+                HandshakeStep::Result(pass) if message == [ADMITTED] => HandshakeStep::Proof(pass),
+                HandshakeStep::Result(_) if message == [MISDIRECTED] => {
+                    return Err(HandshakeError::Misdirected);
                 }
-                Awaiting::Result(_) => return Err(Refusal::WrongSecret),
-                Awaiting::Proof(pass) => {
+                HandshakeStep::Result(_) => return Err(HandshakeError::WrongSecret),
+                HandshakeStep::Proof(pass) => {
                     return self.handle_proof(&message, output).map(|()| Some(pass));
                 }
             };
@@ -246,20 +260,20 @@ impl Handshake {
     }
 
     /// Judges a hello by as much as has come, so that a stranger is not waited for.
-    fn check_magic(&self, output: &mut Vec<u8>) -> Result<(), Refusal> {
+    fn check_magic(&self, output: &mut Vec<u8>) -> Result<(), HandshakeError> {
         match &self.partial[..] {
             [0x15 | 0x16, ..] => {
                 // Any answer that is not TLS shows the other end what is wrong.
                 output.extend(MAGIC);
-                Err(Refusal::Tls)
+                Err(HandshakeError::Tls)
             }
             start if start.iter().zip(MAGIC).all(|(got, due)| got == due) => Ok(()),
-            _ => Err(Refusal::Garbage),
+            _ => Err(HandshakeError::Garbage),
         }
     }
 
     fn send_hello(&mut self, output: &mut Vec<u8>) {
-        let Versions { oldest, newest } = self.versions;
+        let VersionRange { oldest, newest } = self.versions;
         let (oldest, newest) = (oldest.to_le_bytes(), newest.to_le_bytes());
         let nonce = process::random::<32>();
         let hello = [&MAGIC[..], &oldest, &newest, &[self.role as u8], &nonce].concat();
@@ -267,62 +281,69 @@ impl Handshake {
         output.extend(hello);
     }
 
-    fn handle_hello(&mut self, hello: &[u8], output: &mut Vec<u8>) -> Result<Awaiting, Refusal> {
+    fn handle_hello(
+        &mut self,
+        hello: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<HandshakeStep, HandshakeError> {
         self.transcript.extend(hello);
-        if self.side == Side::Listener {
+        if self.side == HandshakeSide::Listener {
             self.send_hello(output);
         }
         let pass = self.negotiate_version(&hello[MAGIC.len()..])?;
-        if self.side == Side::Listener {
-            return Ok(Awaiting::Proof(pass));
+        if self.side == HandshakeSide::Listener {
+            return Ok(HandshakeStep::Proof(pass));
         }
         let address = self.address.expect("a dialer knows what it dialled");
         self.transcript.extend(address.as_ref());
         self.prove(output);
         output.extend(address.as_ref());
-        Ok(Awaiting::Result(pass))
+        Ok(HandshakeStep::Result(pass))
     }
 
-    fn negotiate_version(&self, fields: &[u8]) -> Result<Pass, Refusal> {
+    fn negotiate_version(&self, fields: &[u8]) -> Result<AuthenticatedPeer, HandshakeError> {
         let number = |at: usize| u16::from_le_bytes([fields[at], fields[at + 1]]);
-        let (ours, theirs) = (self.versions, Versions { oldest: number(0), newest: number(2) });
+        let (ours, theirs) = (self.versions, VersionRange { oldest: number(0), newest: number(2) });
         let version = ours.newest.min(theirs.newest);
         if version < ours.oldest.max(theirs.oldest) {
-            return Err(Refusal::Incompatible { ours, theirs });
+            return Err(HandshakeError::Incompatible { ours, theirs });
         }
-        let roles = [Role::Node, Role::Controller, Role::Operator];
+        let roles = [ProcessRole::Node, ProcessRole::Controller, ProcessRole::Operator];
         match roles.into_iter().find(|&role| role as u8 == fields[4]) {
-            Some(role) if self.accepted_roles.contains(&role) => Ok(Pass { role, version }),
-            Some(role) => Err(Refusal::WrongRole(role)),
-            None => Err(Refusal::Garbage),
+            Some(role) if self.accepted_roles.contains(&role) => {
+                Ok(AuthenticatedPeer { role, version })
+            }
+            Some(role) => Err(HandshakeError::WrongRole(role)),
+            None => Err(HandshakeError::Garbage),
         }
     }
 
-    fn handle_proof(&mut self, message: &[u8], output: &mut Vec<u8>) -> Result<(), Refusal> {
+    fn handle_proof(&mut self, message: &[u8], output: &mut Vec<u8>) -> Result<(), HandshakeError> {
         let (proof, dialled) = message.split_at(PROOF_BYTES);
-        if self.side == Side::Dialer {
-            return self.verify(Side::Listener, proof);
+        if self.side == HandshakeSide::Dialer {
+            return self.verify(HandshakeSide::Listener, proof);
         }
         self.transcript.extend(dialled);
-        self.verify(Side::Dialer, proof).inspect_err(|_| output.push(DENIED))?;
+        self.verify(HandshakeSide::Dialer, proof).inspect_err(|_| output.push(DENIED))?;
         if self.address.is_some_and(|ours| ours.as_ref() != dialled) {
             output.push(MISDIRECTED);
-            return Err(Refusal::Misdirected);
+            return Err(HandshakeError::Misdirected);
         }
         output.push(ADMITTED);
         self.prove(output);
         Ok(())
     }
 
-    fn verify(&self, prover: Side, proof: &[u8]) -> Result<(), Refusal> {
-        hmac::verify(&self.secret, &self.claim(prover), proof).map_err(|_| Refusal::WrongSecret)
+    fn verify(&self, prover: HandshakeSide, proof: &[u8]) -> Result<(), HandshakeError> {
+        hmac::verify(&self.secret, &self.claim(prover), proof)
+            .map_err(|_| HandshakeError::WrongSecret)
     }
 
     fn prove(&self, output: &mut Vec<u8>) {
         output.extend(hmac::sign(&self.secret, &self.claim(self.side)).as_ref());
     }
 
-    fn claim(&self, prover: Side) -> Vec<u8> {
+    fn claim(&self, prover: HandshakeSide) -> Vec<u8> {
         [&[prover as u8], &self.transcript[..]].concat()
     }
 }
@@ -331,7 +352,7 @@ fn digest_of(address: &str) -> digest::Digest {
     digest::digest(&digest::SHA256, address.as_bytes())
 }
 
-fn needs_tls(credentials: &Keys) -> bool {
+fn needs_tls(credentials: &Credentials) -> bool {
     credentials.has_secret() && credentials.tls().is_none()
 }
 

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use ring::hmac;
 
-use crate::tls::Tls;
+use crate::tls::TlsConfig;
 
 /// The environment variable that may hold the cluster secret.
-pub const SECRET: &str = "STRIPEWELL_SECRET";
+pub const SECRET_VAR: &str = "STRIPEWELL_SECRET";
 /// The environment variable that may hold the client password.
-pub const PASSWORD: &str = "STRIPEWELL_PASSWORD";
+pub const PASSWORD_VAR: &str = "STRIPEWELL_PASSWORD";
 /// Whoever overhears a handshake can try guesses against it, as fast as they like.
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -21,7 +21,7 @@ const MIN_SECRET_BYTES: usize = 16;
 #[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "door")]
 #[command(next_help_heading = "Security", about = None, long_about = None)]
-pub struct Args {
+pub struct AuthArgs {
     /// Holds the secret that nodes, controllers and operators share (or set STRIPEWELL_SECRET)
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
@@ -44,18 +44,18 @@ pub struct Args {
 
 /// The credentials of this process. It has no `Debug`, so that it cannot be logged.
 #[derive(Clone)]
-pub struct Keys {
+pub struct Credentials {
     secret: Option<hmac::Key>,
     password: Option<Arc<str>>,
-    tls: Option<Tls>,
+    tls: Option<TlsConfig>,
     insecure: bool,
 }
 
-impl Args {
+impl AuthArgs {
     /// Reads and checks the credentials.
-    pub fn load(&self) -> anyhow::Result<Keys> {
-        let secret = credential(self.secret_file.as_deref(), "--secret-file", SECRET)?;
-        let password = credential(self.password_file.as_deref(), "--password-file", PASSWORD)?;
+    pub fn load(&self) -> anyhow::Result<Credentials> {
+        let secret = credential(self.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
+        let password = credential(self.password_file.as_deref(), "--password-file", PASSWORD_VAR)?;
         if let Some(secret) = &secret {
             ensure!(
                 secret.len() >= MIN_SECRET_BYTES,
@@ -69,10 +69,10 @@ impl Args {
             );
         }
         let identity = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
-        Ok(Keys {
+        Ok(Credentials {
             secret: secret.map(|secret| hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes())),
             password: password.map(Arc::from),
-            tls: self.tls_ca.as_deref().map(|ca| Tls::load(ca, identity)).transpose()?,
+            tls: self.tls_ca.as_deref().map(|ca| TlsConfig::load(ca, identity)).transpose()?,
             insecure: self.insecure,
         })
     }
@@ -117,14 +117,14 @@ pub fn warn_if_public(file: &Path) {
     }
 }
 
-impl Keys {
+impl Credentials {
     /// What clients must give to `AUTH`, if anything.
     pub fn password(&self) -> Option<&str> {
         self.password.as_deref()
     }
 
     /// How to speak TLS, if this process does.
-    pub fn tls(&self) -> Option<&Tls> {
+    pub fn tls(&self) -> Option<&TlsConfig> {
         self.tls.as_ref()
     }
 
@@ -145,7 +145,7 @@ impl Keys {
         if self.secret.is_none() && self.exposes(address) {
             bail!(
                 "anyone who can reach {address} could join the cluster and read its data: \
-                 give a cluster secret by --secret-file or {SECRET}, or pass --insecure"
+                 give a cluster secret by --secret-file or {SECRET_VAR}, or pass --insecure"
             );
         }
         Ok(())
@@ -156,7 +156,7 @@ impl Keys {
         if self.password.is_none() && self.exposes(address) {
             bail!(
                 "anyone who can reach {address} could read and write every key: \
-                 give a client password by --password-file or {PASSWORD}, or pass --insecure"
+                 give a client password by --password-file or {PASSWORD_VAR}, or pass --insecure"
             );
         }
         if self.password().is_some_and(|it| it.len() < MIN_SECRET_BYTES) && self.exposes(address) {

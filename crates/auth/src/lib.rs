@@ -27,12 +27,12 @@ use anyhow::anyhow;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 pub use acceptor::accept_all;
-pub use handshake::{Handshake, Refusal, Role};
-pub use keys::{Args, Keys, PASSWORD, SECRET, warn_if_public};
-pub use limits::{HANDSHAKE_TIMEOUT, MAX_STRANGER_BYTES, PortLimits};
+pub use handshake::{Handshake, HandshakeError, ProcessRole};
+pub use keys::{AuthArgs, Credentials, PASSWORD_VAR, SECRET_VAR, warn_if_public};
+pub use limits::{HANDSHAKE_TIMEOUT, MAX_UNAUTHENTICATED_BYTES, PortLimits};
 pub use pending::PendingConnections;
 pub use session_tls::SessionKey;
-pub use stream::{Admitted, Listener, Stream, connect, connect_as_client};
+pub use stream::{AuthListener, AuthenticatedConn, BoxedStream, connect, connect_as_client};
 pub use tls::{channel_binding, explain};
 
 /// The most connections that one port takes in one turn of its loop.

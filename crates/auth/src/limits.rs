@@ -14,9 +14,9 @@ const AUTH_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an HTTP client has to send its request and take the response.
 const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
 /// All that a node reads from a stranger. It has room for a TLS handshake and one whole record.
-pub const MAX_STRANGER_BYTES: usize = 24 << 10;
+pub const MAX_UNAUTHENTICATED_BYTES: usize = 24 << 10;
 /// That, and the state of TLS.
-const STRANGER_MEMORY_BYTES: u64 = 32 << 10;
+const UNAUTHENTICATED_MEMORY_BYTES: u64 = 32 << 10;
 const MAX_IDLE: usize = 1024;
 /// Those beyond [`MAX_IDLE`] wait to be read. Their input is still in the kernel.
 const MAX_TOTAL: usize = 8192;
@@ -77,6 +77,6 @@ impl PortLimits {
 
 /// As many as fit into a 64th of a node's memory, but enough to outlast a round trip in a flood.
 fn started_within(memory_bytes: Option<u64>) -> usize {
-    let fit = memory_bytes.unwrap_or(u64::MAX) / 64 / STRANGER_MEMORY_BYTES;
+    let fit = memory_bytes.unwrap_or(u64::MAX) / 64 / UNAUTHENTICATED_MEMORY_BYTES;
     fit.clamp(256, MAX_TOTAL as u64) as usize
 }

@@ -21,10 +21,10 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use cluster::Instant;
-use runtime::logging::Throttle;
+use cluster::MonoTime;
+use runtime::logging::LogThrottle;
 
-use self::fair_queue::{FairQueue, Source};
+use self::fair_queue::{FairQueue, SourceAddress};
 use crate::limits::PortLimits;
 
 /// The longest slice, unless the port's shortest is longer.
@@ -41,7 +41,7 @@ const BEHIND: u64 = 1 << 63;
 /// Connections are named by numbers, which must rise with the time of their arrival.
 pub struct PendingConnections {
     limits: PortLimits,
-    entries: BTreeMap<usize, Entry>,
+    entries: BTreeMap<usize, PendingEntry>,
     /// Those that have sent nothing, oldest first.
     silent: FairQueue,
     /// Those that have been read, and so may hold memory, least recently read first.
@@ -49,14 +49,14 @@ pub struct PendingConnections {
     /// Those that have input. One that has started is in both queues.
     ready: FairQueue,
     next_position: u64,
-    slice_ends: Option<Instant>,
-    last_slice_ended: Instant,
-    warnings: Throttle,
+    slice_ends: Option<MonoTime>,
+    last_slice_ended: MonoTime,
+    warnings: LogThrottle,
 }
 
-struct Entry {
-    source: Source,
-    arrived: Instant,
+struct PendingEntry {
+    source: SourceAddress,
+    arrived: MonoTime,
     reads: u32,
     /// Its position among the silent until it has input, and among the started once it is read.
     position: Option<u64>,
@@ -74,19 +74,21 @@ impl PendingConnections {
             ready: FairQueue::default(),
             next_position: 0,
             slice_ends: None,
-            last_slice_ended: Instant::default(),
-            warnings: Throttle::default(),
+            last_slice_ended: MonoTime::default(),
+            warnings: LogThrottle::default(),
         }
     }
 
     /// Adds a connection. Call [`Self::next_to_close`] before the next is added.
-    pub fn insert(&mut self, id: usize, from: IpAddr, now: Instant) {
-        let source = Source::of(from);
+    pub fn insert(&mut self, id: usize, from: IpAddr, now: MonoTime) {
+        let source = SourceAddress::of(from);
         self.next_position += 1;
         self.silent.insert(source, self.next_position, id);
         let position = Some(self.next_position);
-        self.entries
-            .insert(id, Entry { source, arrived: now, reads: 0, position, ready_position: None });
+        self.entries.insert(
+            id,
+            PendingEntry { source, arrived: now, reads: 0, position, ready_position: None },
+        );
     }
 
     /// Forgets a connection, if it is here.
@@ -114,14 +116,14 @@ impl PendingConnections {
     ///
     /// A slice lasts half as long as that other work did. So a flood adds little to the latency of
     /// a loop with short turns, and one with long turns still lets many callers in at a time.
-    pub fn next_ready(&mut self, now: Instant) -> Option<usize> {
+    pub fn next_ready(&mut self, now: MonoTime) -> Option<usize> {
         let share = ((now - self.last_slice_ended) / 2).min(MAX_SLICE).max(self.limits.min_slice);
         let has_time = now < *self.slice_ends.get_or_insert(now + share);
         let Some((first, last)) = has_time.then(|| self.ready.next_in_turn()).flatten() else {
             (self.slice_ends, self.last_slice_ended) = (None, now);
             return None;
         };
-        let Entry { reads, arrived, .. } = self.entries[&first];
+        let PendingEntry { reads, arrived, .. } = self.entries[&first];
         let id = if reads == 0 && now - arrived > MAX_WAIT_IN_ORDER { last } else { first };
         let entry = self.entries.get_mut(&id).expect("every queued connection has an entry");
         self.ready.remove(entry.source, entry.ready_position.take());
@@ -134,7 +136,7 @@ impl PendingConnections {
 
     /// A connection to close, and then remove: it is out of time, or a bound has been passed.
     /// `spare_files` are those that the port may use for now, beyond its own.
-    pub fn next_to_close(&mut self, now: Instant, spare_files: usize) -> Option<usize> {
+    pub fn next_to_close(&mut self, now: MonoTime, spare_files: usize) -> Option<usize> {
         let (&oldest, entry) = self.entries.first_key_value()?;
         if entry.arrived + self.limits.timeout <= now {
             return Some(oldest);
@@ -163,10 +165,10 @@ impl PendingConnections {
     }
 
     /// When there is next something to do. It has passed if a connection is ready.
-    pub fn deadline(&self) -> Option<Instant> {
+    pub fn deadline(&self) -> Option<MonoTime> {
         let (_, oldest) = self.entries.first_key_value()?;
         Some(if self.ready.len() > 0 {
-            Instant::default()
+            MonoTime::default()
         } else {
             oldest.arrived + self.limits.timeout
         })

@@ -68,7 +68,11 @@ impl SessionKey {
         if *shown == self.0.cert[0] { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
     }
 
-    fn check_signature(&self, message: &[u8], signature: &DigitallySignedStruct) -> Verdict {
+    fn check_signature(
+        &self,
+        message: &[u8],
+        signature: &DigitallySignedStruct,
+    ) -> SignatureResult {
         let algorithms = &PROVIDER.signature_verification_algorithms;
         verify_tls13_signature_with_raw_key(
             message,
@@ -79,7 +83,7 @@ impl SessionKey {
     }
 }
 
-type Verdict = Result<HandshakeSignatureValid, Error>;
+type SignatureResult = Result<HandshakeSignatureValid, Error>;
 
 /// The methods that rustls's two verifiers have in common.
 macro_rules! verify_signatures {
@@ -89,7 +93,7 @@ macro_rules! verify_signatures {
             _: &[u8],
             _: &CertificateDer<'_>,
             _: &DigitallySignedStruct,
-        ) -> Verdict {
+        ) -> SignatureResult {
             Err(CertificateError::BadSignature.into())
         }
 
@@ -98,7 +102,7 @@ macro_rules! verify_signatures {
             message: &[u8],
             _: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
-        ) -> Verdict {
+        ) -> SignatureResult {
             self.check_signature(message, signature)
         }
 

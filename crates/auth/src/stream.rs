@@ -6,45 +6,45 @@ use std::sync::Mutex;
 
 use anyhow::Context;
 use runtime::clock;
-use runtime::logging::Throttle;
+use runtime::logging::LogThrottle;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::handshake::Pass;
+use crate::handshake::AuthenticatedPeer;
 use crate::{
-    HANDSHAKE_TIMEOUT, Handshake, Keys, PortLimits, Refusal, Role, accept_all, channel_binding,
-    explain,
+    Credentials, HANDSHAKE_TIMEOUT, Handshake, HandshakeError, PortLimits, ProcessRole, accept_all,
+    channel_binding, explain,
 };
 
 /// A connection, with or without TLS. Flush it after writing.
-pub type Stream = Box<dyn Duplex>;
+pub type BoxedStream = Box<dyn DuplexIo>;
 
 /// Bytes both ways.
-pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub trait DuplexIo: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> DuplexIo for T {}
 
 /// A connection that has shown the cluster secret.
-pub struct Admitted {
+pub struct AuthenticatedConn {
     /// A node or an operator.
-    pub role: Role,
+    pub role: ProcessRole,
     /// Where it came from.
     pub address: SocketAddr,
     /// What follows the handshake.
-    pub stream: Stream,
+    pub stream: BoxedStream,
 }
 
 /// A controller's door.
-pub struct Listener {
+pub struct AuthListener {
     socket: TcpListener,
-    credentials: Keys,
+    credentials: Credentials,
 }
 
-impl Listener {
+impl AuthListener {
     /// Listens, if the credentials allow it there.
-    pub fn bind(address: SocketAddr, credentials: Keys) -> anyhow::Result<Self> {
+    pub fn bind(address: SocketAddr, credentials: Credentials) -> anyhow::Result<Self> {
         credentials.require_secret(address)?;
         Ok(Self {
             socket: TcpListener::from_std(super::listen(address, "--listen")?)?,
@@ -58,9 +58,9 @@ impl Listener {
     }
 
     /// Passes on each that gets through, for ever. The rest are logged and closed.
-    pub async fn run<F: Future<Output = ()>>(self, pass_on: impl Fn(Admitted) -> F) {
+    pub async fn run<F: Future<Output = ()>>(self, pass_on: impl Fn(AuthenticatedConn) -> F) {
         let (credentials, pass_on, warnings) =
-            (&self.credentials, &pass_on, &Mutex::new(Throttle::default()));
+            (&self.credentials, &pass_on, &Mutex::new(LogThrottle::default()));
         let serve = |socket, address| async move {
             let error = match authenticate(socket, address, credentials).await {
                 Ok(admitted) => return pass_on(admitted).await,
@@ -85,32 +85,32 @@ fn has_hung_up(error: &anyhow::Error) -> bool {
 async fn authenticate(
     socket: TcpStream,
     address: SocketAddr,
-    credentials: &Keys,
-) -> anyhow::Result<Admitted> {
-    let (binding, mut stream): (Vec<u8>, Stream) = match credentials.tls() {
+    credentials: &Credentials,
+) -> anyhow::Result<AuthenticatedConn> {
+    let (binding, mut stream): (Vec<u8>, BoxedStream) = match credentials.tls() {
         Some(tls) => {
             let stream = TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explained)?;
             (channel_binding(stream.get_ref().1)?.into(), Box::new(stream))
         }
         None => (Vec::new(), Box::new(socket)),
     };
-    let mut handshake = Handshake::accept(Role::Controller, None, credentials, &binding);
+    let mut handshake = Handshake::accept(ProcessRole::Controller, None, credentials, &binding);
     let role = finish(&mut handshake, Vec::new(), &mut stream).await?;
     if let Some(key) = handshake.session_key() {
         stream =
             Box::new(TlsAcceptor::from(key.server()).accept(stream).await.map_err(intercepted)?);
     }
-    Ok(Admitted { role, address, stream })
+    Ok(AuthenticatedConn { role, address, stream })
 }
 
 /// Connects to a controller, as an operator.
-pub async fn connect(address: &str, credentials: &Keys) -> anyhow::Result<Stream> {
+pub async fn connect(address: &str, credentials: &Credentials) -> anyhow::Result<BoxedStream> {
     let connected = with_handshake_timeout(async {
         let (binding, mut stream) = dial(address, credentials).await?;
         let mut hello = Vec::new();
         let mut handshake = Handshake::dial(
-            Role::Operator,
-            Role::Controller,
+            ProcessRole::Operator,
+            ProcessRole::Controller,
             address,
             credentials,
             &binding,
@@ -127,12 +127,15 @@ pub async fn connect(address: &str, credentials: &Keys) -> anyhow::Result<Stream
 }
 
 /// Connects to a node's client port. `AUTH` is left to the caller.
-pub async fn connect_as_client(address: &str, credentials: &Keys) -> anyhow::Result<Stream> {
+pub async fn connect_as_client(
+    address: &str,
+    credentials: &Credentials,
+) -> anyhow::Result<BoxedStream> {
     let connected = with_handshake_timeout(dial(address, credentials)).await;
     Ok(connected.with_context(|| format!("cannot talk to the node at {address}"))?.1)
 }
 
-async fn dial(address: &str, credentials: &Keys) -> anyhow::Result<(Vec<u8>, Stream)> {
+async fn dial(address: &str, credentials: &Credentials) -> anyhow::Result<(Vec<u8>, BoxedStream)> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let Some(tls) = credentials.tls() else { return Ok((Vec::new(), Box::new(socket))) };
@@ -150,20 +153,20 @@ fn explained(error: io::Error) -> anyhow::Error {
 
 fn intercepted(error: io::Error) -> anyhow::Error {
     let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
-    if is_tls { Refusal::Intercepted.into() } else { error.into() }
+    if is_tls { HandshakeError::Intercepted.into() } else { error.into() }
 }
 
 /// Reads no further than the handshake goes, so that nothing need be handed on.
 async fn finish(
     handshake: &mut Handshake,
     mut output: Vec<u8>,
-    stream: &mut Stream,
-) -> anyhow::Result<Role> {
+    stream: &mut BoxedStream,
+) -> anyhow::Result<ProcessRole> {
     let mut outcome = Ok(None);
     loop {
         let sent = async { stream.write_all(&output).await.and(stream.flush().await) }.await;
         output.clear();
-        let pass: Option<Pass> = outcome?;
+        let pass: Option<AuthenticatedPeer> = outcome?;
         sent?;
         if let Some(pass) = pass {
             return Ok(pass.role);

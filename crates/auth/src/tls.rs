@@ -14,12 +14,12 @@ use rustls::{ClientConfig, ConnectionCommon, RootCertStore, ServerConfig};
 
 /// How to dial, and how to accept if there is a certificate.
 #[derive(Clone)]
-pub struct Tls {
+pub struct TlsConfig {
     client: Arc<ClientConfig>,
     server: Option<Arc<ServerConfig>>,
 }
 
-impl Tls {
+impl TlsConfig {
     /// Reads the authorities, and a certificate with its key.
     pub(crate) fn load(ca: &Path, identity: Option<(&Path, &Path)>) -> anyhow::Result<Self> {
         let provider = provider();

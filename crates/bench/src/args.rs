@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 ///
 /// Ends with 1 if an answer was wrong, and with 2 if a request was never answered.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Args {
+pub struct BenchArgs {
     /// Any node's client address, or several
     #[arg(long, default_value = "127.0.0.1:7000", value_delimiter = ',', value_name = "HOST:PORT")]
     pub(crate) at: Vec<String>,
     /// What to do, in order
     #[arg(long, default_value = "load,run", value_delimiter = ',')]
-    pub(crate) phases: Vec<Phase>,
+    pub(crate) phases: Vec<BenchPhase>,
     #[command(flatten)]
     pub(crate) data: DataArgs,
     #[command(flatten)]
@@ -31,7 +31,7 @@ pub struct Args {
 /// One step of a benchmark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Phase {
+pub enum BenchPhase {
     /// Write every key once
     Load,
     /// Read and write for --duration
@@ -42,7 +42,7 @@ pub enum Phase {
     Verify,
 }
 
-impl Phase {
+impl BenchPhase {
     pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Load => "load",

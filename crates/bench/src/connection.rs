@@ -6,20 +6,20 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use resp::Reply;
+use resp::RespReply;
 
-use crate::dial::{Address, Dialer, Stream};
-use crate::examiner::{Attempt, Examiner, Request};
+use crate::dial::{BenchStream, Dialer, NodeAddress};
+use crate::examiner::{BenchRequest, ReplyVerifier, SentRequest};
 
-const READ_ROOM: usize = 8 << 10;
+const READ_BUFFER_BYTES: usize = 8 << 10;
 
 /// The `WAIT` that follows a batch's writes.
-pub(crate) struct Wait {
+pub(crate) struct WaitCommand {
     replicas: i64,
     request: Vec<u8>,
 }
 
-impl Wait {
+impl WaitCommand {
     pub fn new(replicas: u32, timeout: Duration) -> Self {
         let mut request = Vec::new();
         let words = ["WAIT".to_owned(), replicas.to_string(), timeout.as_millis().to_string()];
@@ -29,32 +29,32 @@ impl Wait {
 }
 
 /// What the next reply answers.
-enum Awaited {
+enum AwaitedReply {
     Greeting,
-    Attempt(Attempt),
+    Attempt(SentRequest),
     /// A write that counts only after the `WAIT` behind it.
-    Unconfirmed(Attempt),
+    Unconfirmed(SentRequest),
     Wait {
         replicas: i64,
     },
 }
 
-pub(crate) struct Connection {
-    stream: Box<dyn Stream>,
+pub(crate) struct BenchConn {
+    stream: Box<dyn BenchStream>,
     output: Vec<u8>,
     written: usize,
     input: Vec<u8>,
     filled: usize,
-    awaited: VecDeque<Awaited>,
+    awaited: VecDeque<AwaitedReply>,
     /// Writes that were applied, with their replies, until `WAIT` answers.
-    unconfirmed: Vec<(Attempt, Reply<'static>)>,
+    unconfirmed: Vec<(SentRequest, RespReply<'static>)>,
     /// Since when it has awaited a reply and had none.
     pub silent_since: Instant,
 }
 
-impl Connection {
+impl BenchConn {
     pub fn open(
-        address: &Address,
+        address: &NodeAddress,
         dialer: &Dialer,
         registry: &Registry,
         token: Token,
@@ -68,7 +68,7 @@ impl Connection {
             written: 0,
             input: Vec::new(),
             filled: 0,
-            awaited: VecDeque::from([Awaited::Greeting]),
+            awaited: VecDeque::from([AwaitedReply::Greeting]),
             unconfirmed: Vec::new(),
             silent_since: Instant::now(),
         })
@@ -79,7 +79,7 @@ impl Connection {
     }
 
     pub fn is_greeted(&self) -> bool {
-        !matches!(self.awaited.front(), Some(Awaited::Greeting))
+        !matches!(self.awaited.front(), Some(AwaitedReply::Greeting))
     }
 
     /// How many replies it awaits.
@@ -89,40 +89,40 @@ impl Connection {
 
     pub fn send(
         &mut self,
-        batch: impl Iterator<Item = Request>,
-        wait: Option<&Wait>,
-        verifier: &mut Examiner,
+        batch: impl Iterator<Item = BenchRequest>,
+        wait: Option<&WaitCommand>,
+        verifier: &mut ReplyVerifier,
         now: Instant,
     ) -> io::Result<()> {
         let mut owed_wait = None;
         for request in batch {
             let attempt = verifier.encode(request, now, &mut self.output);
-            if wait.is_some() && matches!(attempt, Attempt::Write(..)) {
+            if wait.is_some() && matches!(attempt, SentRequest::Write(..)) {
                 owed_wait = wait;
-                self.awaited.push_back(Awaited::Unconfirmed(attempt));
+                self.awaited.push_back(AwaitedReply::Unconfirmed(attempt));
             } else {
-                self.awaited.push_back(Awaited::Attempt(attempt));
+                self.awaited.push_back(AwaitedReply::Attempt(attempt));
             }
         }
-        if let Some(Wait { replicas, request }) = owed_wait {
+        if let Some(WaitCommand { replicas, request }) = owed_wait {
             self.output.extend_from_slice(request);
-            self.awaited.push_back(Awaited::Wait { replicas: *replicas });
+            self.awaited.push_back(AwaitedReply::Wait { replicas: *replicas });
         }
         self.silent_since = now;
         until_blocked(self.write())
     }
 
-    pub fn handle_ready(&mut self, verifier: &mut Examiner) -> io::Result<()> {
+    pub fn handle_ready(&mut self, verifier: &mut ReplyVerifier) -> io::Result<()> {
         until_blocked(self.write())?;
         until_blocked(self.read(verifier))?;
         // Reading may have finished a TLS handshake that held the output up.
         until_blocked(self.write())
     }
 
-    pub fn abandon(self, cause: &str, verifier: &mut Examiner) {
+    pub fn abandon(self, cause: &str, verifier: &mut ReplyVerifier) {
         let sent = self.awaited.into_iter().filter_map(|awaited| match awaited {
-            Awaited::Attempt(attempt) | Awaited::Unconfirmed(attempt) => Some(attempt),
-            Awaited::Greeting | Awaited::Wait { .. } => None,
+            AwaitedReply::Attempt(attempt) | AwaitedReply::Unconfirmed(attempt) => Some(attempt),
+            AwaitedReply::Greeting | AwaitedReply::Wait { .. } => None,
         });
         let applied = self.unconfirmed.into_iter().map(|(attempt, _)| attempt);
         applied.chain(sent).for_each(|attempt| verifier.handle_timeout(attempt, cause));
@@ -141,9 +141,10 @@ impl Connection {
     }
 
     /// Stops at the last awaited reply, which spares a system call that would find nothing.
-    fn read(&mut self, verifier: &mut Examiner) -> io::Result<()> {
+    fn read(&mut self, verifier: &mut ReplyVerifier) -> io::Result<()> {
         loop {
-            let wanted = self.filled + READ_ROOM.max(self.filled).max(self.awaited.len() << 11);
+            let wanted =
+                self.filled + READ_BUFFER_BYTES.max(self.filled).max(self.awaited.len() << 11);
             if self.input.len() < wanted {
                 self.input.resize(wanted, 0);
             }
@@ -158,25 +159,30 @@ impl Connection {
         }
     }
 
-    fn take_replies(&mut self, verifier: &mut Examiner) -> io::Result<()> {
+    fn take_replies(&mut self, verifier: &mut ReplyVerifier) -> io::Result<()> {
         let now = Instant::now();
         let mut rest = &self.input[..self.filled];
-        while let Some((reply, length)) = Reply::parse(rest).map_err(io::Error::other)? {
+        while let Some((reply, length)) = RespReply::parse(rest).map_err(io::Error::other)? {
             rest = &rest[length..];
             self.silent_since = now;
             match (self.awaited.pop_front(), reply) {
-                (Some(Awaited::Greeting), Reply::Simple(_)) => {}
-                (Some(Awaited::Greeting) | None, _) => return Err(ErrorKind::InvalidData.into()),
-                (Some(Awaited::Unconfirmed(write)), Reply::Simple(b"OK")) => {
-                    self.unconfirmed.push((write, Reply::Simple(b"OK")));
+                (Some(AwaitedReply::Greeting), RespReply::Simple(_)) => {}
+                (Some(AwaitedReply::Greeting) | None, _) => {
+                    return Err(ErrorKind::InvalidData.into());
                 }
-                (Some(Awaited::Unconfirmed(write)), Reply::Integer(deleted)) => {
-                    self.unconfirmed.push((write, Reply::Integer(deleted)));
+                (Some(AwaitedReply::Unconfirmed(write)), RespReply::Simple(b"OK")) => {
+                    self.unconfirmed.push((write, RespReply::Simple(b"OK")));
                 }
-                (Some(Awaited::Attempt(attempt) | Awaited::Unconfirmed(attempt)), reply) => {
+                (Some(AwaitedReply::Unconfirmed(write)), RespReply::Integer(deleted)) => {
+                    self.unconfirmed.push((write, RespReply::Integer(deleted)));
+                }
+                (
+                    Some(AwaitedReply::Attempt(attempt) | AwaitedReply::Unconfirmed(attempt)),
+                    reply,
+                ) => {
                     verifier.handle_reply(attempt, &reply, now);
                 }
-                (Some(Awaited::Wait { replicas }), reply) => {
+                (Some(AwaitedReply::Wait { replicas }), reply) => {
                     for (write, applied) in self.unconfirmed.drain(..) {
                         if reply.as_integer() >= Some(replicas) {
                             verifier.handle_reply(write, &applied, now);

@@ -18,13 +18,13 @@ const MIN_VALUE_BYTES: usize = 2 * STAMP_BYTES;
 
 /// A key, by its rank in popularity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Key(pub u32);
+pub(crate) struct KeyRank(pub u32);
 
 /// Counts the writes to one key, in the order in which they were sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Version(pub u32);
+pub(crate) struct WriteVersion(pub u32);
 
-impl Version {
+impl WriteVersion {
     /// Whatever an earlier benchmark left.
     pub const EARLIER: Self = Self(0);
 }
@@ -63,7 +63,7 @@ impl Dataset {
         self.blank_name.len()
     }
 
-    pub fn name<'a>(&self, key: Key, name: &'a mut Vec<u8>) -> &'a [u8] {
+    pub fn name<'a>(&self, key: KeyRank, name: &'a mut Vec<u8>) -> &'a [u8] {
         name.clone_from(&self.blank_name);
         let mut rest = key.0;
         for digit in name.iter_mut().rev() {
@@ -77,14 +77,14 @@ impl Dataset {
     }
 
     /// A number from 0 to 1 that is fixed for the key and unrelated to its length.
-    pub fn stable_hash(&self, key: Key) -> f64 {
+    pub fn stable_hash(&self, key: KeyRank) -> f64 {
         fraction(mix(!self.identity(key)))
     }
 
     pub fn value<'a>(
         &self,
-        key: Key,
-        version: Version,
+        key: KeyRank,
+        version: WriteVersion,
         rng: &mut impl Rng,
         value: &'a mut Vec<u8>,
     ) -> &'a [u8] {
@@ -102,7 +102,7 @@ impl Dataset {
     }
 
     /// Which write made `value`, or `None` if no write to `key` could have.
-    pub fn version_of(&self, key: Key, value: &[u8]) -> Option<Version> {
+    pub fn version_of(&self, key: KeyRank, value: &[u8]) -> Option<WriteVersion> {
         let (stamp, body) = value.split_first_chunk().filter(|_| value.len() >= MIN_VALUE_BYTES)?;
         let stamp = u64::from_le_bytes(*stamp);
         let (words, tail) = body.as_chunks();
@@ -113,14 +113,18 @@ impl Dataset {
         let intact = damage.fold(0, |all, bits| all | bits) == 0
             && noise.next()?.to_le_bytes().starts_with(tail);
         let ours = stamp as u32 == self.writer;
-        intact.then_some(if ours { Version((stamp >> 32) as u32) } else { Version::EARLIER })
+        intact.then_some(if ours {
+            WriteVersion((stamp >> 32) as u32)
+        } else {
+            WriteVersion::EARLIER
+        })
     }
 
-    fn identity(&self, key: Key) -> u64 {
+    fn identity(&self, key: KeyRank) -> u64 {
         mix(self.salt ^ u64::from(key.0))
     }
 
-    fn noise(&self, key: Key, stamp: u64, length: usize) -> impl Iterator<Item = u64> {
+    fn noise(&self, key: KeyRank, stamp: u64, length: usize) -> impl Iterator<Item = u64> {
         let mut state = mix(mix(self.identity(key) ^ stamp) ^ length as u64);
         std::iter::repeat_with(move || {
             state = state.wrapping_add(0x9E37_79B9_7F4A_7C15);
@@ -156,40 +160,41 @@ mod tests {
         Dataset::new(&Line::parse_from(["bench"]).data).unwrap()
     }
 
-    fn value(dataset: &Dataset, key: Key) -> Vec<u8> {
-        dataset.value(key, Version(5), &mut rand::rng(), &mut Vec::new()).to_vec()
+    fn value(dataset: &Dataset, key: KeyRank) -> Vec<u8> {
+        dataset.value(key, WriteVersion(5), &mut rand::rng(), &mut Vec::new()).to_vec()
     }
 
     #[test]
     fn names_are_padded_to_length() {
-        assert_eq!(dataset().name(Key(1070), &mut Vec::new()), b"bench:000000000000001070");
+        assert_eq!(dataset().name(KeyRank(1070), &mut Vec::new()), b"bench:000000000000001070");
     }
 
     #[test]
     fn a_value_tells_its_version_and_is_earlier_to_another_process() {
         let (ours, theirs) = (dataset(), dataset());
-        let value = value(&ours, Key(1));
-        assert_eq!(ours.version_of(Key(1), &value), Some(Version(5)));
-        assert_eq!(theirs.version_of(Key(1), &value), Some(Version::EARLIER));
+        let value = value(&ours, KeyRank(1));
+        assert_eq!(ours.version_of(KeyRank(1), &value), Some(WriteVersion(5)));
+        assert_eq!(theirs.version_of(KeyRank(1), &value), Some(WriteVersion::EARLIER));
     }
 
     #[test]
     fn any_flipped_byte_any_cut_and_any_other_key_is_noticed() {
         let dataset = dataset();
-        let value = value(&dataset, Key(1));
-        assert_eq!(dataset.version_of(Key(2), &value), None);
+        let value = value(&dataset, KeyRank(1));
+        assert_eq!(dataset.version_of(KeyRank(2), &value), None);
         for at in 0..value.len() {
             let mut flipped = value.clone();
             flipped[at] ^= 1;
-            assert_eq!(dataset.version_of(Key(1), &flipped), None);
-            assert_eq!(dataset.version_of(Key(1), &value[..at]), None);
+            assert_eq!(dataset.version_of(KeyRank(1), &flipped), None);
+            assert_eq!(dataset.version_of(KeyRank(1), &value[..at]), None);
         }
     }
 
     #[test]
     fn lengths_are_log_uniform() {
         let dataset = dataset();
-        let mut lengths: Vec<_> = (0..20_000).map(|key| value(&dataset, Key(key)).len()).collect();
+        let mut lengths: Vec<_> =
+            (0..20_000).map(|key| value(&dataset, KeyRank(key)).len()).collect();
         lengths.sort_unstable();
         assert!(lengths[0] >= 100 && lengths[19_999] <= 4096);
         assert!((580..710).contains(&lengths[10_000]), "the median is the geometric mean, 640");

@@ -12,15 +12,15 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 use crate::args::ClientArgs;
 
-pub(crate) trait Stream: Read + Write + Send {}
+pub(crate) trait BenchStream: Read + Write + Send {}
 
-impl<S: Read + Write + Send> Stream for S {}
+impl<S: Read + Write + Send> BenchStream for S {}
 
 /// A node's `host:port`, as the cluster spells it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Address(pub String);
+pub(crate) struct NodeAddress(pub String);
 
-impl Address {
+impl NodeAddress {
     pub fn host(&self) -> &str {
         self.0.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
     }
@@ -57,9 +57,9 @@ impl Dialer {
 
     pub fn wrap(
         &self,
-        socket: impl Stream + 'static,
-        address: &Address,
-    ) -> io::Result<Box<dyn Stream>> {
+        socket: impl BenchStream + 'static,
+        address: &NodeAddress,
+    ) -> io::Result<Box<dyn BenchStream>> {
         let Some(config) = &self.tls else { return Ok(Box::new(socket)) };
         let name = ServerName::try_from(address.host().to_owned()).map_err(io::Error::other)?;
         let session = ClientConnection::new(config.clone(), name).map_err(io::Error::other)?;

@@ -7,42 +7,42 @@ use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
-use crate::args::{Args, Phase};
+use crate::args::{BenchArgs, BenchPhase};
 use crate::dial::Dialer;
-use crate::map::MapWatch;
-use crate::plan::Plan;
-use crate::report::{PhaseReport, Report, Tally, add_at};
-use crate::source::Source;
-use crate::worker::{Interval, Worker};
+use crate::map::SlotMapWatcher;
+use crate::plan::PhasePlan;
+use crate::report::{BenchReport, PhaseReport, RequestStats, add_at};
+use crate::source::RequestSource;
+use crate::worker::{IntervalStats, Worker};
 use crate::workload::{Workload, unix_ms, until};
 
-pub(crate) fn drive(args: &Args) -> anyhow::Result<Report> {
+pub(crate) fn drive(args: &BenchArgs) -> anyhow::Result<BenchReport> {
     let workload = Workload::new(args)?;
     let dialer = Arc::new(Dialer::new(&args.client)?);
-    let watch = MapWatch::start(&args.at, dialer.clone())?;
+    let watch = SlotMapWatcher::start(&args.at, dialer.clone())?;
     let phases = args.phases.iter().map(|&phase| {
-        let plan = Plan::new(phase, args, watch.latest().len(), dialer.clone());
-        Driver { phase, args, workload: &workload, watch: &watch, plan: &plan }.run()
+        let plan = PhasePlan::new(phase, args, watch.latest().len(), dialer.clone());
+        PhaseDriver { phase, args, workload: &workload, watch: &watch, plan: &plan }.run()
     });
-    Ok(Report { phases: phases.collect::<anyhow::Result<_>>()? })
+    Ok(BenchReport { phases: phases.collect::<anyhow::Result<_>>()? })
 }
 
-struct Driver<'a> {
-    phase: Phase,
-    args: &'a Args,
+struct PhaseDriver<'a> {
+    phase: BenchPhase,
+    args: &'a BenchArgs,
     workload: &'a Workload,
-    watch: &'a MapWatch,
-    plan: &'a Plan,
+    watch: &'a SlotMapWatcher,
+    plan: &'a PhasePlan,
 }
 
-impl Driver<'_> {
+impl PhaseDriver<'_> {
     fn run(&self) -> anyhow::Result<PhaseReport> {
         let Self { phase, args, workload, watch, plan } = *self;
         let workers = thread::scope(|scope| {
             let connect = |_| scope.spawn(|| Worker::connect(plan, workload, watch));
             join((0..plan.threads).map(connect).collect())
         })?;
-        if let (Phase::Run, Some(moment)) = (phase, args.traffic.start_at) {
+        if let (BenchPhase::Run, Some(moment)) = (phase, args.traffic.start_at) {
             thread::sleep(until(moment));
         }
 
@@ -51,7 +51,7 @@ impl Driver<'_> {
             let (out, intervals) = channel();
             let mut threads = Vec::new();
             for (index, worker) in workers.into_iter().enumerate() {
-                let source = Source::new(phase, args, workload, plan, index, start)?;
+                let source = RequestSource::new(phase, args, workload, plan, index, start)?;
                 let out = out.clone();
                 threads.push(scope.spawn(move || worker.run(source, start, &out)));
             }
@@ -60,18 +60,18 @@ impl Driver<'_> {
             join(threads)?;
             anyhow::Ok(timeline)
         })?;
-        let length = if phase == Phase::Run { args.traffic.duration } else { start.elapsed() };
+        let length = if phase == BenchPhase::Run { args.traffic.duration } else { start.elapsed() };
         Ok(PhaseReport::new(phase, started_unix_ms, length, plan.interval, timeline))
     }
 
-    fn gather(&self, intervals: Receiver<Interval>, start: Instant) -> Vec<Tally> {
+    fn gather(&self, intervals: Receiver<IntervalStats>, start: Instant) -> Vec<RequestStats> {
         let bar = self.progress_bar();
         let (mut timeline, mut answered) = (Vec::new(), 0);
-        for Interval { index, stats } in intervals {
+        for IntervalStats { index, stats } in intervals {
             add_at(&mut timeline, index, &stats);
             answered += stats.answered();
             let elapsed_ms = start.elapsed().as_millis() as u64;
-            bar.set_position(if self.phase == Phase::Run { elapsed_ms } else { answered });
+            bar.set_position(if self.phase == BenchPhase::Run { elapsed_ms } else { answered });
             bar.set_message(format!("{}/s", HumanCount(answered * 1000 / elapsed_ms.max(1))));
         }
         bar.finish_and_clear();
@@ -82,9 +82,9 @@ impl Driver<'_> {
     fn progress_bar(&self) -> ProgressBar {
         let keys = f64::from(self.args.data.keys.get());
         let length = match self.phase {
-            Phase::Load | Phase::Verify => keys as u64,
-            Phase::Delete => (keys * self.args.data.delete_share) as u64,
-            Phase::Run => self.args.traffic.duration.as_millis() as u64,
+            BenchPhase::Load | BenchPhase::Verify => keys as u64,
+            BenchPhase::Delete => (keys * self.args.data.delete_share) as u64,
+            BenchPhase::Run => self.args.traffic.duration.as_millis() as u64,
         };
         let style = ProgressStyle::with_template("{prefix:6} {bar:40} {percent:>3}%  {msg}");
         let bar = ProgressBar::new(length).with_style(style.expect("the template is valid"));

@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use resp::{Reply, encode_request};
+use resp::{RespReply, encode_request};
 
-use crate::dataset::Key;
-use crate::dial::Address;
-use crate::ledger::{Fate, Floor, Millis, Write, Wrong};
+use crate::dataset::KeyRank;
+use crate::dial::NodeAddress;
+use crate::ledger::{Millis, MinVersion, PendingWrite, WriteOutcome, WrongAnswer};
 use crate::map::Slot;
-use crate::report::Tally;
+use crate::report::RequestStats;
 use crate::workload::Workload;
 
 /// The errors that mean *not applied*. After any other, a write may yet land.
@@ -24,9 +24,9 @@ pub(crate) enum Operation {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Request {
+pub(crate) struct BenchRequest {
     pub operation: Operation,
-    pub key: Key,
+    pub key: KeyRank,
     pub slot: Slot,
     /// When it should have been sent. Its latency runs from here.
     pub due: Instant,
@@ -34,21 +34,21 @@ pub(crate) struct Request {
 }
 
 /// A request on the wire.
-pub(crate) enum Attempt {
-    Read(Request, Floor),
-    Write(Request, Write),
+pub(crate) enum SentRequest {
+    Read(BenchRequest, MinVersion),
+    Write(BenchRequest, PendingWrite),
 }
 
 /// A request that needs another attempt.
-pub(crate) struct Retry {
-    pub request: Request,
-    pub moved_to: Option<Address>,
+pub(crate) struct RetryRequest {
+    pub request: BenchRequest,
+    pub moved_to: Option<NodeAddress>,
 }
 
-pub(crate) struct Examiner<'a> {
+pub(crate) struct ReplyVerifier<'a> {
     pub workload: &'a Workload,
-    pub stats: Tally,
-    pub retries: Vec<Retry>,
+    pub stats: RequestStats,
+    pub retries: Vec<RetryRequest>,
     /// Requests that are neither answered nor given up.
     pub open: usize,
     pub has_given_up: bool,
@@ -57,11 +57,11 @@ pub(crate) struct Examiner<'a> {
     value: Vec<u8>,
 }
 
-impl<'a> Examiner<'a> {
+impl<'a> ReplyVerifier<'a> {
     pub fn new(workload: &'a Workload) -> Self {
         Self {
             workload,
-            stats: Tally::default(),
+            stats: RequestStats::default(),
             retries: Vec::new(),
             open: 0,
             has_given_up: false,
@@ -71,20 +71,25 @@ impl<'a> Examiner<'a> {
         }
     }
 
-    pub fn open(&mut self, operation: Operation, key: Key, due: Instant) -> Request {
+    pub fn open(&mut self, operation: Operation, key: KeyRank, due: Instant) -> BenchRequest {
         self.open += 1;
         let slot = Slot::of(self.workload.dataset.name(key, &mut self.name));
-        Request { operation, key, slot, due, failures: 0 }
+        BenchRequest { operation, key, slot, due, failures: 0 }
     }
 
-    pub fn encode(&mut self, request: Request, now: Instant, out: &mut Vec<u8>) -> Attempt {
+    pub fn encode(
+        &mut self,
+        request: BenchRequest,
+        now: Instant,
+        out: &mut Vec<u8>,
+    ) -> SentRequest {
         let Workload { dataset, oracle, expiry, .. } = self.workload;
         let key = request.key;
         let name = dataset.name(key, &mut self.name);
         match request.operation {
             Operation::Get => {
                 encode_request(out, &[b"GET", name]);
-                Attempt::Read(request, oracle.min_version(key))
+                SentRequest::Read(request, oracle.min_version(key))
             }
             Operation::Set => {
                 let write = oracle.begin(key, self.workload.present_until(now));
@@ -93,31 +98,31 @@ impl<'a> Examiner<'a> {
                     None => encode_request(out, &[b"SET", name, value]),
                     Some([unit, time]) => encode_request(out, &[b"SET", name, value, unit, time]),
                 }
-                Attempt::Write(request, write)
+                SentRequest::Write(request, write)
             }
             Operation::Delete => {
                 encode_request(out, &[b"DEL", name]);
-                Attempt::Write(request, oracle.begin(key, Millis::START))
+                SentRequest::Write(request, oracle.begin(key, Millis::START))
             }
         }
     }
 
-    pub fn handle_reply(&mut self, attempt: Attempt, reply: &Reply, now: Instant) {
-        if let Reply::Error(error) = reply {
+    pub fn handle_reply(&mut self, attempt: SentRequest, reply: &RespReply, now: Instant) {
+        if let RespReply::Error(error) = reply {
             return self.handle_error(attempt, &String::from_utf8_lossy(error));
         }
         let (request, verdict) = match attempt {
-            Attempt::Read(request, min_version) => {
+            SentRequest::Read(request, min_version) => {
                 (request, self.judge(request.key, min_version, reply, now))
             }
-            Attempt::Write(request, write) => {
-                self.workload.oracle.settle(request.key, write, Fate::Saved);
+            SentRequest::Write(request, write) => {
+                self.workload.oracle.settle(request.key, write, WriteOutcome::Saved);
                 let sound = matches!(
                     (request.operation, reply),
-                    (Operation::Set, Reply::Simple(b"OK"))
-                        | (Operation::Delete, Reply::Integer(0 | 1))
+                    (Operation::Set, RespReply::Simple(b"OK"))
+                        | (Operation::Delete, RespReply::Integer(0 | 1))
                 );
-                (request, if sound { Ok(()) } else { Err(Wrong::Corrupt) })
+                (request, if sound { Ok(()) } else { Err(WrongAnswer::Corrupt) })
             }
         };
         if let Err(wrong) = verdict {
@@ -129,11 +134,11 @@ impl<'a> Examiner<'a> {
     }
 
     /// No answer will come, so a write may or may not have been applied.
-    pub fn handle_timeout(&mut self, attempt: Attempt, cause: &str) {
-        self.retry(attempt, Fate::Unknown, cause, None);
+    pub fn handle_timeout(&mut self, attempt: SentRequest, cause: &str) {
+        self.retry(attempt, WriteOutcome::Unknown, cause, None);
     }
 
-    pub fn give_up(&mut self, request: Request, now: Instant) {
+    pub fn give_up(&mut self, request: BenchRequest, now: Instant) {
         self.stats.unanswered += 1;
         self.has_given_up = true;
         self.close(request, now);
@@ -145,45 +150,53 @@ impl<'a> Examiner<'a> {
         self.open -= 1;
     }
 
-    fn handle_error(&mut self, attempt: Attempt, error: &str) {
+    fn handle_error(&mut self, attempt: SentRequest, error: &str) {
         let mut words = error.split(' ');
         let kind = words.next().unwrap_or_default();
-        let outcome = if REFUSALS.contains(&kind) { Fate::Refused } else { Fate::Unknown };
-        let moved_to = words.nth(1).filter(|_| kind == "MOVED").map(|to| Address(to.to_owned()));
+        let outcome =
+            if REFUSALS.contains(&kind) { WriteOutcome::Refused } else { WriteOutcome::Unknown };
+        let moved_to =
+            words.nth(1).filter(|_| kind == "MOVED").map(|to| NodeAddress(to.to_owned()));
         self.retry(attempt, outcome, kind, moved_to.filter(|to| !to.host().is_empty()));
     }
 
-    fn retry(&mut self, attempt: Attempt, outcome: Fate, kind: &str, moved_to: Option<Address>) {
-        let (Attempt::Read(mut request, _) | Attempt::Write(mut request, _)) = attempt;
-        if let Attempt::Write(_, write) = attempt {
+    fn retry(
+        &mut self,
+        attempt: SentRequest,
+        outcome: WriteOutcome,
+        kind: &str,
+        moved_to: Option<NodeAddress>,
+    ) {
+        let (SentRequest::Read(mut request, _) | SentRequest::Write(mut request, _)) = attempt;
+        if let SentRequest::Write(_, write) = attempt {
             self.workload.oracle.settle(request.key, write, outcome);
         }
         self.stats.count_errors(kind, 1);
         request.failures += 1;
-        self.retries.push(Retry { request, moved_to });
+        self.retries.push(RetryRequest { request, moved_to });
     }
 
     fn judge(
         &mut self,
-        key: Key,
-        min_version: Floor,
-        reply: &Reply,
+        key: KeyRank,
+        min_version: MinVersion,
+        reply: &RespReply,
         now: Instant,
-    ) -> Result<(), Wrong> {
+    ) -> Result<(), WrongAnswer> {
         let Workload { dataset, oracle, .. } = self.workload;
         let found = match reply {
-            Reply::Null => None,
-            Reply::Bulk(value) => {
+            RespReply::Null => None,
+            RespReply::Bulk(value) => {
                 self.stats.found += 1;
                 self.stats.found_bytes += (dataset.key_bytes() + value.len()) as u64;
-                Some(dataset.version_of(key, value).ok_or(Wrong::Corrupt)?)
+                Some(dataset.version_of(key, value).ok_or(WrongAnswer::Corrupt)?)
             }
-            _ => return Err(Wrong::Corrupt),
+            _ => return Err(WrongAnswer::Corrupt),
         };
         oracle.check(key, min_version, found, self.workload.millis(now))
     }
 
-    fn close(&mut self, request: Request, now: Instant) -> Duration {
+    fn close(&mut self, request: BenchRequest, now: Instant) -> Duration {
         self.open -= 1;
         let waited = now - request.due;
         let outage_ms = match request.operation {
@@ -194,7 +207,7 @@ impl<'a> Examiner<'a> {
         waited
     }
 
-    fn record(&mut self, request: Request, waited: Duration) {
+    fn record(&mut self, request: BenchRequest, waited: Duration) {
         let hot = self.workload.hot_key == Some(request.key);
         match (request.operation, hot) {
             (Operation::Get, false) => self.stats.reads.record(waited),

@@ -7,14 +7,14 @@ use hdrhistogram::Histogram;
 use hdrhistogram::serialization::{Deserializer, Serializer, V2DeflateSerializer};
 use serde::{Deserialize, Serialize};
 
-const FINEST_NS: u64 = 64;
+const RESOLUTION_NS: u64 = 64;
 
 /// How long requests took, to within 1%.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(into = "Saved", try_from = "Saved")]
-pub struct Latencies(Histogram<u64>);
+#[serde(into = "SavedLatencies", try_from = "SavedLatencies")]
+pub struct LatencyRecorder(Histogram<u64>);
 
-/// The figures of a [`Latencies`] that people ask for.
+/// The figures of a [`LatencyRecorder`] that people ask for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Percentiles {
     /// How many requests there were.
@@ -29,7 +29,7 @@ pub struct Percentiles {
     pub max_us: f64,
 }
 
-impl Latencies {
+impl LatencyRecorder {
     /// How many requests there were.
     pub fn count(&self) -> u64 {
         self.0.len()
@@ -60,10 +60,10 @@ impl Latencies {
     }
 }
 
-impl Default for Latencies {
+impl Default for LatencyRecorder {
     fn default() -> Self {
-        let mut histogram =
-            Histogram::new_with_bounds(FINEST_NS, 2 * FINEST_NS, 2).expect("the bounds are valid");
+        let mut histogram = Histogram::new_with_bounds(RESOLUTION_NS, 2 * RESOLUTION_NS, 2)
+            .expect("the bounds are valid");
         histogram.auto(true);
         Self(histogram)
     }
@@ -71,24 +71,24 @@ impl Default for Latencies {
 
 /// The figures for people, beside the histogram in HdrHistogram's own format, in nanoseconds.
 #[derive(Serialize, Deserialize)]
-struct Saved {
+struct SavedLatencies {
     #[serde(flatten)]
     percentiles: Percentiles,
     histogram: String,
 }
 
-impl From<Latencies> for Saved {
-    fn from(latencies: Latencies) -> Self {
+impl From<LatencyRecorder> for SavedLatencies {
+    fn from(latencies: LatencyRecorder) -> Self {
         let mut bytes = Vec::new();
         V2DeflateSerializer::new().serialize(&latencies.0, &mut bytes).expect("it fits in memory");
         Self { percentiles: latencies.percentiles(), histogram: BASE64_STANDARD.encode(bytes) }
     }
 }
 
-impl TryFrom<Saved> for Latencies {
+impl TryFrom<SavedLatencies> for LatencyRecorder {
     type Error = anyhow::Error;
 
-    fn try_from(saved: Saved) -> anyhow::Result<Self> {
+    fn try_from(saved: SavedLatencies) -> anyhow::Result<Self> {
         let bytes = BASE64_STANDARD.decode(saved.histogram)?;
         let mut histogram = Deserializer::new().deserialize(&mut bytes.as_slice())?;
         histogram.auto(true);

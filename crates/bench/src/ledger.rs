@@ -12,7 +12,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use rustc_hash::FxHashSet;
 
-use crate::dataset::{Key, Version};
+use crate::dataset::{KeyRank, WriteVersion};
 
 const SHARDS: usize = 1024;
 
@@ -27,33 +27,33 @@ impl Millis {
 
 /// The least that a read must find.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Floor {
-    version: Version,
+pub(crate) struct MinVersion {
+    version: WriteVersion,
     /// Before this the key cannot have expired, or been deleted.
     present_until: Millis,
 }
 
-impl Floor {
+impl MinVersion {
     fn pack(self) -> u64 {
         u64::from(self.version.0) << 32 | u64::from(self.present_until.0)
     }
 
     fn unpack(word: u64) -> Self {
-        Self { version: Version((word >> 32) as u32), present_until: Millis(word as u32) }
+        Self { version: WriteVersion((word >> 32) as u32), present_until: Millis(word as u32) }
     }
 }
 
 /// A write in flight.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Write {
-    pub version: Version,
+pub(crate) struct PendingWrite {
+    pub version: WriteVersion,
     /// The key's floor once it is acknowledged: the oldest write that it overlaps, or itself.
-    floor: Floor,
+    floor: MinVersion,
 }
 
 /// How a write ended.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Fate {
+pub(crate) enum WriteOutcome {
     Saved,
     Refused,
     Unknown,
@@ -61,34 +61,34 @@ pub(crate) enum Fate {
 
 /// Why an answer is wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Wrong {
+pub(crate) enum WrongAnswer {
     #[error("corrupt: nobody wrote that to this key")]
     Corrupt,
     #[error("stale: found write {}, which write {} had replaced", found.0, floor.0)]
-    Stale { found: Version, floor: Version },
+    Stale { found: WriteVersion, floor: WriteVersion },
     #[error("missing, though it was saved and cannot have expired")]
     Missing,
 }
 
-pub(crate) struct Ledger {
+pub(crate) struct VersionOracle {
     /// Packed, so that a read takes no lock.
     floors: Vec<AtomicU64>,
     last_sent: Vec<AtomicU32>,
-    shards: Vec<Mutex<Unsettled>>,
+    shards: Vec<Mutex<UnsettledWrite>>,
 }
 
 #[derive(Default)]
 #[repr(align(128))]
-struct Unsettled {
+struct UnsettledWrite {
     /// Oldest first, each with the floor that it would set alone.
-    in_flight: VecDeque<(Key, Floor)>,
+    in_flight: VecDeque<(KeyRank, MinVersion)>,
     /// What writes of unknown outcome may leave behind; `None` is absence.
-    excused: FxHashSet<(Key, Option<Version>)>,
+    excused: FxHashSet<(KeyRank, Option<WriteVersion>)>,
 }
 
-impl Ledger {
+impl VersionOracle {
     pub fn new(keys: u32, present_until: Millis) -> Self {
-        let min_version = Floor { version: Version::EARLIER, present_until }.pack();
+        let min_version = MinVersion { version: WriteVersion::EARLIER, present_until }.pack();
         Self {
             floors: (0..keys).map(|_| AtomicU64::new(min_version)).collect(),
             last_sent: (0..keys).map(|_| AtomicU32::new(0)).collect(),
@@ -97,25 +97,28 @@ impl Ledger {
     }
 
     /// Call before sending a write. A deletion is a write that is present until [`Millis::START`].
-    pub fn begin(&self, key: Key, present_until: Millis) -> Write {
+    pub fn begin(&self, key: KeyRank, present_until: Millis) -> PendingWrite {
         let mut shard = self.shard(key);
-        let version = Version(self.last_sent[key.0 as usize].fetch_add(1, SeqCst) + 1);
-        let own = Floor { version, present_until };
+        let version = WriteVersion(self.last_sent[key.0 as usize].fetch_add(1, SeqCst) + 1);
+        let own = MinVersion { version, present_until };
         let oldest = shard.in_flight.iter().find(|(other, _)| *other == key);
         let min_version = oldest.map_or(own, |(_, min_version)| *min_version);
         shard.in_flight.push_back((key, own));
-        Write { version, floor: min_version }
+        PendingWrite { version, floor: min_version }
     }
 
-    pub fn settle(&self, key: Key, write: Write, outcome: Fate) {
+    pub fn settle(&self, key: KeyRank, write: PendingWrite, outcome: WriteOutcome) {
         let mut shard = self.shard(key);
-        let is_it = |(other, own): &(Key, Floor)| (*other, own.version) == (key, write.version);
+        let is_it =
+            |(other, own): &(KeyRank, MinVersion)| (*other, own.version) == (key, write.version);
         let place = shard.in_flight.iter().position(is_it);
         let (_, own) = place.and_then(|at| shard.in_flight.remove(at)).expect("settled only once");
         match outcome {
-            Fate::Saved => _ = self.floors[key.0 as usize].fetch_max(write.floor.pack(), SeqCst),
-            Fate::Refused => {}
-            Fate::Unknown => {
+            WriteOutcome::Saved => {
+                _ = self.floors[key.0 as usize].fetch_max(write.floor.pack(), SeqCst)
+            }
+            WriteOutcome::Refused => {}
+            WriteOutcome::Unknown => {
                 let leaves = (own.present_until != Millis::START).then_some(write.version);
                 shard.excused.insert((key, leaves));
             }
@@ -123,36 +126,36 @@ impl Ledger {
     }
 
     /// Call before sending a read.
-    pub fn min_version(&self, key: Key) -> Floor {
-        Floor::unpack(self.floors[key.0 as usize].load(SeqCst))
+    pub fn min_version(&self, key: KeyRank) -> MinVersion {
+        MinVersion::unpack(self.floors[key.0 as usize].load(SeqCst))
     }
 
     /// Judges a read that was sent at `min_version`, and answered by `now`.
     pub fn check(
         &self,
-        key: Key,
-        min_version: Floor,
-        found: Option<Version>,
+        key: KeyRank,
+        min_version: MinVersion,
+        found: Option<WriteVersion>,
         now: Millis,
-    ) -> Result<(), Wrong> {
+    ) -> Result<(), WrongAnswer> {
         let wrong = match found {
-            None if now < min_version.present_until => Wrong::Missing,
+            None if now < min_version.present_until => WrongAnswer::Missing,
             Some(found) if found < min_version.version => {
-                Wrong::Stale { found, floor: min_version.version }
+                WrongAnswer::Stale { found, floor: min_version.version }
             }
             Some(found) if found > min_version.version && found > self.last_sent(key) => {
-                Wrong::Corrupt
+                WrongAnswer::Corrupt
             }
             _ => return Ok(()),
         };
         if self.shard(key).excused.contains(&(key, found)) { Ok(()) } else { Err(wrong) }
     }
 
-    fn last_sent(&self, key: Key) -> Version {
-        Version(self.last_sent[key.0 as usize].load(SeqCst))
+    fn last_sent(&self, key: KeyRank) -> WriteVersion {
+        WriteVersion(self.last_sent[key.0 as usize].load(SeqCst))
     }
 
-    fn shard(&self, key: Key) -> MutexGuard<'_, Unsettled> {
+    fn shard(&self, key: KeyRank) -> MutexGuard<'_, UnsettledWrite> {
         self.shards[key.0 as usize % SHARDS].lock().expect("no thread panics with the lock")
     }
 }
@@ -161,69 +164,74 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    const KEY: Key = Key(0);
+    const KEY: KeyRank = KeyRank(0);
 
-    fn write(oracle: &Ledger, present_until: Millis, outcome: Fate) -> Option<Version> {
+    fn write(
+        oracle: &VersionOracle,
+        present_until: Millis,
+        outcome: WriteOutcome,
+    ) -> Option<WriteVersion> {
         let write = oracle.begin(KEY, present_until);
         oracle.settle(KEY, write, outcome);
         Some(write.version)
     }
 
-    fn may_find(oracle: &Ledger, found: Option<Version>) -> bool {
+    fn may_find(oracle: &VersionOracle, found: Option<WriteVersion>) -> bool {
         oracle.check(KEY, oracle.min_version(KEY), found, Millis(100)).is_ok()
     }
 
     #[test]
     fn a_saved_write_hides_all_before_it() {
-        let oracle = Ledger::new(1, Millis::START);
-        assert!(may_find(&oracle, None) && may_find(&oracle, Some(Version::EARLIER)));
+        let oracle = VersionOracle::new(1, Millis::START);
+        assert!(may_find(&oracle, None) && may_find(&oracle, Some(WriteVersion::EARLIER)));
 
-        let first = write(&oracle, Millis::FOREVER, Fate::Saved);
-        let second = write(&oracle, Millis::FOREVER, Fate::Saved);
+        let first = write(&oracle, Millis::FOREVER, WriteOutcome::Saved);
+        let second = write(&oracle, Millis::FOREVER, WriteOutcome::Saved);
         assert!(may_find(&oracle, second));
-        for wrong in [None, Some(Version::EARLIER), first, Some(Version(3))] {
+        for wrong in [None, Some(WriteVersion::EARLIER), first, Some(WriteVersion(3))] {
             assert!(!may_find(&oracle, wrong));
         }
     }
 
     #[test]
     fn a_read_may_miss_a_write_saved_after_it_was_sent() {
-        let oracle = Ledger::new(1, Millis::START);
-        let first = write(&oracle, Millis::FOREVER, Fate::Saved);
+        let oracle = VersionOracle::new(1, Millis::START);
+        let first = write(&oracle, Millis::FOREVER, WriteOutcome::Saved);
         let min_version = oracle.min_version(KEY);
-        write(&oracle, Millis::FOREVER, Fate::Saved);
+        write(&oracle, Millis::FOREVER, WriteOutcome::Saved);
         assert_eq!(oracle.check(KEY, min_version, first, Millis(100)), Ok(()));
     }
 
     #[test]
     fn the_floor_rises_under_writes_that_always_overlap() {
-        let oracle = Ledger::new(1, Millis::START);
+        let oracle = VersionOracle::new(1, Millis::START);
         let mut older = oracle.begin(KEY, Millis::FOREVER);
         for _ in 0..10 {
             let newer = oracle.begin(KEY, Millis::FOREVER);
-            oracle.settle(KEY, std::mem::replace(&mut older, newer), Fate::Saved);
+            oracle.settle(KEY, std::mem::replace(&mut older, newer), WriteOutcome::Saved);
         }
-        let findable: Vec<_> = (0..20).filter(|&n| may_find(&oracle, Some(Version(n)))).collect();
+        let findable: Vec<_> =
+            (0..20).filter(|&n| may_find(&oracle, Some(WriteVersion(n)))).collect();
         assert_eq!(findable, [9, 10, 11]);
     }
 
     #[test]
     fn a_write_of_unknown_outcome_may_land_late_but_a_refused_one_may_not() {
-        let oracle = Ledger::new(1, Millis::START);
-        let unknown = write(&oracle, Millis::FOREVER, Fate::Unknown);
-        let refused = write(&oracle, Millis::FOREVER, Fate::Refused);
-        write(&oracle, Millis::FOREVER, Fate::Saved);
+        let oracle = VersionOracle::new(1, Millis::START);
+        let unknown = write(&oracle, Millis::FOREVER, WriteOutcome::Unknown);
+        let refused = write(&oracle, Millis::FOREVER, WriteOutcome::Refused);
+        write(&oracle, Millis::FOREVER, WriteOutcome::Saved);
         assert!(may_find(&oracle, unknown) && !may_find(&oracle, refused));
     }
 
     #[test]
     fn a_key_may_be_missing_only_once_expired_or_deleted() {
-        let oracle = Ledger::new(1, Millis::START);
-        write(&oracle, Millis(100), Fate::Saved);
+        let oracle = VersionOracle::new(1, Millis::START);
+        write(&oracle, Millis(100), WriteOutcome::Saved);
         assert!(may_find(&oracle, None));
-        let last = write(&oracle, Millis(101), Fate::Saved);
+        let last = write(&oracle, Millis(101), WriteOutcome::Saved);
         assert!(!may_find(&oracle, None));
-        write(&oracle, Millis::START, Fate::Saved);
+        write(&oracle, Millis::START, WriteOutcome::Saved);
         assert!(may_find(&oracle, None) && !may_find(&oracle, last));
     }
 }

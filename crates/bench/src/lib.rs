@@ -30,37 +30,37 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 
-pub use crate::args::{Args, Phase};
-pub use crate::latencies::{Latencies, Percentiles};
-pub use crate::report::{PhaseReport, Report, Tally};
-use crate::table::Table;
+pub use crate::args::{BenchArgs, BenchPhase};
+pub use crate::latencies::{LatencyRecorder, Percentiles};
+pub use crate::report::{BenchReport, PhaseReport, RequestStats};
+use crate::table::ReportTable;
 pub use crate::workload::{unix_ms, until};
 
 /// Does what `args` say, and prints the report.
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: BenchArgs) -> anyhow::Result<ExitCode> {
     let report = report(&args)?;
     let mut out = std::io::stdout().lock();
     if args.output.json {
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
     } else {
-        write!(out, "{}", Table { report: &report, with_timeline: args.output.timeline })?;
+        write!(out, "{}", ReportTable { report: &report, with_timeline: args.output.timeline })?;
     }
     Ok(match report.total() {
-        Tally { wrong: 1.., .. } => ExitCode::from(1),
-        Tally { unanswered: 1.., .. } => ExitCode::from(2),
+        RequestStats { wrong: 1.., .. } => ExitCode::from(1),
+        RequestStats { unanswered: 1.., .. } => ExitCode::from(2),
         _ => ExitCode::SUCCESS,
     })
 }
 
 /// Does what `args` say, and returns the report.
-pub fn report(args: &Args) -> anyhow::Result<Report> {
+pub fn report(args: &BenchArgs) -> anyhow::Result<BenchReport> {
     let Some((first, others)) = args.output.merge.split_first() else { return driver::drive(args) };
     let mut report = read_report(first)?;
     others.iter().try_for_each(|path| report.merge(read_report(path)?))?;
     Ok(report)
 }
 
-fn read_report(path: &Path) -> anyhow::Result<Report> {
+fn read_report(path: &Path) -> anyhow::Result<BenchReport> {
     let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
     read().with_context(|| format!("cannot read a report from {}", path.display()))
 }

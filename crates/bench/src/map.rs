@@ -10,16 +10,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use rand::seq::IteratorRandom;
-use resp::Reply;
+use resp::RespReply;
 use rustc_hash::FxHashMap;
 
-use crate::dial::{Address, Dialer, Stream};
+use crate::dial::{BenchStream, Dialer, NodeAddress};
 
 const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
-const REFRESH_GAP: Duration = Duration::from_millis(10);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 /// A node that failed to answer is not asked again for this long.
-const SHUN: Duration = Duration::from_secs(5);
+const FAILED_NODE_BACKOFF: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Slot(pub u16);
@@ -38,20 +38,20 @@ impl Slot {
 }
 
 /// Each master, and its slots. Never empty.
-pub(crate) type Map = FxHashMap<Address, Vec<RangeInclusive<u16>>>;
+pub(crate) type SlotMap = FxHashMap<NodeAddress, Vec<RangeInclusive<u16>>>;
 
 /// The latest map. Its thread ends when this is dropped.
-pub(crate) struct MapWatch {
-    latest: Arc<Mutex<Arc<Map>>>,
+pub(crate) struct SlotMapWatcher {
+    latest: Arc<Mutex<Arc<SlotMap>>>,
     doubts: SyncSender<()>,
 }
 
-impl MapWatch {
+impl SlotMapWatcher {
     pub fn start(seeds: &[String], dialer: Arc<Dialer>) -> anyhow::Result<Self> {
         let mut first = Err(anyhow!("give a node's address with --at"));
         for seed in seeds {
             first = first.or_else(|_| {
-                fetch(&Address(seed.clone()), &dialer, FIRST_TIMEOUT)
+                fetch(&NodeAddress(seed.clone()), &dialer, FIRST_TIMEOUT)
                     .with_context(|| format!("cannot get the cluster's map from {seed}"))
             });
         }
@@ -62,7 +62,7 @@ impl MapWatch {
         Ok(watch)
     }
 
-    pub fn latest(&self) -> Arc<Map> {
+    pub fn latest(&self) -> Arc<SlotMap> {
         self.latest.lock().expect("no thread panics with the lock").clone()
     }
 
@@ -72,11 +72,11 @@ impl MapWatch {
     }
 }
 
-fn refresh(latest: &Mutex<Arc<Map>>, doubted: &Receiver<()>, dialer: &Dialer) {
+fn refresh(latest: &Mutex<Arc<SlotMap>>, doubted: &Receiver<()>, dialer: &Dialer) {
     let lock = || latest.lock().expect("no thread panics with the lock");
-    let mut failed_at = FxHashMap::<Address, Instant>::default();
+    let mut failed_at = FxHashMap::<NodeAddress, Instant>::default();
     while doubted.recv().is_ok() {
-        failed_at.retain(|_, at| at.elapsed() < SHUN);
+        failed_at.retain(|_, at| at.elapsed() < FAILED_NODE_BACKOFF);
         let known = lock().clone();
         let trusted = known.keys().filter(|node| !failed_at.contains_key(node));
         match trusted.choose(&mut rand::rng()) {
@@ -86,11 +86,11 @@ fn refresh(latest: &Mutex<Arc<Map>>, doubted: &Receiver<()>, dialer: &Dialer) {
                 Err(_) => _ = failed_at.insert(node.clone(), Instant::now()),
             },
         }
-        thread::sleep(REFRESH_GAP);
+        thread::sleep(MIN_REFRESH_INTERVAL);
     }
 }
 
-fn fetch(node: &Address, dialer: &Dialer, timeout: Duration) -> anyhow::Result<Map> {
+fn fetch(node: &NodeAddress, dialer: &Dialer, timeout: Duration) -> anyhow::Result<SlotMap> {
     let socket = TcpStream::connect_timeout(&node.resolve()?, timeout)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_nodelay(true)?;
@@ -105,9 +105,9 @@ fn fetch(node: &Address, dialer: &Dialer, timeout: Duration) -> anyhow::Result<M
 }
 
 fn ask<T>(
-    stream: &mut dyn Stream,
+    stream: &mut dyn BenchStream,
     request: &[u8],
-    read: impl Fn(&Reply) -> Option<T>,
+    read: impl Fn(&RespReply) -> Option<T>,
 ) -> anyhow::Result<T> {
     stream.write_all(request)?;
     stream.flush()?;
@@ -116,17 +116,18 @@ fn ask<T>(
         let length = stream.read(&mut chunk)?;
         ensure!(length > 0, "the node closed the connection (does it need --tls-ca?)");
         input.extend_from_slice(&chunk[..length]);
-        match Reply::parse(&input)? {
-            Some((Reply::Error(error), _)) => bail!("{}", String::from_utf8_lossy(error)),
+        match RespReply::parse(&input)? {
+            Some((RespReply::Error(error), _)) => bail!("{}", String::from_utf8_lossy(error)),
             Some((reply, _)) => return read(&reply).context("its answer makes no sense"),
             None => {}
         }
     }
 }
 
-fn parse(reply: &Reply, asked: &Address) -> Option<Map> {
-    let slot = |reply: &Reply| u16::try_from(reply.as_integer()?).ok().filter(|&n| n < Slot::COUNT);
-    let mut map = Map::default();
+fn parse(reply: &RespReply, asked: &NodeAddress) -> Option<SlotMap> {
+    let slot =
+        |reply: &RespReply| u16::try_from(reply.as_integer()?).ok().filter(|&n| n < Slot::COUNT);
+    let mut map = SlotMap::default();
     for range in reply.as_array()? {
         let [first, last, master, ..] = range.as_array()? else { return None };
         let [host, port, ..] = master.as_array()? else { return None };
@@ -134,7 +135,7 @@ fn parse(reply: &Reply, asked: &Address) -> Option<Map> {
             None | Some(b"") => asked.host(),
             Some(host) => str::from_utf8(host).ok()?,
         };
-        let master = Address(format!("{host}:{}", port.as_integer()?));
+        let master = NodeAddress(format!("{host}:{}", port.as_integer()?));
         map.entry(master).or_default().push(slot(first)?..=slot(last)?);
     }
     Some(map)

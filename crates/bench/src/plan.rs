@@ -4,8 +4,8 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::args::{Args, Phase};
-use crate::connection::Wait;
+use crate::args::{BenchArgs, BenchPhase};
+use crate::connection::WaitCommand;
 use crate::dial::Dialer;
 
 const SWEEP_WINDOW: usize = 2048;
@@ -14,7 +14,7 @@ const OPEN_WINDOW: usize = 1 << 20;
 
 /// When requests are made.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Pace {
+pub(crate) enum LoadMode {
     /// Each key once, as fast as may be.
     Sweep,
     /// A new request for each answer, in whole batches.
@@ -23,8 +23,8 @@ pub(crate) enum Pace {
     OpenLoop { thread_rate: f64 },
 }
 
-pub(crate) struct Plan {
-    pub mode: Pace,
+pub(crate) struct PhasePlan {
+    pub mode: LoadMode,
     pub threads: usize,
     /// In each pool of each thread.
     pub connections: usize,
@@ -35,29 +35,31 @@ pub(crate) struct Plan {
     pub timeout: Duration,
     pub give_up_after: Duration,
     pub interval: Duration,
-    pub wait: Option<Wait>,
+    pub wait: Option<WaitCommand>,
     pub dialer: Arc<Dialer>,
 }
 
-impl Plan {
-    pub fn new(phase: Phase, args: &Args, nodes: usize, dialer: Arc<Dialer>) -> Self {
-        let Args { client, traffic, output, .. } = args;
+impl PhasePlan {
+    pub fn new(phase: BenchPhase, args: &BenchArgs, nodes: usize, dialer: Arc<Dialer>) -> Self {
+        let BenchArgs { client, traffic, output, .. } = args;
         let given = |number: Option<NonZeroUsize>, default| number.map_or(default, usize::from);
         let cores = given(std::thread::available_parallelism().ok(), 1);
         let threads = given(client.threads, cores.div_ceil(4));
         let connections = given(client.connections, (2048 / nodes).clamp(1, 64)).div_ceil(threads);
 
         let (mode, connections, pipeline) = match (phase, traffic.rate) {
-            (Phase::Run, None) => (Pace::ClosedLoop, connections, given(traffic.pipeline, 1)),
-            (Phase::Run, Some(rate)) => {
+            (BenchPhase::Run, None) => {
+                (LoadMode::ClosedLoop, connections, given(traffic.pipeline, 1))
+            }
+            (BenchPhase::Run, Some(rate)) => {
                 let thread_rate = f64::from(rate.get()) / threads as f64;
                 (
-                    Pace::OpenLoop { thread_rate },
+                    LoadMode::OpenLoop { thread_rate },
                     connections.div_ceil(2),
                     given(traffic.pipeline, 128),
                 )
             }
-            _ => (Pace::Sweep, connections.min(2), 64),
+            _ => (LoadMode::Sweep, connections.min(2), 64),
         };
         Self {
             mode,
@@ -68,23 +70,23 @@ impl Plan {
             timeout: client.timeout,
             give_up_after: client.give_up_after,
             interval: output.interval,
-            wait: client.wait.map(|replicas| Wait::new(replicas, client.timeout / 2)),
+            wait: client.wait.map(|replicas| WaitCommand::new(replicas, client.timeout / 2)),
             dialer,
         }
     }
 
     /// An open loop measures latency, so there a read must never queue behind a write that is held.
     pub fn pools_per_node(&self) -> usize {
-        if matches!(self.mode, Pace::OpenLoop { .. }) { 2 } else { 1 }
+        if matches!(self.mode, LoadMode::OpenLoop { .. }) { 2 } else { 1 }
     }
 
     /// How many requests a thread may have open on this many pools.
     pub fn window(&self, pools: usize) -> usize {
         let full = pools * self.connections * self.pipeline;
         match self.mode {
-            Pace::Sweep => full.min(SWEEP_WINDOW),
-            Pace::ClosedLoop => full,
-            Pace::OpenLoop { .. } => OPEN_WINDOW,
+            LoadMode::Sweep => full.min(SWEEP_WINDOW),
+            LoadMode::ClosedLoop => full,
+            LoadMode::OpenLoop { .. } => OPEN_WINDOW,
         }
     }
 }

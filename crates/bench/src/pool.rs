@@ -5,35 +5,35 @@ use std::time::{Duration, Instant};
 
 use mio::{Registry, Token};
 
-use crate::connection::Connection;
-use crate::dial::Address;
-use crate::examiner::{Examiner, Request};
-use crate::plan::Plan;
+use crate::connection::BenchConn;
+use crate::dial::NodeAddress;
+use crate::examiner::{BenchRequest, ReplyVerifier};
+use crate::plan::PhasePlan;
 
 /// A node that owes answers and gives none for this long may be dead or frozen.
-const STALL: Duration = Duration::from_millis(100);
-const REDIAL_GAP: Duration = Duration::from_millis(50);
+const STALL_THRESHOLD: Duration = Duration::from_millis(100);
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// A batch that has not filled in this time goes as it is.
-const LINGER: Duration = Duration::from_millis(10);
+const BATCH_LINGER: Duration = Duration::from_millis(10);
 
-pub(crate) struct Pool<'a> {
-    plan: &'a Plan,
-    address: Address,
+pub(crate) struct ConnPool<'a> {
+    plan: &'a PhasePlan,
+    address: NodeAddress,
     /// That of its first connection; the others' follow.
     first_token: usize,
-    connections: Vec<Option<Connection>>,
+    connections: Vec<Option<BenchConn>>,
     idle: Vec<usize>,
-    pub queue: VecDeque<Request>,
+    pub queue: VecDeque<BenchRequest>,
     /// Whether the map gives its node any slot.
     pub in_map: bool,
-    /// As of the latest [`Pool::check_timeouts`].
+    /// As of the latest [`ConnPool::check_timeouts`].
     pub stalled: bool,
     heard: Instant,
     next_dial: Instant,
 }
 
-impl<'a> Pool<'a> {
-    pub fn new(plan: &'a Plan, address: Address, first_token: usize) -> Self {
+impl<'a> ConnPool<'a> {
+    pub fn new(plan: &'a PhasePlan, address: NodeAddress, first_token: usize) -> Self {
         let now = Instant::now();
         Self {
             plan,
@@ -56,11 +56,11 @@ impl<'a> Pool<'a> {
     /// Its requests, queued and in flight.
     pub fn load(&self) -> usize {
         let greeted = self.connections.iter().flatten().filter(|it| it.is_greeted());
-        self.queue.len() + greeted.map(Connection::load).sum::<usize>()
+        self.queue.len() + greeted.map(BenchConn::load).sum::<usize>()
     }
 
     /// Gives a batch to each idle connection, while there are batches of `least` requests.
-    pub fn send(&mut self, least: usize, verifier: &mut Examiner, now: Instant) {
+    pub fn send(&mut self, least: usize, verifier: &mut ReplyVerifier, now: Instant) {
         while self.queue.len() >= least
             && let Some(index) = self.idle.pop()
         {
@@ -72,7 +72,7 @@ impl<'a> Pool<'a> {
         }
     }
 
-    pub fn handle_ready(&mut self, index: usize, verifier: &mut Examiner) {
+    pub fn handle_ready(&mut self, index: usize, verifier: &mut ReplyVerifier) {
         let Some(connection) = &mut self.connections[index] else { return };
         let was_idle = connection.is_idle();
         if connection.handle_ready(verifier).is_err() {
@@ -85,7 +85,12 @@ impl<'a> Pool<'a> {
     }
 
     /// Does all that depends on time passing.
-    pub fn check_timeouts(&mut self, registry: &Registry, verifier: &mut Examiner, now: Instant) {
+    pub fn check_timeouts(
+        &mut self,
+        registry: &Registry,
+        verifier: &mut ReplyVerifier,
+        now: Instant,
+    ) {
         self.stalled = self.is_stalled(now);
         for index in 0..self.connections.len() {
             let Some(connection) = &self.connections[index] else { continue };
@@ -102,29 +107,29 @@ impl<'a> Pool<'a> {
         while let Some(request) = self.queue.pop_front_if(|it| now - it.due > give_up_after) {
             verifier.give_up(request, now);
         }
-        if self.queue.front().is_some_and(|request| now - request.due > LINGER) {
+        if self.queue.front().is_some_and(|request| now - request.due > BATCH_LINGER) {
             self.send(1, verifier, now);
         }
     }
 
     fn is_stalled(&self, now: Instant) -> bool {
         let mut greeted = self.connections.iter().flatten().filter(|it| it.is_greeted()).peekable();
-        let overdue = |it: &Connection| !it.is_idle() && now - it.silent_since > STALL;
-        greeted.peek().is_none() || (now - self.heard > STALL && greeted.any(overdue))
+        let overdue = |it: &BenchConn| !it.is_idle() && now - it.silent_since > STALL_THRESHOLD;
+        greeted.peek().is_none() || (now - self.heard > STALL_THRESHOLD && greeted.any(overdue))
     }
 
-    fn dial(&mut self, registry: &Registry, verifier: &mut Examiner, now: Instant) {
-        self.next_dial = now + REDIAL_GAP;
+    fn dial(&mut self, registry: &Registry, verifier: &mut ReplyVerifier, now: Instant) {
+        self.next_dial = now + REDIAL_DELAY;
         for (index, place) in self.connections.iter_mut().enumerate().filter(|it| it.1.is_none()) {
             let token = Token(self.first_token + index);
-            match Connection::open(&self.address, &self.plan.dialer, registry, token) {
+            match BenchConn::open(&self.address, &self.plan.dialer, registry, token) {
                 Ok(connection) => *place = Some(connection),
                 Err(_) => return verifier.stats.count_errors("cannot connect", 1),
             }
         }
     }
 
-    fn close(&mut self, index: usize, cause: &str, verifier: &mut Examiner) {
+    fn close(&mut self, index: usize, cause: &str, verifier: &mut ReplyVerifier) {
         let connection = self.connections[index].take().expect("only an open connection closes");
         self.idle.retain(|&idle| idle != index);
         if !connection.is_greeted() {

@@ -6,14 +6,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use crate::args::Phase;
-use crate::latencies::Latencies;
+use crate::args::BenchPhase;
+use crate::latencies::LatencyRecorder;
 
 const MAX_EXAMPLES: usize = 10;
 
 /// The result of a benchmark.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct BenchReport {
     /// Its phases, in order.
     pub phases: Vec<PhaseReport>,
 }
@@ -22,7 +22,7 @@ pub struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhaseReport {
     /// Which it was.
-    pub phase: Phase,
+    pub phase: BenchPhase,
     /// When it began.
     pub started_unix_ms: u64,
     /// For how long it made requests.
@@ -30,27 +30,27 @@ pub struct PhaseReport {
     /// Answered requests a second.
     pub throughput: f64,
     /// All its requests.
-    pub total: Tally,
+    pub total: RequestStats,
     /// The length of each step of the timeline.
     pub interval_ms: u64,
     /// The requests that ended in each interval.
-    pub timeline: Vec<Tally>,
+    pub timeline: Vec<RequestStats>,
 }
 
 /// Some requests. Each is timed from when it was due until its answer, through every retry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Tally {
+pub struct RequestStats {
     /// Answered reads, but for those of the hot key.
-    pub reads: Latencies,
+    pub reads: LatencyRecorder,
     /// Answered writes and deletions, likewise.
-    pub writes: Latencies,
+    pub writes: LatencyRecorder,
     /// Answered reads of the hot key.
     #[serde(skip_serializing_if = "is_empty")]
-    pub hot_reads: Latencies,
+    pub hot_reads: LatencyRecorder,
     /// Answered writes to the hot key.
     #[serde(skip_serializing_if = "is_empty")]
-    pub hot_writes: Latencies,
+    pub hot_writes: LatencyRecorder,
     /// The longest that any key kept a read waiting, whether or not it was answered in the end.
     pub read_outage_ms: f64,
     /// The same for writes.
@@ -69,13 +69,13 @@ pub struct Tally {
     pub wrong_examples: Vec<String>,
 }
 
-fn is_empty(latencies: &Latencies) -> bool {
+fn is_empty(latencies: &LatencyRecorder) -> bool {
     latencies.count() == 0
 }
 
-impl Report {
+impl BenchReport {
     /// All the phases together.
-    pub fn total(&self) -> Tally {
+    pub fn total(&self) -> RequestStats {
         self.phases.iter().map(|phase| &phase.total).collect()
     }
 
@@ -92,13 +92,13 @@ impl Report {
 
 impl PhaseReport {
     pub(crate) fn new(
-        phase: Phase,
+        phase: BenchPhase,
         started_unix_ms: u64,
         length: Duration,
         interval: Duration,
-        timeline: Vec<Tally>,
+        timeline: Vec<RequestStats>,
     ) -> Self {
-        let total: Tally = timeline.iter().collect();
+        let total: RequestStats = timeline.iter().collect();
         let seconds = length.as_secs_f64();
         let throughput = total.answered() as f64 / seconds;
         let interval_ms = interval.as_millis() as u64;
@@ -106,7 +106,7 @@ impl PhaseReport {
     }
 
     /// The requests of the intervals that lie wholly between two moments.
-    pub fn between(&self, from_unix_ms: u64, to_unix_ms: u64) -> Tally {
+    pub fn between(&self, from_unix_ms: u64, to_unix_ms: u64) -> RequestStats {
         let first = from_unix_ms.saturating_sub(self.started_unix_ms).div_ceil(self.interval_ms);
         let end = to_unix_ms.saturating_sub(self.started_unix_ms) / self.interval_ms;
         self.timeline.iter().take(end as usize).skip(first as usize).collect()
@@ -128,20 +128,20 @@ impl PhaseReport {
     }
 }
 
-pub(crate) fn add_at(timeline: &mut Vec<Tally>, index: usize, stats: &Tally) {
+pub(crate) fn add_at(timeline: &mut Vec<RequestStats>, index: usize, stats: &RequestStats) {
     if timeline.len() <= index {
-        timeline.resize_with(index + 1, Tally::default);
+        timeline.resize_with(index + 1, RequestStats::default);
     }
     timeline[index].add(stats);
 }
 
-impl Tally {
+impl RequestStats {
     /// How many requests were answered.
     pub fn answered(&self) -> u64 {
         self.classes().iter().map(|(_, latencies)| latencies.count()).sum()
     }
 
-    pub(crate) fn classes(&self) -> [(&'static str, &Latencies); 4] {
+    pub(crate) fn classes(&self) -> [(&'static str, &LatencyRecorder); 4] {
         [
             ("reads", &self.reads),
             ("writes", &self.writes),
@@ -180,8 +180,8 @@ impl Tally {
     }
 }
 
-impl<'a> FromIterator<&'a Tally> for Tally {
-    fn from_iter<I: IntoIterator<Item = &'a Tally>>(tallies: I) -> Self {
+impl<'a> FromIterator<&'a RequestStats> for RequestStats {
+    fn from_iter<I: IntoIterator<Item = &'a RequestStats>>(tallies: I) -> Self {
         let mut sum = Self::default();
         tallies.into_iter().for_each(|stats| sum.add(stats));
         sum
@@ -193,13 +193,13 @@ mod tests {
     use super::*;
 
     /// Two seconds of 100 reads a second, by way of JSON.
-    fn saved_report(started_unix_ms: u64, latency: Duration) -> Report {
-        let mut stats = Tally::default();
+    fn saved_report(started_unix_ms: u64, latency: Duration) -> BenchReport {
+        let mut stats = RequestStats::default();
         (0..100).for_each(|_| stats.reads.record(latency));
         let second = Duration::from_secs(1);
         let phase =
-            PhaseReport::new(Phase::Run, started_unix_ms, 2 * second, second, vec![stats; 2]);
-        let json = serde_json::to_string(&Report { phases: vec![phase] }).unwrap();
+            PhaseReport::new(BenchPhase::Run, started_unix_ms, 2 * second, second, vec![stats; 2]);
+        let json = serde_json::to_string(&BenchReport { phases: vec![phase] }).unwrap();
         serde_json::from_str(&json).unwrap()
     }
 
@@ -209,7 +209,10 @@ mod tests {
         report.merge(saved_report(5000, Duration::from_micros(50))).unwrap();
 
         let run = &report.phases[0];
-        assert_eq!(run.timeline.iter().map(Tally::answered).collect::<Vec<_>>(), [100, 200, 100]);
+        assert_eq!(
+            run.timeline.iter().map(RequestStats::answered).collect::<Vec<_>>(),
+            [100, 200, 100]
+        );
         assert_eq!(run.seconds, 3.0);
         assert_eq!(run.between(5500, 7900).answered(), 200);
         let reads = run.total.reads.percentiles();

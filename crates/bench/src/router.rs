@@ -6,33 +6,33 @@ use std::time::Instant;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 
-use crate::dial::Address;
-use crate::examiner::{Examiner, Operation, Request};
-use crate::map::{Map, Slot};
-use crate::plan::Plan;
-use crate::pool::Pool;
+use crate::dial::NodeAddress;
+use crate::examiner::{BenchRequest, Operation, ReplyVerifier};
+use crate::map::{Slot, SlotMap};
+use crate::plan::PhasePlan;
+use crate::pool::ConnPool;
 
 /// The place of a node's first pool. If writes go apart from reads, theirs is the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Node(u32);
+struct NodeIndex(u32);
 
-pub(crate) struct Router<'a> {
-    plan: &'a Plan,
-    map: Arc<Map>,
-    nodes: FxHashMap<Address, Node>,
-    owners: Vec<Node>,
-    pub pools: Vec<Pool<'a>>,
+pub(crate) struct RequestRouter<'a> {
+    plan: &'a PhasePlan,
+    map: Arc<SlotMap>,
+    nodes: FxHashMap<NodeAddress, NodeIndex>,
+    owners: Vec<NodeIndex>,
+    pub pools: Vec<ConnPool<'a>>,
     /// The pools that may have something to send.
     stirred: Vec<usize>,
 }
 
-impl<'a> Router<'a> {
-    pub fn new(plan: &'a Plan, map: Arc<Map>) -> Self {
+impl<'a> RequestRouter<'a> {
+    pub fn new(plan: &'a PhasePlan, map: Arc<SlotMap>) -> Self {
         let mut router = Self {
             plan,
             map: Arc::default(),
             nodes: FxHashMap::default(),
-            owners: vec![Node(0); Slot::COUNT.into()],
+            owners: vec![NodeIndex(0); Slot::COUNT.into()],
             pools: Vec::new(),
             stirred: Vec::new(),
         };
@@ -40,11 +40,11 @@ impl<'a> Router<'a> {
         router
     }
 
-    pub fn is_stalled(&self, request: &Request) -> bool {
+    pub fn is_stalled(&self, request: &BenchRequest) -> bool {
         self.pools[self.place(request)].stalled
     }
 
-    pub fn enqueue(&mut self, request: Request) {
+    pub fn enqueue(&mut self, request: BenchRequest) {
         let place = self.place(&request);
         let queue = &mut self.pools[place].queue;
         queue.push_back(request);
@@ -54,28 +54,33 @@ impl<'a> Router<'a> {
     }
 
     /// Sends every batch of `least` requests that has a connection to go on.
-    pub fn send(&mut self, least: usize, verifier: &mut Examiner, now: Instant) {
+    pub fn send(&mut self, least: usize, verifier: &mut ReplyVerifier, now: Instant) {
         for place in self.stirred.drain(..) {
             self.pools[place].send(least, verifier, now);
         }
     }
 
-    pub fn handle_ready(&mut self, Token(token): Token, verifier: &mut Examiner) {
+    pub fn handle_ready(&mut self, Token(token): Token, verifier: &mut ReplyVerifier) {
         let place = token / self.plan.connections;
         self.pools[place].handle_ready(token % self.plan.connections, verifier);
         self.stirred.push(place);
     }
 
-    pub fn check_timeouts(&mut self, registry: &Registry, verifier: &mut Examiner, now: Instant) {
+    pub fn check_timeouts(
+        &mut self,
+        registry: &Registry,
+        verifier: &mut ReplyVerifier,
+        now: Instant,
+    ) {
         self.pools.iter_mut().for_each(|pool| pool.check_timeouts(registry, verifier, now));
     }
 
-    pub fn redirect(&mut self, slot: Slot, owner: &Address) {
+    pub fn redirect(&mut self, slot: Slot, owner: &NodeAddress) {
         self.owners[usize::from(slot.0)] = self.enlist(owner);
     }
 
     /// A slot that the map gives to nobody stays where it was, and is refused there.
-    pub fn adopt(&mut self, map: Arc<Map>) {
+    pub fn adopt(&mut self, map: Arc<SlotMap>) {
         if Arc::ptr_eq(&map, &self.map) {
             return;
         }
@@ -102,12 +107,12 @@ impl<'a> Router<'a> {
         queued.into_iter().for_each(|request| self.enqueue(request));
     }
 
-    fn enlist(&mut self, address: &Address) -> Node {
+    fn enlist(&mut self, address: &NodeAddress) -> NodeIndex {
         let node = self.nodes.get(address).copied().unwrap_or_else(|| {
-            let node = Node(self.pools.len() as u32);
+            let node = NodeIndex(self.pools.len() as u32);
             for _ in 0..self.plan.pools_per_node() {
                 let first_token = self.pools.len() * self.plan.connections;
-                self.pools.push(Pool::new(self.plan, address.clone(), first_token));
+                self.pools.push(ConnPool::new(self.plan, address.clone(), first_token));
             }
             self.nodes.insert(address.clone(), node);
             node
@@ -116,12 +121,12 @@ impl<'a> Router<'a> {
         node
     }
 
-    fn mark_in_map(&mut self, Node(first): Node) {
+    fn mark_in_map(&mut self, NodeIndex(first): NodeIndex) {
         let pools = &mut self.pools[first as usize..][..self.plan.pools_per_node()];
         pools.iter_mut().for_each(|pool| pool.in_map = true);
     }
 
-    fn place(&self, request: &Request) -> usize {
+    fn place(&self, request: &BenchRequest) -> usize {
         let apart = self.plan.pools_per_node() > 1 && request.operation != Operation::Get;
         self.owners[usize::from(request.slot.0)].0 as usize + usize::from(apart)
     }

@@ -7,56 +7,56 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 
-use crate::args::{Args, Phase};
-use crate::dataset::Key;
+use crate::args::{BenchArgs, BenchPhase};
+use crate::dataset::KeyRank;
 use crate::examiner::Operation;
-use crate::plan::{Pace, Plan};
+use crate::plan::{LoadMode, PhasePlan};
 use crate::workload::Workload;
 
 /// One thread's share of a phase.
-pub(crate) enum Source<'a> {
-    Sweep(Operation, Box<dyn Iterator<Item = Key> + Send + 'a>),
-    Mix(Mix),
+pub(crate) enum RequestSource<'a> {
+    Sweep(Operation, Box<dyn Iterator<Item = KeyRank> + Send + 'a>),
+    Mix(RequestMix),
 }
 
-pub(crate) enum Next {
-    Due(Operation, Key, Instant),
+pub(crate) enum NextRequest {
+    Due(Operation, KeyRank, Instant),
     NotBefore(Instant),
     Done,
 }
 
-pub(crate) struct Mix {
-    pace: Pace,
+pub(crate) struct RequestMix {
+    pace: LoadMode,
     popularity: Zipf<f64>,
     read_share: f64,
-    hot: Option<(Key, f64)>,
+    hot: Option<(KeyRank, f64)>,
     next_due: Instant,
     end: Instant,
     rng: SmallRng,
 }
 
-impl<'a> Source<'a> {
+impl<'a> RequestSource<'a> {
     pub fn new(
-        phase: Phase,
-        args: &Args,
+        phase: BenchPhase,
+        args: &BenchArgs,
         workload: &'a Workload,
-        plan: &Plan,
+        plan: &PhasePlan,
         thread: usize,
         start: Instant,
     ) -> anyhow::Result<Self> {
         let (count, stride) = (u64::from(args.data.keys.get()), plan.stride);
         let steps = (thread as u64..count).step_by(plan.threads);
-        let keys = steps.map(move |step| Key((step * stride % count) as u32));
+        let keys = steps.map(move |step| KeyRank((step * stride % count) as u32));
         let delete_share = args.data.delete_share;
         Ok(match phase {
-            Phase::Load => Self::Sweep(Operation::Set, Box::new(keys)),
-            Phase::Verify => Self::Sweep(Operation::Get, Box::new(keys)),
-            Phase::Delete => {
+            BenchPhase::Load => Self::Sweep(Operation::Set, Box::new(keys)),
+            BenchPhase::Verify => Self::Sweep(Operation::Get, Box::new(keys)),
+            BenchPhase::Delete => {
                 let doomed =
                     keys.filter(move |&key| workload.dataset.stable_hash(key) < delete_share);
                 Self::Sweep(Operation::Delete, Box::new(doomed))
             }
-            Phase::Run => Self::Mix(Mix {
+            BenchPhase::Run => Self::Mix(RequestMix {
                 pace: plan.mode,
                 popularity: Zipf::new(args.data.keys.get().into(), args.traffic.zipf)
                     .context("--zipf must be 0 or more")?,
@@ -69,34 +69,34 @@ impl<'a> Source<'a> {
         })
     }
 
-    pub fn next(&mut self, now: Instant) -> Next {
+    pub fn next(&mut self, now: Instant) -> NextRequest {
         match self {
             Self::Sweep(operation, keys) => {
-                keys.next().map_or(Next::Done, |key| Next::Due(*operation, key, now))
+                keys.next().map_or(NextRequest::Done, |key| NextRequest::Due(*operation, key, now))
             }
             Self::Mix(mix) => mix.next(now),
         }
     }
 }
 
-impl Mix {
-    fn next(&mut self, now: Instant) -> Next {
-        let due = if self.pace == Pace::ClosedLoop { now } else { self.next_due };
+impl RequestMix {
+    fn next(&mut self, now: Instant) -> NextRequest {
+        let due = if self.pace == LoadMode::ClosedLoop { now } else { self.next_due };
         if due >= self.end {
-            return Next::Done;
+            return NextRequest::Done;
         }
         if due > now {
-            return Next::NotBefore(due);
+            return NextRequest::NotBefore(due);
         }
-        if let Pace::OpenLoop { thread_rate } = self.pace {
+        if let LoadMode::OpenLoop { thread_rate } = self.pace {
             // Independent players arrive as a Poisson process.
             self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / thread_rate);
         }
         let key = match self.hot {
             Some((key, share)) if self.rng.random_bool(share) => key,
-            _ => Key(self.rng.sample(self.popularity) as u32 - 1),
+            _ => KeyRank(self.rng.sample(self.popularity) as u32 - 1),
         };
         let is_read = self.rng.random_bool(self.read_share);
-        Next::Due(if is_read { Operation::Get } else { Operation::Set }, key, due)
+        NextRequest::Due(if is_read { Operation::Get } else { Operation::Set }, key, due)
     }
 }

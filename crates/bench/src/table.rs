@@ -4,19 +4,19 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{DecimalBytes, HumanCount};
 
-use crate::args::Phase;
-use crate::report::{PhaseReport, Report, Tally};
+use crate::args::BenchPhase;
+use crate::report::{BenchReport, PhaseReport, RequestStats};
 
-pub(crate) struct Table<'a> {
-    pub report: &'a Report,
+pub(crate) struct ReportTable<'a> {
+    pub report: &'a BenchReport,
     pub with_timeline: bool,
 }
 
-impl Display for Table<'_> {
+impl Display for ReportTable<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         for phase in &self.report.phases {
             write_phase(f, phase)?;
-            if self.with_timeline && phase.phase == Phase::Run {
+            if self.with_timeline && phase.phase == BenchPhase::Run {
                 write_timeline(f, phase)?;
             }
             writeln!(f)?;
@@ -36,7 +36,7 @@ fn write_phase(f: &mut Formatter<'_>, phase: &PhaseReport) -> fmt::Result {
         let [p50, p99, p999, max] = [at.p50_us, at.p99_us, at.p999_us, at.max_us].map(time);
         write_row(f, class, [HumanCount(at.count).to_string(), p50, p99, p999, max])?;
     }
-    if phase.phase == Phase::Verify {
+    if phase.phase == BenchPhase::Verify {
         let (keys, bytes) = (HumanCount(total.found), DecimalBytes(total.found_bytes));
         writeln!(f, "  found {keys} keys, {bytes} with their values")?;
     }
@@ -66,7 +66,7 @@ fn write_timeline(f: &mut Formatter<'_>, phase: &PhaseReport) -> fmt::Result {
     Ok(())
 }
 
-fn write_verdict(f: &mut Formatter<'_>, total: &Tally) -> fmt::Result {
+fn write_verdict(f: &mut Formatter<'_>, total: &RequestStats) -> fmt::Result {
     if total.unanswered > 0 {
         writeln!(f, "{} requests were never answered.", HumanCount(total.unanswered))?;
     }

@@ -7,43 +7,43 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 
-use crate::examiner::{Examiner, Request, Retry};
-use crate::map::MapWatch;
-use crate::plan::{Pace, Plan};
-use crate::report::Tally;
-use crate::router::Router;
-use crate::source::{Next, Source};
+use crate::examiner::{BenchRequest, ReplyVerifier, RetryRequest};
+use crate::map::SlotMapWatcher;
+use crate::plan::{LoadMode, PhasePlan};
+use crate::report::RequestStats;
+use crate::router::RequestRouter;
+use crate::source::{NextRequest, RequestSource};
 use crate::workload::Workload;
 
 const TICK: Duration = Duration::from_millis(5);
 /// A request's first retry goes at once, and each later one after this pause.
-const RETRY_GAP: Duration = Duration::from_millis(10);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The poll's timer has a grain of a millisecond, so shorter waits than this are spun out.
 const SPIN_BELOW: Duration = Duration::from_millis(2);
 
 /// One thread's requests that ended in one interval of the timeline.
-pub(crate) struct Interval {
+pub(crate) struct IntervalStats {
     pub index: usize,
-    pub stats: Tally,
+    pub stats: RequestStats,
 }
 
 /// Why no more requests were made in this turn.
 #[derive(Clone, Copy, PartialEq)]
-enum Pause {
+enum PauseReason {
     WindowFull,
     Until(Instant),
     Done,
 }
 
 pub(crate) struct Worker<'a> {
-    plan: &'a Plan,
-    watch: &'a MapWatch,
-    router: Router<'a>,
-    examiner: Examiner<'a>,
+    plan: &'a PhasePlan,
+    watch: &'a SlotMapWatcher,
+    router: RequestRouter<'a>,
+    examiner: ReplyVerifier<'a>,
     poll: Poll,
     events: Events,
     /// Retries, each with its time, earliest first.
-    resting: VecDeque<(Instant, Request)>,
+    resting: VecDeque<(Instant, BenchRequest)>,
     /// How many requests may be open.
     window: usize,
     next_tick: Instant,
@@ -53,15 +53,15 @@ impl<'a> Worker<'a> {
     /// Returns once every node has answered a greeting or failed to, so that no request is charged
     /// for a handshake.
     pub fn connect(
-        plan: &'a Plan,
+        plan: &'a PhasePlan,
         workload: &'a Workload,
-        watch: &'a MapWatch,
+        watch: &'a SlotMapWatcher,
     ) -> io::Result<Self> {
         let mut worker = Self {
             plan,
             watch,
-            router: Router::new(plan, watch.latest()),
-            examiner: Examiner::new(workload),
+            router: RequestRouter::new(plan, watch.latest()),
+            examiner: ReplyVerifier::new(workload),
             poll: Poll::new()?,
             events: Events::with_capacity(1024),
             resting: VecDeque::new(),
@@ -79,9 +79,9 @@ impl<'a> Worker<'a> {
     /// Returns when every request of `source` is answered or given up.
     pub fn run(
         mut self,
-        mut source: Source,
+        mut source: RequestSource,
         start: Instant,
-        out: &Sender<Interval>,
+        out: &Sender<IntervalStats>,
     ) -> io::Result<()> {
         let mut index = 0;
         loop {
@@ -91,48 +91,50 @@ impl<'a> Worker<'a> {
             }
             self.retry(now);
             let pause = self.make_requests(&mut source, now);
-            let whole_batches = self.plan.mode == Pace::ClosedLoop && pause != Pause::Done;
+            let whole_batches =
+                self.plan.mode == LoadMode::ClosedLoop && pause != PauseReason::Done;
             let least = if whole_batches { self.plan.pipeline } else { 1 };
             self.router.send(least, &mut self.examiner, now);
 
-            let finished = pause == Pause::Done && self.examiner.open == 0;
+            let finished = pause == PauseReason::Done && self.examiner.open == 0;
             let current = (now - start).div_duration_f64(self.plan.interval) as usize;
             if finished || current != index {
-                _ = out.send(Interval { index, stats: std::mem::take(&mut self.examiner.stats) });
+                _ = out
+                    .send(IntervalStats { index, stats: std::mem::take(&mut self.examiner.stats) });
                 index = current;
             }
             match pause {
                 _ if finished => return Ok(()),
-                Pause::Until(due) if due - now < SPIN_BELOW => self.spin()?,
-                Pause::Until(due) => self.receive(TICK.min(due - now - SPIN_BELOW / 2))?,
-                Pause::WindowFull | Pause::Done => self.receive(TICK)?,
+                PauseReason::Until(due) if due - now < SPIN_BELOW => self.spin()?,
+                PauseReason::Until(due) => self.receive(TICK.min(due - now - SPIN_BELOW / 2))?,
+                PauseReason::WindowFull | PauseReason::Done => self.receive(TICK)?,
             }
         }
     }
 
-    fn make_requests(&mut self, source: &mut Source, now: Instant) -> Pause {
+    fn make_requests(&mut self, source: &mut RequestSource, now: Instant) -> PauseReason {
         // The sweep has failed, and to wait out each window of the rest could take hours.
-        if self.plan.mode == Pace::Sweep && self.examiner.has_given_up {
-            return Pause::Done;
+        if self.plan.mode == LoadMode::Sweep && self.examiner.has_given_up {
+            return PauseReason::Done;
         }
         for _ in self.examiner.open..self.window {
             let request = match source.next(now) {
-                Next::Due(operation, key, due) => self.examiner.open(operation, key, due),
-                Next::NotBefore(due) => return Pause::Until(due),
-                Next::Done => return Pause::Done,
+                NextRequest::Due(operation, key, due) => self.examiner.open(operation, key, due),
+                NextRequest::NotBefore(due) => return PauseReason::Until(due),
+                NextRequest::Done => return PauseReason::Done,
             };
             // Else a closed loop's whole window would soon be waiting on the one dead node.
-            if self.plan.mode == Pace::ClosedLoop && self.router.is_stalled(&request) {
+            if self.plan.mode == LoadMode::ClosedLoop && self.router.is_stalled(&request) {
                 self.examiner.skip();
             } else {
                 self.router.enqueue(request);
             }
         }
-        Pause::WindowFull
+        PauseReason::WindowFull
     }
 
     fn retry(&mut self, now: Instant) {
-        for Retry { request, moved_to } in std::mem::take(&mut self.examiner.retries) {
+        for RetryRequest { request, moved_to } in std::mem::take(&mut self.examiner.retries) {
             self.watch.request_refresh();
             if let Some(owner) = moved_to {
                 self.router.redirect(request.slot, &owner);
@@ -142,7 +144,7 @@ impl<'a> Worker<'a> {
             } else if request.failures == 1 {
                 self.router.enqueue(request);
             } else {
-                self.resting.push_back((now + RETRY_GAP, request));
+                self.resting.push_back((now + RETRY_DELAY, request));
             }
         }
         while let Some((_, request)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
@@ -162,11 +164,11 @@ impl<'a> Worker<'a> {
         }
         self.window = match self.plan.mode {
             // What is stuck on a stalled node is left out of the count.
-            Pace::ClosedLoop => {
+            LoadMode::ClosedLoop => {
                 let flowing = (pools().count() - stalled().count()).max(1);
                 self.plan.window(flowing) + stalled().map(|pool| pool.load()).sum::<usize>()
             }
-            Pace::Sweep | Pace::OpenLoop { .. } => self.plan.window(pools().count()),
+            LoadMode::Sweep | LoadMode::OpenLoop { .. } => self.plan.window(pools().count()),
         };
     }
 

@@ -2,28 +2,28 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use crate::args::Args;
-use crate::dataset::{Dataset, Key};
-use crate::ledger::{Ledger, Millis};
+use crate::args::BenchArgs;
+use crate::dataset::{Dataset, KeyRank};
+use crate::ledger::{Millis, VersionOracle};
 
 /// How far a server's clock may run ahead of ours before an early expiry counts as a lost key.
-const CLOCK_SLACK: Duration = Duration::from_millis(250);
+const MAX_CLOCK_SKEW: Duration = Duration::from_millis(250);
 
 pub(crate) struct Workload {
     pub dataset: Dataset,
-    pub oracle: Ledger,
-    pub expiry: Expiry,
-    pub hot_key: Option<Key>,
+    pub oracle: VersionOracle,
+    pub expiry: ExpiryPolicy,
+    pub hot_key: Option<KeyRank>,
     began: Instant,
 }
 
-pub(crate) enum Expiry {
+pub(crate) enum ExpiryPolicy {
     Never,
     After { life: Duration, spelled_ms: String },
     At { moment: Instant, spelled_unix_ms: String },
 }
 
-impl Expiry {
+impl ExpiryPolicy {
     /// What follows the value in `SET`.
     pub fn words(&self) -> Option<[&[u8]; 2]> {
         match self {
@@ -35,21 +35,27 @@ impl Expiry {
 }
 
 impl Workload {
-    pub fn new(Args { data, traffic, .. }: &Args) -> anyhow::Result<Self> {
+    pub fn new(BenchArgs { data, traffic, .. }: &BenchArgs) -> anyhow::Result<Self> {
         let keys = data.keys.get();
         let expiry = match (data.expiry, data.expire_at) {
-            (Some(life), _) => Expiry::After { life, spelled_ms: life.as_millis().to_string() },
-            (_, Some(at)) => {
-                Expiry::At { moment: Instant::now() + until(at), spelled_unix_ms: at.to_string() }
+            (Some(life), _) => {
+                ExpiryPolicy::After { life, spelled_ms: life.as_millis().to_string() }
             }
-            (None, None) => Expiry::Never,
+            (_, Some(at)) => ExpiryPolicy::At {
+                moment: Instant::now() + until(at),
+                spelled_unix_ms: at.to_string(),
+            },
+            (None, None) => ExpiryPolicy::Never,
         };
         Ok(Self {
             dataset: Dataset::new(data)?,
-            oracle: Ledger::new(keys, if data.loaded { Millis::FOREVER } else { Millis::START }),
+            oracle: VersionOracle::new(
+                keys,
+                if data.loaded { Millis::FOREVER } else { Millis::START },
+            ),
             expiry,
             // The coldest, so that the others keep their popularity.
-            hot_key: (traffic.hot_share > 0.0).then_some(Key(keys - 1)),
+            hot_key: (traffic.hot_share > 0.0).then_some(KeyRank(keys - 1)),
             began: Instant::now(),
         })
     }
@@ -61,12 +67,12 @@ impl Workload {
     /// The earliest that a value sent `now` may expire.
     pub fn present_until(&self, now: Instant) -> Millis {
         let expires = match self.expiry {
-            Expiry::Never => return Millis::FOREVER,
-            Expiry::After { life, .. } => now + life,
-            Expiry::At { moment, .. } => moment,
+            ExpiryPolicy::Never => return Millis::FOREVER,
+            ExpiryPolicy::After { life, .. } => now + life,
+            ExpiryPolicy::At { moment, .. } => moment,
         };
         // The ledger takes a write that is never present for a deletion.
-        self.millis(expires - CLOCK_SLACK).max(Millis(1))
+        self.millis(expires - MAX_CLOCK_SKEW).max(Millis(1))
     }
 }
 

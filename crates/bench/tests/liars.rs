@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use clap::Parser;
-use resp::{Protocol, Reply, Writer};
-use stripewell_bench::{Args, Tally};
+use resp::{ReplyWriter, RespReply, RespVersion};
+use stripewell_bench::{BenchArgs, RequestStats};
 
 /// What the server does to every tenth `SET`.
 #[derive(Clone, Copy)]
-enum Vice {
+enum ServerFault {
     None,
     AcknowledgesAndDrops,
     FlipsABit,
@@ -22,16 +22,16 @@ enum Vice {
     AppliesAndHangsUp,
 }
 
-struct Server {
-    vice: Vice,
+struct FaultyServer {
+    vice: ServerFault,
     port: u16,
     sets: u64,
     values: HashMap<Vec<u8>, Vec<u8>>,
 }
 
-impl Server {
+impl FaultyServer {
     /// `None` closes the connection.
-    fn answer(&mut self, words: &[&[u8]], mut out: Writer) -> Option<()> {
+    fn answer(&mut self, words: &[&[u8]], mut out: ReplyWriter) -> Option<()> {
         match *words {
             [b"CLUSTER", b"SLOTS"] => {
                 let slots = format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+\r\n:{}\r\n", self.port);
@@ -45,21 +45,21 @@ impl Server {
         Some(())
     }
 
-    fn set(&mut self, key: Vec<u8>, mut value: Vec<u8>, mut out: Writer) -> Option<()> {
+    fn set(&mut self, key: Vec<u8>, mut value: Vec<u8>, mut out: ReplyWriter) -> Option<()> {
         self.sets += 1;
-        let is_due = self.sets.is_multiple_of(10) || matches!(self.vice, Vice::IsFull);
-        match if is_due { self.vice } else { Vice::None } {
-            Vice::None => _ = self.values.insert(key, value),
-            Vice::AcknowledgesAndDrops => {}
-            Vice::FlipsABit => {
+        let is_due = self.sets.is_multiple_of(10) || matches!(self.vice, ServerFault::IsFull);
+        match if is_due { self.vice } else { ServerFault::None } {
+            ServerFault::None => _ = self.values.insert(key, value),
+            ServerFault::AcknowledgesAndDrops => {}
+            ServerFault::FlipsABit => {
                 value[50] ^= 1;
                 self.values.insert(key, value);
             }
-            Vice::Refuses | Vice::IsFull => {
+            ServerFault::Refuses | ServerFault::IsFull => {
                 out.error("TRYAGAIN later");
                 return Some(());
             }
-            Vice::AppliesAndHangsUp => {
+            ServerFault::AppliesAndHangsUp => {
                 self.values.insert(key, value);
                 return None;
             }
@@ -69,16 +69,20 @@ impl Server {
     }
 }
 
-fn serve(mut socket: TcpStream, server: &Mutex<Server>) -> Option<()> {
+fn serve(mut socket: TcpStream, server: &Mutex<FaultyServer>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
     loop {
         let length = socket.read(&mut chunk).ok().filter(|&length| length > 0)?;
         input.extend_from_slice(&chunk[..length]);
-        while let Some((request, length)) = Reply::parse(&input).ok()? {
-            let words: Vec<_> = request.as_array()?.iter().filter_map(Reply::as_bytes).collect();
+        while let Some((request, length)) = RespReply::parse(&input).ok()? {
+            let words: Vec<_> =
+                request.as_array()?.iter().filter_map(RespReply::as_bytes).collect();
             let mut output = Vec::new();
-            server.lock().ok()?.answer(&words, Writer::new(&mut output, Protocol::default()))?;
+            server
+                .lock()
+                .ok()?
+                .answer(&words, ReplyWriter::new(&mut output, RespVersion::default()))?;
             socket.write_all(&output).ok()?;
             input.drain(..length);
         }
@@ -86,16 +90,16 @@ fn serve(mut socket: TcpStream, server: &Mutex<Server>) -> Option<()> {
 }
 
 #[derive(Parser)]
-struct Line {
+struct ServerConn {
     #[command(flatten)]
-    args: Args,
+    args: BenchArgs,
 }
 
 /// The tally of the last phase.
-fn bench(fault: Vice, flags: &str) -> Tally {
+fn bench(fault: ServerFault, flags: &str) -> RequestStats {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let at = listener.local_addr().unwrap();
-    let server = Server { vice: fault, port: at.port(), sets: 0, values: HashMap::new() };
+    let server = FaultyServer { vice: fault, port: at.port(), sets: 0, values: HashMap::new() };
     let server = Arc::new(Mutex::new(server));
     thread::spawn(move || {
         for socket in listener.incoming().flatten() {
@@ -105,14 +109,14 @@ fn bench(fault: Vice, flags: &str) -> Tally {
     });
     let flags = if flags.contains("--keys") { flags.into() } else { format!("--keys 100 {flags}") };
     let line = format!("bench --at {at} --threads 2 --connections 4 {flags}");
-    let report = stripewell_bench::report(&Line::parse_from(line.split(' ')).args).unwrap();
+    let report = stripewell_bench::report(&ServerConn::parse_from(line.split(' ')).args).unwrap();
     report.phases.last().unwrap().total.clone()
 }
 
 #[test]
 fn an_honest_server_passes_however_writes_overlap() {
     for pace in ["--pipeline 1", "--pipeline 16", "--rate 5000"] {
-        let run = bench(Vice::None, &format!("--duration 300ms --hot-share 0.5 {pace}"));
+        let run = bench(ServerFault::None, &format!("--duration 300ms --hot-share 0.5 {pace}"));
         assert!(run.hot_writes.count() > 0 && run.reads.count() > 0);
         assert_eq!((run.wrong, run.unanswered), (0, 0), "{:?}", run.wrong_examples);
     }
@@ -120,33 +124,33 @@ fn an_honest_server_passes_however_writes_overlap() {
 
 #[test]
 fn deleted_keys_are_not_missed() {
-    let verify = bench(Vice::None, "--phases load,delete,verify");
+    let verify = bench(ServerFault::None, "--phases load,delete,verify");
     assert!((30..70).contains(&verify.found) && verify.wrong == 0);
 }
 
 #[test]
 fn a_dropped_write_is_caught() {
-    let verify = bench(Vice::AcknowledgesAndDrops, "--phases load,verify");
+    let verify = bench(ServerFault::AcknowledgesAndDrops, "--phases load,verify");
     assert!(verify.wrong == 10 && verify.wrong_examples[0].contains("missing"));
 
-    let verify = bench(Vice::AcknowledgesAndDrops, "--phases load,load,verify");
+    let verify = bench(ServerFault::AcknowledgesAndDrops, "--phases load,load,verify");
     assert_eq!(verify.wrong, 10, "a key that missed the second load is stale");
 }
 
 #[test]
 fn a_flipped_bit_is_caught() {
-    let verify = bench(Vice::FlipsABit, "--phases load,verify");
+    let verify = bench(ServerFault::FlipsABit, "--phases load,verify");
     assert!(verify.wrong == 10 && verify.wrong_examples[0].contains("corrupt"));
 }
 
 #[test]
 fn a_key_that_an_earlier_benchmark_loaded_must_be_there() {
-    assert_eq!(bench(Vice::None, "--phases verify --loaded").wrong, 100);
+    assert_eq!(bench(ServerFault::None, "--phases verify --loaded").wrong, 100);
 }
 
 #[test]
 fn failed_writes_are_sent_again() {
-    for fault in [Vice::Refuses, Vice::AppliesAndHangsUp] {
+    for fault in [ServerFault::Refuses, ServerFault::AppliesAndHangsUp] {
         let verify = bench(fault, "--phases load,load,verify");
         assert_eq!((verify.found, verify.wrong), (100, 0));
     }
@@ -154,6 +158,6 @@ fn failed_writes_are_sent_again() {
 
 #[test]
 fn a_load_that_is_refused_stops_early() {
-    let load = bench(Vice::IsFull, "--phases load --keys 100000 --give-up-after 50ms");
+    let load = bench(ServerFault::IsFull, "--phases load --keys 100000 --give-up-after 50ms");
     assert!((1..1000).contains(&load.unanswered), "{} were given up", load.unanswered);
 }

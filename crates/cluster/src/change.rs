@@ -2,22 +2,24 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::Run;
-use crate::{ClusterId, Map, Member, NodeId, Settings, Slot, Stripe, StripeId, Version};
+use crate::history::VersionRun;
+use crate::{
+    ClusterId, ClusterMap, ClusterSettings, HashSlot, MapVersion, Member, NodeId, Stripe, StripeId,
+};
 
 /// One step from a version of the map to a later one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Change {
+pub struct MapChange {
     /// The cluster.
     pub cluster: ClusterId,
     /// The version that it applies to.
-    pub from: Version,
+    pub from: MapVersion,
     /// The versions that it passes over, if it stands for several steps.
-    pub between: Vec<Run>,
+    pub between: Vec<VersionRun>,
     /// The version that it makes.
-    pub to: Version,
+    pub to: MapVersion,
     /// New settings.
-    pub settings: Option<Settings>,
+    pub settings: Option<ClusterSettings>,
     /// Members that are added, altered or dropped, in order.
     pub members: Vec<(NodeId, Option<Member>)>,
     /// Stripes that are altered, in order.
@@ -26,7 +28,7 @@ pub struct Change {
 
 /// Why an update was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Rejection {
+pub enum UpdateError {
     /// It is of another cluster.
     #[error("the map is of another cluster")]
     OtherCluster,
@@ -38,13 +40,13 @@ pub enum Rejection {
     Malformed,
 }
 
-fn require(rule: bool) -> Result<(), Rejection> {
-    if rule { Ok(()) } else { Err(Rejection::Malformed) }
+fn require(rule: bool) -> Result<(), UpdateError> {
+    if rule { Ok(()) } else { Err(UpdateError::Malformed) }
 }
 
-impl Change {
+impl MapChange {
     /// The step from `old` to `new`, which descends from it.
-    pub fn diff(old: &Map, new: &Map) -> Self {
+    pub fn diff(old: &ClusterMap, new: &ClusterMap) -> Self {
         let dropped = old.members.keys().filter(|id| !new.members.contains_key(id));
         let altered = new.members.iter().filter(|&(id, now)| old.members.get(id) != Some(now));
         let mut members: Vec<_> = altered.map(|(&id, now)| (id, Some(now.clone()))).collect();
@@ -64,14 +66,14 @@ impl Change {
     }
 }
 
-impl Map {
+impl ClusterMap {
     /// Takes one step. A change that is rejected leaves the map as it was.
-    pub fn apply(&mut self, change: &Change) -> Result<(), Rejection> {
+    pub fn apply(&mut self, change: &MapChange) -> Result<(), UpdateError> {
         if change.cluster != self.cluster {
-            return Err(Rejection::OtherCluster);
+            return Err(UpdateError::OtherCluster);
         }
         if change.from != self.version() {
-            return Err(Rejection::Unrelated);
+            return Err(UpdateError::Unrelated);
         }
         let history = self.history.continued(&change.between, change.to)?;
         self.validate_change(change)?;
@@ -91,28 +93,28 @@ impl Map {
     }
 
     /// Checks all that the map's users take for granted.
-    pub fn validate(&self) -> Result<(), Rejection> {
+    pub fn validate(&self) -> Result<(), UpdateError> {
         require(self.code.is_supported())?;
-        require(self.stripes.len() <= usize::from(Slot::COUNT))?;
+        require(self.stripes.len() <= usize::from(HashSlot::COUNT))?;
         require(self.members.values().all(|member| member.profile.validate().is_ok()))?;
         self.validate_slots()?;
         let is_member = |node| self.members.contains_key(&node);
         self.stripes.iter().try_for_each(|it| self.validate_stripe(it, self.version(), is_member))
     }
 
-    fn validate_slots(&self) -> Result<(), Rejection> {
+    fn validate_slots(&self) -> Result<(), UpdateError> {
         let mut next = 0;
         for range in &self.slots {
             require(range.first.0 == next && range.first <= range.last)?;
-            require(range.last.0 < Slot::COUNT)?;
+            require(range.last.0 < HashSlot::COUNT)?;
             require(usize::from(range.lane.stripe.0) < self.stripes.len())?;
             require(range.lane.place < self.code.k)?;
             next = range.last.0 + 1;
         }
-        require(next == Slot::COUNT)
+        require(next == HashSlot::COUNT)
     }
 
-    fn validate_change(&self, change: &Change) -> Result<(), Rejection> {
+    fn validate_change(&self, change: &MapChange) -> Result<(), UpdateError> {
         require(change.members.is_sorted_by(|a, b| a.0 < b.0))?;
         require(change.stripes.is_sorted_by(|a, b| a.0 < b.0))?;
         let mut listed = change.members.iter().filter_map(|(_, member)| member.as_ref());
@@ -137,9 +139,9 @@ impl Map {
     fn validate_stripe(
         &self,
         stripe: &Stripe,
-        version: Version,
+        version: MapVersion,
         is_member: impl Fn(NodeId) -> bool,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), UpdateError> {
         require(stripe.places.len() == self.code.width() && stripe.epoch <= version)?;
         require(stripe.places[..usize::from(self.code.k)].iter().all(Option::is_some))?;
         for (index, (place, holder)) in stripe.holders().enumerate() {

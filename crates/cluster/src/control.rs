@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, LaneId, Map, NodeId, Profile, Update, Version, Vitals};
+use crate::{ClusterId, ClusterMap, LaneId, MapUpdate, MapVersion, NodeId, NodeProfile, NodeStats};
 
 /// From a node to a controller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,30 +15,30 @@ pub enum FromNode {
         /// The node.
         node: NodeId,
         /// What it says of itself.
-        profile: Profile,
+        profile: NodeProfile,
     },
-    /// Sent every [`BEAT`](crate::BEAT), and at once when there is news.
-    Heartbeat(Beat),
+    /// Sent every [`BEAT`](crate::HEARTBEAT_INTERVAL), and at once when there is news.
+    Heartbeat(Heartbeat),
     /// Sent about once a second.
-    Stats(Box<Vitals>),
+    Stats(Box<NodeStats>),
     /// The answer to [`ToNode::RequestMap`].
-    Map(Arc<Map>),
+    Map(Arc<ClusterMap>),
 }
 
 /// A node's standing report. Each one replaces the last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Heartbeat {
     /// The node's map, if it has one.
-    pub map: Option<(ClusterId, Version)>,
+    pub map: Option<(ClusterId, MapVersion)>,
     /// Its lanes, with their incarnations, that are whole although its map does not say so yet.
-    pub whole: Vec<(LaneId, Version)>,
+    pub whole: Vec<(LaneId, MapVersion)>,
     /// The peers that it cannot reach.
-    pub suspects: Vec<(NodeId, Sign)>,
+    pub suspects: Vec<(NodeId, PeerFailure)>,
 }
 
 /// What is wrong with a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sign {
+pub enum PeerFailure {
     /// It has left something unacknowledged for this long, which is at least 250 ms.
     Stalled(Duration),
     /// Its port is closed, or another node answers there.
@@ -49,7 +49,7 @@ pub enum Sign {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToNode {
     /// A newer map. With no changes in it, it only shows that the controller is there.
-    Update(Update),
+    Update(MapUpdate),
     /// Send this peer something, so that it becomes a suspect if it does not answer.
     Probe(NodeId),
     /// The store lacks the node's version of the map: send it.

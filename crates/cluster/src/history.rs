@@ -6,49 +6,50 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rejection, Version};
+use crate::{MapVersion, UpdateError};
 
 /// Beyond this many runs the oldest two are merged, gap and all. A fork that old has long since
 /// been evicted, while a node that merely slept that long must still be able to catch up.
 const MAX_RUNS: usize = 256;
 /// Leaves room to count on from any version.
-const LAST_VERSION: Version = Version(u64::MAX / 2);
+const LAST_VERSION: MapVersion = MapVersion(u64::MAX / 2);
 
 /// The first and the last of some consecutive versions.
-pub type Run = (Version, Version);
+pub type VersionRun = (MapVersion, MapVersion);
 
 /// The versions that led to a map, as runs of consecutive numbers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<Run>", into = "Vec<Run>")]
-pub struct History {
-    runs: Vec<Run>,
+#[serde(try_from = "Vec<VersionRun>", into = "Vec<VersionRun>")]
+pub struct VersionHistory {
+    runs: Vec<VersionRun>,
 }
 
-impl History {
+impl VersionHistory {
     /// The history of a new map.
-    pub fn starting_at(version: Version) -> Self {
+    pub fn starting_at(version: MapVersion) -> Self {
         Self { runs: vec![(version, version)] }
     }
 
     /// The version with which the cluster was formed.
-    pub fn first(&self) -> Version {
+    pub fn first(&self) -> MapVersion {
         self.runs[0].0
     }
 
     /// The map's own version.
-    pub fn latest(&self) -> Version {
+    pub fn latest(&self) -> MapVersion {
         self.runs.last().expect("a history is never empty").1
     }
 
     /// Whether the map is at `version`, or has been.
-    pub fn includes(&self, version: Version) -> bool {
+    pub fn includes(&self, version: MapVersion) -> bool {
         let run = self.runs.partition_point(|&(_, last)| last < version);
         self.runs.get(run).is_some_and(|&(first, _)| first <= version)
     }
 
     /// The versions after `version` and before the latest.
-    pub fn between(&self, version: Version) -> Vec<Run> {
-        let (low, high) = (Version(version.0 + 1), Version(self.latest().0.saturating_sub(1)));
+    pub fn between(&self, version: MapVersion) -> Vec<VersionRun> {
+        let (low, high) =
+            (MapVersion(version.0 + 1), MapVersion(self.latest().0.saturating_sub(1)));
         let clipped = self.runs.iter().map(|&(first, last)| (first.max(low), last.min(high)));
         clipped.filter(|(first, last)| first <= last).collect()
     }
@@ -68,33 +69,37 @@ impl History {
     }
 
     /// This history, continued by way of `between` to `latest`.
-    pub fn continued(&self, between: &[Run], latest: Version) -> Result<Self, Rejection> {
+    pub fn continued(
+        &self,
+        between: &[VersionRun],
+        latest: MapVersion,
+    ) -> Result<Self, UpdateError> {
         Self::try_from([&self.runs, between, &[(latest, latest)]].concat())
     }
 }
 
-impl TryFrom<Vec<Run>> for History {
-    type Error = Rejection;
+impl TryFrom<Vec<VersionRun>> for VersionHistory {
+    type Error = UpdateError;
 
-    fn try_from(given: Vec<Run>) -> Result<Self, Rejection> {
-        let mut runs: Vec<Run> = Vec::with_capacity(given.len());
+    fn try_from(given: Vec<VersionRun>) -> Result<Self, UpdateError> {
+        let mut runs: Vec<VersionRun> = Vec::with_capacity(given.len());
         for (first, last) in given {
             match runs.last_mut() {
-                _ if first > last || last > LAST_VERSION => return Err(Rejection::Malformed),
-                Some((_, end)) if first <= *end => return Err(Rejection::Malformed),
+                _ if first > last || last > LAST_VERSION => return Err(UpdateError::Malformed),
+                Some((_, end)) if first <= *end => return Err(UpdateError::Malformed),
                 Some((_, end)) if first.0 == end.0 + 1 => *end = last,
                 _ => runs.push((first, last)),
             }
         }
-        let (origin, _) = *runs.first().ok_or(Rejection::Malformed)?;
+        let (origin, _) = *runs.first().ok_or(UpdateError::Malformed)?;
         runs.drain(..runs.len().saturating_sub(MAX_RUNS));
         runs[0].0 = origin;
         Ok(Self { runs })
     }
 }
 
-impl From<History> for Vec<Run> {
-    fn from(history: History) -> Self {
+impl From<VersionHistory> for Vec<VersionRun> {
+    fn from(history: VersionHistory) -> Self {
         history.runs
     }
 }
@@ -103,15 +108,16 @@ impl From<History> for Vec<Run> {
 mod tests {
     use super::*;
 
-    fn through(versions: impl IntoIterator<Item = u64>) -> History {
-        let step = |history: History, version| history.continued(&[], Version(version)).unwrap();
-        versions.into_iter().fold(History::starting_at(Version(1)), step)
+    fn through(versions: impl IntoIterator<Item = u64>) -> VersionHistory {
+        let step =
+            |history: VersionHistory, version| history.continued(&[], MapVersion(version)).unwrap();
+        versions.into_iter().fold(VersionHistory::starting_at(MapVersion(1)), step)
     }
 
     #[test]
     fn the_numbers_that_a_jump_passed_over_are_not_included() {
         let history = through([2, 3, 10, 11]);
-        let included: Vec<_> = (0..13).filter(|&n| history.includes(Version(n))).collect();
+        let included: Vec<_> = (0..13).filter(|&n| history.includes(MapVersion(n))).collect();
         assert_eq!(included, [1, 2, 3, 10, 11]);
     }
 
@@ -125,13 +131,13 @@ mod tests {
     fn a_long_history_stays_small_and_disowns_none_of_its_past() {
         let history = through((1..1000).map(|n| n * 10));
         assert_eq!(history.runs.len(), MAX_RUNS);
-        assert!((1..1000).all(|n| history.includes(Version(n * 10))));
-        assert!(!history.includes(Version(9985)));
+        assert!((1..1000).all(|n| history.includes(MapVersion(n * 10))));
+        assert!(!history.includes(MapVersion(9985)));
     }
 
     #[test]
     fn a_history_never_goes_back() {
-        assert!(through([5]).continued(&[], Version(5)).is_err());
-        assert!(History::try_from(vec![]).is_err());
+        assert!(through([5]).continued(&[], MapVersion(5)).is_err());
+        assert!(VersionHistory::try_from(vec![]).is_err());
     }
 }

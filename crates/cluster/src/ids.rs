@@ -30,7 +30,7 @@ id! {
 id! {
     /// A version of the map. It also serves as a stripe's epoch and a lane's incarnation: each is
     /// the version that brought it about.
-    Version(u64), "{}"
+    MapVersion(u64), "{}"
 }
 id! {
     /// A group of nodes that stripes stay within.
@@ -42,10 +42,10 @@ id! {
 }
 id! {
     /// A Redis Cluster hash slot.
-    Slot(u16), "{}"
+    HashSlot(u16), "{}"
 }
 
-impl Slot {
+impl HashSlot {
     /// How many there are.
     pub const COUNT: u16 = 16384;
 }
@@ -67,14 +67,14 @@ impl fmt::Display for LaneId {
 
 /// The shape of every stripe in a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Code {
+pub struct ErasureCode {
     /// Data lanes, from 2 to 10.
     pub k: u8,
     /// Parity lanes, from 1 to 3.
     pub m: u8,
 }
 
-impl Code {
+impl ErasureCode {
     /// The most data lanes.
     pub const MAX_K: u8 = 10;
     /// The most parity lanes.
@@ -102,7 +102,7 @@ impl Code {
     }
 }
 
-impl fmt::Display for Code {
+impl fmt::Display for ErasureCode {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}+{}", self.k, self.m)
     }
@@ -111,15 +111,15 @@ impl fmt::Display for Code {
 /// The text names no code that is supported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("write the code as K+M, such as 4+2, with K from 2 to 10 and M from 1 to 3")]
-pub struct BadCode;
+pub struct BadErasureCode;
 
-impl FromStr for Code {
-    type Err = BadCode;
+impl FromStr for ErasureCode {
+    type Err = BadErasureCode;
 
-    fn from_str(text: &str) -> Result<Self, BadCode> {
-        let (k, m) = text.split_once('+').ok_or(BadCode)?;
-        let number = |text: &str| text.parse().map_err(|_| BadCode);
+    fn from_str(text: &str) -> Result<Self, BadErasureCode> {
+        let (k, m) = text.split_once('+').ok_or(BadErasureCode)?;
+        let number = |text: &str| text.parse().map_err(|_| BadErasureCode);
         let code = Self { k: number(k)?, m: number(m)? };
-        code.is_supported().then_some(code).ok_or(BadCode)
+        code.is_supported().then_some(code).ok_or(BadErasureCode)
     }
 }

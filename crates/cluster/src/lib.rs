@@ -11,13 +11,16 @@ mod time;
 mod vitals;
 pub mod wire;
 
-pub use change::{Change, Rejection};
-pub use control::{Beat, FromNode, Sign, ToNode};
-pub use history::History;
-pub use ids::{BadCode, ClusterId, Code, LaneId, NodeId, PodId, Slot, StripeId, Version};
-pub use log::{MapLog, Update};
-pub use map::{
-    Holder, Incoming, Map, Member, Presence, Profile, Route, Settings, SlotRange, Stripe,
+pub use change::{MapChange, UpdateError};
+pub use control::{FromNode, Heartbeat, PeerFailure, ToNode};
+pub use history::VersionHistory;
+pub use ids::{
+    BadErasureCode, ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId, StripeId,
 };
-pub use time::{BEAT, Instant, Now};
-pub use vitals::{Latencies, MemoryUse, Vitals};
+pub use log::{MapLog, MapUpdate};
+pub use map::{
+    ClusterMap, ClusterSettings, Holder, LaneRoute, Member, MemberState, NodeProfile, PlannedMove,
+    SlotRange, Stripe,
+};
+pub use time::{ClockReading, HEARTBEAT_INTERVAL, MonoTime};
+pub use vitals::{LatencyHistogram, MemoryUsage, NodeStats};

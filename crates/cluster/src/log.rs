@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Map, Rejection, Version};
+use crate::{ClusterMap, MapChange, MapVersion, UpdateError};
 
 /// The log keeps no more changes than this.
 const MAX_CHANGES: usize = 128;
@@ -14,34 +14,34 @@ const MAX_ENTRIES: usize = 1024;
 
 /// What brings a map up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Update {
+pub enum MapUpdate {
     /// The steps, in order. Those already taken are passed over. They are shared, since every node
     /// is sent the same.
-    Changes(Vec<Arc<Change>>),
+    Changes(Vec<Arc<MapChange>>),
     /// The whole map, for one who is too far behind.
-    Snapshot(Arc<Map>),
+    Snapshot(Arc<ClusterMap>),
 }
 
 /// A map that only ever moves forward, with its latest changes for those who are behind.
 #[derive(Debug, Default)]
 pub struct MapLog {
-    map: Option<Arc<Map>>,
+    map: Option<Arc<ClusterMap>>,
     /// Each leads to the next, and the last to `map`.
-    changes: VecDeque<Arc<Change>>,
+    changes: VecDeque<Arc<MapChange>>,
 }
 
 impl MapLog {
     /// The map, once there is one.
-    pub fn map(&self) -> Option<&Arc<Map>> {
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
         self.map.as_ref()
     }
 
     /// Takes an update, and tells whether the map moved. Old news is not an error, and an error
     /// means that the map did not move.
-    pub fn apply(&mut self, update: Update) -> Result<bool, Rejection> {
+    pub fn apply(&mut self, update: MapUpdate) -> Result<bool, UpdateError> {
         let changes = match update {
-            Update::Snapshot(map) => return self.replace(map),
-            Update::Changes(changes) => changes,
+            MapUpdate::Snapshot(map) => return self.replace(map),
+            MapUpdate::Changes(changes) => changes,
         };
         let mut moved = false;
         for change in changes {
@@ -55,19 +55,19 @@ impl MapLog {
     }
 
     /// What a holder of `version` lacks, if this map is its future.
-    pub fn update_from(&self, version: Option<Version>) -> Option<Update> {
+    pub fn update_from(&self, version: Option<MapVersion>) -> Option<MapUpdate> {
         let map = self.map.as_ref()?;
         if version.is_some_and(|it| it == map.version() || !map.history.includes(it)) {
             return None;
         }
         Some(match self.changes.iter().rposition(|change| Some(change.from) == version) {
-            Some(first) => Update::Changes(self.changes.range(first..).cloned().collect()),
-            None => Update::Snapshot(map.clone()),
+            Some(first) => MapUpdate::Changes(self.changes.range(first..).cloned().collect()),
+            None => MapUpdate::Snapshot(map.clone()),
         })
     }
 
-    fn step(&mut self, change: Arc<Change>) -> Result<bool, Rejection> {
-        let map = self.map.as_mut().ok_or(Rejection::Unrelated)?;
+    fn step(&mut self, change: Arc<MapChange>) -> Result<bool, UpdateError> {
+        let map = self.map.as_mut().ok_or(UpdateError::Unrelated)?;
         if change.cluster == map.cluster && map.history.includes(change.to) {
             return Ok(false);
         }
@@ -76,24 +76,24 @@ impl MapLog {
         Ok(true)
     }
 
-    fn replace(&mut self, new: Arc<Map>) -> Result<bool, Rejection> {
+    fn replace(&mut self, new: Arc<ClusterMap>) -> Result<bool, UpdateError> {
         if let Some(old) = &self.map {
             if new.cluster != old.cluster {
-                return Err(Rejection::OtherCluster);
+                return Err(UpdateError::OtherCluster);
             }
             if old.history.includes(new.version()) {
                 return Ok(false);
             }
             if !new.descends_from(old) {
-                return Err(Rejection::Unrelated);
+                return Err(UpdateError::Unrelated);
             }
             if !keeps_shape(old, &new) {
-                return Err(Rejection::Malformed);
+                return Err(UpdateError::Malformed);
             }
         }
         new.validate()?;
         let Some(old) = self.map.replace(new.clone()) else { return Ok(true) };
-        let change = Change::diff(&old, &new);
+        let change = MapChange::diff(&old, &new);
         if old.history.continued(&change.between, change.to).as_ref() == Ok(&new.history) {
             self.record(Arc::new(change));
         } else {
@@ -103,8 +103,8 @@ impl MapLog {
         Ok(true)
     }
 
-    fn record(&mut self, change: Arc<Change>) {
-        let size = |change: &Arc<Change>| change.stripes.len() + change.members.len();
+    fn record(&mut self, change: Arc<MapChange>) {
+        let size = |change: &Arc<MapChange>| change.stripes.len() + change.members.len();
         let mut entries: usize = self.changes.iter().map(size).sum();
         while entries > MAX_ENTRIES || self.changes.len() >= MAX_CHANGES {
             entries -= self.changes.pop_front().as_ref().map_or(0, size);
@@ -114,7 +114,7 @@ impl MapLog {
 }
 
 /// Whether `new` has left alone what never changes, and gave each altered stripe a new epoch.
-fn keeps_shape(old: &Map, new: &Map) -> bool {
+fn keeps_shape(old: &ClusterMap, new: &ClusterMap) -> bool {
     let mut stripes = old.stripes.iter().zip(&new.stripes);
     old.has_shape_of(new) && stripes.all(|(was, now)| was == now || now.epoch > old.version())
 }

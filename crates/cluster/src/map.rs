@@ -4,22 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Code, History, LaneId, NodeId, PodId, Slot, StripeId, Version};
+use crate::{
+    ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId, StripeId, VersionHistory,
+};
 
 /// All that a cluster agrees on. It changes only by compare-and-swap in the store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Map {
+pub struct ClusterMap {
     /// The cluster that it describes.
     pub cluster: ClusterId,
     /// Its version, and all those that led to it.
-    pub history: History,
+    pub history: VersionHistory,
     /// The shape of the stripes.
-    pub code: Code,
+    pub code: ErasureCode,
     /// Keys the hash of every index. Whoever knows it can make keys collide, so it is never shown,
     /// and nothing else is derived from it.
     pub seed: u64,
     /// What operators may change while the cluster runs.
-    pub settings: Settings,
+    pub settings: ClusterSettings,
     /// The nodes. One that holds a lane is never dropped.
     pub members: BTreeMap<NodeId, Member>,
     /// The stripes, by [`StripeId`].
@@ -30,7 +32,7 @@ pub struct Map {
 
 /// What operators may change while the cluster runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
+pub struct ClusterSettings {
     /// The most that one node sends for rebuilds, moves and scrubs.
     pub repair_bytes_per_s: u64,
     /// Raising this makes every parity lane check itself afresh, at once.
@@ -41,16 +43,16 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotRange {
     /// The first slot.
-    pub first: Slot,
+    pub first: HashSlot,
     /// The last slot.
-    pub last: Slot,
+    pub last: HashSlot,
     /// Their lane.
     pub lane: LaneId,
 }
 
 /// What a node says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Profile {
+pub struct NodeProfile {
     /// Where clients reach it, as `host:port`.
     pub client_address: String,
     /// Where other nodes reach it, as `host:port`.
@@ -67,11 +69,11 @@ pub struct Profile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// What it says of itself.
-    pub profile: Profile,
+    pub profile: NodeProfile,
     /// Its pod.
     pub pod: PodId,
     /// Whether the controllers can reach it.
-    pub state: Presence,
+    pub state: MemberState,
     /// Whether an operator has asked for it to be emptied.
     pub draining: bool,
 }
@@ -79,7 +81,7 @@ pub struct Member {
 /// Whether a node is there. Only advice: no answer depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Presence {
+pub enum MemberState {
     /// It reports, and its peers reach it.
     Up,
     /// It may come back with its data.
@@ -92,13 +94,13 @@ pub enum Presence {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stripe {
     /// The version at which anything here last changed.
-    pub epoch: Version,
+    pub epoch: MapVersion,
     /// The pod that its lanes belong in. Some may be elsewhere for a while.
     pub pod: PodId,
     /// The k data places, never vacant, then the m parity places.
     pub places: Vec<Option<Holder>>,
     /// The planned move, if one is under way.
-    pub incoming: Option<Incoming>,
+    pub incoming: Option<PlannedMove>,
     /// Too many lanes are away to replace any. Owners refuse writes and retract those that are
     /// unsaved, so that all their keys stay readable.
     pub halted: bool,
@@ -110,7 +112,7 @@ pub struct Holder {
     /// The node.
     pub node: NodeId,
     /// The version at which the tenure began.
-    pub incarnation: Version,
+    pub incarnation: MapVersion,
     /// Whether it has all the lane's bytes. A tenure that is whole from its start begins empty.
     pub whole: bool,
     /// It shares a failure domain with another lane of the stripe, and so only serves reads.
@@ -119,7 +121,7 @@ pub struct Holder {
 
 /// A copy that is being filled, to take a place over once it is whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Incoming {
+pub struct PlannedMove {
     /// The place.
     pub place: u8,
     /// The next holder. It keeps its incarnation at the switch.
@@ -128,7 +130,7 @@ pub struct Incoming {
 
 /// Where a data lane's clients belong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
+pub enum LaneRoute {
     /// With its owner.
     Owner(NodeId),
     /// Its owner is away and cannot be replaced. Any node refuses its keys.
@@ -142,7 +144,7 @@ impl SlotRange {
     }
 }
 
-impl Profile {
+impl NodeProfile {
     /// Checks that its names are fit for the map, for logs and for replies to clients.
     pub fn validate(&self) -> Result<(), String> {
         let names = [&self.client_address, &self.peer_address, &self.host];
@@ -162,7 +164,7 @@ impl Profile {
 impl Member {
     /// Whether it is up, and not draining.
     pub fn accepts_lanes(&self) -> bool {
-        self.state == Presence::Up && !self.draining
+        self.state == MemberState::Up && !self.draining
     }
 }
 
@@ -178,9 +180,9 @@ impl Stripe {
     }
 }
 
-impl Map {
+impl ClusterMap {
     /// Its version.
-    pub fn version(&self) -> Version {
+    pub fn version(&self) -> MapVersion {
         self.history.latest()
     }
 
@@ -221,7 +223,7 @@ impl Map {
     }
 
     /// The data lane that holds `slot`.
-    pub fn lane_of(&self, slot: Slot) -> LaneId {
+    pub fn lane_of(&self, slot: HashSlot) -> LaneId {
         self.slots[self.slots.partition_point(|range| range.last < slot)].lane
     }
 
@@ -237,12 +239,12 @@ impl Map {
     }
 
     /// Where the clients of a data lane belong.
-    pub fn route(&self, lane: LaneId) -> Route {
+    pub fn route(&self, lane: LaneId) -> LaneRoute {
         let owner = self.owner(lane).node;
-        if self.stripe(lane.stripe).halted && self.members[&owner].state != Presence::Up {
-            Route::Lost
+        if self.stripe(lane.stripe).halted && self.members[&owner].state != MemberState::Up {
+            LaneRoute::Lost
         } else {
-            Route::Owner(owner)
+            LaneRoute::Owner(owner)
         }
     }
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// How often a node reports to each controller.
-pub const BEAT: Duration = Duration::from_millis(100);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Microseconds on one process's own clock, which never goes back and counts through suspension.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Instant(pub u64);
+pub struct MonoTime(pub u64);
 
-impl Add<Duration> for Instant {
+impl Add<Duration> for MonoTime {
     type Output = Self;
 
     fn add(self, span: Duration) -> Self {
@@ -20,7 +20,7 @@ impl Add<Duration> for Instant {
     }
 }
 
-impl Sub for Instant {
+impl Sub for MonoTime {
     type Output = Duration;
 
     fn sub(self, earlier: Self) -> Duration {
@@ -30,9 +30,9 @@ impl Sub for Instant {
 
 /// Both clocks, read after the event that they are passed with.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Now {
+pub struct ClockReading {
     /// For leases and timeouts.
-    pub instant: Instant,
+    pub instant: MonoTime,
     /// The Unix time in microseconds, for expiry. It may jump.
     pub unix_us: u64,
 }

@@ -9,7 +9,7 @@ use crate::LaneId;
 
 /// A node's figures. Counts run from its start.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Vitals {
+pub struct NodeStats {
     /// Seconds since it started.
     pub uptime_s: u64,
     /// Open client connections.
@@ -19,13 +19,13 @@ pub struct Vitals {
     /// Those of them that have an expiry.
     pub expiring_keys: u64,
     /// Where its memory goes.
-    pub memory: MemoryUse,
+    pub memory: MemoryUsage,
     /// The length of each lane that it holds.
     pub lane_bytes: Vec<(LaneId, u32)>,
     /// Requests on keys that changed nothing, by how long they stayed in the node.
-    pub reads: Latencies,
+    pub reads: LatencyHistogram,
     /// Requests that changed something, likewise.
-    pub writes: Latencies,
+    pub writes: LatencyHistogram,
     /// Requests that were refused, or whose outcome is unknown.
     pub refusals: u64,
     /// The controllers that it has lately heard from.
@@ -52,7 +52,7 @@ pub struct Vitals {
 
 /// Where a node's memory goes, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemoryUse {
+pub struct MemoryUsage {
     /// Live keys and values. These lie within the records.
     pub raw: u64,
     /// Records.
@@ -74,9 +74,9 @@ pub struct MemoryUse {
 /// Counts of requests: bucket `i` has those that took under 2^`i` microseconds, and no earlier
 /// bucket does. The last takes the rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Latencies(pub [u64; 24]);
+pub struct LatencyHistogram(pub [u64; 24]);
 
-impl Latencies {
+impl LatencyHistogram {
     /// Counts `requests` that each took `micros`.
     pub fn record(&mut self, micros: u64, requests: u64) {
         let bucket = (u64::BITS - micros.leading_zeros()) as usize;
@@ -105,7 +105,7 @@ impl Latencies {
     }
 }
 
-impl<'a> Sum<&'a Latencies> for Latencies {
+impl<'a> Sum<&'a LatencyHistogram> for LatencyHistogram {
     fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
         parts.fold(Self::default(), |sum, part| {
             Self(array::from_fn(|bucket| sum.0[bucket].saturating_add(part.0[bucket])))

@@ -9,15 +9,18 @@ mod host;
 
 use std::time::Instant;
 
-use stripewell_commands::{Clients, Settings, Step};
+use stripewell_commands::{CommandEngine, CommandSettings, StepResult};
 
 const PURCHASE: &str = "if tonumber(redis.call('hget', KEYS[1], 'gold')) < 0 then return 0 end \
                         return redis.call('hincrby', KEYS[1], 'item7', 1)";
 
 fn main() {
     let stopwatch_us = || std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
-    let mut clients =
-        Clients::new(Settings { stopwatch_us, cpu_time_us: stopwatch_us, ..host::SETTINGS });
+    let mut clients = CommandEngine::new(CommandSettings {
+        stopwatch_us,
+        cpu_time_us: stopwatch_us,
+        ..host::SETTINGS
+    });
     let mut host = host::TestHost::default();
     let (client, mut reply) = (clients.open("", 0), Vec::new());
     let mut time = |title: &str, repeats: u32, words: &[&str]| {
@@ -26,7 +29,7 @@ fn main() {
         let start = Instant::now();
         for _ in 0..repeats {
             reply.clear();
-            while clients.step(client, &request, &mut host, &mut reply) == Step::Waiting {}
+            while clients.step(client, &request, &mut host, &mut reply) == StepResult::Waiting {}
         }
         let answer = reply[..reply.len().min(60)].escape_ascii();
         println!("{title:<28} {:>10.1?}   {answer}", start.elapsed() / repeats);

@@ -2,32 +2,32 @@
 
 use std::cell::RefCell;
 
-use cluster::{LaneId, Slot};
-use keyspace::{Halt, Keyspace, PlainMemory, Superblock};
-use probes::{Rare, reach};
-use resp::Writer;
+use cluster::{HashSlot, LaneId};
+use keyspace::{Keyspace, PlainMemory, Superblock, TxnAbort};
+use probes::{RarePath, reach};
+use resp::ReplyWriter;
 use rustc_hash::FxHashMap;
 
-use crate::failure::{Failure, NOT_FORMED, Outcome};
-use crate::lua::Scripts;
+use crate::failure::{CommandFailure, CommandResult, NOT_FORMED};
+use crate::lua::ScriptCache;
 use crate::meter::RequestMeter;
-use crate::random::Random;
-use crate::session::Session;
-use crate::slowlog::Slowlog;
-use crate::topology::Topology;
-use crate::txn::{Keys, Txn};
-use crate::watch::{SessionWatches, Watches};
-use crate::{ClientId, Host, Settings};
+use crate::random::SplitMix64;
+use crate::session::ClientSession;
+use crate::slowlog::SlowLog;
+use crate::topology::TopologyCache;
+use crate::txn::{CommandTxn, TypedKeyspace};
+use crate::watch::{SessionWatches, WatchTable};
+use crate::{ClientId, CommandHost, CommandSettings};
 
 /// All that outlives a request.
-pub struct Shared {
-    pub settings: Settings,
-    pub sessions: FxHashMap<ClientId, Session>,
-    pub watches: Watches,
-    pub scripts: RefCell<Scripts>,
-    pub topology: Topology,
-    pub slowlog: Slowlog,
-    pub random: Random,
+pub struct SharedState {
+    pub settings: CommandSettings,
+    pub sessions: FxHashMap<ClientId, ClientSession>,
+    pub watches: WatchTable,
+    pub scripts: RefCell<ScriptCache>,
+    pub topology: TopologyCache,
+    pub slowlog: SlowLog,
+    pub random: SplitMix64,
     /// What the open sessions hold between requests, in all.
     pub session_bytes: usize,
     /// The watches of sessions that have closed, which have yet to be dropped.
@@ -38,26 +38,26 @@ pub struct Shared {
 }
 
 /// One request.
-pub struct Context<'c> {
-    pub shared: &'c mut Shared,
+pub struct RequestContext<'c> {
+    pub shared: &'c mut SharedState,
     pub meter: &'c RequestMeter,
-    pub host: &'c mut dyn Host,
+    pub host: &'c mut dyn CommandHost,
     pub client: ClientId,
-    pub reply: Writer<'c>,
+    pub reply: ReplyWriter<'c>,
     pub now_us: u64,
     /// The connection ends after this reply.
     pub closing: bool,
 }
 
-impl Shared {
-    pub fn new(settings: Settings) -> Self {
+impl SharedState {
+    pub fn new(settings: CommandSettings) -> Self {
         Self {
             sessions: FxHashMap::default(),
-            watches: Watches::new(settings.seed),
-            scripts: RefCell::new(Scripts::new(settings.scripts_enabled)),
-            topology: Topology::default(),
-            slowlog: Slowlog::default(),
-            random: Random(settings.seed),
+            watches: WatchTable::new(settings.seed),
+            scripts: RefCell::new(ScriptCache::new(settings.scripts_enabled)),
+            topology: TopologyCache::default(),
+            slowlog: SlowLog::default(),
+            random: SplitMix64(settings.seed),
             session_bytes: 0,
             closed: Vec::new(),
             connections: 0,
@@ -76,13 +76,13 @@ impl Shared {
     }
 }
 
-impl Context<'_> {
-    pub fn session(&mut self) -> &mut Session {
+impl RequestContext<'_> {
+    pub fn session(&mut self) -> &mut ClientSession {
         self.shared.sessions.get_mut(&self.client).expect("requests come from open sessions")
     }
 
     #[inline]
-    pub fn lane_of(&self, slot: Slot) -> Outcome<LaneId> {
+    pub fn lane_of(&self, slot: HashSlot) -> CommandResult<LaneId> {
         Ok(self.host.map().ok_or(NOT_FORMED)?.lane_of(slot))
     }
 
@@ -92,9 +92,9 @@ impl Context<'_> {
     #[inline]
     pub fn transact(
         &mut self,
-        slot: Option<Slot>,
-        mut body: impl FnMut(&mut Txn<'_, '_>) -> Outcome,
-    ) -> Outcome {
+        slot: Option<HashSlot>,
+        mut body: impl FnMut(&mut CommandTxn<'_, '_>) -> CommandResult,
+    ) -> CommandResult {
         let place = slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
         let Self { shared, meter, host, reply, now_us, .. } = self;
         let start = reply.mark();
@@ -103,8 +103,8 @@ impl Context<'_> {
             reply.rewind(start);
             meter.begin_transaction();
             shared.watches.roll_back();
-            outcome = body(&mut Txn {
-                keys: Keys::new(space, &mut shared.watches, meter),
+            outcome = body(&mut CommandTxn {
+                keys: TypedKeyspace::new(space, &mut shared.watches, meter),
                 meter,
                 reply: reply.reborrow(),
                 slot,
@@ -112,7 +112,7 @@ impl Context<'_> {
                 random: &mut shared.random,
                 scripts: &shared.scripts,
             });
-            if let Ok(()) | Err(Failure::Reply(_)) = outcome
+            if let Ok(()) | Err(CommandFailure::Reply(_)) = outcome
                 && let Err(excess) = meter.reserve_for_commit(space.transaction_size())
             {
                 outcome = Err(excess);
@@ -122,21 +122,21 @@ impl Context<'_> {
                 space.depend_on_all();
             }
             match outcome {
-                Err(Failure::Abort(abort)) => Err(abort),
-                Err(Failure::LimitExceeded(_) | Failure::Yield) => {
+                Err(CommandFailure::Abort(abort)) => Err(abort),
+                Err(CommandFailure::LimitExceeded(_) | CommandFailure::Yield) => {
                     has_changed = space.transaction_size().changed_bytes > 0;
-                    Err(Halt::Full)
+                    Err(TxnAbort::Full)
                 }
                 _ => Ok(()),
             }
         };
         let ending = match place {
-            Some((slot, lane)) => {
-                host.transact(lane, &mut work).map_err(|stop| Failure::from_host_error(stop, slot))
-            }
+            Some((slot, lane)) => host
+                .transact(lane, &mut work)
+                .map_err(|stop| CommandFailure::from_host_error(stop, slot)),
             None => {
                 work(&mut Keyspace::new(&mut PlainMemory::default(), Superblock::new(0..=0, 0), 0))
-                    .map_err(Failure::Abort)
+                    .map_err(CommandFailure::Abort)
             }
         };
         match (ending, outcome) {
@@ -145,17 +145,17 @@ impl Context<'_> {
                 outcome
             }
             // If the host wants another try, the excess may have come of a stale view.
-            (Err(Failure::Wait), _) => Err(Failure::Wait),
-            (Err(_), Err(failure @ (Failure::LimitExceeded(_) | Failure::Yield))) => {
+            (Err(CommandFailure::Wait), _) => Err(CommandFailure::Wait),
+            (Err(_), Err(failure @ (CommandFailure::LimitExceeded(_) | CommandFailure::Yield))) => {
                 if let Some((map, (_, lane))) = host.map().zip(place).filter(|_| has_changed) {
                     let is_whole = map.owner(lane).whole;
                     reach(if is_whole {
-                        Rare::WriteOverLimit
+                        RarePath::WriteOverLimit
                     } else {
-                        Rare::WriteOverLimitInRebuild
+                        RarePath::WriteOverLimitInRebuild
                     });
                 }
-                Err(if let Failure::LimitExceeded(error) = failure {
+                Err(if let CommandFailure::LimitExceeded(error) = failure {
                     error.into()
                 } else {
                     failure

@@ -2,23 +2,23 @@
 
 use std::borrow::Cow;
 
-use keyspace::Halt;
+use keyspace::TxnAbort;
 
-use crate::Stop;
+use crate::HostError;
 
 /// What a command returns. Whatever it wrote before failing is taken out of the reply.
-pub type Outcome<T = ()> = Result<T, Failure>;
+pub type CommandResult<T = ()> = Result<T, CommandFailure>;
 
 /// Why a command failed.
 #[derive(Debug)]
-pub enum Failure {
+pub enum CommandFailure {
     /// An error for the client, starting with its code. As in Redis, the transaction goes on, so a
     /// command checks everything before it changes anything.
     Reply(Cow<'static, str>),
     /// The transaction asked too much. All of it is rolled back, and this error is its reply.
     LimitExceeded(&'static str),
     /// The lane cannot go on. The host rolls the transaction back, and says what happens next.
-    Abort(Halt),
+    Abort(TxnAbort),
     /// The request will be offered again.
     Wait,
     /// The request has had its share of time, and goes on when others have had their turn.
@@ -34,41 +34,41 @@ pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same s
 pub const NOT_FORMED: &str = "CLUSTERDOWN The cluster has not formed yet";
 
 /// Fails with an error for the client.
-pub fn fail<T>(error: impl Into<Cow<'static, str>>) -> Outcome<T> {
-    Err(Failure::Reply(error.into()))
+pub fn fail<T>(error: impl Into<Cow<'static, str>>) -> CommandResult<T> {
+    Err(CommandFailure::Reply(error.into()))
 }
 
 /// Fails because `command` was given too few words, or too many.
-pub fn wrong_arity<T>(command: &str) -> Outcome<T> {
+pub fn wrong_arity<T>(command: &str) -> CommandResult<T> {
     fail(format!("ERR wrong number of arguments for '{command}' command"))
 }
 
-impl Failure {
+impl CommandFailure {
     /// What a client hears when the host stops a transaction on `slot`.
-    pub fn from_host_error(stop: Stop, slot: cluster::Slot) -> Self {
+    pub fn from_host_error(stop: HostError, slot: cluster::HashSlot) -> Self {
         match stop {
-            Stop::Wait => Self::Wait,
-            Stop::Refused(error) => error.into(),
+            HostError::Wait => Self::Wait,
+            HostError::Refused(error) => error.into(),
             // Redis writes IPv6 addresses without their brackets.
-            Stop::Moved(to) => format!("MOVED {slot} {}", to.replace(['[', ']'], "")).into(),
+            HostError::Moved(to) => format!("MOVED {slot} {}", to.replace(['[', ']'], "")).into(),
         }
     }
 }
 
-impl From<&'static str> for Failure {
+impl From<&'static str> for CommandFailure {
     fn from(error: &'static str) -> Self {
         Self::Reply(error.into())
     }
 }
 
-impl From<String> for Failure {
+impl From<String> for CommandFailure {
     fn from(error: String) -> Self {
         Self::Reply(error.into())
     }
 }
 
-impl From<Halt> for Failure {
-    fn from(abort: Halt) -> Self {
+impl From<TxnAbort> for CommandFailure {
+    fn from(abort: TxnAbort) -> Self {
         Self::Abort(abort)
     }
 }

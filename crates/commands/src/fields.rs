@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::failure::Outcome;
+use crate::failure::CommandResult;
 use crate::meter::RequestMeter;
 
 /// About what it takes to find a name among a request's, beside comparing its bytes.
@@ -26,7 +26,7 @@ pub fn find<'a>(packed: &'a [u8], field: &[u8]) -> Option<&'a [u8]> {
     unpack(packed).find(|pair| pair.0 == field).map(|pair| pair.1)
 }
 
-/// A packed hash with one field set. Unlike [`Fields`], it copies the others without unpacking them.
+/// A packed hash with one field set. Unlike [`HashFields`], it copies the others without unpacking them.
 pub fn with_field(packed: &[u8], field: &[u8], value: &[u8]) -> Vec<u8> {
     let (mut out, mut rest) =
         (Vec::with_capacity(packed.len() + field.len() + value.len() + 8), packed);
@@ -77,34 +77,34 @@ fn put(packed: &mut Vec<u8>, item: &[u8]) {
 
 /// The fields of a hash that a request names, for several look-ups or changes. Each is known by
 /// its index among the names. The hash's other fields are passed over once, and take no memory.
-pub struct Fields<'a> {
+pub struct HashFields<'a> {
     packed: &'a [u8],
     /// Each different name, in the order of its first mention.
-    fields: Vec<Field<'a>>,
+    fields: Vec<HashField<'a>>,
     /// Which of those each name is.
     mentions: Vec<usize>,
 }
 
-struct Field<'a> {
+struct HashField<'a> {
     name: &'a [u8],
     value: Option<&'a [u8]>,
     /// Where its name and its old value are. For a new field, that is nothing, at the end.
     place: Range<usize>,
 }
 
-impl<'a> Fields<'a> {
+impl<'a> HashFields<'a> {
     pub fn open(
         packed: &'a [u8],
         names: impl Iterator<Item = &'a [u8]>,
         meter: &RequestMeter,
-    ) -> Outcome<Self> {
+    ) -> CommandResult<Self> {
         let (mut fields, mut mentions) = (Vec::new(), Vec::new());
         // Comparing lengths first spares most comparisons of bytes.
         let mut index = BTreeMap::new();
         for name in names {
             meter.charge(LOOKUP_NS + name.len())?;
             mentions.push(*index.entry((name.len(), name)).or_insert_with(|| {
-                fields.push(Field { name, value: None, place: packed.len()..packed.len() });
+                fields.push(HashField { name, value: None, place: packed.len()..packed.len() });
                 fields.len() - 1
             }));
         }
@@ -115,7 +115,7 @@ impl<'a> Fields<'a> {
             meter.charge(LOOKUP_NS + name.len())?;
             if let Some(&found) = index.get(&(name.len(), name)) {
                 let place = start..packed.len() - rest.len();
-                fields[found] = Field { name, value: Some(value), place };
+                fields[found] = HashField { name, value: Some(value), place };
                 unfound -= 1;
             }
         }
@@ -140,7 +140,7 @@ impl<'a> Fields<'a> {
     pub fn pack(mut self) -> Vec<u8> {
         self.fields.sort_by_key(|field| field.place.start);
         let (mut out, mut copied) = (Vec::with_capacity(self.packed.len()), 0);
-        for Field { name, value, place } in self.fields {
+        for HashField { name, value, place } in self.fields {
             out.extend_from_slice(&self.packed[copied..place.start]);
             copied = place.end;
             if let Some(value) = value {

@@ -1,6 +1,6 @@
 //! The patterns of `KEYS`, `SCAN` and `CONFIG GET`.
 
-use crate::failure::{Outcome, fail};
+use crate::failure::{CommandResult, fail};
 use crate::meter::RequestMeter;
 
 /// Matching takes up to the pattern's length times the text's. With this bound, any one key is
@@ -10,19 +10,19 @@ const ATTEMPT_NS_PER_BYTE: usize = 4;
 
 /// A pattern of `*`, `?`, `[classes]` and `\` escapes.
 #[derive(Clone, Copy)]
-pub struct Glob<'a>(&'a [u8]);
+pub struct GlobPattern<'a>(&'a [u8]);
 
-impl<'a> Glob<'a> {
+impl<'a> GlobPattern<'a> {
     pub const ALL: Self = Self(b"*");
 
-    pub fn new(pattern: &'a [u8]) -> Outcome<Self> {
+    pub fn new(pattern: &'a [u8]) -> CommandResult<Self> {
         if pattern.len() > MAX_PATTERN_BYTES {
             return fail(format!("ERR a pattern may take at most {MAX_PATTERN_BYTES} bytes"));
         }
         Ok(Self(pattern))
     }
 
-    pub fn matches(self, mut text: &[u8], meter: &RequestMeter) -> Outcome<bool> {
+    pub fn matches(self, mut text: &[u8], meter: &RequestMeter) -> CommandResult<bool> {
         // Each attempt goes over the pattern once at most.
         let attempt_ns = ATTEMPT_NS_PER_BYTE * self.0.len();
         meter.charge(attempt_ns)?;

@@ -1,11 +1,11 @@
 //! What commands need of the node that runs them.
 
-use cluster::{LaneId, Map, NodeId, Vitals};
-use keyspace::{Halt, Keyspace};
+use cluster::{ClusterMap, LaneId, NodeId, NodeStats};
+use keyspace::{Keyspace, TxnAbort};
 
 /// Why a transaction did not happen. Nothing has changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Stop {
+pub enum HostError {
     /// Not yet. The node will offer the same request again.
     Wait,
     /// Another node serves the lane: the client goes to this address.
@@ -15,16 +15,16 @@ pub enum Stop {
 }
 
 /// The body of a transaction. It may run and then be rolled back, whatever it returns.
-pub type Work<'a> = &'a mut dyn FnMut(&mut Keyspace<'_>) -> Result<(), Halt>;
+pub type TxnBody<'a> = &'a mut dyn FnMut(&mut Keyspace<'_>) -> Result<(), TxnAbort>;
 
 /// The node, as one request sees it.
-pub trait Host {
+pub trait CommandHost {
     /// Runs `work` on a data lane's keys, all or nothing.
     ///
     /// The node keeps the reply back until all that `work` saw and did is saved, and puts an error
     /// in its place if that fails. A request such as `FLUSHALL` makes many transactions, perhaps
     /// over several offers, and its reply waits for them all.
-    fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop>;
+    fn transact(&mut self, lane: LaneId, work: TxnBody<'_>) -> Result<(), HostError>;
 
     /// Makes this request's transactions see every write that has run here. Otherwise one that
     /// changes nothing may be ordered before writes that are not yet saved.
@@ -39,13 +39,13 @@ pub trait Host {
     fn lane_generation(&self, lane: LaneId) -> Option<u64>;
 
     /// The map, once the cluster has formed.
-    fn map(&self) -> Option<&Map>;
+    fn map(&self) -> Option<&ClusterMap>;
 
     /// This node.
     fn id(&self) -> NodeId;
 
     /// The node's figures, for `INFO`.
-    fn stats(&mut self) -> Vitals;
+    fn stats(&mut self) -> NodeStats;
 
     /// The controllers' addresses.
     fn controllers(&self) -> &[String];

@@ -1,8 +1,8 @@
 //! The Redis commands that Stripewell speaks.
 //!
 //! Each is declared once, beside its code in `family`. `table` gathers them, and `dispatch` runs
-//! them. A *data* command sees only a `Txn` on one slot's keys, so that it runs the same alone, in
-//! `EXEC` and in a script. A *node* command sees the `Context`: the session, the map, the host.
+//! them. A *data* command sees only a `CommandTxn` on one slot's keys, so that it runs the same alone, in
+//! `EXEC` and in a script. A *node* command sees the `RequestContext`: the session, the map, the host.
 
 mod context;
 mod dispatch;
@@ -27,22 +27,22 @@ mod watch;
 mod word;
 
 pub use dispatch::MAX_REQUEST_BYTES;
-pub use host::{Host, Stop, Work};
+pub use host::{CommandHost, HostError, TxnBody};
 pub use meter::RequestLimits;
-pub use rehearsal::Stage;
-pub use screening::Screening;
+pub use rehearsal::DryRunFn;
+pub use screening::ScreeningResult;
 pub use slot::slot_of;
 pub use table::manual;
 
-use context::Shared;
+use context::SharedState;
 use meter::RequestMeter;
-use session::Session;
+use session::ClientSession;
 
 const RELEASED_BYTES_PER_CALL: usize = 1 << 20;
 
 /// What the commands need to know of their process.
 #[derive(Clone)]
-pub struct Settings {
+pub struct CommandSettings {
     /// What clients must give to `AUTH`, if anything.
     pub password: Option<String>,
     /// How much one request may handle.
@@ -66,7 +66,7 @@ pub struct ClientId(pub u64);
 
 /// What came of offering a client's input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum StepResult {
     /// The input holds no whole request yet. Offer it again when there is more.
     Incomplete,
     /// The first request took this many bytes, and its reply, if any, is appended.
@@ -74,7 +74,7 @@ pub enum Step {
         /// The length of the request.
         consumed: usize,
     },
-    /// The first request met [`Stop::Wait`], and nothing is appended. Offer it again later:
+    /// The first request met [`HostError::Wait`], and nothing is appended. Offer it again later:
     /// it may have noted its progress, so to give up on it, offer it once more and refuse it.
     Waiting,
     /// The first request has had its share of time, and nothing is appended.
@@ -85,17 +85,17 @@ pub enum Step {
 }
 
 /// Every client of one node, and what they share: scripts, watches and cached replies.
-pub struct Clients {
-    parser: resp::Parser,
+pub struct CommandEngine {
+    parser: resp::RequestParser,
     meter: RequestMeter,
-    shared: Shared,
+    shared: SharedState,
 }
 
-impl Clients {
+impl CommandEngine {
     /// No clients yet.
-    pub fn new(settings: Settings) -> Self {
+    pub fn new(settings: CommandSettings) -> Self {
         let meter = RequestMeter::new(&settings);
-        Self { parser: resp::Parser::default(), shared: Shared::new(settings), meter }
+        Self { parser: resp::RequestParser::default(), shared: SharedState::new(settings), meter }
     }
 
     /// Admits a client that connected from `address`.
@@ -104,7 +104,7 @@ impl Clients {
         shared.connections += 1;
         let client = ClientId(shared.connections);
         let authenticated = shared.settings.password.is_none();
-        shared.sessions.insert(client, Session::new(address, unix_us, authenticated));
+        shared.sessions.insert(client, ClientSession::new(address, unix_us, authenticated));
         client
     }
 
@@ -134,14 +134,14 @@ impl Clients {
 
     /// Runs the first request in `input`, and appends its reply to `reply`.
     ///
-    /// After [`Step::Incomplete`], the client's next `input` must start with the same bytes.
+    /// After [`StepResult::Incomplete`], the client's next `input` must start with the same bytes.
     pub fn step(
         &mut self,
         client: ClientId,
         input: &[u8],
-        host: &mut dyn Host,
+        host: &mut dyn CommandHost,
         reply: &mut Vec<u8>,
-    ) -> Step {
+    ) -> StepResult {
         dispatch::step(self, client, input, host, reply)
     }
 
@@ -152,6 +152,6 @@ impl Clients {
 
     /// One client's part of [`Self::held_bytes`].
     pub fn held_by(&self, client: ClientId) -> usize {
-        self.shared.sessions.get(&client).map_or(0, Session::held_bytes)
+        self.shared.sessions.get(&client).map_or(0, ClientSession::held_bytes)
     }
 }

@@ -6,7 +6,7 @@ use std::fmt::{self, Write};
 use rustc_apfloat::ieee::X87DoubleExtended;
 use rustc_apfloat::{Float, Round};
 
-use crate::failure::{Outcome, fail};
+use crate::failure::{CommandResult, fail};
 
 const MAX_TEXT_BYTES: usize = 5 * 1024 - 1;
 const DECIMALS: usize = 17;
@@ -29,7 +29,7 @@ impl LongDouble {
     }
 
     /// The sum, spelled as Redis stores it.
-    pub fn sum(self, other: Self) -> Outcome<String> {
+    pub fn sum(self, other: Self) -> CommandResult<String> {
         let sum = Self((self.0 + other.0).value);
         if !sum.is_finite() {
             return fail("ERR increment would produce NaN or Infinity");

@@ -5,8 +5,8 @@
 //! shares with all the commands and scripts in it. A request that passes a limit is rolled back.
 //!
 //! The meter is charged where all commands must pass: when a command starts and ends
-//! (`table::Handler`), at each access to a key (`txn::Keys`), and before a commit
-//! (`Context::transact`). The reply's `Writer` takes nothing beyond the limit. A command charges
+//! (`table::MeteredHandler`), at each access to a key (`txn::Keys`), and before a commit
+//! (`RequestContext::transact`). The reply's `ReplyWriter` takes nothing beyond the limit. A command charges
 //! for itself only in a loop that touches no key and may take over a millisecond.
 //!
 //! Time is measured, and not estimated. A charge of work only decides when the clock is next read,
@@ -15,11 +15,11 @@
 use std::cell::Cell;
 
 use keyspace::{MAX_VALUE_BYTES, TransactionSize};
-use probes::{Rare, reach};
-use resp::Writer;
+use probes::{RarePath, reach};
+use resp::ReplyWriter;
 
-use crate::Settings;
-use crate::failure::{Failure, Outcome};
+use crate::CommandSettings;
+use crate::failure::{CommandFailure, CommandResult};
 
 /// A turn of the node's loop must fit in 50 ms, with the other requests and chores of that turn.
 const MAX_CPU_TIME_US: u64 = 25_000;
@@ -31,7 +31,7 @@ const SHORT_RUN_US: u64 = 2_000;
 /// measurements.
 const COMMIT_NS_PER_PAGE: usize = 150;
 const COMMIT_NS_PER_KIB: usize = 512;
-const COMMIT_NS_PER_TOUCH: usize = 150;
+const COMMIT_NS_PER_KEY_ACCESS: usize = 150;
 /// Each follower applies a delta in one turn, which no meter times.
 const MAX_CHANGED_BYTES: usize = 9 << 20;
 /// The CPU clock is unfair to two kinds of request, which therefore get further attempts, each in a
@@ -104,19 +104,19 @@ pub struct RequestMeter {
     retries: Cell<u8>,
     deserves_retry: Cell<bool>,
     /// Both clocks, shortly before that.
-    baseline: Cell<Option<Reading>>,
+    baseline: Cell<Option<MeterReading>>,
     /// Both clocks, when the CPU clock was last read.
-    latest: Cell<Reading>,
+    latest: Cell<MeterReading>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Reading {
+struct MeterReading {
     stopwatch_us: u64,
     cpu_time_us: u64,
 }
 
 impl RequestMeter {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &CommandSettings) -> Self {
         Self {
             limits: settings.limits,
             stopwatch_us: settings.stopwatch_us,
@@ -159,7 +159,7 @@ impl RequestMeter {
 
     /// Counts the parsing of the request, and the passes over its words that follow.
     #[inline]
-    pub fn admit(&self, words: usize, length: usize) -> Outcome {
+    pub fn admit(&self, words: usize, length: usize) -> CommandResult {
         if length + words * WORD_NS > self.limits.unchecked_work_ns {
             self.start_clock();
         }
@@ -170,7 +170,7 @@ impl RequestMeter {
     /// request's first, so it does not matter if some command takes far longer than it charges.
     /// The first always begins: if `MULTI` could fail, the commands after it would run one by one.
     #[inline]
-    pub fn begin_command(&self, words: usize) -> Outcome {
+    pub fn begin_command(&self, words: usize) -> CommandResult {
         match self.commands.replace(self.commands.get() + 1) {
             0 => Ok(()),
             _ => check_words(words).and_then(|()| self.check_time()),
@@ -184,7 +184,7 @@ impl RequestMeter {
 
     /// Counts work that is about to be done, and that takes about this long at worst.
     #[inline]
-    pub fn charge(&self, work_ns: usize) -> Outcome {
+    pub fn charge(&self, work_ns: usize) -> CommandResult {
         match self.unchecked_work_ns.get().checked_sub(work_ns) {
             Some(left_ns) => {
                 self.unchecked_work_ns.set(left_ns);
@@ -196,7 +196,7 @@ impl RequestMeter {
 
     /// Counts bytes that are about to be read, written or allocated, and the work of doing so.
     #[inline]
-    pub fn charge_bytes(&self, bytes: usize) -> Outcome {
+    pub fn charge_bytes(&self, bytes: usize) -> CommandResult {
         self.bytes.update(|charged| charged.saturating_add(bytes));
         self.check_size(self.bytes.get())?;
         self.charge(bytes)
@@ -217,17 +217,17 @@ impl RequestMeter {
 
     /// Sets time aside to commit a transaction that has grown to this size.
     #[inline]
-    pub fn reserve_for_commit(&self, size: TransactionSize) -> Outcome {
+    pub fn reserve_for_commit(&self, size: TransactionSize) -> CommandResult {
         self.check_size(size.changed_bytes)?;
         if size.changed_bytes > MAX_CHANGED_BYTES {
-            return Err(Failure::LimitExceeded(TOO_MANY_CHANGES));
+            return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES));
         }
         if size.changed_bytes >= LARGE_WRITE_BYTES {
             self.deserves_retry.set(true);
         }
         let commit_ns = size.touched_pages * COMMIT_NS_PER_PAGE
             + size.changed_bytes / 1024 * COMMIT_NS_PER_KIB
-            + if size.changed_bytes > 0 { size.key_accesses * COMMIT_NS_PER_TOUCH } else { 0 };
+            + if size.changed_bytes > 0 { size.key_accesses * COMMIT_NS_PER_KEY_ACCESS } else { 0 };
         let reserved_us = commit_ns as u64 / 1000;
         let added_us = reserved_us.saturating_sub(self.reserved_us.replace(reserved_us));
         self.charge(added_us as usize * 1000)
@@ -235,19 +235,23 @@ impl RequestMeter {
 
     /// Fails if something that the request holds has grown to this size.
     #[inline]
-    pub fn check_size(&self, bytes: usize) -> Outcome {
-        if bytes > self.limits.bytes { Err(Failure::LimitExceeded(TOO_LARGE)) } else { Ok(()) }
+    pub fn check_size(&self, bytes: usize) -> CommandResult {
+        if bytes > self.limits.bytes {
+            Err(CommandFailure::LimitExceeded(TOO_LARGE))
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails if the reply has passed the limit, and so may have been cut short.
     #[inline]
-    pub fn check_reply(&self, reply: &Writer<'_>) -> Outcome {
-        if reply.has_overflowed() { Err(Failure::LimitExceeded(TOO_LARGE)) } else { Ok(()) }
+    pub fn check_reply(&self, reply: &ReplyWriter<'_>) -> CommandResult {
+        if reply.has_overflowed() { Err(CommandFailure::LimitExceeded(TOO_LARGE)) } else { Ok(()) }
     }
 
     /// Counts one more member of a reply that a loop is writing.
     #[inline]
-    pub fn charge_reply_item(&self, reply: &Writer<'_>) -> Outcome {
+    pub fn charge_reply_item(&self, reply: &ReplyWriter<'_>) -> CommandResult {
         self.check_reply(reply)?;
         self.charge(REPLY_ITEM_NS)
     }
@@ -256,11 +260,12 @@ impl RequestMeter {
     ///
     /// The limit is on the thread's CPU time, so a pause of the process fails no request. CPU time
     /// never runs faster than the stopwatch, so it is read only when the stopwatch leaves a doubt.
-    pub fn check_time(&self) -> Outcome {
+    pub fn check_time(&self) -> CommandResult {
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
         let now_us = self.read_stopwatch();
         let baseline = self.baseline.get().expect("the stopwatch has been read");
-        let used_us = |reading: Reading| reading.cpu_time_us.saturating_sub(baseline.cpu_time_us);
+        let used_us =
+            |reading: MeterReading| reading.cpu_time_us.saturating_sub(baseline.cpu_time_us);
         let latest = self.latest.get();
         let at_most_us = used_us(latest) + now_us.saturating_sub(latest.stopwatch_us);
         let reserved_us = self.reserved_us.get() + self.cleanup_us.get();
@@ -280,13 +285,13 @@ impl RequestMeter {
     }
 
     /// For a request that has noted its progress: ends its turn, if it has had enough of one.
-    pub fn yield_if_due(&self) -> Outcome {
+    pub fn yield_if_due(&self) -> CommandResult {
         if self.elapsed_us() <= SHORT_RUN_US {
             return Ok(());
         }
-        reach(Rare::ScanYielded);
+        reach(RarePath::ScanYielded);
         self.retries.set(0);
-        Err(Failure::Yield)
+        Err(CommandFailure::Yield)
     }
 
     /// The time since the request first read the stopwatch, pauses included.
@@ -296,14 +301,14 @@ impl RequestMeter {
     }
 
     #[cold]
-    fn out_of_time(&self) -> Failure {
+    fn out_of_time(&self) -> CommandFailure {
         if self.deserves_retry.get() && self.retries.get() < MAX_RETRIES {
-            reach(Rare::RequestRetried);
+            reach(RarePath::RequestRetried);
             self.retries.update(|retries| retries + 1);
-            return Failure::Yield;
+            return CommandFailure::Yield;
         }
-        reach(Rare::RequestOutOfTime);
-        Failure::LimitExceeded(OUT_OF_TIME)
+        reach(RarePath::RequestOutOfTime);
+        CommandFailure::LimitExceeded(OUT_OF_TIME)
     }
 
     fn read_stopwatch(&self) -> u64 {
@@ -312,7 +317,7 @@ impl RequestMeter {
         if self.started_us.get().is_none() {
             self.started_us.set(Some(now_us));
             let is_fresh =
-                |it: Reading| now_us.saturating_sub(it.stopwatch_us) < CPU_READING_LIFETIME_US;
+                |it: MeterReading| now_us.saturating_sub(it.stopwatch_us) < CPU_READING_LIFETIME_US;
             if !self.baseline.get().is_some_and(is_fresh) {
                 self.baseline.set(Some(self.read_cpu_time(now_us)));
             }
@@ -322,13 +327,13 @@ impl RequestMeter {
         now_us
     }
 
-    fn read_cpu_time(&self, stopwatch_us: u64) -> Reading {
-        self.latest.set(Reading { stopwatch_us, cpu_time_us: (self.cpu_time_us)() });
+    fn read_cpu_time(&self, stopwatch_us: u64) -> MeterReading {
+        self.latest.set(MeterReading { stopwatch_us, cpu_time_us: (self.cpu_time_us)() });
         self.latest.get()
     }
 }
 
 #[inline]
-fn check_words(words: usize) -> Outcome {
-    if words > MAX_WORDS { Err(Failure::LimitExceeded(TOO_MANY_WORDS)) } else { Ok(()) }
+fn check_words(words: usize) -> CommandResult {
+    if words > MAX_WORDS { Err(CommandFailure::LimitExceeded(TOO_MANY_WORDS)) } else { Ok(()) }
 }

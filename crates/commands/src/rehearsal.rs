@@ -2,28 +2,28 @@
 
 use std::ops::ControlFlow;
 
-use cluster::Slot;
-use keyspace::{Halt, Keyspace};
-use resp::{Args, Parser, Progress, Protocol, Writer};
+use cluster::HashSlot;
+use keyspace::{Keyspace, TxnAbort};
+use resp::{ParseProgress, ReplyWriter, RequestArgs, RequestParser, RespVersion};
 
-use crate::context::Shared;
-use crate::dispatch::MEMBER;
-use crate::failure::Failure;
+use crate::context::SharedState;
+use crate::dispatch::AUTHENTICATED_LIMITS;
+use crate::failure::CommandFailure;
 use crate::meter::RequestMeter;
-use crate::table::{self, Command, Flag, KeyWords, Run};
-use crate::txn::{Keys, Txn};
-use crate::watch::Watches;
-use crate::{Clients, Work, slot_of};
+use crate::table::{self, CommandFlag, CommandHandler, CommandSpec, KeySpec};
+use crate::txn::{CommandTxn, TypedKeyspace};
+use crate::watch::WatchTable;
+use crate::{CommandEngine, TxnBody, slot_of};
 
 /// Requests without keys never reach the visitor, which therefore cannot bound the work.
 const MAX_SKIMMED_REQUESTS: usize = 512;
 
 /// Runs some work on the lane of a slot, rolls it back, and tells whether to go on to the next.
-pub type Stage<'a> = &'a mut dyn FnMut(Slot, Work<'_>) -> ControlFlow<()>;
+pub type DryRunFn<'a> = &'a mut dyn FnMut(HashSlot, TxnBody<'_>) -> ControlFlow<()>;
 
-impl Clients {
+impl CommandEngine {
     /// Offers the requests in `input` to `dry_run`, each on its own. Nothing is answered or counted.
-    pub fn dry_run(&mut self, input: &[u8], now_us: u64, dry_run: Stage<'_>) {
+    pub fn dry_run(&mut self, input: &[u8], now_us: u64, dry_run: DryRunFn<'_>) {
         let Self { parser, meter, shared } = self;
         meter.start(0);
         meter.start_clock();
@@ -41,20 +41,23 @@ impl Clients {
         mut visit: impl FnMut(&[u8], bool) -> ControlFlow<()>,
     ) -> usize {
         for_each_request(&mut self.parser, input, |command, args| {
-            command.keys_in(args).try_for_each(|key| visit(key, command.has_flag(Flag::Write)))
+            command
+                .keys_in(args)
+                .try_for_each(|key| visit(key, command.has_flag(CommandFlag::Write)))
         })
     }
 }
 
 #[inline]
 fn for_each_request(
-    parser: &mut Parser,
+    parser: &mut RequestParser,
     input: &[u8],
-    mut visit: impl FnMut(&Command, Args<'_>) -> ControlFlow<()>,
+    mut visit: impl FnMut(&CommandSpec, RequestArgs<'_>) -> ControlFlow<()>,
 ) -> usize {
     let mut skimmed = 0;
     for _ in 0..MAX_SKIMMED_REQUESTS {
-        let parsed = parser.parse(&input[skimmed..], &mut Progress::default(), MEMBER);
+        let parsed =
+            parser.parse(&input[skimmed..], &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
         let Ok(Some(request)) = parsed else { break };
         skimmed += request.length;
         if !request.args.is_empty()
@@ -70,33 +73,34 @@ fn for_each_request(
 /// A write needs more than its keys' pages: those of the room that it takes and leaves. Only running
 /// it can tell which. A script may run for long, so like a read it only has its keys looked up.
 fn dry_run_request(
-    shared: &mut Shared,
+    shared: &mut SharedState,
     meter: &RequestMeter,
-    command: &Command,
-    args: Args<'_>,
+    command: &CommandSpec,
+    args: RequestArgs<'_>,
     now_us: u64,
-    dry_run: Stage<'_>,
+    dry_run: DryRunFn<'_>,
 ) -> ControlFlow<()> {
-    let is_plain_write = command.has_flag(Flag::Write) && command.keys != KeyWords::Counted;
-    let (Run::Data(handler), Ok(Some(slot)), true) =
+    let is_plain_write = command.has_flag(CommandFlag::Write) && command.keys != KeySpec::Counted;
+    let (CommandHandler::Data(handler), Ok(Some(slot)), true) =
         (command.handler, command.slot(args), is_plain_write)
     else {
         let mut keys = command.keys_in(args);
         return keys.try_for_each(|key| dry_run(slot_of(key), &mut |keys| keys.get(key).map(drop)));
     };
-    dry_run(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), Halt> {
-        let (mut watches, mut reply) = (Watches::new(0), Vec::new());
+    dry_run(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), TxnAbort> {
+        let (mut watches, mut reply) = (WatchTable::new(0), Vec::new());
         meter.begin_transaction();
-        let mut txn = Txn {
-            keys: Keys::new(space, &mut watches, meter),
+        let mut txn = CommandTxn {
+            keys: TypedKeyspace::new(space, &mut watches, meter),
             meter,
-            reply: Writer::new(&mut reply, Protocol::default()).limited_to(meter.max_bytes()),
+            reply: ReplyWriter::new(&mut reply, RespVersion::default())
+                .limited_to(meter.max_bytes()),
             slot: Some(slot),
             now_us,
             random: &mut shared.random,
             scripts: &shared.scripts,
         };
-        if let Err(Failure::Abort(abort)) = handler.run(&mut txn, args) {
+        if let Err(CommandFailure::Abort(abort)) = handler.run(&mut txn, args) {
             Err(abort)
         } else {
             Ok(())

@@ -3,15 +3,15 @@
 //! No command that such a client may run leaves anything in its session. So it has none, and takes
 //! none of the places or the memory that are for clients: each request runs in a passing session.
 
-use crate::session::Session;
-use crate::{ClientId, Clients, Host, Step};
+use crate::session::ClientSession;
+use crate::{ClientId, CommandEngine, CommandHost, StepResult};
 
 /// No open client has this id.
 const STRANGER: ClientId = ClientId(0);
 
 /// What came of a request from a client that has yet to give the password.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Screening {
+pub enum ScreeningResult {
     /// The input holds no whole request yet.
     Incomplete,
     /// The first request gives the password. Nothing is appended: open the client, and offer it
@@ -31,24 +31,29 @@ pub enum Screening {
     Close,
 }
 
-impl Clients {
+impl CommandEngine {
     /// Runs the first request of a client that is not open, and appends its reply to `reply`.
-    pub fn screen(&mut self, input: &[u8], host: &mut dyn Host, reply: &mut Vec<u8>) -> Screening {
+    pub fn screen(
+        &mut self,
+        input: &[u8],
+        host: &mut dyn CommandHost,
+        reply: &mut Vec<u8>,
+    ) -> ScreeningResult {
         let start = reply.len();
-        self.shared.sessions.insert(STRANGER, Session::default());
+        self.shared.sessions.insert(STRANGER, ClientSession::default());
         let step = self.step(STRANGER, input, host, reply);
         let session = self.shared.sessions.remove(&STRANGER).expect("it was just inserted");
         match step {
             _ if session.authenticated => {
                 reply.truncate(start);
-                Screening::Passed
+                ScreeningResult::Passed
             }
-            Step::Incomplete => Screening::Incomplete,
-            Step::Answered { consumed } if session.gave_wrong_password => {
-                Screening::WrongPassword { consumed }
+            StepResult::Incomplete => ScreeningResult::Incomplete,
+            StepResult::Answered { consumed } if session.gave_wrong_password => {
+                ScreeningResult::WrongPassword { consumed }
             }
-            Step::Answered { consumed } => Screening::Answered { consumed },
-            Step::Close => Screening::Close,
+            StepResult::Answered { consumed } => ScreeningResult::Answered { consumed },
+            StepResult::Close => ScreeningResult::Close,
             _ => unreachable!("only a command that needs the password can wait"),
         }
     }

@@ -2,23 +2,23 @@
 
 use std::ops::Range;
 
-use resp::{Args, OwnedArgs, Progress, Protocol};
+use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
-use crate::family::Sweep;
-use crate::table::Command;
+use crate::family::ScanProgress;
+use crate::table::CommandSpec;
 use crate::watch::SessionWatches;
 
 #[derive(Default)]
-pub struct Session {
-    pub progress: Progress,
-    pub protocol: Protocol,
+pub struct ClientSession {
+    pub progress: ParseProgress,
+    pub protocol: RespVersion,
     pub authenticated: bool,
     pub gave_wrong_password: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
-    pub queue: Option<Queue>,
+    pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,
     /// How far a request over many lanes had got when it had to wait or yield.
-    pub scan: Option<Box<Sweep>>,
+    pub scan: Option<Box<ScanProgress>>,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
     pub latest_command: &'static str,
@@ -35,31 +35,32 @@ const CHUNK_BYTES: usize = 64 << 10;
 
 /// The commands that await `EXEC`. They share a few buffers, so that even a long queue is quick to drop.
 #[derive(Default)]
-pub struct Queue {
-    full: Vec<Chunk>,
+pub struct MultiQueue {
+    full: Vec<QueueChunk>,
     full_bytes: usize,
-    open: Chunk,
+    open: QueueChunk,
     len: usize,
     /// One was refused, so none may run.
     pub dirty: bool,
 }
 
 #[derive(Default)]
-struct Chunk {
+struct QueueChunk {
     /// Each command, and which of the words are its own.
-    commands: Vec<(&'static Command, Range<usize>)>,
+    commands: Vec<(&'static CommandSpec, Range<usize>)>,
     words: OwnedArgs,
 }
 
-impl Chunk {
+impl QueueChunk {
     fn held_bytes(&self) -> usize {
-        self.words.held_bytes() + self.commands.capacity() * size_of::<(&Command, Range<usize>)>()
+        self.words.held_bytes()
+            + self.commands.capacity() * size_of::<(&CommandSpec, Range<usize>)>()
     }
 }
 
-impl Queue {
-    pub fn push(&mut self, command: &'static Command, args: Args<'_>) {
-        let Chunk { commands, words } = &mut self.open;
+impl MultiQueue {
+    pub fn push(&mut self, command: &'static CommandSpec, args: RequestArgs<'_>) {
+        let QueueChunk { commands, words } = &mut self.open;
         let start = words.as_args().len();
         args.iter().for_each(|word| words.push(word));
         commands.push((command, start..start + args.len()));
@@ -77,8 +78,8 @@ impl Queue {
         self.len
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
-        self.full.iter().chain([&self.open]).flat_map(|Chunk { commands, words }| {
+    pub fn iter(&self) -> impl Iterator<Item = (&'static CommandSpec, RequestArgs<'_>)> {
+        self.full.iter().chain([&self.open]).flat_map(|QueueChunk { commands, words }| {
             commands.iter().map(|(command, range)| (*command, words.as_args().slice(range.clone())))
         })
     }
@@ -88,7 +89,7 @@ impl Queue {
     }
 }
 
-impl Session {
+impl ClientSession {
     pub fn new(address: &str, unix_us: u64, authenticated: bool) -> Self {
         Self {
             authenticated,
@@ -102,7 +103,7 @@ impl Session {
 
     /// The bytes that it holds between requests.
     pub fn held_bytes(&self) -> usize {
-        self.queue.as_ref().map_or(0, Queue::held_bytes)
+        self.queue.as_ref().map_or(0, MultiQueue::held_bytes)
             + self.watches.held_bytes()
             + self.scan.as_ref().map_or(0, |scan| scan.held_bytes())
     }

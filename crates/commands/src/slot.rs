@@ -1,6 +1,6 @@
 //! Which slot a key belongs to.
 
-use cluster::Slot;
+use cluster::HashSlot;
 
 /// `TABLES[n][byte]` is the CRC-16/XMODEM of `byte` and `n` zeros. With eight of them, the look-ups
 /// for eight bytes need not wait for one another.
@@ -22,8 +22,8 @@ static TABLES: [[u16; 256]; 8] = {
 
 /// The slot of `key`, or of its `{hash tag}` if it has one.
 #[inline]
-pub fn slot_of(key: &[u8]) -> Slot {
-    Slot(crc16(hash_tag(key).unwrap_or(key)) % Slot::COUNT)
+pub fn slot_of(key: &[u8]) -> HashSlot {
+    HashSlot(crc16(hash_tag(key).unwrap_or(key)) % HashSlot::COUNT)
 }
 
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use resp::{Args, Writer};
+use resp::{ReplyWriter, RequestArgs};
 
-use crate::session::Session;
+use crate::session::ClientSession;
 
 pub const THRESHOLD_US: u64 = 10_000;
 pub const MAX_ENTRIES: usize = 128;
@@ -13,7 +13,7 @@ const MAX_WORDS: usize = 32;
 const MAX_WORD_BYTES: usize = 128;
 
 #[derive(Clone, Default)]
-pub struct Slowlog {
+pub struct SlowLog {
     /// The newest first.
     pub entries: VecDeque<Rc<SlowCommand>>,
     next_id: u64,
@@ -28,13 +28,13 @@ pub struct SlowCommand {
     name: String,
 }
 
-impl Slowlog {
+impl SlowLog {
     pub fn record_if_slow(
         &mut self,
-        args: Args<'_>,
+        args: RequestArgs<'_>,
         took_us: u64,
         unix_us: u64,
-        session: &Session,
+        session: &ClientSession,
     ) {
         if took_us < THRESHOLD_US {
             return;
@@ -53,7 +53,7 @@ impl Slowlog {
 }
 
 impl SlowCommand {
-    pub fn write(&self, reply: &mut Writer<'_>) {
+    pub fn write(&self, reply: &mut ReplyWriter<'_>) {
         reply.array(6);
         for number in [self.id, self.unix_s, self.took_us] {
             reply.integer(number as i64);
@@ -64,7 +64,7 @@ impl SlowCommand {
     }
 }
 
-fn truncate_words(args: Args<'_>) -> Vec<Vec<u8>> {
+fn truncate_words(args: RequestArgs<'_>) -> Vec<Vec<u8>> {
     let shorten = |word: &[u8]| match word.split_at_checked(MAX_WORD_BYTES) {
         None | Some((_, [])) => word.to_vec(),
         Some((kept, rest)) => {

@@ -5,34 +5,40 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use cluster::{ClusterId, Map, NodeId, Presence, Route, Slot, Version};
-use resp::{Protocol, Writer};
+use cluster::{ClusterId, ClusterMap, HashSlot, LaneRoute, MapVersion, MemberState, NodeId};
+use resp::{ReplyWriter, RespVersion};
 
 /// The replies that are cached.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum View {
+pub enum TopologyReply {
     Slots,
     Shards,
     Nodes,
 }
 
 #[derive(Default)]
-pub struct Topology {
-    basis: Option<(ClusterId, Version, NodeId)>,
-    replies: Vec<(View, Protocol, Vec<u8>)>,
+pub struct TopologyCache {
+    basis: Option<(ClusterId, MapVersion, NodeId)>,
+    replies: Vec<(TopologyReply, RespVersion, Vec<u8>)>,
 }
 
 /// A node that clients should know of.
-pub struct Master<'a> {
+pub struct MasterNode<'a> {
     node: NodeId,
     host: &'a str,
     port: u16,
     peer_port: u16,
-    pub ranges: Vec<(Slot, Slot)>,
+    pub ranges: Vec<(HashSlot, HashSlot)>,
 }
 
-impl Topology {
-    pub fn write(&mut self, view: View, map: Option<&Map>, myself: NodeId, reply: &mut Writer<'_>) {
+impl TopologyCache {
+    pub fn write(
+        &mut self,
+        view: TopologyReply,
+        map: Option<&ClusterMap>,
+        myself: NodeId,
+        reply: &mut ReplyWriter<'_>,
+    ) {
         let basis = map.map(|map| (map.cluster, map.version(), myself));
         if basis.is_none() || basis != self.basis {
             *self = Self { basis, replies: Vec::new() };
@@ -41,11 +47,11 @@ impl Topology {
         let known = self.replies.iter().position(|known| (known.0, known.1) == (view, protocol));
         let index = known.unwrap_or_else(|| {
             let (mut bytes, masters) = (Vec::new(), map.map(masters).unwrap_or_default());
-            let writer = &mut Writer::new(&mut bytes, protocol);
+            let writer = &mut ReplyWriter::new(&mut bytes, protocol);
             match view {
-                View::Slots => write_slots(&masters, writer),
-                View::Shards => write_shards(&masters, writer),
-                View::Nodes => writer.verbatim(&nodes(&masters, myself)),
+                TopologyReply::Slots => write_slots(&masters, writer),
+                TopologyReply::Shards => write_shards(&masters, writer),
+                TopologyReply::Nodes => writer.verbatim(&nodes(&masters, myself)),
             }
             self.replies.push((view, protocol, bytes));
             self.replies.len() - 1
@@ -63,15 +69,15 @@ pub fn node_name(node: NodeId) -> String {
 ///
 /// Many clients refuse to start unless they can reach a master for every slot. So lost slots are
 /// shown at a living node, which refuses their keys and lets the client use the rest.
-pub fn masters(map: &Map) -> Vec<Master<'_>> {
-    let living = || map.members.iter().filter(|(_, member)| member.state == Presence::Up);
+pub fn masters(map: &ClusterMap) -> Vec<MasterNode<'_>> {
+    let living = || map.members.iter().filter(|(_, member)| member.state == MemberState::Up);
     let refuge = living().next().map(|(node, _)| *node);
-    let mut ranges: BTreeMap<_, Vec<(Slot, Slot)>> =
+    let mut ranges: BTreeMap<_, Vec<(HashSlot, HashSlot)>> =
         living().map(|(node, _)| (*node, vec![])).collect();
     for range in &map.slots {
         let node = match map.route(range.lane) {
-            Route::Owner(node) => node,
-            Route::Lost => refuge.unwrap_or(map.owner(range.lane).node),
+            LaneRoute::Owner(node) => node,
+            LaneRoute::Lost => refuge.unwrap_or(map.owner(range.lane).node),
         };
         let ranges = ranges.entry(node).or_default();
         match ranges.last_mut() {
@@ -82,7 +88,7 @@ pub fn masters(map: &Map) -> Vec<Master<'_>> {
     let master = |(node, ranges)| {
         let profile = &map.members[&node].profile;
         let (host, port) = split_address(&profile.client_address);
-        Master { node, host, port, peer_port: split_address(&profile.peer_address).1, ranges }
+        MasterNode { node, host, port, peer_port: split_address(&profile.peer_address).1, ranges }
     };
     ranges.into_iter().map(master).collect()
 }
@@ -92,7 +98,7 @@ pub fn split_address(address: &str) -> (&str, u16) {
     (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }
 
-fn write_slots(masters: &[Master<'_>], reply: &mut Writer<'_>) {
+fn write_slots(masters: &[MasterNode<'_>], reply: &mut ReplyWriter<'_>) {
     let mut ranges: Vec<_> = masters
         .iter()
         .flat_map(|master| master.ranges.iter().map(move |range| (*range, master)))
@@ -111,7 +117,7 @@ fn write_slots(masters: &[Master<'_>], reply: &mut Writer<'_>) {
     }
 }
 
-fn write_shards(masters: &[Master<'_>], reply: &mut Writer<'_>) {
+fn write_shards(masters: &[MasterNode<'_>], reply: &mut ReplyWriter<'_>) {
     reply.array(masters.len());
     for master in masters {
         reply.map(2);
@@ -132,9 +138,9 @@ fn write_shards(masters: &[Master<'_>], reply: &mut Writer<'_>) {
     }
 }
 
-fn nodes(masters: &[Master<'_>], myself: NodeId) -> String {
+fn nodes(masters: &[MasterNode<'_>], myself: NodeId) -> String {
     let mut text = String::new();
-    for (Master { node, host, port, peer_port, ranges }, epoch) in masters.iter().zip(1..) {
+    for (MasterNode { node, host, port, peer_port, ranges }, epoch) in masters.iter().zip(1..) {
         let (name, flags) =
             (node_name(*node), if *node == myself { "myself,master" } else { "master" });
         let _ = write!(text, "{name} {host}:{port}@{peer_port} {flags} - 0 0 {epoch} connected");

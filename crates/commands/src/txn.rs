@@ -2,15 +2,15 @@
 
 use std::cell::RefCell;
 
-use cluster::Slot;
-use keyspace::{Entry, Keyspace, Kind, MAX_VALUE_BYTES};
-use resp::Writer;
+use cluster::HashSlot;
+use keyspace::{KeyEntry, Keyspace, MAX_VALUE_BYTES, ValueKind};
+use resp::ReplyWriter;
 
-use crate::failure::{Outcome, WRONG_TYPE, fail};
-use crate::lua::Scripts;
+use crate::failure::{CommandResult, WRONG_TYPE, fail};
+use crate::lua::ScriptCache;
 use crate::meter::RequestMeter;
-use crate::random::Random;
-use crate::watch::Watches;
+use crate::random::SplitMix64;
+use crate::watch::WatchTable;
 
 /// About what a look-up takes when it misses the processor's caches.
 const KEY_ACCESS_NS: usize = 1_000;
@@ -18,19 +18,19 @@ const KEY_ACCESS_NS: usize = 1_000;
 const KEY_ACCESS_BYTES: usize = 32;
 
 /// One transaction. It may be rolled back at any point, so it must affect nothing outside this.
-pub struct Txn<'t, 'm> {
-    pub keys: Keys<'t, 'm>,
-    pub reply: Writer<'t>,
+pub struct CommandTxn<'t, 'm> {
+    pub keys: TypedKeyspace<'t, 'm>,
+    pub reply: ReplyWriter<'t>,
     pub meter: &'t RequestMeter,
     /// The slot that the request named, if any. No key of another may be touched.
-    pub slot: Option<Slot>,
+    pub slot: Option<HashSlot>,
     pub now_us: u64,
-    pub random: &'t mut Random,
+    pub random: &'t mut SplitMix64,
     /// Only a cache, so it need not be rolled back.
-    pub scripts: &'t RefCell<Scripts>,
+    pub scripts: &'t RefCell<ScriptCache>,
 }
 
-impl Txn<'_, '_> {
+impl CommandTxn<'_, '_> {
     #[inline]
     pub fn now_ms(&self) -> i64 {
         (self.now_us / 1000) as i64
@@ -38,15 +38,15 @@ impl Txn<'_, '_> {
 }
 
 /// The lane's keys, with Redis's rules on types and our limits on size.
-pub struct Keys<'t, 'm> {
+pub struct TypedKeyspace<'t, 'm> {
     space: &'t mut Keyspace<'m>,
-    watches: &'t mut Watches,
+    watches: &'t mut WatchTable,
     meter: &'t RequestMeter,
 }
 
 /// Fails if a value of this length cannot be stored.
 #[inline]
-pub fn check_value_length(length: usize) -> Outcome {
+pub fn check_value_length(length: usize) -> CommandResult {
     if length > MAX_VALUE_BYTES {
         return fail(format!(
             "ERR a value or a whole hash may take at most {MAX_VALUE_BYTES} bytes"
@@ -55,10 +55,10 @@ pub fn check_value_length(length: usize) -> Outcome {
     Ok(())
 }
 
-impl<'t, 'm> Keys<'t, 'm> {
+impl<'t, 'm> TypedKeyspace<'t, 'm> {
     pub fn new(
         space: &'t mut Keyspace<'m>,
-        watches: &'t mut Watches,
+        watches: &'t mut WatchTable,
         meter: &'t RequestMeter,
     ) -> Self {
         Self { space, watches, meter }
@@ -66,7 +66,7 @@ impl<'t, 'm> Keys<'t, 'm> {
 
     /// What `key` holds, of whatever kind.
     #[inline]
-    pub fn get(&mut self, key: &[u8]) -> Outcome<Option<Entry<'_>>> {
+    pub fn get(&mut self, key: &[u8]) -> CommandResult<Option<KeyEntry<'_>>> {
         let meter = self.meter;
         let entry = self.access(key)?.get(key)?;
         meter.charge_bytes(entry.map_or(0, |entry| entry.value.len()))?;
@@ -75,7 +75,7 @@ impl<'t, 'm> Keys<'t, 'm> {
 
     /// What `key` holds, which must be of this kind.
     #[inline]
-    pub fn get_as(&mut self, kind: Kind, key: &[u8]) -> Outcome<Option<Entry<'_>>> {
+    pub fn get_as(&mut self, kind: ValueKind, key: &[u8]) -> CommandResult<Option<KeyEntry<'_>>> {
         match self.get(key)? {
             Some(entry) if entry.kind != kind => fail(WRONG_TYPE),
             entry => Ok(entry),
@@ -84,25 +84,25 @@ impl<'t, 'm> Keys<'t, 'm> {
 
     /// The string in `key`.
     #[inline]
-    pub fn string(&mut self, key: &[u8]) -> Outcome<Option<&[u8]>> {
-        Ok(self.get_as(Kind::String, key)?.map(|entry| entry.value))
+    pub fn string(&mut self, key: &[u8]) -> CommandResult<Option<&[u8]>> {
+        Ok(self.get_as(ValueKind::String, key)?.map(|entry| entry.value))
     }
 
-    pub fn exists(&mut self, key: &[u8]) -> Outcome<bool> {
+    pub fn exists(&mut self, key: &[u8]) -> CommandResult<bool> {
         Ok(self.expiry(key)?.is_some())
     }
 
     /// When `key` expires, if it exists.
-    pub fn expiry(&mut self, key: &[u8]) -> Outcome<Option<Option<u64>>> {
+    pub fn expiry(&mut self, key: &[u8]) -> CommandResult<Option<Option<u64>>> {
         Ok(self.access(key)?.expiry(key)?)
     }
 
-    pub fn footprint(&mut self, key: &[u8]) -> Outcome<Option<u64>> {
+    pub fn footprint(&mut self, key: &[u8]) -> CommandResult<Option<u64>> {
         Ok(self.access(key)?.footprint(key)?)
     }
 
     #[inline]
-    pub fn put(&mut self, key: &[u8], entry: Entry<'_>) -> Outcome {
+    pub fn put(&mut self, key: &[u8], entry: KeyEntry<'_>) -> CommandResult {
         check_value_length(entry.value.len())?;
         self.meter.charge_bytes(key.len() + entry.value.len())?;
         self.watches.record_write(key);
@@ -110,11 +110,16 @@ impl<'t, 'm> Keys<'t, 'm> {
     }
 
     #[inline]
-    pub fn put_string(&mut self, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) -> Outcome {
-        self.put(key, Entry { kind: Kind::String, expires_at_ms, value })
+    pub fn put_string(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        expires_at_ms: Option<u64>,
+    ) -> CommandResult {
+        self.put(key, KeyEntry { kind: ValueKind::String, expires_at_ms, value })
     }
 
-    pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Outcome {
+    pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> CommandResult {
         if self.access(key)?.set_expiry(key, expires_at_ms)? {
             self.watches.record_write(key);
         }
@@ -122,7 +127,7 @@ impl<'t, 'm> Keys<'t, 'm> {
     }
 
     /// Tells whether the key existed.
-    pub fn remove(&mut self, key: &[u8]) -> Outcome<bool> {
+    pub fn remove(&mut self, key: &[u8]) -> CommandResult<bool> {
         let existed = self.access(key)?.remove(key)?;
         if existed {
             self.watches.record_write(key);
@@ -132,7 +137,7 @@ impl<'t, 'm> Keys<'t, 'm> {
 
     /// The only way to the keyspace, so that no access goes uncharged.
     #[inline]
-    fn access(&mut self, key: &[u8]) -> Outcome<&mut Keyspace<'m>> {
+    fn access(&mut self, key: &[u8]) -> CommandResult<&mut Keyspace<'m>> {
         self.meter.reserve_for_commit(self.space.transaction_size())?;
         self.meter.charge(KEY_ACCESS_NS + key.len())?;
         self.meter.charge_bytes(KEY_ACCESS_BYTES)?;

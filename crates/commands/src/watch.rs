@@ -13,7 +13,7 @@ use siphasher::sip::SipHasher13;
 const OVERHEAD_BYTES: usize = 128;
 
 /// One client's watch on one key.
-pub struct Watch {
+pub struct KeyWatch {
     pub generation: Option<u64>,
     pub existed: bool,
     hash: u64,
@@ -23,12 +23,12 @@ pub struct Watch {
 /// One client's watches.
 #[derive(Default)]
 pub struct SessionWatches {
-    by_key: BTreeMap<Box<[u8]>, Watch>,
+    by_key: BTreeMap<Box<[u8]>, KeyWatch>,
     key_bytes: usize,
 }
 
 impl SessionWatches {
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &Watch)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &KeyWatch)> {
         self.by_key.iter().map(|(key, watch)| (&**key, watch))
     }
 
@@ -42,7 +42,7 @@ impl SessionWatches {
 }
 
 #[derive(Default)]
-struct Watched {
+struct WatchedKey {
     watchers: usize,
     writes: u64,
 }
@@ -51,14 +51,14 @@ struct Watched {
 ///
 /// Keys go by their hashes, so that long keys with a common prefix are no slower to find. If two
 /// collide, a watch breaks needlessly, and that is all. A tree never pauses to rehash.
-pub struct Watches {
+pub struct WatchTable {
     hasher: SipHasher13,
-    keys: BTreeMap<u64, Watched>,
+    keys: BTreeMap<u64, WatchedKey>,
     /// Those that the running transaction wrote. It may yet be rolled back.
     uncommitted: Vec<u64>,
 }
 
-impl Watches {
+impl WatchTable {
     pub fn new(seed: u64) -> Self {
         let hasher = SipHasher13::new_with_keys(seed, !seed);
         Self { hasher, keys: BTreeMap::new(), uncommitted: Vec::new() }
@@ -76,7 +76,7 @@ impl Watches {
         let hash = self.hasher.hash(key);
         let watched = self.keys.entry(hash).or_default();
         watched.watchers += 1;
-        place.insert(Watch { generation, existed, hash, writes: watched.writes });
+        place.insert(KeyWatch { generation, existed, hash, writes: watched.writes });
         own.key_bytes += key.len();
     }
 
@@ -93,7 +93,7 @@ impl Watches {
     }
 
     /// Whether a transaction on this node has written the key since the watch began.
-    pub fn was_written(&self, watch: &Watch) -> bool {
+    pub fn was_written(&self, watch: &KeyWatch) -> bool {
         self.keys[&watch.hash].writes != watch.writes
     }
 

@@ -2,28 +2,28 @@
 
 use std::borrow::Cow;
 
-use crate::failure::{NOT_INTEGER, Outcome};
+use crate::failure::{CommandResult, NOT_INTEGER};
 
 /// What commands ask of their words.
-pub trait Word {
+pub trait ArgExt {
     /// Whether it is this keyword, in either case.
     fn is_keyword(&self, keyword: &str) -> bool;
 
     /// Its value, or Redis's usual error.
-    fn integer(&self) -> Outcome<i64>;
+    fn integer(&self) -> CommandResult<i64>;
 
     /// Its start, for quoting in an error.
     fn excerpt(&self) -> Cow<'_, str>;
 }
 
-impl Word for [u8] {
+impl ArgExt for [u8] {
     #[inline]
     fn is_keyword(&self, keyword: &str) -> bool {
         self.eq_ignore_ascii_case(keyword.as_bytes())
     }
 
     #[inline]
-    fn integer(&self) -> Outcome<i64> {
+    fn integer(&self) -> CommandResult<i64> {
         Ok(resp::parse_integer(self).ok_or(NOT_INTEGER)?)
     }
 

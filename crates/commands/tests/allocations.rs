@@ -4,11 +4,11 @@
 #[path = "clients/host.rs"]
 mod host;
 
-use stripewell_commands::{Clients, RequestLimits, Settings, Step};
+use stripewell_commands::{CommandEngine, CommandSettings, RequestLimits, StepResult};
 
 #[test]
 fn common_requests_allocate_nothing() {
-    let (mut host, mut clients) = (host::TestHost::default(), Clients::new(host::SETTINGS));
+    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(host::SETTINGS));
     let (client, mut reply) = (clients.open("", 0), Vec::new());
     for line in [
         "SET k value",
@@ -36,22 +36,23 @@ fn common_requests_allocate_nothing() {
 /// at each level. Allocations stand in for the time that this took.
 #[test]
 fn a_halted_script_unwinds_cheaply() {
-    let (mut host, mut clients) = (host::TestHost::default(), Clients::new(host::SETTINGS));
+    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(host::SETTINGS));
     let client = clients.open("", 0);
     let request = b"eval \"return redis.call('incr', KEYS[1])\" 1 k\r\n";
     clients.step(client, request, &mut host, &mut Vec::new());
 
-    host.faults = vec![host::Upset::AbsentAfter(0)];
+    host.faults = vec![host::HostFault::AbsentAfter(0)];
     let halted = allocation_counter::measure(|| {
-        assert_eq!(clients.step(client, request, &mut host, &mut Vec::new()), Step::Waiting);
+        assert_eq!(clients.step(client, request, &mut host, &mut Vec::new()), StepResult::Waiting);
     });
     assert!(halted.count_total < 200, "{} allocations", halted.count_total);
 }
 
 #[test]
 fn scripts_hold_a_small_share_of_a_small_node_between_requests() {
-    let settings = Settings { limits: RequestLimits::for_memory(128 << 20), ..host::SETTINGS };
-    let (mut host, mut clients) = (host::TestHost::default(), Clients::new(settings));
+    let settings =
+        CommandSettings { limits: RequestLimits::for_memory(128 << 20), ..host::SETTINGS };
+    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(settings));
     let client = clients.open("", 0);
     let mut held_by = |words: &dyn Fn(usize) -> String, requests| {
         let send = |number| {
@@ -78,11 +79,11 @@ fn scripts_hold_a_small_share_of_a_small_node_between_requests() {
 /// A buffer that doubles is copied in one step, so a reply must not first outgrow its script.
 #[test]
 fn the_reply_to_a_script_stops_growing_once_the_script_could_not_hold_it() {
-    let (mut host, mut clients) = (host::TestHost::default(), Clients::new(host::SETTINGS));
+    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(host::SETTINGS));
     let (client, mut reply) = (clients.open("", 0), Vec::new());
     let request = b"eval \"redis.call('hset', 'k', 'f', ('a'):rep(1e4)) \
                     redis.pcall('hrandfield', 'k', -2^31, 'withvalues')\" 1 k\r\n";
-    while clients.step(client, request, &mut host, &mut reply) == Step::Waiting {}
+    while clients.step(client, request, &mut host, &mut reply) == StepResult::Waiting {}
     assert!(reply.starts_with(b"-ERR the script needed"), "{}", reply.escape_ascii());
     assert!(reply.capacity() <= 32 << 20);
 }

@@ -12,20 +12,20 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use cluster::Code;
-use controller::{Controller, Founding};
-use hub::Hub;
-use monitoring::http::Hosts;
-use page::Page;
+use cluster::ErasureCode;
+use controller::{BootstrapConfig, Controller};
+use hub::ControllerLoop;
+use monitoring::http::AllowedHosts;
+use page::DashboardServer;
 use runtime::settings::values;
 use runtime::{clock, process};
-use store::{Desk, EtcdArgs, EtcdStore, FileStore};
+use store::{EtcdArgs, EtcdStore, FileStore, StoreHandle};
 use tokio::runtime::{Builder, Runtime};
 use tracing::info;
 
 /// How to run a controller.
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ControllerArgs {
     /// Where nodes and operator commands reach it
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:6999", value_parser = values::listen)]
     listen: SocketAddr,
@@ -39,21 +39,21 @@ pub struct Args {
     #[arg(long, conflicts_with = "etcd")]
     dir: Option<PathBuf>,
     #[command(flatten)]
-    bootstrap: FoundingArgs,
+    bootstrap: BootstrapArgs,
     #[command(flatten)]
     etcd: EtcdArgs,
     #[command(flatten)]
-    auth: auth::Args,
+    auth: auth::AuthArgs,
 }
 
 #[derive(clap::Args)]
 #[command(
     next_help_heading = "The cluster's shape (all but --pod-hosts are fixed once it has formed)"
 )]
-struct FoundingArgs {
+struct BootstrapArgs {
     /// Data and parity lanes in a stripe. 6+2 stays under 1.7x for values from 100 B up
     #[arg(long, value_name = "K+M", default_value = "6+2")]
-    code: Code,
+    code: ErasureCode,
     /// How many nodes to wait for [default: K+M]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
@@ -65,8 +65,8 @@ struct FoundingArgs {
     pod_hosts: usize,
 }
 
-impl FoundingArgs {
-    fn check(&self) -> anyhow::Result<Founding> {
+impl BootstrapArgs {
+    fn check(&self) -> anyhow::Result<BootstrapConfig> {
         let Self { code, stripes, pod_hosts, .. } = *self;
         let (width, nodes) = (code.width(), self.nodes.unwrap_or(code.width()));
         for (flag, given) in [("--nodes", nodes), ("--pod-hosts", pod_hosts)] {
@@ -75,12 +75,12 @@ impl FoundingArgs {
                 "a stripe of {code} needs {width} hosts: raise {flag}, or choose a narrower --code"
             );
         }
-        let most = cluster::Slot::COUNT / u16::from(code.k);
+        let most = cluster::HashSlot::COUNT / u16::from(code.k);
         ensure!(
             stripes.is_none_or(|stripes| (1..=most).contains(&stripes)),
             "every data lane needs a slot, so at {code} --stripes must be from 1 to {most}"
         );
-        Ok(Founding { code, nodes, stripes, pod_hosts, hash_key: process::seed() })
+        Ok(BootstrapConfig { code, nodes, stripes, pod_hosts, hash_key: process::seed() })
     }
 }
 
@@ -95,22 +95,22 @@ fn runtime() -> std::io::Result<Runtime> {
 }
 
 /// Runs until the process is killed, which is always safe: the map is in the store.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: ControllerArgs) -> anyhow::Result<()> {
     runtime()?.block_on(async {
         let controller = Controller::new(args.bootstrap.check()?, process::seed(), clock::now());
-        let listener = auth::Listener::bind(args.listen, args.auth.load()?)?;
+        let listener = auth::AuthListener::bind(args.listen, args.auth.load()?)?;
         let store = if args.etcd.etcd.is_empty() {
-            Desk::open(FileStore::open(&args.dir.unwrap_or("stripewell-map".into()))?)
+            StoreHandle::open(FileStore::open(&args.dir.unwrap_or("stripewell-map".into()))?)
         } else {
-            Desk::open(EtcdStore::open(&args.etcd)?)
+            StoreHandle::open(EtcdStore::open(&args.etcd)?)
         };
         let page = args.http.map(|address| auth::listen(address, "--http")).transpose()?;
         info!("controller listening on {}", listener.address()?);
         if let Some(page) = &page {
             info!("its page is at http://{}", page.local_addr()?);
         }
-        let hosts = Hosts::new(args.http_host.iter().map(String::as_str));
-        let page = page.map(|listener| Page::serve(listener, hosts)).transpose()?;
-        Hub::new(controller, store, page).run(listener).await
+        let hosts = AllowedHosts::new(args.http_host.iter().map(String::as_str));
+        let page = page.map(|listener| DashboardServer::serve(listener, hosts)).transpose()?;
+        ControllerLoop::new(controller, store, page).run(listener).await
     })
 }

@@ -2,27 +2,27 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, Latencies, SlotRange};
+use cluster::{LatencyHistogram, MonoTime, SlotRange};
 use controller::StoreReply;
-use monitoring::metrics::Sheet;
-use status::{Health, Memory, Status};
+use monitoring::metrics::MetricsWriter;
+use status::{ClusterStatus, Health, MemoryStatus};
 
 /// Longer than an election in etcd.
 pub(crate) const STORE_DOWN_AFTER: Duration = Duration::from_secs(3);
 
 /// How the map's store has answered.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct StoreVitals {
-    requests: Latencies,
+pub struct StoreStats {
+    requests: LatencyHistogram,
     swaps: u64,
     failures: u64,
-    answered_at: Option<Instant>,
+    answered_at: Option<MonoTime>,
     failed_last: bool,
     is_writable: bool,
 }
 
-impl StoreVitals {
-    pub(crate) fn record(&mut self, reply: &StoreReply, took: Duration, now: Instant) {
+impl StoreStats {
+    pub(crate) fn record(&mut self, reply: &StoreReply, took: Duration, now: MonoTime) {
         self.requests.record(took.as_micros() as u64, 1);
         self.swaps += u64::from(matches!(reply, StoreReply::Swapped));
         self.failed_last = matches!(reply, StoreReply::Failed);
@@ -34,14 +34,14 @@ impl StoreVitals {
         Self { is_writable, ..self }
     }
 
-    pub(crate) fn answers(&self, now: Instant) -> bool {
+    pub(crate) fn answers(&self, now: MonoTime) -> bool {
         self.answered_at.is_some_and(|at| !self.failed_last || now - at < STORE_DOWN_AFTER)
     }
 }
 
 /// The body of a controller's `/metrics`.
-pub fn of_controller(status: &Status, store: &StoreVitals, now: Instant) -> String {
-    let mut metrics = Sheet::new("stripewell");
+pub fn of_controller(status: &ClusterStatus, store: &StoreStats, now: MonoTime) -> String {
+    let mut metrics = MetricsWriter::new("stripewell");
     add_safety(&mut metrics, status);
     add_work(&mut metrics, status);
     add_memory(&mut metrics, &status.memory);
@@ -53,7 +53,7 @@ pub fn of_controller(status: &Status, store: &StoreVitals, now: Instant) -> Stri
     metrics.render()
 }
 
-fn add_safety(metrics: &mut Sheet, status: &Status) {
+fn add_safety(metrics: &mut MetricsWriter, status: &ClusterStatus) {
     use Health::{Degraded, Forming, Protected, Repairing, Unavailable};
     let healths = [Protected, Repairing, Degraded, Unavailable, Forming];
     let current = healths.map(|health| (health, u64::from(health == status.health)));
@@ -83,7 +83,7 @@ fn add_safety(metrics: &mut Sheet, status: &Status) {
     metrics.gauges("nodes", "Members of the cluster", "state", nodes);
 }
 
-fn add_work(metrics: &mut Sheet, Status { repair, traffic, .. }: &Status) {
+fn add_work(metrics: &mut MetricsWriter, ClusterStatus { repair, traffic, .. }: &ClusterStatus) {
     for (name, help, value) in [
         ("repair_lanes", "Lanes that are not yet whole", repair.lanes as u64),
         ("repair_moves", "Planned moves under way", repair.moves as u64),
@@ -95,7 +95,7 @@ fn add_work(metrics: &mut Sheet, Status { repair, traffic, .. }: &Status) {
     }
 }
 
-fn add_memory(metrics: &mut Sheet, memory: &Memory) {
+fn add_memory(metrics: &mut MetricsWriter, memory: &MemoryStatus) {
     let parts = memory.parts();
     metrics.gauges("memory_bytes", "Where the living nodes' memory goes", "part", parts);
     metrics.gauge("raw_bytes", "Live keys and values", memory.raw as f64);

@@ -4,10 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use auth::{Admitted, Listener, Stream};
+use auth::{AuthListener, AuthenticatedConn, BoxedStream};
 use cluster::FromNode;
-use controller::{Order, Reply, Session};
-use runtime::frames::{Frame, Frames};
+use controller::{AdminReply, AdminRequest, SessionId};
+use runtime::frames::{EncodedFrame, FramedStream};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
@@ -19,31 +19,31 @@ use tokio::time::{sleep, timeout};
 const MAX_QUEUED: usize = 1024;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Closing with input unread resets the connection, which could cost the node our last words.
-const LINGER: Duration = Duration::from_secs(1);
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Enough to send a few small changes together. Larger frames pass straight through.
 const WRITE_BUFFER_BYTES: usize = 512;
 
-pub enum Event {
+pub enum SessionEvent {
     /// A new connection, and where its own events are to go.
-    Admitted(Admitted, mpsc::Sender<Event>),
-    Message(Session, FromNode),
-    Closed(Session),
-    AdminRequest(Order, oneshot::Sender<Reply>),
+    Admitted(AuthenticatedConn, mpsc::Sender<SessionEvent>),
+    Message(SessionId, FromNode),
+    Closed(SessionId),
+    AdminRequest(AdminRequest, oneshot::Sender<AdminReply>),
 }
 
 /// The way to one node. Dropping it closes the connection, once what was offered has gone.
-pub struct Line {
+pub struct SessionHandle {
     address: SocketAddr,
-    queue: mpsc::Sender<Frame>,
+    queue: mpsc::Sender<EncodedFrame>,
     task: AbortHandle,
 }
 
-impl Line {
+impl SessionHandle {
     pub fn open(
-        session: Session,
+        session: SessionId,
         address: SocketAddr,
-        stream: Stream,
-        events: mpsc::Sender<Event>,
+        stream: BoxedStream,
+        events: mpsc::Sender<SessionEvent>,
     ) -> Self {
         let (queue, frames) = mpsc::channel(MAX_QUEUED);
         let task = tokio::spawn(async move {
@@ -53,13 +53,13 @@ impl Line {
                 ending = write_messages(output, frames) => ending,
             };
             tracing::debug!("the connection from {address} has ended: {ending:?}");
-            let _ = events.send(Event::Closed(session)).await;
+            let _ = events.send(SessionEvent::Closed(session)).await;
         });
         Self { address, queue, task: task.abort_handle() }
     }
 
     /// Queues a frame, unless the node is too far behind.
-    pub fn try_send(&self, frame: Frame) -> bool {
+    pub fn try_send(&self, frame: EncodedFrame) -> bool {
         !matches!(self.queue.try_send(frame), Err(TrySendError::Full(_)))
     }
 
@@ -71,18 +71,18 @@ impl Line {
 }
 
 async fn read_messages(
-    session: Session,
+    session: SessionId,
     input: impl AsyncRead + Unpin,
-    events: &mpsc::Sender<Event>,
+    events: &mpsc::Sender<SessionEvent>,
 ) -> io::Result<()> {
-    let mut input = Frames::new(input);
-    while events.send(Event::Message(session, input.receive().await?)).await.is_ok() {}
+    let mut input = FramedStream::new(input);
+    while events.send(SessionEvent::Message(session, input.receive().await?)).await.is_ok() {}
     Ok(())
 }
 
 async fn write_messages(
     output: impl AsyncWrite + Unpin,
-    mut frames: mpsc::Receiver<Frame>,
+    mut frames: mpsc::Receiver<EncodedFrame>,
 ) -> io::Result<()> {
     let mut output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, output);
     while let Some(frame) = frames.recv().await {
@@ -93,26 +93,29 @@ async fn write_messages(
         timeout(WRITE_TIMEOUT, write).await??;
     }
     timeout(WRITE_TIMEOUT, output.shutdown()).await??;
-    sleep(LINGER).await;
+    sleep(LINGER_TIMEOUT).await;
     Ok(())
 }
 
 /// Lets callers in as fast as they come. At one for each of the hub's turns, a thousand nodes would
 /// give up and call again before they were reached.
-pub async fn accept_loop(listener: Listener, events: mpsc::Sender<Event>) {
+pub async fn accept_loop(listener: AuthListener, events: mpsc::Sender<SessionEvent>) {
     let pass_on = |admitted| async {
         // This fails only once the hub has ended.
-        let _ = events.send(Event::Admitted(admitted, events.clone())).await;
+        let _ = events.send(SessionEvent::Admitted(admitted, events.clone())).await;
     };
     listener.run(pass_on).await;
 }
 
 /// Takes an operator's orders, one at a time.
-pub async fn serve_operator(stream: Stream, events: mpsc::Sender<Event>) -> anyhow::Result<()> {
-    let mut operator = Frames::new(stream);
+pub async fn serve_operator(
+    stream: BoxedStream,
+    events: mpsc::Sender<SessionEvent>,
+) -> anyhow::Result<()> {
+    let mut operator = FramedStream::new(stream);
     loop {
         let (sender, reply) = oneshot::channel();
-        events.send(Event::AdminRequest(operator.receive().await?, sender)).await?;
+        events.send(SessionEvent::AdminRequest(operator.receive().await?, sender)).await?;
         timeout(WRITE_TIMEOUT, operator.send(&reply.await?)).await??;
     }
 }
@@ -125,18 +128,22 @@ mod tests {
 
     use super::*;
 
-    fn connected() -> (Line, DuplexStream, mpsc::Receiver<Event>) {
+    fn connected() -> (SessionHandle, DuplexStream, mpsc::Receiver<SessionEvent>) {
         let ((near, far), (events, inbox)) = (duplex(64), mpsc::channel(1));
-        (Line::open(Session(1), ([127, 0, 0, 1], 1).into(), Box::new(near), events), far, inbox)
+        (
+            SessionHandle::open(SessionId(1), ([127, 0, 0, 1], 1).into(), Box::new(near), events),
+            far,
+            inbox,
+        )
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_node_that_stops_reading_has_a_bounded_queue_and_is_hung_up_on() {
         let (line, _node, mut inbox) = connected();
-        let frame = Frame::from([0; 1000]);
+        let frame = EncodedFrame::from([0; 1000]);
         let taken = (0..2 * MAX_QUEUED).filter(|_| line.try_send(frame.clone())).count();
         assert_eq!(taken, MAX_QUEUED);
-        assert!(matches!(inbox.recv().await, Some(Event::Closed(Session(1)))));
+        assert!(matches!(inbox.recv().await, Some(SessionEvent::Closed(SessionId(1)))));
     }
 
     #[tokio::test]
@@ -145,7 +152,7 @@ mod tests {
         let words = ToNode::Rejected("no ".repeat(100));
         assert!(line.try_send(encode(&words)));
         drop(line);
-        let mut node = Frames::new(node);
+        let mut node = FramedStream::new(node);
         assert_eq!(node.receive::<ToNode>().await.unwrap(), words);
         assert!(node.receive::<ToNode>().await.is_err());
     }
@@ -154,6 +161,6 @@ mod tests {
     async fn garbage_closes_the_connection() {
         let (_line, mut node, mut inbox) = connected();
         node.write_all(&[0xff; 8]).await.unwrap();
-        assert!(matches!(inbox.recv().await, Some(Event::Closed(Session(1)))));
+        assert!(matches!(inbox.recv().await, Some(SessionEvent::Closed(SessionId(1)))));
     }
 }

@@ -6,11 +6,11 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use auth::{Handshake, Keys, Role};
-use cluster::{BEAT, Beat, FromNode, ToNode, Update};
-use runtime::frames::{Frames, encode};
+use auth::{Credentials, Handshake, ProcessRole};
+use cluster::{FromNode, HEARTBEAT_INTERVAL, Heartbeat, MapUpdate, ToNode};
+use runtime::frames::{FramedStream, encode};
 use rustix::time::{ClockId, clock_gettime};
-use testkit::{PATIENCE, samples};
+use testkit::{TEST_TIMEOUT, samples};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -21,30 +21,31 @@ use super::*;
 const NODES: usize = 1000;
 
 #[derive(Default)]
-struct Tally {
+struct LeaseCounters {
     nodes_with_map: AtomicUsize,
     heartbeats: AtomicUsize,
 }
 
 /// Where a question for the controller's thread goes: how much CPU time has it used?
-type Meter = tokio::sync::mpsc::Sender<oneshot::Sender<Duration>>;
+type CpuTimeQuery = tokio::sync::mpsc::Sender<oneshot::Sender<Duration>>;
 
 /// The controller runs until its meter is dropped.
-fn start_controller(stripes: Option<u16>, credentials: Keys) -> (SocketAddr, Meter) {
+fn start_controller(stripes: Option<u16>, credentials: Credentials) -> (SocketAddr, CpuTimeQuery) {
     let (tell, address) = mpsc::channel();
-    let (meter, mut questions): (Meter, _) = tokio::sync::mpsc::channel(1);
+    let (meter, mut questions): (CpuTimeQuery, _) = tokio::sync::mpsc::channel(1);
     let serve = async move {
-        let bootstrap = Founding {
-            code: Code { k: 4, m: 2 },
+        let bootstrap = BootstrapConfig {
+            code: ErasureCode { k: 4, m: 2 },
             nodes: NODES,
             stripes,
             pod_hosts: 24,
             hash_key: 1,
         };
-        let listener = auth::Listener::bind(([127, 0, 0, 1], 0).into(), credentials).unwrap();
+        let listener = auth::AuthListener::bind(([127, 0, 0, 1], 0).into(), credentials).unwrap();
         tell.send(listener.address().unwrap()).unwrap();
         let controller = Controller::new(bootstrap, 1, clock::now());
-        let event_loop = Hub::new(controller, Desk::open(FileStore::on(|_| Ok(()))), None);
+        let event_loop =
+            ControllerLoop::new(controller, StoreHandle::open(FileStore::on(|_| Ok(()))), None);
         let answer = async {
             while let Some(question) = questions.recv().await {
                 question.send(clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()).unwrap();
@@ -56,11 +57,17 @@ fn start_controller(stripes: Option<u16>, credentials: Keys) -> (SocketAddr, Met
     (address.recv().unwrap(), meter)
 }
 
-async fn dial(controller: SocketAddr, credentials: &Keys) -> anyhow::Result<TcpStream> {
+async fn dial(controller: SocketAddr, credentials: &Credentials) -> anyhow::Result<TcpStream> {
     let (mut socket, mut output) = (TcpStream::connect(controller).await?, Vec::new());
     socket.set_nodelay(true)?;
-    let mut handshake =
-        Handshake::dial(Role::Node, Role::Controller, "", credentials, &[], &mut output);
+    let mut handshake = Handshake::dial(
+        ProcessRole::Node,
+        ProcessRole::Controller,
+        "",
+        credentials,
+        &[],
+        &mut output,
+    );
     loop {
         socket.write_all(&std::mem::take(&mut output)).await?;
         let mut input = vec![0; handshake.bytes_needed()];
@@ -71,28 +78,32 @@ async fn dial(controller: SocketAddr, credentials: &Keys) -> anyhow::Result<TcpS
     }
 }
 
-async fn act_as_node(index: usize, socket: TcpStream, tally: Arc<Tally>) -> anyhow::Result<()> {
+async fn act_as_node(
+    index: usize,
+    socket: TcpStream,
+    tally: Arc<LeaseCounters>,
+) -> anyhow::Result<()> {
     let (input, mut output) = socket.into_split();
-    let (mut map, mut input) = (None, Frames::new(input));
+    let (mut map, mut input) = (None, FramedStream::new(input));
     let hello =
         FromNode::Hello { node: samples::node_id(index), profile: samples::member(index).profile };
     output.write_all(&encode(&hello)).await?;
-    sleep(BEAT * index as u32 / NODES as u32).await;
-    let mut beats = interval(BEAT);
+    sleep(HEARTBEAT_INTERVAL * index as u32 / NODES as u32).await;
+    let mut beats = interval(HEARTBEAT_INTERVAL);
     beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         tokio::select! {
             _ = beats.tick() => {
-                let beat = Beat { map, whole: vec![], suspects: vec![] };
+                let beat = Heartbeat { map, whole: vec![], suspects: vec![] };
                 output.write_all(&encode(&FromNode::Heartbeat(beat))).await?;
                 tally.heartbeats.fetch_add(1, Relaxed);
             }
             message = input.receive() => match message? {
-                ToNode::Update(Update::Snapshot(new)) => {
+                ToNode::Update(MapUpdate::Snapshot(new)) => {
                     tally.nodes_with_map.fetch_add(usize::from(map.is_none()), Relaxed);
                     map = Some((new.cluster, new.version()));
                 }
-                ToNode::Update(Update::Changes(new)) => map = new.last().map(|it| (it.cluster, it.to)).or(map),
+                ToNode::Update(MapUpdate::Changes(new)) => map = new.last().map(|it| (it.cluster, it.to)).or(map),
                 _ => {}
             },
         }
@@ -100,11 +111,11 @@ async fn act_as_node(index: usize, socket: TcpStream, tally: Arc<Tally>) -> anyh
 }
 
 /// Returns once every node has a map.
-async fn gather_nodes(stripes: Option<u16>) -> (Arc<Tally>, Meter) {
+async fn gather_nodes(stripes: Option<u16>) -> (Arc<LeaseCounters>, CpuTimeQuery) {
     process::raise_file_limit();
-    let credentials = auth::Args::default().load().unwrap();
+    let credentials = auth::AuthArgs::default().load().unwrap();
     let (controller, meter) = start_controller(stripes, credentials.clone());
-    let tally = Arc::<Tally>::default();
+    let tally = Arc::<LeaseCounters>::default();
     for index in 0..NODES {
         let (credentials, tally) = (credentials.clone(), tally.clone());
         tokio::spawn(async move {
@@ -113,10 +124,10 @@ async fn gather_nodes(stripes: Option<u16>) -> (Arc<Tally>, Meter) {
     }
     let all_have_map = async {
         while tally.nodes_with_map.load(Relaxed) < NODES {
-            sleep(BEAT).await;
+            sleep(HEARTBEAT_INTERVAL).await;
         }
     };
-    timeout(PATIENCE, all_have_map).await.expect("every node gets the map");
+    timeout(TEST_TIMEOUT, all_have_map).await.expect("every node gets the map");
     (tally, meter)
 }
 
@@ -142,7 +153,11 @@ async fn the_cost_of_a_thousand_nodes() {
 
 #[test]
 fn each_controller_draws_a_hash_key_of_its_own() {
-    let args =
-        FoundingArgs { code: Code { k: 4, m: 2 }, nodes: None, stripes: None, pod_hosts: 24 };
+    let args = BootstrapArgs {
+        code: ErasureCode { k: 4, m: 2 },
+        nodes: None,
+        stripes: None,
+        pod_hosts: 24,
+    };
     assert_ne!(args.check().unwrap().hash_key, args.check().unwrap().hash_key);
 }

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{NodeId, Profile};
+use cluster::{NodeId, NodeProfile};
 
 use crate::Controller;
-use crate::plan::Standing;
-use crate::roster::{Contact, Footing};
+use crate::plan::Liveness;
+use crate::roster::{MapRelation, NodeRecord};
 
 /// A node that has just called has this long to show what it is. Two that beat from one address for
 /// this long are not one node restarting.
-const GRACE: Duration = Duration::from_secs(2);
+const NEW_NODE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Controller {
     /// Whether some node has a map, or has called and is about to say whether it has.
@@ -20,7 +20,8 @@ impl Controller {
         self.nodes.records.values().any(|record| {
             let is_mute =
                 record.session.is_some_and(|node_session| node_session.heartbeat_at.is_none());
-            record.claim.is_some() || is_mute && self.now - record.last_heard_at < GRACE
+            record.claim.is_some()
+                || is_mute && self.now - record.last_heard_at < NEW_NODE_GRACE_PERIOD
         })
     }
 
@@ -28,12 +29,12 @@ impl Controller {
     ///
     /// A name that was dropped must never return, since peers have forgotten their links to it. A
     /// node that has seen the latest drop and keeps its name was not the one dropped.
-    pub(crate) fn join_candidates(&self) -> BTreeMap<NodeId, Profile> {
+    pub(crate) fn join_candidates(&self) -> BTreeMap<NodeId, NodeProfile> {
         let map = self.map().map(Arc::as_ref);
-        let may_join = |record: &Contact| match record.map_relation(map) {
-            Footing::NoMap => true,
-            Footing::Ours(version) => version >= self.last_drop,
-            Footing::Ahead(_) | Footing::Forked => false,
+        let may_join = |record: &NodeRecord| match record.map_relation(map) {
+            MapRelation::NoMap => true,
+            MapRelation::Ours(version) => version >= self.last_drop,
+            MapRelation::Ahead(_) | MapRelation::Forked => false,
         };
         let mut by_address = BTreeMap::new();
         for (node, record) in self.non_members().filter(|(_, it)| may_join(it)) {
@@ -49,17 +50,17 @@ impl Controller {
     }
 
     /// The nodes that beat, but are not members.
-    pub(crate) fn non_members(&self) -> impl Iterator<Item = (NodeId, &Contact)> {
+    pub(crate) fn non_members(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         let is_member = |node| self.map().is_some_and(|map| map.members.contains_key(&node));
         self.nodes.heard(self.awake_since, self.now).filter(move |&(node, _)| !is_member(node))
     }
 
     /// The member that has this node's address, and is not known to be dead.
-    fn member_at_same_address(&self, profile: &Profile) -> Option<NodeId> {
+    fn member_at_same_address(&self, profile: &NodeProfile) -> Option<NodeId> {
         let members = self.map()?.members.iter();
         let same = members.filter(|(_, it)| it.profile.peer_address == profile.peer_address);
         let mut same = same.map(|(&node, _)| node);
-        same.find(|&node| !matches!(self.detector.liveness(node), Standing::Dead { .. }))
+        same.find(|&node| !matches!(self.detector.liveness(node), Liveness::Dead { .. }))
     }
 
     /// Sees to the nodes that are not members.
@@ -80,10 +81,11 @@ impl Controller {
     }
 
     /// Whether the node has nothing to lose, and an address at which a member goes on beating.
-    fn is_duplicate(&self, record: &Contact) -> bool {
+    fn is_duplicate(&self, record: &NodeRecord) -> bool {
         let occupant =
             self.member_at_same_address(&record.profile).and_then(|it| self.nodes.records.get(&it));
         record.claim.is_none()
-            && occupant.is_some_and(|it| it.last_heard_at >= record.steady_since + GRACE)
+            && occupant
+                .is_some_and(|it| it.last_heard_at >= record.steady_since + NEW_NODE_GRACE_PERIOD)
     }
 }

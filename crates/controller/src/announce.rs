@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{NodeId, ToNode, Update};
+use cluster::{MapUpdate, NodeId, ToNode};
 
-use crate::roster::Footing;
-use crate::{Controller, Output};
+use crate::roster::MapRelation;
+use crate::{Controller, ControllerOutput};
 
 /// A node that hears nothing for several times this long hangs up, and calls again.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,8 +32,8 @@ impl Controller {
             .filter(|node_session| self.now - node_session.answered_at >= KEEPALIVE_INTERVAL)
         {
             node_session.answered_at = self.now;
-            let keepalive = ToNode::Update(Update::Changes(Vec::new()));
-            self.outputs.push_back(Output::Send(node_session.session, keepalive));
+            let keepalive = ToNode::Update(MapUpdate::Changes(Vec::new()));
+            self.outputs.push_back(ControllerOutput::Send(node_session.session, keepalive));
         }
     }
 
@@ -43,7 +43,7 @@ impl Controller {
         };
         if let Some(node) = self.timeline.poll_map_request(is_heard, self.now) {
             let session = self.nodes.session(node);
-            self.outputs.extend(session.map(|it| Output::Send(it, ToNode::RequestMap)));
+            self.outputs.extend(session.map(|it| ControllerOutput::Send(it, ToNode::RequestMap)));
         }
     }
 
@@ -53,9 +53,9 @@ impl Controller {
         let map = self.store.map().map(Arc::as_ref);
         let Some(record) = self.nodes.records.get_mut(&node) else { return };
         let may_follow = match record.map_relation(map) {
-            Footing::Ours(_) => true,
-            Footing::NoMap => map.is_some_and(|map| map.members.contains_key(&node)),
-            Footing::Ahead(_) | Footing::Forked => false,
+            MapRelation::Ours(_) => true,
+            MapRelation::NoMap => map.is_some_and(|map| map.members.contains_key(&node)),
+            MapRelation::Ahead(_) | MapRelation::Forked => false,
         };
         let node_session = record
             .session
@@ -64,7 +64,8 @@ impl Controller {
         let Some(node_session) = node_session else { return };
         if let Some(update) = self.store.log().update_from(node_session.sent) {
             node_session.sent = map.map(|map| map.version());
-            self.outputs.push_back(Output::Send(node_session.session, ToNode::Update(update)));
+            self.outputs
+                .push_back(ControllerOutput::Send(node_session.session, ToNode::Update(update)));
         }
     }
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use cluster::NodeId;
 use rustc_hash::FxHashMap;
 
-use crate::evidence::Stall;
+use crate::evidence::StalledLink;
 
 /// A node that is one end of some stalled links.
-struct End {
+struct LinkEnd {
     node: NodeId,
     /// The other end of each, by its index, and the stall's age.
     links: Vec<(usize, Duration)>,
@@ -21,11 +21,11 @@ struct End {
 /// Few nodes that between them explain the `stalls`, each with the age of its oldest. The node with
 /// the most is taken first, and of two with as many the one with the greater `cheapness`.
 pub(crate) fn culprits<C: Ord>(
-    stalls: impl Iterator<Item = Stall>,
+    stalls: impl Iterator<Item = StalledLink>,
     cheapness: impl Fn(NodeId) -> C,
 ) -> BTreeMap<NodeId, Duration> {
     let mut ends = ends_of(stalls);
-    let entry = |(at, end): (usize, &End)| (end.unexplained, cheapness(end.node), end.node, at);
+    let entry = |(at, end): (usize, &LinkEnd)| (end.unexplained, cheapness(end.node), end.node, at);
     let mut queue: BinaryHeap<_> = ends.iter().enumerate().map(entry).collect();
 
     let mut culprits = BTreeMap::new();
@@ -40,7 +40,7 @@ pub(crate) fn culprits<C: Ord>(
 }
 
 /// Puts the links of one end down to it, and tells the age of the oldest that it explains.
-fn assign_blame(ends: &mut [End], at: usize) -> Duration {
+fn assign_blame(ends: &mut [LinkEnd], at: usize) -> Duration {
     ends[at].is_culprit = true;
     let mut oldest = Duration::ZERO;
     for (other, age) in std::mem::take(&mut ends[at].links) {
@@ -52,12 +52,12 @@ fn assign_blame(ends: &mut [End], at: usize) -> Duration {
     oldest
 }
 
-fn ends_of(stalls: impl Iterator<Item = Stall>) -> Vec<End> {
+fn ends_of(stalls: impl Iterator<Item = StalledLink>) -> Vec<LinkEnd> {
     let (mut ends, mut indexes) = (Vec::new(), FxHashMap::default());
     for stall in stalls {
         let [one, other] = stall.ends().map(|node| {
             *indexes.entry(node).or_insert_with(|| {
-                ends.push(End { node, links: Vec::new(), unexplained: 0, is_culprit: false });
+                ends.push(LinkEnd { node, links: Vec::new(), unexplained: 0, is_culprit: false });
                 ends.len() - 1
             })
         });

@@ -7,30 +7,30 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::{Instant, Member, PodId};
-use probes::Rare;
+use cluster::{Member, MonoTime, PodId};
+use probes::RarePath;
 use tracing::{info, warn};
 
 /// One or two bad hosts explain any number of recoveries, but not this many with no host in common.
-const LINKS: usize = 3;
+const MIN_DISJOINT_RECOVERIES: usize = 3;
 /// How long a recovery counts, and so how long a pod is called congested after the last of them.
-const MEMORY: Duration = Duration::from_secs(5);
+const CONGESTION_WINDOW: Duration = Duration::from_secs(5);
 
 /// A link that stalled, and then moved again.
 #[derive(Debug)]
-struct Recovery {
+struct LinkRecovery {
     hosts: [String; 2],
-    at: Instant,
+    at: MonoTime,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Congestion {
+pub(crate) struct CongestionDetector {
     /// Each pod's recoveries since it was last found congested. No two have a host in common.
-    recoveries: BTreeMap<PodId, Vec<Recovery>>,
-    found_at: BTreeMap<PodId, Instant>,
+    recoveries: BTreeMap<PodId, Vec<LinkRecovery>>,
+    found_at: BTreeMap<PodId, MonoTime>,
 }
 
-impl Congestion {
+impl CongestionDetector {
     pub fn pods(&self) -> impl Iterator<Item = PodId> {
         self.found_at.keys().copied()
     }
@@ -40,25 +40,25 @@ impl Congestion {
     }
 
     /// Notes that the link between two members has recovered by itself.
-    pub fn record_recovery(&mut self, ends: [&Member; 2], now: Instant) {
+    pub fn record_recovery(&mut self, ends: [&Member; 2], now: MonoTime) {
         let (pod, hosts) = (ends[0].pod, ends.map(|end| &end.profile.host));
         let recoveries = self.recoveries.entry(pod).or_default();
-        recoveries.retain(|it| now - it.at < MEMORY);
+        recoveries.retain(|it| now - it.at < CONGESTION_WINDOW);
         if recoveries.iter().flat_map(|it| &it.hosts).any(|host| hosts.contains(&host)) {
             return;
         }
-        recoveries.push(Recovery { hosts: hosts.map(String::clone), at: now });
-        if recoveries.len() == LINKS {
+        recoveries.push(LinkRecovery { hosts: hosts.map(String::clone), at: now });
+        if recoveries.len() == MIN_DISJOINT_RECOVERIES {
             recoveries.clear();
             if self.found_at.insert(pod, now).is_none() {
-                probes::reach(Rare::PodCongested);
+                probes::reach(RarePath::PodCongested);
                 warn!("the network of pod {pod} is congested: waiting longer for silent nodes");
             }
         }
     }
 
-    pub fn expire(&mut self, now: Instant) {
-        for (pod, _) in self.found_at.extract_if(.., |_, at| now - *at >= MEMORY) {
+    pub fn expire(&mut self, now: MonoTime) {
+        for (pod, _) in self.found_at.extract_if(.., |_, at| now - *at >= CONGESTION_WINDOW) {
             info!("the network of pod {pod} is calm again");
         }
     }

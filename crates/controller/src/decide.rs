@@ -3,45 +3,45 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Instant, Map, NodeId, Now};
-use probes::Rare;
+use cluster::{ClockReading, ClusterMap, MonoTime, NodeId};
+use probes::RarePath;
 use tracing::error;
 
-use crate::detector::Detector;
+use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
-use crate::plan::{self, Draft, Outlook, Report, Standing, stable_hash};
-use crate::roster::{Contact, Roster};
-use crate::{Controller, Mandate, Output, Reply};
+use crate::plan::{self, Liveness, MapBuilder, MemberReport, PlanInput, stable_hash};
+use crate::roster::{NodeRecord, NodeSessions};
+use crate::{AdminReply, Controller, ControllerOutput, MapQuorum};
 
 /// The map is looked over this often even if nothing seems to call for it: room may have come free.
-const IDLE_PLAN_GAP: Duration = Duration::from_secs(1);
-/// Routine changes are gathered for this long, and longer by [`PACE_PER_NODE`], since every node
+const IDLE_PLAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Routine changes are gathered for this long, and longer by [`PLAN_BATCH_DELAY_PER_NODE`], since every node
 /// hears of each.
-const PACE: Duration = Duration::from_millis(20);
-const PACE_PER_NODE: Duration = Duration::from_micros(100);
+const PLAN_BATCH_DELAY: Duration = Duration::from_millis(20);
+const PLAN_BATCH_DELAY_PER_NODE: Duration = Duration::from_micros(100);
 /// A controller that did not write the last version waits one to two times this for the one that
 /// did.
-const HANG_BACK: Duration = Duration::from_millis(40);
+const PROPOSAL_BACKOFF: Duration = Duration::from_millis(40);
 /// Formation waits this long, in which a node with the map of an emptied store has time to call.
-const LAST_CALL: Duration = Duration::from_millis(400);
+const BOOTSTRAP_DELAY: Duration = Duration::from_millis(400);
 /// Keeps a crowd of new nodes from stalling the controller.
-const JOINS_PER_CHANGE: usize = 64;
+const MAX_JOINS_PER_CHANGE: usize = 64;
 
 /// When to plan next.
 #[derive(Debug, Default)]
-pub(crate) struct Agenda {
-    due_at: Instant,
-    planned_at: Instant,
+pub(crate) struct PlanTimer {
+    due_at: MonoTime,
+    planned_at: MonoTime,
     /// Since when this controller has had a change to make to the map as it is.
-    wanting_since: Option<Instant>,
+    wanting_since: Option<MonoTime>,
 }
 
-impl Agenda {
-    pub fn deadline(&self) -> Instant {
+impl PlanTimer {
+    pub fn deadline(&self) -> MonoTime {
         self.due_at
     }
 
-    pub fn plan_at(&mut self, at: Instant) {
+    pub fn plan_at(&mut self, at: MonoTime) {
         self.due_at = self.due_at.min(at);
     }
 
@@ -49,7 +49,7 @@ impl Agenda {
         self.plan_at(self.planned_at + pace);
     }
 
-    pub fn note_new_map(&mut self, now: Instant, pace: Duration) {
+    pub fn note_new_map(&mut self, now: MonoTime, pace: Duration) {
         self.plan_at(now + pace);
         (self.planned_at, self.wanting_since) = (now, None);
     }
@@ -57,12 +57,13 @@ impl Agenda {
 
 impl Controller {
     pub(crate) fn batch_delay(&self) -> Duration {
-        PACE + PACE_PER_NODE * self.map().map_or(0, |map| map.members.len() as u32)
+        PLAN_BATCH_DELAY
+            + PLAN_BATCH_DELAY_PER_NODE * self.map().map_or(0, |map| map.members.len() as u32)
     }
 
     /// An operator who accepts a loss vouches for the map in place of the nodes that are gone.
     pub(crate) fn may_plan(&self) -> bool {
-        let has_mandate = self.map_quorum == Mandate::Confirmed;
+        let has_mandate = self.map_quorum == MapQuorum::Confirmed;
         self.store.can_swap()
             && self.timeline.is_unchallenged()
             && !self.timeline.is_reconciling(self.now)
@@ -70,18 +71,19 @@ impl Controller {
             && (has_mandate || self.map().is_none() || self.admin_requests.any_accepts_loss())
     }
 
-    pub(crate) fn decide(&mut self, now: Now) {
+    pub(crate) fn decide(&mut self, now: ClockReading) {
         if !self.may_plan() || self.plan_timer.due_at > self.now {
             return;
         }
-        (self.plan_timer.planned_at, self.plan_timer.due_at) = (self.now, self.now + IDLE_PLAN_GAP);
+        (self.plan_timer.planned_at, self.plan_timer.due_at) =
+            (self.now, self.now + IDLE_PLAN_INTERVAL);
         match self.map().cloned() {
             Some(map) => self.propose_change(&map, now),
             None => self.bootstrap(now),
         }
     }
 
-    fn bootstrap(&mut self, now: Now) {
+    fn bootstrap(&mut self, now: ClockReading) {
         let nodes = self.join_candidates();
         let is_quorate =
             nodes.len() >= self.bootstrap_config.nodes.max(1) && !self.may_know_a_map();
@@ -92,7 +94,7 @@ impl Controller {
         }
         self.bootstrap_error = error;
         if verdict == Some(Ok(()))
-            && self.now - *self.plan_timer.wanting_since.get_or_insert(self.now) >= LAST_CALL
+            && self.now - *self.plan_timer.wanting_since.get_or_insert(self.now) >= BOOTSTRAP_DELAY
         {
             let map = self.bootstrap_config.first_map(
                 &nodes,
@@ -100,11 +102,11 @@ impl Controller {
                 self.store.next_version(now),
             );
             let map = map.expect("the nodes have been checked");
-            self.outputs.push_back(Output::Store(self.store.swap(map, None, self.now)));
+            self.outputs.push_back(ControllerOutput::Store(self.store.swap(map, None, self.now)));
         }
     }
 
-    fn propose_change(&mut self, map: &Arc<Map>, now: Now) {
+    fn propose_change(&mut self, map: &Arc<ClusterMap>, now: ClockReading) {
         let builder = self.build_next_map(map, now);
         let wake_at = self.timers.take_wake();
         let Some((next, change)) = builder.finish(map) else {
@@ -116,7 +118,11 @@ impl Controller {
         if turn_at > self.now {
             self.plan_timer.plan_at(turn_at);
         } else {
-            self.outputs.push_back(Output::Store(self.store.swap(next, Some(change), self.now)));
+            self.outputs.push_back(ControllerOutput::Store(self.store.swap(
+                next,
+                Some(change),
+                self.now,
+            )));
         }
     }
 
@@ -124,26 +130,28 @@ impl Controller {
         if self.store.wrote_latest() || self.admin_requests.any_ready() {
             return Duration::ZERO;
         }
-        self.batch_delay() + HANG_BACK + HANG_BACK * (stable_hash(self.seed) % 64) as u32 / 64
+        self.batch_delay()
+            + PROPOSAL_BACKOFF
+            + PROPOSAL_BACKOFF * (stable_hash(self.seed) % 64) as u32 / 64
     }
 
-    fn build_next_map(&mut self, map: &Map, now: Now) -> Draft {
+    fn build_next_map(&mut self, map: &ClusterMap, now: ClockReading) -> MapBuilder {
         let version = self.store.next_version(now);
         let applicants = self.join_candidates();
         let evidence = Evidence::gather(map, &self.nodes, self.awake_since, self.now);
         let mut input = plan_input(&evidence, &self.detector, &self.nodes);
-        let mut builder = Draft::new(map.clone(), version);
+        let mut builder = MapBuilder::new(map.clone(), version);
 
         plan::update_member_states(&mut builder, &input);
-        for (node, profile) in applicants.into_iter().take(JOINS_PER_CHANGE) {
+        for (node, profile) in applicants.into_iter().take(MAX_JOINS_PER_CHANGE) {
             input
                 .reports
-                .insert(node, member_report(Standing::Living, self.nodes.records.get(&node)));
+                .insert(node, member_report(Liveness::Living, self.nodes.records.get(&node)));
             plan::admit(&mut builder, node, profile);
         }
-        if self.map_quorum == Mandate::Awaited {
+        if self.map_quorum == MapQuorum::Awaited {
             let is_accepted = self.admin_requests.accept_loss_alone(&mut builder, &input);
-            return if is_accepted { builder } else { Draft::new(map.clone(), version) };
+            return if is_accepted { builder } else { MapBuilder::new(map.clone(), version) };
         }
         plan::repair(&mut builder, &input, &mut self.timers);
         self.admin_requests.apply(&mut builder, &input);
@@ -156,7 +164,7 @@ impl Controller {
 
     pub(crate) fn answer_admin_requests(&mut self) {
         let done = self.admin_requests.take_done().into_iter();
-        self.outputs.extend(done.map(|(id, reply)| Output::Reply(id, reply)));
+        self.outputs.extend(done.map(|(id, reply)| ControllerOutput::Reply(id, reply)));
     }
 
     pub(crate) fn refuse_overdue_admin_requests(&mut self) {
@@ -168,28 +176,32 @@ impl Controller {
                 Some(hindrance) => hindrance,
                 None => "the cluster has not formed yet".to_owned(),
             };
-            self.outputs.push_back(Output::Reply(id, Reply::Refused(reason)));
+            self.outputs.push_back(ControllerOutput::Reply(id, AdminReply::Refused(reason)));
         }
     }
 }
 
-fn plan_input<'a>(evidence: &Evidence, detector: &Detector, nodes: &'a Roster) -> Outlook<'a> {
+fn plan_input<'a>(
+    evidence: &Evidence,
+    detector: &FailureDetector,
+    nodes: &'a NodeSessions,
+) -> PlanInput<'a> {
     let evictions_suspended = detector.quorum().is_minority();
     if evictions_suspended {
-        probes::reach(Rare::EvictionsSuspended);
+        probes::reach(RarePath::EvictionsSuspended);
     }
     let describe = |&node: &NodeId| {
         let report = member_report(detector.liveness(node), nodes.records.get(&node));
-        (node, Report { heard: evidence.heard.contains_key(&node), ..report })
+        (node, MemberReport { heard: evidence.heard.contains_key(&node), ..report })
     };
     let reports = evidence.map.members.keys().map(describe).collect();
     let (congested, unwitnessed) =
         (detector.congestion.pods().collect(), detector.unwitnessed(evidence));
-    Outlook { now: evidence.now, evictions_suspended, congested, reports, unwitnessed }
+    PlanInput { now: evidence.now, evictions_suspended, congested, reports, unwitnessed }
 }
 
-fn member_report(liveness: Standing, record: Option<&Contact>) -> Report<'_> {
-    Report {
+fn member_report(liveness: Liveness, record: Option<&NodeRecord>) -> MemberReport<'_> {
+    MemberReport {
         liveness,
         heard: true,
         whole: record.map_or(&[], |record| &record.whole),

@@ -4,22 +4,22 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{Instant, Map, NodeId, PodId, Presence};
+use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
 use rustc_hash::FxHashMap;
 
 use crate::blame;
-use crate::roster::{Contact, EARSHOT, Footing, Roster};
+use crate::roster::{HEARTBEAT_TIMEOUT, MapRelation, NodeRecord, NodeSessions};
 
 /// A node that has just woken finds every peer stalled, so its word counts only after this long.
-const WAKING: Duration = Duration::from_millis(200);
+const POST_PAUSE_DISTRUST: Duration = Duration::from_millis(200);
 /// One witness may be the one who is cut off.
-const WITNESSES: usize = 2;
+const MIN_WITNESSES: usize = 2;
 /// How long a node that was late counts as a sign of overload.
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+const OVERLOAD_WINDOW: Duration = Duration::from_secs(5);
 
 /// A link that one end says is stalled.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Stall {
+pub(crate) struct StalledLink {
     pub reporter: NodeId,
     pub peer: NodeId,
     is_gone: bool,
@@ -27,30 +27,35 @@ pub(crate) struct Stall {
     pub age: Duration,
 }
 
-impl Stall {
+impl StalledLink {
     pub fn ends(&self) -> [NodeId; 2] {
         [self.reporter, self.peer]
     }
 }
 
 pub(crate) struct Evidence<'a> {
-    pub map: &'a Map,
-    pub now: Instant,
-    nodes: &'a Roster,
-    awake_since: Instant,
+    pub map: &'a ClusterMap,
+    pub now: MonoTime,
+    nodes: &'a NodeSessions,
+    awake_since: MonoTime,
     /// The members that beat, and are not known to be on another timeline.
-    pub heard: BTreeMap<NodeId, &'a Contact>,
+    pub heard: BTreeMap<NodeId, &'a NodeRecord>,
     /// The members that are.
     pub forked: BTreeSet<NodeId>,
     /// By peer.
-    pub stalls: Vec<Stall>,
+    pub stalls: Vec<StalledLink>,
 }
 
 impl<'a> Evidence<'a> {
-    pub fn gather(map: &'a Map, nodes: &'a Roster, awake_since: Instant, now: Instant) -> Self {
+    pub fn gather(
+        map: &'a ClusterMap,
+        nodes: &'a NodeSessions,
+        awake_since: MonoTime,
+        now: MonoTime,
+    ) -> Self {
         let (mut heard, mut forked) = (BTreeMap::new(), BTreeSet::new());
         for (&node, record) in nodes.records.iter().filter(|(it, _)| map.members.contains_key(it)) {
-            if record.map_relation(Some(map)) == Footing::Forked {
+            if record.map_relation(Some(map)) == MapRelation::Forked {
                 forked.insert(node);
             } else if record.is_heard(awake_since, now) {
                 heard.insert(node, record);
@@ -59,13 +64,13 @@ impl<'a> Evidence<'a> {
 
         // A wide pod can have every link stalled, so nothing here is searched for.
         let steady_since = |node| heard.get(node).map_or(awake_since, |it| it.steady_since);
-        let mut towards: FxHashMap<NodeId, (Instant, Vec<Stall>)> =
+        let mut towards: FxHashMap<NodeId, (MonoTime, Vec<StalledLink>)> =
             map.members.keys().map(|node| (*node, (steady_since(node), Vec::new()))).collect();
         for (&reporter, record) in &heard {
             for it in record.suspicions.iter().filter(|it| it.peer != reporter) {
                 if let Some((peer_since, stalls)) = towards.get_mut(&it.peer) {
                     let age = now - it.since.max(record.steady_since).max(*peer_since);
-                    stalls.push(Stall { reporter, peer: it.peer, is_gone: it.is_gone, age });
+                    stalls.push(StalledLink { reporter, peer: it.peer, is_gone: it.is_gone, age });
                 }
             }
         }
@@ -74,7 +79,7 @@ impl<'a> Evidence<'a> {
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.map.members[&node].state == Presence::Up
+        self.map.members[&node].state == MemberState::Up
     }
 
     /// For how long the controller has listened to the node in vain.
@@ -89,7 +94,8 @@ impl<'a> Evidence<'a> {
 
     /// The members whose port is closed or has passed to another node, and which do not beat.
     pub fn proven_dead(&self) -> BTreeSet<NodeId> {
-        let has_stopped = |node| self.has_disconnected(node) || self.silence(node) >= EARSHOT;
+        let has_stopped =
+            |node| self.has_disconnected(node) || self.silence(node) >= HEARTBEAT_TIMEOUT;
         let mut stopped =
             self.map.members.iter().filter(|&(&node, _)| has_stopped(node)).peekable();
         if stopped.peek().is_none() {
@@ -107,7 +113,7 @@ impl<'a> Evidence<'a> {
             latest.get(address).is_some_and(|&at| self.now - at <= self.silence(node))
         };
         let proven = stopped.filter(|&(&node, member)| {
-            member.state == Presence::Dead
+            member.state == MemberState::Dead
                 || is_taken(node, &member.profile.peer_address)
                 || self.stalls_towards(node).iter().any(|stall| stall.is_gone)
         });
@@ -118,9 +124,10 @@ impl<'a> Evidence<'a> {
     /// none of them is heard.
     pub fn peers_confirm_silence(&self) -> impl Fn(NodeId) -> bool {
         let up = self.heard.keys().filter(|&&node| self.is_up(node)).count();
-        let needed = if up > 0 { up } else { self.heard.len() }.clamp(1, WITNESSES);
-        let is_credible = move |stall: &&Stall| {
-            let is_awake = self.now - self.heard[&stall.reporter].steady_since >= WAKING;
+        let needed = if up > 0 { up } else { self.heard.len() }.clamp(1, MIN_WITNESSES);
+        let is_credible = move |stall: &&StalledLink| {
+            let is_awake =
+                self.now - self.heard[&stall.reporter].steady_since >= POST_PAUSE_DISTRUST;
             is_awake && (up == 0 || self.is_up(stall.reporter))
         };
         move |node| self.stalls_towards(node).iter().filter(is_credible).count() >= needed
@@ -128,7 +135,8 @@ impl<'a> Evidence<'a> {
 
     /// Tells how many other nodes of a node's pod have lately been slow to beat, and then caught up.
     pub fn late_neighbours(&self) -> impl Fn(NodeId) -> usize {
-        let is_late = |it: &&Contact| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_MEMORY);
+        let is_late =
+            |it: &&NodeRecord| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_WINDOW);
         let mut by_pod: BTreeMap<PodId, usize> = BTreeMap::new();
         for (&node, _) in self.heard.iter().filter(|(_, record)| is_late(record)) {
             *by_pod.entry(self.pod(node)).or_default() += 1;
@@ -189,7 +197,7 @@ impl<'a> Evidence<'a> {
         self.map.members[&node].pod
     }
 
-    fn stalls_towards(&self, node: NodeId) -> &[Stall] {
+    fn stalls_towards(&self, node: NodeId) -> &[StalledLink] {
         let first = self.stalls.partition_point(|stall| stall.peer < node);
         &self.stalls[first..self.stalls.partition_point(|stall| stall.peer <= node)]
     }

@@ -3,36 +3,36 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{Instant, NodeId, PodId};
+use cluster::{MonoTime, NodeId, PodId};
 
-use crate::detector::Detector;
+use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
-use crate::plan::{PATIENCE, Standing};
+use crate::plan::{EVICTION_TIMEOUT, Liveness};
 
 /// This much silence prompts a probe: one beat has been missed, and the next is due.
-const UNEASE: Duration = Duration::from_millis(200);
+const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(200);
 /// How often one node is probed while it stays in doubt.
-const PROBE_GAP: Duration = Duration::from_millis(250);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many peers are asked about a node that is in doubt.
-const PROBERS: usize = 3;
+const PROBERS_PER_NODE: usize = 3;
 /// The most links that are tried of a node that wants to come back.
-const TRIAL_LINKS: usize = 48;
+const MAX_REJOIN_PROBES: usize = 48;
 
 /// `prober` is to send `peer` something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Probe {
+pub(crate) struct IndirectProbe {
     pub prober: NodeId,
     pub peer: NodeId,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Inquiry {
-    probed_at: BTreeMap<NodeId, Instant>,
+pub(crate) struct ProbeScheduler {
+    probed_at: BTreeMap<NodeId, MonoTime>,
 }
 
 /// Why a member's links are to be tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Doubt {
+enum ProbeReason {
     /// Do its peers hear it?
     Unheard,
     /// One of its links has stalled. Have the others?
@@ -41,10 +41,14 @@ enum Doubt {
     Returning,
 }
 
-impl Inquiry {
+impl ProbeScheduler {
     /// The probes that are due.
-    pub fn due_probes(&mut self, evidence: &Evidence, detector: &Detector) -> BTreeSet<Probe> {
-        self.probed_at.retain(|_, &mut at| evidence.now - at < PROBE_GAP);
+    pub fn due_probes(
+        &mut self,
+        evidence: &Evidence,
+        detector: &FailureDetector,
+    ) -> BTreeSet<IndirectProbe> {
+        self.probed_at.retain(|_, &mut at| evidence.now - at < PROBE_INTERVAL);
         let mut reasons = probe_reasons(evidence, detector);
         reasons.retain(|(node, _)| !self.probed_at.contains_key(node));
         let mut probes = BTreeSet::new();
@@ -52,13 +56,14 @@ impl Inquiry {
             return probes;
         }
 
-        let candidates = Panel::of(evidence);
+        let candidates = ProberCandidates::of(evidence);
         for (node, reason) in reasons {
             self.probed_at.insert(node, evidence.now);
             for other in candidates.choose(node, reason) {
-                probes.insert(Probe { prober: other, peer: node });
+                probes.insert(IndirectProbe { prober: other, peer: node });
                 probes.extend(
-                    (reason != Doubt::Unheard).then_some(Probe { prober: node, peer: other }),
+                    (reason != ProbeReason::Unheard)
+                        .then_some(IndirectProbe { prober: node, peer: other }),
                 );
             }
         }
@@ -66,38 +71,38 @@ impl Inquiry {
     }
 }
 
-fn probe_reasons(evidence: &Evidence, detector: &Detector) -> Vec<(NodeId, Doubt)> {
-    let is_living = |node| detector.liveness(node) == Standing::Living;
+fn probe_reasons(evidence: &Evidence, detector: &FailureDetector) -> Vec<(NodeId, ProbeReason)> {
+    let is_living = |node| detector.liveness(node) == Liveness::Living;
     let stalls = evidence.stalls.iter().map(|stall| stall.ends());
     let stalled: BTreeSet<_> =
         stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().collect();
     let reason = |node| match detector.liveness(node) {
-        Standing::Dead { .. } => None,
-        _ if evidence.has_disconnected(node) || evidence.silence(node) >= UNEASE => {
-            Some(Doubt::Unheard)
+        Liveness::Dead { .. } => None,
+        _ if evidence.has_disconnected(node) || evidence.silence(node) >= PROBE_AFTER_SILENCE => {
+            Some(ProbeReason::Unheard)
         }
         _ if !evidence.heard.contains_key(&node) => None,
-        _ if !evidence.is_up(node) => Some(Doubt::Returning),
-        _ => stalled.contains(&node).then_some(Doubt::Stalled),
+        _ if !evidence.is_up(node) => Some(ProbeReason::Returning),
+        _ => stalled.contains(&node).then_some(ProbeReason::Stalled),
     };
     evidence.map.members.keys().filter_map(|&node| Some((node, reason(node)?))).collect()
 }
 
 /// The members that can be asked.
-struct Panel<'a> {
+struct ProberCandidates<'a> {
     evidence: &'a Evidence<'a>,
     everyone: Vec<NodeId>,
     by_pod: BTreeMap<PodId, Vec<NodeId>>,
 }
 
-impl<'a> Panel<'a> {
+impl<'a> ProberCandidates<'a> {
     fn of(evidence: &'a Evidence<'a>) -> Self {
         let heard = evidence.heard.keys().copied();
         let mut everyone: Vec<_> = heard.clone().filter(|&node| evidence.is_up(node)).collect();
         if everyone.is_empty() {
             everyone = heard.collect();
         }
-        everyone.retain(|&node| evidence.silence(node) < UNEASE);
+        everyone.retain(|&node| evidence.silence(node) < PROBE_AFTER_SILENCE);
         let mut by_pod: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for &node in &everyone {
             by_pod.entry(evidence.map.members[&node].pod).or_default().push(node);
@@ -107,18 +112,18 @@ impl<'a> Panel<'a> {
 
     /// Pod-mates already have links to the node. Others are asked only once those have had time
     /// to speak up, and always the same ones, so that probing opens few connections.
-    fn choose(&self, node: NodeId, reason: Doubt) -> Vec<NodeId> {
+    fn choose(&self, node: NodeId, reason: ProbeReason) -> Vec<NodeId> {
         let members = &self.evidence.map.members;
         let stripe_peers = self.by_pod.get(&members[&node].pod).map_or(&[][..], Vec::as_slice);
-        if reason == Doubt::Returning {
-            return ring_after(stripe_peers, node).take(TRIAL_LINKS).collect();
+        if reason == ProbeReason::Returning {
+            return ring_after(stripe_peers, node).take(MAX_REJOIN_PROBES).collect();
         }
         let is_apart = |other: &NodeId| members[other].profile.host != members[&node].profile.host;
         let mut chosen: Vec<_> =
-            ring_after(stripe_peers, node).filter(is_apart).take(PROBERS).collect();
-        if self.evidence.silence(node) >= PATIENCE {
+            ring_after(stripe_peers, node).filter(is_apart).take(PROBERS_PER_NODE).collect();
+        if self.evidence.silence(node) >= EVICTION_TIMEOUT {
             let others = ring_after(&self.everyone, node).filter(|other| !chosen.contains(other));
-            let others: Vec<_> = others.take(PROBERS - chosen.len()).collect();
+            let others: Vec<_> = others.take(PROBERS_PER_NODE - chosen.len()).collect();
             chosen.extend(others);
         }
         chosen

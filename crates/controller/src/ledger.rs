@@ -4,30 +4,32 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Change, Instant, Map, MapLog, Now, Rejection, Update, Version};
-use probes::Rare;
+use cluster::{
+    ClockReading, ClusterMap, MapChange, MapLog, MapUpdate, MapVersion, MonoTime, UpdateError,
+};
+use probes::RarePath;
 use tracing::{error, info, warn};
 
 use crate::plan::stable_hash;
 use crate::{StoreReply, StoreRequest};
 
 /// Requests begin at least this far apart, so that one read serves many beats.
-const READ_GAP: Duration = Duration::from_millis(10);
+const MIN_READ_INTERVAL: Duration = Duration::from_millis(10);
 /// The store is read this often even if nobody asks.
-const IDLE_READ_GAP: Duration = Duration::from_millis(250);
+const IDLE_READ_INTERVAL: Duration = Duration::from_millis(250);
 /// A store that has been out of sight for this long may have moved on and been restored.
-const BLIND_SPELL: Duration = Duration::from_secs(1);
+const STORE_STALE_AFTER: Duration = Duration::from_secs(1);
 /// A new run of versions starts up to this far ahead, by lot, so that even controllers whose
 /// clocks are behind do not pick the same numbers.
-const JUMP_SPREAD: u64 = 1 << 24;
+const VERSION_JUMP_RANGE: u64 = 1 << 24;
 
-const TRIES_REMEMBERED: usize = 16;
+const MAX_REMEMBERED_SWAPS: usize = 16;
 
 /// Counts the requests to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Round(u64);
+pub(crate) struct StoreRound(u64);
 
-impl Round {
+impl StoreRound {
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }
@@ -35,53 +37,53 @@ impl Round {
 
 /// How the store stands to this controller's map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Accord {
+enum SyncState {
     /// It must be read.
     Unknown,
     /// It held this map when it last answered, or neither has one.
     InSync,
     /// It holds this other version, or none, and must be given this map.
-    Behind(Option<Version>),
+    Behind(Option<MapVersion>),
 }
 
 /// What a reply has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Finding {
+pub(crate) enum SyncOutcome {
     /// Nothing that can be relied on.
     Nothing,
     /// The store held this controller's map, or none if it has none, during the round.
-    InSync(Round),
+    InSync(StoreRound),
     /// The same, because this controller's change was stored.
-    Committed(Round),
+    Committed(StoreRound),
 }
 
-pub(crate) struct Ledger {
+pub(crate) struct StoreSync {
     log: MapLog,
-    state: Accord,
+    state: SyncState,
     in_flight: Option<StoreRequest>,
-    round: Round,
-    begun_at: Instant,
+    round: StoreRound,
+    begun_at: MonoTime,
     /// Something waits for the next round.
     wanted: bool,
-    in_sync_at: Option<Instant>,
+    in_sync_at: Option<MonoTime>,
     /// Rises whenever the map at hand may be one that some node has left behind.
     resync_count: u64,
     /// The latest version, if this controller wrote it and has tried no other since.
-    written: Option<Version>,
+    written: Option<MapVersion>,
     /// The last few that it has tried. A swap that seemed to fail may have taken place.
-    tried: VecDeque<Version>,
+    tried: VecDeque<MapVersion>,
     failing: bool,
     seed: u64,
 }
 
-impl Ledger {
+impl StoreSync {
     pub fn new(seed: u64) -> Self {
         Self {
             log: MapLog::default(),
-            state: Accord::Unknown,
+            state: SyncState::Unknown,
             in_flight: None,
-            round: Round::default(),
-            begun_at: Instant::default(),
+            round: StoreRound::default(),
+            begun_at: MonoTime::default(),
             wanted: true,
             in_sync_at: None,
             resync_count: 0,
@@ -96,7 +98,7 @@ impl Ledger {
         &self.log
     }
 
-    pub fn map(&self) -> Option<&Arc<Map>> {
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
         self.log.map()
     }
 
@@ -109,7 +111,7 @@ impl Ledger {
     }
 
     pub fn is_in_sync(&self) -> bool {
-        self.state == Accord::InSync
+        self.state == SyncState::InSync
     }
 
     pub fn can_swap(&self) -> bool {
@@ -121,42 +123,49 @@ impl Ledger {
     }
 
     /// Asks for a round that begins after this moment.
-    pub fn request_round(&mut self) -> Round {
+    pub fn request_round(&mut self) -> StoreRound {
         self.wanted = true;
         self.round.next()
     }
 
-    /// The number for the next version. See [`History`](cluster::History).
-    pub fn next_version(&self, now: Now) -> Version {
+    /// The number for the next version. See [`History`](cluster::VersionHistory).
+    pub fn next_version(&self, now: ClockReading) -> MapVersion {
         match self.version() {
-            Some(latest) if self.wrote_latest() => Version(latest.0 + 1),
-            latest => self.jump_from(latest.unwrap_or(Version(0)), now),
+            Some(latest) if self.wrote_latest() => MapVersion(latest.0 + 1),
+            latest => self.jump_from(latest.unwrap_or(MapVersion(0)), now),
         }
     }
 
     /// The start of a new run of versions.
-    pub fn jump_from(&self, latest: Version, now: Now) -> Version {
-        Version(
-            latest.0.max(now.unix_us) + 2 + stable_hash((self.seed, self.round.0)) % JUMP_SPREAD,
+    pub fn jump_from(&self, latest: MapVersion, now: ClockReading) -> MapVersion {
+        MapVersion(
+            latest.0.max(now.unix_us)
+                + 2
+                + stable_hash((self.seed, self.round.0)) % VERSION_JUMP_RANGE,
         )
     }
 
     /// Tries to store the next version.
-    pub fn swap(&mut self, map: Map, change: Option<Change>, now: Instant) -> StoreRequest {
+    pub fn swap(
+        &mut self,
+        map: ClusterMap,
+        change: Option<MapChange>,
+        now: MonoTime,
+    ) -> StoreRequest {
         assert!(self.can_swap(), "a change rests on the store's own map");
         self.written = None;
         self.tried.push_front(map.version());
-        self.tried.truncate(TRIES_REMEMBERED);
+        self.tried.truncate(MAX_REMEMBERED_SWAPS);
         self.begin(StoreRequest::Swap { expected: self.version(), map: Arc::new(map), change }, now)
     }
 
     /// The read, or the repair of the store, that is due.
-    pub fn poll(&mut self, now: Instant) -> Option<StoreRequest> {
+    pub fn poll(&mut self, now: MonoTime) -> Option<StoreRequest> {
         if self.deadline()? > now {
             return None;
         }
         let request = match (self.state, self.map()) {
-            (Accord::Behind(expected), Some(map)) => {
+            (SyncState::Behind(expected), Some(map)) => {
                 StoreRequest::Swap { expected, map: map.clone(), change: None }
             }
             _ => StoreRequest::Read { known: self.version() },
@@ -164,14 +173,16 @@ impl Ledger {
         Some(self.begin(request, now))
     }
 
-    pub fn deadline(&self) -> Option<Instant> {
-        let gap = if self.wanted || !self.is_in_sync() { READ_GAP } else { IDLE_READ_GAP };
-        let due = if self.round == Round::default() { self.begun_at } else { self.begun_at + gap };
+    pub fn deadline(&self) -> Option<MonoTime> {
+        let gap =
+            if self.wanted || !self.is_in_sync() { MIN_READ_INTERVAL } else { IDLE_READ_INTERVAL };
+        let due =
+            if self.round == StoreRound::default() { self.begun_at } else { self.begun_at + gap };
         self.in_flight.is_none().then_some(due)
     }
 
-    pub fn handle_reply(&mut self, reply: StoreReply, now: Instant) -> Finding {
-        let Some(request) = self.in_flight.take() else { return Finding::Nothing };
+    pub fn handle_reply(&mut self, reply: StoreReply, now: MonoTime) -> SyncOutcome {
+        let Some(request) = self.in_flight.take() else { return SyncOutcome::Nothing };
         self.record_failure(matches!(reply, StoreReply::Failed));
         let (before, is_swapped) = (self.version(), matches!(reply, StoreReply::Swapped));
         self.state = match (reply, request) {
@@ -180,15 +191,15 @@ impl Ledger {
             (StoreReply::Found(map), _) => self.take_found(map),
             (StoreReply::Swapped, StoreRequest::Swap { map, .. }) => self.take_found(map),
             (StoreReply::Conflict, _) => {
-                probes::reach(Rare::SwapLost);
-                Accord::Unknown
+                probes::reach(RarePath::SwapLost);
+                SyncState::Unknown
             }
-            _ => Accord::Unknown,
+            _ => SyncState::Unknown,
         };
         if !self.is_in_sync() {
-            return Finding::Nothing;
+            return SyncOutcome::Nothing;
         }
-        let was_blind = self.in_sync_at.replace(now).is_none_or(|at| now - at > BLIND_SPELL);
+        let was_blind = self.in_sync_at.replace(now).is_none_or(|at| now - at > STORE_STALE_AFTER);
         self.resync_count += u64::from(was_blind);
         let is_new = self.version() != before;
         if is_new {
@@ -196,32 +207,32 @@ impl Ledger {
             self.tried.clear();
         }
         if is_new && is_swapped && self.wrote_latest() {
-            Finding::Committed(self.round)
+            SyncOutcome::Committed(self.round)
         } else {
-            Finding::InSync(self.round)
+            SyncOutcome::InSync(self.round)
         }
     }
 
     /// Takes a node's map, if it is the future of this one. Nodes have only what was once stored.
-    pub fn adopt(&mut self, map: Arc<Map>) -> Result<(), Rejection> {
-        if self.log.apply(Update::Snapshot(map))? {
-            probes::reach(Rare::MapAdopted);
-            self.state = Accord::Unknown;
+    pub fn adopt(&mut self, map: Arc<ClusterMap>) -> Result<(), UpdateError> {
+        if self.log.apply(MapUpdate::Snapshot(map))? {
+            probes::reach(RarePath::MapAdopted);
+            self.state = SyncState::Unknown;
             self.resync_count += 1;
         }
         Ok(())
     }
 
     /// Tries to store a map that is not one step on from this one.
-    pub fn overwrite(&mut self, map: Arc<Map>, now: Instant) -> StoreRequest {
+    pub fn overwrite(&mut self, map: Arc<ClusterMap>, now: MonoTime) -> StoreRequest {
         self.begin(StoreRequest::Swap { expected: self.version(), map, change: None }, now)
     }
 
-    fn version(&self) -> Option<Version> {
+    fn version(&self) -> Option<MapVersion> {
         self.map().map(|map| map.version())
     }
 
-    fn begin(&mut self, request: StoreRequest, now: Instant) -> StoreRequest {
+    fn begin(&mut self, request: StoreRequest, now: MonoTime) -> StoreRequest {
         self.in_flight = Some(request.clone());
         (self.round, self.begun_at, self.wanted) = (self.round.next(), now, false);
         request
@@ -236,21 +247,21 @@ impl Ledger {
     }
 
     /// `stored` is this map's version or one of its past.
-    fn compare(&mut self, stored: Option<Version>) -> Accord {
+    fn compare(&mut self, stored: Option<MapVersion>) -> SyncState {
         if stored == self.version() {
-            return Accord::InSync;
+            return SyncState::InSync;
         }
-        probes::reach(Rare::StoreRewritten);
+        probes::reach(RarePath::StoreRewritten);
         warn!("the store has lost the latest map: writing it back");
         self.resync_count += 1;
         self.written = None;
-        Accord::Behind(stored)
+        SyncState::Behind(stored)
     }
 
-    fn take_found(&mut self, map: Arc<Map>) -> Accord {
-        match self.log.apply(Update::Snapshot(map.clone())) {
+    fn take_found(&mut self, map: Arc<ClusterMap>) -> SyncState {
+        match self.log.apply(MapUpdate::Snapshot(map.clone())) {
             Ok(_) => self.compare(Some(map.version())),
-            Err(Rejection::OtherCluster | Rejection::Unrelated) if map.validate().is_ok() => {
+            Err(UpdateError::OtherCluster | UpdateError::Unrelated) if map.validate().is_ok() => {
                 warn!(version = %map.version(), "the store is on another timeline: following it");
                 self.log = MapLog::default();
                 self.resync_count += 1;
@@ -260,7 +271,7 @@ impl Ledger {
                 error!(
                     "the stored map is malformed: empty the store, and the nodes will refill it"
                 );
-                Accord::Unknown
+                SyncState::Unknown
             }
         }
     }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::{Instant, Map};
-use status::{Health, News, Status, pluralize};
+use cluster::{ClusterMap, MonoTime};
+use status::{ClusterStatus, Health, MemberObservation, pluralize};
 
-use crate::roster::Footing;
-use crate::{Controller, Mandate};
+use crate::roster::MapRelation;
+use crate::{Controller, MapQuorum};
 
 /// A controller that has been listening for less than this has not heard from everyone yet.
-const SETTLING: Duration = Duration::from_secs(1);
+const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 impl Controller {
     /// Says whether trial writes to the store succeed. Only the status depends on it.
@@ -19,13 +19,13 @@ impl Controller {
     }
 
     /// How the cluster is, as of the latest event.
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> ClusterStatus {
         let mut status = match self.map() {
             Some(map) => self.status_of(map),
-            None => Status {
+            None => ClusterStatus {
                 summary: self.waiting_addresses(),
                 code: Some(self.bootstrap_config.code),
-                ..Status::default()
+                ..ClusterStatus::default()
             },
         };
         status.suspended_reason = self.suspended_reason();
@@ -35,28 +35,30 @@ impl Controller {
         status
     }
 
-    fn status_of(&self, map: &Map) -> Status {
-        let heard = self.nodes.heard(Instant::default(), self.now);
+    fn status_of(&self, map: &ClusterMap) -> ClusterStatus {
+        let heard = self.nodes.heard(MonoTime::default(), self.now);
         let relations: BTreeMap<_, _> =
             heard.map(|(node, it)| (node, it.map_relation(Some(map)))).collect();
-        let mut status = Status::compose(map, |node| News {
+        let mut status = ClusterStatus::compose(map, |node| MemberObservation {
             heard: match relations.get(&node) {
-                Some(Footing::Ours(_)) => true,
-                Some(Footing::Ahead(_)) => !self.timeline.is_store_behind(),
-                Some(Footing::NoMap | Footing::Forked) | None => false,
+                Some(MapRelation::Ours(_)) => true,
+                Some(MapRelation::Ahead(_)) => !self.timeline.is_store_behind(),
+                Some(MapRelation::NoMap | MapRelation::Forked) | None => false,
             },
             stats: self.nodes.records.get(&node).and_then(|record| record.stats.as_ref()),
         });
 
-        let is_blank = |node| relations.get(node) == Some(&Footing::NoMap);
-        let is_early = self.now - self.awake_since < SETTLING || map.members.keys().any(is_blank);
+        let is_blank = |node| relations.get(node) == Some(&MapRelation::NoMap);
+        let is_early =
+            self.now - self.awake_since < STARTUP_GRACE_PERIOD || map.members.keys().any(is_blank);
         let is_loss_known = map.stripes.iter().any(|stripe| stripe.halted)
             || !status.scrub.undecodable_lanes.is_empty();
         if status.health == Health::Unavailable && is_early && !is_loss_known {
             (status.health, status.lost_slots) = (Health::Degraded, Vec::new());
             status.summary = "This controller has yet to hear from some nodes.".to_owned();
         }
-        for (node, _) in relations.iter().filter(|(_, relation)| **relation == Footing::Forked) {
+        for (node, _) in relations.iter().filter(|(_, relation)| **relation == MapRelation::Forked)
+        {
             let address = &self.nodes.records[node].profile.client_address;
             let warning =
                 format!("{address} has the map of another cluster or timeline: restart it.");
@@ -88,7 +90,7 @@ impl Controller {
             Some("a node has a later map than the store, and has been asked for it".into())
         } else if self.map().is_none() {
             None
-        } else if self.map_quorum == Mandate::Awaited {
+        } else if self.map_quorum == MapQuorum::Awaited {
             Some(format!(
                 "{}, too few to be sure that its map is the latest",
                 hears(quorum.expected)

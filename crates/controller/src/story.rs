@@ -2,23 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{Holder, Instant, Map, Member, NodeId, Presence, Stripe};
+use cluster::{ClusterMap, Holder, Member, MemberState, MonoTime, NodeId, Stripe};
 use status::pluralize;
 use tracing::{debug, error, info, warn};
 
-use crate::plan::{Absence, Standing};
+use crate::plan::{AbsenceCause, Liveness};
 
 #[derive(Debug, Default)]
-pub(crate) struct Story {
+pub(crate) struct ChangeLogger {
     /// Since when some lane has been missing or unfinished.
-    unprotected_since: Option<Instant>,
+    unprotected_since: Option<MonoTime>,
     /// How many lanes have been moved since none was on the move.
     moved: usize,
 }
 
 /// What one step did to the stripes.
 #[derive(Debug, Default)]
-struct Tally {
+struct ChangeSummary {
     data: usize,
     parity: usize,
     stand_ins: usize,
@@ -30,8 +30,8 @@ struct Tally {
     successors: BTreeSet<NodeId>,
 }
 
-impl Story {
-    pub fn begin(&mut self, map: &Map, is_own: bool, now: Instant) {
+impl ChangeLogger {
+    pub fn begin(&mut self, map: &ClusterMap, is_own: bool, now: MonoTime) {
         let pods = map.members.values().map(|member| member.pod).collect::<BTreeSet<_>>().len();
         info!(
             cluster = %map.cluster,
@@ -48,10 +48,10 @@ impl Story {
 
     pub fn log(
         &mut self,
-        old: &Map,
-        new: &Map,
-        liveness: impl Fn(NodeId) -> Standing,
-        now: Instant,
+        old: &ClusterMap,
+        new: &ClusterMap,
+        liveness: impl Fn(NodeId) -> Liveness,
+        now: MonoTime,
     ) {
         debug!(version = %new.version(), "the map has changed");
         for (&node, member) in &new.members {
@@ -64,7 +64,7 @@ impl Story {
             info!(settings = ?new.settings, "the settings have changed");
         }
 
-        let mut summary = Tally::default();
+        let mut summary = ChangeSummary::default();
         for (was, is) in old.stripes.iter().zip(&new.stripes).filter(|(a, b)| a.epoch != b.epoch) {
             summary.add(was, is, usize::from(new.code.k));
         }
@@ -81,26 +81,26 @@ impl Story {
     }
 }
 
-fn is_whole(map: &Map) -> bool {
+fn is_whole(map: &ClusterMap) -> bool {
     let is_sound =
-        |it: Holder| it.whole && !it.stand_in && map.members[&it.node].state == Presence::Up;
+        |it: Holder| it.whole && !it.stand_in && map.members[&it.node].state == MemberState::Up;
     map.stripes.iter().flat_map(|stripe| &stripe.places).all(|place| place.is_some_and(is_sound))
 }
 
-fn log_member_change(was: Option<&Member>, is: &Member, liveness: Standing) {
+fn log_member_change(was: Option<&Member>, is: &Member, liveness: Liveness) {
     let (address, host, pod) = (&is.profile.client_address, &is.profile.host, is.pod);
     let Some(was) = was else { return info!(%host, %pod, "{address} has joined") };
     match (is.state, liveness) {
         _ if is.state == was.state => {}
-        (Presence::Up, _) => info!(%host, "{address} is back"),
-        (Presence::Dead, _) => warn!(%host, "{address} is dead"),
-        (Presence::Silent, Standing::Absent { cause: Absence::Blamed, .. }) => {
+        (MemberState::Up, _) => info!(%host, "{address} is back"),
+        (MemberState::Dead, _) => warn!(%host, "{address} is dead"),
+        (MemberState::Silent, Liveness::Absent { cause: AbsenceCause::Blamed, .. }) => {
             warn!(%host, "{address} is cut off from some of its peers");
         }
-        (Presence::Silent, Standing::Absent { cause: Absence::Forked, .. }) => {
+        (MemberState::Silent, Liveness::Absent { cause: AbsenceCause::Forked, .. }) => {
             warn!(%host, "{address} has a map that the store has lost and moved on from");
         }
-        (Presence::Silent, _) => warn!(%host, "{address} is silent, to its peers too"),
+        (MemberState::Silent, _) => warn!(%host, "{address} is silent, to its peers too"),
     }
     if was.draining != is.draining {
         info!("{address} is {}", if is.draining { "draining" } else { "no longer draining" });
@@ -110,7 +110,7 @@ fn log_member_change(was: Option<&Member>, is: &Member, liveness: Standing) {
     }
 }
 
-impl Tally {
+impl ChangeSummary {
     fn add(&mut self, was: &Stripe, is: &Stripe, k: usize) {
         self.halted += usize::from(is.halted && !was.halted);
         self.resumed += usize::from(was.halted && !is.halted);

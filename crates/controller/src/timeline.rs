@@ -6,60 +6,60 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Instant, Map, NodeId, Presence, Version};
-use probes::Rare;
+use cluster::{ClusterMap, MapVersion, MemberState, MonoTime, NodeId};
+use probes::RarePath;
 use tracing::warn;
 
-use crate::ledger::Round;
-use crate::plan::Merge;
-use crate::roster::{Contact, Footing, Roster};
+use crate::ledger::StoreRound;
+use crate::plan::TimelineMerge;
+use crate::roster::{MapRelation, NodeRecord, NodeSessions};
 
 /// How long a node has to show its map before another is asked.
-const SHOWING_TIME: Duration = Duration::from_millis(500);
+const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often a rival map is weighed.
-const RECONCILE_GAP: Duration = Duration::from_millis(100);
+const RECONCILE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a rival map that cannot be merged is weighed, while its nodes make themselves known.
-const RIVAL_GRACE: Duration = Duration::from_millis(235);
+const RIVAL_GRACE_PERIOD: Duration = Duration::from_millis(235);
 /// How long a claim holds everything up once its node has fallen silent.
-const CLAIM_LIFE: Duration = Duration::from_secs(10);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node's word that there is a version which this map lacks.
 #[derive(Clone, Copy, Debug)]
-struct Claim {
-    version: Version,
+struct VersionClaim {
+    version: MapVersion,
     /// The round that will tell whether the store lacks it too.
-    round: Round,
-    asked_at: Option<Instant>,
+    round: StoreRound,
+    asked_at: Option<MonoTime>,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Timeline {
-    claims: BTreeMap<NodeId, Claim>,
+pub(crate) struct ForkResolver {
+    claims: BTreeMap<NodeId, VersionClaim>,
     /// The latest round in which the store agreed with this map.
-    confirmed_round: Round,
+    confirmed_round: StoreRound,
     /// The last map that a node showed of another timeline.
-    rival: Option<Arc<Map>>,
-    rival_since: Instant,
+    rival: Option<Arc<ClusterMap>>,
+    rival_since: MonoTime,
     /// When to try again to reconcile it with this one.
-    reconcile_at: Instant,
+    reconcile_at: MonoTime,
 }
 
-impl Timeline {
-    pub fn record_claim(&mut self, node: NodeId, version: Version, round: Round) {
-        self.claims.entry(node).or_insert(Claim { version, round, asked_at: None });
+impl ForkResolver {
+    pub fn record_claim(&mut self, node: NodeId, version: MapVersion, round: StoreRound) {
+        self.claims.entry(node).or_insert(VersionClaim { version, round, asked_at: None });
     }
 
-    pub fn record_rival(&mut self, rival: Arc<Map>, now: Instant) {
+    pub fn record_rival(&mut self, rival: Arc<ClusterMap>, now: MonoTime) {
         (self.rival, self.rival_since, self.reconcile_at) = (Some(rival), now, now);
     }
 
     /// Drops the claims that are answered, now that the store has agreed with `map` in `round`.
     pub fn confirm_round(
         &mut self,
-        round: Round,
-        map: Option<&Map>,
-        nodes: &mut Roster,
-        now: Instant,
+        round: StoreRound,
+        map: Option<&ClusterMap>,
+        nodes: &mut NodeSessions,
+        now: MonoTime,
     ) {
         self.confirmed_round = round;
         // Only one rival is kept, so nodes on a third timeline must show their maps again.
@@ -68,12 +68,12 @@ impl Timeline {
         }
         self.claims.retain(|node, claim| {
             let Some(record) = nodes.records.get_mut(node) else { return false };
-            let Footing::Ahead(latest) = record.map_relation(map) else { return false };
+            let MapRelation::Ahead(latest) = record.map_relation(map) else { return false };
             if map.is_some_and(|map| map.history.includes(claim.version)) {
-                *claim = Claim { version: latest, round: round.next(), asked_at: None };
+                *claim = VersionClaim { version: latest, round: round.next(), asked_at: None };
             }
             record.is_forked = claim.round <= round && follows(self.rival.as_deref(), record);
-            !record.is_forked && now - record.last_heard_at < CLAIM_LIFE
+            !record.is_forked && now - record.last_heard_at < CLAIM_TIMEOUT
         });
     }
 
@@ -91,10 +91,10 @@ impl Timeline {
     pub fn poll_map_request(
         &mut self,
         is_heard: impl Fn(NodeId) -> bool,
-        now: Instant,
+        now: MonoTime,
     ) -> Option<NodeId> {
         let mut asked = self.claims.values().filter_map(|claim| claim.asked_at);
-        if asked.any(|at| now - at < SHOWING_TIME) {
+        if asked.any(|at| now - at < MAP_REQUEST_TIMEOUT) {
             return None;
         }
         let open = self
@@ -110,46 +110,46 @@ impl Timeline {
     /// merges the two, or else the rival itself if no majority will ever stand behind `map`.
     pub fn reconcile(
         &mut self,
-        map: &Map,
-        nodes: &Roster,
-        version_after: impl Fn(Version) -> Version,
-        now: Instant,
-    ) -> Option<Arc<Map>> {
+        map: &ClusterMap,
+        nodes: &NodeSessions,
+        version_after: impl Fn(MapVersion) -> MapVersion,
+        now: MonoTime,
+    ) -> Option<Arc<ClusterMap>> {
         self.rival.take_if(|rival| rival.cluster != map.cluster || map.descends_from(rival));
         let rival = self.rival.as_ref().filter(|_| self.reconcile_at <= now)?;
-        self.reconcile_at = now + RECONCILE_GAP;
+        self.reconcile_at = now + RECONCILE_INTERVAL;
         let version = version_after(map.version().max(rival.version()));
-        if let Some(merged) = (Merge { ours: map, theirs: rival, version }).map() {
-            probes::reach(Rare::TimelinesMerged);
+        if let Some(merged) = (TimelineMerge { ours: map, theirs: rival, version }).map() {
+            probes::reach(RarePath::TimelinesMerged);
             warn!("some nodes are on a timeline that the store has lost: merging it in");
             return Some(Arc::new(merged));
         }
-        (now - self.rival_since >= RIVAL_GRACE && prevails(rival, map, nodes)).then(|| {
+        (now - self.rival_since >= RIVAL_GRACE_PERIOD && prevails(rival, map, nodes)).then(|| {
             warn!("most nodes are on a timeline that the store has lost: writing it back");
             rival.clone()
         })
     }
 
     /// Whether a merge may be at hand, which any other change would only make harder.
-    pub fn is_reconciling(&self, now: Instant) -> bool {
-        self.rival.is_some() && now - self.rival_since < RIVAL_GRACE + 2 * RECONCILE_GAP
+    pub fn is_reconciling(&self, now: MonoTime) -> bool {
+        self.rival.is_some() && now - self.rival_since < RIVAL_GRACE_PERIOD + 2 * RECONCILE_INTERVAL
     }
 }
 
 /// Each timeline may have most of its own members, so the rival must also outnumber `map`'s nodes.
-fn prevails(rival: &Map, map: &Map, nodes: &Roster) -> bool {
-    let living = || rival.members.iter().filter(|(_, it)| it.state != Presence::Dead);
+fn prevails(rival: &ClusterMap, map: &ClusterMap, nodes: &NodeSessions) -> bool {
+    let living = || rival.members.iter().filter(|(_, it)| it.state != MemberState::Dead);
     let records = living().filter_map(|(node, _)| nodes.records.get(node));
-    let forked = records.filter(|it| it.map_relation(Some(map)) == Footing::Forked);
+    let forked = records.filter(|it| it.map_relation(Some(map)) == MapRelation::Forked);
     let followers = forked.filter(|record| follows(Some(rival), record)).count();
-    let is_loyal = |it: &&Contact| {
-        let is_ours = matches!(it.map_relation(Some(map)), Footing::Ours(_));
+    let is_loyal = |it: &&NodeRecord| {
+        let is_ours = matches!(it.map_relation(Some(map)), MapRelation::Ours(_));
         it.session.is_some() && is_ours && !follows(Some(rival), it)
     };
     2 * followers > living().count() && followers > nodes.records.values().filter(is_loyal).count()
 }
 
-fn follows(rival: Option<&Map>, record: &Contact) -> bool {
+fn follows(rival: Option<&ClusterMap>, record: &NodeRecord) -> bool {
     rival.zip(record.claim).is_some_and(|(rival, (cluster, version))| {
         rival.cluster == cluster && rival.history.includes(version)
     })

@@ -9,10 +9,10 @@ mod workload;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use stripewell_keyspace::{Backlog, Keyspace, Superblock};
-use workload::{HOUR_MS, Lane, MIX, key};
+use stripewell_keyspace::{Keyspace, MaintenanceBacklog, Superblock};
+use workload::{HOUR_MS, MIX, TestLane, key};
 
-const LIFE: Option<u64> = Some(24 * HOUR_MS);
+const TTL_MS: Option<u64> = Some(24 * HOUR_MS);
 
 fn main() {
     let keys = std::env::args().nth(1).map_or(3500, |keys| keys.parse().expect("a number of keys"));
@@ -25,33 +25,33 @@ fn main() {
         "", "ratio", "delta B", "extents", "pages", "ns", "tend", "B a B won", "p99 step us"
     );
 
-    let empty = Lane::loaded(0, MIX, None);
-    let mix = row("100 B-4 KB, loaded", &empty, |lane| *lane = Lane::loaded(keys, MIX, None));
+    let empty = TestLane::loaded(0, MIX, None);
+    let mix = row("100 B-4 KB, loaded", &empty, |lane| *lane = TestLane::loaded(keys, MIX, None));
     let mut worst = 0.0;
     let rounds = 5.max(200_000 / keys);
     let churned =
-        row("  rewritten at new sizes", &mix, |lane| worst = lane.churn(rounds, MIX, LIFE));
+        row("  rewritten at new sizes", &mix, |lane| worst = lane.churn(rounds, MIX, TTL_MS));
     println!("{:36}{worst:7.3}", "  at its worst meanwhile");
-    row("  then half deleted", &churned, Lane::delete_half);
-    row("  or half expired", &churned, Lane::expire_half);
-    row("  or drifted to 1-8 KB", &churned, |lane| _ = lane.churn(2, 1024..=8192, LIFE));
-    row("  or drifted to 100-1000 B", &churned, |lane| _ = lane.churn(5, 100..=1000, LIFE));
+    row("  then half deleted", &churned, TestLane::delete_half);
+    row("  or half expired", &churned, TestLane::expire_half);
+    row("  or drifted to 1-8 KB", &churned, |lane| _ = lane.churn(2, 1024..=8192, TTL_MS));
+    row("  or drifted to 100-1000 B", &churned, |lane| _ = lane.churn(5, 100..=1000, TTL_MS));
 
     let small =
-        row("100 B with expiry", &empty, |lane| *lane = Lane::loaded(keys, 100..=100, LIFE));
-    row("  rewritten", &small, |lane| _ = lane.churn(2, 100..=100, LIFE));
-    row("  or half deleted", &small, Lane::delete_half);
+        row("100 B with expiry", &empty, |lane| *lane = TestLane::loaded(keys, 100..=100, TTL_MS));
+    row("  rewritten", &small, |lane| _ = lane.churn(2, 100..=100, TTL_MS));
+    row("  or half deleted", &small, TestLane::delete_half);
 
-    let narrow = Lane::loaded(keys, 100..=300, None);
-    row("100-300 B, rewritten with expiry", &narrow, |lane| _ = lane.churn(5, 100..=300, LIFE));
-    row("  or half deleted, a tenth grown", &narrow, Lane::delete_half_and_grow_a_tenth);
+    let narrow = TestLane::loaded(keys, 100..=300, None);
+    row("100-300 B, rewritten with expiry", &narrow, |lane| _ = lane.churn(5, 100..=300, TTL_MS));
+    row("  or half deleted, a tenth grown", &narrow, TestLane::delete_half_and_grow_a_tenth);
 
     println!();
     time_reads(churned);
 }
 
 /// Runs `work` on a copy of `lane`, lets it settle, and prints how that went.
-fn row(name: &str, lane: &Lane, work: impl FnOnce(&mut Lane)) -> Lane {
+fn row(name: &str, lane: &TestLane, work: impl FnOnce(&mut TestLane)) -> TestLane {
     let mut lane = lane.fork();
     let start = Instant::now();
     work(&mut lane);
@@ -75,21 +75,21 @@ fn row(name: &str, lane: &Lane, work: impl FnOnce(&mut Lane)) -> Lane {
 }
 
 /// Tends until nothing presses, and returns the 99th percentile of the steps' times.
-fn settle(lane: &mut Lane) -> Duration {
+fn settle(lane: &mut TestLane) -> Duration {
     lane.now_ms += 1;
     let mut steps = Vec::new();
     loop {
         let start = Instant::now();
         let backlog = lane.maintain();
         steps.push(start.elapsed());
-        if backlog == Backlog::Clear {
+        if backlog == MaintenanceBacklog::Clear {
             steps.sort();
             return steps[steps.len() * 99 / 100];
         }
     }
 }
 
-fn time_reads(mut lane: Lane) {
+fn time_reads(mut lane: TestLane) {
     const READS: u32 = 2_000_000;
     for (name, first) in [("hit", 0), ("miss", lane.keys)] {
         let start = Instant::now();

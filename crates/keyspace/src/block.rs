@@ -17,14 +17,14 @@
 
 use arrayvec::ArrayVec;
 
-use crate::index::{Level, Piece};
-use crate::{Entry, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use crate::index::{IndexBlockId, IndexLevel};
+use crate::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 
 const KIND_SHIFT: u8 = 4;
-const PIECE_KIND: u8 = 0;
+const INDEX_KIND: u8 = 0;
 const STRING_KIND: u8 = 1;
 const HASH_KIND: u8 = 2;
-const EXPIRES: u8 = 1 << 2;
+const EXPIRES_FLAG: u8 = 1 << 2;
 
 /// How many bits a record has for each of its numbers.
 #[derive(Clone, Copy)]
@@ -55,12 +55,12 @@ pub const TRAILER_BYTES: usize = 16;
 
 /// The bytes from `start` up to `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Span {
+pub struct ByteRange {
     pub start: u32,
     pub end: u32,
 }
 
-impl Span {
+impl ByteRange {
     pub fn starting_at(start: u32, size: u32) -> Self {
         Self { start, end: start + size }
     }
@@ -75,18 +75,18 @@ impl Span {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Block {
-    pub span: Span,
-    pub content: Content,
+pub struct HeapBlock {
+    pub span: ByteRange,
+    pub content: BlockContent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Content {
-    Record(Shape),
-    Index(Piece),
+pub enum BlockContent {
+    Record(RecordMeta),
+    Index(IndexBlockId),
 }
 
-impl Content {
+impl BlockContent {
     #[inline]
     pub fn size(self) -> u32 {
         match self {
@@ -96,37 +96,39 @@ impl Content {
     }
 }
 
-impl Block {
+impl HeapBlock {
     /// The block that ends at `end` with `trailer`.
     #[inline]
     pub fn decode(end: u32, trailer: [u8; TRAILER_BYTES]) -> Self {
         let content = Self::content(trailer);
-        Self { span: Span::ending_at(end, content.size()), content }
+        Self { span: ByteRange::ending_at(end, content.size()), content }
     }
 
     #[inline]
-    pub fn content(trailer: [u8; TRAILER_BYTES]) -> Content {
+    pub fn content(trailer: [u8; TRAILER_BYTES]) -> BlockContent {
         let tag = trailer[TRAILER_BYTES - 1];
-        let mut bits = Backwards(u128::from_le_bytes(trailer));
-        if tag >> KIND_SHIFT != PIECE_KIND {
-            return Content::Record(Shape::decode(tag, bits));
+        let mut bits = TrailerReader(u128::from_le_bytes(trailer));
+        if tag >> KIND_SHIFT != INDEX_KIND {
+            return BlockContent::Record(RecordMeta::decode(tag, bits));
         }
-        let level = Level::ALL[bits.take(8) as usize % Level::ALL.len()];
-        Content::Index(Piece { level, number: bits.take(32) as u32 })
+        let level = IndexLevel::ALL[bits.take(8) as usize % IndexLevel::ALL.len()];
+        BlockContent::Index(IndexBlockId { level, number: bits.take(32) as u32 })
     }
 
     /// This block, which a slot of the index led to.
     #[inline]
-    pub fn record(self) -> Record {
-        let Content::Record(meta) = self.content else { panic!("the index leads to {self:?}") };
-        Record { span: self.span, meta }
+    pub fn record(self) -> HeapRecord {
+        let BlockContent::Record(meta) = self.content else {
+            panic!("the index leads to {self:?}")
+        };
+        HeapRecord { span: self.span, meta }
     }
 }
 
 /// The bits of a trailer, taken from the tag backwards.
-struct Backwards(u128);
+struct TrailerReader(u128);
 
-impl Backwards {
+impl TrailerReader {
     fn take(&mut self, bits: u32) -> u64 {
         let taken = self.0 >> (u128::BITS - bits);
         self.0 <<= bits;
@@ -136,15 +138,15 @@ impl Backwards {
 
 /// All of a record but the bytes of its key and value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shape {
-    pub kind: Kind,
+pub struct RecordMeta {
+    pub kind: ValueKind,
     pub key_bytes: u32,
     pub value_bytes: u32,
     pub expires_at_ms: Option<u64>,
 }
 
-impl Shape {
-    pub fn of(key: &[u8], entry: Entry<'_>) -> Self {
+impl RecordMeta {
+    pub fn of(key: &[u8], entry: KeyEntry<'_>) -> Self {
         let (key_bytes, value_bytes) = (key.len() as u32, entry.value.len() as u32);
         Self { kind: entry.kind, key_bytes, value_bytes, expires_at_ms: entry.expires_at_ms }
     }
@@ -183,11 +185,11 @@ impl Shape {
     pub fn encode(self, key: &[u8]) -> ArrayVec<u8, { MAX_KEY_BYTES + 13 }> {
         let form = LENGTH_FORMS[self.form()];
         let kind = match self.kind {
-            Kind::String => STRING_KIND,
-            Kind::Hash => HASH_KIND,
+            ValueKind::String => STRING_KIND,
+            ValueKind::Hash => HASH_KIND,
         };
         let tag =
-            kind << KIND_SHIFT | self.expires_at_ms.map_or(0, |_| EXPIRES) | self.form() as u8;
+            kind << KIND_SHIFT | self.expires_at_ms.map_or(0, |_| EXPIRES_FLAG) | self.form() as u8;
         let expiry = self.expires_at_ms.unwrap_or(0).to_le_bytes();
         let expiry = &expiry[..self.expires_at_ms.map_or(0, |_| form.expiry_bytes as usize)];
         let lengths = (self.key_bytes << form.value_bits | self.value_bytes).to_le_bytes();
@@ -200,40 +202,40 @@ impl Shape {
     }
 
     #[inline]
-    fn decode(tag: u8, mut bits: Backwards) -> Self {
+    fn decode(tag: u8, mut bits: TrailerReader) -> Self {
         bits.take(8);
         let form = LENGTH_FORMS[usize::from(tag) % LENGTH_FORMS.len()];
         Self {
-            kind: if tag >> KIND_SHIFT == HASH_KIND { Kind::Hash } else { Kind::String },
+            kind: if tag >> KIND_SHIFT == HASH_KIND { ValueKind::Hash } else { ValueKind::String },
             key_bytes: bits.take(form.key_bits) as u32,
             value_bytes: bits.take(form.value_bits) as u32,
-            expires_at_ms: (tag & EXPIRES != 0).then(|| bits.take(8 * form.expiry_bytes)),
+            expires_at_ms: (tag & EXPIRES_FLAG != 0).then(|| bits.take(8 * form.expiry_bytes)),
         }
     }
 }
 
 /// A key and its value, as they lie in the heap.
 #[derive(Clone, Copy, Debug)]
-pub struct Record {
-    pub span: Span,
-    pub meta: Shape,
+pub struct HeapRecord {
+    pub span: ByteRange,
+    pub meta: RecordMeta,
 }
 
-impl Record {
-    pub fn value(self) -> Span {
-        Span::starting_at(self.span.start, self.meta.value_bytes)
+impl HeapRecord {
+    pub fn value(self) -> ByteRange {
+        ByteRange::starting_at(self.span.start, self.meta.value_bytes)
     }
 
-    pub fn key(self) -> Span {
-        Span::starting_at(self.value().end, self.meta.key_bytes)
+    pub fn key(self) -> ByteRange {
+        ByteRange::starting_at(self.value().end, self.meta.key_bytes)
     }
 }
 
 /// How many bytes follow the contents of a piece.
-pub const PIECE_TRAILER_BYTES: u32 = 5;
+pub const INDEX_TRAILER_BYTES: u32 = 5;
 
 /// The last bytes of a piece.
-pub fn index_trailer(index_block: Piece) -> [u8; PIECE_TRAILER_BYTES as usize] {
+pub fn index_trailer(index_block: IndexBlockId) -> [u8; INDEX_TRAILER_BYTES as usize] {
     let [a, b, c, d] = index_block.number.to_le_bytes();
     [a, b, c, d, index_block.level as u8]
 }

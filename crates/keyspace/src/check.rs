@@ -1,18 +1,18 @@
 //! An audit of every invariant of the layout. It reads the whole lane, so it is for tests.
 
-use crate::Halt;
-use crate::block::{Content, Record, Span};
-use crate::header::{FLOOR, Header};
-use crate::index::{Level, Piece, overflows_for};
-use crate::table::Table;
+use crate::TxnAbort;
+use crate::block::{BlockContent, ByteRange, HeapRecord};
+use crate::header::{HEAP_START, KeyspaceHeader};
+use crate::index::{IndexBlockId, IndexLevel, overflows_for};
+use crate::table::HashTable;
 
-impl Table<'_> {
-    pub fn check(&mut self) -> Result<(), Halt> {
+impl HashTable<'_> {
+    pub fn check(&mut self) -> Result<(), TxnAbort> {
         let header = self.heap.header;
         assert_eq!(header.keys == 0, header.buckets == 0, "only keys have an index");
 
-        let Header { buckets, soonest_expiry_ms, .. } = header;
-        let mut counted = Header { buckets, soonest_expiry_ms, ..Header::EMPTY };
+        let KeyspaceHeader { buckets, soonest_expiry_ms, .. } = header;
+        let mut counted = KeyspaceHeader { buckets, soonest_expiry_ms, ..KeyspaceHeader::EMPTY };
         let mut blocks = Vec::new();
         for bucket in 0..buckets {
             let contents = self.heap.bucket_contents(bucket)?;
@@ -28,12 +28,17 @@ impl Table<'_> {
         Ok(())
     }
 
-    fn check_block(&self, span: Span, bucket: u32, counted: &mut Header) -> Result<(), Halt> {
+    fn check_block(
+        &self,
+        span: ByteRange,
+        bucket: u32,
+        counted: &mut KeyspaceHeader,
+    ) -> Result<(), TxnAbort> {
         let block = self.heap.block(span.end)?;
         assert_eq!(block.span, span, "a block tells its own size");
         match block.content {
-            Content::Record(meta) => {
-                let record = Record { span, meta };
+            BlockContent::Record(meta) => {
+                let record = HeapRecord { span, meta };
                 let found =
                     self.heap.find(self.heap.bytes(record.key())?, self.hash_of(record)?)?;
                 assert_eq!(found.map(|found| found.record.span), Some(span), "its key finds it");
@@ -43,22 +48,26 @@ impl Table<'_> {
                 counted.record_bytes += span.size();
                 return Ok(());
             }
-            Content::Index(Piece { level: Level::Overflow, number }) => assert_eq!(number, bucket),
-            Content::Index(index_block) => assert_eq!(self.heap.start_of(index_block)?, span.start),
+            BlockContent::Index(IndexBlockId { level: IndexLevel::Overflow, number }) => {
+                assert_eq!(number, bucket)
+            }
+            BlockContent::Index(index_block) => {
+                assert_eq!(self.heap.start_of(index_block)?, span.start)
+            }
         }
         counted.index_bytes += span.size();
         Ok(())
     }
 
     /// Every byte under the top is in one block, or in one hole, or is uncharted and free.
-    fn check_free_map(&mut self, mut blocks: Vec<Span>) {
+    fn check_free_map(&mut self, mut blocks: Vec<ByteRange>) {
         let length = self.heap.memory.length();
         let free_map = self.heap.free_map();
         let (top, holes) = (free_map.top(), free_map.holes());
         assert!(top <= length || length == 0, "the top is within the length");
-        assert_eq!(holes.iter().map(Span::size).sum::<u32>(), holes.bytes());
+        assert_eq!(holes.iter().map(ByteRange::size).sum::<u32>(), holes.bytes());
         assert_eq!(
-            free_map.unknown_ranges().map(Span::size).sum::<u32>(),
+            free_map.unknown_ranges().map(ByteRange::size).sum::<u32>(),
             free_map.unknown_bytes()
         );
         for hole in holes.iter() {
@@ -67,9 +76,9 @@ impl Table<'_> {
         }
         assert!(holes.fitting(0).all(|hole| holes.starting_at(hole.start) == Some(hole)));
 
-        blocks.extend(holes.iter().chain([Span::starting_at(top, 0)]));
+        blocks.extend(holes.iter().chain([ByteRange::starting_at(top, 0)]));
         blocks.sort_unstable_by_key(|span| span.start);
-        let (mut reached, mut uncharted) = (FLOOR, free_map.unknown_ranges().peekable());
+        let (mut reached, mut uncharted) = (HEAP_START, free_map.unknown_ranges().peekable());
         for span in blocks {
             assert!(reached <= span.start, "{span:?} overlaps nothing");
             while uncharted.next_if(|run| run.end <= reached).is_some() {}

@@ -5,27 +5,27 @@
 //! 0            HEADER   ROOTS                    FLOOR                  top     length
 //! ```
 //!
-//! A root means something only while the [`Header`] says so. Rewriting that alone therefore empties
+//! A root means something only while the [`KeyspaceHeader`] says so. Rewriting that alone therefore empties
 //! the keyspace.
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::index::{MAX_BUCKETS, ROOT_COUNT};
-use crate::{Halt, Memory, Superblock};
+use crate::{Superblock, TxnAbort, TxnMemory};
 
-const HEADER: u32 = size_of::<Superblock>() as u32;
+const HEADER_OFFSET: u32 = size_of::<Superblock>() as u32;
 /// Where the first pieces of each level of the index are named.
-pub const ROOTS: u32 = HEADER + size_of::<Header>() as u32;
+pub const ROOTS_OFFSET: u32 = HEADER_OFFSET + size_of::<KeyspaceHeader>() as u32;
 /// Where the heap begins.
-pub const FLOOR: u32 = ROOTS + 4 * ROOT_COUNT;
+pub const HEAP_START: u32 = ROOTS_OFFSET + 4 * ROOT_COUNT;
 
-const _: () = assert!(ROOTS == 56 && FLOOR <= 1024);
+const _: () = assert!(ROOTS_OFFSET == 56 && HEAP_START <= 1024);
 const _: () = assert!(cfg!(target_endian = "little"), "lanes move between machines as they are");
 
 /// The counts. Those that most writes change are together, to make one short extent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
-pub struct Header {
+pub struct KeyspaceHeader {
     /// No expiry that was set since this was last reset is earlier.
     pub soonest_expiry_ms: u64,
     /// Zero exactly when there are no keys.
@@ -37,7 +37,7 @@ pub struct Header {
     pub record_bytes: u32,
 }
 
-impl Header {
+impl KeyspaceHeader {
     pub const EMPTY: Self = Self {
         soonest_expiry_ms: u64::MAX,
         buckets: 0,
@@ -61,17 +61,17 @@ impl Header {
     /// The header of some bytes that nothing has vouched for.
     #[inline]
     pub fn peek(lane: &[u8]) -> Option<Self> {
-        Self::read_from_prefix(lane.get(HEADER as usize..)?).ok().map(|(header, _)| header)
+        Self::read_from_prefix(lane.get(HEADER_OFFSET as usize..)?).ok().map(|(header, _)| header)
     }
 
     #[inline]
-    pub fn load(memory: &dyn Memory, expected: &Superblock) -> Result<Self, Halt> {
+    pub fn load(memory: &dyn TxnMemory, expected: &Superblock) -> Result<Self, TxnAbort> {
         if memory.length() == 0 {
             return Ok(Self::EMPTY);
         }
-        let (superblock, header) = memory.read(0, ROOTS)?.split_at(HEADER as usize);
+        let (superblock, header) = memory.read(0, ROOTS_OFFSET)?.split_at(HEADER_OFFSET as usize);
         if superblock != expected.as_bytes() {
-            return Err(Halt::WrongSuperblock);
+            return Err(TxnAbort::WrongSuperblock);
         }
         Ok(Self::read_from_bytes(header).expect("a read is as long as was asked"))
     }
@@ -82,20 +82,20 @@ impl Header {
         &self,
         stored: &Self,
         superblock: &Superblock,
-        memory: &mut dyn Memory,
-    ) -> Result<(), Halt> {
+        memory: &mut dyn TxnMemory,
+    ) -> Result<(), TxnAbort> {
         if self == stored {
             return Ok(());
         }
         // An empty header may have come from a memory of no length, and so was never written.
         if *stored == Self::EMPTY {
             memory.write(0, superblock.as_bytes())?;
-            return memory.write(HEADER, self.as_bytes());
+            return memory.write(HEADER_OFFSET, self.as_bytes());
         }
         let (new, old) = (self.as_bytes().as_chunks::<4>().0, stored.as_bytes().as_chunks().0);
         let mut changed = (0..new.len()).filter(|&word| new[word] != old[word]);
         let first = changed.next().expect("the headers differ");
         let last = changed.next_back().unwrap_or(first);
-        memory.write(HEADER + 4 * first as u32, new[first..=last].as_flattened())
+        memory.write(HEADER_OFFSET + 4 * first as u32, new[first..=last].as_flattened())
     }
 }

@@ -1,31 +1,31 @@
 //! A best-fit heap. Its blocks are in the memory that it divides, and its holes on the chart.
 
-use crate::block::{Block, Record, Span, TRAILER_BYTES};
-use crate::chart::{Chart, LEAST_LISTED_BYTES};
-use crate::header::{FLOOR, Header};
-use crate::{Halt, Memory, Superblock};
+use crate::block::{ByteRange, HeapBlock, HeapRecord, TRAILER_BYTES};
+use crate::chart::{FreeMap, MIN_LISTED_BYTES};
+use crate::header::{HEAP_START, KeyspaceHeader};
+use crate::{Superblock, TxnAbort, TxnMemory};
 
 /// A block whose size changes by no more than this share keeps its start if it can, so that
 /// appending to a value or adding a field is a small delta.
-const NUDGE: u32 = 16;
+const IN_PLACE_RATIO: u32 = 16;
 /// A hole under this share of the mean record is not listed. It is seldom wanted, and is still won
 /// back when a neighbour goes.
-const CRUMB: u32 = 8;
+const MIN_HOLE_RATIO: u32 = 8;
 /// A hole this large is listed however large the records are.
 const ALWAYS_LISTED_BYTES: u32 = 128;
 
 /// The heap, for the span of one operation.
 pub struct Heap<'t> {
-    pub memory: &'t mut dyn Memory,
+    pub memory: &'t mut dyn TxnMemory,
     /// The working copy, which [`Self::close`] stores.
-    pub header: Header,
-    stored_header: Header,
+    pub header: KeyspaceHeader,
+    stored_header: KeyspaceHeader,
     superblock: &'t Superblock,
 }
 
 /// Which end of some free bytes a block is put at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
+pub enum HoleSide {
     Low,
     High,
 }
@@ -33,23 +33,26 @@ pub enum Side {
 /// Bytes that are neither a block nor a hole, with no hole on either side. Whoever has them must
 /// pass them to [`Heap::carve`] or [`Heap::release_range`].
 #[must_use]
-struct Vacancy(Span);
+struct ReservedRange(ByteRange);
 
 impl<'t> Heap<'t> {
     #[inline]
-    pub fn open(memory: &'t mut dyn Memory, superblock: &'t Superblock) -> Result<Self, Halt> {
-        let header = Header::load(memory, superblock)?;
+    pub fn open(
+        memory: &'t mut dyn TxnMemory,
+        superblock: &'t Superblock,
+    ) -> Result<Self, TxnAbort> {
+        let header = KeyspaceHeader::load(memory, superblock)?;
         Ok(Self { memory, header, stored_header: header, superblock })
     }
 
     #[inline]
-    pub fn close(&mut self) -> Result<(), Halt> {
+    pub fn close(&mut self) -> Result<(), TxnAbort> {
         self.header.store(&self.stored_header, self.superblock, self.memory)
     }
 
     /// The memory's chart, which is begun if it has been forgotten.
-    pub fn free_map(&mut self) -> &mut Chart {
-        let top = if self.stored_header.keys == 0 { FLOOR } else { self.memory.length() };
+    pub fn free_map(&mut self) -> &mut FreeMap {
+        let top = if self.stored_header.keys == 0 { HEAP_START } else { self.memory.length() };
         let free_map = self.memory.free_map();
         if !free_map.is_initialized() {
             free_map.initialize(top);
@@ -59,98 +62,103 @@ impl<'t> Heap<'t> {
 
     /// The bytes of the memory that are in no block.
     pub fn free_bytes(&self) -> u32 {
-        self.memory.length().saturating_sub(FLOOR + self.header.used_bytes())
+        self.memory.length().saturating_sub(HEAP_START + self.header.used_bytes())
     }
 
     /// Frees every block at once.
     pub fn free_all(&mut self) {
-        self.header = Header::EMPTY;
-        self.memory.free_map().initialize(FLOOR);
+        self.header = KeyspaceHeader::EMPTY;
+        self.memory.free_map().initialize(HEAP_START);
     }
 
     #[inline]
-    pub fn bytes(&self, span: Span) -> Result<&[u8], Halt> {
+    pub fn bytes(&self, span: ByteRange) -> Result<&[u8], TxnAbort> {
         self.memory.read(span.start, span.size())
     }
 
     #[inline]
-    pub fn array<const N: usize>(&self, at: u32) -> Result<[u8; N], Halt> {
+    pub fn array<const N: usize>(&self, at: u32) -> Result<[u8; N], TxnAbort> {
         Ok(self.memory.read(at, N as u32)?.try_into().expect("a read is as long as was asked"))
     }
 
     #[inline]
-    pub fn word(&self, at: u32) -> Result<u32, Halt> {
+    pub fn word(&self, at: u32) -> Result<u32, TxnAbort> {
         self.array(at).map(u32::from_le_bytes)
     }
 
-    pub fn set_word(&mut self, at: u32, word: u32) -> Result<(), Halt> {
+    pub fn set_word(&mut self, at: u32, word: u32) -> Result<(), TxnAbort> {
         self.memory.write(at, &word.to_le_bytes())
     }
 
     /// The block that ends at `end`.
     #[inline]
-    pub fn block(&self, end: u32) -> Result<Block, Halt> {
-        Ok(Block::decode(end, self.trailer(end)?))
+    pub fn block(&self, end: u32) -> Result<HeapBlock, TxnAbort> {
+        Ok(HeapBlock::decode(end, self.trailer(end)?))
     }
 
     #[inline]
-    pub fn trailer(&self, end: u32) -> Result<[u8; TRAILER_BYTES], Halt> {
+    pub fn trailer(&self, end: u32) -> Result<[u8; TRAILER_BYTES], TxnAbort> {
         self.array(end - TRAILER_BYTES as u32)
     }
 
     #[inline]
-    pub fn record(&self, end: u32) -> Result<Record, Halt> {
-        self.block(end).map(Block::record)
+    pub fn record(&self, end: u32) -> Result<HeapRecord, TxnAbort> {
+        self.block(end).map(HeapBlock::record)
     }
 
     /// The smallest listed hole that has `size` bytes.
-    pub fn best_fit(&mut self, size: u32) -> Option<Span> {
+    pub fn best_fit(&mut self, size: u32) -> Option<ByteRange> {
         self.free_map().holes().fitting(size).next()
     }
 
     /// A place for a new block, which the caller must write. With none, nothing has changed.
-    pub fn allocate(&mut self, size: u32) -> Result<Option<Span>, Halt> {
+    pub fn allocate(&mut self, size: u32) -> Result<Option<ByteRange>, TxnAbort> {
         match self.best_fit(size) {
-            Some(hole) => Ok(Some(self.occupy(hole, size, Side::Low))),
+            Some(hole) => Ok(Some(self.occupy(hole, size, HoleSide::Low))),
             None => self.extend(size),
         }
     }
 
-    pub fn release(&mut self, block: Span) {
+    pub fn release(&mut self, block: ByteRange) {
         let vacancy = self.vacate(block);
         self.release_range(vacancy);
     }
 
     /// A place for a block that replaces `old`. A block that gets no larger needs no room.
-    pub fn reallocate(&mut self, old: Span, size: u32) -> Result<Span, Halt> {
+    pub fn reallocate(&mut self, old: ByteRange, size: u32) -> Result<ByteRange, TxnAbort> {
         if size == old.size() {
             return Ok(old);
         }
-        let Vacancy(free) = self.vacate(old);
+        let ReservedRange(free) = self.vacate(old);
         let is_topmost = free.end == self.free_map().top();
-        if size.abs_diff(old.size()) <= size / NUDGE
+        if size.abs_diff(old.size()) <= size / IN_PLACE_RATIO
             && (size <= free.end - old.start
                 || is_topmost && self.ensure_length(old.start, size)?)
         {
-            return Ok(self.carve(Vacancy(free), Span::starting_at(old.start, size)));
+            return Ok(self.carve(ReservedRange(free), ByteRange::starting_at(old.start, size)));
         }
 
         let hole = self.best_fit(size);
-        let is_better = |hole: Span| is_topmost || hole.size() < free.size();
+        let is_better = |hole: ByteRange| is_topmost || hole.size() < free.size();
         if size <= free.size() && !hole.is_some_and(is_better) {
-            return Ok(self.carve(Vacancy(free), Span::starting_at(free.start, size)));
+            return Ok(self.carve(ReservedRange(free), ByteRange::starting_at(free.start, size)));
         }
         let Some(hole) = hole else {
-            self.release_range(Vacancy(free));
-            return self.extend(size)?.ok_or(Halt::Full);
+            self.release_range(ReservedRange(free));
+            return self.extend(size)?.ok_or(TxnAbort::Full);
         };
-        let place = self.occupy(hole, size, Side::Low);
-        self.release_range(Vacancy(free));
+        let place = self.occupy(hole, size, HoleSide::Low);
+        self.release_range(ReservedRange(free));
         Ok(place)
     }
 
     /// Moves a block to one side of `hole`, which either has room for it or is its neighbour.
-    pub fn relocate(&mut self, old: Span, hole: Span, side: Side) -> Result<Span, Halt> {
+    pub fn relocate(
+        &mut self,
+        old: ByteRange,
+        hole: ByteRange,
+        side: HoleSide,
+    ) -> Result<ByteRange, TxnAbort> {
         let bytes = self.bytes(old)?.to_vec();
         let place = if hole.end == old.start || hole.start == old.end {
             let vacancy = self.vacate(old);
@@ -164,44 +172,47 @@ impl<'t> Heap<'t> {
         Ok(place)
     }
 
-    fn occupy(&mut self, hole: Span, size: u32, side: Side) -> Span {
+    fn occupy(&mut self, hole: ByteRange, size: u32, side: HoleSide) -> ByteRange {
         self.free_map().remove_hole(hole);
-        self.carve_side(Vacancy(hole), size, side)
+        self.carve_side(ReservedRange(hole), size, side)
     }
 
-    fn extend(&mut self, size: u32) -> Result<Option<Span>, Halt> {
+    fn extend(&mut self, size: u32) -> Result<Option<ByteRange>, TxnAbort> {
         let top = self.free_map().top();
         if !self.ensure_length(top, size)? {
             return Ok(None);
         }
         self.free_map().set_top(top + size);
-        Ok(Some(Span::starting_at(top, size)))
+        Ok(Some(ByteRange::starting_at(top, size)))
     }
 
     /// Makes the memory hold `size` bytes from `start`, if it may grow that far.
-    fn ensure_length(&mut self, start: u32, size: u32) -> Result<bool, Halt> {
+    fn ensure_length(&mut self, start: u32, size: u32) -> Result<bool, TxnAbort> {
         let Some(end) = start.checked_add(size) else { return Ok(false) };
         if end <= self.memory.length() {
             return Ok(true);
         }
         match self.memory.resize(end) {
             Ok(()) => Ok(true),
-            Err(Halt::Full) => Ok(false),
+            Err(TxnAbort::Full) => Ok(false),
             Err(abort) => Err(abort),
         }
     }
 
     /// Takes a block out of use, together with the holes beside it.
-    fn vacate(&mut self, block: Span) -> Vacancy {
+    fn vacate(&mut self, block: ByteRange) -> ReservedRange {
         let free_map = self.free_map();
         free_map.mark_used(block);
         let (below, above) =
             (free_map.holes().ending_at(block.start), free_map.holes().starting_at(block.end));
         below.into_iter().chain(above).for_each(|hole| free_map.remove_hole(hole));
-        Vacancy(Span { start: below.unwrap_or(block).start, end: above.unwrap_or(block).end })
+        ReservedRange(ByteRange {
+            start: below.unwrap_or(block).start,
+            end: above.unwrap_or(block).end,
+        })
     }
 
-    fn release_range(&mut self, Vacancy(free): Vacancy) {
+    fn release_range(&mut self, ReservedRange(free): ReservedRange) {
         if free.end == self.free_map().top() {
             self.free_map().set_top(free.start);
         } else {
@@ -209,30 +220,30 @@ impl<'t> Heap<'t> {
         }
     }
 
-    fn carve_side(&mut self, vacancy: Vacancy, size: u32, side: Side) -> Span {
+    fn carve_side(&mut self, vacancy: ReservedRange, size: u32, side: HoleSide) -> ByteRange {
         let taken = match side {
-            Side::Low => Span::starting_at(vacancy.0.start, size),
-            Side::High => Span::ending_at(vacancy.0.end, size),
+            HoleSide::Low => ByteRange::starting_at(vacancy.0.start, size),
+            HoleSide::High => ByteRange::ending_at(vacancy.0.end, size),
         };
         self.carve(vacancy, taken)
     }
 
     /// Makes holes of what `taken` leaves of a vacancy. At the top, it may reach beyond.
-    fn carve(&mut self, Vacancy(free): Vacancy, taken: Span) -> Span {
+    fn carve(&mut self, ReservedRange(free): ReservedRange, taken: ByteRange) -> ByteRange {
         if free.start < taken.start {
-            self.add_hole(Span { start: free.start, end: taken.start });
+            self.add_hole(ByteRange { start: free.start, end: taken.start });
         }
         if free.end == self.free_map().top() {
             self.free_map().set_top(taken.end);
         } else if taken.end < free.end {
-            self.add_hole(Span { start: taken.end, end: free.end });
+            self.add_hole(ByteRange { start: taken.end, end: free.end });
         }
         taken
     }
 
-    fn add_hole(&mut self, hole: Span) {
+    fn add_hole(&mut self, hole: ByteRange) {
         let mean_record = self.header.record_bytes / self.header.keys.max(1);
-        let least = (mean_record / CRUMB).clamp(LEAST_LISTED_BYTES, ALWAYS_LISTED_BYTES);
+        let least = (mean_record / MIN_HOLE_RATIO).clamp(MIN_LISTED_BYTES, ALWAYS_LISTED_BYTES);
         self.free_map().add_hole(hole, hole.size() >= least);
     }
 }

@@ -18,16 +18,16 @@ mod superblock;
 mod table;
 mod tend;
 
-pub use chart::Chart;
-pub use index::Trail;
-pub use memory::{Halt, Memory, Touch, TransactionSize};
-pub use plain::{Cost, PlainMemory};
+pub use chart::FreeMap;
+pub use index::PrefetchProbe;
+pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
+pub use plain::{PlainMemory, TxnCost};
 pub use superblock::{FormatError, LANE_FORMAT, Superblock};
-pub use tend::{Backlog, Chores};
+pub use tend::{MaintenanceBacklog, MaintenanceState};
 
-use crate::block::Shape;
-use crate::index::Found;
-use crate::table::Table;
+use crate::block::RecordMeta;
+use crate::index::KeyLocation;
+use crate::table::HashTable;
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -36,7 +36,7 @@ pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
 
 /// What a value's bytes mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum ValueKind {
     /// Plain bytes.
     String,
     /// Packed fields and values.
@@ -45,9 +45,9 @@ pub enum Kind {
 
 /// What a key holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Entry<'a> {
+pub struct KeyEntry<'a> {
     /// What the bytes mean.
-    pub kind: Kind,
+    pub kind: ValueKind,
     /// The key is gone once the Unix time in milliseconds is beyond this.
     pub expires_at_ms: Option<u64>,
     /// The bytes.
@@ -56,7 +56,7 @@ pub struct Entry<'a> {
 
 /// Where a keyspace's bytes go. The last three add up to its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
+pub struct KeyspaceUsage {
     /// Keys, with those that have expired but are not yet reclaimed.
     pub keys: u64,
     /// Those of them that have an expiry.
@@ -73,9 +73,9 @@ pub struct Usage {
 
 /// The keys of one lane, for the span of one transaction.
 ///
-/// After a [`Halt`] the bytes are in no state to be used until the transaction is rolled back.
+/// After a [`TxnAbort`] the bytes are in no state to be used until the transaction is rolled back.
 pub struct Keyspace<'m> {
-    memory: &'m mut dyn Memory,
+    memory: &'m mut dyn TxnMemory,
     superblock: Superblock,
     now_ms: u64,
 }
@@ -83,21 +83,21 @@ pub struct Keyspace<'m> {
 impl<'m> Keyspace<'m> {
     /// Opens the keyspace in `memory`. An empty memory is an empty keyspace, and gets `superblock`
     /// with its first key. In any other, every operation fails unless it has that superblock.
-    pub fn new(memory: &'m mut dyn Memory, superblock: Superblock, now_ms: u64) -> Self {
+    pub fn new(memory: &'m mut dyn TxnMemory, superblock: Superblock, now_ms: u64) -> Self {
         Self { memory, superblock, now_ms }
     }
 
     /// What `key` holds. A key that has expired is removed on the way.
-    pub fn get(&mut self, key: &[u8]) -> Result<Option<Entry<'_>>, Halt> {
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<KeyEntry<'_>>, TxnAbort> {
         let found = self.with_table(|table| table.look_up_live(key))?;
-        let Some((_, Found { record, .. })) = found else { return Ok(None) };
-        let Shape { kind, expires_at_ms, value_bytes, .. } = record.meta;
+        let Some((_, KeyLocation { record, .. })) = found else { return Ok(None) };
+        let RecordMeta { kind, expires_at_ms, value_bytes, .. } = record.meta;
         let value = self.memory.read(record.value().start, value_bytes)?;
-        Ok(Some(Entry { kind, expires_at_ms, value }))
+        Ok(Some(KeyEntry { kind, expires_at_ms, value }))
     }
 
     /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
-    pub fn expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, Halt> {
+    pub fn expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, TxnAbort> {
         let found = self.with_table(|table| table.look_up_live(key))?;
         Ok(found.map(|(_, found)| found.record.meta.expires_at_ms))
     }
@@ -106,7 +106,7 @@ impl<'m> Keyspace<'m> {
     ///
     /// # Panics
     /// If the key or the value is over its limit.
-    pub fn put(&mut self, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
+    pub fn put(&mut self, key: &[u8], entry: KeyEntry<'_>) -> Result<(), TxnAbort> {
         assert!(key.len() <= MAX_KEY_BYTES && entry.value.len() <= MAX_VALUE_BYTES);
         self.with_table(|table| match table.look_up(key)? {
             (hash, Some(found)) => table.replace(hash, found, key, entry),
@@ -115,22 +115,27 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Changes when `key` expires, and tells whether it exists. A first expiry needs room.
-    pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Result<bool, Halt> {
+    pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Result<bool, TxnAbort> {
         self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
-            let meta = Shape { expires_at_ms, ..found.record.meta };
+            let meta = RecordMeta { expires_at_ms, ..found.record.meta };
             if meta.size() == found.record.meta.size() {
                 table.rewrite_meta(hash, found.record, key, meta)?;
             } else {
                 let value = &table.heap.bytes(found.record.value())?.to_vec();
-                table.replace(hash, found, key, Entry { kind: meta.kind, expires_at_ms, value })?;
+                table.replace(
+                    hash,
+                    found,
+                    key,
+                    KeyEntry { kind: meta.kind, expires_at_ms, value },
+                )?;
             }
             Ok(true)
         })
     }
 
     /// Removes `key`, and tells whether it existed. Never needs room.
-    pub fn remove(&mut self, key: &[u8]) -> Result<bool, Halt> {
+    pub fn remove(&mut self, key: &[u8]) -> Result<bool, TxnAbort> {
         self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
             table.delete(hash, found).map(|()| true)
@@ -138,9 +143,9 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Removes every key by a small change. [`Self::maintain`] gives the room back.
-    pub fn clear(&mut self) -> Result<(), Halt> {
-        self.memory.record_access(Touch::ReadAll);
-        self.memory.record_access(Touch::ChangedAll);
+    pub fn clear(&mut self) -> Result<(), TxnAbort> {
+        self.memory.record_access(KeyAccess::ReadAll);
+        self.memory.record_access(KeyAccess::ChangedAll);
         self.with_table(|table| {
             table.heap.free_all();
             Ok(())
@@ -153,19 +158,19 @@ impl<'m> Keyspace<'m> {
         &mut self,
         cursor: u32,
         count: usize,
-        visit: &mut dyn FnMut(&[u8], Kind),
-    ) -> Result<u32, Halt> {
+        visit: &mut dyn FnMut(&[u8], ValueKind),
+    ) -> Result<u32, TxnAbort> {
         self.open_for_full_read()?.scan(cursor, count, visit)
     }
 
     /// Some key, chosen by `random`. The search is bounded, so it may miss the last few keys of a
     /// large lane until [`Self::maintain`] has cleared up after the rest.
-    pub fn random_key(&mut self, random: u64) -> Result<Option<Vec<u8>>, Halt> {
+    pub fn random_key(&mut self, random: u64) -> Result<Option<Vec<u8>>, TxnAbort> {
         self.open_for_full_read()?.random_key(random)
     }
 
     /// The bytes that `key` takes, with its share of the index.
-    pub fn footprint(&mut self, key: &[u8]) -> Result<Option<u64>, Halt> {
+    pub fn footprint(&mut self, key: &[u8]) -> Result<Option<u64>, TxnAbort> {
         self.with_table(|table| {
             let Some((_, found)) = table.look_up_live(key)? else { return Ok(None) };
             let header = table.heap.header;
@@ -175,10 +180,10 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Where the bytes go. Reads only the header.
-    pub fn usage(&mut self) -> Result<Usage, Halt> {
+    pub fn usage(&mut self) -> Result<KeyspaceUsage, TxnAbort> {
         let heap = self.open_for_full_read()?.heap;
         let (header, length, hole_bytes) = (heap.header, heap.memory.length(), heap.free_bytes());
-        Ok(Usage {
+        Ok(KeyspaceUsage {
             keys: header.keys.into(),
             expiring_keys: header.expiring_keys.into(),
             raw_bytes: header.raw_bytes.into(),
@@ -189,7 +194,10 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Does one short step of expiry, compaction and shrinking. With nothing to do, it is nearly free.
-    pub fn maintain(&mut self, maintenance: &mut Chores) -> Result<Backlog, Halt> {
+    pub fn maintain(
+        &mut self,
+        maintenance: &mut MaintenanceState,
+    ) -> Result<MaintenanceBacklog, TxnAbort> {
         // A step that halts will run again, so it must not have moved the chores on.
         let mut advanced = maintenance.clone();
         let backlog = self.open()?.maintain(&mut advanced)?;
@@ -201,7 +209,7 @@ impl<'m> Keyspace<'m> {
     ///
     /// # Panics
     /// If it is not, saying what is wrong.
-    pub fn check(&mut self) -> Result<(), Halt> {
+    pub fn check(&mut self) -> Result<(), TxnAbort> {
         self.open()?.check()
     }
 
@@ -214,15 +222,15 @@ impl<'m> Keyspace<'m> {
     /// Makes the transaction's answer depend on every key. It then waits for all unsaved writes,
     /// and is not run a second time to be ordered before them.
     pub fn depend_on_all(&mut self) {
-        self.memory.record_access(Touch::ReadAll);
+        self.memory.record_access(KeyAccess::ReadAll);
     }
 
-    fn open(&mut self) -> Result<Table<'_>, Halt> {
-        Table::open(self.memory, &self.superblock, self.now_ms)
+    fn open(&mut self) -> Result<HashTable<'_>, TxnAbort> {
+        HashTable::open(self.memory, &self.superblock, self.now_ms)
     }
 
     /// Opens the table for an answer that depends on every key.
-    fn open_for_full_read(&mut self) -> Result<Table<'_>, Halt> {
+    fn open_for_full_read(&mut self) -> Result<HashTable<'_>, TxnAbort> {
         self.depend_on_all();
         self.open()
     }
@@ -230,8 +238,8 @@ impl<'m> Keyspace<'m> {
     /// Runs `operation`, and stores the header if it changed.
     fn with_table<T>(
         &mut self,
-        operation: impl FnOnce(&mut Table<'_>) -> Result<T, Halt>,
-    ) -> Result<T, Halt> {
+        operation: impl FnOnce(&mut HashTable<'_>) -> Result<T, TxnAbort>,
+    ) -> Result<T, TxnAbort> {
         let mut table = self.open()?;
         let outcome = operation(&mut table)?;
         table.heap.close()?;

@@ -1,6 +1,6 @@
 //! A memory with no stripe behind it.
 
-use crate::{Chart, Halt, Memory, Touch, TransactionSize};
+use crate::{FreeMap, KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 
 const PAGE_BYTES: u32 = 1024;
 
@@ -13,22 +13,22 @@ pub struct PlainMemory {
     /// The length beyond which it refuses to grow.
     pub limit: Option<u32>,
     bytes: Vec<u8>,
-    free_map: Chart,
-    undo_log: Vec<Undo>,
+    free_map: FreeMap,
+    undo_log: Vec<MemoryUndo>,
     /// The bytes that `undo_log` restores, in its order.
     former_bytes: Vec<u8>,
-    accesses: Vec<Touch>,
+    accesses: Vec<KeyAccess>,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Undo {
+enum MemoryUndo {
     Write { offset: u32, length: u32 },
     Resize { length: u32 },
 }
 
 /// What a transaction would have cost a stripe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Cost {
+pub struct TxnCost {
     /// The bytes of each write from the first that changed to the last, and those shrunk away.
     pub changed_bytes: u64,
     /// The separate runs that those bytes make.
@@ -49,20 +49,20 @@ impl PlainMemory {
     }
 
     /// What the transaction has noted so far.
-    pub fn accesses(&self) -> &[Touch] {
+    pub fn accesses(&self) -> &[KeyAccess] {
         &self.accesses
     }
 
     /// What the transaction has cost so far.
-    pub fn cost(&self) -> Cost {
-        let written = |undo: &Undo| match *undo {
-            Undo::Write { offset, length } => Some((offset, offset + length)),
-            Undo::Resize { .. } => None,
+    pub fn cost(&self) -> TxnCost {
+        let written = |undo: &MemoryUndo| match *undo {
+            MemoryUndo::Write { offset, length } => Some((offset, offset + length)),
+            MemoryUndo::Resize { .. } => None,
         };
         let mut writes: Vec<_> = self.undo_log.iter().filter_map(written).collect();
         writes.sort_unstable();
 
-        let (mut cost, mut reached) = (Cost::default(), 0);
+        let (mut cost, mut reached) = (TxnCost::default(), 0);
         for (start, end) in writes {
             if end > reached {
                 let first_page = (start / PAGE_BYTES).max(reached.div_ceil(PAGE_BYTES));
@@ -88,8 +88,8 @@ impl PlainMemory {
         self.free_map.roll_back();
         while let Some(undo) = self.undo_log.pop() {
             match undo {
-                Undo::Resize { length } => self.bytes.resize(length as usize, 0),
-                Undo::Write { offset, length } => {
+                MemoryUndo::Resize { length } => self.bytes.resize(length as usize, 0),
+                MemoryUndo::Write { offset, length } => {
                     let from = self.former_bytes.len() - length as usize;
                     self.bytes[offset as usize..][..length as usize]
                         .copy_from_slice(&self.former_bytes[from..]);
@@ -101,21 +101,21 @@ impl PlainMemory {
     }
 
     fn log_undo(&mut self, offset: u32, length: u32) {
-        self.undo_log.push(Undo::Write { offset, length });
+        self.undo_log.push(MemoryUndo::Write { offset, length });
         self.former_bytes.extend_from_slice(&self.bytes[offset as usize..][..length as usize]);
     }
 }
 
-impl Memory for PlainMemory {
+impl TxnMemory for PlainMemory {
     fn length(&self) -> u32 {
         self.bytes.len() as u32
     }
 
-    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
         Ok(&self.bytes[offset as usize..][..length as usize])
     }
 
-    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort> {
         let old = self.read(offset, bytes.len() as u32)?;
         let differs = |&at: &usize| old[at] != bytes[at];
         let Some(first) = (0..bytes.len()).find(differs) else { return Ok(()) };
@@ -125,24 +125,24 @@ impl Memory for PlainMemory {
         Ok(())
     }
 
-    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+    fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         let former = self.length();
         if length > former && self.limit.is_some_and(|limit| length > limit) {
-            return Err(Halt::Full);
+            return Err(TxnAbort::Full);
         }
         if length < former {
             self.log_undo(length, former - length);
         }
-        self.undo_log.push(Undo::Resize { length: former });
+        self.undo_log.push(MemoryUndo::Resize { length: former });
         self.bytes.resize(length as usize, 0);
         Ok(())
     }
 
-    fn free_map(&mut self) -> &mut Chart {
+    fn free_map(&mut self) -> &mut FreeMap {
         &mut self.free_map
     }
 
-    fn record_access(&mut self, access: Touch) {
+    fn record_access(&mut self, access: KeyAccess) {
         self.accesses.push(access);
     }
 

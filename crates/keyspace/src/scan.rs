@@ -1,20 +1,20 @@
 //! Looking at keys without knowing their names.
 
-use crate::block::Record;
-use crate::table::Table;
-use crate::{Halt, Kind};
+use crate::block::HeapRecord;
+use crate::table::HashTable;
+use crate::{TxnAbort, ValueKind};
 
 /// How many buckets a search for any key reads before it concludes that all have expired.
 const RANDOM_KEY_BUCKETS: u32 = 4096;
 
-impl Table<'_> {
+impl HashTable<'_> {
     /// Expired keys and empty buckets count towards `count`, or a call could take the whole lane.
     pub fn scan(
         &self,
         mut cursor: u32,
         count: usize,
-        visit: &mut dyn FnMut(&[u8], Kind),
-    ) -> Result<u32, Halt> {
+        visit: &mut dyn FnMut(&[u8], ValueKind),
+    ) -> Result<u32, TxnAbort> {
         if self.heap.header.keys == 0 {
             return Ok(0);
         }
@@ -37,7 +37,7 @@ impl Table<'_> {
         }
     }
 
-    pub fn random_key(&self, random: u64) -> Result<Option<Vec<u8>>, Halt> {
+    pub fn random_key(&self, random: u64) -> Result<Option<Vec<u8>>, TxnAbort> {
         let buckets = u64::from(self.heap.header.buckets);
         for step in 0..buckets.min(RANDOM_KEY_BUCKETS.into()) {
             let mut records = self.records_in(((random % buckets + step) % buckets) as u32)?;
@@ -49,7 +49,7 @@ impl Table<'_> {
         Ok(None)
     }
 
-    pub fn records_in(&self, bucket: u32) -> Result<Vec<Record>, Halt> {
+    pub fn records_in(&self, bucket: u32) -> Result<Vec<HeapRecord>, TxnAbort> {
         self.heap.records(&self.heap.bucket_contents(bucket)?.entries)
     }
 }

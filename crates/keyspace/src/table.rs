@@ -1,39 +1,39 @@
 //! Adding, replacing and deleting records, with the index and the counts kept in step.
 
-use crate::block::{Record, Shape};
+use crate::block::{HeapRecord, RecordMeta};
 use crate::heap::Heap;
-use crate::index::{Found, Hash};
-use crate::{Entry, Halt, Memory, Superblock, Touch};
+use crate::index::{KeyHash, KeyLocation};
+use crate::{KeyAccess, KeyEntry, Superblock, TxnAbort, TxnMemory};
 
 /// The heap and its index, for the span of one operation.
-pub struct Table<'t> {
+pub struct HashTable<'t> {
     pub heap: Heap<'t>,
     pub seed: u64,
     pub now_ms: u64,
 }
 
-impl<'t> Table<'t> {
+impl<'t> HashTable<'t> {
     pub fn open(
-        memory: &'t mut dyn Memory,
+        memory: &'t mut dyn TxnMemory,
         superblock: &'t Superblock,
         now_ms: u64,
-    ) -> Result<Self, Halt> {
+    ) -> Result<Self, TxnAbort> {
         Ok(Self { heap: Heap::open(memory, superblock)?, seed: superblock.hash_seed(), now_ms })
     }
 
-    pub fn hash_of(&self, record: Record) -> Result<Hash, Halt> {
-        Ok(Hash::of(self.heap.bytes(record.key())?, self.seed))
+    pub fn hash_of(&self, record: HeapRecord) -> Result<KeyHash, TxnAbort> {
+        Ok(KeyHash::of(self.heap.bytes(record.key())?, self.seed))
     }
 
     /// Finds `key`, whether or not it has expired.
-    pub fn look_up(&mut self, key: &[u8]) -> Result<(Hash, Option<Found>), Halt> {
-        let hash = Hash::of(key, self.seed);
-        self.heap.memory.record_access(Touch::Read(hash.0));
+    pub fn look_up(&mut self, key: &[u8]) -> Result<(KeyHash, Option<KeyLocation>), TxnAbort> {
+        let hash = KeyHash::of(key, self.seed);
+        self.heap.memory.record_access(KeyAccess::Read(hash.0));
         Ok((hash, self.heap.find(key, hash)?))
     }
 
     /// Finds `key`, or deletes it if it has expired.
-    pub fn look_up_live(&mut self, key: &[u8]) -> Result<Option<(Hash, Found)>, Halt> {
+    pub fn look_up_live(&mut self, key: &[u8]) -> Result<Option<(KeyHash, KeyLocation)>, TxnAbort> {
         let (hash, Some(found)) = self.look_up(key)? else { return Ok(None) };
         if !found.record.meta.has_expired(self.now_ms) {
             return Ok(Some((hash, found)));
@@ -42,29 +42,34 @@ impl<'t> Table<'t> {
         Ok(None)
     }
 
-    pub fn insert(&mut self, hash: Hash, key: &[u8], entry: Entry<'_>) -> Result<(), Halt> {
+    pub fn insert(
+        &mut self,
+        hash: KeyHash,
+        key: &[u8],
+        entry: KeyEntry<'_>,
+    ) -> Result<(), TxnAbort> {
         self.heap.create_index()?;
-        let meta = Shape::of(key, entry);
-        let span = self.heap.allocate(meta.size())?.ok_or(Halt::Full)?;
-        self.write_record(Record { span, meta }, key, entry.value)?;
+        let meta = RecordMeta::of(key, entry);
+        let span = self.heap.allocate(meta.size())?.ok_or(TxnAbort::Full)?;
+        self.write_record(HeapRecord { span, meta }, key, entry.value)?;
         self.count_change(hash, None, Some(meta));
         self.heap.index_insert(hash, span.end, self.seed)
     }
 
     pub fn replace(
         &mut self,
-        hash: Hash,
-        Found { entry_offset, record: old }: Found,
+        hash: KeyHash,
+        KeyLocation { entry_offset, record: old }: KeyLocation,
         key: &[u8],
-        entry: Entry<'_>,
-    ) -> Result<(), Halt> {
-        let meta = Shape::of(key, entry);
+        entry: KeyEntry<'_>,
+    ) -> Result<(), TxnAbort> {
+        let meta = RecordMeta::of(key, entry);
         if meta.size() == old.meta.size() && meta.value_bytes == old.meta.value_bytes {
             self.heap.memory.write(old.value().start, entry.value)?;
             return self.rewrite_meta(hash, old, key, meta);
         }
         let span = self.heap.reallocate(old.span, meta.size())?;
-        self.write_record(Record { span, meta }, key, entry.value)?;
+        self.write_record(HeapRecord { span, meta }, key, entry.value)?;
         if span.end != old.span.end {
             self.heap.repoint(entry_offset, span.end)?;
         }
@@ -75,11 +80,11 @@ impl<'t> Table<'t> {
     /// Gives a record another shape of the same lengths. Only its last bytes change.
     pub fn rewrite_meta(
         &mut self,
-        hash: Hash,
-        old: Record,
+        hash: KeyHash,
+        old: HeapRecord,
         key: &[u8],
-        new: Shape,
-    ) -> Result<(), Halt> {
+        new: RecordMeta,
+    ) -> Result<(), TxnAbort> {
         if new != old.meta {
             self.heap.memory.write(old.key().end, &new.encode(key)[key.len()..])?;
         }
@@ -89,9 +94,9 @@ impl<'t> Table<'t> {
 
     pub fn delete(
         &mut self,
-        hash: Hash,
-        Found { entry_offset, record }: Found,
-    ) -> Result<(), Halt> {
+        hash: KeyHash,
+        KeyLocation { entry_offset, record }: KeyLocation,
+    ) -> Result<(), TxnAbort> {
         self.count_change(hash, Some(record.meta), None);
         if self.heap.header.keys == 0 {
             self.heap.free_all();
@@ -101,26 +106,33 @@ impl<'t> Table<'t> {
         self.heap.index_remove(hash, entry_offset)
     }
 
-    fn write_record(&mut self, record: Record, key: &[u8], value: &[u8]) -> Result<(), Halt> {
+    fn write_record(
+        &mut self,
+        record: HeapRecord,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), TxnAbort> {
         self.heap.memory.write(record.value().start, value)?;
         self.heap.memory.write(record.key().start, &record.meta.encode(key))
     }
 
-    fn count_change(&mut self, hash: Hash, old: Option<Shape>, new: Option<Shape>) {
+    fn count_change(&mut self, hash: KeyHash, old: Option<RecordMeta>, new: Option<RecordMeta>) {
         let expired = new.is_none() && old.is_some_and(|old| old.has_expired(self.now_ms));
-        self.heap
-            .memory
-            .record_access(if expired { Touch::Expired } else { Touch::Changed }(hash.0));
+        self.heap.memory.record_access(if expired {
+            KeyAccess::Expired
+        } else {
+            KeyAccess::Changed
+        }(hash.0));
         let header = &mut self.heap.header;
-        let recount = |count: &mut u32, measure: fn(Shape) -> u32| {
+        let recount = |count: &mut u32, measure: fn(RecordMeta) -> u32| {
             *count = *count - old.map_or(0, measure) + new.map_or(0, measure);
         };
         recount(&mut header.keys, |_| 1);
         recount(&mut header.expiring_keys, |meta| meta.expires_at_ms.is_some().into());
-        recount(&mut header.raw_bytes, Shape::raw_bytes);
-        recount(&mut header.record_bytes, Shape::size);
+        recount(&mut header.raw_bytes, RecordMeta::raw_bytes);
+        recount(&mut header.record_bytes, RecordMeta::size);
 
-        let expiry = |meta: Option<Shape>| meta?.expires_at_ms;
+        let expiry = |meta: Option<RecordMeta>| meta?.expires_at_ms;
         if let Some(at_ms) = expiry(new)
             && expiry(old).is_none_or(|was_ms| at_ms < was_ms)
         {

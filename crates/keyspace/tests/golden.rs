@@ -2,12 +2,12 @@
 //! the old file as a test that the old format is still read, and add a new one.
 
 use stripewell_keyspace::{
-    Entry, FormatError, Halt, Keyspace, Kind, Memory, PlainMemory, Superblock,
+    FormatError, KeyEntry, Keyspace, PlainMemory, Superblock, TxnAbort, TxnMemory, ValueKind,
 };
 
 const GOLDEN_LANE: &[u8] = include_bytes!("golden/format-1.lane");
 
-type KeyAndEntry = (Vec<u8>, Kind, Option<u64>, Vec<u8>);
+type KeyAndEntry = (Vec<u8>, ValueKind, Option<u64>, Vec<u8>);
 
 fn superblock() -> Superblock {
     Superblock::new(100..=199, 0x0123_4567_89ab_cdef)
@@ -16,13 +16,13 @@ fn superblock() -> Superblock {
 /// Keys with every form of lengths and both kinds, and enough more for the index to split.
 fn contents() -> Vec<KeyAndEntry> {
     let mut contents = vec![
-        (b"short".to_vec(), Kind::String, None, b"value".to_vec()),
-        (b"expiring".to_vec(), Kind::String, Some(1_800_000_000_000), vec![1; 511]),
-        (b"medium".to_vec(), Kind::Hash, None, vec![2; 512]),
-        (vec![b'k'; 256], Kind::String, Some(1 << 47), Vec::new()),
-        (b"far".to_vec(), Kind::String, Some(1 << 48), b"future".to_vec()),
+        (b"short".to_vec(), ValueKind::String, None, b"value".to_vec()),
+        (b"expiring".to_vec(), ValueKind::String, Some(1_800_000_000_000), vec![1; 511]),
+        (b"medium".to_vec(), ValueKind::Hash, None, vec![2; 512]),
+        (vec![b'k'; 256], ValueKind::String, Some(1 << 47), Vec::new()),
+        (b"far".to_vec(), ValueKind::String, Some(1 << 48), b"future".to_vec()),
     ];
-    contents.extend((0..40).map(|n| (format!("key{n}").into(), Kind::String, None, vec![n])));
+    contents.extend((0..40).map(|n| (format!("key{n}").into(), ValueKind::String, None, vec![n])));
     contents
 }
 
@@ -37,7 +37,7 @@ fn memory_with(bytes: &[u8]) -> PlainMemory {
 fn the_same_writes_give_the_golden_bytes() {
     let mut memory = PlainMemory::default();
     for (key, kind, expires_at_ms, value) in &contents() {
-        let entry = Entry { kind: *kind, expires_at_ms: *expires_at_ms, value };
+        let entry = KeyEntry { kind: *kind, expires_at_ms: *expires_at_ms, value };
         Keyspace::new(&mut memory, superblock(), 0).put(key, entry).unwrap();
     }
     let bytes = memory.read(0, memory.length()).unwrap();
@@ -57,7 +57,7 @@ fn the_golden_lane_is_read_with_nothing_but_its_own_superblock() {
     for (key, kind, expires_at_ms, value) in &contents() {
         assert_eq!(
             keys.get(key),
-            Ok(Some(Entry { kind: *kind, expires_at_ms: *expires_at_ms, value }))
+            Ok(Some(KeyEntry { kind: *kind, expires_at_ms: *expires_at_ms, value }))
         );
     }
     keys.check().unwrap();
@@ -72,7 +72,7 @@ fn a_lane_of_another_format_is_refused() {
     let mut memory = memory_with(&newer);
     assert_eq!(
         Keyspace::new(&mut memory, superblock(), 0).get(b"short"),
-        Err(Halt::WrongSuperblock)
+        Err(TxnAbort::WrongSuperblock)
     );
 }
 
@@ -81,6 +81,9 @@ fn a_lane_of_other_slots_or_another_seed_is_refused_and_not_taken_for_empty() {
     let mut memory = memory_with(GOLDEN_LANE);
     for other in [Superblock::new(0..=99, superblock().hash_seed()), Superblock::new(100..=199, 1)]
     {
-        assert_eq!(Keyspace::new(&mut memory, other, 0).get(b"short"), Err(Halt::WrongSuperblock));
+        assert_eq!(
+            Keyspace::new(&mut memory, other, 0).get(b"short"),
+            Err(TxnAbort::WrongSuperblock)
+        );
     }
 }

@@ -2,62 +2,62 @@
 
 use std::cmp::Reverse;
 
-use cluster::{Code, Holder, Instant, LaneId, Map, NodeId, Stripe};
-use probes::{Rare, Rule, follows_rule, reach};
+use cluster::{ClusterMap, ErasureCode, Holder, LaneId, MonoTime, NodeId, Stripe};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use crate::LeaseMessage;
 
-const FOREVER: Instant = Instant(u64::MAX);
+const FOREVER: MonoTime = MonoTime(u64::MAX);
 
 /// A lane that this node holds, of data or of parity, in one epoch of its stripe.
-pub struct HeldLane {
+pub struct LaneLease {
     id: LaneId,
     pub holder: Holder,
     pub stripe: Stripe,
-    code: Code,
+    code: ErasureCode,
     /// Until when an owner that has since been replaced may be using a grant of this node.
-    replaced_owners_granted_until: Instant,
+    replaced_owners_granted_until: MonoTime,
     /// A bit for each data place whose owner has recognized this holder.
     recognized_by: u16,
-    pub ownership: Option<Ownership>,
+    pub ownership: Option<OwnershipState>,
 }
 
 /// What the owner of a data lane knows of its right to run requests.
 #[derive(Default)]
-pub struct Ownership {
+pub struct OwnershipState {
     /// Whether no earlier owner can answer a read any more.
     pub is_established: bool,
     /// When that will be so, once it is known.
-    established_at: Option<Instant>,
+    established_at: Option<MonoTime>,
     /// The stripe in the last epoch that k whole holders were known to be in.
     confirmed: Option<Stripe>,
     /// For each place that has revoked in this epoch, when its last grant to a predecessor ends.
-    revocations: Vec<(u8, Instant)>,
+    revocations: Vec<(u8, MonoTime)>,
     /// The end of the lease, as last counted in this epoch.
-    pub lease_ends: Instant,
+    pub lease_ends: MonoTime,
     /// Requests run until then without the grants being counted again.
-    pub review_at: Instant,
+    pub review_at: MonoTime,
 }
 
-impl Ownership {
-    pub fn established_at(&self) -> Option<Instant> {
+impl OwnershipState {
+    pub fn established_at(&self) -> Option<MonoTime> {
         self.established_at
     }
 
-    pub fn establish_by(&mut self, time: Instant) {
+    pub fn establish_by(&mut self, time: MonoTime) {
         self.established_at = Some(self.established_at.map_or(time, |at| at.min(time)));
     }
 }
 
-impl HeldLane {
+impl LaneLease {
     /// The lane in its stripe's new epoch. `former` is what this node held at the same place before,
     /// and `granted_until` tells until when a peer may be using a grant of this node.
     pub fn new(
         id: LaneId,
         holder: Holder,
-        map: &Map,
+        map: &ClusterMap,
         former: Option<Self>,
-        granted_until: impl Fn(NodeId) -> Option<Instant>,
+        granted_until: impl Fn(NodeId) -> Option<MonoTime>,
     ) -> Self {
         let (stripe, code) = (map.stripe(id.stripe), map.code);
         let is_owner = id.place < code.k && map.holder(id) == Some(holder);
@@ -69,19 +69,19 @@ impl HeldLane {
             holder,
             stripe: stripe.clone(),
             code,
-            replaced_owners_granted_until: Instant::default(),
+            replaced_owners_granted_until: MonoTime::default(),
             recognized_by: 0,
-            ownership: is_owner.then(|| Ownership {
+            ownership: is_owner.then(|| OwnershipState {
                 is_established: is_first,
                 confirmed: is_first.then(|| stripe.clone()),
-                ..Ownership::default()
+                ..OwnershipState::default()
             }),
         };
         let Some(former) = former else { return lane };
         let replaced = former.owners().zip(lane.owners()).filter(|(was, is)| was.node != is.node);
         lane.replaced_owners_granted_until = replaced
             .filter_map(|(was, _)| granted_until(was.node))
-            .fold(former.replaced_owners_granted_until, Instant::max);
+            .fold(former.replaced_owners_granted_until, MonoTime::max);
         if former.is_held_by(holder) {
             lane.recognized_by = former.recognized_by;
             match (former.ownership, &mut lane.ownership) {
@@ -108,7 +108,7 @@ impl HeldLane {
     }
 
     /// What a whole holder tells each owner of its stripe at the start of an epoch.
-    pub fn revocations(&self, now: Instant) -> impl Iterator<Item = (NodeId, LeaseMessage)> {
+    pub fn revocations(&self, now: MonoTime) -> impl Iterator<Item = (NodeId, LeaseMessage)> {
         let (epoch, by_place) = (self.stripe.epoch, self.id.place);
         let remaining_us = self.replaced_owners_granted_until.0.saturating_sub(now.0);
         (0..).zip(self.owners()).filter(|_| self.holder.whole).map(move |(place, owner)| {
@@ -137,11 +137,11 @@ impl HeldLane {
     ///
     /// Any k whole holders will do, so the owner waits for the k whose grants end first. It counts
     /// itself if it is whole, which before it is established only the target of a move can be.
-    pub fn handle_revoked(&mut self, by_place: u8, ends: Instant) {
+    pub fn handle_revoked(&mut self, by_place: u8, ends: MonoTime) {
         let Some(ownership) = &mut self.ownership else {
             return;
         };
-        let ends = if follows_rule(Rule::OutwaitLease) { ends } else { Instant::default() };
+        let ends = if follows_rule(Rule::OutwaitLease) { ends } else { MonoTime::default() };
         let revocations = &mut ownership.revocations;
         revocations.retain(|&(place, _)| place != by_place);
         revocations.push((by_place, ends));
@@ -155,17 +155,17 @@ impl HeldLane {
     }
 
     /// Establishes the owner if its wait is over, and tells whether it is established.
-    pub fn try_establish(&mut self, now: Instant) -> bool {
+    pub fn try_establish(&mut self, now: MonoTime) -> bool {
         let Some(ownership) = &mut self.ownership else { return false };
         if !ownership.is_established && ownership.established_at.is_some_and(|at| at <= now) {
-            reach(Rare::OwnerEstablished);
+            reach(RarePath::OwnerEstablished);
             ownership.is_established = true;
         }
         ownership.is_established
     }
 
     /// Sets the lease's end from the peers' grants, and tells whether it is later than it was.
-    pub fn count_grants(&mut self, held_until: impl Fn(NodeId) -> Instant) -> bool {
+    pub fn count_grants(&mut self, held_until: impl Fn(NodeId) -> MonoTime) -> bool {
         let Some(ownership) = &self.ownership else { return false };
         let mut ends = self.quorum_ends(&self.stripe, &held_until);
         match &ownership.confirmed {
@@ -183,13 +183,14 @@ impl HeldLane {
 
     /// Until when a quorum of the places of `voters` grants. Only a node that is still a holder counts,
     /// since the grant of any other does not speak for this stripe.
-    fn quorum_ends(&self, voters: &Stripe, held_until: impl Fn(NodeId) -> Instant) -> Instant {
+    fn quorum_ends(&self, voters: &Stripe, held_until: impl Fn(NodeId) -> MonoTime) -> MonoTime {
         let ends_of = |voter: Holder| match voter.node {
             node if node == self.holder.node => FOREVER,
             node if self.stripe.holders().any(|(_, it)| it.node == node) => held_until(node),
-            _ => Instant::default(),
+            _ => MonoTime::default(),
         };
-        let mut ends_by_place = [Instant::default(); (Code::MAX_K + Code::MAX_M) as usize];
+        let mut ends_by_place =
+            [MonoTime::default(); (ErasureCode::MAX_K + ErasureCode::MAX_M) as usize];
         for (place, holder) in voters.placed() {
             ends_by_place[usize::from(place)] = ends_of(holder);
         }

@@ -55,11 +55,11 @@ mod peer;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cluster::{Instant, LaneId, Map, NodeId};
-use probes::{Rare, Rule, follows_rule, reach};
+use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
+use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
 
-use self::lane::{HeldLane, Ownership};
+use self::lane::{LaneLease, OwnershipState};
 pub use self::message::{LeaseMessage, SharedEpochs};
 pub use self::peer::{MAX_LEASE, MIN_LEASE};
 use self::peer::{PeerLease, RENEWAL_INTERVAL};
@@ -74,11 +74,11 @@ pub enum LeaseMode {
 }
 
 /// The leases that one node holds, and those that it has granted.
-pub struct Leases {
+pub struct LeaseTable {
     node: NodeId,
     mode: LeaseMode,
     peers: FxHashMap<NodeId, PeerLease>,
-    lanes: FxHashMap<LaneId, HeldLane>,
+    lanes: FxHashMap<LaneId, LaneLease>,
     /// The peers that a request needs a newer grant from, and that have yet to be asked.
     peers_to_ask: BTreeSet<NodeId>,
     /// The lanes in which a request waits for a grant.
@@ -89,7 +89,7 @@ pub struct Leases {
     ready_lanes: Vec<LaneId>,
 }
 
-impl Leases {
+impl LeaseTable {
     /// The leases of a node that holds no lane yet.
     pub fn new(node: NodeId, mode: LeaseMode) -> Self {
         Self {
@@ -117,7 +117,7 @@ impl Leases {
     /// longer than a lease lasts. After a no, [`Self::poll_ready`] names the lane when it is worth
     /// asking again.
     #[inline]
-    pub fn covers(&mut self, lane: LaneId, arrived: Instant, now: Instant) -> bool {
+    pub fn covers(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
         match self.lanes.get(&lane).and_then(|held| held.ownership.as_ref()) {
             Some(ownership) if now < ownership.review_at => true,
             Some(_) => self.review(lane, arrived, now),
@@ -127,16 +127,16 @@ impl Leases {
 
     /// Whether this node owns the lane, and no earlier owner can answer a read any more.
     pub fn is_established(&self, lane: LaneId) -> bool {
-        self.lanes.get(&lane).is_some_and(HeldLane::is_established)
+        self.lanes.get(&lane).is_some_and(LaneLease::is_established)
     }
 
     /// Whether every owner of its stripe has recognized a new holder, so that it may be whole.
     pub fn is_recognized(&self, lane: LaneId) -> bool {
-        self.lanes.get(&lane).is_some_and(HeldLane::is_recognized)
+        self.lanes.get(&lane).is_some_and(LaneLease::is_recognized)
     }
 
     /// Follows a new map.
-    pub fn handle_map(&mut self, map: &Map, now: Instant) {
+    pub fn handle_map(&mut self, map: &ClusterMap, now: MonoTime) {
         let mut former_lanes = std::mem::take(&mut self.lanes);
         let mut shared = BTreeMap::<NodeId, SharedEpochs>::new();
         for (id, stripe) in map.stripes_with_ids() {
@@ -146,7 +146,7 @@ impl Leases {
                     Some(held) if held.stripe.epoch == stripe.epoch => held,
                     former => {
                         let granted_until = |node| Some(self.peers.get(&node)?.granted_until);
-                        let held = HeldLane::new(lane, holder, map, former, granted_until);
+                        let held = LaneLease::new(lane, holder, map, former, granted_until);
                         self.outbox.extend(held.revocations(now).chain(held.recognitions()));
                         held
                     }
@@ -164,14 +164,21 @@ impl Leases {
         for (node, peer) in &mut self.peers {
             peer.set_shared_epochs(shared.remove(node).unwrap_or_default());
         }
-        let is_unestablished = |held: &HeldLane| held.ownership.is_some() && !held.is_established();
+        let is_unestablished =
+            |held: &LaneLease| held.ownership.is_some() && !held.is_established();
         let unestablished = self.lanes.iter().filter(|(_, held)| is_unestablished(held));
         self.unestablished_lanes = unestablished.map(|(&lane, _)| lane).collect();
         self.ready_lanes.extend(std::mem::take(&mut self.waiting_lanes));
     }
 
     /// Takes a peer's message. `map` must include [`LeaseMessage::min_map_version`].
-    pub fn handle_message(&mut self, from: NodeId, message: LeaseMessage, map: &Map, now: Instant) {
+    pub fn handle_message(
+        &mut self,
+        from: NodeId,
+        message: LeaseMessage,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
         match message {
             LeaseMessage::Request { shared, duration_us, .. } => {
                 let grants =
@@ -184,7 +191,7 @@ impl Leases {
                 if message == LeaseMessage::Grant {
                     peer.handle_grant(now);
                 } else {
-                    reach(Rare::LeaseRefused);
+                    reach(RarePath::LeaseRefused);
                     peer.handle_refusal(map.version());
                 }
                 self.peers_to_ask.insert(from);
@@ -193,7 +200,7 @@ impl Leases {
             LeaseMessage::Revoked { lane, epoch, remaining_us, by_place } => {
                 if let Some(held) = self.lanes.get_mut(&lane).filter(|it| it.stripe.epoch == epoch)
                 {
-                    held.handle_revoked(by_place, Instant(now.0.saturating_add(remaining_us)));
+                    held.handle_revoked(by_place, MonoTime(now.0.saturating_add(remaining_us)));
                     self.wake_lanes_with_longer_leases();
                 }
             }
@@ -210,14 +217,14 @@ impl Leases {
 
     /// The lane's former owner has handed it over, and so answers no more reads. It had recognized
     /// this holder, and so had outwaited its own predecessors.
-    pub fn handle_handover(&mut self, lane: LaneId, now: Instant) {
+    pub fn handle_handover(&mut self, lane: LaneId, now: MonoTime) {
         if let Some(ownership) = self.lanes.get_mut(&lane).and_then(|it| it.ownership.as_mut()) {
             ownership.establish_by(now);
         }
     }
 
     /// Asks for the grants that are wanted, and establishes the owners whose wait is over.
-    pub fn handle_turn(&mut self, now: Instant) {
+    pub fn handle_turn(&mut self, now: MonoTime) {
         self.peers_to_ask.retain(|&node| {
             let Some(peer) = self.peers.get_mut(&node) else { return false };
             self.outbox.extend(peer.poll_request(self.mode, now).map(|request| (node, request)));
@@ -245,7 +252,7 @@ impl Leases {
     }
 
     /// When to call [`Self::handle_turn`] and poll again, if no message comes first.
-    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
         if !self.outbox.is_empty() || !self.ready_lanes.is_empty() {
             return Some(now);
         }
@@ -253,12 +260,12 @@ impl Leases {
         let asking = (!self.peers_to_ask.is_empty()).then(|| now + Duration::from_micros(1));
         let owners =
             self.unestablished_lanes.iter().filter_map(|it| self.lanes[it].ownership.as_ref());
-        owners.filter_map(Ownership::established_at).chain(asking).min()
+        owners.filter_map(OwnershipState::established_at).chain(asking).min()
     }
 
     /// Counts a lane's grants afresh, and asks for those that are too old.
     #[cold]
-    fn review(&mut self, lane: LaneId, arrived: Instant, now: Instant) -> bool {
+    fn review(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
         let held = self.lanes.get_mut(&lane).expect("the caller has found it");
         for (_, holder) in held.stripe.holders() {
             if self
@@ -275,7 +282,7 @@ impl Leases {
             return false;
         }
         if ownership.lease_ends <= arrived && follows_rule(Rule::LeaseNeeded) {
-            reach(Rare::LeaseAwaited);
+            reach(RarePath::LeaseAwaited);
             self.waiting_lanes.insert(lane);
             return false;
         }

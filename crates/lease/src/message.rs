@@ -1,6 +1,6 @@
 //! What nodes say to each other about leases. A link delivers these once, and in order.
 
-use cluster::{LaneId, StripeId, Version};
+use cluster::{LaneId, MapVersion, StripeId};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -15,21 +15,21 @@ pub enum LeaseMessage {
         /// How long the sender will use the grant, counted from before it sent this.
         duration_us: u32,
         /// The sender's map, if its last request was refused: the receiver may be the one behind.
-        min_map_version: Option<Version>,
+        min_map_version: Option<MapVersion>,
     },
     /// Grants the request.
     Grant,
     /// Refuses the request, because the two nodes differ on a stripe.
     Refusal {
         /// The sender's map, for the receiver to catch up with.
-        map_version: Version,
+        map_version: MapVersion,
     },
     /// Tells an owner that the sender, a whole holder, is in this epoch, and so grants nothing more to the lane's earlier owners.
     Revoked {
         /// The receiver's lane.
         lane: LaneId,
         /// The stripe's epoch at the sender. The message counts in that epoch only.
-        epoch: Version,
+        epoch: MapVersion,
         /// How long the sender's last grant to an earlier owner may still be used.
         remaining_us: u64,
         /// The place that the sender holds.
@@ -40,9 +40,9 @@ pub enum LeaseMessage {
         /// The receiver's lane.
         lane: LaneId,
         /// The stripe's epoch at the sender.
-        epoch: Version,
+        epoch: MapVersion,
         /// The receiver's incarnation.
-        incarnation: Version,
+        incarnation: MapVersion,
         /// The place that the sender owns.
         by_place: u8,
     },
@@ -50,7 +50,7 @@ pub enum LeaseMessage {
 
 impl LeaseMessage {
     /// The version that the receiver's map must include before it acts on this.
-    pub fn min_map_version(&self) -> Option<Version> {
+    pub fn min_map_version(&self) -> Option<MapVersion> {
         match *self {
             Self::Request { min_map_version, .. } => min_map_version,
             Self::Grant => None,
@@ -71,7 +71,7 @@ pub struct SharedEpochs(u64);
 
 impl SharedEpochs {
     /// Adds a stripe. Both nodes add theirs in the order of the map.
-    pub(crate) fn add(&mut self, stripe: StripeId, epoch: Version) {
+    pub(crate) fn add(&mut self, stripe: StripeId, epoch: MapVersion) {
         let words = [self.0, stripe.0.into(), epoch.0].map(u64::to_le_bytes);
         self.0 = XxHash3_64::oneshot(words.as_flattened());
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, Version};
+use cluster::{MapVersion, MonoTime};
 use probes::{Rule, follows_rule};
 
 use crate::{LeaseMessage, LeaseMode, SharedEpochs};
@@ -21,21 +21,21 @@ const _: () = assert!(MIN_LEASE.as_millis() >= 3 * RENEWAL_INTERVAL.as_millis())
 pub struct PeerLease {
     shared: SharedEpochs,
     /// Until when the peer may be using a grant of ours.
-    pub granted_until: Instant,
+    pub granted_until: MonoTime,
     /// Until when we may use its grant. Always of the present `shared`.
-    pub held_until: Instant,
+    pub held_until: MonoTime,
     outstanding: Option<OutstandingRequest>,
     /// The next grant must last beyond this.
-    wanted_beyond: Option<Instant>,
+    wanted_beyond: Option<MonoTime>,
     /// Our map's version when the peer refused the last request.
-    refused_at: Option<Version>,
+    refused_at: Option<MapVersion>,
     round_trip: Duration,
 }
 
 #[derive(Clone, Copy)]
 struct OutstandingRequest {
     shared: SharedEpochs,
-    sent_at: Instant,
+    sent_at: MonoTime,
     duration: Duration,
 }
 
@@ -43,7 +43,7 @@ impl PeerLease {
     /// A grant speaks for the epochs that it was asked with, so it is dropped when those change.
     pub fn set_shared_epochs(&mut self, shared: SharedEpochs) {
         if std::mem::replace(&mut self.shared, shared) != shared {
-            (self.held_until, self.wanted_beyond) = (Instant::default(), None);
+            (self.held_until, self.wanted_beyond) = (MonoTime::default(), None);
         }
     }
 
@@ -52,7 +52,7 @@ impl PeerLease {
     /// The peer's clock may run a seventh slower than ours, so we remember the grant for a sixth
     /// longer than it asked. A successor that is told what remains needs no further margin: its
     /// clock, too, is at most a sixth faster than the peer's.
-    pub fn grant(&mut self, shared: SharedEpochs, duration_us: u32, now: Instant) -> bool {
+    pub fn grant(&mut self, shared: SharedEpochs, duration_us: u32, now: MonoTime) -> bool {
         let agrees = shared == self.shared || !follows_rule(Rule::LeaseSameEpoch);
         if agrees {
             self.granted_until =
@@ -62,7 +62,7 @@ impl PeerLease {
     }
 
     /// Notes what a client's request needs of this peer, and tells whether that takes a new grant.
-    pub fn want(&mut self, mode: LeaseMode, arrived: Instant, now: Instant) -> bool {
+    pub fn want(&mut self, mode: LeaseMode, arrived: MonoTime, now: MonoTime) -> bool {
         let is_old = self.held_until + RENEWAL_INTERVAL < now + self.duration(mode);
         let is_wanted = self.held_until <= arrived || is_old && mode == LeaseMode::Timed;
         if is_wanted {
@@ -75,7 +75,7 @@ impl PeerLease {
         self.wanted_beyond.is_some() && self.outstanding.is_none()
     }
 
-    pub fn poll_request(&mut self, mode: LeaseMode, now: Instant) -> Option<LeaseMessage> {
+    pub fn poll_request(&mut self, mode: LeaseMode, now: MonoTime) -> Option<LeaseMessage> {
         let (shared, duration) = (self.shared, self.duration(mode));
         if !self.needs_request() || duration.is_zero() && self.wanted_beyond >= Some(now) {
             return None;
@@ -87,7 +87,7 @@ impl PeerLease {
 
     /// A grant runs from the moment of asking, so the time that it spent on its way counts against
     /// it. [lease-from-request]
-    pub fn handle_grant(&mut self, now: Instant) {
+    pub fn handle_grant(&mut self, now: MonoTime) {
         let Some(request) = self.outstanding.take() else { return };
         self.round_trip = now - request.sent_at;
         if request.shared == self.shared {
@@ -99,7 +99,7 @@ impl PeerLease {
 
     /// Our map, at `version`, has caught up with the peer's. The next request has the peer do the
     /// same, so that both then agree.
-    pub fn handle_refusal(&mut self, version: Version) {
+    pub fn handle_refusal(&mut self, version: MapVersion) {
         (self.outstanding, self.refused_at) = (None, Some(version));
     }
 

@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::ops::Deref;
 use std::rc::Rc;
 
-use crate::Host;
+use crate::ScriptHost;
 use crate::value::LuaString;
 
 /// The longest string. Copying or hashing one cannot be interrupted, nor can reading one token of
@@ -23,7 +23,7 @@ const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
 /// An end that the script cannot catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stop {
+pub enum StopReason {
     /// The host ended the script, and knows why.
     Host,
     /// The script wanted more memory than it may have, or too long a string.
@@ -31,79 +31,79 @@ pub enum Stop {
 }
 
 /// What a run holds. Reservations share it with their budget.
-struct Holdings {
+struct HeldMemory {
     free_bytes: Cell<usize>,
     blocks: Cell<usize>,
 }
 
-pub struct Budget<'a> {
-    pub host: &'a mut dyn Host,
+pub struct RunBudget<'a> {
+    pub host: &'a mut dyn ScriptHost,
     unreported_steps: usize,
-    holdings: Rc<Holdings>,
+    holdings: Rc<HeldMemory>,
 }
 
 /// Memory that is given back to its budget when this is dropped.
-pub struct Reservation {
-    holdings: Rc<Holdings>,
+pub struct MemoryReservation {
+    holdings: Rc<HeldMemory>,
     bytes: usize,
 }
 
-impl Drop for Reservation {
+impl Drop for MemoryReservation {
     fn drop(&mut self) {
         self.holdings.free_bytes.update(|free| free + self.bytes);
         self.holdings.blocks.update(|blocks| blocks - 1);
     }
 }
 
-impl<'a> Budget<'a> {
-    pub fn new(host: &'a mut dyn Host, memory_bytes: usize) -> Self {
-        let holdings = Holdings { free_bytes: Cell::new(memory_bytes), blocks: Cell::new(0) };
+impl<'a> RunBudget<'a> {
+    pub fn new(host: &'a mut dyn ScriptHost, memory_bytes: usize) -> Self {
+        let holdings = HeldMemory { free_bytes: Cell::new(memory_bytes), blocks: Cell::new(0) };
         Self { host, unreported_steps: 0, holdings: Rc::new(holdings) }
     }
 
     #[inline]
-    pub fn spend(&mut self, steps: usize) -> Result<(), Stop> {
+    pub fn spend(&mut self, steps: usize) -> Result<(), StopReason> {
         self.unreported_steps += steps;
         if self.unreported_steps < STEPS_PER_BATCH { Ok(()) } else { self.settle() }
     }
 
     /// Pays for one fast pass over this many bytes.
     #[inline]
-    pub fn spend_on_bytes(&mut self, bytes: usize) -> Result<(), Stop> {
+    pub fn spend_on_bytes(&mut self, bytes: usize) -> Result<(), StopReason> {
         self.spend(1 + bytes / BYTES_PER_STEP)
     }
 
     /// Reports the steps that the host has not yet heard of.
     #[cold]
-    pub fn settle(&mut self) -> Result<(), Stop> {
+    pub fn settle(&mut self) -> Result<(), StopReason> {
         self.host.reserve_cleanup(self.holdings.blocks.get());
         self.host.charge(std::mem::take(&mut self.unreported_steps))
     }
 
     /// Pays for a block that stays until the end of the run.
-    pub fn allocate(&mut self, bytes: usize) -> Result<(), Stop> {
+    pub fn allocate(&mut self, bytes: usize) -> Result<(), StopReason> {
         let free = self.holdings.free_bytes.get().checked_sub(bytes + ALLOCATION_OVERHEAD_BYTES);
-        self.holdings.free_bytes.set(free.ok_or(Stop::OutOfMemory)?);
+        self.holdings.free_bytes.set(free.ok_or(StopReason::OutOfMemory)?);
         self.holdings.blocks.update(|blocks| blocks + 1);
         self.spend(STEPS_PER_ALLOCATION + bytes / BYTES_PER_STEP)
     }
 
     /// Pays for making such a block larger. While it moves, the old one must fit as well.
-    pub fn grow(&mut self, bytes: usize, added_bytes: usize) -> Result<(), Stop> {
+    pub fn grow(&mut self, bytes: usize, added_bytes: usize) -> Result<(), StopReason> {
         self.allocate(added_bytes)?;
-        if bytes > self.holdings.free_bytes.get() { Err(Stop::OutOfMemory) } else { Ok(()) }
+        if bytes > self.holdings.free_bytes.get() { Err(StopReason::OutOfMemory) } else { Ok(()) }
     }
 
     /// Pays for a block that may go sooner.
-    pub fn reserve(&mut self, bytes: usize) -> Result<Reservation, Stop> {
+    pub fn reserve(&mut self, bytes: usize) -> Result<MemoryReservation, StopReason> {
         self.allocate(bytes)?;
         let bytes = bytes + ALLOCATION_OVERHEAD_BYTES;
-        Ok(Reservation { holdings: self.holdings.clone(), bytes })
+        Ok(MemoryReservation { holdings: self.holdings.clone(), bytes })
     }
 
     /// Adds to a vector that stays until the end of the run, and pays whenever it has to grow.
     #[inline]
-    pub fn push<T>(&mut self, items: &mut Vec<T>, item: T) -> Result<(), Stop> {
+    pub fn push<T>(&mut self, items: &mut Vec<T>, item: T) -> Result<(), StopReason> {
         if items.len() == items.capacity() {
             let added = items.len().max(4);
             self.grow(size_of_val(&items[..]), added * size_of::<T>())?;
@@ -114,36 +114,40 @@ impl<'a> Budget<'a> {
     }
 
     /// A string with a copy of these bytes.
-    pub fn string(&mut self, bytes: impl AsRef<[u8]>) -> Result<LuaString, Stop> {
+    pub fn string(&mut self, bytes: impl AsRef<[u8]>) -> Result<LuaString, StopReason> {
         let bytes = bytes.as_ref();
-        let mut buffer = Buffer::with_capacity(bytes.len(), self)?;
+        let mut buffer = StringBuilder::with_capacity(bytes.len(), self)?;
         buffer.bytes.extend_from_slice(bytes);
         Ok(buffer.finish())
     }
 }
 
 /// A string that is being built. Its whole capacity is paid for.
-pub struct Buffer {
+pub struct StringBuilder {
     bytes: Vec<u8>,
-    reservation: Reservation,
+    reservation: MemoryReservation,
 }
 
-impl Buffer {
+impl StringBuilder {
     /// A buffer for a string whose length is not known.
-    pub fn new(budget: &mut Budget<'_>) -> Result<Self, Stop> {
+    pub fn new(budget: &mut RunBudget<'_>) -> Result<Self, StopReason> {
         Self::with_capacity(32, budget)
     }
 
-    pub fn with_capacity(bytes: usize, budget: &mut Budget<'_>) -> Result<Self, Stop> {
+    pub fn with_capacity(bytes: usize, budget: &mut RunBudget<'_>) -> Result<Self, StopReason> {
         if bytes > MAX_STRING_BYTES {
-            return Err(Stop::OutOfMemory);
+            return Err(StopReason::OutOfMemory);
         }
         let reservation = budget.reserve(bytes + LuaString::OVERHEAD_BYTES)?;
         Ok(Self { bytes: Vec::with_capacity(bytes), reservation })
     }
 
     #[inline]
-    pub fn append(&mut self, bytes: impl AsRef<[u8]>, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    pub fn append(
+        &mut self,
+        bytes: impl AsRef<[u8]>,
+        budget: &mut RunBudget<'_>,
+    ) -> Result<(), StopReason> {
         let bytes = bytes.as_ref();
         self.make_room(bytes.len(), budget)?;
         self.bytes.extend_from_slice(bytes);
@@ -151,14 +155,18 @@ impl Buffer {
     }
 
     /// Appends a copy of the buffer's own first bytes.
-    pub fn append_prefix(&mut self, length: usize, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    pub fn append_prefix(
+        &mut self,
+        length: usize,
+        budget: &mut RunBudget<'_>,
+    ) -> Result<(), StopReason> {
         self.make_room(length, budget)?;
         self.bytes.extend_from_within(..length);
         Ok(())
     }
 
     #[inline]
-    fn make_room(&mut self, added: usize, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    fn make_room(&mut self, added: usize, budget: &mut RunBudget<'_>) -> Result<(), StopReason> {
         let needed = self.bytes.len() + added;
         if needed > self.bytes.capacity() {
             let capacity = (2 * self.bytes.capacity()).min(MAX_STRING_BYTES).max(needed);
@@ -178,7 +186,7 @@ impl Buffer {
     }
 }
 
-impl Deref for Buffer {
+impl Deref for StringBuilder {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {

@@ -8,14 +8,14 @@
 use crate::value::{LuaString, Value};
 
 /// A place on the stack, counted from the running function's first local.
-pub type Slot = u8;
-/// An index into [`Script::constants`].
+pub type StackSlot = u8;
+/// An index into [`CompiledScript::constants`].
 pub type ConstantId = u32;
 /// An index into [`Function::instructions`].
-pub type Address = u32;
+pub type InstructionIndex = u32;
 
 /// A compiled script. Running it does not change it.
-pub struct Script {
+pub struct CompiledScript {
     /// Each function comes after those within it, so the script's own body is the last.
     pub(crate) functions: Box<[Function]>,
     pub(crate) constants: Box<[Value]>,
@@ -29,22 +29,22 @@ pub struct Function {
     /// The operands that have a name, in the order of their instructions.
     pub operand_names: Vec<OperandName>,
     /// Where each upvalue is found when a closure is made.
-    pub captures: Vec<Capture>,
-    pub parameters: Slot,
+    pub captures: Vec<UpvalueSource>,
+    pub parameters: StackSlot,
     pub is_vararg: bool,
 }
 
 /// A variable of the enclosing function.
 #[derive(Clone, Copy)]
-pub enum Capture {
-    Local(Slot),
+pub enum UpvalueSource {
+    Local(StackSlot),
     Upvalue(u8),
 }
 
 /// What an error calls an operand, as in "attempt to index local 't'".
 #[derive(Clone, Copy)]
 pub struct OperandName {
-    pub address: Address,
+    pub address: InstructionIndex,
     pub operand: u8,
     pub variable: Variable,
 }
@@ -66,7 +66,7 @@ pub enum VariableKind {
 
 /// How many results a call or `...` leaves on the stack.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Results {
+pub enum ResultCount {
     One,
     All,
 }
@@ -97,14 +97,14 @@ pub enum Instruction {
     Nil,
     Boolean(bool),
     Constant(ConstantId),
-    Vararg(Results),
+    Vararg(ResultCount),
     /// Makes a closure of the function with this index.
     Closure(u32),
     /// Sets the stack's height, adding `nil` or dropping values and closing their upvalues.
-    Resize(Slot),
+    Resize(StackSlot),
 
-    GetLocal(Slot),
-    SetLocal(Slot),
+    GetLocal(StackSlot),
+    SetLocal(StackSlot),
     GetUpvalue(u8),
     SetUpvalue(u8),
     GetGlobal(ConstantId),
@@ -115,13 +115,13 @@ pub enum Instruction {
     /// Replaces an object by its method and itself.
     GetMethod(ConstantId),
     /// Pops a value. The table is in this slot and the key in the next, and they stay.
-    SetIndex(Slot),
+    SetIndex(StackSlot),
 
     NewTable,
     /// Pops a key and a value into the table in this slot.
-    AddEntry(Slot),
+    AddEntry(StackSlot),
     /// Pops everything above the table in this slot into its array, from this index on.
-    AddItems(Slot, u32),
+    AddItems(StackSlot, u32),
 
     Arithmetic(Arithmetic),
     Compare(Comparison),
@@ -131,27 +131,27 @@ pub enum Instruction {
     Not,
     Length,
 
-    Jump(Address),
-    JumpIfFalse(Address),
-    JumpIfNil(Address),
+    Jump(InstructionIndex),
+    JumpIfFalse(InstructionIndex),
+    JumpIfNil(InstructionIndex),
     /// Jumps if the top is false, and leaves it. Otherwise pops it.
-    And(Address),
+    And(InstructionIndex),
     /// Jumps if the top is true, and leaves it. Otherwise pops it.
-    Or(Address),
+    Or(InstructionIndex),
     /// Checks the counter, limit and step of a numeric `for`, which stay on the stack.
     ForPrepare,
     /// Advances the counter and pushes a copy, or jumps if it has passed the limit.
-    ForNext(Address),
+    ForNext(InstructionIndex),
 
     /// Calls the function in this slot with everything above it.
-    Call(Slot, Results),
+    Call(StackSlot, ResultCount),
     /// Likewise, but a Lua function takes over the frame. A `Return` follows, for other functions.
-    TailCall(Slot),
+    TailCall(StackSlot),
     /// Returns everything from this slot up.
-    Return(Slot),
+    Return(StackSlot),
 }
 
-impl Script {
+impl CompiledScript {
     /// The memory that the script takes.
     pub fn held_bytes(&self) -> usize {
         fn block<T>(items: &Vec<T>) -> usize {
@@ -172,7 +172,7 @@ impl Script {
 }
 
 impl Function {
-    pub fn operand_name(&self, address: Address, operand: u8) -> Option<Variable> {
+    pub fn operand_name(&self, address: InstructionIndex, operand: u8) -> Option<Variable> {
         let names = &self.operand_names;
         let found =
             names.binary_search_by_key(&(address, operand), |name| (name.address, name.operand));

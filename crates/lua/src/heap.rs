@@ -1,6 +1,6 @@
 //! The tables of one run, and the conversions between values that need its budget.
 
-use crate::budget::{Budget, Stop};
+use crate::budget::{RunBudget, StopReason};
 use crate::library::Library;
 use crate::number;
 use crate::table::Table;
@@ -8,15 +8,15 @@ use crate::value::{ClosureId, LuaString, TableId, Value};
 
 /// The library's tables have the first ids, and are only borrowed, so no script can change them.
 /// The run's own follow, starting with its globals, which are read-only too.
-pub struct Heap<'a> {
-    pub budget: Budget<'a>,
+pub struct TableHeap<'a> {
+    pub budget: RunBudget<'a>,
     pub library: &'a Library,
     tables: Vec<Table>,
 }
 
-impl<'a> Heap<'a> {
+impl<'a> TableHeap<'a> {
     /// A heap whose globals are those of the library, `_G`, and empty `KEYS` and `ARGV`.
-    pub fn new(library: &'a Library, budget: Budget<'a>) -> Result<Self, Stop> {
+    pub fn new(library: &'a Library, budget: RunBudget<'a>) -> Result<Self, StopReason> {
         let mut heap = Self { budget, library, tables: Vec::new() };
         for table in [library.globals.clone(), Table::default(), Table::default()] {
             heap.budget.push(&mut heap.tables, table)?;
@@ -31,18 +31,18 @@ impl<'a> Heap<'a> {
 
     /// A table, with the budget that reading it needs.
     #[inline]
-    pub fn read(&mut self, id: TableId) -> (&Table, &mut Budget<'a>) {
+    pub fn read(&mut self, id: TableId) -> (&Table, &mut RunBudget<'a>) {
         (find(self.library, &self.tables, id), &mut self.budget)
     }
 
     /// A table, with the budget that changing it needs, unless it is read-only.
     #[inline]
-    pub fn write(&mut self, id: TableId) -> Option<(&mut Table, &mut Budget<'a>)> {
+    pub fn write(&mut self, id: TableId) -> Option<(&mut Table, &mut RunBudget<'a>)> {
         let index = id.0.checked_sub(Library::GLOBALS.0).filter(|index| *index > 0)?;
         Some((&mut self.tables[index], &mut self.budget))
     }
 
-    pub fn add_table(&mut self, table: Table) -> Result<TableId, Stop> {
+    pub fn add_table(&mut self, table: Table) -> Result<TableId, StopReason> {
         let id = TableId(Library::GLOBALS.0 + self.tables.len());
         self.budget.spend(8)?;
         self.budget.push(&mut self.tables, table)?;
@@ -50,7 +50,11 @@ impl<'a> Heap<'a> {
     }
 
     /// `{name = value}`, which is how a script sees a status, an error or a map.
-    pub fn single_field(&mut self, name: &str, value: impl Into<Value>) -> Result<Value, Stop> {
+    pub fn single_field(
+        &mut self,
+        name: &str,
+        value: impl Into<Value>,
+    ) -> Result<Value, StopReason> {
         let mut table = Table::default();
         table.set(self.budget.string(name)?.into(), value.into(), &mut self.budget)?;
         self.add_table(table).map(Value::Table)
@@ -58,7 +62,7 @@ impl<'a> Heap<'a> {
 
     /// `rawget`.
     #[inline]
-    pub fn get(&mut self, id: TableId, key: &Value) -> Result<Value, Stop> {
+    pub fn get(&mut self, id: TableId, key: &Value) -> Result<Value, StopReason> {
         let (table, budget) = self.read(id);
         table.get(key, budget)
     }
@@ -68,14 +72,14 @@ impl<'a> Heap<'a> {
         &mut self,
         id: TableId,
         position: &mut usize,
-    ) -> Result<Option<(Value, Value)>, Stop> {
+    ) -> Result<Option<(Value, Value)>, StopReason> {
         let (table, budget) = self.read(id);
         table.advance(position, budget)
     }
 
     /// The field of a value's metatable for an event, such as `__index`, or else `nil`.
     #[inline]
-    pub fn metamethod(&mut self, value: &Value, event: &'static str) -> Result<Value, Stop> {
+    pub fn metamethod(&mut self, value: &Value, event: &'static str) -> Result<Value, StopReason> {
         let Value::Table(id) = value else { return Ok(Value::Nil) };
         let Some(metatable) = self.table(*id).metatable else { return Ok(Value::Nil) };
         self.budget.spend(6)?;
@@ -84,7 +88,7 @@ impl<'a> Heap<'a> {
 
     /// A number, or a string that spells one.
     #[inline]
-    pub fn coerce_to_number(&mut self, value: &Value) -> Result<Option<f64>, Stop> {
+    pub fn coerce_to_number(&mut self, value: &Value) -> Result<Option<f64>, StopReason> {
         match value {
             Value::Number(number) => Ok(Some(*number)),
             Value::String(text) => {
@@ -96,12 +100,12 @@ impl<'a> Heap<'a> {
     }
 
     /// A string, or a number spelled as one.
-    pub fn coerce_to_string(&mut self, value: &Value) -> Result<Option<LuaString>, Stop> {
+    pub fn coerce_to_string(&mut self, value: &Value) -> Result<Option<LuaString>, StopReason> {
         value.is_text().then(|| self.display(value)).transpose()
     }
 
     /// `tostring`, without metamethods. Tables and functions show an id, and never an address.
-    pub fn display(&mut self, value: &Value) -> Result<LuaString, Stop> {
+    pub fn display(&mut self, value: &Value) -> Result<LuaString, StopReason> {
         let text = match value {
             Value::String(text) => return Ok(text.clone()),
             Value::Number(number) => number::spell(*number, 14, &mut self.budget)?,

@@ -25,12 +25,12 @@ mod table;
 mod value;
 mod vm;
 
-pub use budget::{MAX_STRING_BYTES, Stop};
-pub use code::Script;
+pub use budget::{MAX_STRING_BYTES, StopReason};
+pub use code::CompiledScript;
 pub use library::Library;
-use resp::{Args, Protocol, Writer};
+use resp::{ReplyWriter, RequestArgs, RespVersion};
 
-use crate::budget::Budget;
+use crate::budget::RunBudget;
 use crate::value::Value;
 use crate::vm::{Unwind, Vm};
 
@@ -39,23 +39,27 @@ pub const CHUNK_NAME: &str = "user_script";
 const MAX_ERROR_BYTES: usize = 64 << 10;
 
 /// What a script needs from the request that runs it.
-pub trait Host {
+pub trait ScriptHost {
     /// Counts work that is about to be done. A step is one simple instruction: a few nanoseconds.
-    fn charge(&mut self, steps: usize) -> Result<(), Stop>;
+    fn charge(&mut self, steps: usize) -> Result<(), StopReason>;
 
     /// Says how many blocks the run holds now. Freeing them at its end cannot be interrupted.
     fn reserve_cleanup(&mut self, blocks: usize);
 
     /// Runs a command for the script, and returns its reply, or its error, in this protocol.
-    fn call(&mut self, command: Args<'_>, protocol: Protocol) -> Result<Vec<u8>, Stop>;
+    fn call(
+        &mut self,
+        command: RequestArgs<'_>,
+        protocol: RespVersion,
+    ) -> Result<Vec<u8>, StopReason>;
 
     /// Where the script's result goes.
-    fn reply(&mut self) -> Writer<'_>;
+    fn reply(&mut self) -> ReplyWriter<'_>;
 }
 
 /// Why a script did not compile, or did not return.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Error {
+pub enum ScriptError {
     /// An error of the script's own.
     Script {
         /// What went wrong. For a run, it starts with a code such as `ERR`.
@@ -64,11 +68,11 @@ pub enum Error {
         line: Option<u32>,
     },
     /// The script was ended, and part of its result may have been written.
-    Stopped(Stop),
+    Stopped(StopReason),
 }
 
-impl From<Stop> for Error {
-    fn from(stop: Stop) -> Self {
+impl From<StopReason> for ScriptError {
+    fn from(stop: StopReason) -> Self {
         Self::Stopped(stop)
     }
 }
@@ -77,7 +81,7 @@ impl From<Stop> for Error {
 #[derive(Clone, Copy)]
 pub struct Invocation<'a> {
     /// `KEYS`, then `ARGV`.
-    pub words: Args<'a>,
+    pub words: RequestArgs<'a>,
     /// How many of the words are `KEYS`.
     pub keys: usize,
     /// For `math.random`.
@@ -86,9 +90,9 @@ pub struct Invocation<'a> {
     pub memory_bytes: usize,
 }
 
-impl Script {
+impl CompiledScript {
     /// Compiles the text of a script. There is no way to load instructions from outside.
-    pub fn compile(text: &[u8], host: &mut dyn Host) -> Result<Self, Error> {
+    pub fn compile(text: &[u8], host: &mut dyn ScriptHost) -> Result<Self, ScriptError> {
         compiler::compile(text, host)
     }
 
@@ -97,15 +101,16 @@ impl Script {
         &self,
         library: &Library,
         invocation: Invocation<'_>,
-        host: &mut dyn Host,
-    ) -> Result<(), Error> {
-        let budget = Budget::new(host, invocation.memory_bytes);
+        host: &mut dyn ScriptHost,
+    ) -> Result<(), ScriptError> {
+        let budget = RunBudget::new(host, invocation.memory_bytes);
         let mut vm = Vm::new(self, library, budget, invocation)?;
         let outcome = match vm.run_main() {
             Ok(result) => Ok(reply::write(&mut vm.heap, &result, vm.protocol)?),
-            Err(Unwind::Raised(error)) => {
-                Err(Error::Script { message: describe(&mut vm, &error)?, line: vm.current_line() })
-            }
+            Err(Unwind::Raised(error)) => Err(ScriptError::Script {
+                message: describe(&mut vm, &error)?,
+                line: vm.current_line(),
+            }),
             Err(Unwind::Stopped(stop)) => return Err(stop.into()),
         };
         vm.heap.budget.settle()?;
@@ -114,7 +119,7 @@ impl Script {
 }
 
 /// The text of an error that the script did not catch. A table's `err` already starts with a code.
-fn describe(vm: &mut Vm<'_>, error: &Value) -> Result<String, Stop> {
+fn describe(vm: &mut Vm<'_>, error: &Value) -> Result<String, StopReason> {
     let (prefix, text) = match error {
         Value::Table(table) => match vm.heap.table(*table).field("err") {
             Value::String(text) => ("", text.clone()),

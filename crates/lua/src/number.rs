@@ -1,6 +1,6 @@
 //! Lua's numbers, read and written as the C of Redis does.
 
-use crate::budget::{Budget, Stop};
+use crate::budget::{RunBudget, StopReason};
 
 /// Parsing cannot be interrupted, so a longer text is not taken for a number.
 const MAX_NUMBER_BYTES: usize = 64 << 10;
@@ -53,13 +53,17 @@ pub fn parse_in_base(text: &[u8], base: u32) -> Option<f64> {
 
 /// Pays for printing `value` with this many digits. That takes arithmetic on long integers, whose
 /// length follows the exponent.
-pub fn pay_for_digits(value: f64, digits: usize, budget: &mut Budget<'_>) -> Result<(), Stop> {
+pub fn pay_for_digits(
+    value: f64,
+    digits: usize,
+    budget: &mut RunBudget<'_>,
+) -> Result<(), StopReason> {
     let exponent = if value.is_normal() { value.abs().log10().abs() as usize } else { 0 };
     budget.spend((4 + digits + exponent) * (4 + exponent / 16))
 }
 
 /// `%g` with this many significant digits, which must be at least one.
-pub fn spell(value: f64, digits: usize, budget: &mut Budget<'_>) -> Result<String, Stop> {
+pub fn spell(value: f64, digits: usize, budget: &mut RunBudget<'_>) -> Result<String, StopReason> {
     if digits >= 14 && value.fract() == 0.0 && (1.0..1e14).contains(&value.abs()) {
         budget.spend(8)?;
         return Ok(itoa::Buffer::new().format(value as i64).to_owned());

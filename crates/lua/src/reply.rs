@@ -1,9 +1,9 @@
 //! Replies to Lua values and back, by Redis's rules.
 
-use resp::{Protocol, Writer};
+use resp::{ReplyWriter, RespVersion};
 
-use crate::budget::Stop;
-use crate::heap::Heap;
+use crate::budget::StopReason;
+use crate::heap::TableHeap;
 use crate::number;
 use crate::table::Table;
 use crate::value::{TableId, Value};
@@ -16,7 +16,7 @@ const FRAMING_BYTES: usize = 16;
 
 /// Takes one reply of the host's from the start of `bytes`. It is converted as it is read, and not
 /// parsed first, so that a long one can be stopped at any element.
-pub fn read(heap: &mut Heap<'_>, bytes: &mut &[u8]) -> Result<Value, Stop> {
+pub fn read(heap: &mut TableHeap<'_>, bytes: &mut &[u8]) -> Result<Value, StopReason> {
     heap.budget.spend(STEPS_PER_VALUE)?;
     let end = memchr::memchr(b'\r', bytes).expect("the host writes whole replies");
     let (kind, line) = (bytes[0], &bytes[1..end]);
@@ -59,7 +59,11 @@ pub fn read(heap: &mut Heap<'_>, bytes: &mut &[u8]) -> Result<Value, Stop> {
 }
 
 /// Writes what a script returned to the host's reply.
-pub fn write(heap: &mut Heap<'_>, value: &Value, protocol: Protocol) -> Result<(), Stop> {
+pub fn write(
+    heap: &mut TableHeap<'_>,
+    value: &Value,
+    protocol: RespVersion,
+) -> Result<(), StopReason> {
     ResultWriter { heap, protocol }.value(value, 0)
 }
 
@@ -67,25 +71,27 @@ pub fn write(heap: &mut Heap<'_>, value: &Value, protocol: Protocol) -> Result<(
 /// members of a table and writing them. Values can share parts, so a reply can be far larger than
 /// they are: it counts as the script's memory too.
 struct ResultWriter<'h, 'a> {
-    heap: &'h mut Heap<'a>,
+    heap: &'h mut TableHeap<'a>,
     /// The script's protocol.
-    protocol: Protocol,
+    protocol: RespVersion,
 }
 
 impl ResultWriter<'_, '_> {
-    fn reply(&mut self, text_bytes: usize) -> Result<Writer<'_>, Stop> {
+    fn reply(&mut self, text_bytes: usize) -> Result<ReplyWriter<'_>, StopReason> {
         // The host's buffer grows by doubling.
         self.heap.budget.allocate(2 * (FRAMING_BYTES + text_bytes))?;
         Ok(self.heap.budget.host.reply())
     }
 
-    fn value(&mut self, value: &Value, depth: usize) -> Result<(), Stop> {
+    fn value(&mut self, value: &Value, depth: usize) -> Result<(), StopReason> {
         let protocol = self.protocol;
         match value {
             _ if depth > MAX_DEPTH => self.reply(0)?.error("ERR reached lua stack limit"),
             Value::String(text) => self.reply(text.len())?.bulk(text),
             Value::Number(value) => self.reply(0)?.integer(number::truncate(*value)),
-            Value::Boolean(truth) if protocol == Protocol::Resp3 => self.reply(0)?.boolean(*truth),
+            Value::Boolean(truth) if protocol == RespVersion::Resp3 => {
+                self.reply(0)?.boolean(*truth)
+            }
             Value::Boolean(true) => self.reply(0)?.integer(1),
             Value::Table(table) => self.table(*table, depth + 1)?,
             _ => self.reply(0)?.null(),
@@ -93,7 +99,7 @@ impl ResultWriter<'_, '_> {
         Ok(())
     }
 
-    fn table(&mut self, id: TableId, depth: usize) -> Result<(), Stop> {
+    fn table(&mut self, id: TableId, depth: usize) -> Result<(), StopReason> {
         self.heap.budget.spend(4 * STEPS_PER_VALUE)?;
         let table = self.heap.table(id);
         match ["err", "ok", "double", "map", "set"].map(|name| table.field(name).clone()) {
@@ -130,7 +136,7 @@ impl ResultWriter<'_, '_> {
         Ok(())
     }
 
-    fn count_entries(&mut self, table: TableId) -> Result<usize, Stop> {
+    fn count_entries(&mut self, table: TableId) -> Result<usize, StopReason> {
         let (mut position, mut count) = (0, 0);
         while self.heap.advance(table, &mut position)?.is_some() {
             count += 1;

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use indexmap::{Equivalent, IndexMap};
 use rustc_hash::FxBuildHasher;
 
-use crate::budget::{Budget, Stop};
+use crate::budget::{RunBudget, StopReason};
 use crate::value::{TableId, Value, keyed_hash};
 
 /// An entry's key, value and hash, and its share of the index.
@@ -27,7 +27,7 @@ pub struct Table {
 }
 
 /// The outcome of [`Table::next`].
-pub enum Next {
+pub enum NextEntry {
     Entry(Value, Value),
     End,
     UnknownKey,
@@ -40,7 +40,7 @@ impl Table {
     }
 
     #[inline]
-    pub fn get(&self, key: &Value, budget: &mut Budget<'_>) -> Result<Value, Stop> {
+    pub fn get(&self, key: &Value, budget: &mut RunBudget<'_>) -> Result<Value, StopReason> {
         if let Some(index) = self.array_index(key) {
             return Ok(self.array[index].clone());
         }
@@ -60,7 +60,12 @@ impl Table {
 
     /// `key` must be neither `nil` nor NaN.
     #[inline]
-    pub fn set(&mut self, key: Value, value: Value, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    pub fn set(
+        &mut self,
+        key: Value,
+        value: Value,
+        budget: &mut RunBudget<'_>,
+    ) -> Result<(), StopReason> {
         if let Some(index) = self.array_index(&key) {
             self.array[index] = value;
             return Ok(());
@@ -86,8 +91,8 @@ impl Table {
         &mut self,
         index: usize,
         value: Value,
-        budget: &mut Budget<'_>,
-    ) -> Result<(), Stop> {
+        budget: &mut RunBudget<'_>,
+    ) -> Result<(), StopReason> {
         match self.array.get_mut(index) {
             Some(place) => *place = value,
             None => self.push(value, budget)?,
@@ -96,7 +101,7 @@ impl Table {
     }
 
     /// Extends the array by `value`, and then by the entries that have come to follow it.
-    pub fn push(&mut self, mut value: Value, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    pub fn push(&mut self, mut value: Value, budget: &mut RunBudget<'_>) -> Result<(), StopReason> {
         loop {
             budget.push(&mut self.array, value)?;
             if self.entries.is_empty() {
@@ -113,7 +118,7 @@ impl Table {
 
     /// Drops removed keys, and leaves room for as many new keys as there are live ones.
     #[cold]
-    fn make_room(&mut self, budget: &mut Budget<'_>) -> Result<(), Stop> {
+    fn make_room(&mut self, budget: &mut RunBudget<'_>) -> Result<(), StopReason> {
         let capacity = self.entries.capacity();
         budget.spend(capacity * STEPS_PER_LOOKUP)?;
         self.entries.retain(|_, value| !value.is_nil());
@@ -141,27 +146,29 @@ impl Table {
     }
 
     /// The entry after that of `key`, or the first if `key` is `nil`.
-    pub fn next(&self, key: &Value, budget: &mut Budget<'_>) -> Result<Next, Stop> {
+    pub fn next(&self, key: &Value, budget: &mut RunBudget<'_>) -> Result<NextEntry, StopReason> {
         let mut position = match self.array_index(key) {
             Some(index) => index + 1,
             None if key.is_nil() => 0,
             None => {
                 pay_for_lookup(key, budget)?;
                 let Some(index) = self.entries.get_index_of(key) else {
-                    return Ok(Next::UnknownKey);
+                    return Ok(NextEntry::UnknownKey);
                 };
                 self.array.len() + index + 1
             }
         };
-        Ok(self.advance(&mut position, budget)?.map_or(Next::End, |(k, v)| Next::Entry(k, v)))
+        Ok(self
+            .advance(&mut position, budget)?
+            .map_or(NextEntry::End, |(k, v)| NextEntry::Entry(k, v)))
     }
 
     /// The first entry at or after `position`, which starts at zero and is moved past that entry.
     pub fn advance(
         &self,
         position: &mut usize,
-        budget: &mut Budget<'_>,
-    ) -> Result<Option<(Value, Value)>, Stop> {
+        budget: &mut RunBudget<'_>,
+    ) -> Result<Option<(Value, Value)>, StopReason> {
         loop {
             budget.spend(1)?;
             let index = *position;
@@ -190,7 +197,7 @@ impl Table {
 }
 
 #[inline]
-fn pay_for_lookup(key: &Value, budget: &mut Budget<'_>) -> Result<(), Stop> {
+fn pay_for_lookup(key: &Value, budget: &mut RunBudget<'_>) -> Result<(), StopReason> {
     budget.spend(STEPS_PER_LOOKUP + key.compared_bytes() / 4)
 }
 

@@ -5,8 +5,8 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::rc::Rc;
 
-use crate::budget::Reservation;
-use crate::library::Native;
+use crate::budget::MemoryReservation;
+use crate::library::NativeFunction;
 
 /// Tables and closures are named by their place in an arena, so dropping a value never recurses,
 /// and a cycle leaks nothing. Equality is that of `rawequal`.
@@ -19,7 +19,7 @@ pub enum Value {
     String(LuaString),
     Table(TableId),
     Closure(ClosureId),
-    Native(&'static Native),
+    Native(&'static NativeFunction),
     /// `cjson.null`.
     Null,
 }
@@ -148,14 +148,14 @@ struct StringData {
     /// Zero until it is first needed.
     hash: Cell<u64>,
     /// The constants of a script or of the library have none, since they belong to no run.
-    _reservation: Option<Reservation>,
+    _reservation: Option<MemoryReservation>,
 }
 
 impl LuaString {
     /// What a string takes beside its bytes: its header, its counts, and the allocator's share.
     pub const OVERHEAD_BYTES: usize = size_of::<StringData>() + 32;
 
-    pub fn new(bytes: Vec<u8>, reservation: Option<Reservation>) -> Self {
+    pub fn new(bytes: Vec<u8>, reservation: Option<MemoryReservation>) -> Self {
         Self(Rc::new(StringData { bytes, hash: Cell::new(0), _reservation: reservation }))
     }
 

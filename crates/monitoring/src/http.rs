@@ -19,18 +19,18 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CACHE_LIFETIME: Duration = Duration::from_millis(250);
 const OK: &str = "200 OK";
 /// Labels come from the nodes. Should one ever pass for markup, it can still run and fetch nothing.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
                       img-src 'self'; frame-ancestors 'none'";
 
 /// A whole response to a GET.
 #[derive(Clone)]
-pub struct Response {
+pub struct HttpResponse {
     status: &'static str,
     content_type: &'static str,
     body: Rc<str>,
 }
 
-impl Response {
+impl HttpResponse {
     /// 200 OK.
     pub fn ok(content_type: &'static str, body: impl Into<Rc<str>>) -> Self {
         Self { status: OK, content_type, body: body.into() }
@@ -56,7 +56,7 @@ impl Response {
     fn head(&self) -> String {
         format!(
             "HTTP/1.1 {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n\
-             Content-Security-Policy: {POLICY}\r\nX-Content-Type-Options: nosniff\r\n\
+             Content-Security-Policy: {CONTENT_SECURITY_POLICY}\r\nX-Content-Type-Options: nosniff\r\n\
              Cache-Control: no-store\r\nConnection: close\r\n\r\n",
             self.status,
             self.content_type,
@@ -70,9 +70,9 @@ impl Response {
 /// A hostile page can point its own name at this machine (DNS rebinding), and a browser would then
 /// let it read what is served here. But the browser sends that name as the `Host`. No page has
 /// that power over an IP address, or over `localhost`.
-pub struct Hosts(Vec<String>);
+pub struct AllowedHosts(Vec<String>);
 
-impl Hosts {
+impl AllowedHosts {
     /// The machine's own names, and these, which may have ports.
     pub fn new<'a>(names: impl IntoIterator<Item = &'a str>) -> Self {
         let own = ["localhost", &process::host_name()].map(bare_name);
@@ -95,8 +95,8 @@ fn bare_name(host: &str) -> String {
 /// Answers each request with what `site` makes of its path, until the process ends.
 pub fn serve(
     listener: TcpListener,
-    hosts: Hosts,
-    site: impl Fn(&str) -> Response + Send + 'static,
+    hosts: AllowedHosts,
+    site: impl Fn(&str) -> HttpResponse + Send + 'static,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -105,7 +105,7 @@ pub fn serve(
         tokio::net::TcpListener::from_std(listener)?
     };
     thread::Builder::new().name("http".into()).spawn(move || {
-        let server = &Server { hosts, site, cache: RefCell::default() };
+        let server = &HttpServer { hosts, site, cache: RefCell::default() };
         // A connection that fails is of no interest.
         let serve = |stream, _| async move { drop(server.handle_connection(stream).await) };
         runtime.block_on(auth::accept_all(listener, PortLimits::http_port(), serve));
@@ -113,37 +113,37 @@ pub fn serve(
     Ok(())
 }
 
-struct Server<Site> {
-    hosts: Hosts,
+struct HttpServer<Site> {
+    hosts: AllowedHosts,
     site: Site,
     /// Only successes, whose paths are few.
-    cache: RefCell<HashMap<String, (Instant, Response)>>,
+    cache: RefCell<HashMap<String, (Instant, HttpResponse)>>,
 }
 
-struct Request {
+struct HttpRequest {
     method: String,
     path: String,
     /// A browser always sends one. Some health checkers do not.
     host: Option<String>,
 }
 
-impl<Site: Fn(&str) -> Response> Server<Site> {
+impl<Site: Fn(&str) -> HttpResponse> HttpServer<Site> {
     async fn handle_connection(&self, mut stream: TcpStream) -> io::Result<()> {
-        let Request { method, path, host } = read_request(&mut stream).await?;
+        let HttpRequest { method, path, host } = read_request(&mut stream).await?;
         let response = match &*method {
-            _ if host.is_some_and(|host| !self.hosts.allows(&host)) => Response::plain(
+            _ if host.is_some_and(|host| !self.hosts.allows(&host)) => HttpResponse::plain(
                 "421 Misdirected Request",
                 "this is not one of the server's names: use its IP address, or give --http-host",
             ),
             "GET" | "HEAD" => self.render(path),
-            _ => Response::plain("405 Method Not Allowed", "everything here is read-only"),
+            _ => HttpResponse::plain("405 Method Not Allowed", "everything here is read-only"),
         };
         let body = if method == "HEAD" { "" } else { &response.body };
         stream.write_all(response.head().as_bytes()).await?;
         stream.write_all(body.as_bytes()).await
     }
 
-    fn render(&self, path: String) -> Response {
+    fn render(&self, path: String) -> HttpResponse {
         let mut cache = self.cache.borrow_mut();
         cache.retain(|_, (rendered, _)| rendered.elapsed() < CACHE_LIFETIME);
         if let Some((_, response)) = cache.get(&path) {
@@ -157,7 +157,7 @@ impl<Site: Fn(&str) -> Response> Server<Site> {
     }
 }
 
-async fn read_request(stream: &mut TcpStream) -> io::Result<Request> {
+async fn read_request(stream: &mut TcpStream) -> io::Result<HttpRequest> {
     let (mut stream, mut input) = (stream.take(MAX_REQUEST_BYTES as u64), Vec::new());
     loop {
         if stream.read_buf(&mut input).await? == 0 {
@@ -169,7 +169,7 @@ async fn read_request(stream: &mut TcpStream) -> io::Result<Request> {
             && let (Some(method), Some(target)) = (request.method, request.path)
         {
             let host = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case("host"));
-            return Ok(Request {
+            return Ok(HttpRequest {
                 method: method.to_owned(),
                 path: target.split_once('?').map_or(target, |(path, _)| path).to_owned(),
                 host: host.map(|host| String::from_utf8_lossy(host.value).into_owned()),
@@ -186,13 +186,13 @@ mod tests {
     use super::*;
 
     fn echo_site() -> SocketAddr {
-        start(|path| Response::ok("text/plain", path))
+        start(|path| HttpResponse::ok("text/plain", path))
     }
 
-    fn start(site: impl Fn(&str) -> Response + Send + 'static) -> SocketAddr {
+    fn start(site: impl Fn(&str) -> HttpResponse + Send + 'static) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        serve(listener, Hosts::new(["cache1.example:7000"]), site).unwrap();
+        serve(listener, AllowedHosts::new(["cache1.example:7000"]), site).unwrap();
         address
     }
 
@@ -229,7 +229,7 @@ mod tests {
         let renderings = std::cell::Cell::new(0);
         let site = start(move |_| {
             renderings.set(renderings.get() + 1);
-            Response::ok("text/plain", format!(" {}", renderings.get()))
+            HttpResponse::ok("text/plain", format!(" {}", renderings.get()))
         });
         let began = Instant::now();
         let ask = |n| exchange(site, format!("GET /?{n} HTTP/1.1\r\n\r\n").as_bytes());

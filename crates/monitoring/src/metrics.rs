@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use cluster::Latencies;
+use cluster::LatencyHistogram;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -12,15 +12,15 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-/// The media type of what [`Sheet::render`] gives.
+/// The media type of what [`MetricsWriter::render`] gives.
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A loop that publishes every second is taken to be stuck after this long.
 pub const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 /// The metrics of one scrape.
-pub struct Sheet(Registry);
+pub struct MetricsWriter(Registry);
 
-impl Sheet {
+impl MetricsWriter {
     /// An empty sheet, whose metrics' names will start with `prefix`.
     pub fn new(prefix: &str) -> Self {
         Self(Registry::with_prefix(prefix))
@@ -52,8 +52,8 @@ impl Sheet {
     }
 
     /// Adds a histogram, in seconds.
-    pub fn histogram(&mut self, name: &str, help: &str, latencies: Latencies) {
-        self.0.register(name, help, Histogram(latencies));
+    pub fn histogram(&mut self, name: &str, help: &str, latencies: LatencyHistogram) {
+        self.0.register(name, help, HistogramMetric(latencies));
     }
 
     /// The sheet in the OpenMetrics text format.
@@ -66,9 +66,9 @@ impl Sheet {
 
 /// Only the counts are known, so the sum takes each request to lie in the middle of its bucket.
 #[derive(Debug)]
-struct Histogram(Latencies);
+struct HistogramMetric(LatencyHistogram);
 
-impl EncodeMetric for Histogram {
+impl EncodeMetric for HistogramMetric {
     fn encode(&self, mut encoder: MetricEncoder<'_>) -> fmt::Result {
         let bounds = (0..).map(|bucket| f64::from(1u32 << bucket) / 1e6);
         let mut buckets: Vec<_> = bounds.zip(self.0.0).collect();

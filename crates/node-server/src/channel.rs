@@ -8,14 +8,14 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::time::Duration;
 
-use auth::{self, Refusal};
+use auth::{self, HandshakeError};
 use mio::event::Event;
 use mio::net::TcpStream;
 use socket2::SockRef;
 
 /// Why a connection is of no more use.
 #[derive(Debug, thiserror::Error)]
-pub enum Fault {
+pub enum ConnError {
     /// A dial was answered: nothing listens there.
     #[error("nothing listens there")]
     Refused,
@@ -27,16 +27,16 @@ pub enum Fault {
     Tls(#[from] rustls::Error),
     /// The handshake failed.
     #[error(transparent)]
-    Handshake(#[from] Refusal),
+    Handshake(#[from] HandshakeError),
 }
 
 /// Where every channel's input lands, one read at a time.
-pub struct Landing {
+pub struct ReadBuffer {
     raw: Box<[u8]>,
     decrypted: Vec<u8>,
 }
 
-impl Landing {
+impl ReadBuffer {
     /// Room for reads of up to `bytes`. Only the pages that reads reach become resident.
     pub fn new(bytes: usize) -> Self {
         Self { raw: vec![0; bytes].into(), decrypted: Vec::new() }
@@ -44,7 +44,7 @@ impl Landing {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Intake {
+enum ReadState {
     /// Nothing to read until the next event.
     Drained,
     /// There may be bytes.
@@ -56,19 +56,25 @@ enum Intake {
 }
 
 /// A socket, and what is known of its readiness.
-pub struct Channel {
+pub struct SocketChannel {
     socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
-    read_state: Intake,
+    read_state: ReadState,
     writable: bool,
     /// All that has been read from the socket.
     received_bytes: usize,
 }
 
-impl Channel {
+impl SocketChannel {
     /// A channel that waits for its first event.
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, tls: None, read_state: Intake::Drained, writable: false, received_bytes: 0 }
+        Self {
+            socket,
+            tls: None,
+            read_state: ReadState::Drained,
+            writable: false,
+            received_bytes: 0,
+        }
     }
 
     /// Speaks TLS from here on.
@@ -99,9 +105,9 @@ impl Channel {
     /// Notes an event. Returns whether it is now writable, and was not.
     pub fn handle_event(&mut self, event: &Event) -> bool {
         self.read_state = match self.read_state {
-            Intake::Ended => Intake::Ended,
-            _ if event.is_read_closed() || event.is_error() => Intake::Ending,
-            Intake::Drained if event.is_readable() => Intake::Readable,
+            ReadState::Ended => ReadState::Ended,
+            _ if event.is_read_closed() || event.is_error() => ReadState::Ending,
+            ReadState::Drained if event.is_readable() => ReadState::Readable,
             unchanged => unchanged,
         };
         let freed = !self.writable && (event.is_writable() || event.is_write_closed());
@@ -110,18 +116,18 @@ impl Channel {
     }
 
     /// Whether a dial has gone through.
-    pub fn is_connected(&self) -> Result<bool, Fault> {
-        self.socket.take_error()?.map_or(Ok(self.writable), |error| Err(Fault::of_dial(error)))
+    pub fn is_connected(&self) -> Result<bool, ConnError> {
+        self.socket.take_error()?.map_or(Ok(self.writable), |error| Err(ConnError::of_dial(error)))
     }
 
     /// Whether a read may yield something.
     pub fn is_readable(&self) -> bool {
-        matches!(self.read_state, Intake::Readable | Intake::Ending)
+        matches!(self.read_state, ReadState::Readable | ReadState::Ending)
     }
 
     /// Whether the other end has sent all that it will.
     pub fn has_ended(&self) -> bool {
-        self.read_state == Intake::Ended
+        self.read_state == ReadState::Ended
     }
 
     /// Whether TLS, if any, is set up.
@@ -141,16 +147,16 @@ impl Channel {
     /// Reads once, up to `limit` bytes.
     pub fn receive<'a>(
         &mut self,
-        read_buffer: &'a mut Landing,
+        read_buffer: &'a mut ReadBuffer,
         limit: usize,
-    ) -> Result<&'a [u8], Fault> {
+    ) -> Result<&'a [u8], ConnError> {
         let length = self.read(&mut read_buffer.raw[..limit])?;
         let Some(tls) = &mut self.tls else { return Ok(&read_buffer.raw[..length]) };
         let decrypted = decrypt(tls, &read_buffer.raw[..length], &mut read_buffer.decrypted);
         // TLS may have something of its own to say, such as why it failed.
         let flushed = self.flush();
-        if decrypted? == Intake::Ended {
-            self.read_state = Intake::Ended;
+        if decrypted? == ReadState::Ended {
+            self.read_state = ReadState::Ended;
         }
         flushed?;
         Ok(&read_buffer.decrypted)
@@ -161,12 +167,12 @@ impl Channel {
             return Ok(0);
         }
         let (length, intake) = match self.socket.read(buffer) {
-            Ok(0) => (0, Intake::Ended),
-            Ok(length) if length < buffer.len() && self.read_state == Intake::Readable => {
-                (length, Intake::Drained)
+            Ok(0) => (0, ReadState::Ended),
+            Ok(length) if length < buffer.len() && self.read_state == ReadState::Readable => {
+                (length, ReadState::Drained)
             }
             Ok(length) => (length, self.read_state),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => (0, Intake::Drained),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => (0, ReadState::Drained),
             Err(error) => return Err(error),
         };
         self.read_state = intake;
@@ -215,7 +221,7 @@ impl Channel {
     }
 }
 
-impl Fault {
+impl ConnError {
     /// A refusal is taken as proof of death, so no other error may pass for one.
     pub fn of_dial(error: io::Error) -> Self {
         if error.kind() == ErrorKind::ConnectionRefused { Self::Refused } else { Self::Io(error) }
@@ -223,7 +229,7 @@ impl Fault {
 
     /// Whether it shows that the process that was dialled is no longer at its address.
     pub fn proves_absence(&self) -> bool {
-        matches!(self, Self::Refused | Self::Handshake(Refusal::Misdirected))
+        matches!(self, Self::Refused | Self::Handshake(HandshakeError::Misdirected))
     }
 }
 
@@ -236,7 +242,7 @@ fn decrypt(
     tls: &mut rustls::Connection,
     mut raw: &[u8],
     decrypted: &mut Vec<u8>,
-) -> Result<Intake, Fault> {
+) -> Result<ReadState, ConnError> {
     decrypted.clear();
     while !raw.is_empty() {
         tls.read_tls(&mut raw)?;
@@ -245,8 +251,8 @@ fn decrypt(
         decrypted.resize(start + state.plaintext_bytes_to_read(), 0);
         tls.reader().read_exact(&mut decrypted[start..])?;
         if state.peer_has_closed() {
-            return Ok(Intake::Ended);
+            return Ok(ReadState::Ended);
         }
     }
-    Ok(Intake::Readable)
+    Ok(ReadState::Readable)
 }

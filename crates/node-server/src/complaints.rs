@@ -1,26 +1,26 @@
 //! What a node says, and does, about connections that never opened.
 
-use node::Party;
+use node::ConnKind;
 use runtime::clock;
-use runtime::logging::Throttle;
+use runtime::logging::LogThrottle;
 
-use crate::channel::Fault;
+use crate::channel::ConnError;
 
 /// The record of trouble at the doors.
-pub struct Complaints {
+pub struct ConnErrorLog {
     /// The controllers that have not turned the node away, until one lets it in. From then on it
     /// may hold data, and no fault of another's may end it.
     remaining_controllers: Option<Vec<String>>,
     fatal: Option<String>,
     /// The controllers that are known to be out of reach, and need not be logged again.
     unreachable: Vec<String>,
-    dials: Throttle,
-    accepts: Throttle,
-    passwords: Throttle,
+    dials: LogThrottle,
+    accepts: LogThrottle,
+    passwords: LogThrottle,
     wrong_passwords: u64,
 }
 
-impl Complaints {
+impl ConnErrorLog {
     /// None yet.
     pub fn new(controllers: &[String]) -> Self {
         let (dials, accepts, passwords) = Default::default();
@@ -42,28 +42,28 @@ impl Complaints {
     }
 
     /// A connection has opened.
-    pub fn handle_open(&mut self, kind: Party, address: &str) {
-        if kind == Party::Controller {
+    pub fn handle_open(&mut self, kind: ConnKind, address: &str) {
+        if kind == ConnKind::Controller {
             self.remaining_controllers = None;
             self.unreachable.retain(|known| known != address);
         }
     }
 
     /// A dial has failed.
-    pub fn log_dial_error(&mut self, kind: Party, address: &str, error: &Fault) {
-        let whom = if kind == Party::Controller { "controller" } else { "node" };
+    pub fn log_dial_error(&mut self, kind: ConnKind, address: &str, error: &ConnError) {
+        let whom = if kind == ConnKind::Controller { "controller" } else { "node" };
         let complaint = format!("cannot talk to the {whom} at {address}: {error}");
         let is_news = if is_misconfiguration(error) {
             self.mark_rejected(address, &complaint);
             self.dials.allows(clock::instant())
         } else {
-            kind == Party::Controller && self.mark_unreachable(address)
+            kind == ConnKind::Controller && self.mark_unreachable(address)
         };
         if is_news { tracing::warn!("{complaint}") } else { tracing::debug!("{complaint}") }
     }
 
     /// A connection to one of the node's ports has failed.
-    pub fn log_accept_error(&mut self, address: &str, error: &Fault) {
+    pub fn log_accept_error(&mut self, address: &str, error: &ConnError) {
         if is_misconfiguration(error) && self.accepts.allows(clock::instant()) {
             tracing::warn!("turned away {address}: {error}");
         }
@@ -93,6 +93,6 @@ impl Complaints {
     }
 }
 
-fn is_misconfiguration(error: &Fault) -> bool {
-    matches!(error, Fault::Handshake(_) | Fault::Tls(_))
+fn is_misconfiguration(error: &ConnError) -> bool {
+    matches!(error, ConnError::Handshake(_) | ConnError::Tls(_))
 }

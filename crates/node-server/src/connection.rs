@@ -3,15 +3,17 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-use auth::{Handshake, Keys, MAX_STRANGER_BYTES, Refusal, Role, SessionKey};
-use cluster::Instant;
+use auth::{
+    Credentials, Handshake, HandshakeError, MAX_UNAUTHENTICATED_BYTES, ProcessRole, SessionKey,
+};
+use cluster::MonoTime;
 use mio::net::TcpStream;
-use node::{ConnId, Party};
+use node::{ConnId, ConnKind};
 use rustls::{ClientConnection, ServerConnection};
 
-use crate::channel::{Channel, Fault, Landing};
-use crate::lobby::Ticket;
-use crate::login::Login;
+use crate::channel::{ConnError, ReadBuffer, SocketChannel};
+use crate::lobby::PendingKey;
+use crate::login::ClientLogin;
 
 /// The most that is read from a client in one turn.
 const CLIENT_READ_BYTES: usize = 64 << 10;
@@ -19,7 +21,7 @@ const CLIENT_READ_BYTES: usize = 64 << 10;
 pub const PEER_READ_BYTES: usize = 256 << 10;
 
 /// How far a connection has come. Each stage leads to the next.
-pub enum Stage {
+pub enum ConnStage {
     /// A dial is under way.
     Connecting,
     /// It has come in, and sent nothing. It is given no TLS session until it does.
@@ -31,7 +33,7 @@ pub enum Stage {
     /// They are setting up TLS with a key from that handshake, if they had none before it.
     Encrypting,
     /// A client has yet to give the password, if there is one.
-    Authenticating(Box<Login>),
+    Authenticating(Box<ClientLogin>),
     /// Its bytes are the node's.
     Open,
     /// The node is done with it, but the last reply has yet to leave TLS.
@@ -42,38 +44,43 @@ pub enum Stage {
 }
 
 /// One connection.
-pub struct Connection {
+pub struct SocketConn {
     /// Its socket.
-    pub channel: Channel,
+    pub channel: SocketChannel,
     /// Who is at the other end, or should be.
-    pub kind: Party,
+    pub kind: ConnKind,
     /// Where the other end is.
     pub address: String,
     /// The node's name for it. A dial has one from the start, and the rest once they are open.
     pub id: Option<ConnId>,
     /// How far it has come.
-    pub stage: Stage,
+    pub stage: ConnStage,
     /// Its place in the lobby, if it is a dial that is not yet open or a client that has left.
-    pub pending: Option<Ticket>,
+    pub pending: Option<PendingKey>,
     /// Whether it is in line to be read.
     pub queued: bool,
 }
 
-impl Connection {
+impl SocketConn {
     /// One that has just been accepted.
-    pub fn accepted(socket: TcpStream, from: SocketAddr, kind: Party) -> Self {
-        let (channel, address, stage) = (Channel::new(socket), from.to_string(), Stage::Accepted);
+    pub fn accepted(socket: TcpStream, from: SocketAddr, kind: ConnKind) -> Self {
+        let (channel, address, stage) =
+            (SocketChannel::new(socket), from.to_string(), ConnStage::Accepted);
         Self { channel, kind, address, id: None, stage, pending: None, queued: false }
     }
 
     /// Starts to connect to `target`, for which `dial.address` stands.
-    pub fn dial(dial: Dial, target: SocketAddr, credentials: &Keys) -> Result<Self, Fault> {
-        let Dial { id, kind, address } = dial;
+    pub fn dial(
+        dial: DialRequest,
+        target: SocketAddr,
+        credentials: &Credentials,
+    ) -> Result<Self, ConnError> {
+        let DialRequest { id, kind, address } = dial;
         let tls = credentials.tls().map(|tls| tls.client(&address)).transpose()?;
         let tls = tls.map(|(config, name)| ClientConnection::new(config, name)).transpose()?;
-        let socket = TcpStream::connect(target).map_err(Fault::of_dial)?;
+        let socket = TcpStream::connect(target).map_err(ConnError::of_dial)?;
         socket.set_nodelay(true)?;
-        let (mut channel, stage) = (Channel::new(socket), Stage::Connecting);
+        let (mut channel, stage) = (SocketChannel::new(socket), ConnStage::Connecting);
         if let Some(session) = tls {
             channel.start_tls(session);
         }
@@ -82,7 +89,7 @@ impl Connection {
 
     /// The node's name for it, if it is open.
     pub fn open(&self) -> Option<ConnId> {
-        self.id.filter(|_| matches!(self.stage, Stage::Open))
+        self.id.filter(|_| matches!(self.stage, ConnStage::Open))
     }
 
     /// Whether it came in, and has never been open.
@@ -91,28 +98,28 @@ impl Connection {
     }
 
     /// Whether it is waiting for having given a wrong password.
-    pub fn is_delayed(&self, now: Instant) -> bool {
-        matches!(&self.stage, Stage::Authenticating(login) if login.is_delayed(now))
+    pub fn is_delayed(&self, now: MonoTime) -> bool {
+        matches!(&self.stage, ConnStage::Authenticating(login) if login.is_delayed(now))
     }
 
     /// Whether it is a stranger from which nothing more will be read.
     pub fn has_sent_too_much(&self) -> bool {
         self.is_unauthenticated()
             && !self.is_closing()
-            && self.channel.received_bytes() == MAX_STRANGER_BYTES
+            && self.channel.received_bytes() == MAX_UNAUTHENTICATED_BYTES
     }
 
     pub fn is_closing(&self) -> bool {
-        matches!(self.stage, Stage::Closing | Stage::Lingering)
+        matches!(self.stage, ConnStage::Closing | ConnStage::Lingering)
     }
 
     /// Whether it may be read: until a dial has gone through, a read would swallow its error.
-    pub fn is_connected(&mut self) -> Result<bool, Fault> {
-        if let Stage::Connecting = self.stage {
+    pub fn is_connected(&mut self) -> Result<bool, ConnError> {
+        if let ConnStage::Connecting = self.stage {
             if !self.channel.is_connected()? {
                 return Ok(false);
             }
-            self.stage = Stage::TlsHandshake;
+            self.stage = ConnStage::TlsHandshake;
         }
         Ok(true)
     }
@@ -120,23 +127,25 @@ impl Connection {
     /// Reads once.
     pub fn receive<'a>(
         &mut self,
-        read_buffer: &'a mut Landing,
-        credentials: &Keys,
-    ) -> Result<&'a [u8], Fault> {
-        if let Stage::Accepted = self.stage {
-            self.stage = Stage::TlsHandshake;
+        read_buffer: &'a mut ReadBuffer,
+        credentials: &Credentials,
+    ) -> Result<&'a [u8], ConnError> {
+        if let ConnStage::Accepted = self.stage {
+            self.stage = ConnStage::TlsHandshake;
             if let Some(tls) = credentials.tls() {
                 self.channel.start_tls(ServerConnection::new(tls.server())?);
             }
         }
         let limit = match self.stage {
-            Stage::Closing | Stage::Lingering => CLIENT_READ_BYTES,
-            _ if self.is_unauthenticated() => MAX_STRANGER_BYTES - self.channel.received_bytes(),
-            _ if self.kind == Party::Client => CLIENT_READ_BYTES,
+            ConnStage::Closing | ConnStage::Lingering => CLIENT_READ_BYTES,
+            _ if self.is_unauthenticated() => {
+                MAX_UNAUTHENTICATED_BYTES - self.channel.received_bytes()
+            }
+            _ if self.kind == ConnKind::Client => CLIENT_READ_BYTES,
             _ => PEER_READ_BYTES,
         };
         self.channel.receive(read_buffer, limit).map_err(|error| match (error, &self.stage) {
-            (Fault::Tls(_), Stage::Encrypting) => Refusal::Intercepted.into(),
+            (ConnError::Tls(_), ConnStage::Encrypting) => HandshakeError::Intercepted.into(),
             (error, _) => error,
         })
     }
@@ -146,28 +155,28 @@ impl Connection {
     pub fn advance(
         &mut self,
         input: &mut &[u8],
-        credentials: &Keys,
+        credentials: &Credentials,
         own_address: &str,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), ConnError> {
         let mut output = Vec::new();
-        if matches!(self.stage, Stage::TlsHandshake) && self.channel.is_secured() {
+        if matches!(self.stage, ConnStage::TlsHandshake) && self.channel.is_secured() {
             self.stage = self.after_tls(credentials, own_address, &mut output)?;
         }
-        if let Stage::SecretHandshake(handshake) = &mut self.stage {
+        if let ConnStage::SecretHandshake(handshake) = &mut self.stage {
             let outcome = handshake.handle_bytes(input, &mut output);
             let sent = self.channel.send_all(&output);
             let has_passed = outcome?.is_some();
             sent?;
             if has_passed {
                 let key = handshake.session_key();
-                self.stage = Stage::Encrypting;
+                self.stage = ConnStage::Encrypting;
                 key.map_or(Ok(()), |key| self.encrypt(key, input))?;
             }
         }
-        if matches!(self.stage, Stage::Encrypting) && self.channel.is_secured() {
-            self.stage = Stage::Open;
+        if matches!(self.stage, ConnStage::Encrypting) && self.channel.is_secured() {
+            self.stage = ConnStage::Open;
         }
-        let is_through = matches!(self.stage, Stage::Open | Stage::Authenticating(_));
+        let is_through = matches!(self.stage, ConnStage::Open | ConnStage::Authenticating(_));
         if self.channel.has_ended() && !is_through {
             return Err(io::Error::from(ErrorKind::UnexpectedEof).into());
         }
@@ -176,29 +185,34 @@ impl Connection {
 
     fn after_tls(
         &self,
-        credentials: &Keys,
+        credentials: &Credentials,
         own_address: &str,
         output: &mut Vec<u8>,
-    ) -> io::Result<Stage> {
+    ) -> io::Result<ConnStage> {
         let target = match self.kind {
-            Party::Client if credentials.password().is_none() => return Ok(Stage::Open),
-            Party::Client => return Ok(Stage::Authenticating(Box::default())),
-            Party::Peer => Role::Node,
-            Party::Controller => Role::Controller,
+            ConnKind::Client if credentials.password().is_none() => return Ok(ConnStage::Open),
+            ConnKind::Client => return Ok(ConnStage::Authenticating(Box::default())),
+            ConnKind::Peer => ProcessRole::Node,
+            ConnKind::Controller => ProcessRole::Controller,
         };
         let binding = self.channel.channel_binding()?;
-        Ok(Stage::SecretHandshake(Box::new(match self.id {
-            Some(_) => {
-                Handshake::dial(Role::Node, target, &self.address, credentials, &binding, output)
-            }
-            None => Handshake::accept(Role::Node, Some(own_address), credentials, &binding),
+        Ok(ConnStage::SecretHandshake(Box::new(match self.id {
+            Some(_) => Handshake::dial(
+                ProcessRole::Node,
+                target,
+                &self.address,
+                credentials,
+                &binding,
+                output,
+            ),
+            None => Handshake::accept(ProcessRole::Node, Some(own_address), credentials, &binding),
         })))
     }
 
     /// Neither end sends anything between its proof and TLS, so any `input` left is a relay's own.
-    fn encrypt(&mut self, key: SessionKey, input: &[u8]) -> Result<(), Fault> {
+    fn encrypt(&mut self, key: SessionKey, input: &[u8]) -> Result<(), ConnError> {
         if !input.is_empty() {
-            return Err(Refusal::Intercepted.into());
+            return Err(HandshakeError::Intercepted.into());
         }
         if self.is_unauthenticated() {
             self.channel.start_tls(ServerConnection::new(key.server())?);
@@ -211,20 +225,20 @@ impl Connection {
 
     /// Sees a client out. Returns whether the socket can be closed.
     pub fn close_gracefully(&mut self) -> io::Result<bool> {
-        if matches!(self.stage, Stage::Closing) && self.channel.finish()? {
-            self.stage = Stage::Lingering;
+        if matches!(self.stage, ConnStage::Closing) && self.channel.finish()? {
+            self.stage = ConnStage::Lingering;
         }
-        Ok(matches!(self.stage, Stage::Lingering) && self.channel.has_ended())
+        Ok(matches!(self.stage, ConnStage::Lingering) && self.channel.has_ended())
     }
 }
 
 /// A connection that the node has asked for.
 #[derive(Clone)]
-pub struct Dial {
+pub struct DialRequest {
     /// Its name.
     pub id: ConnId,
     /// Who should be there.
-    pub kind: Party,
+    pub kind: ConnKind,
     /// Where, as `host:port`.
     pub address: String,
 }

@@ -4,26 +4,26 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
 use auth::ACCEPT_RETRY;
-use cluster::Instant;
+use cluster::MonoTime;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use runtime::clock;
-use runtime::logging::Throttle;
+use runtime::logging::LogThrottle;
 
 /// A listening port.
-pub struct Entrance {
+pub struct Acceptor {
     listener: TcpListener,
     /// When to accept. There is only one event, however many are waiting.
-    due: Option<Instant>,
-    log_throttle: Throttle,
+    due: Option<MonoTime>,
+    log_throttle: LogThrottle,
 }
 
-impl Entrance {
+impl Acceptor {
     /// Starts to watch a port.
     pub fn new(listener: std::net::TcpListener, poll: &Registry, token: Token) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         poll.register(&mut listener, token, Interest::READABLE)?;
-        Ok(Self { listener, due: None, log_throttle: Throttle::default() })
+        Ok(Self { listener, due: None, log_throttle: LogThrottle::default() })
     }
 
     /// Someone has arrived.
@@ -32,7 +32,7 @@ impl Entrance {
     }
 
     /// When to call [`Self::accept`] if nothing happens.
-    pub fn deadline(&self) -> Option<Instant> {
+    pub fn deadline(&self) -> Option<MonoTime> {
         self.due
     }
 

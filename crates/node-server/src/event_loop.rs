@@ -8,27 +8,27 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::bail;
-use auth::{ACCEPTS_PER_TURN, Keys};
-use cluster::{Instant, Map, Profile};
+use auth::{ACCEPTS_PER_TURN, Credentials};
+use cluster::{ClusterMap, MonoTime, NodeProfile};
 use mio::{Events, Interest, Poll, Token, Waker};
-use node::{Node, Party};
+use node::{ConnKind, Node};
 use runtime::{clock, process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
-use crate::complaints::Complaints;
-use crate::entrance::Entrance;
-use crate::metrics::NodeBoard;
-use crate::resolver::Resolver;
-use crate::sockets::Sockets;
+use crate::complaints::ConnErrorLog;
+use crate::entrance::Acceptor;
+use crate::metrics::NodeMetricsServer;
+use crate::resolver::DnsResolver;
+use crate::sockets::SocketTable;
 
-const CLIENTS: Token = Token(0);
-const PEERS: Token = Token(1);
-const SIGNALS: Token = Token(2);
-const RESOLVER: Token = Token(3);
+const CLIENT_LISTENER_TOKEN: Token = Token(0);
+const PEER_LISTENER_TOKEN: Token = Token(1);
+const SIGNAL_TOKEN: Token = Token(2);
+const RESOLVER_TOKEN: Token = Token(3);
 
 /// How often figures are published and free memory is given back.
-const CHORES: Duration = Duration::from_secs(1);
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node, and all that connects it to the world.
 pub struct EventLoop {
@@ -36,13 +36,13 @@ pub struct EventLoop {
     poll: Poll,
     events: Events,
     signals: Signals,
-    clients: Entrance,
-    peers: Entrance,
-    sockets: Sockets,
-    metrics: Option<NodeBoard>,
-    housekeeping_at: Instant,
+    clients: Acceptor,
+    peers: Acceptor,
+    sockets: SocketTable,
+    metrics: Option<NodeMetricsServer>,
+    housekeeping_at: MonoTime,
     /// When the last wait ended.
-    woke: Instant,
+    woke: MonoTime,
 }
 
 impl EventLoop {
@@ -51,32 +51,32 @@ impl EventLoop {
         node: Node,
         clients: TcpListener,
         peers: TcpListener,
-        credentials: Keys,
-        profile: &Profile,
+        credentials: Credentials,
+        profile: &NodeProfile,
         controllers: &[String],
-        metrics: Option<NodeBoard>,
+        metrics: Option<NodeMetricsServer>,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         let registry = poll.registry().try_clone()?;
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
-        registry.register(&mut signals, SIGNALS, Interest::READABLE)?;
-        let resolver = Resolver::new(Waker::new(&registry, RESOLVER)?);
+        registry.register(&mut signals, SIGNAL_TOKEN, Interest::READABLE)?;
+        let resolver = DnsResolver::new(Waker::new(&registry, RESOLVER_TOKEN)?);
         Ok(Self {
             node,
             poll,
             events: Events::with_capacity(1024),
             signals,
-            clients: Entrance::new(clients, &registry, CLIENTS)?,
-            peers: Entrance::new(peers, &registry, PEERS)?,
-            sockets: Sockets::new(
+            clients: Acceptor::new(clients, &registry, CLIENT_LISTENER_TOKEN)?,
+            peers: Acceptor::new(peers, &registry, PEER_LISTENER_TOKEN)?,
+            sockets: SocketTable::new(
                 registry,
                 credentials,
                 profile,
                 resolver,
-                Complaints::new(controllers),
+                ConnErrorLog::new(controllers),
             ),
             metrics,
-            housekeeping_at: Instant::default(),
+            housekeeping_at: MonoTime::default(),
             woke: clock::instant(),
         })
     }
@@ -100,7 +100,7 @@ impl EventLoop {
                 bail!("this node cannot join: {reason}");
             }
             if now.instant >= self.housekeeping_at {
-                self.housekeeping_at = now.instant + CHORES;
+                self.housekeeping_at = now.instant + HOUSEKEEPING_INTERVAL;
                 self.do_housekeeping();
             }
         }
@@ -110,7 +110,7 @@ impl EventLoop {
         let mut now = clock::instant();
         self.node.handle_busy(now - self.woke, now);
         let others = [self.sockets.deadline(), self.clients.deadline(), self.peers.deadline()];
-        let deadline = others.into_iter().flatten().fold(self.node.deadline(), Instant::min);
+        let deadline = others.into_iter().flatten().fold(self.node.deadline(), MonoTime::min);
         loop {
             match self.poll.poll(&mut self.events, Some(deadline - now)) {
                 // After a pause, the node must hear what has arrived before it looks at its timers.
@@ -124,10 +124,10 @@ impl EventLoop {
     fn dispatch_events(&mut self) -> bool {
         for event in &self.events {
             match event.token() {
-                CLIENTS => self.clients.handle_event(),
-                PEERS => self.peers.handle_event(),
-                SIGNALS if self.signals.pending().next().is_some() => return true,
-                SIGNALS | RESOLVER => {}
+                CLIENT_LISTENER_TOKEN => self.clients.handle_event(),
+                PEER_LISTENER_TOKEN => self.peers.handle_event(),
+                SIGNAL_TOKEN if self.signals.pending().next().is_some() => return true,
+                SIGNAL_TOKEN | RESOLVER_TOKEN => {}
                 _ => self.sockets.handle_event(event),
             }
         }
@@ -135,7 +135,7 @@ impl EventLoop {
     }
 
     fn accept(&mut self) {
-        let acceptors = [(&mut self.peers, Party::Peer), (&mut self.clients, Party::Client)];
+        let acceptors = [(&mut self.peers, ConnKind::Peer), (&mut self.clients, ConnKind::Client)];
         for (acceptor, kind) in acceptors {
             for _ in 0..ACCEPTS_PER_TURN {
                 let arrival = acceptor.accept(|error| self.sockets.recovers_from(error));
@@ -147,7 +147,7 @@ impl EventLoop {
 
     fn do_housekeeping(&mut self) {
         if let Some(metrics) = &self.metrics {
-            let is_member = |map: &Map| map.members.contains_key(&self.node.id());
+            let is_member = |map: &ClusterMap| map.members.contains_key(&self.node.id());
             let ready = self.node.map().is_some_and(is_member);
             metrics.publish(self.node.stats(), ready);
         }

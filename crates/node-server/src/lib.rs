@@ -16,19 +16,19 @@ mod strangers;
 use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
-use cluster::Profile;
+use cluster::NodeProfile;
 use commands::RequestLimits;
-use monitoring::http::Hosts;
-use node::{Node, Scale};
+use monitoring::http::AllowedHosts;
+use node::{Node, SizeProfile};
 use runtime::settings::values;
 use runtime::{clock, process};
 
 use self::event_loop::EventLoop;
-use crate::metrics::NodeBoard;
+use crate::metrics::NodeMetricsServer;
 
 /// How to run a node.
 #[derive(clap::Args, Debug)]
-pub struct Args {
+pub struct NodeArgs {
     /// Every controller's address
     #[arg(long, value_name = "HOST:PORT,...", required = true)]
     #[arg(value_delimiter = ',', value_parser = values::address)]
@@ -74,11 +74,11 @@ pub struct Args {
     #[arg(long)]
     no_scripts: bool,
     #[command(flatten)]
-    auth: auth::Args,
+    auth: auth::AuthArgs,
 }
 
 /// Runs a node until it is told to stop.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: NodeArgs) -> anyhow::Result<()> {
     let credentials = args.auth.load()?;
     let peer_listen = args.peer_listen.unwrap_or(SocketAddr::new(args.listen.ip(), 0));
     credentials.require_password(args.listen)?;
@@ -91,8 +91,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let peers = auth::listen(peer_listen, "--peer-listen")?;
     let profile = args.profile(clients.local_addr()?, peers.local_addr()?)?;
     let advertised = [&profile.client_address, &profile.peer_address].map(String::as_str);
-    let hosts = Hosts::new(args.http_host.iter().map(String::as_str).chain(advertised));
-    let metrics = args.http.map(|address| NodeBoard::serve(address, hosts)).transpose()?;
+    let hosts = AllowedHosts::new(args.http_host.iter().map(String::as_str).chain(advertised));
+    let metrics = args.http.map(|address| NodeMetricsServer::serve(address, hosts)).transpose()?;
     tracing::info!(
         clients = %profile.client_address,
         peers = %profile.peer_address,
@@ -104,8 +104,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     EventLoop::new(node, clients, peers, credentials, &profile, &args.controller, metrics)?.run()
 }
 
-impl Args {
-    fn profile(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<Profile> {
+impl NodeArgs {
+    fn profile(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<NodeProfile> {
         let reachable = |bound: SocketAddr| Some(bound).filter(|at| !at.ip().is_unspecified());
         let client_address = (self.advertise.clone())
             .or_else(|| Some(reachable(clients)?.to_string()))
@@ -114,7 +114,7 @@ impl Args {
         let peer_address = (self.peer_advertise.clone())
             .or_else(|| Some(reachable(peers)?.to_string()))
             .unwrap_or_else(|| format!("{host}:{}", peers.port()));
-        Ok(Profile {
+        Ok(NodeProfile {
             client_address,
             peer_address,
             host: self.host.clone().unwrap_or_else(process::host_name),
@@ -123,15 +123,19 @@ impl Args {
         })
     }
 
-    fn settings(&self, profile: Profile, credentials: &auth::Keys) -> node::Settings {
-        node::Settings {
+    fn settings(
+        &self,
+        profile: NodeProfile,
+        credentials: &auth::Credentials,
+    ) -> node::NodeSettings {
+        node::NodeSettings {
             profile,
             controllers: self.controller.clone(),
             seed: process::seed(),
             confirm_reads: self.confirm_reads,
             verify_reads: self.verify_reads,
             max_clients: self.clients_that_fit(),
-            commands: commands::Settings {
+            commands: commands::CommandSettings {
                 password: credentials.password().map(str::to_owned),
                 limits: self.memory.map_or(RequestLimits::MAX, RequestLimits::for_memory),
                 scripts_enabled: !self.no_scripts,
@@ -141,7 +145,7 @@ impl Args {
                 cpu_time_us: clock::cpu_time_us,
             },
             resident_bytes: process::resident_bytes,
-            scale: Scale::Real,
+            scale: SizeProfile::Real,
         }
     }
 

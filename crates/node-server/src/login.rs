@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cluster::Instant;
-use commands::Screening;
+use cluster::MonoTime;
+use commands::ScreeningResult;
 use node::Node;
 
 /// After a wrong password, the connection is neither answered nor read for this long. No other
@@ -13,15 +13,15 @@ pub const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(500);
 const MAX_REQUESTS: usize = 64;
 
 #[derive(Default)]
-pub struct Login {
+pub struct ClientLogin {
     input: Vec<u8>,
     /// Between calls, this is at most the reply to a wrong password.
     replies: Vec<u8>,
     requests: usize,
-    delayed_until: Instant,
+    delayed_until: MonoTime,
 }
 
-pub enum Outcome {
+pub enum LoginOutcome {
     /// Send these replies, and read on.
     Continue(Vec<u8>),
     /// Send these replies, and close.
@@ -32,38 +32,40 @@ pub enum Outcome {
     Passed { replies: Vec<u8>, input: Vec<u8> },
 }
 
-impl Login {
-    pub fn is_delayed(&self, now: Instant) -> bool {
+impl ClientLogin {
+    pub fn is_delayed(&self, now: MonoTime) -> bool {
         now < self.delayed_until
     }
 
-    pub fn handle_bytes(&mut self, bytes: &[u8], node: &mut Node, now: Instant) -> Outcome {
+    pub fn handle_bytes(&mut self, bytes: &[u8], node: &mut Node, now: MonoTime) -> LoginOutcome {
         self.input.extend(bytes);
         while self.requests < MAX_REQUESTS {
             let earlier_bytes = self.replies.len();
             let screening = node.screen(&self.input, &mut self.replies);
-            if let Screening::Answered { consumed } | Screening::WrongPassword { consumed } =
-                screening
+            if let ScreeningResult::Answered { consumed }
+            | ScreeningResult::WrongPassword { consumed } = screening
             {
                 self.input.drain(..consumed);
                 self.requests += 1;
             }
             match screening {
-                Screening::Answered { .. } => {}
-                Screening::WrongPassword { .. } => {
+                ScreeningResult::Answered { .. } => {}
+                ScreeningResult::WrongPassword { .. } => {
                     self.delayed_until = now + WRONG_PASSWORD_DELAY;
-                    return Outcome::WrongPassword(self.replies.drain(..earlier_bytes).collect());
+                    return LoginOutcome::WrongPassword(
+                        self.replies.drain(..earlier_bytes).collect(),
+                    );
                 }
-                Screening::Incomplete => {
-                    return Outcome::Continue(std::mem::take(&mut self.replies));
+                ScreeningResult::Incomplete => {
+                    return LoginOutcome::Continue(std::mem::take(&mut self.replies));
                 }
-                Screening::Passed => {
+                ScreeningResult::Passed => {
                     let Self { replies, input, .. } = std::mem::take(self);
-                    return Outcome::Passed { replies, input };
+                    return LoginOutcome::Passed { replies, input };
                 }
-                Screening::Close => break,
+                ScreeningResult::Close => break,
             }
         }
-        Outcome::Close(std::mem::take(&mut self.replies))
+        LoginOutcome::Close(std::mem::take(&mut self.replies))
     }
 }

@@ -3,25 +3,25 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
-use cluster::{Instant, MemoryUse, Vitals};
-use monitoring::http::{self, Hosts, Response};
-use monitoring::metrics::{CONTENT_TYPE, STUCK_AFTER, Sheet};
+use cluster::{MemoryUsage, MonoTime, NodeStats};
+use monitoring::http::{self, AllowedHosts, HttpResponse};
+use monitoring::metrics::{CONTENT_TYPE, MetricsWriter, STUCK_AFTER};
 use runtime::clock;
 
 /// Where the event loop pins up its figures, for `/metrics`, `/healthz` and `/readyz`.
-pub(crate) struct NodeBoard(Arc<Mutex<Arc<Notice>>>);
+pub(crate) struct NodeMetricsServer(Arc<Mutex<Arc<MetricsSnapshot>>>);
 
 #[derive(Default)]
-struct Notice {
-    stats: Vitals,
+struct MetricsSnapshot {
+    stats: NodeStats,
     ready: bool,
-    at: Instant,
+    at: MonoTime,
 }
 
-impl NodeBoard {
-    pub(crate) fn serve(address: SocketAddr, hosts: Hosts) -> anyhow::Result<Self> {
+impl NodeMetricsServer {
+    pub(crate) fn serve(address: SocketAddr, hosts: AllowedHosts) -> anyhow::Result<Self> {
         let metrics = Self(Arc::default());
-        metrics.publish(Vitals::default(), false);
+        metrics.publish(NodeStats::default(), false);
         let shared = metrics.0.clone();
         http::serve(auth::listen(address, "--http")?, hosts, move |path| {
             let snapshot = shared.lock().expect("nothing panics under this lock").clone();
@@ -31,28 +31,28 @@ impl NodeBoard {
     }
 
     /// Call this every second. A node is `ready` once it can route clients.
-    pub(crate) fn publish(&self, stats: Vitals, ready: bool) {
-        let snapshot = Arc::new(Notice { stats, ready, at: clock::instant() });
+    pub(crate) fn publish(&self, stats: NodeStats, ready: bool) {
+        let snapshot = Arc::new(MetricsSnapshot { stats, ready, at: clock::instant() });
         *self.0.lock().expect("nothing panics under this lock") = snapshot;
     }
 }
 
-impl Notice {
-    fn respond(&self, path: &str, now: Instant) -> Response {
+impl MetricsSnapshot {
+    fn respond(&self, path: &str, now: MonoTime) -> HttpResponse {
         let alive = if now - self.at < STUCK_AFTER { Ok(()) } else { Err("its loop is stuck") };
         let joined = if self.ready { Ok(()) } else { Err("it has not joined a cluster") };
         match path {
-            "/metrics" => Response::ok(CONTENT_TYPE, of_node(&self.stats, self.ready)),
-            "/healthz" => Response::health_check(alive),
-            "/readyz" => Response::health_check(alive.and(joined)),
-            _ => Response::not_found(),
+            "/metrics" => HttpResponse::ok(CONTENT_TYPE, of_node(&self.stats, self.ready)),
+            "/healthz" => HttpResponse::health_check(alive),
+            "/readyz" => HttpResponse::health_check(alive.and(joined)),
+            _ => HttpResponse::not_found(),
         }
     }
 }
 
 /// The body of a node's `/metrics`.
-pub fn of_node(stats: &Vitals, ready: bool) -> String {
-    let mut metrics = Sheet::new("stripewell_node");
+pub fn of_node(stats: &NodeStats, ready: bool) -> String {
+    let mut metrics = MetricsWriter::new("stripewell_node");
     for (name, help, value) in [
         ("ready", "Whether it has joined a cluster", ready.into()),
         (
@@ -86,8 +86,8 @@ pub fn of_node(stats: &Vitals, ready: bool) -> String {
     metrics.render()
 }
 
-fn add_memory(metrics: &mut Sheet, memory: MemoryUse) {
-    let MemoryUse { raw, records, index, holes, parity, buffers, resident, room, .. } = memory;
+fn add_memory(metrics: &mut MetricsWriter, memory: MemoryUsage) {
+    let MemoryUsage { raw, records, index, holes, parity, buffers, resident, room, .. } = memory;
     let parts = [
         ("records", records),
         ("index", index),

@@ -12,12 +12,12 @@ use std::mem::MaybeUninit;
 use std::{io, ptr, thread};
 
 /// Each is one more chance that the event loop is not the last.
-const COUNT: usize = 4;
+const THREAD_COUNT: usize = 4;
 const STACK_BYTES: usize = 64 << 10;
 
 /// Starts them, if the system allows.
 pub fn spawn() {
-    for _ in 0..COUNT {
+    for _ in 0..THREAD_COUNT {
         let builder = thread::Builder::new().name("pallbearer".into()).stack_size(STACK_BYTES);
         let _ = builder.spawn(|| {
             if detach_from_files().is_ok() {

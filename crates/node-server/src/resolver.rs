@@ -11,28 +11,28 @@ use mio::Waker;
 use node::ConnId;
 use runtime::settings::values;
 
-use crate::connection::Dial;
+use crate::connection::DialRequest;
 
 const MAX_THREADS: usize = 256;
 
-type Answer = (ConnId, io::Result<SocketAddr>);
+type LookupResult = (ConnId, io::Result<SocketAddr>);
 
 /// The look-ups under way.
-pub struct Resolver {
-    waiting: Vec<Dial>,
+pub struct DnsResolver {
+    waiting: Vec<DialRequest>,
     threads: usize,
     waker: Arc<Waker>,
-    answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
+    answers: (mpsc::Sender<LookupResult>, mpsc::Receiver<LookupResult>),
 }
 
-impl Resolver {
+impl DnsResolver {
     /// It uses `waker` when it has an answer.
     pub fn new(waker: Waker) -> Self {
         Self { waiting: Vec::new(), threads: 0, waker: Arc::new(waker), answers: mpsc::channel() }
     }
 
     /// Starts to look up where a dial goes.
-    pub fn start(&mut self, dial: Dial) -> io::Result<()> {
+    pub fn start(&mut self, dial: DialRequest) -> io::Result<()> {
         if self.threads == MAX_THREADS {
             return Err(io::Error::other("too many names are being looked up"));
         }
@@ -54,7 +54,7 @@ impl Resolver {
     }
 
     /// The next dial that has its answer.
-    pub fn poll(&mut self) -> Option<(Dial, io::Result<SocketAddr>)> {
+    pub fn poll(&mut self) -> Option<(DialRequest, io::Result<SocketAddr>)> {
         while self.threads > 0 {
             let (id, answer) = self.answers.1.try_recv().ok()?;
             self.threads -= 1;

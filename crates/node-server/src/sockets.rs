@@ -5,47 +5,47 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use auth::{self, Keys};
-use cluster::{Instant, Now, Profile};
+use auth::{self, Credentials};
+use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use node::{Action, ConnId, Ending, Node, Party};
+use node::{CloseReason, ConnId, ConnKind, IoAction, Node};
 use runtime::clock;
 use rustc_hash::FxHashMap;
 
-use crate::channel::{Fault, Landing};
-use crate::complaints::Complaints;
-use crate::connection::{Connection, Dial, PEER_READ_BYTES, Stage};
-use crate::lobby::{Lobby, Room};
-use crate::login::Outcome;
-use crate::resolver::Resolver;
-use crate::strangers::Strangers;
+use crate::channel::{ConnError, ReadBuffer};
+use crate::complaints::ConnErrorLog;
+use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
+use crate::lobby::{PendingClass, PendingConns};
+use crate::login::LoginOutcome;
+use crate::resolver::DnsResolver;
+use crate::strangers::UnauthenticatedConns;
 
 /// Tokens below this are the loop's own.
 const FIRST_TOKEN: Token = Token(8);
 /// How long a turn may spend reading clients. The rest keep their places in line. However many
 /// there are, acknowledgements and beats go out on time: overload is not death.
-const SLICE: Duration = Duration::from_millis(2);
+const READ_SLICE: Duration = Duration::from_millis(2);
 
 /// How long a turn may spend writing to clients, thousands of which may be owed megabytes each.
 const WRITE_SLICE: Duration = Duration::from_millis(4);
 
 /// The lines in which all but strangers wait to be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Line {
+enum ReadQueue {
     Cluster,
     Clients,
 }
 
 /// Every connection of a node.
-pub struct Sockets {
+pub struct SocketTable {
     registry: Registry,
-    credentials: Keys,
+    credentials: Credentials,
     /// Where other nodes dial this one.
     own_address: String,
     /// No token is used twice, so one that outlives its connection in a queue finds nothing.
-    connections: FxHashMap<Token, Connection>,
+    connections: FxHashMap<Token, SocketConn>,
     next_token: Token,
     tokens: FxHashMap<ConnId, Token>,
     read_queues: [VecDeque<Token>; 2],
@@ -53,24 +53,24 @@ pub struct Sockets {
     writable: Vec<Token>,
     /// The clients that were left with output when a turn's time for writing ran out.
     unwritten: VecDeque<Token>,
-    read_buffer: Landing,
-    pending: Lobby,
-    unauthenticated: Strangers,
-    resolver: Resolver,
+    read_buffer: ReadBuffer,
+    pending: PendingConns,
+    unauthenticated: UnauthenticatedConns,
+    resolver: DnsResolver,
     /// What has gone wrong at the doors.
-    pub errors: Complaints,
+    pub errors: ConnErrorLog,
     /// The node has heard of an ending since its turn, and is owed another.
     owes_turn: bool,
 }
 
-impl Sockets {
+impl SocketTable {
     /// No connections yet.
     pub fn new(
         registry: Registry,
-        credentials: Keys,
-        profile: &Profile,
-        resolver: Resolver,
-        errors: Complaints,
+        credentials: Credentials,
+        profile: &NodeProfile,
+        resolver: DnsResolver,
+        errors: ConnErrorLog,
     ) -> Self {
         Self {
             registry,
@@ -82,9 +82,9 @@ impl Sockets {
             read_queues: Default::default(),
             writable: Vec::new(),
             unwritten: VecDeque::new(),
-            read_buffer: Landing::new(PEER_READ_BYTES),
-            pending: Lobby::new(),
-            unauthenticated: Strangers::new(profile.memory_bytes),
+            read_buffer: ReadBuffer::new(PEER_READ_BYTES),
+            pending: PendingConns::new(),
+            unauthenticated: UnauthenticatedConns::new(profile.memory_bytes),
             resolver,
             errors,
             owes_turn: false,
@@ -92,12 +92,12 @@ impl Sockets {
     }
 
     /// When there is next something to do, if nothing happens.
-    pub fn deadline(&self) -> Option<Instant> {
+    pub fn deadline(&self) -> Option<MonoTime> {
         let busy = self.owes_turn
             || !self.unwritten.is_empty()
             || self.read_queues.iter().any(|line| !line.is_empty());
         let waits = [self.pending.deadline(), self.unauthenticated.deadline()];
-        if busy { Some(Instant::default()) } else { waits.into_iter().flatten().min() }
+        if busy { Some(MonoTime::default()) } else { waits.into_iter().flatten().min() }
     }
 
     /// Takes a connection that has come to one of the node's ports.
@@ -105,16 +105,16 @@ impl Sockets {
         &mut self,
         socket: TcpStream,
         from: SocketAddr,
-        kind: Party,
+        kind: ConnKind,
         node: &mut Node,
     ) {
-        let mut connection = Connection::accepted(socket, from, kind);
+        let mut connection = SocketConn::accepted(socket, from, kind);
         let token = match self.register(&mut connection) {
             Ok(token) => token,
             Err(error) => return self.errors.log_accept_error(&connection.address, &error.into()),
         };
         self.connections.insert(token, connection);
-        if kind == Party::Client
+        if kind == ConnKind::Client
             && self.credentials.password().is_none()
             && self.credentials.tls().is_none()
         {
@@ -151,13 +151,13 @@ impl Sockets {
 
     /// Tells the node what has happened.
     pub fn deliver(&mut self, node: &mut Node) {
-        self.read_queue(Line::Cluster, node);
-        for kind in [Party::Peer, Party::Client] {
+        self.read_queue(ReadQueue::Cluster, node);
+        for kind in [ConnKind::Peer, ConnKind::Client] {
             while let Some(token) = self.unauthenticated.next_ready(kind, clock::instant()) {
                 self.read_or_fail(token, node);
             }
         }
-        self.read_queue(Line::Clients, node);
+        self.read_queue(ReadQueue::Clients, node);
         while let Some((dial, target)) = self.resolver.poll() {
             self.connect(dial, target, node);
         }
@@ -176,20 +176,20 @@ impl Sockets {
         }
         while let Some(action) = node.poll_action() {
             match action {
-                Action::Dial { conn: id, kind, address } => {
-                    self.dial(Dial { id, kind, address }, node);
+                IoAction::Dial { conn: id, kind, address } => {
+                    self.dial(DialRequest { id, kind, address }, node);
                 }
-                Action::Write(id) => {
+                IoAction::Write(id) => {
                     if let Some(&token) = self.tokens.get(&id) {
                         self.write(token, until, node);
                     }
                 }
-                Action::Read(id) => {
+                IoAction::Read(id) => {
                     if let Some(&token) = self.tokens.get(&id) {
                         self.read_again(token);
                     }
                 }
-                Action::Close(id) => self.close(id),
+                IoAction::Close(id) => self.close(id),
             }
         }
         if !self.unwritten.is_empty() {
@@ -206,9 +206,10 @@ impl Sockets {
     }
 
     /// Reads once from each connection in a line, as time allows.
-    fn read_queue(&mut self, line: Line, node: &mut Node) {
+    fn read_queue(&mut self, line: ReadQueue, node: &mut Node) {
         let waiting = self.read_queues[line as usize].len();
-        let until = (waiting > 1 && line != Line::Cluster).then(|| clock::instant() + SLICE);
+        let until =
+            (waiting > 1 && line != ReadQueue::Cluster).then(|| clock::instant() + READ_SLICE);
         for _ in 0..waiting {
             let token = self.read_queues[line as usize].pop_front().expect("they were counted");
             self.read_or_fail(token, node);
@@ -234,7 +235,7 @@ impl Sockets {
         }
     }
 
-    fn read(&mut self, token: Token, node: &mut Node) -> Result<(), Fault> {
+    fn read(&mut self, token: Token, node: &mut Node) -> Result<(), ConnError> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         connection.queued = false;
         let Some(id) = connection.open() else { return self.read_unopened(token, node) };
@@ -251,7 +252,7 @@ impl Sockets {
     }
 
     /// Reads from a connection that is on its way in or out.
-    fn read_unopened(&mut self, token: Token, node: &mut Node) -> Result<(), Fault> {
+    fn read_unopened(&mut self, token: Token, node: &mut Node) -> Result<(), ConnError> {
         let connection = self.connections.get_mut(&token).expect("it was just found");
         if connection.is_delayed(clock::instant()) || !connection.is_connected()? {
             return Ok(());
@@ -262,27 +263,29 @@ impl Sockets {
             connection.advance(&mut input, &self.credentials, &self.own_address)?;
         }
         let first_input = match &mut connection.stage {
-            Stage::Open => Some(input.to_vec()),
-            Stage::Authenticating(login) => match login.handle_bytes(input, node, now.instant) {
-                Outcome::Continue(replies) if !connection.channel.has_ended() => {
-                    connection.channel.send_all(&replies)?;
-                    None
+            ConnStage::Open => Some(input.to_vec()),
+            ConnStage::Authenticating(login) => {
+                match login.handle_bytes(input, node, now.instant) {
+                    LoginOutcome::Continue(replies) if !connection.channel.has_ended() => {
+                        connection.channel.send_all(&replies)?;
+                        None
+                    }
+                    LoginOutcome::Continue(replies) | LoginOutcome::Close(replies) => {
+                        connection.stage = ConnStage::Closing;
+                        connection.channel.send_all(&replies)?;
+                        None
+                    }
+                    LoginOutcome::WrongPassword(replies) => {
+                        self.errors.log_wrong_password(&connection.address);
+                        self.unauthenticated.delay(token, now.instant);
+                        return Ok(connection.channel.send_all(&replies)?);
+                    }
+                    LoginOutcome::Passed { replies, input } => {
+                        connection.channel.send_all(&replies)?;
+                        Some(input)
+                    }
                 }
-                Outcome::Continue(replies) | Outcome::Close(replies) => {
-                    connection.stage = Stage::Closing;
-                    connection.channel.send_all(&replies)?;
-                    None
-                }
-                Outcome::WrongPassword(replies) => {
-                    self.errors.log_wrong_password(&connection.address);
-                    self.unauthenticated.delay(token, now.instant);
-                    return Ok(connection.channel.send_all(&replies)?);
-                }
-                Outcome::Passed { replies, input } => {
-                    connection.channel.send_all(&replies)?;
-                    Some(input)
-                }
-            },
+            }
             _ => None,
         };
         if connection.is_closing() && connection.close_gracefully()? {
@@ -300,11 +303,11 @@ impl Sockets {
     }
 
     /// Gives a connection to the node.
-    fn admit(&mut self, token: Token, node: &mut Node, now: Now) {
+    fn admit(&mut self, token: Token, node: &mut Node, now: ClockReading) {
         let connection = self.connections.get_mut(&token).expect("it has just come through");
         let accept = || node.handle_accept(connection.kind, &connection.address, now);
         self.tokens.insert(*connection.id.get_or_insert_with(accept), token);
-        connection.stage = Stage::Open;
+        connection.stage = ConnStage::Open;
         match connection.pending.take() {
             Some(ticket) => self.pending.remove(ticket, token),
             None => self.unauthenticated.remove(connection.kind, token),
@@ -322,12 +325,15 @@ impl Sockets {
         }
     }
 
-    fn write(&mut self, token: Token, until: Instant, node: &mut Node) {
+    fn write(&mut self, token: Token, until: MonoTime, node: &mut Node) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         let Some(id) = connection.open() else { return };
         loop {
             let output = node.output(id);
-            if connection.kind == Party::Client && !output.is_empty() && clock::instant() >= until {
+            if connection.kind == ConnKind::Client
+                && !output.is_empty()
+                && clock::instant() >= until
+            {
                 return self.unwritten.push_back(token);
             }
             match connection.channel.send(output) {
@@ -338,7 +344,7 @@ impl Sockets {
         }
     }
 
-    fn dial(&mut self, dial: Dial, node: &mut Node) {
+    fn dial(&mut self, dial: DialRequest, node: &mut Node) {
         if let Ok(target) = dial.address.parse() {
             self.connect(dial, Ok(target), node);
         } else if let Err(error) = self.resolver.start(dial.clone()) {
@@ -346,16 +352,17 @@ impl Sockets {
         }
     }
 
-    fn connect(&mut self, dial: Dial, target: io::Result<SocketAddr>, node: &mut Node) {
-        let added = target.map_err(Fault::Io).and_then(|target| {
+    fn connect(&mut self, dial: DialRequest, target: io::Result<SocketAddr>, node: &mut Node) {
+        let added = target.map_err(ConnError::Io).and_then(|target| {
             let mut connection = loop {
-                match Connection::dial(dial.clone(), target, &self.credentials) {
-                    Err(Fault::Io(error)) if self.recovers_from(&error) => {}
+                match SocketConn::dial(dial.clone(), target, &self.credentials) {
+                    Err(ConnError::Io(error)) if self.recovers_from(&error) => {}
                     outcome => break outcome?,
                 }
             };
             let token = self.register(&mut connection)?;
-            connection.pending = Some(self.pending.insert(Room::Dials, token, clock::instant()));
+            connection.pending =
+                Some(self.pending.insert(PendingClass::Dials, token, clock::instant()));
             self.tokens.insert(dial.id, token);
             self.connections.insert(token, connection);
             Ok(())
@@ -369,22 +376,23 @@ impl Sockets {
     fn close(&mut self, id: ConnId) {
         let Some(token) = self.tokens.remove(&id) else { return self.resolver.cancel(id) };
         let connection = self.connections.get_mut(&token).expect("a name has its connection");
-        if connection.kind != Party::Client {
-            if connection.kind == Party::Peer {
+        if connection.kind != ConnKind::Client {
+            if connection.kind == ConnKind::Peer {
                 connection.channel.abandon_output();
             }
             self.remove(token);
             return;
         }
-        (connection.id, connection.stage) = (None, Stage::Closing);
-        connection.pending = Some(self.pending.insert(Room::Closing, token, clock::instant()));
+        (connection.id, connection.stage) = (None, ConnStage::Closing);
+        connection.pending =
+            Some(self.pending.insert(PendingClass::Closing, token, clock::instant()));
         enqueue(&mut self.read_queues, connection, token);
     }
 
-    fn fail(&mut self, token: Token, error: Fault, node: &mut Node) {
-        let Connection { kind, address, id, stage, .. } = self.remove(token);
+    fn fail(&mut self, token: Token, error: ConnError, node: &mut Node) {
+        let SocketConn { kind, address, id, stage, .. } = self.remove(token);
         match (stage, id) {
-            (Stage::Open | Stage::Closing | Stage::Lingering, _) => {}
+            (ConnStage::Open | ConnStage::Closing | ConnStage::Lingering, _) => {}
             (_, Some(_)) => self.errors.log_dial_error(kind, &address, &error),
             (_, None) => self.errors.log_accept_error(&address, &error),
         }
@@ -393,13 +401,14 @@ impl Sockets {
         }
     }
 
-    fn report(&mut self, id: ConnId, error: &Fault, node: &mut Node) {
-        let ending = if error.proves_absence() { Ending::Refused } else { Ending::Broken };
+    fn report(&mut self, id: ConnId, error: &ConnError, node: &mut Node) {
+        let ending =
+            if error.proves_absence() { CloseReason::Refused } else { CloseReason::Broken };
         node.handle_close(id, ending, clock::now());
         self.owes_turn = true;
     }
 
-    fn register(&mut self, connection: &mut Connection) -> io::Result<Token> {
+    fn register(&mut self, connection: &mut SocketConn) -> io::Result<Token> {
         let token = self.next_token;
         self.next_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
@@ -408,7 +417,7 @@ impl Sockets {
     }
 
     /// Dropping the connection closes its socket, which also takes it off the poller.
-    fn remove(&mut self, token: Token) -> Connection {
+    fn remove(&mut self, token: Token) -> SocketConn {
         let connection = self.connections.remove(&token).expect("it is removed once");
         if let Some(ticket) = connection.pending {
             self.pending.remove(ticket, token);
@@ -422,18 +431,19 @@ impl Sockets {
 }
 
 /// Tells the node what a read from an open connection gave.
-fn pass_on(connection: &Connection, input: &[u8], node: &mut Node, now: Now) {
+fn pass_on(connection: &SocketConn, input: &[u8], node: &mut Node, now: ClockReading) {
     let id = connection.open().expect("it is open");
     if !input.is_empty() {
         node.handle_bytes(id, input, now);
     }
     if connection.channel.has_ended() {
-        node.handle_close(id, Ending::Finished, now);
+        node.handle_close(id, CloseReason::Finished, now);
     }
 }
 
-fn enqueue(lines: &mut [VecDeque<Token>; 2], connection: &mut Connection, token: Token) {
-    let line = if connection.kind == Party::Client { Line::Clients } else { Line::Cluster };
+fn enqueue(lines: &mut [VecDeque<Token>; 2], connection: &mut SocketConn, token: Token) {
+    let line =
+        if connection.kind == ConnKind::Client { ReadQueue::Clients } else { ReadQueue::Cluster };
     if !std::mem::replace(&mut connection.queued, true) {
         lines[line as usize].push_back(token);
     }

@@ -4,21 +4,21 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 
 use auth::{PendingConnections, PortLimits};
-use cluster::Instant;
+use cluster::MonoTime;
 use mio::Token;
-use node::{Node, Party};
+use node::{ConnKind, Node};
 
 use crate::login::WRONG_PASSWORD_DELAY;
 
 /// Each port has its own bounds, so that a flood at one displaces nobody at the other.
-pub struct Strangers {
+pub struct UnauthenticatedConns {
     clients: PendingConnections,
     peers: PendingConnections,
     /// The clients that gave a wrong password, and when to go on with each.
-    delayed: VecDeque<(Instant, Token)>,
+    delayed: VecDeque<(MonoTime, Token)>,
 }
 
-impl Strangers {
+impl UnauthenticatedConns {
     pub fn new(memory_bytes: Option<u64>) -> Self {
         Self {
             clients: PendingConnections::new(PortLimits::client_port(memory_bytes)),
@@ -27,25 +27,25 @@ impl Strangers {
         }
     }
 
-    pub fn insert(&mut self, kind: Party, token: Token, from: IpAddr, now: Instant) {
+    pub fn insert(&mut self, kind: ConnKind, token: Token, from: IpAddr, now: MonoTime) {
         self.at(kind).insert(token.0, from, now);
     }
 
-    pub fn remove(&mut self, kind: Party, token: Token) {
+    pub fn remove(&mut self, kind: ConnKind, token: Token) {
         self.at(kind).remove(token.0);
     }
 
-    pub fn mark_ready(&mut self, kind: Party, token: Token) {
+    pub fn mark_ready(&mut self, kind: ConnKind, token: Token) {
         self.at(kind).mark_ready(token.0);
     }
 
     /// Has a client read again once it has waited for giving a wrong password.
-    pub fn delay(&mut self, token: Token, now: Instant) {
+    pub fn delay(&mut self, token: Token, now: MonoTime) {
         self.delayed.push_back((now + WRONG_PASSWORD_DELAY, token));
     }
 
     /// The next to read at a port, until its share of this turn is spent.
-    pub fn next_ready(&mut self, kind: Party, now: Instant) -> Option<Token> {
+    pub fn next_ready(&mut self, kind: ConnKind, now: MonoTime) -> Option<Token> {
         while let Some((_, token)) = self.delayed.pop_front_if(|(until, _)| *until <= now) {
             self.clients.mark_ready(token.0);
         }
@@ -53,7 +53,7 @@ impl Strangers {
     }
 
     /// One that is out of time, or over a bound.
-    pub fn next_to_close(&mut self, node: &Node, now: Instant) -> Option<Token> {
+    pub fn next_to_close(&mut self, node: &Node, now: MonoTime) -> Option<Token> {
         let client = self.clients.next_to_close(now, node.free_client_places());
         client.or_else(|| self.peers.next_to_close(now, 0)).map(Token)
     }
@@ -63,12 +63,12 @@ impl Strangers {
         self.clients.surplus().or_else(|| self.peers.surplus()).map(Token)
     }
 
-    pub fn deadline(&self) -> Option<Instant> {
+    pub fn deadline(&self) -> Option<MonoTime> {
         let delay = self.delayed.front().map(|&(until, _)| until);
         [self.clients.deadline(), self.peers.deadline(), delay].into_iter().flatten().min()
     }
 
-    fn at(&mut self, kind: Party) -> &mut PendingConnections {
-        if kind == Party::Client { &mut self.clients } else { &mut self.peers }
+    fn at(&mut self, kind: ConnKind) -> &mut PendingConnections {
+        if kind == ConnKind::Client { &mut self.clients } else { &mut self.peers }
     }
 }

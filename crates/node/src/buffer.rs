@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 #[derive(Default)]
-pub struct Buffer {
+pub struct ByteQueue {
     bytes: Vec<u8>,
     consumed: usize,
 }
 
-impl Buffer {
+impl ByteQueue {
     /// What has yet to be used.
     #[inline]
     pub fn bytes(&self) -> &[u8] {

@@ -2,36 +2,36 @@
 
 use std::time::Duration;
 
-use cluster::{FromNode, Instant, ToNode, wire};
+use cluster::{FromNode, MonoTime, ToNode, wire};
 
-use crate::buffer::Buffer;
-use crate::io::Actions;
-use crate::{Action, ConnId, Party};
+use crate::buffer::ByteQueue;
+use crate::io::ActionQueue;
+use crate::{ConnId, ConnKind, IoAction};
 
-const REDIAL: Duration = Duration::from_millis(200);
+const CONTROLLER_REDIAL_DELAY: Duration = Duration::from_millis(200);
 /// A connection that has brought nothing for this long is replaced, in case the fault is its own.
-const PATIENCE: Duration = Duration::from_secs(3);
+const CONTROLLER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A controller that has this much to read is sent no more: each report replaces the last.
-const BACKLOG_BYTES: usize = 16 << 10;
+const MAX_CONTROLLER_BACKLOG_BYTES: usize = 16 << 10;
 
-pub struct Control {
-    conns: Vec<Line>,
+pub struct ControllerConns {
+    conns: Vec<ControllerConn>,
 }
 
 /// The way to one controller.
-struct Line {
+struct ControllerConn {
     address: String,
     conn: Option<ConnId>,
     /// When the connection is next to be made or replaced.
-    dial_at: Instant,
+    dial_at: MonoTime,
     has_spoken: bool,
-    input: Buffer,
-    output: Buffer,
+    input: ByteQueue,
+    output: ByteQueue,
 }
 
-impl Control {
+impl ControllerConns {
     pub fn new(addresses: &[String]) -> Self {
-        Self { conns: addresses.iter().cloned().map(Line::new).collect() }
+        Self { conns: addresses.iter().cloned().map(ControllerConn::new).collect() }
     }
 
     /// How many controllers have spoken on their present connections.
@@ -43,33 +43,36 @@ impl Control {
     pub fn dial(
         &mut self,
         hello: impl Fn() -> FromNode,
-        now: Instant,
-        actions: &mut Actions,
+        now: MonoTime,
+        actions: &mut ActionQueue,
     ) -> bool {
         let is_due = self.conns.iter().any(|controller| controller.dial_at <= now);
         for controller in self.conns.iter_mut().filter(|controller| controller.dial_at <= now) {
             controller.close(actions);
-            controller.conn = Some(actions.dial(Party::Controller, &controller.address));
-            controller.dial_at = now + PATIENCE;
+            controller.conn = Some(actions.dial(ConnKind::Controller, &controller.address));
+            controller.dial_at = now + CONTROLLER_IDLE_TIMEOUT;
             controller.send(&hello(), actions);
         }
         is_due
     }
 
     /// Closes every connection.
-    pub fn reset(&mut self, actions: &mut Actions) {
+    pub fn reset(&mut self, actions: &mut ActionQueue) {
         self.conns.iter_mut().for_each(|controller| controller.close(actions));
     }
 
-    pub fn broadcast(&mut self, message: &FromNode, actions: &mut Actions) {
-        let lines =
-            self.conns.iter_mut().filter(|controller| controller.output.len() < BACKLOG_BYTES);
+    pub fn broadcast(&mut self, message: &FromNode, actions: &mut ActionQueue) {
+        let lines = self
+            .conns
+            .iter_mut()
+            .filter(|controller| controller.output.len() < MAX_CONTROLLER_BACKLOG_BYTES);
         lines.for_each(|controller| controller.send(message, actions));
     }
 
-    pub fn reply(&mut self, conn: ConnId, message: &FromNode, actions: &mut Actions) {
-        if let Some(controller) =
-            self.conn_mut(conn).filter(|controller| controller.output.len() < BACKLOG_BYTES)
+    pub fn reply(&mut self, conn: ConnId, message: &FromNode, actions: &mut ActionQueue) {
+        if let Some(controller) = self
+            .conn_mut(conn)
+            .filter(|controller| controller.output.len() < MAX_CONTROLLER_BACKLOG_BYTES)
         {
             controller.send(message, actions);
         }
@@ -80,12 +83,12 @@ impl Control {
         &mut self,
         conn: ConnId,
         bytes: &[u8],
-        now: Instant,
-        actions: &mut Actions,
+        now: MonoTime,
+        actions: &mut ActionQueue,
     ) -> Vec<ToNode> {
         let (mut messages, mut malformed) = (Vec::new(), false);
         let Some(controller) = self.conn_mut(conn) else { return messages };
-        (controller.dial_at, controller.has_spoken) = (now + PATIENCE, true);
+        (controller.dial_at, controller.has_spoken) = (now + CONTROLLER_IDLE_TIMEOUT, true);
         controller.input.feed(bytes, |input| {
             let mut used = 0;
             while let Ok(Some((message, length))) =
@@ -103,10 +106,10 @@ impl Control {
         messages
     }
 
-    pub fn handle_close(&mut self, conn: ConnId, now: Instant, actions: &mut Actions) {
+    pub fn handle_close(&mut self, conn: ConnId, now: MonoTime, actions: &mut ActionQueue) {
         if let Some(controller) = self.conn_mut(conn) {
             controller.close(actions);
-            controller.dial_at = now + REDIAL;
+            controller.dial_at = now + CONTROLLER_REDIAL_DELAY;
         }
     }
 
@@ -123,27 +126,27 @@ impl Control {
         }
     }
 
-    fn conn_mut(&mut self, conn: ConnId) -> Option<&mut Line> {
+    fn conn_mut(&mut self, conn: ConnId) -> Option<&mut ControllerConn> {
         self.conns.iter_mut().find(|controller| controller.conn == Some(conn))
     }
 }
 
-impl Line {
+impl ControllerConn {
     fn new(address: String) -> Self {
         let (input, output) = Default::default();
-        Self { address, conn: None, dial_at: Instant(0), has_spoken: false, input, output }
+        Self { address, conn: None, dial_at: MonoTime(0), has_spoken: false, input, output }
     }
 
-    fn send(&mut self, message: &FromNode, actions: &mut Actions) {
+    fn send(&mut self, message: &FromNode, actions: &mut ActionQueue) {
         if let Some(conn) = self.conn {
             wire::encode(message, self.output.tail_mut());
-            actions.push(Action::Write(conn));
+            actions.push(IoAction::Write(conn));
         }
     }
 
-    fn close(&mut self, actions: &mut Actions) {
+    fn close(&mut self, actions: &mut ActionQueue) {
         if let Some(conn) = self.conn {
-            actions.push(Action::Close(conn));
+            actions.push(IoAction::Close(conn));
         }
         *self = Self::new(std::mem::take(&mut self.address));
     }

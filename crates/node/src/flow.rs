@@ -9,9 +9,9 @@ use std::time::Duration;
 
 /// What is in transit, in whatever unit is counted.
 #[derive(Clone, Copy, Default)]
-pub struct Flow(usize);
+pub struct BdpEstimator(usize);
 
-impl Flow {
+impl BdpEstimator {
     /// Notes that `count` arrived within `span`, on a path that takes `round_trip` without it. A lull
     /// is believed only slowly, since transfers come in bursts.
     pub fn record(&mut self, count: usize, span: Duration, round_trip: Duration) {
@@ -32,7 +32,7 @@ mod tests {
     const ROUND_TRIP: Duration = Duration::from_millis(10);
 
     /// Keeps the window full on a path that holds `capacity`, and tells how large it gets.
-    fn settle(flow: &mut Flow, capacity: usize) -> usize {
+    fn settle(flow: &mut BdpEstimator, capacity: usize) -> usize {
         for _ in 0..200 {
             let window = QUEUE + flow.in_transit();
             let span = ROUND_TRIP.mul_f64((window as f64 / capacity as f64).max(1.0));
@@ -43,7 +43,7 @@ mod tests {
 
     #[test]
     fn a_window_fills_its_path_and_queues_no_more_than_on_a_short_one() {
-        let mut flow = Flow::default();
+        let mut flow = BdpEstimator::default();
         for capacity in [5_000, 10, 700] {
             assert!(settle(&mut flow, capacity).abs_diff(capacity + QUEUE) <= 1);
         }

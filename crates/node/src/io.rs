@@ -8,7 +8,7 @@ pub struct ConnId(pub u64);
 
 /// Who is at the other end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Party {
+pub enum ConnKind {
     /// A Redis client. These only connect to the node.
     Client,
     /// Another node, which has shown the cluster's credential.
@@ -19,10 +19,10 @@ pub enum Party {
 
 /// How a connection ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
+pub enum CloseReason {
     /// The machine answered a dial, and said that nothing listens there.
     Refused,
-    /// The other end has sent all that it will. It may still read, until [`Action::Close`].
+    /// The other end has sent all that it will. It may still read, until [`IoAction::Close`].
     Finished,
     /// Any other way.
     Broken,
@@ -30,13 +30,13 @@ pub enum Ending {
 
 /// What a node wants done.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action {
+pub enum IoAction {
     /// Connect, and send the output once connected.
     Dial {
         /// The name of the new connection.
         conn: ConnId,
         /// Who should be there.
-        kind: Party,
+        kind: ConnKind,
         /// Where, as `host:port`.
         address: String,
     },
@@ -50,35 +50,35 @@ pub enum Action {
 
 /// The actions that have yet to be polled, and the source of names for connections.
 #[derive(Default)]
-pub(crate) struct Actions {
-    queue: VecDeque<Action>,
+pub(crate) struct ActionQueue {
+    queue: VecDeque<IoAction>,
     conns_made: u64,
 }
 
-impl Actions {
+impl ActionQueue {
     /// A fresh name, whose lowest two bits tell the party.
-    pub fn next_conn_id(&mut self, kind: Party) -> ConnId {
+    pub fn next_conn_id(&mut self, kind: ConnKind) -> ConnId {
         self.conns_made += 1;
         ConnId(self.conns_made << 2 | kind as u64)
     }
 
-    pub fn dial(&mut self, kind: Party, address: &str) -> ConnId {
+    pub fn dial(&mut self, kind: ConnKind, address: &str) -> ConnId {
         let conn = self.next_conn_id(kind);
-        self.push(Action::Dial { conn, kind, address: address.to_owned() });
+        self.push(IoAction::Dial { conn, kind, address: address.to_owned() });
         conn
     }
 
-    pub fn push(&mut self, action: Action) {
+    pub fn push(&mut self, action: IoAction) {
         self.queue.push_back(action);
     }
 
-    pub fn pop(&mut self) -> Option<Action> {
+    pub fn pop(&mut self) -> Option<IoAction> {
         self.queue.pop_front()
     }
 }
 
 impl ConnId {
-    pub(crate) fn kind(self) -> Party {
-        [Party::Client, Party::Peer, Party::Controller][(self.0 & 3).min(2) as usize]
+    pub(crate) fn kind(self) -> ConnKind {
+        [ConnKind::Client, ConnKind::Peer, ConnKind::Controller][(self.0 & 3).min(2) as usize]
     }
 }

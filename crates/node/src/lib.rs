@@ -24,48 +24,48 @@ mod vitals;
 
 use std::time::Duration;
 
-use cluster::{BEAT, Instant, Map, NodeId, Now, Vitals};
+use cluster::{ClockReading, ClusterMap, HEARTBEAT_INTERVAL, MonoTime, NodeId, NodeStats};
 use lease::LeaseMode;
-use probes::{Rare, reach};
-use stripe::Care;
+use probes::{RarePath, reach};
+use stripe::VerifyPages;
 
-use self::callers::{Callers, Premises};
-use self::control::Control;
-use self::io::Actions;
-pub use self::io::{Action, ConnId, Ending, Party};
+use self::callers::{ClientConns, NodeContext};
+use self::control::ControllerConns;
+use self::io::ActionQueue;
+pub use self::io::{CloseReason, ConnId, ConnKind, IoAction};
 pub use self::lanes::LaneView;
-use self::lanes::{Lanes, Terms};
-use self::limits::Limits;
+use self::lanes::{LaneTable, TxnOptions};
+use self::limits::NodeLimits;
 use self::membership::Membership;
-use self::peers::Peers;
-pub use self::settings::{Scale, Settings};
+use self::peers::PeerLinks;
+pub use self::settings::{NodeSettings, SizeProfile};
 
 /// A node that has not run for this long may have been given up.
-const STALL: Duration = Duration::from_millis(300);
+const NODE_PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
 /// Figures are sent, and buffers tidied, once in this many ticks.
-const TICKS_A_REPORT: u64 = 10;
+const TICKS_PER_STATS_REPORT: u64 = 10;
 
 /// One node.
 pub struct Node {
-    settings: Settings,
-    started: Instant,
-    now: Now,
+    settings: NodeSettings,
+    started: MonoTime,
+    now: ClockReading,
     /// When the first event of this turn came.
-    turn_began: Option<Instant>,
-    next_tick: Instant,
+    turn_began: Option<MonoTime>,
+    next_tick: MonoTime,
     ticks: u64,
-    actions: Actions,
+    actions: ActionQueue,
     membership: Membership,
-    controllers: Control,
-    peers: Peers,
-    lanes: Lanes,
-    clients: Callers,
+    controllers: ControllerConns,
+    peers: PeerLinks,
+    lanes: LaneTable,
+    clients: ClientConns,
 }
 
 impl Node {
     /// An empty node, which will ask its controllers to let it join.
-    pub fn new(settings: Settings, now: Now) -> Self {
-        let limits = Limits::of(&settings);
+    pub fn new(settings: NodeSettings, now: ClockReading) -> Self {
+        let limits = NodeLimits::of(&settings);
         let id = membership::node_id_from(settings.seed);
         let lease_mode =
             if settings.confirm_reads { LeaseMode::ConfirmEachRequest } else { LeaseMode::Timed };
@@ -75,19 +75,25 @@ impl Node {
             turn_began: None,
             next_tick: now.instant,
             ticks: 0,
-            actions: Actions::default(),
+            actions: ActionQueue::default(),
             membership: Membership::default(),
-            controllers: Control::new(&settings.controllers),
-            peers: Peers::new(id, limits, now.instant),
-            lanes: Lanes::new(id, lease_mode, limits, settings.commands.stopwatch_us, now.instant),
-            clients: Callers::new(&settings, limits),
+            controllers: ControllerConns::new(&settings.controllers),
+            peers: PeerLinks::new(id, limits, now.instant),
+            lanes: LaneTable::new(
+                id,
+                lease_mode,
+                limits,
+                settings.commands.stopwatch_us,
+                now.instant,
+            ),
+            clients: ClientConns::new(&settings, limits),
             settings,
         }
     }
 
     /// Runs the first request of a client that has yet to give the password, and appends the reply.
     /// Such a client is accepted only once it has passed, so it can take nothing from the others.
-    pub fn screen(&mut self, input: &[u8], reply: &mut Vec<u8>) -> commands::Screening {
+    pub fn screen(&mut self, input: &[u8], reply: &mut Vec<u8>) -> commands::ScreeningResult {
         let (clients, mut context, _) = self.split_borrows();
         clients.screen(input, &mut context, reply)
     }
@@ -98,42 +104,42 @@ impl Node {
     }
 
     /// A client or a peer has connected from `address`.
-    pub fn handle_accept(&mut self, kind: Party, address: &str, now: Now) -> ConnId {
+    pub fn handle_accept(&mut self, kind: ConnKind, address: &str, now: ClockReading) -> ConnId {
         self.set_time(now);
         let conn = self.actions.next_conn_id(kind);
         match kind {
-            Party::Client => {
+            ConnKind::Client => {
                 let (clients, context, _) = self.split_borrows();
                 clients.handle_accept(conn, address, &context);
             }
-            Party::Peer => self.peers.handle_accept(conn),
-            Party::Controller => self.actions.push(Action::Close(conn)),
+            ConnKind::Peer => self.peers.handle_accept(conn),
+            ConnKind::Controller => self.actions.push(IoAction::Close(conn)),
         }
         conn
     }
 
     /// Bytes have arrived. Leases rely on `now` being read after they did.
-    pub fn handle_bytes(&mut self, conn: ConnId, bytes: &[u8], now: Now) {
+    pub fn handle_bytes(&mut self, conn: ConnId, bytes: &[u8], now: ClockReading) {
         self.set_time(now);
         match conn.kind() {
-            Party::Client => {
+            ConnKind::Client => {
                 self.lanes.handle_request(now.instant);
                 self.clients.handle_turn_time(now.instant - self.turn_began.unwrap_or(now.instant));
                 let (clients, mut context, actions) = self.split_borrows();
                 clients.handle_bytes(conn, bytes, &mut context, actions);
             }
-            Party::Peer => self.handle_peer_bytes(conn, bytes),
-            Party::Controller => self.handle_controller_bytes(conn, bytes),
+            ConnKind::Peer => self.handle_peer_bytes(conn, bytes),
+            ConnKind::Controller => self.handle_controller_bytes(conn, bytes),
         }
     }
 
     /// A connection has ended, or could not be made.
-    pub fn handle_close(&mut self, conn: ConnId, reason: Ending, now: Now) {
+    pub fn handle_close(&mut self, conn: ConnId, reason: CloseReason, now: ClockReading) {
         self.set_time(now);
         match conn.kind() {
-            Party::Client => self.clients.handle_close(conn, reason, &mut self.actions),
-            Party::Peer => self.peers.handle_close(conn, reason, &mut self.actions),
-            Party::Controller => {
+            ConnKind::Client => self.clients.handle_close(conn, reason, &mut self.actions),
+            ConnKind::Peer => self.peers.handle_close(conn, reason, &mut self.actions),
+            ConnKind::Controller => {
                 self.controllers.handle_close(conn, now.instant, &mut self.actions)
             }
         }
@@ -142,14 +148,14 @@ impl Node {
     /// The first `bytes` of the connection's output have been sent.
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
         match conn.kind() {
-            Party::Client => self.clients.handle_written(conn, bytes),
-            Party::Peer => self.peers.handle_written(conn, bytes),
-            Party::Controller => self.controllers.handle_written(conn, bytes),
+            ConnKind::Client => self.clients.handle_written(conn, bytes),
+            ConnKind::Peer => self.peers.handle_written(conn, bytes),
+            ConnKind::Controller => self.controllers.handle_written(conn, bytes),
         }
     }
 
     /// Ends a turn of the loop: runs timers and background work, and gathers the output.
-    pub fn handle_turn(&mut self, now: Now) {
+    pub fn handle_turn(&mut self, now: ClockReading) {
         let is_lull = self.turn_began.is_none();
         self.set_time(now);
         let busy = now.instant - self.turn_began.take().unwrap_or(now.instant);
@@ -176,7 +182,7 @@ impl Node {
     }
 
     /// The loop has spent so long on its last round, apart from waiting. This is only for speed.
-    pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
+    pub fn handle_busy(&mut self, busy: Duration, now: MonoTime) {
         self.peers.handle_busy(busy, now);
     }
 
@@ -187,31 +193,31 @@ impl Node {
     }
 
     /// The next thing to do.
-    pub fn poll_action(&mut self) -> Option<Action> {
+    pub fn poll_action(&mut self) -> Option<IoAction> {
         self.actions.pop()
     }
 
     /// What to send next on a connection. More may follow once that is written.
     pub fn output(&self, conn: ConnId) -> &[u8] {
         match conn.kind() {
-            Party::Client => self.clients.output(conn),
-            Party::Peer => self.peers.output(conn),
-            Party::Controller => self.controllers.output(conn),
+            ConnKind::Client => self.clients.output(conn),
+            ConnKind::Peer => self.peers.output(conn),
+            ConnKind::Controller => self.controllers.output(conn),
         }
     }
 
-    /// Whether to read from a connection. If not, wait for [`Action::Read`]. Peers are always read:
+    /// Whether to read from a connection. If not, wait for [`IoAction::Read`]. Peers are always read:
     /// one that waited for us while we waited for it would deadlock a takeover.
     pub fn wants_input(&self, conn: ConnId) -> bool {
-        conn.kind() != Party::Client || self.clients.wants_input(conn)
+        conn.kind() != ConnKind::Client || self.clients.wants_input(conn)
     }
 
     /// When to call [`Self::handle_turn`] if nothing happens. It may have passed already.
-    pub fn deadline(&self) -> Instant {
+    pub fn deadline(&self) -> MonoTime {
         let now = self.now.instant;
         let peers = self.membership.map().map(|_| self.peers.deadline());
         let others = [peers, self.lanes.deadline(now), self.clients.deadline(now)];
-        others.into_iter().flatten().fold(self.next_tick, Instant::min)
+        others.into_iter().flatten().fold(self.next_tick, MonoTime::min)
     }
 
     /// Its name.
@@ -220,7 +226,7 @@ impl Node {
     }
 
     /// Its map, once it has one.
-    pub fn map(&self) -> Option<&Map> {
+    pub fn map(&self) -> Option<&ClusterMap> {
         self.membership.latest_map()
     }
 
@@ -230,7 +236,7 @@ impl Node {
     }
 
     /// Its figures.
-    pub fn stats(&mut self) -> Vitals {
+    pub fn stats(&mut self) -> NodeStats {
         let (clients, mut context, _) = self.split_borrows();
         vitals::gather(&mut context, clients.stats())
     }
@@ -253,25 +259,25 @@ impl Node {
 
     /// Notices if the node has been stalled: it ticks far more often than that.
     #[inline]
-    fn set_time(&mut self, now: Now) {
-        let stalled = now.instant - self.now.instant > STALL;
+    fn set_time(&mut self, now: ClockReading) {
+        let stalled = now.instant - self.now.instant > NODE_PAUSE_THRESHOLD;
         self.now = now;
         self.turn_began.get_or_insert(now.instant);
         self.peers.set_time(now.instant);
         if stalled {
-            reach(Rare::NodeResumedFromPause);
+            reach(RarePath::NodeResumedFromPause);
             self.peers.reset_stall_timers();
         }
     }
 
     fn tick(&mut self) {
-        self.next_tick = self.now.instant + BEAT;
+        self.next_tick = self.now.instant + HEARTBEAT_INTERVAL;
         self.ticks += 1;
         self.dial_controllers();
         self.peers.tick(&mut self.actions);
         self.lanes.tick(self.now.instant, &mut self.peers);
         self.clients.wake_all();
-        if self.ticks.is_multiple_of(TICKS_A_REPORT) {
+        if self.ticks.is_multiple_of(TICKS_PER_STATS_REPORT) {
             self.peers.shrink_buffers();
             self.lanes.shrink_buffers();
             self.clients.shrink_buffers(&mut self.actions);
@@ -285,16 +291,16 @@ impl Node {
 
     /// The clients, apart from all that their requests use.
     #[inline]
-    fn split_borrows(&mut self) -> (&mut Callers, Premises<'_>, &mut Actions) {
+    fn split_borrows(&mut self) -> (&mut ClientConns, NodeContext<'_>, &mut ActionQueue) {
         let (settings, map, now) = (&self.settings, self.membership.latest_map(), self.now);
-        let txn_options = Terms {
+        let txn_options = TxnOptions {
             now: now.instant,
             unix_ms: now.unix_us / 1000,
-            verify: if settings.verify_reads { Care::Always } else { Care::OnWrite },
+            verify: if settings.verify_reads { VerifyPages::Always } else { VerifyPages::OnWrite },
             may_look_back: false,
         };
         let (lanes, peers, started) = (&mut self.lanes, &mut self.peers, self.started);
-        let context = Premises {
+        let context = NodeContext {
             settings,
             controllers: &self.controllers,
             map,

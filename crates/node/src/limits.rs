@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::{Map, NodeId, Presence, Stripe};
+use cluster::{ClusterMap, MemberState, NodeId, Stripe};
 use stripe::Geometry;
 
-use crate::{Scale, Settings};
+use crate::{NodeSettings, SizeProfile};
 
 /// How many lost hosts a pod keeps room to rebuild.
 const SPARE_HOSTS: usize = 2;
 
 #[derive(Clone, Copy)]
-pub struct Limits {
+pub struct NodeLimits {
     pub geometry: Geometry,
     /// A frame takes no more letters once it is this long.
     pub frame_bytes: usize,
@@ -38,7 +38,7 @@ pub struct Limits {
 
 /// How far a node's lanes may grow by writes.
 #[derive(Clone, Copy)]
-pub struct Growth {
+pub struct GrowthLimits {
     pub total_bytes: u64,
     /// A lost lane must fit into what one other node keeps spare, beside others like it. So a
     /// lane takes a quarter of that, or more only where lanes are so few that an even share is.
@@ -49,7 +49,7 @@ pub struct Growth {
     pub first_parity: u8,
 }
 
-impl Growth {
+impl GrowthLimits {
     pub const UNBOUNDED: Self = Self {
         total_bytes: u64::MAX,
         lane_bytes: u64::MAX,
@@ -58,12 +58,12 @@ impl Growth {
     };
 }
 
-impl Limits {
-    pub fn of(settings: &Settings) -> Self {
+impl NodeLimits {
+    pub fn of(settings: &NodeSettings) -> Self {
         let memory = settings.profile.memory_bytes;
         let share = |most: u64| memory.map_or(most, |memory| most.min(memory / 32)) as usize;
         match settings.scale {
-            Scale::Real => Self {
+            SizeProfile::Real => Self {
                 frame_bytes: 64 << 10,
                 geometry: Geometry::REAL,
                 window_bytes: 128 << 10,
@@ -77,7 +77,7 @@ impl Limits {
                 // and in tails. The rest, less the program itself and the pages' checksums.
                 lane_bytes: memory.map(|all| (all / 8 * 7).saturating_sub(16 << 20) / 256 * 255),
             },
-            Scale::Miniature => Self {
+            SizeProfile::Miniature => Self {
                 geometry: Geometry::MINIATURE,
                 frame_bytes: 128,
                 window_bytes: 1 << 10,
@@ -94,13 +94,13 @@ impl Limits {
 
     /// What the lanes may not grow into is for the lanes of lost hosts, and a
     /// twentieth of slack, since those will not be dealt out evenly.
-    pub fn growth(&self, map: &Map, node: NodeId) -> Growth {
+    pub fn growth(&self, map: &ClusterMap, node: NodeId) -> GrowthLimits {
         let (Some(lane_bytes), Some(me)) = (self.lane_bytes, map.members.get(&node)) else {
-            return Growth::UNBOUNDED;
+            return GrowthLimits::UNBOUNDED;
         };
         let mut hosts = BTreeMap::<&str, u64>::new();
         for member in map.members.values() {
-            if member.pod == me.pod && member.state != Presence::Dead {
+            if member.pod == me.pod && member.state != MemberState::Dead {
                 *hosts.entry(&member.profile.host).or_default() += 1;
             }
         }
@@ -113,7 +113,7 @@ impl Limits {
         let spare_bytes = lane_bytes - total_bytes;
         let held = map.stripes.iter().flat_map(Stripe::holders).filter(|(_, it)| it.node == node);
         let ample_bytes = total_bytes / 4 * 5 / held.count().max(1) as u64;
-        Growth {
+        GrowthLimits {
             total_bytes,
             lane_bytes: ample_bytes.clamp(spare_bytes / 4, spare_bytes),
             parity_bytes: (usable_bytes as f64 * parity_share(map, node, survivors)) as u64,
@@ -129,7 +129,7 @@ impl Limits {
 /// it may be the longest of each, however much room the others have. A parity is that long. So if
 /// no node's parities take more than their stripes' share of one host, every lost lane fits. Each
 /// further host is another choice, and a wide pod never meets this bound.
-fn parity_share(map: &Map, node: NodeId, survivors: &[u64]) -> f64 {
+fn parity_share(map: &ClusterMap, node: NodeId, survivors: &[u64]) -> f64 {
     let pod = map.members[&node].pod;
     let stripes = map.stripes.iter().filter(|stripe| stripe.pod == pod).count().max(1);
     let holders = map.stripes.iter().flat_map(Stripe::holders);

@@ -8,11 +8,11 @@
 //! still searched for it, since the answer to our question is behind them in the same stream.
 
 use cluster::NodeId;
-use cluster::wire::Malformed;
+use cluster::wire::MalformedMessage;
 use probes::{Rule, follows_rule};
 
-use crate::peers::{Arrival, Letter};
-use crate::{ConnId, Ending, Node};
+use crate::peers::{PeerInput, PeerMessage};
+use crate::{CloseReason, ConnId, Node};
 
 impl Node {
     pub(crate) fn handle_peer_bytes(&mut self, conn: ConnId, bytes: &[u8]) {
@@ -27,7 +27,7 @@ impl Node {
         self.flush_lanes();
         match (outcome, self.peers.input(conn)) {
             (Ok(()), Some(place)) => *place = input,
-            _ => self.peers.handle_close(conn, Ending::Broken, &mut self.actions),
+            _ => self.peers.handle_close(conn, CloseReason::Broken, &mut self.actions),
         }
     }
 
@@ -43,24 +43,24 @@ impl Node {
                 && let Some(bytes) = self.peers.take_deferred(peer, map)
             {
                 let (message, _) =
-                    Letter::decode_first(&mut &*bytes).expect("it was read once before");
+                    PeerMessage::decode_first(&mut &*bytes).expect("it was read once before");
                 self.handle_peer_message(peer, message);
             }
             self.peers.handle_caught_up(peer, &mut self.actions);
         }
     }
 
-    fn read_frames(&mut self, conn: ConnId, input: &mut &[u8]) -> Result<(), Malformed> {
+    fn read_frames(&mut self, conn: ConnId, input: &mut &[u8]) -> Result<(), MalformedMessage> {
         loop {
             let map = self.membership.map();
             match self.peers.receive(conn, input, map, &mut self.actions)? {
-                Arrival::Incomplete => return Ok(()),
-                Arrival::Handled(length) => *input = &input[length..],
-                Arrival::Messages(length, peer, messages) => {
+                PeerInput::Incomplete => return Ok(()),
+                PeerInput::Handled(length) => *input = &input[length..],
+                PeerInput::Messages(length, peer, messages) => {
                     *input = &input[length..];
                     self.read_messages(peer, messages)?;
                 }
-                Arrival::Skipped(length, peer, messages) => {
+                PeerInput::Skipped(length, peer, messages) => {
                     *input = &input[length..];
                     self.read_map_messages(peer, messages)?;
                 }
@@ -69,10 +69,14 @@ impl Node {
     }
 
     /// Acts on just the letters that ask for a map or bring one. Those do no harm a second time.
-    fn read_map_messages(&mut self, peer: NodeId, mut messages: &[u8]) -> Result<(), Malformed> {
+    fn read_map_messages(
+        &mut self,
+        peer: NodeId,
+        mut messages: &[u8],
+    ) -> Result<(), MalformedMessage> {
         while !messages.is_empty() {
-            if let (message @ (Letter::WantMap(_) | Letter::Map(_)), _) =
-                Letter::decode_first(&mut messages)?
+            if let (message @ (PeerMessage::WantMap(_) | PeerMessage::Map(_)), _) =
+                PeerMessage::decode_first(&mut messages)?
             {
                 self.handle_peer_message(peer, message);
             }
@@ -80,9 +84,9 @@ impl Node {
         Ok(())
     }
 
-    fn read_messages(&mut self, peer: NodeId, mut messages: &[u8]) -> Result<(), Malformed> {
+    fn read_messages(&mut self, peer: NodeId, mut messages: &[u8]) -> Result<(), MalformedMessage> {
         while !messages.is_empty() {
-            let (message, bytes) = Letter::decode_first(&mut messages)?;
+            let (message, bytes) = PeerMessage::decode_first(&mut messages)?;
             if !self.defer_if_ahead(peer, &message, bytes) {
                 self.handle_peer_message(peer, message);
             }
@@ -90,39 +94,39 @@ impl Node {
         Ok(())
     }
 
-    fn defer_if_ahead(&mut self, peer: NodeId, message: &Letter<'_>, bytes: &[u8]) -> bool {
+    fn defer_if_ahead(&mut self, peer: NodeId, message: &PeerMessage<'_>, bytes: &[u8]) -> bool {
         let (Some(version), Some(map)) = (message.min_map_version(), self.membership.map()) else {
             return false;
         };
         // Waiting for the answer's map is the second guard of [answer-in-stream]: an evicted
         // parity learns of its eviction first. So that bug is planted here too.
         if !follows_rule(Rule::AnswerInStream)
-            && matches!(message, Letter::Lane(_, it) if it.is_page_reply())
+            && matches!(message, PeerMessage::Lane(_, it) if it.is_page_reply())
         {
             return false;
         }
         self.peers.defer_if_ahead(peer, version, bytes, map)
     }
 
-    fn handle_peer_message(&mut self, peer: NodeId, letter: Letter<'_>) {
+    fn handle_peer_message(&mut self, peer: NodeId, letter: PeerMessage<'_>) {
         match letter {
-            Letter::Lane(envelope, message) => {
+            PeerMessage::Lane(envelope, message) => {
                 self.lanes.handle_message(peer, envelope, message, &mut self.peers);
             }
-            Letter::Lease(message) => {
+            PeerMessage::Lease(message) => {
                 if let Some(map) = self.membership.map() {
                     self.lanes.leases.handle_message(peer, message, map, self.now.instant);
                 }
             }
-            Letter::EpochNotice(_) => {}
-            Letter::WantMap(version) => {
+            PeerMessage::EpochNotice(_) => {}
+            PeerMessage::WantMap(version) => {
                 if let Some(update) = self.membership.update_from(version) {
-                    self.peers.send(peer, &Letter::Map(update));
+                    self.peers.send(peer, &PeerMessage::Map(update));
                 }
             }
-            Letter::Map(update) => self.handle_update(update),
-            Letter::ReceivingLongFrame => self.peers.handle_long_frame_notice(peer),
-            Letter::Ping => self.peers.acknowledge(peer),
+            PeerMessage::Map(update) => self.handle_update(update),
+            PeerMessage::ReceivingLongFrame => self.peers.handle_long_frame_notice(peer),
+            PeerMessage::Ping => self.peers.acknowledge(peer),
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use cluster::{Beat, FromNode, Map, MapLog, NodeId, ToNode, Update, Version};
-use probes::{Rare, reach};
+use cluster::{ClusterMap, FromNode, Heartbeat, MapLog, MapUpdate, MapVersion, NodeId, ToNode};
+use probes::{RarePath, reach};
 use twox_hash::XxHash3_64;
 
 use crate::{ConnId, Node};
@@ -19,16 +19,16 @@ pub struct Membership {
 impl Membership {
     /// The map, if this node is in it.
     #[inline]
-    pub fn map(&self) -> Option<&Map> {
+    pub fn map(&self) -> Option<&ClusterMap> {
         self.latest_map().filter(|_| self.is_member)
     }
 
     #[inline]
-    pub fn latest_map(&self) -> Option<&Map> {
+    pub fn latest_map(&self) -> Option<&ClusterMap> {
         self.maps.map().map(Arc::as_ref)
     }
 
-    pub fn update_from(&self, version: Version) -> Option<Update> {
+    pub fn update_from(&self, version: MapVersion) -> Option<MapUpdate> {
         self.maps.update_from(Some(version))
     }
 
@@ -74,9 +74,9 @@ impl Node {
         }
     }
 
-    pub(crate) fn handle_update(&mut self, update: Update) {
-        let known = self.membership.map().map(Map::version);
-        let before = self.membership.latest_map().map(Map::version);
+    pub(crate) fn handle_update(&mut self, update: MapUpdate) {
+        let known = self.membership.map().map(ClusterMap::version);
+        let before = self.membership.latest_map().map(ClusterMap::version);
         if let Err(rejection) = self.membership.maps.apply(update) {
             tracing::debug!(%rejection, "ignored an update");
         }
@@ -104,7 +104,7 @@ impl Node {
 
     /// The others have forgotten their streams with this node, so it comes back as another.
     fn rejoin_as_new_node(&mut self) {
-        reach(Rare::DroppedAndRejoined);
+        reach(RarePath::DroppedAndRejoined);
         let id = node_id_from(self.id().0 ^ self.settings.seed);
         tracing::warn!(was = %self.id(), now = %id, "dropped from the map; joining again, empty");
         self.lanes.reset(id);
@@ -126,7 +126,7 @@ impl Node {
     }
 
     pub(crate) fn send_heartbeat(&mut self) {
-        let heartbeat = Beat {
+        let heartbeat = Heartbeat {
             map: self.membership.latest_map().map(|map| (map.cluster, map.version())),
             whole: self.lanes.newly_whole(),
             suspects: self.peers.suspects(),

@@ -1,12 +1,12 @@
 //! How a node is set up.
 
-use cluster::Profile;
+use cluster::NodeProfile;
 
 /// How a node is set up.
 #[derive(Clone)]
-pub struct Settings {
+pub struct NodeSettings {
     /// Its addresses, failure domains and bound on memory.
-    pub profile: Profile,
+    pub profile: NodeProfile,
     /// The address of every controller.
     pub controllers: Vec<String>,
     /// Must be random: the node's name comes from it.
@@ -18,16 +18,16 @@ pub struct Settings {
     /// The most client connections.
     pub max_clients: usize,
     /// What the commands need to know.
-    pub commands: commands::Settings,
+    pub commands: commands::CommandSettings,
     /// The process's resident memory in bytes, for reports alone.
     pub resident_bytes: fn() -> u64,
     /// The sizes of things.
-    pub scale: Scale,
+    pub scale: SizeProfile,
 }
 
 /// The sizes of things. Every node of a cluster must use the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scale {
+pub enum SizeProfile {
     /// For real machines.
     Real,
     /// Pages, windows and bounds so small that a few keys reach every limit. Lanes live on the

@@ -1,15 +1,15 @@
 //! Gathering a node's figures.
 
-use cluster::Vitals;
+use cluster::NodeStats;
 
-use crate::callers::{Premises, Tally};
+use crate::callers::{ClientStats, NodeContext};
 
-pub fn gather(context: &mut Premises<'_>, tally: &Tally) -> Vitals {
-    let Premises { settings, controllers, lanes, peers, txn_options, started, .. } = context;
+pub fn gather(context: &mut NodeContext<'_>, tally: &ClientStats) -> NodeStats {
+    let NodeContext { settings, controllers, lanes, peers, txn_options, started, .. } = context;
     let mut stats = lanes.stats(*txn_options, peers);
     stats.memory.buffers += (peers.buffer_bytes() + tally.buffer_bytes) as u64;
     stats.memory.resident = (settings.resident_bytes)();
-    Vitals {
+    NodeStats {
         uptime_s: (txn_options.now - *started).as_secs(),
         clients: tally.clients as u64,
         reads: tally.reads,

@@ -2,10 +2,10 @@
 
 use std::cell::Cell;
 
-use cluster::{Instant, Now, Profile};
-use stripewell_node::{Action, ConnId, Node, Party, Scale, Settings};
+use cluster::{ClockReading, MonoTime, NodeProfile};
+use stripewell_node::{ConnId, ConnKind, IoAction, Node, NodeSettings, SizeProfile};
 
-const NOW: Now = Now { instant: Instant(1), unix_us: 1 };
+const NOW: ClockReading = ClockReading { instant: MonoTime(1), unix_us: 1 };
 const PONG: &[u8] = b"+PONG\r\n";
 
 thread_local! {
@@ -20,14 +20,14 @@ fn stopwatch_us() -> u64 {
 
 fn node() -> Node {
     let [client_address, peer_address, host] = ["host:1", "host:2", "host"].map(String::from);
-    let settings = Settings {
-        profile: Profile { client_address, peer_address, host, rack: None, memory_bytes: None },
+    let settings = NodeSettings {
+        profile: NodeProfile { client_address, peer_address, host, rack: None, memory_bytes: None },
         controllers: vec!["controller:1".to_owned()],
         seed: 0,
         confirm_reads: false,
         verify_reads: false,
         max_clients: 10,
-        commands: commands::Settings {
+        commands: commands::CommandSettings {
             password: None,
             cpu_time_us: || 0,
             limits: commands::RequestLimits::MAX,
@@ -37,7 +37,7 @@ fn node() -> Node {
             stopwatch_us,
         },
         resident_bytes: || 0,
-        scale: Scale::Real,
+        scale: SizeProfile::Real,
     };
     Node::new(settings, NOW)
 }
@@ -48,7 +48,7 @@ fn turn(node: &mut Node, senders: &[ConnId]) -> Vec<ConnId> {
     node.handle_turn(NOW);
     let mut answered = Vec::new();
     while let Some(action) = node.poll_action() {
-        if let Action::Write(conn) = action
+        if let IoAction::Write(conn) = action
             && node.output(conn).starts_with(PONG)
         {
             answered.extend(vec![conn; node.output(conn).len() / PONG.len()]);
@@ -62,8 +62,8 @@ fn turn(node: &mut Node, senders: &[ConnId]) -> Vec<ConnId> {
 #[test]
 fn a_turn_that_is_already_long_leaves_its_requests_to_a_later_one() {
     let mut node = node();
-    let client = node.handle_accept(Party::Client, "somewhere:1", NOW);
-    node.handle_bytes(client, b"PING\r\n", Now { instant: Instant(20_000), ..NOW });
+    let client = node.handle_accept(ConnKind::Client, "somewhere:1", NOW);
+    node.handle_bytes(client, b"PING\r\n", ClockReading { instant: MonoTime(20_000), ..NOW });
     assert_eq!(node.output(client), b"");
     assert_eq!((0..3).flat_map(|_| turn(&mut node, &[])).collect::<Vec<_>>(), [client]);
 }
@@ -71,7 +71,7 @@ fn a_turn_that_is_already_long_leaves_its_requests_to_a_later_one() {
 #[test]
 fn no_request_runs_while_replies_wait_for_the_loop_to_write_them() {
     let mut node = node();
-    let client = node.handle_accept(Party::Client, "somewhere:1", NOW);
+    let client = node.handle_accept(ConnKind::Client, "somewhere:1", NOW);
     for _ in 0..5 {
         node.handle_unwritten_replies();
         assert_eq!(turn(&mut node, &[client]), []);
@@ -88,7 +88,7 @@ fn a_turn_with_no_request_follows_each_slow_one_and_clients_take_turns() {
 fn clients_take_turns(request_us: u64) {
     STEP_US.set(request_us);
     let mut node = node();
-    let clients = [(); 3].map(|()| node.handle_accept(Party::Client, "somewhere:1", NOW));
+    let clients = [(); 3].map(|()| node.handle_accept(ConnKind::Client, "somewhere:1", NOW));
     let mut turns = vec![turn(&mut node, &clients)];
     for last in 0..30 {
         let answered = turn(&mut node, &turns[last]);

@@ -3,16 +3,16 @@
 use std::process::ExitCode;
 
 use anyhow::{anyhow, ensure};
-use controller::{Order, Reply};
+use controller::{AdminReply, AdminRequest};
 use runtime::settings::values;
-use status::{Health, Status, words};
+use status::{ClusterStatus, Health, words};
 
 use crate::switchboard::unexpected;
-use crate::vigil::{self, Patience, Progress};
-use crate::{Target, print_line};
+use crate::vigil::{self, WaitArgs, WorkProgress};
+use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct DrainArgs {
     /// The client address of the node to empty, as `status` shows it
     #[arg(value_name = "HOST:PORT", value_parser = values::address)]
     node: String,
@@ -20,27 +20,30 @@ pub struct Args {
     #[arg(long)]
     cancel: bool,
     #[command(flatten)]
-    wait: Patience,
+    wait: WaitArgs,
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
 }
 
-pub async fn run(Args { node: address, cancel, wait, target }: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(
+    DrainArgs { node: address, cancel, wait, target }: DrainArgs,
+) -> anyhow::Result<ExitCode> {
     let mut client = target.controller_client().await?;
     if cancel {
-        client.request(Order::CancelDrain { address: address.clone() }).await?;
+        client.request(AdminRequest::CancelDrain { address: address.clone() }).await?;
         print_line(format!("{address} will take its share of lanes again."));
         return Ok(ExitCode::SUCCESS);
     }
-    let (id, lanes) = match client.request(Order::Drain { address: address.clone() }).await? {
-        Reply::Draining { node, lanes } => (node.to_string(), lanes),
+    let (id, lanes) = match client.request(AdminRequest::Drain { address: address.clone() }).await?
+    {
+        AdminReply::Draining { node, lanes } => (node.to_string(), lanes),
         other => return Err(unexpected(&other)),
     };
     let ordered = client.status().await?.version;
-    let judge = |status: &Status| {
+    let judge = |status: &ClusterStatus| {
         // Another controller may not have read of the order yet.
         if status.version < ordered {
-            Ok(Progress::Left(lanes as u64))
+            Ok(WorkProgress::Left(lanes as u64))
         } else {
             progress_of(status, &id, &address)
         }
@@ -55,17 +58,17 @@ pub async fn run(Args { node: address, cancel, wait, target }: Args) -> anyhow::
     Ok(ExitCode::SUCCESS)
 }
 
-fn progress_of(status: &Status, id: &str, address: &str) -> anyhow::Result<Progress> {
+fn progress_of(status: &ClusterStatus, id: &str, address: &str) -> anyhow::Result<WorkProgress> {
     let mut there = status.nodes.iter().filter(|node| node.living && node.address == address);
     if let Some(node) = there.next() {
         ensure!(node.id == id, "it has joined afresh, so drain it again");
         ensure!(node.draining, "the drain was called off");
         let left = node.lanes() as u64;
-        return Ok(if left == 0 { Progress::Finished } else { Progress::Left(left) });
+        return Ok(if left == 0 { WorkProgress::Finished } else { WorkProgress::Left(left) });
     }
     // It failed on the way, so its lanes are rebuilt rather than moved.
     Ok(match status.health {
-        Health::Protected => Progress::Finished,
-        _ => Progress::Left(status.repair.lanes as u64),
+        Health::Protected => WorkProgress::Finished,
+        _ => WorkProgress::Left(status.repair.lanes as u64),
     })
 }

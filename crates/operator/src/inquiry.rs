@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use auth::{self, Keys, Stream};
-use resp::Reply;
-use status::Status;
+use auth::{self, BoxedStream, Credentials};
+use resp::RespReply;
+use status::ClusterStatus;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -13,14 +13,14 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// The addresses at which the node reaches its controllers.
-pub async fn controllers(at: &str, credentials: &Keys) -> anyhow::Result<Vec<String>> {
+pub async fn controllers(at: &str, credentials: &Credentials) -> anyhow::Result<Vec<String>> {
     let addresses = ask(at, credentials, &[&["STRIPEWELL", "CONTROLLERS"]]).await?;
     ensure!(!addresses.is_empty(), "the node at {at} knows of no controller");
     Ok(addresses)
 }
 
 /// What the node's own map tells.
-pub async fn status(at: &str, credentials: &Keys) -> anyhow::Result<Status> {
+pub async fn status(at: &str, credentials: &Credentials) -> anyhow::Result<ClusterStatus> {
     let question: &[&str] = &["STRIPEWELL", "STATUS"];
     let json = match credentials.password() {
         Some(password) => ask(at, credentials, &[&["AUTH", password], question]).await?,
@@ -30,7 +30,11 @@ pub async fn status(at: &str, credentials: &Keys) -> anyhow::Result<Status> {
 }
 
 /// Sends the commands, and returns the strings of the last reply.
-async fn ask(at: &str, credentials: &Keys, commands: &[&[&str]]) -> anyhow::Result<Vec<String>> {
+async fn ask(
+    at: &str,
+    credentials: &Credentials,
+    commands: &[&[&str]],
+) -> anyhow::Result<Vec<String>> {
     let exchange = async {
         let mut node = auth::connect_as_client(at, credentials).await?;
         let mut reply = Vec::new();
@@ -44,7 +48,7 @@ async fn ask(at: &str, credentials: &Keys, commands: &[&[&str]]) -> anyhow::Resu
     outcome.with_context(|| format!("the node at {at} gave no answer in {TIMEOUT:?}"))?
 }
 
-async fn exchange(node: &mut Stream, words: &[&str]) -> anyhow::Result<Vec<String>> {
+async fn exchange(node: &mut BoxedStream, words: &[&str]) -> anyhow::Result<Vec<String>> {
     let mut bytes = Vec::new();
     resp::encode_request(&mut bytes, words);
     node.write_all(&bytes).await?;
@@ -54,16 +58,16 @@ async fn exchange(node: &mut Stream, words: &[&str]) -> anyhow::Result<Vec<Strin
         let advice = "if the cluster uses TLS, give --tls-ca";
         ensure!(node.read_buf(&mut bytes).await? > 0, "it hung up ({advice})");
         ensure!(bytes.len() < MAX_REPLY_BYTES, "its reply is too long");
-        match Reply::parse(&bytes).map_err(|error| anyhow!("{error} ({advice})"))? {
-            Some((Reply::Array(items), _)) => return items.iter().map(text).collect(),
+        match RespReply::parse(&bytes).map_err(|error| anyhow!("{error} ({advice})"))? {
+            Some((RespReply::Array(items), _)) => return items.iter().map(text).collect(),
             Some((reply, _)) => return Ok(vec![text(&reply)?]),
             None => {}
         }
     }
 }
 
-fn text(reply: &Reply<'_>) -> anyhow::Result<String> {
-    if let Reply::Error(error) = reply {
+fn text(reply: &RespReply<'_>) -> anyhow::Result<String> {
+    if let RespReply::Error(error) = reply {
         bail!("it said {:?}", String::from_utf8_lossy(error));
     }
     Ok(str::from_utf8(reply.as_bytes().context("its reply is not text")?)?.to_owned())

@@ -14,28 +14,28 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use ::status::Health;
-use auth::{self, Keys};
+use auth::{self, Credentials};
 use runtime::settings::values;
-use switchboard::Switchboard;
+use switchboard::ControllerClient;
 
 /// What an operator can ask of a running cluster.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum OperatorCommand {
     /// Tell whether the data is safe, and how the cluster is doing
-    Status(status::Args),
+    Status(status::StatusArgs),
     /// Check every page against its checksum and its parity, and repair what is wrong
-    Scrub(scrub::Args),
+    Scrub(scrub::ScrubArgs),
     /// Move every lane off a node, so that it can be stopped
-    Drain(drain::Args),
+    Drain(drain::DrainArgs),
     /// Give up the keys of lanes that cannot be rebuilt, and reopen their slots
-    AcceptLoss(loss::Args),
+    AcceptLoss(loss::AcceptLossArgs),
     /// Change a setting of the running cluster
-    Set(set::Args),
+    Set(set::SetArgs),
 }
 
 /// Which cluster.
 #[derive(clap::Args)]
-struct Target {
+struct TargetArgs {
     /// The client address of any node
     #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
     at: Option<String>,
@@ -43,19 +43,19 @@ struct Target {
     #[arg(long, value_name = "ADDRS", value_delimiter = ',', value_parser = values::address)]
     controller: Vec<String>,
     #[command(flatten)]
-    auth: auth::Args,
+    auth: auth::AuthArgs,
 }
 
 /// Runs one command to its end.
-pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(async {
         match command {
-            Command::Status(args) => status::run(args).await,
-            Command::Scrub(args) => scrub::run(args).await,
-            Command::Drain(args) => drain::run(args).await,
-            Command::AcceptLoss(args) => loss::run(args).await,
-            Command::Set(args) => set::run(args).await,
+            OperatorCommand::Status(args) => status::run(args).await,
+            OperatorCommand::Scrub(args) => scrub::run(args).await,
+            OperatorCommand::Drain(args) => drain::run(args).await,
+            OperatorCommand::AcceptLoss(args) => loss::run(args).await,
+            OperatorCommand::Set(args) => set::run(args).await,
         }
     });
     // A look-up of a name that was given up on may still be running.
@@ -64,8 +64,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 /// Whether the cluster of this controller has formed, and is protected.
-pub async fn is_protected(controller: &str, credentials: &Keys) -> anyhow::Result<bool> {
-    let mut client = Switchboard::new(vec![controller.to_owned()], credentials.clone());
+pub async fn is_protected(controller: &str, credentials: &Credentials) -> anyhow::Result<bool> {
+    let mut client = ControllerClient::new(vec![controller.to_owned()], credentials.clone());
     Ok(client.status().await?.health == Health::Protected)
 }
 

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::bail;
-use cluster::{Presence, SlotRange};
-use controller::{Order, Reply};
-use status::{Status, StripeStatus, words};
+use cluster::{MemberState, SlotRange};
+use controller::{AdminReply, AdminRequest};
+use status::{ClusterStatus, StripeStatus, words};
 
 use crate::switchboard::unexpected;
-use crate::{Target, print_line};
+use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct AcceptLossArgs {
     /// Do it. Without this, it only tells what would be given up
     #[arg(long)]
     yes: bool,
@@ -20,10 +20,10 @@ pub struct Args {
     #[arg(long, requires = "yes")]
     silent_nodes_are_stopped: bool,
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
     let mut client = args.target.controller_client().await?;
     let status = client.status().await?;
     if status.lost_slots.is_empty() {
@@ -55,8 +55,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             Vec::from_iter(silent).join(", ")
         );
     }
-    match client.request(Order::AcceptLoss).await? {
-        Reply::LossAccepted(slots) => print_line(format!("Reopened, empty, {}", describe(&slots))),
+    match client.request(AdminRequest::AcceptLoss).await? {
+        AdminReply::LossAccepted(slots) => {
+            print_line(format!("Reopened, empty, {}", describe(&slots)))
+        }
         other => return Err(unexpected(&other)),
     }
     Ok(ExitCode::SUCCESS)
@@ -64,8 +66,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// The silent nodes, if they could be enough to grant each other leases in a lost stripe. Those that
 /// have been replaced count too, since they and the others may not have heard of that.
-fn nodes_that_may_still_serve(status: &Status) -> BTreeSet<&str> {
-    let silent = status.nodes.iter().filter(|it| !it.living && it.state != Presence::Dead);
+fn nodes_that_may_still_serve(status: &ClusterStatus) -> BTreeSet<&str> {
+    let silent = status.nodes.iter().filter(|it| !it.living && it.state != MemberState::Dead);
     let silent: BTreeSet<&str> = silent.map(|node| &*node.address).collect();
     let may_serve = |stripe: &StripeStatus| {
         let holders = || stripe.places.iter().flatten().map(|lane| &*lane.address);

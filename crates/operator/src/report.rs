@@ -1,4 +1,4 @@
-//! A [`Status`] for the terminal: the verdict first, and a screen in all at any size of cluster.
+//! A [`ClusterStatus`] for the terminal: the verdict first, and a screen in all at any size of cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
@@ -6,8 +6,8 @@ use std::fmt::{self, Display, Formatter};
 use cluster::SlotRange;
 use console::{Alignment, Style, measure_text_width, pad_str, style};
 use indicatif::HumanCount;
-use status::words::{self, Condition, amount, bytes, count, micros};
-use status::{Health, NodeStatus, Percentiles, Status};
+use status::words::{self, NodeCondition, amount, bytes, count, micros};
+use status::{ClusterStatus, Health, LatencyPercentiles, NodeStatus};
 
 /// A cluster of more nodes than this lists only those that need attention, and not all of those.
 const MAX_NODES: usize = 24;
@@ -16,15 +16,15 @@ const MAX_SLOT_RANGES: usize = 24;
 const BAR_CELLS: u64 = 24;
 const PROSE_COLUMNS: usize = 76;
 
-pub struct Report<'a> {
-    pub status: &'a Status,
+pub struct StatusReport<'a> {
+    pub status: &'a ClusterStatus,
     /// Whether it comes from a node's map, which knows of no failure since a controller wrote it.
     pub from_node: bool,
     /// Whether to leave nothing out.
     pub all: bool,
 }
 
-impl Display for Report<'_> {
+impl Display for StatusReport<'_> {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         self.headline(out)?;
         if self.status.version.is_none() {
@@ -40,7 +40,7 @@ impl Display for Report<'_> {
     }
 }
 
-impl Report<'_> {
+impl StatusReport<'_> {
     fn headline(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let status = self.status;
         let badge = format!(" {} ", status.health).to_uppercase();
@@ -66,10 +66,10 @@ impl Report<'_> {
     }
 
     fn shape(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let Status { nodes, stripes, stripe_counts: counts, code, .. } = self.status;
+        let ClusterStatus { nodes, stripes, stripe_counts: counts, code, .. } = self.status;
         let mut conditions = BTreeMap::new();
         for node in nodes {
-            *conditions.entry(Condition::of(node)).or_insert(0) += 1;
+            *conditions.entry(NodeCondition::of(node)).or_insert(0) += 1;
         }
         let conditions = conditions.iter().rev().map(|(it, &n)| (n, it.name(), tint(*it)));
         let hosts: BTreeSet<_> = nodes.iter().map(|node| &node.host).collect();
@@ -135,7 +135,7 @@ impl Report<'_> {
 
     fn traffic(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let traffic = self.status.traffic;
-        let flow = |per_s, latency: Option<Percentiles>| {
+        let flow = |per_s, latency: Option<LatencyPercentiles>| {
             let bounds = latency.map(|it| {
                 let [p50, p99, p999] = [it.p50_us, it.p99_us, it.p999_us].map(micros);
                 format!("  in the node: p50 < {p50}, p99 < {p99}, p99.9 < {p999}")
@@ -159,8 +159,8 @@ impl Report<'_> {
     fn nodes(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let mut shown: Vec<_> = self.status.nodes.iter().collect();
         if !self.all && shown.len() > MAX_NODES {
-            shown.retain(|node| Condition::of(node) != Condition::Up);
-            shown.sort_by_key(|node| Condition::of(node));
+            shown.retain(|node| NodeCondition::of(node) != NodeCondition::Up);
+            shown.sort_by_key(|node| NodeCondition::of(node));
             shown.truncate(MAX_TROUBLED_NODES);
         }
         if !shown.is_empty() {
@@ -178,7 +178,7 @@ impl Report<'_> {
 }
 
 fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
-    const WORDY_COLUMNS: usize = 3;
+    const TEXT_COLUMNS: usize = 3;
     let heads = ["NODE", "HOST", "STATE", "LANES", "KEYS", "MEMORY", "OPS/S"];
     let heads = heads.map(|head| style(head).dim().to_string());
     let rows: Vec<_> = [heads].into_iter().chain(nodes.iter().map(|node| cells(node))).collect();
@@ -186,7 +186,7 @@ fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
     let widths: Vec<_> = (0..rows[0].len()).filter_map(width).collect();
     for row in &rows {
         for (column, cell) in row.iter().enumerate() {
-            let side = if column < WORDY_COLUMNS { Alignment::Left } else { Alignment::Right };
+            let side = if column < TEXT_COLUMNS { Alignment::Left } else { Alignment::Right };
             write!(out, "  {}", pad_str(cell, widths[column], side, None))?;
         }
         writeln!(out)?;
@@ -195,7 +195,7 @@ fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
 }
 
 fn cells(node: &NodeStatus) -> [String; 7] {
-    let condition = Condition::of(node);
+    let condition = NodeCondition::of(node);
     let stats = node.stats.as_ref().filter(|_| node.living);
     let requests = node.traffic.reads_per_s + node.traffic.writes_per_s;
     let [credentials, memory, requests] = stats.map_or(["-"; 3].map(String::from), |it| {
@@ -243,13 +243,15 @@ fn colour(health: Health) -> Style {
     }
 }
 
-fn tint(condition: Condition) -> Style {
+fn tint(condition: NodeCondition) -> Style {
     match condition {
-        Condition::Up => Style::new().green(),
-        Condition::Rebuilding => Style::new().cyan(),
-        Condition::Filling | Condition::Draining | Condition::Drained => Style::new().magenta(),
-        Condition::Silent => Style::new().yellow(),
-        Condition::Dead => Style::new().red(),
+        NodeCondition::Up => Style::new().green(),
+        NodeCondition::Rebuilding => Style::new().cyan(),
+        NodeCondition::Filling | NodeCondition::Draining | NodeCondition::Drained => {
+            Style::new().magenta()
+        }
+        NodeCondition::Silent => Style::new().yellow(),
+        NodeCondition::Dead => Style::new().red(),
     }
 }
 
@@ -259,14 +261,14 @@ mod tests {
 
     use super::*;
 
-    fn lines(status: &Status, all: bool) -> Vec<String> {
-        let report = Report { status, all, from_node: false }.to_string();
+    fn lines(status: &ClusterStatus, all: bool) -> Vec<String> {
+        let report = StatusReport { status, all, from_node: false }.to_string();
         console::strip_ansi_codes(&report).lines().map(Into::into).collect()
     }
 
     #[test]
     fn the_first_line_tells_whether_the_data_is_safe() {
-        let first = |map| lines(&Status::of_map(&map), false).remove(0);
+        let first = |map| lines(&ClusterStatus::of_map(&map), false).remove(0);
         assert_eq!(first(samples::map(8, 8)), " PROTECTED  Your data is safe.");
         assert!(first(samples::troubled(samples::map(8, 8), 1)).contains("one more failure"));
         assert!(first(samples::troubled(samples::map(8, 8), 3)).contains("cannot be reached"));
@@ -274,7 +276,7 @@ mod tests {
 
     #[test]
     fn a_thousand_nodes_in_trouble_fit_on_a_screen() {
-        let status = Status::of_map(&samples::troubled(samples::map(1000, 4096), 24));
+        let status = ClusterStatus::of_map(&samples::troubled(samples::map(1000, 4096), 24));
         let report = lines(&status, false);
         assert!(report.len() <= 40, "{report:#?}");
         assert!(report.iter().all(|line| line.chars().count() <= 80), "{report:#?}");

@@ -5,87 +5,90 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use cluster::Vitals;
-use controller::{Order, Reply};
+use cluster::NodeStats;
+use controller::{AdminReply, AdminRequest};
 use serde::Serialize;
-use status::{Health, Status, words};
+use status::{ClusterStatus, Health, words};
 
 use crate::switchboard::unexpected;
-use crate::vigil::{self, Patience, Progress};
-use crate::{Target, print_line};
+use crate::vigil::{self, WaitArgs, WorkProgress};
+use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ScrubArgs {
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    wait: Patience,
+    wait: WaitArgs,
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
 }
 
 #[derive(Serialize)]
-struct Findings {
+struct ScrubFindings {
     stripes: usize,
     seconds: f64,
     /// Found and repaired while this scrub ran.
     #[serde(flatten)]
-    found: Damage,
+    found: DamageCounts,
     /// Found before it, by reads or by the slow scrub, since the nodes started.
-    earlier: Damage,
+    earlier: DamageCounts,
     /// The nodes that held the pages of `found`.
     nodes: Vec<String>,
     undecodable_lanes: Vec<String>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize)]
-struct Damage {
+struct DamageCounts {
     damaged_data_pages: u64,
     damaged_parity_pages: u64,
 }
 
 /// Succeeds if all the data is sound at the end, whether or not any had to be repaired.
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
     let start = Instant::now();
     let mut client = args.target.controller_client().await?;
     let before = client.status().await?;
     can_finish(&before)?;
-    let round = match client.request(Order::Scrub).await? {
-        Reply::Scrubbing { round } => round,
+    let round = match client.request(AdminRequest::Scrub).await? {
+        AdminReply::Scrubbing { round } => round,
         other => return Err(unexpected(&other)),
     };
-    let judge = |status: &Status| can_finish(status).map(|()| progress(status, round));
+    let judge = |status: &ClusterStatus| can_finish(status).map(|()| progress(status, round));
     let work = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
     let after = vigil::wait(&mut client, args.wait, work, judge).await;
-    let findings = Findings::between(&before, &after.context("the scrub did not finish")?, start);
+    let findings =
+        ScrubFindings::between(&before, &after.context("the scrub did not finish")?, start);
     print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
     Ok(if findings.undecodable_lanes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn can_finish(status: &Status) -> anyhow::Result<()> {
+fn can_finish(status: &ClusterStatus) -> anyhow::Result<()> {
     let has_all = status.health != Health::Forming && status.slack >= 0;
     ensure!(has_all, "a cluster that is {} cannot be scrubbed. {}", status.health, status.summary);
     Ok(())
 }
 
-fn progress(status: &Status, round: u64) -> Progress {
+fn progress(status: &ClusterStatus, round: u64) -> WorkProgress {
     // A lane that is being rebuilt has not been checked.
     if status.scrub.finished_round >= round && status.repair.lanes == 0 {
-        return Progress::Finished;
+        return WorkProgress::Finished;
     }
     let busy = status.nodes.iter().filter_map(|node| node.stats.as_ref());
-    Progress::Left(busy.filter(|it| it.scrub_round < round).map(|it| it.scrub_pending_bytes).sum())
+    WorkProgress::Left(
+        busy.filter(|it| it.scrub_round < round).map(|it| it.scrub_pending_bytes).sum(),
+    )
 }
 
-impl Findings {
-    fn between(before: &Status, after: &Status, start: Instant) -> Self {
+impl ScrubFindings {
+    fn between(before: &ClusterStatus, after: &ClusterStatus, start: Instant) -> Self {
         let (mut found, mut earlier, mut nodes) =
-            (Damage::default(), Damage::default(), Vec::new());
+            (DamageCounts::default(), DamageCounts::default(), Vec::new());
         for node in &after.nodes {
             let was = before.nodes.iter().find(|was| was.id == node.id);
-            let was = Damage::of(was.and_then(|was| was.stats.as_ref()));
-            let new = Damage::of(node.stats.as_ref()).merge(was, u64::saturating_sub);
+            let was = DamageCounts::of(was.and_then(|was| was.stats.as_ref()));
+            let new = DamageCounts::of(node.stats.as_ref()).merge(was, u64::saturating_sub);
             found = found.merge(new, u64::saturating_add);
             earlier = earlier.merge(was, u64::saturating_add);
             nodes.extend(new.is_any().then(|| node.address.clone()));
@@ -106,8 +109,8 @@ impl Findings {
     }
 }
 
-impl Damage {
-    fn of(stats: Option<&Vitals>) -> Self {
+impl DamageCounts {
+    fn of(stats: Option<&NodeStats>) -> Self {
         stats.map_or_else(Self::default, |it| Self {
             damaged_data_pages: it.damaged_data_pages,
             damaged_parity_pages: it.damaged_parity_pages,
@@ -126,7 +129,7 @@ impl Damage {
     }
 }
 
-impl fmt::Display for Damage {
+impl fmt::Display for DamageCounts {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let data = words::count(self.damaged_data_pages as usize, "data page");
         write!(
@@ -137,7 +140,7 @@ impl fmt::Display for Damage {
     }
 }
 
-impl fmt::Display for Findings {
+impl fmt::Display for ScrubFindings {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "Checked {} in {:.1} s", words::count(self.stripes, "stripe"), self.seconds)?;
         let (found, nodes) = (self.found, self.nodes.join(", "));

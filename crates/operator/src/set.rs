@@ -2,32 +2,36 @@
 
 use std::process::ExitCode;
 
-use controller::Order;
+use controller::AdminRequest;
 use runtime::settings::values;
 use status::words;
 
-use crate::{Target, print_line};
+use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
-pub struct Args {
-    setting: Setting,
+pub struct SetArgs {
+    setting: SettingName,
     /// Such as 200MiB
     #[arg(value_parser = values::bytes)]
     value: u64,
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Setting {
+enum SettingName {
     /// The most that one node sends in a second for rebuilds, moves and scrubs
     RepairRate,
 }
 
 pub async fn run(
-    Args { setting: Setting::RepairRate, value, target }: Args,
+    SetArgs { setting: SettingName::RepairRate, value, target }: SetArgs,
 ) -> anyhow::Result<ExitCode> {
-    target.controller_client().await?.request(Order::SetRepairRate { bytes_per_s: value }).await?;
+    target
+        .controller_client()
+        .await?
+        .request(AdminRequest::SetRepairRate { bytes_per_s: value })
+        .await?;
     print_line(format!(
         "Each node now sends up to {}/s for rebuilds, moves and scrubs.",
         words::bytes(value)

@@ -3,13 +3,13 @@
 use std::process::ExitCode;
 
 use serde::Serialize;
-use status::Status;
+use status::ClusterStatus;
 
-use crate::report::Report;
-use crate::{Target, inquiry, print_line};
+use crate::report::StatusReport;
+use crate::{TargetArgs, inquiry, print_line};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct StatusArgs {
     /// Print everything, as JSON
     #[arg(long)]
     json: bool,
@@ -17,24 +17,24 @@ pub struct Args {
     #[arg(long)]
     all: bool,
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
 }
 
 #[derive(Serialize)]
-struct Answer {
+struct StatusReply {
     #[serde(flatten)]
-    status: Status,
+    status: ClusterStatus,
     /// The controller that answered. Without one, this is what a node's map tells.
     controller: Option<String>,
 }
 
 /// Succeeds if there is an answer, however bad the news.
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     let answer = ask(&args.target).await?;
     if args.json {
         print_line(serde_json::to_string(&answer)?);
     } else {
-        print_line(Report {
+        print_line(StatusReport {
             status: &answer.status,
             from_node: answer.controller.is_none(),
             all: args.all,
@@ -43,12 +43,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn ask(target: &Target) -> anyhow::Result<Answer> {
+async fn ask(target: &TargetArgs) -> anyhow::Result<StatusReply> {
     let mut client = target.controller_client().await?;
     let answer = (client.status().await)
-        .map(|status| Answer { status, controller: client.controller().map(Into::into) });
+        .map(|status| StatusReply { status, controller: client.controller().map(Into::into) });
     let trouble = match &answer {
-        Ok(Answer { status, .. }) if status.version.is_some() => return answer,
+        Ok(StatusReply { status, .. }) if status.version.is_some() => return answer,
         Ok(_) => "no controller has the map".to_owned(),
         Err(error) => format!("{error:#}"),
     };
@@ -59,7 +59,7 @@ async fn ask(target: &Target) -> anyhow::Result<Answer> {
                 "This is only what the map of the node at {at} tells, because {trouble}. Without a \
                  controller, reads and writes go on, but a failure is neither shown here nor repaired."
             ));
-            Ok(Answer { status, controller: None })
+            Ok(StatusReply { status, controller: None })
         }
         _ => answer,
     }

@@ -32,7 +32,7 @@ macro_rules! named {
 mod rare;
 mod rule;
 
-pub use rare::Rare;
+pub use rare::RarePath;
 pub use rule::Rule;
 
 /// Whether this build has the probes.
@@ -40,7 +40,7 @@ pub const ENABLED: bool = cfg!(debug_assertions);
 
 thread_local! {
     static DROPPED: Cell<Option<Rule>> = const { Cell::new(None) };
-    static REACHED: RefCell<[u64; Rare::ALL.len()]> = const { RefCell::new([0; Rare::ALL.len()]) };
+    static REACHED: RefCell<[u64; RarePath::ALL.len()]> = const { RefCell::new([0; RarePath::ALL.len()]) };
 }
 
 /// Whether the code on this thread follows `rule`. It does, unless a test has planted a bug.
@@ -56,13 +56,13 @@ pub fn plant_bug(bug: Option<Rule>) {
 
 /// Counts a visit to a rare path.
 #[inline]
-pub fn reach(path: Rare) {
+pub fn reach(path: RarePath) {
     if ENABLED {
         REACHED.with_borrow_mut(|counts| counts[path as usize] += 1);
     }
 }
 
-/// This thread's visits to each of [`Rare::ALL`] since the last call.
-pub fn take_reached() -> [u64; Rare::ALL.len()] {
-    REACHED.replace([0; Rare::ALL.len()])
+/// This thread's visits to each of [`RarePath::ALL`] since the last call.
+pub fn take_reached() -> [u64; RarePath::ALL.len()] {
+    REACHED.replace([0; RarePath::ALL.len()])
 }

@@ -1,6 +1,6 @@
 named! {
     /// A path that ordinary traffic seldom takes. The simulator must reach every one.
-    Rare {
+    RarePath {
         // The stripe.
         CutUndidDeltas = "cut-undid-deltas",
         FormerOwnerRefused = "former-owner-refused",

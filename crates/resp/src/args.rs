@@ -4,12 +4,12 @@ use std::ops::{Index, Range};
 
 /// Where one word lies.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Span {
+pub(crate) struct ArgRange {
     start: u32,
     end: u32,
 }
 
-impl Span {
+impl ArgRange {
     /// Requests are bounded far below 4 GiB.
     pub(crate) fn new(start: usize, end: usize) -> Self {
         Self { start: start as u32, end: end as u32 }
@@ -22,12 +22,12 @@ impl Span {
 
 /// The words of a request, the command's name first.
 #[derive(Clone, Copy, Debug)]
-pub struct Args<'a> {
+pub struct RequestArgs<'a> {
     pub(crate) bytes: &'a [u8],
-    pub(crate) spans: &'a [Span],
+    pub(crate) spans: &'a [ArgRange],
 }
 
-impl<'a> Args<'a> {
+impl<'a> RequestArgs<'a> {
     /// How many words there are.
     #[inline]
     pub fn len(self) -> usize {
@@ -70,7 +70,7 @@ impl<'a> Args<'a> {
     }
 }
 
-impl Index<usize> for Args<'_> {
+impl Index<usize> for RequestArgs<'_> {
     type Output = [u8];
 
     #[inline]
@@ -83,19 +83,19 @@ impl Index<usize> for Args<'_> {
 #[derive(Clone, Debug, Default)]
 pub struct OwnedArgs {
     pub(crate) bytes: Vec<u8>,
-    pub(crate) spans: Vec<Span>,
+    pub(crate) spans: Vec<ArgRange>,
 }
 
 impl OwnedArgs {
     /// Adds a word.
     pub fn push(&mut self, word: &[u8]) {
-        self.spans.push(Span::new(self.bytes.len(), self.bytes.len() + word.len()));
+        self.spans.push(ArgRange::new(self.bytes.len(), self.bytes.len() + word.len()));
         self.bytes.extend_from_slice(word);
     }
 
     /// The words.
-    pub fn as_args(&self) -> Args<'_> {
-        Args { bytes: &self.bytes, spans: &self.spans }
+    pub fn as_args(&self) -> RequestArgs<'_> {
+        RequestArgs { bytes: &self.bytes, spans: &self.spans }
     }
 
     /// Gives back its spare room.
@@ -106,7 +106,7 @@ impl OwnedArgs {
 
     /// The memory that they take.
     pub fn held_bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes.capacity() + self.spans.capacity() * size_of::<Span>()
+        size_of::<Self>() + self.bytes.capacity() + self.spans.capacity() * size_of::<ArgRange>()
     }
 }
 

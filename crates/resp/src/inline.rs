@@ -1,6 +1,6 @@
 //! Requests as people type them: one line of words, with quotes and escapes.
 
-use crate::args::{OwnedArgs, Span};
+use crate::args::{ArgRange, OwnedArgs};
 
 /// Adds the words of `line` to `words`, or returns `None` if its quotes do not balance.
 pub(crate) fn split(mut line: &[u8], words: &mut OwnedArgs) -> Option<()> {
@@ -11,7 +11,7 @@ pub(crate) fn split(mut line: &[u8], words: &mut OwnedArgs) -> Option<()> {
         }
         let start = words.bytes.len();
         line = word(line, &mut words.bytes)?;
-        words.spans.push(Span::new(start, words.bytes.len()));
+        words.spans.push(ArgRange::new(start, words.bytes.len()));
     }
 }
 

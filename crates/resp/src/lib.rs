@@ -1,7 +1,7 @@
 //! The Redis wire format, RESP2 and RESP3. Knows nothing of commands.
 //!
-//! A server reads with [`Parser`] and answers with [`Writer`]. A client asks with
-//! [`encode_request`] and reads with [`Reply::parse`].
+//! A server reads with [`RequestParser`] and answers with [`ReplyWriter`]. A client asks with
+//! [`encode_request`] and reads with [`RespReply::parse`].
 
 mod args;
 mod inline;
@@ -10,8 +10,8 @@ mod reply;
 mod request;
 mod writer;
 
-pub use args::{Args, OwnedArgs};
+pub use args::{OwnedArgs, RequestArgs};
 pub use integer::parse_integer;
-pub use reply::{BadReply, Reply};
-pub use request::{BadRequest, Limits, Parser, Progress, Request};
-pub use writer::{Protocol, Writer, encode_request};
+pub use reply::{BadReply, RespReply};
+pub use request::{BadRequest, ParseLimits, ParseProgress, ParsedRequest, RequestParser};
+pub use writer::{ReplyWriter, RespVersion, encode_request};

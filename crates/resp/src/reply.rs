@@ -7,7 +7,7 @@ const MAX_DEPTH: usize = 128;
 
 /// One reply, in either protocol. Only aggregates allocate.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Reply<'a> {
+pub enum RespReply<'a> {
     /// A status, such as `OK`.
     Simple(&'a [u8]),
     /// An error, starting with its code.
@@ -23,9 +23,9 @@ pub enum Reply<'a> {
     /// A floating-point number, as it was spelled.
     Double(&'a [u8]),
     /// An array or a set.
-    Array(Vec<Reply<'a>>),
+    Array(Vec<RespReply<'a>>),
     /// Keys and their values.
-    Map(Vec<(Reply<'a>, Reply<'a>)>),
+    Map(Vec<(RespReply<'a>, RespReply<'a>)>),
 }
 
 /// The bytes are not a reply.
@@ -33,14 +33,14 @@ pub enum Reply<'a> {
 #[error("the server's reply is not RESP")]
 pub struct BadReply;
 
-impl<'a> Reply<'a> {
+impl<'a> RespReply<'a> {
     /// The first reply in `input` and its length, once it is whole.
     pub fn parse(input: &'a [u8]) -> Result<Option<(Self, usize)>, BadReply> {
-        let mut reader = Reader { rest: input };
+        let mut reader = ReplyReader { rest: input };
         match reader.reply(0) {
             Ok(reply) => Ok(Some((reply, input.len() - reader.rest.len()))),
-            Err(Short::Incomplete) => Ok(None),
-            Err(Short::Malformed) => Err(BadReply),
+            Err(ParseFailure::Incomplete) => Ok(None),
+            Err(ParseFailure::Malformed) => Err(BadReply),
         }
     }
 
@@ -63,50 +63,53 @@ impl<'a> Reply<'a> {
     }
 }
 
-enum Short {
+enum ParseFailure {
     Incomplete,
     Malformed,
 }
 
-struct Reader<'a> {
+struct ReplyReader<'a> {
     rest: &'a [u8],
 }
 
-impl<'a> Reader<'a> {
-    fn reply(&mut self, depth: usize) -> Result<Reply<'a>, Short> {
+impl<'a> ReplyReader<'a> {
+    fn reply(&mut self, depth: usize) -> Result<RespReply<'a>, ParseFailure> {
         if depth > MAX_DEPTH {
-            return Err(Short::Malformed);
+            return Err(ParseFailure::Malformed);
         }
-        let end = memchr::memchr(b'\n', self.rest).ok_or(Short::Incomplete)?;
+        let end = memchr::memchr(b'\n', self.rest).ok_or(ParseFailure::Incomplete)?;
         let (marker, line) =
-            self.take(end.saturating_sub(1))?.split_first().ok_or(Short::Malformed)?;
-        let number = || parse_integer(line).ok_or(Short::Malformed);
-        let length = || usize::try_from(number()?).map_err(|_| Short::Malformed);
+            self.take(end.saturating_sub(1))?.split_first().ok_or(ParseFailure::Malformed)?;
+        let number = || parse_integer(line).ok_or(ParseFailure::Malformed);
+        let length = || usize::try_from(number()?).map_err(|_| ParseFailure::Malformed);
         Ok(match (marker, line) {
-            (b'$' | b'*', b"-1") | (b'_', b"") => Reply::Null,
-            (b'$', _) => Reply::Bulk(self.take(length()?)?),
-            (b'+', _) => Reply::Simple(line),
-            (b'-', _) => Reply::Error(line),
-            (b':', _) => Reply::Integer(number()?),
-            (b',', _) => Reply::Double(line),
-            (b'#', b"t" | b"f") => Reply::Boolean(line == b"t"),
-            (b'=', _) => Reply::Bulk(self.take(length()?)?.get(4..).ok_or(Short::Malformed)?),
+            (b'$' | b'*', b"-1") | (b'_', b"") => RespReply::Null,
+            (b'$', _) => RespReply::Bulk(self.take(length()?)?),
+            (b'+', _) => RespReply::Simple(line),
+            (b'-', _) => RespReply::Error(line),
+            (b':', _) => RespReply::Integer(number()?),
+            (b',', _) => RespReply::Double(line),
+            (b'#', b"t" | b"f") => RespReply::Boolean(line == b"t"),
+            (b'=', _) => {
+                RespReply::Bulk(self.take(length()?)?.get(4..).ok_or(ParseFailure::Malformed)?)
+            }
             (b'*' | b'~', _) => {
                 let items = (0..length()?).map(|_| self.reply(depth + 1));
-                Reply::Array(items.collect::<Result<_, _>>()?)
+                RespReply::Array(items.collect::<Result<_, _>>()?)
             }
             (b'%', _) => {
                 let pair = |_| Ok((self.reply(depth + 1)?, self.reply(depth + 1)?));
-                Reply::Map((0..length()?).map(pair).collect::<Result<_, _>>()?)
+                RespReply::Map((0..length()?).map(pair).collect::<Result<_, _>>()?)
             }
-            _ => return Err(Short::Malformed),
+            _ => return Err(ParseFailure::Malformed),
         })
     }
 
     /// The next `length` bytes, which a line end must follow.
-    fn take(&mut self, length: usize) -> Result<&'a [u8], Short> {
-        let (taken, rest) = self.rest.split_at_checked(length + 2).ok_or(Short::Incomplete)?;
+    fn take(&mut self, length: usize) -> Result<&'a [u8], ParseFailure> {
+        let (taken, rest) =
+            self.rest.split_at_checked(length + 2).ok_or(ParseFailure::Incomplete)?;
         self.rest = rest;
-        taken.strip_suffix(b"\r\n").ok_or(Short::Malformed)
+        taken.strip_suffix(b"\r\n").ok_or(ParseFailure::Malformed)
     }
 }

@@ -1,9 +1,9 @@
 //! Finding requests in a client's bytes.
 //!
 //! Nothing is copied, and nothing is sized by what the client claims. A request that trickles in
-//! is skimmed once as it comes, by [`Progress`], and read a second time when it is whole.
+//! is skimmed once as it comes, by [`ParseProgress`], and read a second time when it is whole.
 
-use crate::args::{Args, OwnedArgs, Span};
+use crate::args::{ArgRange, OwnedArgs, RequestArgs};
 use crate::{inline, parse_integer};
 
 /// The longest inline request.
@@ -15,7 +15,7 @@ const KEPT_SPANS: usize = 1024;
 
 /// How large a request may be.
 #[derive(Clone, Copy, Debug)]
-pub struct Limits {
+pub struct ParseLimits {
     /// Its length on the wire.
     pub bytes: u32,
     /// Its words.
@@ -47,27 +47,27 @@ pub enum BadRequest {
 
 /// A whole request. It has no words if it was a blank line.
 #[derive(Clone, Copy, Debug)]
-pub struct Request<'a> {
+pub struct ParsedRequest<'a> {
     /// Its words.
-    pub args: Args<'a>,
+    pub args: RequestArgs<'a>,
     /// Its length on the wire.
     pub length: usize,
 }
 
 /// How much of one connection's unfinished request has been skimmed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
+pub struct ParseProgress {
     offset: usize,
     words_left: usize,
 }
 
 /// Room for the words of one request at a time. Many connections can share it.
 #[derive(Debug, Default)]
-pub struct Parser {
+pub struct RequestParser {
     words: OwnedArgs,
 }
 
-impl Parser {
+impl RequestParser {
     /// The first request in `input`, once it is whole.
     ///
     /// After `Ok(None)`, the next `input` with this `progress` must start with the same bytes.
@@ -75,9 +75,9 @@ impl Parser {
     pub fn parse<'a>(
         &'a mut self,
         input: &'a [u8],
-        progress: &mut Progress,
-        limits: Limits,
-    ) -> Result<Option<Request<'a>>, BadRequest> {
+        progress: &mut ParseProgress,
+        limits: ParseLimits,
+    ) -> Result<Option<ParsedRequest<'a>>, BadRequest> {
         self.words.spans.clear();
         self.words.spans.shrink_to(KEPT_SPANS);
         match input.first() {
@@ -91,9 +91,9 @@ impl Parser {
     fn multibulk<'a>(
         &'a mut self,
         input: &'a [u8],
-        progress: &mut Progress,
-        limits: Limits,
-    ) -> Result<Option<Request<'a>>, BadRequest> {
+        progress: &mut ParseProgress,
+        limits: ParseLimits,
+    ) -> Result<Option<ParsedRequest<'a>>, BadRequest> {
         if progress.words_left > 0 && !progress.advance(input, limits, |_| ())? {
             return Ok(None);
         }
@@ -101,21 +101,21 @@ impl Parser {
         if count > i64::from(limits.words) {
             return Err(BadRequest::TooManyWords(limits.words));
         }
-        *progress = Progress { offset, words_left: count.max(0) as usize };
+        *progress = ParseProgress { offset, words_left: count.max(0) as usize };
         if !progress.advance(input, limits, |span| self.words.spans.push(span))? {
             return Ok(None);
         }
-        let args = Args { bytes: input, spans: &self.words.spans };
-        Ok(Some(Request { args, length: std::mem::take(progress).offset }))
+        let args = RequestArgs { bytes: input, spans: &self.words.spans };
+        Ok(Some(ParsedRequest { args, length: std::mem::take(progress).offset }))
     }
 
     #[cold]
     fn inline(
         &mut self,
         input: &[u8],
-        progress: &mut Progress,
-        limits: Limits,
-    ) -> Result<Option<Request<'_>>, BadRequest> {
+        progress: &mut ParseProgress,
+        limits: ParseLimits,
+    ) -> Result<Option<ParsedRequest<'_>>, BadRequest> {
         let limit = MAX_INLINE_BYTES.min(limits.bytes as usize);
         let window = &input[..input.len().min(limit)];
         let Some(found) = memchr::memchr(b'\n', &window[progress.offset..]) else {
@@ -125,18 +125,18 @@ impl Parser {
         let end = std::mem::take(progress).offset + found;
         self.words.bytes.clear();
         inline::split(&input[..end], &mut self.words).ok_or(BadRequest::Quotes)?;
-        Ok(Some(Request { args: self.words.as_args(), length: end + 1 }))
+        Ok(Some(ParsedRequest { args: self.words.as_args(), length: end + 1 }))
     }
 }
 
-impl Progress {
+impl ParseProgress {
     /// Passes over the words that are whole, and tells whether that was all of them.
     #[inline]
     fn advance(
         &mut self,
         input: &[u8],
-        limits: Limits,
-        mut found: impl FnMut(Span),
+        limits: ParseLimits,
+        mut found: impl FnMut(ArgRange),
     ) -> Result<bool, BadRequest> {
         while self.words_left > 0 {
             let rest = &input[self.offset..];
@@ -153,7 +153,7 @@ impl Progress {
             }
             match input.get(end..end + 2) {
                 None => return Ok(false),
-                Some(b"\r\n") => found(Span::new(start, end)),
+                Some(b"\r\n") => found(ArgRange::new(start, end)),
                 Some(_) => return Err(BadRequest::Length),
             }
             *self = Self { offset: end + 2, words_left: self.words_left - 1 };

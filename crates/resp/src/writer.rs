@@ -2,7 +2,7 @@
 
 /// The versions of the protocol.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Protocol {
+pub enum RespVersion {
     /// What a connection starts with.
     #[default]
     Resp2 = 2,
@@ -12,23 +12,23 @@ pub enum Protocol {
 
 /// Appends replies to a buffer. What RESP2 lacks is written as Redis writes it there.
 #[derive(Debug)]
-pub struct Writer<'a> {
+pub struct ReplyWriter<'a> {
     out: &'a mut Vec<u8>,
     /// Nothing more is written once `out` is longer than this.
     limit: usize,
     /// The protocol of what is written next.
-    pub protocol: Protocol,
+    pub protocol: RespVersion,
 }
 
 /// Appends a request with these words.
 pub fn encode_request<W: AsRef<[u8]>>(out: &mut Vec<u8>, words: &[W]) {
-    Writer::new(out, Protocol::Resp2).bulks(words);
+    ReplyWriter::new(out, RespVersion::Resp2).bulks(words);
 }
 
-impl<'a> Writer<'a> {
+impl<'a> ReplyWriter<'a> {
     /// Writes after what `out` already holds.
     #[inline]
-    pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
+    pub fn new(out: &'a mut Vec<u8>, protocol: RespVersion) -> Self {
         Self { out, protocol, limit: usize::MAX }
     }
 
@@ -52,8 +52,8 @@ impl<'a> Writer<'a> {
 
     /// The same writer, for a shorter while.
     #[inline]
-    pub fn reborrow(&mut self) -> Writer<'_> {
-        Writer { out: self.out, protocol: self.protocol, limit: self.limit }
+    pub fn reborrow(&mut self) -> ReplyWriter<'_> {
+        ReplyWriter { out: self.out, protocol: self.protocol, limit: self.limit }
     }
 
     /// Where the next reply will start.
@@ -184,24 +184,24 @@ impl<'a> Writer<'a> {
     /// True or false.
     pub fn boolean(&mut self, value: bool) {
         match self.protocol {
-            Protocol::Resp2 => self.integer(value.into()),
-            Protocol::Resp3 => self.raw(if value { b"#t\r\n" } else { b"#f\r\n" }),
+            RespVersion::Resp2 => self.integer(value.into()),
+            RespVersion::Resp3 => self.raw(if value { b"#t\r\n" } else { b"#f\r\n" }),
         }
     }
 
     /// A floating-point number, already spelled.
     pub fn double(&mut self, text: &str) {
         match self.protocol {
-            Protocol::Resp2 => self.bulk(text),
-            Protocol::Resp3 => self.line(b',', text.as_bytes()),
+            RespVersion::Resp2 => self.bulk(text),
+            RespVersion::Resp3 => self.line(b',', text.as_bytes()),
         }
     }
 
     /// Text for people to read as it is.
     pub fn verbatim(&mut self, text: &str) {
         match self.protocol {
-            Protocol::Resp2 => self.bulk(text),
-            Protocol::Resp3 => {
+            RespVersion::Resp2 => self.bulk(text),
+            RespVersion::Resp3 => {
                 self.number(b'=', "txt:".len() + text.len());
                 self.raw(b"txt:");
                 self.raw(text.as_bytes());
@@ -212,7 +212,7 @@ impl<'a> Writer<'a> {
 
     #[inline]
     fn by_protocol<T>(&self, resp2: T, resp3: T) -> T {
-        if self.protocol == Protocol::Resp2 { resp2 } else { resp3 }
+        if self.protocol == RespVersion::Resp2 { resp2 } else { resp3 }
     }
 
     #[inline]

@@ -3,16 +3,17 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use stripewell_resp::{
-    BadRequest, Limits, Parser, Progress, Protocol, Reply, Writer, encode_request, parse_integer,
+    BadRequest, ParseLimits, ParseProgress, ReplyWriter, RequestParser, RespReply, RespVersion,
+    encode_request, parse_integer,
 };
 
-const LIMITS: Limits = Limits { bytes: 4096, words: 64 };
+const LIMITS: ParseLimits = ParseLimits { bytes: 4096, words: 64 };
 
 type Parsed = Result<Option<(Vec<Vec<u8>>, usize)>, BadRequest>;
 
 /// Offers `input` in ever longer prefixes, `stride` bytes more each time.
 fn trickle(input: &[u8], stride: usize) -> Parsed {
-    let (mut parser, mut progress) = (Parser::default(), Progress::default());
+    let (mut parser, mut progress) = (RequestParser::default(), ParseProgress::default());
     for end in (0..input.len()).step_by(stride).chain([input.len()]) {
         if let Some(request) = parser.parse(&input[..end], &mut progress, LIMITS)? {
             return Ok(Some((request.args.iter().map(Vec::from).collect(), request.length)));
@@ -45,7 +46,7 @@ fn claims_beyond_the_limits_are_refused_before_the_bytes_come() {
 
 #[test]
 fn words_that_were_skimmed_are_not_read_again_until_the_request_is_whole() {
-    let (mut parser, mut progress) = (Parser::default(), Progress::default());
+    let (mut parser, mut progress) = (RequestParser::default(), ParseProgress::default());
     assert!(parser.parse(b"*3\r\n$1\r\na\r\n", &mut progress, LIMITS).unwrap().is_none());
     let first_word_spoiled = b"*3\r\n???????$1\r\nb\r\n";
     assert!(parser.parse(first_word_spoiled, &mut progress, LIMITS).unwrap().is_none());
@@ -54,7 +55,7 @@ fn words_that_were_skimmed_are_not_read_again_until_the_request_is_whole() {
 #[test]
 fn every_kind_of_reply_reads_back() {
     let mut bytes = Vec::new();
-    let mut writer = Writer::new(&mut bytes, Protocol::Resp3);
+    let mut writer = ReplyWriter::new(&mut bytes, RespVersion::Resp3);
     writer.array(6);
     writer.map(1);
     writer.key("k").integer(-7);
@@ -64,16 +65,16 @@ fn every_kind_of_reply_reads_back() {
     writer.double("1.5");
     writer.verbatim("text");
 
-    let expected = Reply::Array(vec![
-        Reply::Map(vec![(Reply::Bulk(b"k"), Reply::Integer(-7))]),
-        Reply::Error(b"ERR two  lines"),
-        Reply::Null,
-        Reply::Boolean(true),
-        Reply::Double(b"1.5"),
-        Reply::Bulk(b"text"),
+    let expected = RespReply::Array(vec![
+        RespReply::Map(vec![(RespReply::Bulk(b"k"), RespReply::Integer(-7))]),
+        RespReply::Error(b"ERR two  lines"),
+        RespReply::Null,
+        RespReply::Boolean(true),
+        RespReply::Double(b"1.5"),
+        RespReply::Bulk(b"text"),
     ]);
-    assert_eq!(Reply::parse(&bytes), Ok(Some((expected, bytes.len()))));
-    assert!((0..bytes.len()).all(|end| Reply::parse(&bytes[..end]) == Ok(None)));
+    assert_eq!(RespReply::parse(&bytes), Ok(Some((expected, bytes.len()))));
+    assert!((0..bytes.len()).all(|end| RespReply::parse(&bytes[..end]) == Ok(None)));
 }
 
 proptest! {
@@ -89,7 +90,7 @@ proptest! {
     #[test]
     fn garbage_means_the_same_however_it_is_cut(text in "([*$%][-0-3]{0,2}\r\n|[a\"' \\\\]|\r\n){0,12}") {
         prop_assert_eq!(trickle(text.as_bytes(), 1), parse(text.as_bytes()));
-        let _ = Reply::parse(text.as_bytes());
+        let _ = RespReply::parse(text.as_bytes());
     }
 
     #[test]

@@ -1,17 +1,17 @@
 //! The real clocks. All but the CPU clock are read without entering the kernel.
 
-use cluster::{Instant, Now};
+use cluster::{ClockReading, MonoTime};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Both clocks.
-pub fn now() -> Now {
-    Now { instant: instant(), unix_us: micros(ClockId::Realtime) }
+pub fn now() -> ClockReading {
+    ClockReading { instant: instant(), unix_us: micros(ClockId::Realtime) }
 }
 
 /// The clock of leases. `CLOCK_MONOTONIC` would not do: it stands still while the machine is
 /// suspended, and a lease would outlive the sleep.
-pub fn instant() -> Instant {
-    Instant(micros(ClockId::Boottime))
+pub fn instant() -> MonoTime {
+    MonoTime(micros(ClockId::Boottime))
 }
 
 /// The microseconds for which this thread has run.

@@ -9,25 +9,25 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// The room that a reader keeps between messages. A controller has a thousand readers.
-const RESTING_BYTES: usize = 1024;
+const IDLE_BUFFER_BYTES: usize = 1024;
 
 /// One encoded message, which many connections may share.
-pub type Frame = Arc<[u8]>;
+pub type EncodedFrame = Arc<[u8]>;
 
 /// Encodes a message once, to be sent any number of times.
-pub fn encode(message: &impl Serialize) -> Frame {
+pub fn encode(message: &impl Serialize) -> EncodedFrame {
     let mut bytes = Vec::new();
     wire::encode(message, &mut bytes);
     bytes.into()
 }
 
 /// A stream that carries length-prefixed messages.
-pub struct Frames<S> {
+pub struct FramedStream<S> {
     stream: S,
     input: Vec<u8>,
 }
 
-impl<S: AsyncRead + Unpin> Frames<S> {
+impl<S: AsyncRead + Unpin> FramedStream<S> {
     /// Wraps a stream on which no message has begun.
     pub fn new(stream: S) -> Self {
         Self { stream, input: Vec::new() }
@@ -39,11 +39,11 @@ impl<S: AsyncRead + Unpin> Frames<S> {
             if let Some((message, length)) = wire::decode(&self.input).map_err(io::Error::other)? {
                 self.input.drain(..length);
                 if self.input.is_empty() {
-                    self.input.shrink_to(RESTING_BYTES);
+                    self.input.shrink_to(IDLE_BUFFER_BYTES);
                 }
                 return Ok(message);
             }
-            self.input.reserve(RESTING_BYTES);
+            self.input.reserve(IDLE_BUFFER_BYTES);
             if self.stream.read_buf(&mut self.input).await? == 0 {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it hung up"));
             }
@@ -51,7 +51,7 @@ impl<S: AsyncRead + Unpin> Frames<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> Frames<S> {
+impl<S: AsyncWrite + Unpin> FramedStream<S> {
     /// Sends one message, and flushes it.
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         self.stream.write_all(&encode(message)).await?;

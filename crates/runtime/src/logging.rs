@@ -4,18 +4,18 @@ use std::io::{IsTerminal, stderr};
 use std::time::Duration;
 
 use anyhow::Context;
-use cluster::Instant;
+use cluster::MonoTime;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 /// The environment variable that says what to log.
-pub const FILTER: &str = "STRIPEWELL_LOG";
+pub const FILTER_VAR: &str = "STRIPEWELL_LOG";
 
 /// Starts logging.
 pub fn start() -> anyhow::Result<()> {
-    let filter = std::env::var(FILTER).unwrap_or_else(|_| "info".into());
+    let filter = std::env::var(FILTER_VAR).unwrap_or_else(|_| "info".into());
     let filter: Targets = filter.parse().with_context(|| {
-        format!("set {FILTER} to a level such as `debug`, or to `info,stripewell_node=debug`")
+        format!("set {FILTER_VAR} to a level such as `debug`, or to `info,stripewell_node=debug`")
     })?;
     let lines = tracing_subscriber::fmt::layer()
         .with_writer(stderr)
@@ -29,13 +29,13 @@ pub fn start() -> anyhow::Result<()> {
 
 /// Keeps an event that strangers can cause from filling the log.
 #[derive(Default)]
-pub struct Throttle {
-    quiet_until: Instant,
+pub struct LogThrottle {
+    quiet_until: MonoTime,
 }
 
-impl Throttle {
+impl LogThrottle {
     /// Whether to log the event this time: at most once a second.
-    pub fn allows(&mut self, now: Instant) -> bool {
+    pub fn allows(&mut self, now: MonoTime) -> bool {
         let allowed = now >= self.quiet_until;
         if allowed {
             self.quiet_until = now + Duration::from_secs(1);

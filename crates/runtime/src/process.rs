@@ -9,9 +9,9 @@ use ring::rand::{SecureRandom, SystemRandom};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
 /// The environment variable by which `up` gives its children its process id.
-pub const PARENT: &str = "STRIPEWELL_PARENT";
+pub const PARENT_PID_VAR: &str = "STRIPEWELL_PARENT";
 /// The environment variable that plants a bug, in builds with debug assertions.
-pub const PLANT: &str = "STRIPEWELL_PLANT";
+pub const PLANT_BUG_VAR: &str = "STRIPEWELL_PLANT";
 
 /// Readies the process for any command. Bugs are planted on the calling thread alone.
 pub fn prepare() -> anyhow::Result<()> {
@@ -38,7 +38,7 @@ pub fn raise_file_limit() {
 }
 
 fn end_with_parent() -> anyhow::Result<()> {
-    let Ok(parent) = std::env::var(PARENT) else { return Ok(()) };
+    let Ok(parent) = std::env::var(PARENT_PID_VAR) else { return Ok(()) };
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let parent = parent.parse().ok().and_then(Pid::from_raw);
     ensure!(rustix::process::getppid() == parent, "the process that started this one has ended");
@@ -46,10 +46,10 @@ fn end_with_parent() -> anyhow::Result<()> {
 }
 
 fn plant_bug() -> anyhow::Result<()> {
-    if let (true, Ok(name)) = (probes::ENABLED, std::env::var(PLANT)) {
+    if let (true, Ok(name)) = (probes::ENABLED, std::env::var(PLANT_BUG_VAR)) {
         let rule = probes::Rule::named(&name);
         probes::plant_bug(Some(
-            rule.with_context(|| format!("{PLANT}: no rule is named `{name}`"))?,
+            rule.with_context(|| format!("{PLANT_BUG_VAR}: no rule is named `{name}`"))?,
         ));
         tracing::warn!("a bug is planted: this process breaks the rule `{name}`");
     }

@@ -2,19 +2,19 @@
 
 use std::fmt;
 
-use cluster::{Code, MemoryUse, SlotRange};
+use cluster::{ErasureCode, MemoryUsage, SlotRange};
 
 use crate::figures::is_ratio_meaningful;
-use crate::{Health, Memory, Status};
+use crate::{ClusterStatus, Health, MemoryStatus};
 
 /// The promised bound on memory over raw data.
 const PROMISED_RATIO: f64 = 1.7;
 /// What holes and buffers add to records and index, at the least, in a cluster under load.
-const HEADROOM: f64 = 1.02;
+const MIN_OVERHEAD_RATIO: f64 = 1.02;
 /// Parity beyond this many times its share tells of uneven lanes.
-const UNEVEN: f64 = 1.25;
+const UNEVEN_PARITY_RATIO: f64 = 1.25;
 
-impl Status {
+impl ClusterStatus {
     /// The reason for its health, and what to do.
     pub(crate) fn summarize(&self) -> String {
         let slack = format!("Every stripe survives {}.", pluralize(self.slack, "more failure"));
@@ -49,13 +49,13 @@ impl Status {
     }
 }
 
-impl Memory {
+impl MemoryStatus {
     /// A parity is as long as its longest data lane, so uneven lanes cost more than their share.
-    pub(crate) fn warn_of_skew(&self, code: Code) -> Option<String> {
+    pub(crate) fn warn_of_skew(&self, code: ErasureCode) -> Option<String> {
         let data = (self.records + self.index + self.holes) as f64;
         let excess = self.parity as f64 / (data * f64::from(code.m) / f64::from(code.k));
         let ratio = (data + self.parity as f64) / self.raw as f64;
-        (ratio >= PROMISED_RATIO && excess > UNEVEN).then(|| {
+        (ratio >= PROMISED_RATIO && excess > UNEVEN_PARITY_RATIO).then(|| {
             format!(
                 "A few slots hold much of the data, so parity takes {excess:.1}x its share and the \
                  whole {ratio:.2}x, over the {PROMISED_RATIO}x promised: use more hash tags, with \
@@ -66,13 +66,14 @@ impl Memory {
 }
 
 /// Says so, with the remedy, if the data in this many lanes cannot stay under 1.7x at `code`.
-pub fn memory_warning(memory: &MemoryUse, code: Code, data_lanes: u64) -> Option<String> {
-    let stored = HEADROOM * (memory.records as f64 + memory.index as f64) / memory.raw as f64;
-    let least = |code: Code| stored * code.width() as f64 / f64::from(code.k);
+pub fn memory_warning(memory: &MemoryUsage, code: ErasureCode, data_lanes: u64) -> Option<String> {
+    let stored =
+        MIN_OVERHEAD_RATIO * (memory.records as f64 + memory.index as f64) / memory.raw as f64;
+    let least = |code: ErasureCode| stored * code.width() as f64 / f64::from(code.k);
     if !is_ratio_meaningful(memory.raw, data_lanes) || least(code) < PROMISED_RATIO {
         return None;
     }
-    let mut wider = (code.k..=Code::MAX_K).map(|k| Code { k, ..code });
+    let mut wider = (code.k..=ErasureCode::MAX_K).map(|k| ErasureCode { k, ..code });
     let remedy = match wider.find(|&wider| least(wider) < PROMISED_RATIO) {
         Some(it) => format!("a cluster formed with `--code {it}` would take {:.2}x", least(it)),
         None => "no code is wide enough, so pack small values together in hashes".to_owned(),

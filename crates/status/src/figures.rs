@@ -2,35 +2,35 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, LaneId, Latencies, Map, MemoryUse, Vitals};
+use cluster::{ClusterMap, LaneId, LatencyHistogram, MemoryUsage, MonoTime, NodeStats};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeStatus, memory_warning};
 
 /// Below this much raw data a lane, the ratio tells of fixed costs and not of the data.
-const TELLING_BYTES_PER_LANE: u64 = 64 << 10;
+const MEANINGFUL_BYTES_PER_LANE: u64 = 64 << 10;
 
 /// A node's latest vitals, and what happened between those and the ones before.
 #[derive(Debug)]
-pub struct Pulse {
+pub struct StatsSample {
     /// The latest vitals.
-    pub stats: Vitals,
+    pub stats: NodeStats,
     /// When they arrived.
-    pub at: Instant,
+    pub at: MonoTime,
     span: Duration,
-    reads: Latencies,
-    writes: Latencies,
+    reads: LatencyHistogram,
+    writes: LatencyHistogram,
     refusals: u64,
     repaired_bytes: u64,
     /// Its `repair_done_bytes` when it last had nothing to repair.
     repair_base_bytes: u64,
 }
 
-impl Pulse {
+impl StatsSample {
     /// The pulse that follows `last` when `stats` arrive.
-    pub fn after(last: Option<&Self>, stats: Vitals, at: Instant) -> Self {
+    pub fn after(last: Option<&Self>, stats: NodeStats, at: MonoTime) -> Self {
         let before = last.map_or(&stats, |last| &last.stats);
-        let is_idle = |it: &Vitals| it.repair_pending_bytes == 0;
+        let is_idle = |it: &NodeStats| it.repair_pending_bytes == 0;
         let under_way = last.filter(|last| !is_idle(&last.stats) || !is_idle(&stats));
         Self {
             at,
@@ -49,13 +49,13 @@ impl Pulse {
     }
 }
 
-fn sum(samples: &[&Pulse], figure: impl Fn(&Pulse) -> u64) -> u64 {
+fn sum(samples: &[&StatsSample], figure: impl Fn(&StatsSample) -> u64) -> u64 {
     samples.iter().fold(0, |sum, sample| sum.saturating_add(figure(sample)))
 }
 
 /// What clients are doing, over the last second or so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Traffic {
+pub struct TrafficStatus {
     /// Open connections.
     pub clients: u64,
     /// Keys stored.
@@ -67,28 +67,28 @@ pub struct Traffic {
     /// Requests that were refused, or whose outcome is unknown.
     pub refusals_per_s: u64,
     /// How long reads stayed in their node, if there were any.
-    pub read_latency: Option<Percentiles>,
+    pub read_latency: Option<LatencyPercentiles>,
     /// How long writes did.
-    pub write_latency: Option<Percentiles>,
+    pub write_latency: Option<LatencyPercentiles>,
 }
 
-impl Traffic {
-    pub(crate) fn of(samples: &[&Pulse]) -> Self {
+impl TrafficStatus {
+    pub(crate) fn of(samples: &[&StatsSample]) -> Self {
         Self {
             clients: sum(samples, |it| it.stats.clients),
             keys: sum(samples, |it| it.stats.keys),
             reads_per_s: sum(samples, |it| it.per_s(it.reads.count())),
             writes_per_s: sum(samples, |it| it.per_s(it.writes.count())),
             refusals_per_s: sum(samples, |it| it.per_s(it.refusals)),
-            read_latency: Percentiles::of(samples.iter().map(|it| &it.reads).sum()),
-            write_latency: Percentiles::of(samples.iter().map(|it| &it.writes).sum()),
+            read_latency: LatencyPercentiles::of(samples.iter().map(|it| &it.reads).sum()),
+            write_latency: LatencyPercentiles::of(samples.iter().map(|it| &it.writes).sum()),
         }
     }
 }
 
 /// Upper bounds, each a power of two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Percentiles {
+pub struct LatencyPercentiles {
     /// Half took less.
     pub p50_us: u64,
     /// 99% took less.
@@ -97,8 +97,8 @@ pub struct Percentiles {
     pub p999_us: u64,
 }
 
-impl Percentiles {
-    fn of(latencies: Latencies) -> Option<Self> {
+impl LatencyPercentiles {
+    fn of(latencies: LatencyHistogram) -> Option<Self> {
         Some(Self {
             p50_us: latencies.bound_us(0.5)?,
             p99_us: latencies.bound_us(0.99)?,
@@ -109,7 +109,7 @@ impl Percentiles {
 
 /// Rebuilds and planned moves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Repair {
+pub struct RepairStatus {
     /// Lanes that are not yet whole.
     pub lanes: usize,
     /// Planned moves under way.
@@ -126,12 +126,13 @@ pub struct Repair {
     pub limit_bytes_per_s: u64,
 }
 
-impl Repair {
-    pub(crate) fn of(map: &Map, samples: &[&Pulse]) -> Self {
+impl RepairStatus {
+    pub(crate) fn of(map: &ClusterMap, samples: &[&StatsSample]) -> Self {
         let holders = map.stripes.iter().flat_map(|stripe| stripe.placed());
         let pending_bytes = sum(samples, |it| it.stats.repair_pending_bytes);
         let bytes_per_s = sum(samples, |it| it.per_s(it.repaired_bytes));
-        let done = |it: &Pulse| it.stats.repair_done_bytes.saturating_sub(it.repair_base_bytes);
+        let done =
+            |it: &StatsSample| it.stats.repair_done_bytes.saturating_sub(it.repair_base_bytes);
         Self {
             lanes: holders.filter(|(_, holder)| !holder.whole).count(),
             moves: map.stripes.iter().filter(|stripe| stripe.incoming.is_some()).count(),
@@ -147,7 +148,7 @@ impl Repair {
 
 /// The scrub, and what it has found. Finds count from each living node's start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scrub {
+pub struct ScrubStatus {
     /// The latest round that was ordered.
     pub round: u64,
     /// The latest round that every holder of a parity lane has finished.
@@ -164,11 +165,11 @@ pub struct Scrub {
     pub undecodable_lanes: Vec<LaneId>,
 }
 
-impl Scrub {
+impl ScrubStatus {
     pub(crate) fn of<'a>(
         round: u64,
         holders: impl Iterator<Item = &'a NodeStatus>,
-        samples: &[&Pulse],
+        samples: &[&StatsSample],
     ) -> Self {
         let finished = |node: &NodeStatus| node.stats.as_ref().map_or(0, |it| it.scrub_round);
         let rounds: Vec<_> = holders.map(finished).collect();
@@ -186,9 +187,9 @@ impl Scrub {
 }
 
 /// Where the living nodes' memory goes, in bytes. The parts are those of
-/// [`MemoryUse`].
+/// [`MemoryUsage`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Memory {
+pub struct MemoryStatus {
     /// Live keys and values. These lie within the records.
     pub raw: u64,
     /// Records.
@@ -213,7 +214,7 @@ pub struct Memory {
     pub warning: Option<String>,
 }
 
-impl Memory {
+impl MemoryStatus {
     /// Where the memory goes, by name.
     pub fn parts(&self) -> [(&'static str, u64); 6] {
         [
@@ -226,7 +227,7 @@ impl Memory {
         ]
     }
 
-    pub(crate) fn of(map: &Map, samples: &[&Pulse]) -> Self {
+    pub(crate) fn of(map: &ClusterMap, samples: &[&StatsSample]) -> Self {
         let mut memory = Self {
             raw: sum(samples, |it| it.stats.memory.raw),
             records: sum(samples, |it| it.stats.memory.records),
@@ -243,7 +244,7 @@ impl Memory {
         let data_lanes = map.stripes.len() as u64 * u64::from(map.code.k);
         memory.ratio_is_meaningful = is_ratio_meaningful(memory.raw, data_lanes);
         let Self { raw, records, index, ratio_is_meaningful, .. } = memory;
-        let data = MemoryUse { raw, records, index, ..MemoryUse::default() };
+        let data = MemoryUsage { raw, records, index, ..MemoryUsage::default() };
         let skew = || ratio_is_meaningful.then(|| memory.warn_of_skew(map.code)).flatten();
         memory.warning = memory_warning(&data, map.code, data_lanes).or_else(skew);
         memory
@@ -251,5 +252,5 @@ impl Memory {
 }
 
 pub(crate) fn is_ratio_meaningful(raw: u64, data_lanes: u64) -> bool {
-    raw >= data_lanes.max(1) * TELLING_BYTES_PER_LANE
+    raw >= data_lanes.max(1) * MEANINGFUL_BYTES_PER_LANE
 }

@@ -1,6 +1,6 @@
 //! How a cluster is, for people: all that `status`, `scrub`, `drain` and the page show.
 //!
-//! A controller composes a [`Status`] from the map and the nodes' vitals. A node composes one from
+//! A controller composes a [`ClusterStatus`] from the map and the nodes' vitals. A node composes one from
 //! its map alone, for when no controller answers. No decision and no stored key depends on it.
 
 mod advice;
@@ -12,11 +12,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 pub use advice::{memory_warning, pluralize};
-pub use figures::{Memory, Percentiles, Pulse, Repair, Scrub, Traffic};
+pub use figures::{
+    LatencyPercentiles, MemoryStatus, RepairStatus, ScrubStatus, StatsSample, TrafficStatus,
+};
 use serde::{Deserialize, Serialize};
 pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
 
-use cluster::{Code, Map, NodeId, PodId, Presence, SlotRange, Version, Vitals};
+use cluster::{
+    ClusterMap, ErasureCode, MapVersion, MemberState, NodeId, NodeStats, PodId, SlotRange,
+};
 
 /// The answer to "is my data safe?", from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,7 +53,7 @@ impl fmt::Display for Health {
 
 /// How the cluster is. The default is that of a cluster that has yet to form.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Status {
+pub struct ClusterStatus {
     /// That of the worst stripe.
     pub health: Health,
     /// The reason for it, and what to do, in a sentence or two.
@@ -61,9 +65,9 @@ pub struct Status {
     /// The cluster's name, once it has formed.
     pub cluster: Option<String>,
     /// The version of the map.
-    pub version: Option<Version>,
+    pub version: Option<MapVersion>,
     /// The shape of the stripes.
-    pub code: Option<Code>,
+    pub code: Option<ErasureCode>,
     /// How many more failures the weakest stripe survives. Below zero, it has had too many.
     pub slack: i8,
     /// The slots whose keys are refused, in order.
@@ -77,13 +81,13 @@ pub struct Status {
     /// Every stripe, by [`StripeId`](cluster::StripeId).
     pub stripes: Vec<StripeStatus>,
     /// Rebuilds and planned moves.
-    pub repair: Repair,
+    pub repair: RepairStatus,
     /// The scrub, and what it has found.
-    pub scrub: Scrub,
+    pub scrub: ScrubStatus,
     /// Where the nodes' memory goes.
-    pub memory: Memory,
+    pub memory: MemoryStatus,
     /// What clients are doing.
-    pub traffic: Traffic,
+    pub traffic: TrafficStatus,
 }
 
 /// How one member is.
@@ -102,7 +106,7 @@ pub struct NodeStatus {
     /// Its pod.
     pub pod: PodId,
     /// What the map says of it.
-    pub state: Presence,
+    pub state: MemberState,
     /// Whether it is up, and has been heard in the last moments.
     pub living: bool,
     /// Whether an operator has asked for it to be emptied.
@@ -120,9 +124,9 @@ pub struct NodeStatus {
     /// The bound on its memory.
     pub memory_bytes: Option<u64>,
     /// What its clients are doing.
-    pub traffic: Traffic,
+    pub traffic: TrafficStatus,
     /// Its latest figures, without the length of each lane.
-    pub stats: Option<Vitals>,
+    pub stats: Option<NodeStats>,
 }
 
 impl NodeStatus {
@@ -139,26 +143,26 @@ impl NodeStatus {
 
 /// What a controller knows of a member beyond the map.
 #[derive(Clone, Copy)]
-pub struct News<'a> {
+pub struct MemberObservation<'a> {
     /// Whether the controller has heard from it lately.
     pub heard: bool,
     /// Its latest figures.
-    pub stats: Option<&'a Pulse>,
+    pub stats: Option<&'a StatsSample>,
 }
 
-impl Status {
+impl ClusterStatus {
     /// What the map alone tells. It takes the map's word for who is up, and has no figures.
-    pub fn of_map(map: &Map) -> Self {
-        Self::compose(map, |_| News { heard: true, stats: None })
+    pub fn of_map(map: &ClusterMap) -> Self {
+        Self::compose(map, |_| MemberObservation { heard: true, stats: None })
     }
 
     /// What the map tells, together with a controller's `news` of each member.
-    pub fn compose<'a>(map: &Map, news: impl Fn(NodeId) -> News<'a>) -> Self {
+    pub fn compose<'a>(map: &ClusterMap, news: impl Fn(NodeId) -> MemberObservation<'a>) -> Self {
         let nodes = describe_members(map, &news);
         let living = || nodes.iter().filter(|(_, node)| node.living);
         let samples: Vec<_> = living().filter_map(|(&id, _)| news(id).stats).collect();
         let holders = nodes.values().filter(|node| node.parity_lanes > 0);
-        let scrub = Scrub::of(map.settings.scrub_round, holders, &samples);
+        let scrub = ScrubStatus::of(map.settings.scrub_round, holders, &samples);
 
         let survey =
             stripes::summarize_stripes(map, |node| nodes[&node].living, &scrub.undecodable_lanes);
@@ -172,10 +176,10 @@ impl Status {
             lost_slots: survey.lost_slots,
             stripe_counts: counts,
             stripes: survey.stripes,
-            repair: Repair::of(map, &samples),
+            repair: RepairStatus::of(map, &samples),
             scrub,
-            memory: Memory::of(map, &samples),
-            traffic: Traffic::of(&samples),
+            memory: MemoryStatus::of(map, &samples),
+            traffic: TrafficStatus::of(&samples),
             nodes: nodes.into_values().collect(),
             ..Self::default()
         };
@@ -189,11 +193,11 @@ impl Status {
 }
 
 fn describe_members<'a>(
-    map: &Map,
-    news: impl Fn(NodeId) -> News<'a>,
+    map: &ClusterMap,
+    news: impl Fn(NodeId) -> MemberObservation<'a>,
 ) -> BTreeMap<NodeId, NodeStatus> {
     let describe = |id: NodeId| {
-        let (member, News { heard, stats }) = (&map.members[&id], news(id));
+        let (member, MemberObservation { heard, stats }) = (&map.members[&id], news(id));
         NodeStatus {
             id: id.to_string(),
             address: member.profile.client_address.clone(),
@@ -202,7 +206,7 @@ fn describe_members<'a>(
             rack: member.profile.rack.clone(),
             pod: member.pod,
             state: member.state,
-            living: heard && member.state == Presence::Up,
+            living: heard && member.state == MemberState::Up,
             draining: member.draining,
             data_lanes: 0,
             parity_lanes: 0,
@@ -210,8 +214,8 @@ fn describe_members<'a>(
             incoming_lanes: 0,
             slots: 0,
             memory_bytes: member.profile.memory_bytes,
-            traffic: Traffic::of(stats.filter(|_| heard).as_slice()),
-            stats: stats.map(|it| Vitals { lane_bytes: Vec::new(), ..it.stats.clone() }),
+            traffic: TrafficStatus::of(stats.filter(|_| heard).as_slice()),
+            stats: stats.map(|it| NodeStats { lane_bytes: Vec::new(), ..it.stats.clone() }),
         }
     };
     let mut nodes: BTreeMap<_, _> = map.members.keys().map(|&id| (id, describe(id))).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{Code, Holder, LaneId, Map, NodeId, Slot, SlotRange, Stripe};
+use cluster::{ClusterMap, ErasureCode, HashSlot, Holder, LaneId, NodeId, SlotRange, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::Health;
@@ -30,7 +30,7 @@ pub struct LaneStatus {
     /// Whether the holder is a stand-in.
     pub stand_in: bool,
     /// Its slots, as first and last, if it is a data lane.
-    pub slots: Vec<(Slot, Slot)>,
+    pub slots: Vec<(HashSlot, HashSlot)>,
 }
 
 /// How many stripes are in each state.
@@ -49,7 +49,7 @@ pub struct StripeCounts {
 }
 
 impl StripeCounts {
-    pub(crate) fn of(stripes: &[StripeStatus], code: Code) -> Self {
+    pub(crate) fn of(stripes: &[StripeStatus], code: ErasureCode) -> Self {
         let with = |health| stripes.iter().filter(|it| it.health == health).count();
         let with_slack = |slack| stripes.iter().filter(|it| it.slack == slack).count();
         Self {
@@ -62,16 +62,16 @@ impl StripeCounts {
     }
 }
 
-pub(crate) struct Survey {
+pub(crate) struct StripeSummary {
     pub stripes: Vec<StripeStatus>,
     pub lost_slots: Vec<SlotRange>,
 }
 
 pub(crate) fn summarize_stripes(
-    map: &Map,
+    map: &ClusterMap,
     living: impl Fn(NodeId) -> bool,
     undecodable: &[LaneId],
-) -> Survey {
+) -> StripeSummary {
     let mut stripes: Vec<_> =
         map.stripes.iter().map(|it| stripe_status(it, map, &living)).collect();
     for &SlotRange { first, last, lane } in &map.slots {
@@ -89,10 +89,14 @@ pub(crate) fn summarize_stripes(
     for range in &lost_slots {
         stripes[usize::from(range.lane.stripe.0)].health = Health::Unavailable;
     }
-    Survey { stripes, lost_slots }
+    StripeSummary { stripes, lost_slots }
 }
 
-fn stripe_status(stripe: &Stripe, map: &Map, living: impl Fn(NodeId) -> bool) -> StripeStatus {
+fn stripe_status(
+    stripe: &Stripe,
+    map: &ClusterMap,
+    living: impl Fn(NodeId) -> bool,
+) -> StripeStatus {
     let placed = || stripe.places.iter().flatten();
     let sound = || placed().filter(|holder| holder.whole && living(holder.node));
     let spare = sound().count() as i8 - map.code.k as i8;

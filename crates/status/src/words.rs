@@ -1,11 +1,11 @@
 //! How states and figures are put to people, alike in the terminal and on the page.
 
-use cluster::{Presence, SlotRange};
+use cluster::{MemberState, SlotRange};
 
-use crate::{Health, NodeStatus, Status};
+use crate::{ClusterStatus, Health, NodeStatus};
 
 /// The answer to "is my data safe?".
-pub fn headline(status: &Status) -> &'static str {
+pub fn headline(status: &ClusterStatus) -> &'static str {
     match status.health {
         Health::Protected => "Your data is safe.",
         Health::Repairing | Health::Degraded if status.slack <= 0 => {
@@ -20,7 +20,7 @@ pub fn headline(status: &Status) -> &'static str {
 
 /// A node in one word, from the most pressing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Condition {
+pub enum NodeCondition {
     /// Its process has ended.
     Dead,
     /// It is not heard, but may come back with its data.
@@ -37,11 +37,11 @@ pub enum Condition {
     Up,
 }
 
-impl Condition {
+impl NodeCondition {
     /// The most pressing condition that `node` is in.
     pub fn of(node: &NodeStatus) -> Self {
         match node {
-            _ if node.state == Presence::Dead => Self::Dead,
+            _ if node.state == MemberState::Dead => Self::Dead,
             _ if !node.living => Self::Silent,
             _ if node.is_drained() => Self::Drained,
             _ if node.draining => Self::Draining,
@@ -128,7 +128,7 @@ fn scaled(number: u64, step: f64, units: &[&str]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use cluster::{LaneId, Slot, StripeId};
+    use cluster::{HashSlot, LaneId, StripeId};
 
     use super::*;
 
@@ -148,7 +148,8 @@ mod tests {
     #[test]
     fn neighbouring_slots_are_joined() {
         let lane = LaneId { stripe: StripeId(0), place: 0 };
-        let range = |(first, last)| SlotRange { first: Slot(first), last: Slot(last), lane };
+        let range =
+            |(first, last)| SlotRange { first: HashSlot(first), last: HashSlot(last), lane };
         let ranges = [(0, 3), (4, 9), (11, 11), (20, 29)].map(range);
         assert_eq!(slots(&ranges, 3), "0-9, 11, 20-29");
         assert_eq!(slots(&ranges, 2), "0-9, 11 and 1 more range");

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Position, Spares};
+use crate::{BufferPool, Position};
 
 const HEADER_BYTES: usize = 8;
 
@@ -27,13 +27,13 @@ pub struct Extent<'a> {
 
 /// A delta in the making.
 #[derive(Default)]
-pub struct Delta {
+pub struct DeltaBuilder {
     pub bytes: Vec<u8>,
     /// Where the header of the last extent is, and where in its plane that extent ends.
     last: Option<(usize, Plane, u32)>,
 }
 
-impl Delta {
+impl DeltaBuilder {
     /// Appends the bytes that turn `old` into `new`: to the last extent, if they follow on from it.
     #[inline]
     pub fn push_difference(&mut self, plane: Plane, offset: u32, old: &[u8], new: &[u8]) {
@@ -71,18 +71,18 @@ pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
 
 /// A lane's deltas above its stable mark.
 #[derive(Default)]
-pub struct Tail {
+pub struct UnstableLog {
     stable: Position,
-    entries: VecDeque<Entry>,
+    entries: VecDeque<UnstableDelta>,
     size_bytes: usize,
 }
 
-struct Entry {
+struct UnstableDelta {
     delta: Vec<u8>,
     length_before: u32,
 }
 
-impl Tail {
+impl UnstableLog {
     pub fn starting_at(stable: Position) -> Self {
         Self { stable, ..Self::default() }
     }
@@ -99,8 +99,8 @@ impl Tail {
         self.size_bytes
     }
 
-    pub fn push(&mut self, delta: &[u8], length_before: u32, pool: &mut Spares) {
-        self.entries.push_back(Entry { delta: pool.copy(delta), length_before });
+    pub fn push(&mut self, delta: &[u8], length_before: u32, pool: &mut BufferPool) {
+        self.entries.push_back(UnstableDelta { delta: pool.copy(delta), length_before });
         self.size_bytes += delta.len();
     }
 
@@ -127,7 +127,7 @@ impl Tail {
     }
 
     /// Forgets the deltas up to `stable`.
-    pub fn advance_stable(&mut self, stable: Position, pool: &mut Spares) {
+    pub fn advance_stable(&mut self, stable: Position, pool: &mut BufferPool) {
         while self.stable < stable
             && let Some(entry) = self.entries.pop_front()
         {

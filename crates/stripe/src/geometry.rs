@@ -68,12 +68,12 @@ impl Geometry {
 
 /// A run of at most 64 pages, so that a `u64` can have a bit for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
+pub struct PageSpan {
     pub(crate) first: u32,
     pub(crate) count: u32,
 }
 
-impl Span {
+impl PageSpan {
     /// The aligned span of `count` pages that has `page` in it.
     pub(crate) fn around(page: u32, count: u32) -> Self {
         Self { first: page - page % count, count }

@@ -1,8 +1,8 @@
 //! Erasure-coded memory: deltas, takeover, decode and fold. Knows nothing of keys, or of time.
 //!
 //! A lane is a flat range of bytes. An [`Owner`] holds a data lane and changes it by
-//! [`Transaction`]s. A [`Parity`] holds a Reed-Solomon sum of the stripe's data lanes. They talk
-//! through a [`Port`], which must deliver all that one holder sends another once, and in order.
+//! [`LaneTxn`]s. A [`Parity`] holds a Reed-Solomon sum of the stripe's data lanes. They talk
+//! through a [`LaneIo`], which must deliver all that one holder sends another once, and in order.
 //! `docs/design.md` tells the protocol as a whole; the names in brackets are its rules.
 
 mod delta;
@@ -22,11 +22,11 @@ mod spares;
 
 pub use dormant::DormantLane;
 pub use geometry::Geometry;
-pub use message::{Message, Position};
-pub use owner::{Care, Draft, Obstacle, Owner, Scope, Transaction};
+pub use message::{LaneMessage, Position};
+pub use owner::{DeltaBuffers, LaneTxn, Owner, RepairScope, TxnError, VerifyPages};
 pub use parity::Parity;
-pub use port::{Port, Supplies};
-pub use prefetch::Prefetches;
-pub use remains::Remains;
-pub use roster::{Epoch, Incarnation, Member, Roster, Seat};
-pub use spares::Spares;
+pub use port::{LaneIo, SharedBuffers};
+pub use prefetch::PrefetchQueue;
+pub use remains::DeferredFree;
+pub use roster::{Epoch, HolderEntry, HolderId, Incarnation, StripeConfig};
+pub use spares::BufferPool;

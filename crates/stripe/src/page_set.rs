@@ -1,6 +1,6 @@
 //! A set of pages, as a bitmap.
 
-use crate::geometry::Span;
+use crate::geometry::PageSpan;
 
 #[derive(Debug, Default)]
 pub struct PageSet {
@@ -50,7 +50,7 @@ impl PageSet {
     }
 
     /// Those pages of `span` that are in the set.
-    pub fn mask(&self, span: Span) -> u64 {
+    pub fn mask(&self, span: PageSpan) -> u64 {
         span.pages().filter(|&page| self.contains(page)).fold(0, |mask, page| mask | span.bit(page))
     }
 
@@ -87,7 +87,7 @@ mod tests {
                 }
                 prop_assert_eq!(set.count() as usize, twin.len());
                 prop_assert_eq!(set.next(page / 2), twin.range(page / 2..).next().copied());
-                let span = Span::around(page, 64);
+                let span = PageSpan::around(page, 64);
                 prop_assert!(span.pages_in(set.mask(span)).eq(twin.range(span.pages()).copied()));
             }
         }

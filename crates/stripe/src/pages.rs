@@ -5,33 +5,33 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::delta::{self, Delta, Extent, Plane};
-use crate::geometry::Span;
-use crate::region::Region;
-use crate::{Geometry, Prefetches};
+use crate::delta::{self, DeltaBuilder, Extent, Plane};
+use crate::geometry::PageSpan;
+use crate::region::MemoryRegion;
+use crate::{Geometry, PrefetchQueue};
 
-const SUM_BYTES: usize = size_of::<u32>();
+const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// How many pages beyond a lane's end may wait for the next tick.
 const SPARE_PAGES: usize = 16;
 
 /// A page's checksum.
-pub type Sum = [u8; SUM_BYTES];
+pub type PageChecksum = [u8; CHECKSUM_BYTES];
 
 /// The pages of a lane, data or parity. All beyond those that it holds are zero.
-pub struct Pages {
+pub struct LanePages {
     geometry: Geometry,
-    bytes: Region,
-    checksums: Region,
+    bytes: MemoryRegion,
+    checksums: MemoryRegion,
     hash_of_zeros: u64,
 }
 
-impl Pages {
+impl LanePages {
     pub fn new(geometry: Geometry) -> Self {
         let most_pages = geometry.page_count(geometry.capacity_bytes) as usize;
         Self {
             geometry,
-            bytes: Region::with_capacity(geometry.capacity_bytes as usize),
-            checksums: Region::with_capacity(most_pages * SUM_BYTES),
+            bytes: MemoryRegion::with_capacity(geometry.capacity_bytes as usize),
+            checksums: MemoryRegion::with_capacity(most_pages * CHECKSUM_BYTES),
             hash_of_zeros: XxHash3_64::oneshot(&vec![0; geometry.page_bytes()]),
         }
     }
@@ -42,7 +42,7 @@ impl Pages {
     }
 
     pub fn count(&self) -> u32 {
-        (self.checksums.bytes().len() / SUM_BYTES) as u32
+        (self.checksums.bytes().len() / CHECKSUM_BYTES) as u32
     }
 
     #[inline]
@@ -64,7 +64,7 @@ impl Pages {
     pub fn resize_to(&mut self, length: u32) {
         let count = self.geometry.page_count(length) as usize;
         self.bytes.resize(count << self.geometry.page_shift);
-        self.checksums.resize(count * SUM_BYTES);
+        self.checksums.resize(count * CHECKSUM_BYTES);
     }
 
     /// Fits a lane that has shrunk by more than a little. The system can take milliseconds over
@@ -76,7 +76,7 @@ impl Pages {
         }
     }
 
-    /// Says that every page has been written. See [`Region::use_huge_pages`].
+    /// Says that every page has been written. See [`MemoryRegion::use_huge_pages`].
     pub fn use_huge_pages(&mut self) {
         self.bytes.use_huge_pages();
     }
@@ -90,7 +90,7 @@ impl Pages {
     }
 
     /// Readies pages that are about to be written for the first time.
-    pub fn populate(&mut self, span: Span) {
+    pub fn populate(&mut self, span: PageSpan) {
         let shift = self.geometry.page_shift;
         self.bytes.populate((span.first as usize) << shift..(span.end() as usize) << shift);
     }
@@ -107,7 +107,7 @@ impl Pages {
                 &mut self.bytes
             }
             Plane::Checksums => {
-                self.grow_to((end.div_ceil(SUM_BYTES) as u32) << self.geometry.page_shift);
+                self.grow_to((end.div_ceil(CHECKSUM_BYTES) as u32) << self.geometry.page_shift);
                 &mut self.checksums
             }
         };
@@ -116,7 +116,7 @@ impl Pages {
 
     /// Notes what an extent will be added to.
     #[inline]
-    pub fn prefetch_extent(&self, extent: Extent<'_>, prefetches: &mut Prefetches) {
+    pub fn prefetch_extent(&self, extent: Extent<'_>, prefetches: &mut PrefetchQueue) {
         let plane = if extent.plane == Plane::Bytes { &self.bytes } else { &self.checksums };
         let start = extent.offset as usize;
         prefetches.push(plane.bytes().get(start..start + extent.bytes.len()).unwrap_or_default());
@@ -124,8 +124,8 @@ impl Pages {
 
     /// Notes some pages, with their checksums.
     #[inline]
-    pub fn prefetch_pages(&self, pages: Range<u32>, prefetches: &mut Prefetches) {
-        let slice = self.slice(Span { first: pages.start, count: pages.end - pages.start });
+    pub fn prefetch_pages(&self, pages: Range<u32>, prefetches: &mut PrefetchQueue) {
+        let slice = self.slice(PageSpan { first: pages.start, count: pages.end - pages.start });
         prefetches.push(slice.checksums);
         prefetches.push(slice.bytes);
     }
@@ -137,26 +137,27 @@ impl Pages {
 
     /// As much of `span` as is held.
     #[inline]
-    pub fn slice(&self, span: Span) -> Image<'_> {
+    pub fn slice(&self, span: PageSpan) -> PageSlice<'_> {
         let held = self.count().min(span.first) as usize..self.count().min(span.end()) as usize;
         let shift = self.geometry.page_shift;
-        Image {
+        PageSlice {
             first: span.first,
             bytes: &self.bytes.bytes()[held.start << shift..held.end << shift],
-            checksums: &self.checksums.bytes()[held.start * SUM_BYTES..held.end * SUM_BYTES],
+            checksums: &self.checksums.bytes()
+                [held.start * CHECKSUM_BYTES..held.end * CHECKSUM_BYTES],
         }
     }
 
     /// Whether an image of one page of the data lane at `place` matches its checksum.
-    pub fn checksum_matches(&self, place: u8, slice: Image<'_>) -> bool {
+    pub fn checksum_matches(&self, place: u8, slice: PageSlice<'_>) -> bool {
         slice.bytes.is_empty() || slice.checksums == self.checksum(place, slice)
     }
 
     /// Brings a data page's checksum up to date, and appends that change to `delta`.
-    pub fn update_checksum(&mut self, place: u8, page: u32, delta: &mut Delta) {
-        let sum = self.checksum(place, self.slice(Span::page(page)));
-        let offset = page as usize * SUM_BYTES;
-        let stored = &mut self.checksums.bytes_mut()[offset..offset + SUM_BYTES];
+    pub fn update_checksum(&mut self, place: u8, page: u32, delta: &mut DeltaBuilder) {
+        let sum = self.checksum(place, self.slice(PageSpan::page(page)));
+        let offset = page as usize * CHECKSUM_BYTES;
+        let stored = &mut self.checksums.bytes_mut()[offset..offset + CHECKSUM_BYTES];
         delta.push_difference(Plane::Checksums, offset as u32, stored, &sum);
         stored.copy_from_slice(&sum);
     }
@@ -165,12 +166,12 @@ impl Pages {
     pub fn clear(&mut self, page: u32) {
         let (page, page_bytes) = (page as usize, self.geometry.page_bytes());
         self.bytes.bytes_mut()[page * page_bytes..][..page_bytes].fill(0);
-        self.checksums.bytes_mut()[page * SUM_BYTES..][..SUM_BYTES].fill(0);
+        self.checksums.bytes_mut()[page * CHECKSUM_BYTES..][..CHECKSUM_BYTES].fill(0);
     }
 
     /// Not linear, or any sum of sound pages would pass. Zero for a page of zeros, so that a lane
     /// grows with no delta. Salted, so that a page passes nowhere but in its own place.
-    fn checksum(&self, place: u8, slice: Image<'_>) -> Sum {
+    fn checksum(&self, place: u8, slice: PageSlice<'_>) -> PageChecksum {
         let salt = (u64::from(slice.first) << 8 | u64::from(place)) << 1 | 1;
         let hash = XxHash3_64::oneshot(slice.bytes) ^ self.hash_of_zeros;
         let mixed = hash.wrapping_mul(salt.wrapping_mul(0x9E37_79B9_7F4A_7C15));
@@ -187,7 +188,7 @@ impl Pages {
 
 /// Neighbouring pages with their checksums, borrowed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Image<'a> {
+pub struct PageSlice<'a> {
     pub(crate) first: u32,
     #[serde(with = "serde_bytes")]
     pub(crate) bytes: &'a [u8],
@@ -195,7 +196,7 @@ pub struct Image<'a> {
     pub(crate) checksums: &'a [u8],
 }
 
-impl<'a> Image<'a> {
+impl<'a> PageSlice<'a> {
     /// The image as a delta from zero.
     pub(crate) fn extents(self, geometry: &Geometry) -> [Extent<'a>; 2] {
         [(Plane::Bytes, self.bytes), (Plane::Checksums, self.checksums)].map(|(plane, bytes)| {
@@ -203,8 +204,8 @@ impl<'a> Image<'a> {
         })
     }
 
-    pub(crate) fn span(self) -> Span {
-        Span { first: self.first, count: (self.checksums.len() / SUM_BYTES) as u32 }
+    pub(crate) fn span(self) -> PageSpan {
+        PageSpan { first: self.first, count: (self.checksums.len() / CHECKSUM_BYTES) as u32 }
     }
 
     pub(crate) fn is_zero(self) -> bool {
@@ -213,15 +214,15 @@ impl<'a> Image<'a> {
 }
 
 /// A span's worth of pages and checksums, to do arithmetic on.
-pub struct Sheet {
+pub struct PageBuf {
     geometry: Geometry,
-    span: Span,
+    span: PageSpan,
     planes: [Vec<u8>; 2],
 }
 
-impl Sheet {
+impl PageBuf {
     /// The image, filled out to `span` with zeros.
-    pub fn new(geometry: Geometry, span: Span, slice: Image<'_>) -> Self {
+    pub fn new(geometry: Geometry, span: PageSpan, slice: PageSlice<'_>) -> Self {
         let planes = slice.extents(&geometry).map(|extent| {
             let size = span.count as usize * bytes_per_page(&geometry, extent.plane);
             let mut plane = Vec::with_capacity(size);
@@ -232,11 +233,11 @@ impl Sheet {
         Self { geometry, span, planes }
     }
 
-    pub fn zeros(geometry: Geometry, span: Span) -> Self {
-        Self::new(geometry, span, Image { first: span.first, bytes: &[], checksums: &[] })
+    pub fn zeros(geometry: Geometry, span: PageSpan) -> Self {
+        Self::new(geometry, span, PageSlice { first: span.first, bytes: &[], checksums: &[] })
     }
 
-    pub fn span(&self) -> Span {
+    pub fn span(&self) -> PageSpan {
         self.span
     }
 
@@ -257,18 +258,18 @@ impl Sheet {
         }
     }
 
-    pub fn add_slice(&mut self, factor: u8, slice: Image<'_>) {
+    pub fn add_slice(&mut self, factor: u8, slice: PageSlice<'_>) {
         slice.extents(&self.geometry).into_iter().for_each(|extent| self.add(factor, extent));
     }
 
     /// Some of its pages.
-    pub fn slice(&self, span: Span) -> Image<'_> {
+    pub fn slice(&self, span: PageSpan) -> PageSlice<'_> {
         let [bytes, checksums] = [Plane::Bytes, Plane::Checksums].map(|plane| {
             let unit = bytes_per_page(&self.geometry, plane);
             let skipped = (span.first - self.span.first) as usize;
             &self.planes[plane as usize][skipped * unit..][..span.count as usize * unit]
         });
-        Image { first: span.first, bytes, checksums }
+        PageSlice { first: span.first, bytes, checksums }
     }
 }
 
@@ -276,7 +277,7 @@ impl Sheet {
 fn bytes_per_page(geometry: &Geometry, plane: Plane) -> usize {
     match plane {
         Plane::Bytes => geometry.page_bytes(),
-        Plane::Checksums => SUM_BYTES,
+        Plane::Checksums => CHECKSUM_BYTES,
     }
 }
 
@@ -286,34 +287,34 @@ mod tests {
 
     const GEOMETRY: Geometry = Geometry::MINIATURE;
 
-    fn sealed(fill: u8) -> Pages {
-        let mut pages = Pages::new(GEOMETRY);
+    fn sealed(fill: u8) -> LanePages {
+        let mut pages = LanePages::new(GEOMETRY);
         pages.resize_to(128);
         pages.bytes_mut().fill(fill);
-        (0..2).for_each(|page| pages.update_checksum(0, page, &mut Delta::default()));
+        (0..2).for_each(|page| pages.update_checksum(0, page, &mut DeltaBuilder::default()));
         pages
     }
 
     #[test]
     fn a_new_page_is_sound_with_no_delta() {
-        let mut pages = Pages::new(GEOMETRY);
+        let mut pages = LanePages::new(GEOMETRY);
         pages.resize_to(1);
-        assert!(pages.checksum_matches(3, pages.slice(Span::page(0))));
+        assert!(pages.checksum_matches(3, pages.slice(PageSpan::page(0))));
     }
 
     #[test]
     fn a_page_is_sound_only_in_its_own_place() {
         let pages = sealed(1);
-        let slice = pages.slice(Span::page(0));
+        let slice = pages.slice(PageSpan::page(0));
         assert!(pages.checksum_matches(0, slice));
         assert!(!pages.checksum_matches(1, slice));
-        assert!(!pages.checksum_matches(0, Image { first: 1, ..slice }));
+        assert!(!pages.checksum_matches(0, PageSlice { first: 1, ..slice }));
     }
 
     #[test]
     fn a_sum_of_sound_pages_is_not_sound() {
-        let span = Span::page(0);
-        let mut buf = Sheet::zeros(GEOMETRY, span);
+        let span = PageSpan::page(0);
+        let mut buf = PageBuf::zeros(GEOMETRY, span);
         [1, 2, 4].into_iter().for_each(|fill| buf.add_slice(1, sealed(fill).slice(span)));
         assert!(!sealed(0).checksum_matches(0, buf.slice(span)));
     }

@@ -1,30 +1,31 @@
 //! Asking for memory before it is needed.
 
-const LINE_BYTES: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 /// Of a longer run only this much is asked for. The processor's own prefetcher takes up the rest.
-const MOST_BYTES: usize = 4096;
+const MAX_RUN_BYTES: usize = 4096;
 /// More runs than this would overlap no further.
-const MOST_RUNS: usize = 32;
+const MAX_RUNS: usize = 32;
 
 /// Runs of bytes that will soon be wanted in the processor's cache.
 ///
 /// A prefetch holds its place in the processor until its address is translated, and in a large
 /// memory that is most of the wait. So prefetches overlap only if they are issued back to back.
 #[derive(Default)]
-pub struct Prefetches {
+pub struct PrefetchQueue {
     /// Addresses, of the first line and of the end. Nothing is ever read through them.
     runs: Vec<(usize, usize)>,
 }
 
-impl Prefetches {
+impl PrefetchQueue {
     /// Notes some bytes. They are asked for once enough has been noted, or by [`Self::issue`].
     #[inline]
     pub fn push(&mut self, bytes: &[u8]) {
         let start = bytes.as_ptr().addr();
         if !bytes.is_empty() {
-            self.runs.push((start - start % LINE_BYTES, start + bytes.len().min(MOST_BYTES)));
+            self.runs
+                .push((start - start % CACHE_LINE_BYTES, start + bytes.len().min(MAX_RUN_BYTES)));
         }
-        if self.runs.len() == MOST_RUNS {
+        if self.runs.len() == MAX_RUNS {
             self.issue();
         }
     }
@@ -33,7 +34,7 @@ impl Prefetches {
     #[inline]
     pub fn issue(&mut self) {
         for (start, end) in self.runs.drain(..) {
-            (start..end).step_by(LINE_BYTES).for_each(prefetch);
+            (start..end).step_by(CACHE_LINE_BYTES).for_each(prefetch);
         }
     }
 }

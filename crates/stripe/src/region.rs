@@ -5,10 +5,10 @@ use std::ops::Range;
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
 /// Anything this small is not worth a mapping of its own.
-const HEAP_BYTES: usize = 1 << 20;
+const MAX_HEAP_BYTES: usize = 1 << 20;
 
 /// Fewer faults than this many bytes take are not worth a system call.
-const POPULATE_BYTES: usize = 16 << 10;
+const MIN_POPULATE_BYTES: usize = 16 << 10;
 
 /// Mappings of a round size would put every lane's hot first page in the same few sets of the TLB.
 const STAGGER_BYTES: usize = 17 << 12;
@@ -17,10 +17,10 @@ const STAGGER_BYTES: usize = 17 << 12;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A smaller region gains too little from them to be worth the moment that each takes to gather.
-const LARGE_BYTES: usize = 64 << 20;
+const MIN_BYTES_FOR_HUGE_PAGES: usize = 64 << 20;
 
 /// A range of bytes with a fixed capacity.
-pub enum Region {
+pub enum MemoryRegion {
     /// Address space for the whole capacity. Only what has been written is resident, and all
     /// beyond the length is zero.
     Mapped {
@@ -32,9 +32,9 @@ pub enum Region {
     Heap(Vec<u8>),
 }
 
-impl Region {
+impl MemoryRegion {
     pub fn with_capacity(bytes: usize) -> Self {
-        if bytes <= HEAP_BYTES {
+        if bytes <= MAX_HEAP_BYTES {
             return Self::Heap(Vec::new());
         }
         let map = MmapOptions::new().len(bytes + STAGGER_BYTES).no_reserve_swap().map_anon();
@@ -66,7 +66,7 @@ impl Region {
         #[cfg(target_os = "linux")]
         if let Self::Mapped { map, length, .. } = self {
             let bytes = range.end.min(*length).saturating_sub(range.start);
-            if bytes >= POPULATE_BYTES {
+            if bytes >= MIN_POPULATE_BYTES {
                 let _ = map.advise_range(memmap2::Advice::PopulateWrite, range.start, bytes);
             }
         }
@@ -76,7 +76,7 @@ impl Region {
     /// background, which costs no memory, and makes a cache miss far shorter.
     pub fn use_huge_pages(&mut self) {
         if let Self::Mapped { map, length, huge_bytes } = self
-            && *length >= LARGE_BYTES
+            && *length >= MIN_BYTES_FOR_HUGE_PAGES
             && *huge_bytes < settled_bytes(*length)
         {
             *huge_bytes = settled_bytes(*length);
@@ -96,7 +96,7 @@ impl Region {
                 }
                 if to < *length {
                     release(map, to, *length);
-                } else if to - *length < POPULATE_BYTES {
+                } else if to - *length < MIN_POPULATE_BYTES {
                     prefault(map, *length, to);
                 }
                 *length = to;
@@ -147,20 +147,20 @@ mod tests {
 
     #[test]
     fn huge_pages_never_reach_beyond_the_length() {
-        let mut region = Region::with_capacity(64 * HUGE_PAGE_BYTES);
+        let mut region = MemoryRegion::with_capacity(64 * HUGE_PAGE_BYTES);
         for to in [40, 39, 12, 13, 1, 60, 0].map(|pages| pages * HUGE_PAGE_BYTES + 5_000) {
             region.resize(to);
             region.use_huge_pages();
-            let Region::Mapped { huge_bytes, .. } = region else { panic!("it is large") };
-            let least = if to < LARGE_BYTES { 0 } else { settled_bytes(to) };
+            let MemoryRegion::Mapped { huge_bytes, .. } = region else { panic!("it is large") };
+            let least = if to < MIN_BYTES_FOR_HUGE_PAGES { 0 } else { settled_bytes(to) };
             assert!((least..=to).contains(&huge_bytes), "{huge_bytes} of {to}");
         }
     }
 
     #[test]
     fn what_was_dropped_comes_back_as_zeros() {
-        for capacity in [HEAP_BYTES, 8 * HEAP_BYTES] {
-            let mut region = Region::with_capacity(capacity);
+        for capacity in [MAX_HEAP_BYTES, 8 * MAX_HEAP_BYTES] {
+            let mut region = MemoryRegion::with_capacity(capacity);
             region.resize(300_000);
             region.bytes_mut().fill(7);
             region.resize(5_000);

@@ -3,14 +3,14 @@
 //! The system takes a fifth of a second to free a gigabyte. A node that let go of a large lane in one
 //! turn would keep all its clients waiting for that long.
 
-use crate::pages::Pages;
+use crate::pages::LanePages;
 
 /// Pages that nothing will read again, on their way back to the system.
 #[derive(Default)]
-pub struct Remains(Vec<Pages>);
+pub struct DeferredFree(Vec<LanePages>);
 
-impl Remains {
-    pub(crate) fn add(&mut self, pages: Pages) {
+impl DeferredFree {
+    pub(crate) fn add(&mut self, pages: LanePages) {
         self.0.push(pages);
     }
 
@@ -22,7 +22,7 @@ impl Remains {
 
     /// The most memory that they take.
     pub fn size_bytes(&self) -> u64 {
-        self.0.iter().map(Pages::size_bytes).sum()
+        self.0.iter().map(LanePages::size_bytes).sum()
     }
 
     /// Gives back about `bytes` of one lane.
@@ -42,9 +42,9 @@ mod tests {
 
     #[test]
     fn all_goes_back_but_never_much_at_once() {
-        let mut deferred_free = Remains::default();
+        let mut deferred_free = DeferredFree::default();
         for length in [10_000, 0, 3_000] {
-            let mut pages = Pages::new(Geometry::MINIATURE);
+            let mut pages = LanePages::new(Geometry::MINIATURE);
             pages.resize_to(length);
             deferred_free.add(pages);
         }

@@ -12,25 +12,25 @@ use runtime::{logging, process, settings};
 #[command(name = "stripewell", version, max_term_width = 100)]
 struct Cli {
     #[command(subcommand)]
-    command: Command,
+    command: CliCommand,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum CliCommand {
     /// Run a whole cluster on this machine, in the foreground
-    Up(up::Args),
+    Up(up::UpArgs),
 
     /// Run one node, which holds data and serves Redis clients
-    Node(node_server::Args),
+    Node(node_server::NodeArgs),
 
     /// Run a controller, which keeps the map and replaces the lanes of failed nodes
-    Controller(Box<controller_server::Args>),
+    Controller(Box<controller_server::ControllerArgs>),
 
     #[command(flatten)]
-    Operator(operator::Command),
+    Operator(operator::OperatorCommand),
 
     /// Load any Redis Cluster, check every answer, and report throughput and latency
-    Bench(bench::Args),
+    Bench(bench::BenchArgs),
 }
 
 fn main() -> ExitCode {
@@ -45,10 +45,10 @@ fn run() -> anyhow::Result<ExitCode> {
     logging::start()?;
     process::prepare()?;
     match command {
-        Command::Up(args) => up::run(args).map(|()| ExitCode::SUCCESS),
-        Command::Node(args) => node_server::run(args).map(|()| ExitCode::SUCCESS),
-        Command::Controller(args) => controller_server::run(*args).map(|()| ExitCode::SUCCESS),
-        Command::Operator(command) => operator::run(command),
-        Command::Bench(args) => bench::run(args),
+        CliCommand::Up(args) => up::run(args).map(|()| ExitCode::SUCCESS),
+        CliCommand::Node(args) => node_server::run(args).map(|()| ExitCode::SUCCESS),
+        CliCommand::Controller(args) => controller_server::run(*args).map(|()| ExitCode::SUCCESS),
+        CliCommand::Operator(command) => operator::run(command),
+        CliCommand::Bench(args) => bench::run(args),
     }
 }

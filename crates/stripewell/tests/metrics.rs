@@ -2,10 +2,10 @@
 
 use std::process::Command;
 
-use cluster::{Instant, MemoryUse, Vitals};
-use controller_server::metrics::{StoreVitals, of_controller};
+use cluster::{MemoryUsage, MonoTime, NodeStats};
+use controller_server::metrics::{StoreStats, of_controller};
 use node_server::metrics::of_node;
-use status::{Memory, Status};
+use status::{ClusterStatus, MemoryStatus};
 use testkit::samples;
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
@@ -15,9 +15,13 @@ fn deployed(name: &str) -> String {
 }
 
 fn troubled_cluster() -> String {
-    let memory = Memory { ratio: Some(1.5), ratio_is_meaningful: true, ..Memory::default() };
-    let status = Status { memory, ..Status::of_map(&samples::troubled(samples::map(8, 8), 1)) };
-    of_controller(&status, &StoreVitals::default(), Instant(0))
+    let memory =
+        MemoryStatus { ratio: Some(1.5), ratio_is_meaningful: true, ..MemoryStatus::default() };
+    let status = ClusterStatus {
+        memory,
+        ..ClusterStatus::of_map(&samples::troubled(samples::map(8, 8), 1))
+    };
+    of_controller(&status, &StoreStats::default(), MonoTime(0))
 }
 
 #[test]
@@ -36,8 +40,9 @@ fn the_alerts_pass_promtool_and_each_has_a_test() {
 
 #[test]
 fn every_series_that_an_alert_names_exists() {
-    let memory = MemoryUse { room: Some(1), ..MemoryUse::default() };
-    let scraped = troubled_cluster() + &of_node(&Vitals { memory, ..Vitals::default() }, true);
+    let memory = MemoryUsage { room: Some(1), ..MemoryUsage::default() };
+    let scraped =
+        troubled_cluster() + &of_node(&NodeStats { memory, ..NodeStats::default() }, true);
     let rules = deployed("alerts.yml");
     let named = rules.split([' ', '\n', '(', ')', '[']).filter(|it| it.starts_with("stripewell_"));
     assert!(named.clone().count() > 10);
@@ -62,7 +67,7 @@ fn a_controller_reports_the_cluster_as_it_is() {
 
 #[test]
 fn latencies_become_a_cumulative_histogram_in_seconds() {
-    let mut stats = Vitals::default();
+    let mut stats = NodeStats::default();
     stats.reads.record(100, 3);
     stats.reads.record(60_000_000, 1);
     let scraped = of_node(&stats, true);

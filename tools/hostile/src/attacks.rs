@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
-use crate::client::{Client, Pipeline, Reading};
-use crate::cluster::{Cluster, Shape};
+use crate::client::{Pipeline, PipelineClient, ReadPolicy};
+use crate::cluster::{ClusterShape, InProcessCluster};
 use crate::random::Random;
 use crate::requests::{self, MAX_KEY_BYTES, MAX_REQUEST_BYTES, Request, TAG};
 use crate::signatures::{self, Signature};
@@ -19,10 +19,10 @@ const FILL_CPU_TIME: Duration = Duration::from_secs(2);
 
 /// Narrows a search, so that one bug does not hide the next.
 #[derive(Clone, Copy, Debug, clap::Args)]
-pub struct Options {
+pub struct AttackOptions {
     /// Sends only this kind of request.
     #[arg(long)]
-    pub only: Option<Only>,
+    pub only: Option<RequestKind>,
     /// The most CPU time that a turn may take.
     #[arg(long, default_value_t = 50)]
     pub max_turn_ms: u64,
@@ -30,7 +30,7 @@ pub struct Options {
 
 /// A kind of request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Only {
+pub enum RequestKind {
     /// Commands from the table, with no script that compiles.
     Commands,
     /// Scripts from the grammar.
@@ -38,8 +38,8 @@ pub enum Only {
 }
 
 struct Attacker<'a> {
-    only: Option<Only>,
-    cluster: Cluster,
+    only: Option<RequestKind>,
+    cluster: InProcessCluster,
     random: Random,
     signatures: Vec<Signature>,
     log: &'a mut dyn FnMut(&str),
@@ -48,14 +48,14 @@ struct Attacker<'a> {
 /// Runs the attacks of one seed, and tells `log` of each before it begins. Returns the longest turn.
 pub fn run_seed(
     seed: u64,
-    options: Options,
+    options: AttackOptions,
     log: &mut dyn FnMut(&str),
 ) -> anyhow::Result<Duration> {
     let mut random = Random::new(seed);
     let memory_bytes = random.pick(&[128, 256, 1024, 1024, 8192]) << 20;
-    let shape = Shape { memory_bytes, stripes: random.pick(&[2, 8, 160]) };
+    let shape = ClusterShape { memory_bytes, stripes: random.pick(&[2, 8, 160]) };
     log(&format!("{shape:?}"));
-    let mut cluster = Cluster::form(shape)?;
+    let mut cluster = InProcessCluster::form(shape)?;
     cluster.max_turn = Duration::from_millis(options.max_turn_ms);
     let signatures = signatures::learn(&mut cluster)?;
     let mut attacker = Attacker { only: options.only, cluster, random, signatures, log };
@@ -73,7 +73,7 @@ pub fn run_seed(
         attacker.check_service()?;
     }
     let members = attacker.cluster.map().members.values();
-    let away = members.filter(|member| member.state != cluster::Presence::Up).count();
+    let away = members.filter(|member| member.state != cluster::MemberState::Up).count();
     ensure!(away <= usize::from(crash_before < ATTACKS_PER_SEED), "a living node was evicted");
     Ok(attacker.cluster.longest_turn())
 }
@@ -85,8 +85,8 @@ impl Attacker<'_> {
             4..=7 => (0..4).try_for_each(|_| self.single(Self::script)),
             8..=11 => self.repetition(),
             12 => self.mixed_requests(),
-            13 if self.only != Some(Only::Commands) => self.script_flood(),
-            14 | 15 if self.only != Some(Only::Commands) => {
+            13 if self.only != Some(RequestKind::Commands) => self.script_flood(),
+            14 | 15 if self.only != Some(RequestKind::Commands) => {
                 (0..100).try_for_each(|_| self.single(|it, _| lua::quick_eval(&mut it.random)))
             }
             _ => self.many_clients(),
@@ -94,7 +94,7 @@ impl Attacker<'_> {
     }
 
     fn command(&mut self, most_bytes: usize) -> Request {
-        if self.only == Some(Only::Scripts) {
+        if self.only == Some(RequestKind::Scripts) {
             return self.script(most_bytes);
         }
         // Those that take any number of arguments have more ways to be costly.
@@ -104,7 +104,7 @@ impl Attacker<'_> {
     }
 
     fn script(&mut self, most_bytes: usize) -> Request {
-        if self.only == Some(Only::Commands) {
+        if self.only == Some(RequestKind::Commands) {
             return self.command(most_bytes);
         }
         lua::eval(&mut self.random, most_bytes)
@@ -119,7 +119,7 @@ impl Attacker<'_> {
         let request = make(self, most_bytes);
         let mut pipeline = self.opening();
         pipeline.push(&request, 1);
-        self.send(&request.to_string(), &pipeline, 1, Reading::Discards, ATTACK_CPU_TIME)
+        self.send(&request.to_string(), &pipeline, 1, ReadPolicy::Discards, ATTACK_CPU_TIME)
     }
 
     /// One request many times over, in a transaction or a pipeline.
@@ -164,7 +164,7 @@ impl Attacker<'_> {
         let what = format!("{count} variants of {}", load(0));
         let mut pipeline = Pipeline::default();
         (0..count).for_each(|index| pipeline.push(&load(index), 1));
-        self.send(&what, &pipeline, 1, Reading::Discards, 3 * ATTACK_CPU_TIME)
+        self.send(&what, &pipeline, 1, ReadPolicy::Discards, 3 * ATTACK_CPU_TIME)
     }
 
     /// Many clients that do the same, and may hold on to watches, transactions or half a request.
@@ -193,7 +193,7 @@ impl Attacker<'_> {
             self.fill()?;
         }
         let pipeline = requests::fixtures(&mut self.random).iter().collect();
-        self.send("costly values are set", &pipeline, 1, Reading::Discards, FILL_CPU_TIME)
+        self.send("costly values are set", &pipeline, 1, ReadPolicy::Discards, FILL_CPU_TIME)
     }
 
     /// Gives the node many keys, in one slot or in many. They may all expire at one moment.
@@ -219,7 +219,7 @@ impl Attacker<'_> {
             "{keys} keys are set, padded by {} (spread: {is_spread}, expiring: {expires})",
             padding.len()
         );
-        self.send(&what, &pipeline, 1, Reading::Discards, FILL_CPU_TIME)
+        self.send(&what, &pipeline, 1, ReadPolicy::Discards, FILL_CPU_TIME)
     }
 
     /// The start of a connection, in either protocol.
@@ -227,8 +227,8 @@ impl Attacker<'_> {
         [Request::of(self.random.pick(&["HELLO 2", "HELLO 3"]))].iter().collect()
     }
 
-    fn reading(&mut self) -> Reading {
-        if self.random.one_in(5) { Reading::Never } else { Reading::Discards }
+    fn reading(&mut self) -> ReadPolicy {
+        if self.random.one_in(5) { ReadPolicy::Never } else { ReadPolicy::Discards }
     }
 
     fn send(
@@ -236,18 +236,19 @@ impl Attacker<'_> {
         what: &str,
         pipeline: &Pipeline,
         clients: usize,
-        reading: Reading,
+        reading: ReadPolicy,
         cpu_time: Duration,
     ) -> anyhow::Result<()> {
         (self.log)(&format!(
             "{what}{}",
-            if reading == Reading::Never { ", never read" } else { "" }
+            if reading == ReadPolicy::Never { ", never read" } else { "" }
         ));
-        let connect = |_| Ok(Client::new(self.cluster.connect(TAG.as_bytes())?, pipeline, reading));
+        let connect =
+            |_| Ok(PipelineClient::new(self.cluster.connect(TAG.as_bytes())?, pipeline, reading));
         let mut clients = (0..clients).map(connect).collect::<anyhow::Result<Vec<_>>>()?;
         self.cluster.serve(&mut clients, cpu_time)?;
         if clients.len() > 1 {
-            clients.into_iter().for_each(Client::hang_up);
+            clients.into_iter().for_each(PipelineClient::hang_up);
             usage::trim_heap();
         }
         Ok(())

@@ -40,23 +40,23 @@ impl<'a> FromIterator<&'a Request> for Pipeline {
 
 /// What a client does with its replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reading {
+pub enum ReadPolicy {
     Keeps,
     Discards,
     Never,
 }
 
-pub struct Client {
+pub struct PipelineClient {
     socket: Socket,
     pipeline: Pipeline,
     sent_bytes: usize,
-    reading: Reading,
+    reading: ReadPolicy,
     counter: ReplyCounter,
     pub kept: Vec<u8>,
 }
 
-impl Client {
-    pub fn new(socket: Socket, pipeline: &Pipeline, reading: Reading) -> Self {
+impl PipelineClient {
+    pub fn new(socket: Socket, pipeline: &Pipeline, reading: ReadPolicy) -> Self {
         let (sent_bytes, counter, kept) = Default::default();
         Self { socket, pipeline: pipeline.clone(), sent_bytes, reading, counter, kept }
     }
@@ -65,11 +65,11 @@ impl Client {
     pub fn exchange(&mut self) -> anyhow::Result<bool> {
         let sent = self.socket.write(&self.pipeline.bytes[self.sent_bytes..]);
         self.sent_bytes += sent;
-        if self.reading == Reading::Never || !self.socket.is_readable() {
+        if self.reading == ReadPolicy::Never || !self.socket.is_readable() {
             return Ok(sent > 0);
         }
         self.socket.read(|bytes| {
-            if self.reading == Reading::Keeps {
+            if self.reading == ReadPolicy::Keeps {
                 self.kept.extend(bytes);
             }
             self.counter.feed(bytes)
@@ -93,7 +93,7 @@ impl Client {
     }
 
     pub fn is_hoarding(&self) -> bool {
-        self.reading == Reading::Never
+        self.reading == ReadPolicy::Never
     }
 }
 

@@ -8,25 +8,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use cluster::{Code, FromNode, Instant, Map, Now, wire};
-use controller::{Controller, Founding, Order, Output, Session, StoreReply, StoreRequest, Ticket};
-use node::{Node, Party};
+use cluster::{ClockReading, ClusterMap, ErasureCode, FromNode, MonoTime, wire};
+use controller::{
+    AdminRequest, AdminRequestId, BootstrapConfig, Controller, ControllerOutput, SessionId,
+    StoreReply, StoreRequest,
+};
+use node::{ConnKind, Node};
 
-use crate::client::{Client, Pipeline, Reading};
+use crate::client::{Pipeline, PipelineClient, ReadPolicy};
 use crate::node_process::{CLIENT_READ_BYTES, CONTROLLER_ADDRESS, NodeProcess, PEER_READ_BYTES};
 use crate::requests::Request;
 use crate::socket::Socket;
 
 /// One more than a stripe needs, so that a dead node's lanes have somewhere to go.
 const NODES: usize = 4;
-const CODE: Code = Code { k: 2, m: 1 };
+const CODE: ErasureCode = ErasureCode { k: 2, m: 1 };
 const SHORTEST_ROUND: Duration = Duration::from_micros(20);
 /// Several times the longest that a request and its reply may wait.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What differs between clusters.
 #[derive(Clone, Copy, Debug)]
-pub struct Shape {
+pub struct ClusterShape {
     /// Each node's `--memory`.
     pub memory_bytes: u64,
     /// How many stripes there are.
@@ -34,25 +37,25 @@ pub struct Shape {
 }
 
 /// A cluster whose nodes' turns are all checked for time and memory.
-pub struct Cluster {
-    now: Now,
+pub struct InProcessCluster {
+    now: ClockReading,
     nodes: Vec<NodeProcess>,
     controller: Controller,
     /// The controller's connections, each with the start of its next message.
-    sessions: BTreeMap<Session, (Socket, Vec<u8>)>,
+    sessions: BTreeMap<SessionId, (Socket, Vec<u8>)>,
     sessions_made: u64,
-    stored: Option<Arc<Map>>,
+    stored: Option<Arc<ClusterMap>>,
     /// The CPU time of all turns so far.
     pub cpu_time: Duration,
     /// A turn that takes more CPU time than this is a failure.
     pub max_turn: Duration,
 }
 
-impl Cluster {
+impl InProcessCluster {
     /// Forms a cluster, and lets it settle.
-    pub fn form(Shape { memory_bytes, stripes }: Shape) -> anyhow::Result<Self> {
-        let now = Now { instant: Instant(1), unix_us: 1_800_000_000_000_000 };
-        let bootstrap = Founding {
+    pub fn form(ClusterShape { memory_bytes, stripes }: ClusterShape) -> anyhow::Result<Self> {
+        let now = ClockReading { instant: MonoTime(1), unix_us: 1_800_000_000_000_000 };
+        let bootstrap = BootstrapConfig {
             code: CODE,
             nodes: NODES,
             stripes: Some(stripes),
@@ -75,7 +78,7 @@ impl Cluster {
     }
 
     /// The time on its own clock.
-    pub fn now(&self) -> Instant {
+    pub fn now(&self) -> MonoTime {
         self.now.instant
     }
 
@@ -85,7 +88,7 @@ impl Cluster {
     }
 
     /// The latest map.
-    pub fn map(&self) -> &Map {
+    pub fn map(&self) -> &ClusterMap {
         self.stored.as_ref().expect("the cluster has formed")
     }
 
@@ -106,8 +109,8 @@ impl Cluster {
 
     /// Ends a key's owner, and waits for the next. Its rebuild is slow, so that requests meet it.
     pub fn crash_owner(&mut self, key: &[u8]) -> anyhow::Result<()> {
-        let order = Order::SetRepairRate { bytes_per_s: 1 << 20 };
-        self.controller.handle_admin_request(Ticket(0), order, self.now);
+        let order = AdminRequest::SetRepairRate { bytes_per_s: 1 << 20 };
+        self.controller.handle_admin_request(AdminRequestId(0), order, self.now);
         self.run_for(Duration::from_millis(200))?;
         self.nodes.remove(self.owner_index(key).context("the key has no owner")?);
         let deadline = self.now() + ANSWER_TIMEOUT;
@@ -132,24 +135,27 @@ impl Cluster {
         let mut clients = Vec::new();
         for requests in connections {
             let pipeline = requests.as_ref().iter().collect::<Pipeline>();
-            clients.push(Client::new(self.connect(key)?, &pipeline, Reading::Keeps));
+            clients.push(PipelineClient::new(self.connect(key)?, &pipeline, ReadPolicy::Keeps));
         }
         self.serve(&mut clients, Duration::MAX)?;
-        ensure!(clients.iter().all(Client::is_answered), "a harmless client was disconnected");
+        ensure!(
+            clients.iter().all(PipelineClient::is_answered),
+            "a harmless client was disconnected"
+        );
         Ok(clients.into_iter().map(|client| client.kept).collect())
     }
 
     pub(crate) fn connect(&mut self, key: &[u8]) -> anyhow::Result<Socket> {
         let index = self.owner_index(key).context("the key has no owner")?;
         let (near, far) = Socket::pair(CLIENT_READ_BYTES);
-        self.nodes[index].arrivals.push((Party::Client, far));
+        self.nodes[index].arrivals.push((ConnKind::Client, far));
         Ok(near)
     }
 
     /// Runs until the clients have all that they wait for, or the nodes have used `cpu_time`.
     pub(crate) fn serve(
         &mut self,
-        clients: &mut [Client],
+        clients: &mut [PipelineClient],
         cpu_time: Duration,
     ) -> anyhow::Result<()> {
         let (began, mut moved_at) = (self.cpu_time, self.now());
@@ -160,11 +166,11 @@ impl Cluster {
             }
             if has_moved {
                 moved_at = self.now();
-            } else if clients.iter().all(Client::is_done) {
+            } else if clients.iter().all(PipelineClient::is_done) {
                 break;
             } else if self.now() - moved_at > ANSWER_TIMEOUT {
                 // A node need not serve anyone while clients that do not read hold its buffers.
-                if clients.iter().any(Client::is_hoarding) {
+                if clients.iter().any(PipelineClient::is_hoarding) {
                     break;
                 }
                 bail!("a request got no whole reply in {ANSWER_TIMEOUT:?}");
@@ -201,7 +207,7 @@ impl Cluster {
         is_more |= self.controller_turn();
         if !is_more {
             let deadlines = self.nodes.iter().map(|process| process.node.deadline());
-            took = took.max(deadlines.fold(self.controller.deadline(), Instant::min) - self.now());
+            took = took.max(deadlines.fold(self.controller.deadline(), MonoTime::min) - self.now());
         }
         self.now.instant = self.now.instant + took;
         self.now.unix_us += took.as_micros() as u64;
@@ -213,11 +219,11 @@ impl Cluster {
             let (near, far) = Socket::pair(PEER_READ_BYTES);
             if address == CONTROLLER_ADDRESS {
                 self.sessions_made += 1;
-                self.sessions.insert(Session(self.sessions_made), (far, Vec::new()));
+                self.sessions.insert(SessionId(self.sessions_made), (far, Vec::new()));
             } else if let Some(peer) =
                 self.nodes.iter_mut().find(|it| it.profile.peer_address == address)
             {
-                peer.arrivals.push((Party::Peer, far));
+                peer.arrivals.push((ConnKind::Peer, far));
             } else {
                 drop(far);
             }
@@ -248,19 +254,19 @@ impl Cluster {
         }
         while let Some(output) = self.controller.poll_output() {
             match output {
-                Output::Send(session, message) => {
+                ControllerOutput::Send(session, message) => {
                     let Some((socket, _)) = self.sessions.get(&session) else { continue };
                     let mut bytes = Vec::new();
                     wire::encode(&message, &mut bytes);
                     assert_eq!(socket.write(&bytes), bytes.len(), "a node reads every round");
                 }
-                Output::Close(session) => _ = self.sessions.remove(&session),
-                Output::Store(request) => {
+                ControllerOutput::Close(session) => _ = self.sessions.remove(&session),
+                ControllerOutput::Store(request) => {
                     let reply = self.answer_as_store(request);
                     self.controller.handle_store(reply, self.now);
                     self.controller.handle_turn(self.now);
                 }
-                Output::Reply(..) => {}
+                ControllerOutput::Reply(..) => {}
             }
         }
         is_due

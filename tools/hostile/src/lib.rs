@@ -16,7 +16,7 @@ mod signatures;
 mod socket;
 mod usage;
 
-pub use attacks::{Only, Options, run_seed};
-pub use cluster::{Cluster, Shape};
+pub use attacks::{AttackOptions, RequestKind, run_seed};
+pub use cluster::{ClusterShape, InProcessCluster};
 pub use requests::Request;
 pub use usage::exit_on_hang;

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use stripewell_hostile::{Options, exit_on_hang, run_seed};
+use stripewell_hostile::{AttackOptions, exit_on_hang, run_seed};
 
 /// Attacks nodes with well-formed but hostile commands and scripts.
 #[derive(Parser)]
@@ -29,7 +29,7 @@ struct Args {
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
     #[command(flatten)]
-    options: Options,
+    options: AttackOptions,
 }
 
 fn main() -> ExitCode {
@@ -38,7 +38,7 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, options: Options) -> bool {
+fn replay(seed: u64, options: AttackOptions) -> bool {
     exit_on_hang();
     let outcome = run_seed(seed, options, &mut |attack| println!("{attack}"));
     match &outcome {
@@ -76,7 +76,7 @@ fn survey(args: &Args) -> bool {
     failures == 0
 }
 
-fn flags(Options { only, max_turn_ms }: Options) -> Vec<String> {
+fn flags(AttackOptions { only, max_turn_ms }: AttackOptions) -> Vec<String> {
     let only = only.and_then(|only| only.to_possible_value());
     let only = only.map(|only| format!("--only={}", only.get_name()));
     only.into_iter().chain([format!("--max-turn-ms={max_turn_ms}")]).collect()

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::ensure;
-use cluster::{Now, Profile};
-use node::{Action, ConnId, Ending, Node, Party, Scale, Settings};
+use cluster::{ClockReading, NodeProfile};
+use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, SizeProfile};
 
 use crate::socket::Socket;
 use crate::usage::{HeapUse, measure_turn, thread_cpu_time};
@@ -25,13 +25,13 @@ pub const CONTROLLER_ADDRESS: &str = "controller:1";
 
 pub struct NodeProcess {
     pub node: Node,
-    pub profile: Profile,
+    pub profile: NodeProfile,
     heap: HeapUse,
     /// The connections that it has yet to accept.
-    pub arrivals: Vec<(Party, Socket)>,
+    pub arrivals: Vec<(ConnKind, Socket)>,
     /// Those that it has asked for, and their addresses.
     pub dials: Vec<(ConnId, String)>,
-    sockets: BTreeMap<ConnId, (Party, Socket)>,
+    sockets: BTreeMap<ConnId, (ConnKind, Socket)>,
     /// The connections that may have output.
     unsent: BTreeSet<ConnId>,
     /// Clients are read in rotation, from the one after this.
@@ -45,22 +45,22 @@ fn stopwatch_us() -> u64 {
 }
 
 impl NodeProcess {
-    pub fn new(index: usize, memory_bytes: u64, now: Now) -> Self {
-        let profile = Profile {
+    pub fn new(index: usize, memory_bytes: u64, now: ClockReading) -> Self {
+        let profile = NodeProfile {
             client_address: format!("node{index}:1"),
             peer_address: format!("node{index}:2"),
             host: format!("node{index}"),
             rack: None,
             memory_bytes: Some(memory_bytes),
         };
-        let settings = Settings {
+        let settings = NodeSettings {
             profile: profile.clone(),
             controllers: vec![CONTROLLER_ADDRESS.to_owned()],
             seed: index as u64,
             confirm_reads: false,
             verify_reads: false,
             max_clients: 10_000,
-            commands: commands::Settings {
+            commands: commands::CommandSettings {
                 password: None,
                 limits: commands::RequestLimits::for_memory(memory_bytes),
                 scripts_enabled: true,
@@ -70,7 +70,7 @@ impl NodeProcess {
                 cpu_time_us: || thread_cpu_time().as_micros() as u64,
             },
             resident_bytes: || 0,
-            scale: Scale::Real,
+            scale: SizeProfile::Real,
         };
         let mut heap = HeapUse::default();
         Self {
@@ -87,14 +87,14 @@ impl NodeProcess {
     }
 
     /// One of its dials has been answered, or refused.
-    pub fn handle_dialled(&mut self, conn: ConnId, socket: Option<Socket>, now: Now) {
+    pub fn handle_dialled(&mut self, conn: ConnId, socket: Option<Socket>, now: ClockReading) {
         match socket {
-            Some(socket) => _ = self.sockets.insert(conn, (Party::Peer, socket)),
-            None => self.heap.count(|| self.node.handle_close(conn, Ending::Refused, now)),
+            Some(socket) => _ = self.sockets.insert(conn, (ConnKind::Peer, socket)),
+            None => self.heap.count(|| self.node.handle_close(conn, CloseReason::Refused, now)),
         }
     }
 
-    pub fn has_work(&self, now: Now) -> bool {
+    pub fn has_work(&self, now: ClockReading) -> bool {
         let can_write = |conn| self.sockets.get(conn).is_some_and(|(_, socket)| socket.room() > 0);
         self.node.deadline() <= now.instant
             || !self.arrivals.is_empty()
@@ -103,7 +103,7 @@ impl NodeProcess {
     }
 
     /// Takes a turn, and tells how long it was. It fails if that used too much time or memory.
-    pub fn turn(&mut self, now: Now, max_turn: Duration) -> anyhow::Result<Duration> {
+    pub fn turn(&mut self, now: ClockReading, max_turn: Duration) -> anyhow::Result<Duration> {
         self.heap.peak_bytes = self.heap.bytes;
         let cost = measure_turn(|| {
             self.accept(now);
@@ -131,20 +131,20 @@ impl NodeProcess {
         socket.has_hung_up() || socket.is_readable() && self.node.wants_input(conn)
     }
 
-    fn accept(&mut self, now: Now) {
+    fn accept(&mut self, now: ClockReading) {
         for (party, socket) in self.arrivals.drain(..self.arrivals.len().min(ACCEPTS_PER_TURN)) {
             let conn = self.heap.count(|| self.node.handle_accept(party, "somewhere:1", now));
             self.sockets.insert(conn, (party, socket));
         }
     }
 
-    fn read(&mut self, now: Now) {
+    fn read(&mut self, now: ClockReading) {
         let ready = self.sockets.iter().filter(|(conn, (_, socket))| self.has_news(**conn, socket));
         let mut ready: Vec<_> = ready.map(|(&conn, (party, _))| (*party, conn)).collect();
-        ready.sort_by_key(|&(party, conn)| (party == Party::Client, conn <= self.last_read));
+        ready.sort_by_key(|&(party, conn)| (party == ConnKind::Client, conn <= self.last_read));
         let mut slice_ends_us = None;
         for (party, conn) in ready {
-            if party == Party::Client {
+            if party == ConnKind::Client {
                 let now_us = stopwatch_us();
                 if now_us > *slice_ends_us.get_or_insert(now_us + CLIENT_READ_SLICE_US) {
                     return;
@@ -153,7 +153,7 @@ impl NodeProcess {
             }
             let (_, socket) = &self.sockets[&conn];
             if socket.has_hung_up() {
-                self.heap.count(|| self.node.handle_close(conn, Ending::Broken, now));
+                self.heap.count(|| self.node.handle_close(conn, CloseReason::Broken, now));
                 self.sockets.remove(&conn);
             } else if self.node.wants_input(conn) {
                 socket.read(|bytes| self.heap.count(|| self.node.handle_bytes(conn, bytes, now)));
@@ -165,10 +165,10 @@ impl NodeProcess {
         std::mem::take(&mut self.unsent).into_iter().for_each(|conn| self.write(conn));
         while let Some(action) = self.heap.count(|| self.node.poll_action()) {
             match &action {
-                Action::Dial { conn, address, .. } => self.dials.push((*conn, address.clone())),
-                Action::Write(conn) => self.write(*conn),
-                Action::Read(_) => {}
-                Action::Close(conn) => _ = self.sockets.remove(conn),
+                IoAction::Dial { conn, address, .. } => self.dials.push((*conn, address.clone())),
+                IoAction::Write(conn) => self.write(*conn),
+                IoAction::Read(_) => {}
+                IoAction::Close(conn) => _ = self.sockets.remove(conn),
             }
             self.heap.count(|| drop(action));
         }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::lua::PRELUDE;
 use crate::random::Random;
-use crate::signatures::{Kind, OPTIONS, Signature};
+use crate::signatures::{ArgKind, OPTIONS, Signature};
 
 /// The hash tag of the keys that are attacked. Their owner gets every request.
 pub const TAG: &str = "{t}";
@@ -101,8 +101,8 @@ pub fn command(random: &mut Random, signature: &Signature, most_bytes: usize) ->
         for _ in 0..count {
             for word in random.pick(options).split(' ') {
                 request.0.push(match word {
-                    "#" => argument(random, Kind::Number, most_bytes / count),
-                    "$" => argument(random, Kind::Text, most_bytes / count),
+                    "#" => argument(random, ArgKind::Number, most_bytes / count),
+                    "$" => argument(random, ArgKind::Text, most_bytes / count),
                     _ => word.into(),
                 });
             }
@@ -114,7 +114,7 @@ pub fn command(random: &mut Random, signature: &Signature, most_bytes: usize) ->
 }
 
 /// Adds a group of arguments many times: the same each time, or made distinct by a number.
-fn repeat(random: &mut Random, kinds: &[Kind], most_bytes: usize, request: &mut Request) {
+fn repeat(random: &mut Random, kinds: &[ArgKind], most_bytes: usize, request: &mut Request) {
     let most_words = random.pick(&[1_000, 16_000, 99_990, 99_990, 1_048_000]);
     let count = random.size(most_words.min(most_bytes / 12) / kinds.len());
     let word_bytes = most_bytes / count / kinds.len();
@@ -130,20 +130,20 @@ fn repeat(random: &mut Random, kinds: &[Kind], most_bytes: usize, request: &mut 
     }
 }
 
-fn argument(random: &mut Random, kind: Kind, most_bytes: usize) -> Vec<u8> {
+fn argument(random: &mut Random, kind: ArgKind, most_bytes: usize) -> Vec<u8> {
     let length = random.size(most_bytes.min(MAX_VALUE_BYTES));
     match (kind, random.below(12)) {
-        (Kind::Key, 0) => [TAG.as_bytes(), &vec![b'a'; length.min(MAX_KEY_BYTES - 8)]].concat(),
-        (Kind::Key, 1) => TAG.into(),
-        (Kind::Key, _) => random.word(KEYS).into(),
-        (Kind::Number, 0) => [random.word("0 0. 1 -"), &"0".repeat(length), "1"].concat().into(),
-        (Kind::Number, _) | (Kind::Text, 0) => random.word(NUMBERS).into(),
-        (Kind::Text, 1) => Vec::new(),
-        (Kind::Text, 2 | 3) => random.word(NAMES).into(),
-        (Kind::Text, 4) => vec![b'a'; length],
-        (Kind::Text, 5) => random.bytes(length),
-        (Kind::Text, 6) => glob(random, length),
-        (Kind::Text, _) => {
+        (ArgKind::Key, 0) => [TAG.as_bytes(), &vec![b'a'; length.min(MAX_KEY_BYTES - 8)]].concat(),
+        (ArgKind::Key, 1) => TAG.into(),
+        (ArgKind::Key, _) => random.word(KEYS).into(),
+        (ArgKind::Number, 0) => [random.word("0 0. 1 -"), &"0".repeat(length), "1"].concat().into(),
+        (ArgKind::Number, _) | (ArgKind::Text, 0) => random.word(NUMBERS).into(),
+        (ArgKind::Text, 1) => Vec::new(),
+        (ArgKind::Text, 2 | 3) => random.word(NAMES).into(),
+        (ArgKind::Text, 4) => vec![b'a'; length],
+        (ArgKind::Text, 5) => random.bytes(length),
+        (ArgKind::Text, 6) => glob(random, length),
+        (ArgKind::Text, _) => {
             let length = random.size(most_bytes.min(1000));
             glob(random, length)
         }

@@ -4,9 +4,9 @@
 //! is attacked without a change here. The rest is found by trying harmless arguments.
 
 use anyhow::Context;
-use resp::Reply;
+use resp::RespReply;
 
-use crate::cluster::Cluster;
+use crate::cluster::InProcessCluster;
 use crate::requests::{Request, TAG};
 
 /// The options that are tried on every command. `#` stands for a number, and `$` for any text.
@@ -17,22 +17,22 @@ pub const OPTIONS: &str = "MATCH $,COUNT #,TYPE string,TYPE $,FILTERBY PATTERN $
 pub struct Signature {
     /// The command, and its subcommand if it is one.
     pub name: Vec<String>,
-    pub required: Vec<Kind>,
+    pub required: Vec<ArgKind>,
     /// What may follow any number of times.
-    pub repeated: Vec<Kind>,
+    pub repeated: Vec<ArgKind>,
     pub options: Vec<&'static str>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
+pub enum ArgKind {
     Key,
     Number,
     Text,
 }
 
-pub fn learn(cluster: &mut Cluster) -> anyhow::Result<Vec<Signature>> {
+pub fn learn(cluster: &mut InProcessCluster) -> anyhow::Result<Vec<Signature>> {
     let table = cluster.call(TAG.as_bytes(), &[Request::of("COMMAND")])?;
-    let (table, _) = Reply::parse(&table)?.context("the reply is whole")?;
+    let (table, _) = RespReply::parse(&table)?.context("the reply is whole")?;
     let mut signatures = Vec::new();
     declare(&table, &mut signatures).context("the reply to COMMAND has another form")?;
     // It damages a lane on purpose, and release builds lack it.
@@ -41,19 +41,19 @@ pub fn learn(cluster: &mut Cluster) -> anyhow::Result<Vec<Signature>> {
     Ok(signatures)
 }
 
-fn declare(commands: &Reply<'_>, signatures: &mut Vec<Signature>) -> Option<()> {
+fn declare(commands: &RespReply<'_>, signatures: &mut Vec<Signature>) -> Option<()> {
     for command in commands.as_array()? {
         let [name, arity, _, first, last, step, .., subcommands] = command.as_array()? else {
             return None;
         };
         let name = str::from_utf8(name.as_bytes()?).ok()?.split('|').map(str::to_owned);
         let name: Vec<_> = name.collect();
-        let [arity, first, last, step] = [arity, first, last, step].map(Reply::as_integer);
+        let [arity, first, last, step] = [arity, first, last, step].map(RespReply::as_integer);
         let (arity, first, last, step) = (arity?, first?, last?, step?.max(1));
         let kind = |index: i64| {
             let is_key =
                 index >= first && (last < 0 || index <= last) && (index - first) % step == 0;
-            if is_key { Kind::Key } else { Kind::Text }
+            if is_key { ArgKind::Key } else { ArgKind::Text }
         };
         let words = arity.abs();
         let required = (name.len() as i64..words).map(kind).collect();
@@ -65,12 +65,12 @@ fn declare(commands: &Reply<'_>, signatures: &mut Vec<Signature>) -> Option<()> 
 }
 
 impl Signature {
-    fn refine(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+    fn refine(&mut self, cluster: &mut InProcessCluster) -> anyhow::Result<()> {
         let mut accepts = |words: &[String]| {
             let reply = cluster.call(TAG.as_bytes(), &[Request::of(&words.join(" "))])?;
             anyhow::Ok(!reply.starts_with(b"-"))
         };
-        let harmless = |kind: &Kind| if *kind == Kind::Key { TAG } else { "1" }.to_owned();
+        let harmless = |kind: &ArgKind| if *kind == ArgKind::Key { TAG } else { "1" }.to_owned();
         let least: Vec<_> =
             self.name.iter().cloned().chain(self.required.iter().map(harmless)).collect();
         let with = |more: &str| [&least[..], &[more.to_owned()]].concat();
@@ -80,15 +80,15 @@ impl Signature {
         for (index, kind) in self.required.iter_mut().enumerate() {
             let mut words = least.clone();
             words[self.name.len() + index] = "x".to_owned();
-            if *kind == Kind::Text && !accepts(&words)? {
-                *kind = Kind::Number;
+            if *kind == ArgKind::Text && !accepts(&words)? {
+                *kind = ArgKind::Number;
             }
         }
-        if self.repeated != [Kind::Text] || accepts(&with("x x x"))? {
+        if self.repeated != [ArgKind::Text] || accepts(&with("x x x"))? {
             return Ok(());
         }
         if accepts(&with("x x x x"))? {
-            self.repeated.push(Kind::Text);
+            self.repeated.push(ArgKind::Text);
             return Ok(());
         }
         for option in OPTIONS.split(',') {

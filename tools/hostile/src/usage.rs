@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A turn that has used this much CPU time is not waited for.
-const HANG: Duration = Duration::from_secs(1);
+const HANG_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Rises as each turn begins and as it ends, so it is odd during one.
 static TURN_EDGES: AtomicU64 = AtomicU64::new(0);
@@ -98,12 +98,12 @@ pub fn exit_on_hang() {
     thread::spawn(|| {
         let (mut edges, mut since) = (0, Duration::ZERO);
         loop {
-            thread::sleep(HANG / 20);
+            thread::sleep(HANG_TIMEOUT / 20);
             let (latest, now) = (TURN_EDGES.load(Relaxed), cpu_time(ClockId::ProcessCPUTime));
             if latest != edges {
                 (edges, since) = (latest, now);
-            } else if edges % 2 == 1 && now - since > HANG {
-                eprintln!("a turn has not ended after {HANG:?} of CPU time");
+            } else if edges % 2 == 1 && now - since > HANG_TIMEOUT {
+                eprintln!("a turn has not ended after {HANG_TIMEOUT:?} of CPU time");
                 std::process::exit(1);
             }
         }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use stripewell_hostile::{Cluster, Request, Shape};
+use stripewell_hostile::{ClusterShape, InProcessCluster, Request};
 
 const KEY: &[u8] = b"{t}";
 
-fn cluster(memory_mib: u64) -> anyhow::Result<Cluster> {
-    Cluster::form(Shape { memory_bytes: memory_mib << 20, stripes: 2 })
+fn cluster(memory_mib: u64) -> anyhow::Result<InProcessCluster> {
+    InProcessCluster::form(ClusterShape { memory_bytes: memory_mib << 20, stripes: 2 })
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn writes_that_wait_for_a_congested_lane_do_not_run_until_it_has_room() -> anyho
     let connections: Vec<_> = (0..WRITERS).map(|key| vec![set(key, b'b')]).collect();
     let replies = cluster.call_at_once(KEY, &connections)?;
     assert_eq!(replies.concat(), b"+OK\r\n".repeat(WRITERS));
-    let rolled_back = probes::take_reached()[probes::Rare::RolledBack as usize];
+    let rolled_back = probes::take_reached()[probes::RarePath::RolledBack as usize];
     assert!(rolled_back < WRITERS as u64 / 4, "{rolled_back} writes ran in vain");
     Ok(())
 }

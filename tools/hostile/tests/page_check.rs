@@ -5,13 +5,14 @@
 use std::time::Duration;
 
 use probes::Rule;
-use stripewell_hostile::{Cluster, Request, Shape};
+use stripewell_hostile::{ClusterShape, InProcessCluster, Request};
 
 const KEY: &[u8] = b"{t}";
 const TEN_MINUTES: Duration = Duration::from_secs(10 * 60);
 
-fn cluster_with_lane_of(mib: u64) -> Cluster {
-    let mut cluster = Cluster::form(Shape { memory_bytes: 64 << 30, stripes: 2 }).unwrap();
+fn cluster_with_lane_of(mib: u64) -> InProcessCluster {
+    let mut cluster =
+        InProcessCluster::form(ClusterShape { memory_bytes: 64 << 30, stripes: 2 }).unwrap();
     for index in 0..mib {
         let set = Request::of(&format!("SET {{t}}{index}")).with(vec![b'a'; 1 << 20]);
         assert_eq!(cluster.call(KEY, &[set]).unwrap(), b"+OK\r\n");

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::figure::Figure;
 use crate::lab::Trial;
-use crate::results::Run;
+use crate::results::RunResult;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -43,13 +43,13 @@ pub struct Suite {
     pub title: &'static str,
     /// The conditions that all its experiments share.
     pub note: &'static str,
-    pub pinning: Seating,
+    pub pinning: CorePinning,
     pub experiments: Vec<Experiment>,
 }
 
 /// How the machine is shared out.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Seating {
+pub enum CorePinning {
     /// One cluster at a time on the servers' cores, and the load on the others.
     Pinned,
     /// One cluster at a time, sharing every core with the load.
@@ -58,12 +58,12 @@ pub enum Seating {
     SideBySide { bytes: u64 },
 }
 
-pub type Procedure = dyn Fn(&Trial) -> anyhow::Result<Run> + Sync;
+pub type Procedure = dyn Fn(&Trial) -> anyhow::Result<RunResult> + Sync;
 
 pub struct Experiment {
     pub name: String,
     pub contenders: &'static [Contender],
-    pub rows: Vec<Row>,
+    pub rows: Vec<ResultRow>,
     pub procedure: Box<Procedure>,
 }
 
@@ -71,19 +71,19 @@ impl Experiment {
     pub fn new(
         name: impl Into<String>,
         contenders: &'static [Contender],
-        procedure: impl Fn(&Trial) -> anyhow::Result<Run> + Sync + 'static,
+        procedure: impl Fn(&Trial) -> anyhow::Result<RunResult> + Sync + 'static,
     ) -> Self {
         Self { name: name.into(), contenders, rows: Vec::new(), procedure: Box::new(procedure) }
     }
 
     /// Shows one of its figures in the table.
     pub fn row(mut self, figure: Figure, case: &str, goals: &[Goal]) -> Self {
-        self.rows.push(Row { figure, case: case.to_owned(), goals: goals.to_vec() });
+        self.rows.push(ResultRow { figure, case: case.to_owned(), goals: goals.to_vec() });
         self
     }
 }
 
-pub struct Row {
+pub struct ResultRow {
     pub figure: Figure,
     pub case: String,
     pub goals: Vec<Goal>,
@@ -92,12 +92,12 @@ pub struct Row {
 /// What Stripewell's median should be.
 #[derive(Clone, Copy)]
 pub enum Goal {
-    AtMost(Bound),
-    AtLeast(Bound),
+    AtMost(GoalBound),
+    AtLeast(GoalBound),
 }
 
 #[derive(Clone, Copy)]
-pub enum Bound {
+pub enum GoalBound {
     Fixed(f64),
     /// A multiple of another contender's median.
     Times(f64, Contender),
@@ -105,10 +105,10 @@ pub enum Bound {
 
 impl Goal {
     pub const fn under(limit: f64) -> Self {
-        Self::AtMost(Bound::Fixed(limit))
+        Self::AtMost(GoalBound::Fixed(limit))
     }
 
-    pub fn bound(self) -> Bound {
+    pub fn bound(self) -> GoalBound {
         let (Self::AtMost(bound) | Self::AtLeast(bound)) = self;
         bound
     }

@@ -5,20 +5,20 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 
-use crate::experiment::{Contender, Seating};
-use crate::machine::{self, Cores};
+use crate::experiment::{Contender, CorePinning};
+use crate::machine::{self, CoreSet};
 use crate::{Args, binaries};
 
-pub struct Lab {
-    pub cores: Cores,
+pub struct TestEnvironment {
+    pub cores: CoreSet,
     /// When, on what machine, and with which programs.
     pub setting: String,
     /// Makes the load for every contender.
     bench: PathBuf,
     stripewell: PathBuf,
     baseline: Option<PathBuf>,
-    server_cores: Cores,
-    load_cores: Cores,
+    server_cores: CoreSet,
+    load_cores: CoreSet,
     only: Vec<Contender>,
     quick: bool,
 }
@@ -26,18 +26,18 @@ pub struct Lab {
 /// One contender's turn in the lab.
 pub struct Trial<'a> {
     pub contender: Contender,
-    pub pinning: Seating,
+    pub pinning: CorePinning,
     pub stripewell: &'a Path,
     pub bench: &'a Path,
-    pub server_cores: &'a Cores,
-    pub load_cores: &'a Cores,
+    pub server_cores: &'a CoreSet,
+    pub load_cores: &'a CoreSet,
     pub quick: bool,
 }
 
-impl Lab {
+impl TestEnvironment {
     pub fn prepare(args: &Args) -> anyhow::Result<Self> {
         machine::allow_many_files()?;
-        let cores = Cores::allowed()?;
+        let cores = CoreSet::allowed()?;
         let (server_cores, load_cores) = cores
             .split(args.server_cores.unwrap_or(cores.count() / 2))
             .context("the servers and the load each need a core: change --server-cores")?;
@@ -60,9 +60,9 @@ impl Lab {
         wanted && (contender != Contender::Baseline || self.baseline.is_some())
     }
 
-    pub fn trial(&self, contender: Contender, pinning: Seating) -> Trial<'_> {
+    pub fn trial(&self, contender: Contender, pinning: CorePinning) -> Trial<'_> {
         let baseline = self.baseline.as_ref().filter(|_| contender == Contender::Baseline);
-        let pinned = pinning == Seating::Pinned;
+        let pinned = pinning == CorePinning::Pinned;
         Trial {
             contender,
             pinning,
@@ -87,7 +87,7 @@ impl Trial<'_> {
     }
 }
 
-fn setting(args: &Args, cores: &Cores, server_cores: &Cores) -> anyhow::Result<String> {
+fn setting(args: &Args, cores: &CoreSet, server_cores: &CoreSet) -> anyhow::Result<String> {
     let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let (day, _) = now.split_once('T').expect("a timestamp has a date and a time");
     let ours = match &args.binary {

@@ -4,12 +4,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bench::{PhaseReport, Report};
+use bench::{BenchReport, PhaseReport};
 use tempfile::NamedTempFile;
-use testkit::Process;
+use testkit::ChildProcess;
 
-use crate::experiment::{Contender, Seating};
-use crate::servers::Servers;
+use crate::experiment::{Contender, CorePinning};
+use crate::servers::RunningCluster;
 
 /// Kestrel's requests a second for each node.
 pub const NODE_RATE: usize = 22_000;
@@ -18,17 +18,17 @@ pub const MEAN_PAIR_BYTES: u64 = 1100;
 /// How many such pairs surely make a gigabyte.
 pub const KEYS_PER_GB: u64 = 1_005_000_000 / MEAN_PAIR_BYTES;
 
-const POLL_GAP: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A benchmark under way.
-pub struct Load {
-    process: Process,
+pub struct RunningBench {
+    process: ChildProcess,
     _output: NamedTempFile,
 }
 
-impl Load {
+impl RunningBench {
     /// `flags` are split at spaces.
-    pub fn start(servers: &Servers, flags: &str) -> anyhow::Result<Self> {
+    pub fn start(servers: &RunningCluster, flags: &str) -> anyhow::Result<Self> {
         let trial = servers.trial;
         let cores = trial.load_cores.count();
         let is_open_loop = flags.contains("--rate");
@@ -38,9 +38,9 @@ impl Load {
         let threads = match trial.pinning {
             // Threads that spin on a schedule need only be enough to keep it.
             _ if is_open_loop => cores.div_ceil(4).min(4),
-            Seating::Pinned => cores,
-            Seating::WholeMachine => cores.div_ceil(4),
-            Seating::SideBySide { .. } => cores.div_ceil(8),
+            CorePinning::Pinned => cores,
+            CorePinning::WholeMachine => cores.div_ceil(4),
+            CorePinning::SideBySide { .. } => cores.div_ceil(8),
         };
         let mut command = trial.load_cores.command(trial.bench);
         command.args(["bench", "--json", "--at", &servers.address()]);
@@ -55,7 +55,7 @@ impl Load {
             command.arg("--tls-ca").arg(certificate);
         }
         let output = NamedTempFile::new_in(servers.dir.path())?;
-        Ok(Self { process: Process::spawn(command, output.path())?, _output: output })
+        Ok(Self { process: ChildProcess::spawn(command, output.path())?, _output: output })
     }
 
     pub fn has_ended(&mut self) -> bool {
@@ -63,12 +63,12 @@ impl Load {
     }
 
     /// Fails unless every request got a right answer.
-    pub fn finish(mut self) -> anyhow::Result<Report> {
+    pub fn finish(mut self) -> anyhow::Result<BenchReport> {
         while !self.has_ended() {
-            thread::sleep(POLL_GAP);
+            thread::sleep(POLL_INTERVAL);
         }
         let printed = self.process.log();
-        let report: Report = serde_json::from_str(&printed).ok().context(printed)?;
+        let report: BenchReport = serde_json::from_str(&printed).ok().context(printed)?;
         let total = report.total();
         ensure!(total.wrong == 0, "{} WRONG answers: {:?}", total.wrong, total.wrong_examples);
         ensure!(total.unanswered == 0, "{} never answered: {:?}", total.unanswered, total.errors);
@@ -76,9 +76,9 @@ impl Load {
     }
 }
 
-impl Servers<'_> {
+impl RunningCluster<'_> {
     /// Runs a benchmark to its end, and returns its last phase.
     pub fn bench(&self, flags: &str) -> anyhow::Result<PhaseReport> {
-        Load::start(self, flags)?.finish()?.phases.pop().context("the report has no phase")
+        RunningBench::start(self, flags)?.finish()?.phases.pop().context("the report has no phase")
     }
 }

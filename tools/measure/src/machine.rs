@@ -10,9 +10,9 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Some of the machine's cores.
 #[derive(Clone, Debug)]
-pub struct Cores(Vec<usize>);
+pub struct CoreSet(Vec<usize>);
 
-impl Cores {
+impl CoreSet {
     /// All that this process may use.
     pub fn allowed() -> anyhow::Result<Self> {
         let set = sched_getaffinity(None)?;
@@ -39,9 +39,9 @@ impl Cores {
 }
 
 /// Every process of one cluster. Those that have ended count for nothing.
-pub struct Family(Vec<Process>);
+pub struct ProcessGroup(Vec<Process>);
 
-impl Family {
+impl ProcessGroup {
     /// These processes and their children.
     pub fn of(heads: &[u32]) -> anyhow::Result<Self> {
         let is_head = |id: i32| heads.contains(&id.unsigned_abs());
@@ -61,7 +61,7 @@ impl Family {
     }
 
     /// Deals the members that serve requests to `cores`, one each and then round again.
-    pub fn pin_to(&self, cores: &Cores) -> anyhow::Result<()> {
+    pub fn pin_to(&self, cores: &CoreSet) -> anyhow::Result<()> {
         let is_idler = |words: Vec<String>| words.iter().any(|it| it == "up" || it == "controller");
         let servers = self.0.iter().filter(|it| it.cmdline().is_ok_and(|words| !is_idler(words)));
         for (server, &core) in servers.zip(cores.0.iter().cycle()) {
@@ -79,7 +79,7 @@ impl Family {
     }
 }
 
-pub fn describe(cores: &Cores) -> anyhow::Result<String> {
+pub fn describe(cores: &CoreSet) -> anyhow::Result<String> {
     let cpus = CpuInfo::current()?;
     let model = cpus.model_name(0).unwrap_or("an unknown processor");
     let gib = Meminfo::current()?.mem_total >> 30;

@@ -23,8 +23,8 @@ use anyhow::ensure;
 use clap::Parser;
 
 use crate::experiment::Contender;
-use crate::lab::Lab;
-use crate::results::Results;
+use crate::lab::TestEnvironment;
+use crate::results::SuiteResults;
 
 /// Measures Stripewell beside Redis, saves every run, and draws tables and charts.
 #[derive(Parser)]
@@ -70,7 +70,7 @@ fn run(args: Args) -> anyhow::Result<()> {
     }
 
     let chosen = suites::choose(&args.what)?;
-    let environment = Lab::prepare(&args)?;
+    let environment = TestEnvironment::prepare(&args)?;
     let runs = args.runs.unwrap_or(if args.quick { 1 } else { 3 });
     let mut measured = Vec::new();
     for suite in &chosen {
@@ -87,7 +87,7 @@ fn run(args: Args) -> anyhow::Result<()> {
     for (suite, results) in chosen.iter().zip(&measured) {
         print!("\n{}", render::summary(suite, results));
     }
-    let failures = measured.iter().flat_map(Results::failures).count();
+    let failures = measured.iter().flat_map(SuiteResults::failures).count();
     ensure!(failures == 0, "{failures} runs failed");
     Ok(())
 }

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use testkit::raw_client::Client;
-use testkit::{PATIENCE, Port, Process, redis_server, wait_for};
+use testkit::raw_client::RawClient;
+use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
 use crate::lab::Trial;
 
@@ -14,13 +14,13 @@ const SLOTS: usize = 16384;
 pub fn start(
     trial: &Trial,
     masters: usize,
-    ports: &[Port],
+    ports: &[ReservedPort],
     dir: &Path,
-) -> anyhow::Result<Vec<Process>> {
+) -> anyhow::Result<Vec<ChildProcess>> {
     let (pairs, _) = ports.as_chunks();
     let processes = pairs.iter().map(|pair| spawn(trial, pair, dir));
     let processes = processes.collect::<anyhow::Result<Vec<_>>>()?;
-    let nodes = pairs.iter().map(|[client, _]| Client::connect(client.address()));
+    let nodes = pairs.iter().map(|[client, _]| RawClient::connect(client.address()));
     let mut nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
 
     for (index, node) in nodes.iter_mut().enumerate() {
@@ -41,7 +41,7 @@ pub fn start(
     Ok(processes)
 }
 
-fn spawn(trial: &Trial, ports: &[Port; 2], dir: &Path) -> anyhow::Result<Process> {
+fn spawn(trial: &Trial, ports: &[ReservedPort; 2], dir: &Path) -> anyhow::Result<ChildProcess> {
     // The short timeout hastens gossip while the cluster forms. Replicas must stay where they are
     // put, or some master would never have the two that WAIT asks for.
     let flags = "--repl-diskless-sync-delay 0 --cluster-node-timeout 1000 \
@@ -49,13 +49,13 @@ fn spawn(trial: &Trial, ports: &[Port; 2], dir: &Path) -> anyhow::Result<Process
     redis_server::start(trial.server_cores.command("redis-server"), ports, dir, flags)
 }
 
-fn replicate(nodes: &mut [Client], masters: usize) -> anyhow::Result<()> {
+fn replicate(nodes: &mut [RawClient], masters: usize) -> anyhow::Result<()> {
     let (masters, replicas) = nodes.split_at_mut(masters);
     let replicas_each = replicas.len() / masters.len();
     for (index, replica) in replicas.iter_mut().enumerate() {
         let master = call(&mut masters[index / replicas_each], "CLUSTER MYID")?;
         let order = format!("CLUSTER REPLICATE {master}");
-        wait_for("a replica to meet its master", PATIENCE, || call(replica, &order))?;
+        wait_for("a replica to meet its master", TEST_TIMEOUT, || call(replica, &order))?;
     }
     for master in masters {
         wait_to_hear(master, "INFO replication", "state=online", replicas_each)?;
@@ -64,19 +64,19 @@ fn replicate(nodes: &mut [Client], masters: usize) -> anyhow::Result<()> {
 }
 
 fn wait_to_hear(
-    node: &mut Client,
+    node: &mut RawClient,
     question: &str,
     phrase: &str,
     times: usize,
 ) -> anyhow::Result<()> {
-    wait_for(&format!("Redis to say {phrase}"), PATIENCE, || {
+    wait_for(&format!("Redis to say {phrase}"), TEST_TIMEOUT, || {
         let answer = call(node, question)?;
         ensure!(answer.matches(phrase).count() == times, "it says {answer}");
         Ok(())
     })
 }
 
-fn call(node: &mut Client, words: &str) -> anyhow::Result<String> {
+fn call(node: &mut RawClient, words: &str) -> anyhow::Result<String> {
     let reply = node.call(&words.split(' ').collect::<Vec<_>>())?;
     ensure!(!reply.starts_with('-'), "Redis answers `{words}` with {reply}");
     Ok(reply)

@@ -12,28 +12,28 @@ use crate::figure::Figure;
 
 /// By experiment.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Results(pub BTreeMap<String, Record>);
+pub struct SuiteResults(pub BTreeMap<String, ExperimentResults>);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Record {
+pub struct ExperimentResults {
     /// When, on what machine, and with which programs.
     pub setting: String,
-    pub runs: BTreeMap<Contender, Vec<Run>>,
+    pub runs: BTreeMap<Contender, Vec<RunResult>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Run {
+pub struct RunResult {
     pub figures: BTreeMap<Figure, f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub timeline: Option<Timeline>,
+    pub timeline: Option<LatencyTimeline>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub failure: Option<String>,
 }
 
 /// Latency through a fault.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Timeline {
+pub struct LatencyTimeline {
     pub interval_s: f64,
     pub read_p99_us: Vec<f64>,
     pub write_p99_us: Vec<f64>,
@@ -41,14 +41,14 @@ pub struct Timeline {
     pub marks: Vec<(String, f64)>,
 }
 
-impl Run {
+impl RunResult {
     pub fn with(mut self, figure: Figure, value: f64) -> Self {
         self.figures.insert(figure, (value * 1e4).round() / 1e4);
         self
     }
 }
 
-impl Results {
+impl SuiteResults {
     /// Nothing, if the suite was never measured.
     pub fn load(folder: &Path, suite: &str) -> anyhow::Result<Self> {
         let path = folder.join(format!("{suite}.json"));

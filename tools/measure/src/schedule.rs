@@ -5,26 +5,29 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::Instant;
 
-use crate::experiment::{Contender, Experiment, Seating, Suite};
-use crate::lab::Lab;
+use crate::experiment::{Contender, CorePinning, Experiment, Suite};
+use crate::lab::TestEnvironment;
 use crate::machine;
-use crate::results::{Record, Results, Run};
+use crate::results::{ExperimentResults, RunResult, SuiteResults};
 
 /// Calls `keep` after each experiment, so that an interrupted suite loses little.
 pub fn measure(
-    environment: &Lab,
+    environment: &TestEnvironment,
     suite: &Suite,
     runs: usize,
-    keep: impl Fn(&Results) -> anyhow::Result<()>,
-) -> anyhow::Result<Results> {
-    let mut results = Results::default();
+    keep: impl Fn(&SuiteResults) -> anyhow::Result<()>,
+) -> anyhow::Result<SuiteResults> {
+    let mut results = SuiteResults::default();
     for round in 0..runs {
         for experiment in &suite.experiments {
             if !experiment.contenders.iter().any(|&contender| environment.admits(contender)) {
                 continue;
             }
             eprintln!("{}/{}, run {} of {runs}", suite.name, experiment.name, round + 1);
-            let fresh = || Record { setting: environment.setting.clone(), runs: BTreeMap::new() };
+            let fresh = || ExperimentResults {
+                setting: environment.setting.clone(),
+                runs: BTreeMap::new(),
+            };
             let record = results.0.entry(experiment.name.clone()).or_insert_with(fresh);
             for (contender, run) in take_turns(environment, suite.pinning, experiment, round)? {
                 record.runs.entry(contender).or_default().push(run);
@@ -36,21 +39,21 @@ pub fn measure(
 }
 
 fn take_turns(
-    environment: &Lab,
-    pinning: Seating,
+    environment: &TestEnvironment,
+    pinning: CorePinning,
     experiment: &Experiment,
     round: usize,
-) -> anyhow::Result<Vec<(Contender, Run)>> {
+) -> anyhow::Result<Vec<(Contender, RunResult)>> {
     let mut contenders = experiment.contenders.to_vec();
     contenders.retain(|&contender| environment.admits(contender));
     if round % 2 == 1 {
         contenders.reverse();
     }
     let at_once = match pinning {
-        Seating::SideBySide { bytes } => ((machine::available_bytes()? / bytes) as usize)
+        CorePinning::SideBySide { bytes } => ((machine::available_bytes()? / bytes) as usize)
             .min(environment.cores.count() / 8)
             .max(1),
-        Seating::Pinned | Seating::WholeMachine => 1,
+        CorePinning::Pinned | CorePinning::WholeMachine => 1,
     };
     let run_together = |group: &[Contender]| {
         thread::scope(|scope| {
@@ -63,10 +66,17 @@ fn take_turns(
     Ok(contenders.chunks(at_once).flat_map(run_together).collect())
 }
 
-fn run(environment: &Lab, pinning: Seating, experiment: &Experiment, contender: Contender) -> Run {
+fn run(
+    environment: &TestEnvironment,
+    pinning: CorePinning,
+    experiment: &Experiment,
+    contender: Contender,
+) -> RunResult {
     let start = Instant::now();
-    let run = (experiment.procedure)(&environment.trial(contender, pinning))
-        .unwrap_or_else(|error| Run { failure: Some(format!("{error:#}")), ..Run::default() });
+    let run =
+        (experiment.procedure)(&environment.trial(contender, pinning)).unwrap_or_else(|error| {
+            RunResult { failure: Some(format!("{error:#}")), ..RunResult::default() }
+        });
 
     let shown = run.figures.iter().map(|(it, &value)| format!("{it:?} {}", it.show(value)));
     let told = match &run.failure {

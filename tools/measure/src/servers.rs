@@ -7,55 +7,55 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
-use status::Status;
+use status::ClusterStatus;
 use tempfile::TempDir;
-use testkit::{Operator, Port, Process, up, wait_for};
+use testkit::{ChildProcess, OperatorCli, ReservedPort, up, wait_for};
 
-use crate::experiment::{Contender, Seating};
+use crate::experiment::{Contender, CorePinning};
 use crate::lab::Trial;
-use crate::machine::Family;
+use crate::machine::ProcessGroup;
 use crate::redis_cluster;
 
 const PORTS: Range<u16> = 18_000..20_000;
-const START_LIMIT: Duration = Duration::from_secs(180);
+const START_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Redis takes only the number of nodes from this.
 #[derive(Clone, Copy)]
-pub struct Shape {
+pub struct ClusterShape {
     pub nodes: usize,
     pub code: &'static str,
     pub stripes: Option<usize>,
     pub pod_hosts: Option<usize>,
 }
 
-impl Shape {
+impl ClusterShape {
     pub const USUAL: Self = Self { nodes: 8, code: "4+2", stripes: None, pod_hosts: None };
 }
 
 /// Dropping it ends every process.
-pub struct Servers<'a> {
+pub struct RunningCluster<'a> {
     pub trial: &'a Trial<'a>,
-    pub process_group: Family,
+    pub process_group: ProcessGroup,
     pub took_to_start: Duration,
     /// What clients must trust, if they need TLS.
     pub certificate: Option<PathBuf>,
-    shape: Shape,
-    operator: Operator,
-    processes: Vec<Process>,
+    shape: ClusterShape,
+    operator: OperatorCli,
+    processes: Vec<ChildProcess>,
     /// The first is always a living master's, since it is never a victim.
-    ports: Vec<Port>,
+    ports: Vec<ReservedPort>,
     pub dir: TempDir,
 }
 
-impl<'a> Servers<'a> {
+impl<'a> RunningCluster<'a> {
     /// Returns when the cluster is ready.
-    pub fn start(trial: &'a Trial, shape: Shape) -> anyhow::Result<Self> {
+    pub fn start(trial: &'a Trial, shape: ClusterShape) -> anyhow::Result<Self> {
         let dir = TempDir::with_prefix("stripewell-measure-")?;
         let secure = trial.contender == Contender::StripewellTls;
         let certificate = secure.then(|| certify(dir.path())).transpose()?;
         let trust =
             certificate.iter().map(|it| ("STRIPEWELL_TLS_CA".into(), it.display().to_string()));
-        let operator = Operator { binary: trial.stripewell.into(), env: trust.collect() };
+        let operator = OperatorCli { binary: trial.stripewell.into(), env: trust.collect() };
 
         let redis_copies = match trial.contender {
             Contender::Redis => Some(1),
@@ -63,7 +63,7 @@ impl<'a> Servers<'a> {
             Contender::Stripewell | Contender::StripewellTls | Contender::Baseline => None,
         };
         let port_count = shape.nodes * redis_copies.map_or(1, |copies| 2 * copies);
-        let ports = Port::reserve_run_within(PORTS, port_count as u16)?;
+        let ports = ReservedPort::reserve_run_within(PORTS, port_count as u16)?;
         let start = Instant::now();
         let processes = match redis_copies {
             Some(_) => redis_cluster::start(trial, shape.nodes, &ports, dir.path())?,
@@ -73,7 +73,9 @@ impl<'a> Servers<'a> {
         };
         Ok(Self {
             took_to_start: start.elapsed(),
-            process_group: Family::of(&processes.iter().map(Process::id).collect::<Vec<_>>())?,
+            process_group: ProcessGroup::of(
+                &processes.iter().map(ChildProcess::id).collect::<Vec<_>>(),
+            )?,
             processes,
             trial,
             certificate,
@@ -88,7 +90,7 @@ impl<'a> Servers<'a> {
     /// light loads onto few cores adds milliseconds to the tail, whoever is being measured.
     pub fn spread_out(&self) -> anyhow::Result<()> {
         let cores = self.trial.server_cores;
-        if self.trial.pinning == Seating::Pinned && self.shape.nodes <= cores.count() {
+        if self.trial.pinning == CorePinning::Pinned && self.shape.nodes <= cores.count() {
             self.process_group.pin_to(cores)?;
         }
         Ok(())
@@ -98,7 +100,7 @@ impl<'a> Servers<'a> {
         self.ports[0].to_string()
     }
 
-    pub fn status(&self) -> anyhow::Result<Status> {
+    pub fn status(&self) -> anyhow::Result<ClusterStatus> {
         Ok(serde_json::from_value(self.operator.status(&self.address())?)?)
     }
 
@@ -116,24 +118,24 @@ impl<'a> Servers<'a> {
     }
 }
 
-impl Drop for Servers<'_> {
+impl Drop for RunningCluster<'_> {
     /// Children die a moment after their parent, and the next run should have their memory.
     fn drop(&mut self) {
         self.processes.clear();
         let ended =
             || (self.process_group.resident_bytes() == 0).then_some(()).context("some still run");
-        _ = wait_for("the servers to end", START_LIMIT, ended);
+        _ = wait_for("the servers to end", START_TIMEOUT, ended);
     }
 }
 
 fn start_up(
     trial: &Trial,
-    shape: Shape,
-    first: &Port,
+    shape: ClusterShape,
+    first: &ReservedPort,
     certificate: Option<&Path>,
     dir: &Path,
-) -> anyhow::Result<Process> {
-    let Shape { nodes, code, stripes, pod_hosts } = shape;
+) -> anyhow::Result<ChildProcess> {
+    let ClusterShape { nodes, code, stripes, pod_hosts } = shape;
     let mut command = up::command(trial.server_cores.command(trial.stripewell), first, dir);
     command.args(["--nodes", &nodes.to_string(), "--code", code]);
     for (flag, count) in [("--stripes", stripes), ("--pod-hosts", pod_hosts)] {
@@ -143,8 +145,8 @@ fn start_up(
         command.arg("--tls-ca").arg(certificate).arg("--tls-cert").arg(certificate);
         command.arg("--tls-key").arg(certificate.with_extension("key"));
     }
-    let mut process = Process::spawn(command, &dir.join("up.log"))?;
-    up::wait_until_protected(&mut process, START_LIMIT)?;
+    let mut process = ChildProcess::spawn(command, &dir.join("up.log"))?;
+    up::wait_until_protected(&mut process, START_TIMEOUT)?;
     Ok(process)
 }
 

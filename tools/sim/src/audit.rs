@@ -5,23 +5,23 @@ use std::time::Duration;
 use tracing::info;
 
 use crate::checks::{
-    Fate, Op, Violation, check_parity, check_status, linearize, quiescent_lanes, recovered,
+    CallOutcome, Op, Violation, check_parity, check_status, linearize, quiescent_lanes, recovered,
 };
-use crate::clients::{Client, Key, KeyId, Kind, Pace};
-use crate::story::TIME_TO_MEND;
+use crate::clients::{KeyId, KeyKind, KeyUnderTest, LoadLevel, SimClient};
+use crate::story::RECOVERY_TIMEOUT;
 use crate::time::millis;
 use crate::world::World;
 
 /// Longer than a node holds a request and then its reply.
-const TIME_TO_ANSWER: Duration = millis(5000);
+const ANSWER_TIMEOUT: Duration = millis(5000);
 
 impl World {
     /// Stops the clients, reads every key, writes to some, and compares parity with data.
     pub fn audit(&mut self) -> Result<(), Violation> {
         info!("the audit begins");
-        self.set_load_level(Pace::Idle);
-        self.run_to(TIME_TO_ANSWER, |world| {
-            let idle = world.clients.iter().all(Client::is_idle);
+        self.set_load_level(LoadLevel::Idle);
+        self.run_to(ANSWER_TIMEOUT, |world| {
+            let idle = world.clients.iter().all(SimClient::is_idle);
             idle.then_some(()).ok_or("a request is never answered".into())
         })?;
         let mut errands: Vec<_> =
@@ -32,7 +32,7 @@ impl World {
             }
         }
         self.run_errands(errands)?;
-        self.run_to(TIME_TO_MEND, |world| {
+        self.run_to(RECOVERY_TIMEOUT, |world| {
             let map = world.map();
             recovered(&map, &world.processes, &world.loss_oracle)?;
             check_status(&map, &world.processes)?;
@@ -43,19 +43,19 @@ impl World {
     /// Has the auditor make each request, again and again while it is refused without good reason.
     fn run_errands(&mut self, errands: Vec<(KeyId, Op)>) -> Result<(), Violation> {
         let mut open: Vec<_> = errands.into_iter().map(|(key, op)| self.ask(key, op)).collect();
-        self.run_to(TIME_TO_ANSWER, |world| {
+        self.run_to(ANSWER_TIMEOUT, |world| {
             let mut verdict = Ok(());
             for (id, index) in std::mem::take(&mut open) {
                 let key = &world.workload.keys[id.0];
                 let call = key.calls[index].clone();
                 match &call.outcome {
-                    Fate::Answered(..) => continue,
-                    Fate::Refused(error) if world.is_excused(key, &call.op, error) => {
+                    CallOutcome::Answered(..) => continue,
+                    CallOutcome::Refused(error) if world.is_excused(key, &call.op, error) => {
                         continue;
                     }
                     _ => verdict = Err(format!("{} is not served: {call:?}", key.name)),
                 }
-                let pending = call.outcome == Fate::Pending;
+                let pending = call.outcome == CallOutcome::Pending;
                 open.push(if pending { (id, index) } else { world.ask(id, call.op) });
             }
             verdict
@@ -68,7 +68,7 @@ impl World {
         (key, auditor.ask(key, op, &mut self.network, &mut self.workload, &map))
     }
 
-    pub fn check_history(&self, key: &Key) -> Result<(), Violation> {
+    pub fn check_history(&self, key: &KeyUnderTest) -> Result<(), Violation> {
         // Expiry times are in whole milliseconds.
         let Err(call) = linearize(&key.calls, self.scenario.skew + millis(2)) else {
             return Ok(());
@@ -80,7 +80,7 @@ impl World {
     }
 
     /// Whether a cluster that has mended as far as it can may refuse this.
-    fn is_excused(&self, key: &Key, op: &Op, error: &str) -> bool {
+    fn is_excused(&self, key: &KeyUnderTest, op: &Op, error: &str) -> bool {
         let map = self.map();
         let lane = map.lane_of(key.slot);
         let (stripe, owner) = (map.stripe(lane.stripe), map.owner(lane));
@@ -99,7 +99,7 @@ impl World {
         match op {
             // The deletion of a key that has expired could not be saved.
             Op::Get => {
-                stripe.halted && (!is_intact || lacks_lease_quorum || key.kind == Kind::Session)
+                stripe.halted && (!is_intact || lacks_lease_quorum || key.kind == KeyKind::Session)
             }
             _ if stripe.halted || owner.stand_in || stripe.places.contains(&None) => true,
             Op::Delete => false,

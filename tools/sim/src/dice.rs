@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 /// Random choices that follow from a seed.
-pub struct Dice(fastrand::Rng);
+pub struct SimRng(fastrand::Rng);
 
-impl Dice {
+impl SimRng {
     pub fn new(seed: u64) -> Self {
         // Hashed first, or neighbouring seeds would start from neighbouring states.
         Self(fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..)))

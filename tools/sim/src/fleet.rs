@@ -4,45 +4,45 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use cluster::NodeId;
-use node::{Node, Scale};
+use node::{Node, SizeProfile};
 
-use crate::dice::Dice;
-use crate::network::{Network, Power};
+use crate::dice::SimRng;
+use crate::network::{MachineState, SimNetwork};
 use crate::process::{ControllerProcess, NodeProcess, stopwatch};
 use crate::scenario::Scenario;
-use crate::site::{Port, Seat, Site};
-use crate::time::Clock;
+use crate::site::{ActorId, NodeAddress, PortKind};
+use crate::time::MachineClock;
 
-pub struct Fleet {
-    pub nodes: BTreeMap<Seat, NodeProcess>,
+pub struct ProcessTable {
+    pub nodes: BTreeMap<NodeAddress, NodeProcess>,
     pub controllers: BTreeMap<usize, ControllerProcess>,
     /// The seats where a node has ever run.
-    pub used_addresses: BTreeSet<Seat>,
+    pub used_addresses: BTreeSet<NodeAddress>,
     pub scenario: Rc<Scenario>,
-    rng: Dice,
+    rng: SimRng,
 }
 
-impl Fleet {
-    pub fn new(scenario: Rc<Scenario>, rng: Dice) -> Self {
+impl ProcessTable {
+    pub fn new(scenario: Rc<Scenario>, rng: SimRng) -> Self {
         let (nodes, controllers, used_addresses) = Default::default();
         Self { nodes, controllers, used_addresses, scenario, rng }
     }
 
     /// Starts an empty process at `actor`, unless one runs there.
-    pub fn start(&mut self, actor: Site, network: &mut Network) {
-        if network.machine_state(actor) == Power::Running {
+    pub fn start(&mut self, actor: ActorId, network: &mut SimNetwork) {
+        if network.machine_state(actor) == MachineState::Running {
             return;
         }
-        network.set_machine_state(actor, Power::Running);
+        network.set_machine_state(actor, MachineState::Running);
         network.wake(actor, network.now);
         let (seed, clock) = (self.rng.seed(), self.new_clock());
         match actor {
-            Site::Node(node_address) => {
+            ActorId::Node(node_address) => {
                 self.used_addresses.insert(node_address);
                 let settings = self.settings(node_address, seed);
                 self.nodes.insert(node_address, NodeProcess::new(actor, settings, clock, network));
             }
-            Site::Controller(index) => {
+            ActorId::Controller(index) => {
                 let bootstrap = self.scenario.bootstrap_config(seed);
                 let process = ControllerProcess::new(actor, bootstrap, seed, clock, network);
                 self.controllers.insert(index, process);
@@ -52,23 +52,25 @@ impl Fleet {
     }
 
     /// Ends the process at `actor`, and leaves its machine with this `power`.
-    pub fn end(&mut self, actor: Site, power: Power, network: &mut Network) {
+    pub fn end(&mut self, actor: ActorId, power: MachineState, network: &mut SimNetwork) {
         network.set_machine_state(actor, power);
         match actor {
-            Site::Node(node_address) => drop(self.nodes.remove(&node_address)),
-            Site::Controller(index) => drop(self.controllers.remove(&index)),
+            ActorId::Node(node_address) => drop(self.nodes.remove(&node_address)),
+            ActorId::Controller(index) => drop(self.controllers.remove(&index)),
             _ => unreachable!("{actor:?} is always there"),
         }
     }
 
     /// Makes the wall clock at `actor` jump.
-    pub fn step_clock(&mut self, actor: Site) {
+    pub fn step_clock(&mut self, actor: ActorId) {
         let skew_us = self.new_clock().skew_us;
         let clock = match actor {
-            Site::Node(node_address) => {
+            ActorId::Node(node_address) => {
                 self.nodes.get_mut(&node_address).map(|process| &mut process.clock)
             }
-            Site::Controller(i) => self.controllers.get_mut(&i).map(|process| &mut process.clock),
+            ActorId::Controller(i) => {
+                self.controllers.get_mut(&i).map(|process| &mut process.clock)
+            }
             _ => None,
         };
         if let Some(clock) = clock {
@@ -77,34 +79,38 @@ impl Fleet {
     }
 
     /// The seat of the node with this name, if it lives.
-    pub fn address_of(&self, id: NodeId) -> Option<Seat> {
+    pub fn address_of(&self, id: NodeId) -> Option<NodeAddress> {
         self.living().find(|(_, node)| node.id() == id).map(|(node_address, _)| node_address)
     }
 
-    pub fn living(&self) -> impl Iterator<Item = (Seat, &Node)> {
+    pub fn living(&self) -> impl Iterator<Item = (NodeAddress, &Node)> {
         self.nodes.iter().map(|(node_address, process)| (*node_address, &process.node))
     }
 
-    fn new_clock(&mut self) -> Clock {
+    fn new_clock(&mut self) -> MachineClock {
         let most_us = self.scenario.skew.as_micros() as i64;
-        let rates = if self.scenario.drift { [Clock::SLOWEST, Clock::FASTEST] } else { [1000; 2] };
-        Clock {
+        let rates = if self.scenario.drift {
+            [MachineClock::SLOWEST, MachineClock::FASTEST]
+        } else {
+            [1000; 2]
+        };
+        MachineClock {
             origin_us: self.rng.magnitude(1, 1 << 40) as u64,
             us_per_ms: self.rng.pick(&rates),
             skew_us: self.rng.pick(&[-most_us, -most_us / 3, 0, most_us / 3, most_us]),
         }
     }
 
-    fn settings(&self, node_address: Seat, seed: u64) -> node::Settings {
-        let controllers = (0..self.scenario.controllers).map(Site::Controller);
-        node::Settings {
+    fn settings(&self, node_address: NodeAddress, seed: u64) -> node::NodeSettings {
+        let controllers = (0..self.scenario.controllers).map(ActorId::Controller);
+        node::NodeSettings {
             profile: self.scenario.profile(node_address),
-            controllers: controllers.map(|actor| actor.address(Port::Control)).collect(),
+            controllers: controllers.map(|actor| actor.address(PortKind::Control)).collect(),
             seed,
             confirm_reads: self.scenario.confirm_reads,
             verify_reads: self.scenario.verify_reads,
             max_clients: 1000,
-            commands: commands::Settings {
+            commands: commands::CommandSettings {
                 password: None,
                 scripts_enabled: true,
                 process_id: node_address.0 as u32,
@@ -114,7 +120,7 @@ impl Fleet {
                 limits: commands::RequestLimits::MINIATURE,
             },
             resident_bytes: || 0,
-            scale: Scale::Miniature,
+            scale: SizeProfile::Miniature,
         }
     }
 }

@@ -25,7 +25,7 @@ mod trace;
 mod world;
 
 pub use checks::Violation;
-pub use run::{Report, run};
-pub use site::Seat;
+pub use run::{SeedReport, run};
+pub use site::NodeAddress;
 pub use sweep::sweep;
 pub use trace::traced;

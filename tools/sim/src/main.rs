@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
-use probes::{Rare, Rule};
-use stripewell_sim::{Report, run, sweep, traced};
+use probes::{RarePath, Rule};
+use stripewell_sim::{SeedReport, run, sweep, traced};
 use tracing::Level;
 
 /// Runs whole clusters from seeds, under faults, and checks every promise.
 #[derive(Parser)]
 #[command(name = "cargo xtask sim")]
-struct Args {
+struct SimArgs {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
@@ -45,7 +45,7 @@ fn rules() -> impl TypedValueParser<Value = Rule> {
 
 /// The sum of some reports.
 #[derive(Default)]
-struct Tally {
+struct SweepTotals {
     seeds: u64,
     failures: u64,
     answers: u64,
@@ -56,7 +56,7 @@ struct Tally {
 }
 
 fn main() -> ExitCode {
-    let args = Args::parse();
+    let args = SimArgs::parse();
     if !probes::ENABLED {
         eprintln!("the simulator needs debug assertions: build it without --release");
         return ExitCode::FAILURE;
@@ -68,7 +68,7 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, args: &Args) -> bool {
+fn replay(seed: u64, args: &SimArgs) -> bool {
     let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(args.verbose.min(2))];
     let report = traced(level, || run(seed, args.plant));
     match &report.violation {
@@ -78,12 +78,12 @@ fn replay(seed: u64, args: &Args) -> bool {
     report.violation.is_none()
 }
 
-fn survey(args: &Args) -> bool {
+fn survey(args: &SimArgs) -> bool {
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left");
     let progress = ProgressBar::new(args.seeds).with_style(style.expect("the template is valid"));
-    let (start, mut tally) = (Instant::now(), Tally::default());
+    let (start, mut tally) = (Instant::now(), SweepTotals::default());
     sweep(args.from..args.from.saturating_add(args.seeds), args.plant, threads, |report| {
         progress.inc(1);
         tally.add(&report);
@@ -108,14 +108,14 @@ fn survey(args: &Args) -> bool {
     tally.failures == 0
 }
 
-impl Tally {
-    fn add(&mut self, report: &Report) {
+impl SweepTotals {
+    fn add(&mut self, report: &SeedReport) {
         self.seeds += 1;
         self.failures += u64::from(report.violation.is_some());
         self.answers += report.answers;
         self.turns += report.turns;
         self.simulated += report.simulated;
-        self.reached.resize(Rare::ALL.len(), (0, 0));
+        self.reached.resize(RarePath::ALL.len(), (0, 0));
         for ((seeds, visits), more) in self.reached.iter_mut().zip(report.reached) {
             *seeds += u64::from(more > 0);
             *visits += more;
@@ -124,7 +124,7 @@ impl Tally {
 
     fn print_rare_paths(&self) {
         println!("{:32} {:>9} {:>12}", "rare path", "seeds", "visits");
-        for (path, (seeds, visits)) in Rare::ALL.iter().zip(&self.reached) {
+        for (path, (seeds, visits)) in RarePath::ALL.iter().zip(&self.reached) {
             let note = if *seeds == 0 { "  never reached" } else { "" };
             println!("{:32} {seeds:9} {visits:12}{note}", path.name());
         }

@@ -8,20 +8,20 @@ use std::collections::VecDeque;
 use std::hash::Hasher;
 use std::time::Duration;
 
-use node::Ending;
+use node::CloseReason;
 use rustc_hash::{FxHashMap, FxHasher};
 
-use crate::dice::Dice;
+use crate::dice::SimRng;
 use crate::scheduler::Scheduler;
-use crate::site::{Port, Site};
-use crate::time::{Agenda, Time, millis};
+use crate::site::{ActorId, PortKind};
+use crate::time::{EventQueue, TrueTime, millis};
 
 const DIAL_TIMEOUT: Duration = millis(5000);
-const RETRANSMIT: Duration = millis(200);
+const RETRANSMIT_DELAY: Duration = millis(200);
 
 /// What the network is like when nothing is wrong.
 #[derive(Clone, Copy, Debug)]
-pub struct Wiring {
+pub struct NetworkProfile {
     /// The longest that bytes take to arrive.
     pub latency: Duration,
     /// The longest that a process takes to notice them. The longer, the more it sees in one turn.
@@ -34,9 +34,9 @@ pub struct Wiring {
 
 /// One end of a connection. The two ends differ in the lowest bit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Socket(pub usize);
+pub struct SocketId(pub usize);
 
-impl Socket {
+impl SocketId {
     fn other(self) -> Self {
         Self(self.0 ^ 1)
     }
@@ -44,7 +44,7 @@ impl Socket {
 
 /// Who would answer a dial.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Power {
+pub enum MachineState {
     Running,
     /// The machine is up, and the process is not.
     #[default]
@@ -55,64 +55,64 @@ pub enum Power {
 /// Something for a process to look at.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Readiness {
-    Accepted(Socket, Port),
+    Accepted(SocketId, PortKind),
     /// It may have input, room for output, or an ending.
-    Ready(Socket),
+    Ready(SocketId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+enum SocketState {
     Connecting,
     Open,
     /// Its process has yet to hear of this, after any input that has arrived.
-    Ended(Ending),
+    Ended(CloseReason),
     Closed,
 }
 
-struct End {
-    actor: Site,
-    state: State,
+struct SocketEnd {
+    actor: ActorId,
+    state: SocketState,
     /// What the other end has written and this one has not read.
     input: VecDeque<u8>,
     /// How much of it is here.
     arrived: usize,
     /// An ending that follows the input.
-    coming: Option<Ending>,
+    coming: Option<CloseReason>,
     carrying: bool,
     wants_room: bool,
 }
 
 #[derive(Default)]
 struct Machine {
-    power: Power,
+    power: MachineState,
     ready: Vec<Readiness>,
 }
 
-enum Event {
-    Connect { socket: Socket, port: Port, give_up: Time },
-    Deliver { to: Socket },
+enum NetworkEvent {
+    Connect { socket: SocketId, port: PortKind, give_up: TrueTime },
+    Deliver { to: SocketId },
 }
 
-pub struct Network {
-    pub now: Time,
+pub struct SimNetwork {
+    pub now: TrueTime,
     pub scheduler: Scheduler,
-    wiring: Wiring,
-    rng: Dice,
-    events: Agenda<Event>,
-    ends: Vec<End>,
-    machines: FxHashMap<Site, Machine>,
-    stalled_until: FxHashMap<(Site, Site), Time>,
+    wiring: NetworkProfile,
+    rng: SimRng,
+    events: EventQueue<NetworkEvent>,
+    ends: Vec<SocketEnd>,
+    machines: FxHashMap<ActorId, Machine>,
+    stalled_until: FxHashMap<(ActorId, ActorId), TrueTime>,
     digest: FxHasher,
 }
 
-impl Network {
-    pub fn new(profile: Wiring, rng: Dice) -> Self {
+impl SimNetwork {
+    pub fn new(profile: NetworkProfile, rng: SimRng) -> Self {
         Self {
-            now: Time::ZERO,
+            now: TrueTime::ZERO,
             scheduler: Scheduler::default(),
             wiring: profile,
             rng,
-            events: Agenda::default(),
+            events: EventQueue::default(),
             ends: Vec::new(),
             machines: FxHashMap::default(),
             stalled_until: FxHashMap::default(),
@@ -121,7 +121,7 @@ impl Network {
     }
 
     /// Lets time pass until it is some site's turn, or until `limit`.
-    pub fn next_turn(&mut self, limit: Time) -> Option<Site> {
+    pub fn next_turn(&mut self, limit: TrueTime) -> Option<ActorId> {
         loop {
             let horizon = self.events.next_due().map_or(limit, |due| due.min(limit));
             if let Some((due, actor)) = self.scheduler.take_due(horizon) {
@@ -130,14 +130,16 @@ impl Network {
             }
             self.now = horizon;
             match self.events.take_due(limit)?.1 {
-                Event::Connect { socket, port, give_up } => self.connect(socket, port, give_up),
-                Event::Deliver { to } => self.carry(to),
+                NetworkEvent::Connect { socket, port, give_up } => {
+                    self.connect(socket, port, give_up)
+                }
+                NetworkEvent::Deliver { to } => self.carry(to),
             }
         }
     }
 
     /// Gives `actor` a turn at `at`, or a moment later.
-    pub fn wake(&mut self, actor: Site, at: Time) {
+    pub fn wake(&mut self, actor: ActorId, at: TrueTime) {
         let delay = Duration::from_micros(1) + self.rng.within(self.wiring.reaction);
         self.scheduler.wake(actor, at.max(self.now) + delay);
     }
@@ -148,17 +150,17 @@ impl Network {
     }
 
     /// What has happened to the sockets of `actor` since it last asked, in no particular order.
-    pub fn poll(&mut self, actor: Site) -> Vec<Readiness> {
+    pub fn poll(&mut self, actor: ActorId) -> Vec<Readiness> {
         let mut ready = std::mem::take(&mut self.machine(actor).ready);
         self.rng.shuffle(&mut ready);
         ready
     }
 
-    pub fn dial(&mut self, from: Site, to: Site, port: Port) -> Socket {
-        let socket = Socket(self.ends.len());
-        self.ends.extend([from, to].map(|actor| End {
+    pub fn dial(&mut self, from: ActorId, to: ActorId, port: PortKind) -> SocketId {
+        let socket = SocketId(self.ends.len());
+        self.ends.extend([from, to].map(|actor| SocketEnd {
             actor,
-            state: State::Connecting,
+            state: SocketState::Connecting,
             input: VecDeque::new(),
             arrived: 0,
             coming: None,
@@ -166,20 +168,23 @@ impl Network {
             wants_room: false,
         }));
         let due = self.now + self.latency() + self.latency();
-        self.events.add(due, Event::Connect { socket, port, give_up: self.now + DIAL_TIMEOUT });
+        self.events
+            .add(due, NetworkEvent::Connect { socket, port, give_up: self.now + DIAL_TIMEOUT });
         socket
     }
 
-    pub fn remote(&self, socket: Socket) -> Site {
+    pub fn remote(&self, socket: SocketId) -> ActorId {
         self.ends[socket.other().0].actor
     }
 
     /// Sends what there is room for, and tells how much that was.
-    pub fn write(&mut self, socket: Socket, bytes: &[u8]) -> usize {
+    pub fn write(&mut self, socket: SocketId, bytes: &[u8]) -> usize {
         let other = &self.ends[socket.other().0];
         let room = match self.ends[socket.0].state {
             // Nothing may follow bytes that were lost.
-            State::Open | State::Ended(Ending::Finished) if other.coming.is_none() => {
+            SocketState::Open | SocketState::Ended(CloseReason::Finished)
+                if other.coming.is_none() =>
+            {
                 self.wiring.buffer_bytes - other.input.len()
             }
             _ => 0,
@@ -196,7 +201,7 @@ impl Network {
     }
 
     /// Appends all that has arrived, and tells how the connection ended if it has.
-    pub fn read(&mut self, socket: Socket, into: &mut Vec<u8>) -> Option<Ending> {
+    pub fn read(&mut self, socket: SocketId, into: &mut Vec<u8>) -> Option<CloseReason> {
         let end = &mut self.ends[socket.0];
         let arrived = std::mem::take(&mut end.arrived);
         into.extend(&end.input.make_contiguous()[..arrived]);
@@ -205,31 +210,31 @@ impl Network {
             self.stir(socket.other());
         }
         match self.ends[socket.0].state {
-            State::Ended(ending) => Some(ending),
+            SocketState::Ended(ending) => Some(ending),
             _ => None,
         }
     }
 
-    pub fn close(&mut self, socket: Socket) {
+    pub fn close(&mut self, socket: SocketId) {
         // Closing with input unread sends a reset, which may overtake the output.
         if !self.ends[socket.0].input.is_empty() {
-            self.sever(socket.other(), Some(Ending::Broken));
+            self.sever(socket.other(), Some(CloseReason::Broken));
         } else if self.ends[socket.other().0].coming.is_none() {
-            self.ends[socket.other().0].coming = Some(Ending::Finished);
+            self.ends[socket.other().0].coming = Some(CloseReason::Finished);
             self.start_carrying(socket.other());
         }
         self.release(socket);
     }
 
-    pub fn machine_state(&self, actor: Site) -> Power {
-        self.machines.get(&actor).map_or(Power::Stopped, |machine| machine.power)
+    pub fn machine_state(&self, actor: ActorId) -> MachineState {
+        self.machines.get(&actor).map_or(MachineState::Stopped, |machine| machine.power)
     }
 
     /// Starts or ends the process at `actor`. Any that ran there loses its connections.
-    pub fn set_machine_state(&mut self, actor: Site, power: Power) {
+    pub fn set_machine_state(&mut self, actor: ActorId, power: MachineState) {
         for socket in self.sockets(actor) {
-            let farewell = self.rng.pick(&[Ending::Finished, Ending::Broken]);
-            self.sever(socket.other(), (power != Power::PoweredOff).then_some(farewell));
+            let farewell = self.rng.pick(&[CloseReason::Finished, CloseReason::Broken]);
+            self.sever(socket.other(), (power != MachineState::PoweredOff).then_some(farewell));
             self.release(socket);
         }
         *self.machine(actor) = Machine { power, ready: Vec::new() };
@@ -237,89 +242,94 @@ impl Network {
     }
 
     /// Holds back all that `from` sends `to`.
-    pub fn stall(&mut self, from: Site, to: Site, until: Time) {
+    pub fn stall(&mut self, from: ActorId, to: ActorId, until: TrueTime) {
         let stall = self.stalled_until.entry((from, to)).or_default();
         *stall = until.max(*stall);
     }
 
     /// Breaks every connection between two sites.
-    pub fn reset(&mut self, one: Site, other: Site) {
+    pub fn reset(&mut self, one: ActorId, other: ActorId) {
         for socket in self.sockets(one) {
             if self.remote(socket) == other {
-                self.sever(socket, Some(Ending::Broken));
-                self.sever(socket.other(), Some(Ending::Broken));
+                self.sever(socket, Some(CloseReason::Broken));
+                self.sever(socket.other(), Some(CloseReason::Broken));
             }
         }
     }
 
     /// When the path from one site to another is clear again, if it is stalled.
-    pub fn stall_ends(&self, from: Site, to: Site) -> Option<Time> {
+    pub fn stall_ends(&self, from: ActorId, to: ActorId) -> Option<TrueTime> {
         self.stalled_until.get(&(from, to)).copied().filter(|until| *until > self.now)
     }
 
-    pub fn is_broken(&self, socket: Socket) -> bool {
-        matches!(self.ends[socket.0].state, State::Ended(Ending::Broken | Ending::Refused))
+    pub fn is_broken(&self, socket: SocketId) -> bool {
+        matches!(
+            self.ends[socket.0].state,
+            SocketState::Ended(CloseReason::Broken | CloseReason::Refused)
+        )
     }
 
-    pub fn was_refused(&self, socket: Socket) -> bool {
-        self.ends[socket.0].state == State::Ended(Ending::Refused)
+    pub fn was_refused(&self, socket: SocketId) -> bool {
+        self.ends[socket.0].state == SocketState::Ended(CloseReason::Refused)
     }
 
     /// Whether the process at the other end has gone, though this end may not know.
-    pub fn is_orphan(&self, socket: Socket) -> bool {
-        self.ends[socket.other().0].state == State::Closed
+    pub fn is_orphan(&self, socket: SocketId) -> bool {
+        self.ends[socket.other().0].state == SocketState::Closed
     }
 
-    fn connect(&mut self, socket: Socket, port: Port, give_up: Time) {
-        if self.ends[socket.0].state != State::Connecting {
+    fn connect(&mut self, socket: SocketId, port: PortKind, give_up: TrueTime) {
+        if self.ends[socket.0].state != SocketState::Connecting {
             return self.release(socket.other());
         }
         let (from, to) = (self.ends[socket.0].actor, self.remote(socket));
-        let unheard = self.machine_state(to) == Power::PoweredOff
+        let unheard = self.machine_state(to) == MachineState::PoweredOff
             || self.stall_ends(from, to).or(self.stall_ends(to, from)).is_some();
         if unheard && self.now < give_up {
             return self
                 .events
-                .add(self.now + RETRANSMIT, Event::Connect { socket, port, give_up });
+                .add(self.now + RETRANSMIT_DELAY, NetworkEvent::Connect { socket, port, give_up });
         }
-        if unheard || self.machine_state(to) == Power::Stopped {
-            let ending = if unheard { Ending::Broken } else { Ending::Refused };
-            self.ends[socket.0].state = State::Ended(ending);
+        if unheard || self.machine_state(to) == MachineState::Stopped {
+            let ending = if unheard { CloseReason::Broken } else { CloseReason::Refused };
+            self.ends[socket.0].state = SocketState::Ended(ending);
             self.release(socket.other());
         } else {
-            self.ends[socket.0].state = State::Open;
-            self.ends[socket.other().0].state = State::Open;
+            self.ends[socket.0].state = SocketState::Open;
+            self.ends[socket.other().0].state = SocketState::Open;
             self.notify(to, Readiness::Accepted(socket.other(), port));
         }
         self.stir(socket);
     }
 
-    fn start_carrying(&mut self, to: Socket) {
+    fn start_carrying(&mut self, to: SocketId) {
         if !std::mem::replace(&mut self.ends[to.0].carrying, true) {
             let due = self.now + self.latency();
-            self.events.add(due, Event::Deliver { to });
+            self.events.add(due, NetworkEvent::Deliver { to });
         }
     }
 
-    fn carry(&mut self, to: Socket) {
+    fn carry(&mut self, to: SocketId) {
         let actor = self.ends[to.0].actor;
         if let Some(until) = self.stall_ends(self.remote(to), actor) {
             let due = until + self.latency();
-            return self.events.add(due, Event::Deliver { to });
+            return self.events.add(due, NetworkEvent::Deliver { to });
         }
-        let sender_waits = self.ends[to.other().0].state != State::Closed;
-        if sender_waits && self.machine_state(actor) == Power::PoweredOff {
-            return self.events.add(self.now + RETRANSMIT, Event::Deliver { to });
+        let sender_waits = self.ends[to.other().0].state != SocketState::Closed;
+        if sender_waits && self.machine_state(actor) == MachineState::PoweredOff {
+            return self.events.add(self.now + RETRANSMIT_DELAY, NetworkEvent::Deliver { to });
         }
         self.ends[to.0].carrying = false;
         match self.ends[to.0].state {
-            State::Open => self.deliver(to),
-            State::Closed if sender_waits => self.sever(to.other(), Some(Ending::Broken)),
+            SocketState::Open => self.deliver(to),
+            SocketState::Closed if sender_waits => {
+                self.sever(to.other(), Some(CloseReason::Broken))
+            }
             _ => {}
         }
     }
 
-    fn deliver(&mut self, to: Socket) {
+    fn deliver(&mut self, to: SocketId) {
         let end = &mut self.ends[to.0];
         end.arrived = if self.rng.chance(self.wiring.fragmentation) {
             self.rng.between(end.arrived, end.input.len())
@@ -329,37 +339,39 @@ impl Network {
         if end.arrived < end.input.len() {
             self.start_carrying(to);
         } else if let Some(ending) = end.coming {
-            end.state = State::Ended(ending);
+            end.state = SocketState::Ended(ending);
         }
         self.stir(to);
     }
 
     /// Loses some of what is on its way to a socket. The socket then learns of `ending`, if any.
-    fn sever(&mut self, to: Socket, ending: Option<Ending>) {
+    fn sever(&mut self, to: SocketId, ending: Option<CloseReason>) {
         let end = &mut self.ends[to.0];
-        if end.state == State::Ended(Ending::Finished) && ending == Some(Ending::Broken) {
-            end.state = State::Ended(Ending::Broken);
+        if end.state == SocketState::Ended(CloseReason::Finished)
+            && ending == Some(CloseReason::Broken)
+        {
+            end.state = SocketState::Ended(CloseReason::Broken);
             return self.stir(to);
         }
-        if end.state == State::Open {
+        if end.state == SocketState::Open {
             end.input.truncate(self.rng.between(end.arrived, end.input.len()));
             end.coming = ending.or(end.coming);
             self.start_carrying(to);
         }
     }
 
-    fn release(&mut self, socket: Socket) {
+    fn release(&mut self, socket: SocketId) {
         let end = &mut self.ends[socket.0];
-        (end.state, end.input, end.arrived) = (State::Closed, VecDeque::new(), 0);
+        (end.state, end.input, end.arrived) = (SocketState::Closed, VecDeque::new(), 0);
     }
 
-    fn stir(&mut self, socket: Socket) {
-        if self.ends[socket.0].state != State::Closed {
+    fn stir(&mut self, socket: SocketId) {
+        if self.ends[socket.0].state != SocketState::Closed {
             self.notify(self.ends[socket.0].actor, Readiness::Ready(socket));
         }
     }
 
-    fn notify(&mut self, actor: Site, readiness: Readiness) {
+    fn notify(&mut self, actor: ActorId, readiness: Readiness) {
         let ready = &mut self.machine(actor).ready;
         if !ready.contains(&readiness) {
             ready.push(readiness);
@@ -368,20 +380,20 @@ impl Network {
     }
 
     /// The sockets that the process at `actor` has, or has yet to accept.
-    fn sockets(&self, actor: Site) -> Vec<Socket> {
-        let held = |socket: &Socket| match self.ends[socket.0].state {
-            State::Closed => false,
-            State::Connecting => socket.0.is_multiple_of(2),
+    fn sockets(&self, actor: ActorId) -> Vec<SocketId> {
+        let held = |socket: &SocketId| match self.ends[socket.0].state {
+            SocketState::Closed => false,
+            SocketState::Connecting => socket.0.is_multiple_of(2),
             _ => true,
         };
         (0..self.ends.len())
             .filter(|&i| self.ends[i].actor == actor)
-            .map(Socket)
+            .map(SocketId)
             .filter(held)
             .collect()
     }
 
-    fn machine(&mut self, actor: Site) -> &mut Machine {
+    fn machine(&mut self, actor: ActorId) -> &mut Machine {
         self.machines.entry(actor).or_default()
     }
 

@@ -1,23 +1,23 @@
 //! Bugs that seeds have found, as short scripts. A seed would stop showing its bug at the next
 //! change to anything.
 
-use cluster::{Code, LaneId, StripeId};
-use controller::Order;
+use cluster::{ErasureCode, LaneId, StripeId};
+use controller::AdminRequest;
 
-use crate::checks::{Fate, Op};
-use crate::clients::{Key, Kind, Pace};
-use crate::dice::Dice;
+use crate::checks::{CallOutcome, Op};
+use crate::clients::{KeyKind, KeyUnderTest, LoadLevel};
+use crate::dice::SimRng;
 use crate::faults::Fault;
-use crate::network::Power;
-use crate::scenario::{Layout, Scenario};
-use crate::site::{Seat, Site};
+use crate::network::MachineState;
+use crate::scenario::{ClusterLayout, Scenario};
+use crate::site::{ActorId, NodeAddress};
 use crate::time::millis;
 use crate::world::World;
 
 /// One 2+2 stripe with keys in it, on so many nodes.
 fn cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
-    let mut rng = Dice::new(0);
-    let layout = Layout::of_one_stripe(Code { k: 2, m: 2 }, nodes);
+    let mut rng = SimRng::new(0);
+    let layout = ClusterLayout::of_one_stripe(ErasureCode { k: 2, m: 2 }, nodes);
     let plain =
         Scenario { keys: 20, memory_bytes: None, merciless: true, ..Scenario::new(&mut rng) };
     let mut scenario = Scenario { layout, confirm_reads: false, ..plain };
@@ -29,10 +29,10 @@ fn cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
 }
 
 impl World {
-    fn holder(&self, place: u8) -> Site {
+    fn holder(&self, place: u8) -> ActorId {
         let map = self.map();
         let holder = map.stripes[0].places[usize::from(place)].expect("it is not vacant");
-        Site::Node(Seat::of(holder.node, &map))
+        ActorId::Node(NodeAddress::of(holder.node, &map))
     }
 
     fn wait(&mut self, ms: u64) {
@@ -41,13 +41,13 @@ impl World {
 
     fn kill(&mut self, places: &[u8]) {
         for actor in places.iter().map(|&place| self.holder(place)).collect::<Vec<_>>() {
-            self.inject(Fault::End(actor, Power::Stopped));
+            self.inject(Fault::End(actor, MachineState::Stopped));
         }
     }
 }
 
 /// Kills all but `survivors` holders of a 4+2 stripe, and gives the answers to reads of the first lane.
-fn reads_of_a_halted_stripe(survivors: u8) -> Vec<Fate> {
+fn reads_of_a_halted_stripe(survivors: u8) -> Vec<CallOutcome> {
     let adjust = |it: &mut Scenario| (it.confirm_reads, it.layout.code.k) = (true, 4);
     let mut world = cluster(8, adjust);
     world.kill(&Vec::from_iter(survivors..6));
@@ -55,23 +55,24 @@ fn reads_of_a_halted_stripe(survivors: u8) -> Vec<Fate> {
     assert!(world.map().stripes[0].halted);
     world.audit().unwrap();
     let map = world.map();
-    let is_first = |key: &&Key| map.lane_of(key.slot).place == 0 && key.kind != Kind::Session;
-    let reads =
-        |key: &Key| key.calls.iter().rfind(|call| call.op == Op::Get).unwrap().outcome.clone();
+    let is_first =
+        |key: &&KeyUnderTest| map.lane_of(key.slot).place == 0 && key.kind != KeyKind::Session;
+    let reads = |key: &KeyUnderTest| {
+        key.calls.iter().rfind(|call| call.op == Op::Get).unwrap().outcome.clone()
+    };
     world.workload.keys.iter().filter(is_first).map(reads).collect()
 }
 
 #[test]
 fn a_halted_stripe_is_read_though_every_read_is_confirmed() {
     let reads = reads_of_a_halted_stripe(3);
-    assert!(!reads.is_empty() && reads.iter().all(|it| matches!(it, Fate::Answered(..))));
+    assert!(!reads.is_empty() && reads.iter().all(|it| matches!(it, CallOutcome::Answered(..))));
 }
 
 #[test]
 fn an_owner_with_fewer_than_m_living_mates_refuses_reads() {
     let reads = reads_of_a_halted_stripe(2);
-    let is_refused =
-        |it: &Fate| matches!(it, Fate::Refused(error) if error.starts_with("CLUSTERDOWN"));
+    let is_refused = |it: &CallOutcome| matches!(it, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN"));
     assert!(!reads.is_empty() && reads.iter().all(is_refused));
 }
 
@@ -86,8 +87,8 @@ fn a_scrub_ends_though_no_parity_is_left() {
 #[test]
 fn the_slow_scrub_does_not_starve_a_slow_rebuild() {
     let mut world = cluster(5, |scenario| scenario.layout.code.m = 3);
-    world.inject(Fault::Start(Site::Node(Seat(5))));
-    world.inject(Fault::AdminRequest(Order::SetRepairRate { bytes_per_s: 1000 }));
+    world.inject(Fault::Start(ActorId::Node(NodeAddress(5))));
+    world.inject(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s: 1000 }));
     world.wait(500);
     world.kill(&[2]);
     world.wait(30_000);
@@ -98,10 +99,11 @@ fn the_slow_scrub_does_not_starve_a_slow_rebuild() {
 /// it, and they are cut off for three seconds.
 fn forked(m: u8) -> World {
     let mut world = cluster(8, |scenario| (scenario.controllers, scenario.layout.code.m) = (1, m));
-    let (controller, backup) = (Site::Controller(0), world.map().version());
+    let (controller, backup) = (ActorId::Controller(0), world.map().version());
     let few = vec![world.holder(1), world.holder(2)];
-    let nodes = world.scenario.layout.initial_nodes().map(Site::Node);
-    let many: Vec<Site> = nodes.filter(|it| !few.contains(it) && *it != world.holder(0)).collect();
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let many: Vec<ActorId> =
+        nodes.filter(|it| !few.contains(it) && *it != world.holder(0)).collect();
     world.inject(Fault::Stall(few.clone(), many.clone(), millis(3000)));
     world.inject(Fault::Stall(vec![controller], many.clone(), millis(200)));
     many.iter().for_each(|&node| world.inject(Fault::Reset(node, controller)));
@@ -109,7 +111,7 @@ fn forked(m: u8) -> World {
     world.wait(200);
     assert!(!world.map().stripes[0].places[0].unwrap().whole);
 
-    world.inject(Fault::End(controller, Power::Stopped));
+    world.inject(Fault::End(controller, MachineState::Stopped));
     world.inject(Fault::RestoreStore(Some(backup)));
     world.inject(Fault::Stall(few, vec![controller], millis(2800)));
     world.inject(Fault::Start(controller));
@@ -145,15 +147,15 @@ fn timelines_merge_though_one_has_halted_with_an_owner_of_its_own() {
 fn assert_no_stale_read_after_a_restore(confirm_reads: bool) {
     let mut world = cluster(7, |it| (it.controllers, it.confirm_reads) = (2, confirm_reads));
     let (backup, owner) = (world.map().version(), world.holder(0));
-    let [informed, deceived] = [0, 1].map(Site::Controller);
-    let nodes = world.scenario.layout.initial_nodes().map(Site::Node);
-    let rest: Vec<Site> = nodes.filter(|it| *it != owner).chain([informed]).collect();
-    let sever = |world: &mut World, one: Site, others: &[Site]| {
+    let [informed, deceived] = [0, 1].map(ActorId::Controller);
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let rest: Vec<ActorId> = nodes.filter(|it| *it != owner).chain([informed]).collect();
+    let sever = |world: &mut World, one: ActorId, others: &[ActorId]| {
         world.inject(Fault::Stall(vec![one], others.to_vec(), millis(6000)));
         world.inject(Fault::Stall(others.to_vec(), vec![one], millis(6000)));
     };
     world.inject(Fault::FocusLoad(LaneId { stripe: StripeId(0), place: 0 }));
-    world.set_load_level(Pace::Steady);
+    world.set_load_level(LoadLevel::Steady);
     sever(&mut world, owner, &rest);
     world.wait(200);
     sever(&mut world, deceived, &rest);
@@ -161,7 +163,7 @@ fn assert_no_stale_read_after_a_restore(confirm_reads: bool) {
     world.wait(800);
     assert_ne!(world.holder(0), owner);
 
-    world.inject(Fault::End(informed, Power::Stopped));
+    world.inject(Fault::End(informed, MachineState::Stopped));
     world.inject(Fault::RestoreStore(Some(backup)));
     world.inject(Fault::LoadBurst(millis(4000)));
     world.wait(4500);

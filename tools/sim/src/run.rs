@@ -5,16 +5,16 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use probes::{Rare, Rule};
+use probes::{RarePath, Rule};
 
-use crate::checks::{Fate, Violation};
-use crate::dice::Dice;
+use crate::checks::{CallOutcome, Violation};
+use crate::dice::SimRng;
 use crate::scenario::Scenario;
 use crate::world::World;
 
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Report {
+pub struct SeedReport {
     /// The seed.
     pub seed: u64,
     /// The first promise that was broken, if any was.
@@ -27,27 +27,28 @@ pub struct Report {
     pub turns: u64,
     /// How many requests got an answer that was then checked.
     pub answers: u64,
-    /// The visits to each of [`Rare::ALL`].
-    pub reached: [u64; Rare::ALL.len()],
+    /// The visits to each of [`RarePath::ALL`].
+    pub reached: [u64; RarePath::ALL.len()],
 }
 
 /// Runs the cluster, the load and the faults of `seed`, with a planted bug or without.
-pub fn run(seed: u64, bug: Option<Rule>) -> Report {
+pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     probes::plant_bug(bug);
     probes::take_reached();
-    let mut rng = Dice::new(seed);
+    let mut rng = SimRng::new(seed);
     let mut world = World::new(Scenario::new(&mut rng.fork()), rng);
     let verdict =
         catch_panic(|| world.run_phases()).unwrap_or_else(|text| Err(Violation::Panic(text)));
     probes::plant_bug(None);
     let calls = world.workload.keys.iter().flat_map(|key| &key.calls);
-    Report {
+    SeedReport {
         seed,
         violation: verdict.err(),
         digest: world.network.digest(),
         simulated: world.network.now,
         turns: world.turns,
-        answers: calls.filter(|call| matches!(call.outcome, Fate::Answered(..))).count() as u64,
+        answers: calls.filter(|call| matches!(call.outcome, CallOutcome::Answered(..))).count()
+            as u64,
         reached: world.reached,
     }
 }

@@ -5,25 +5,25 @@
 
 use std::time::Duration;
 
-use cluster::{Code, Profile};
-use controller::Founding;
-use probes::Rare;
+use cluster::{ErasureCode, NodeProfile};
+use controller::BootstrapConfig;
+use probes::RarePath;
 
-use crate::dice::Dice;
-use crate::faults::{Plot, Trouble};
-use crate::network::Wiring;
-use crate::site::{Port, Seat, Site};
+use crate::dice::SimRng;
+use crate::faults::{FaultPattern, ScriptedScenario};
+use crate::network::NetworkProfile;
+use crate::site::{ActorId, NodeAddress, PortKind};
 use crate::time::millis;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    pub layout: Layout,
+    pub layout: ClusterLayout,
     pub controllers: usize,
     pub confirm_reads: bool,
     pub verify_reads: bool,
     /// The bound on each node's memory.
     pub memory_bytes: Option<u64>,
-    pub network: Wiring,
+    pub network: NetworkProfile,
     pub store_latency: Duration,
     /// Whether steady clocks run as fast and as slowly as leases allow.
     pub drift: bool,
@@ -32,22 +32,22 @@ pub struct Scenario {
     pub clients: usize,
     pub keys: usize,
     pub largest_value: usize,
-    pub storms: Vec<Storm>,
-    pub fault_patterns: Vec<Trouble>,
+    pub storms: Vec<FaultPhase>,
+    pub fault_patterns: Vec<FaultPattern>,
     /// The longest lull between troubles.
     pub fault_interval: Duration,
     /// How likely a change of holder is to draw trouble to its stripe.
     pub targeting: f64,
     /// Rare paths that draw trouble to the node that takes them.
-    pub triggers: Vec<Rare>,
+    pub triggers: Vec<RarePath>,
     /// Whether crashes go on when a stripe has no slack left.
     pub merciless: bool,
 }
 
 /// The machines, and the shape of the cluster on them.
 #[derive(Clone, Copy, Debug)]
-pub struct Layout {
-    pub code: Code,
+pub struct ClusterLayout {
+    pub code: ErasureCode,
     pub stripes: u16,
     pub pods: usize,
     pub pod_hosts: usize,
@@ -59,7 +59,7 @@ pub struct Layout {
 
 /// A time of trouble. A calm follows each, in which the cluster must mend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Storm {
+pub enum FaultPhase {
     /// Over before silence may cost a stripe its last slack.
     Brief(Duration),
     /// Outlasts every timeout.
@@ -67,42 +67,43 @@ pub enum Storm {
     /// Bits flip in one lane of each stripe, and up to m - 1 nodes crash.
     Decay,
     /// Only ever the first, when the cluster is still as it was formed.
-    Scripted(Plot),
+    Scripted(ScriptedScenario),
 }
 
 impl Scenario {
-    pub fn new(rng: &mut Dice) -> Self {
+    pub fn new(rng: &mut SimRng) -> Self {
         let mut scenario = Self::random(rng);
         if rng.chance(0.25) {
-            scenario.stage(rng.pick(Plot::ALL), rng);
+            scenario.stage(rng.pick(ScriptedScenario::ALL), rng);
         }
         scenario
     }
 
     /// Makes room for a plot: parities and spares to lose, and a network that lets it keep time.
-    fn stage(&mut self, scripted: Plot, rng: &mut Dice) {
-        let code = Code { k: rng.pick(&[2, 2, 3]), m: rng.pick(&[2, 2, 2, 3]) };
-        self.layout = Layout::of_one_stripe(code, code.width() + 3);
-        self.controllers = if scripted == Plot::LeaseWithoutStore { 2 } else { 1 };
+    fn stage(&mut self, scripted: ScriptedScenario, rng: &mut SimRng) {
+        let code = ErasureCode { k: rng.pick(&[2, 2, 3]), m: rng.pick(&[2, 2, 2, 3]) };
+        self.layout = ClusterLayout::of_one_stripe(code, code.width() + 3);
+        self.controllers = if scripted == ScriptedScenario::LeaseWithoutStore { 2 } else { 1 };
         self.network.latency = rng.millis(2, 4);
         self.store_latency = rng.micros(200, 2000);
         (self.keys, self.largest_value) = (rng.between(4, 8), rng.magnitude(8, 64));
-        self.storms[0] = Storm::Scripted(scripted);
+        self.storms[0] = FaultPhase::Scripted(scripted);
     }
 
-    fn random(rng: &mut Dice) -> Self {
-        let layout = Layout::new(rng);
-        let storms: Vec<Storm> = (0..rng.pick(&[1, 1, 2, 2, 3])).map(|_| Storm::new(rng)).collect();
+    fn random(rng: &mut SimRng) -> Self {
+        let layout = ClusterLayout::new(rng);
+        let storms: Vec<FaultPhase> =
+            (0..rng.pick(&[1, 1, 2, 2, 3])).map(|_| FaultPhase::new(rng)).collect();
         let share = rng.pick(&[0.15, 0.3, 0.6]);
-        let mut fault_patterns = rng.some(Trouble::ALL.iter().copied(), share);
-        fault_patterns.push(rng.pick(Trouble::EVICTING));
+        let mut fault_patterns = rng.some(FaultPattern::ALL.iter().copied(), share);
+        fault_patterns.push(rng.pick(FaultPattern::EVICTING));
         Self {
             layout,
             controllers: rng.pick(&[1, 1, 2, 3]),
             confirm_reads: rng.chance(0.15),
-            verify_reads: storms.contains(&Storm::Decay) || rng.chance(0.1),
+            verify_reads: storms.contains(&FaultPhase::Decay) || rng.chance(0.1),
             memory_bytes: rng.chance(0.12).then(|| rng.magnitude(16 << 10, 256 << 10) as u64),
-            network: Wiring {
+            network: NetworkProfile {
                 latency: rng.micros(100, 8000),
                 reaction: rng.micros(10, 1000),
                 buffer_bytes: rng.magnitude(1 << 10, 1 << 16),
@@ -118,21 +119,21 @@ impl Scenario {
             fault_patterns,
             fault_interval: rng.millis(150, 1500),
             targeting: rng.pick(&[0.0, 0.3, 0.6, 0.9]),
-            triggers: (0..rng.between(0, 3)).map(|_| rng.pick(Rare::ALL)).collect(),
+            triggers: (0..rng.between(0, 3)).map(|_| rng.pick(RarePath::ALL)).collect(),
             merciless: rng.chance(0.15),
         }
     }
 
-    pub fn bootstrap_config(&self, hash_key: u64) -> Founding {
-        let Layout { code, stripes, pod_hosts, .. } = self.layout;
+    pub fn bootstrap_config(&self, hash_key: u64) -> BootstrapConfig {
+        let ClusterLayout { code, stripes, pod_hosts, .. } = self.layout;
         let nodes = self.layout.initial_nodes().count();
-        Founding { code, nodes, stripes: Some(stripes), pod_hosts, hash_key }
+        BootstrapConfig { code, nodes, stripes: Some(stripes), pod_hosts, hash_key }
     }
 
-    pub fn profile(&self, node_address: Seat) -> Profile {
-        Profile {
-            client_address: Site::Node(node_address).address(Port::Client),
-            peer_address: Site::Node(node_address).address(Port::Peer),
+    pub fn profile(&self, node_address: NodeAddress) -> NodeProfile {
+        NodeProfile {
+            client_address: ActorId::Node(node_address).address(PortKind::Client),
+            peer_address: ActorId::Node(node_address).address(PortKind::Peer),
             host: format!("host{:02}", self.layout.host(node_address)),
             rack: self.layout.rack(node_address).map(|rack| format!("rack{rack:02}")),
             memory_bytes: self.memory_bytes,
@@ -140,15 +141,15 @@ impl Scenario {
     }
 }
 
-impl Layout {
-    fn new(rng: &mut Dice) -> Self {
+impl ClusterLayout {
+    fn new(rng: &mut SimRng) -> Self {
         let k = if rng.chance(0.9) { rng.pick(&[2, 2, 3, 3, 4]) } else { rng.between(5, 10) };
         let m = rng.pick(&[1, 2, 2, 2, 3]);
         let pod_hosts = k + m + rng.pick(&[0, 1, 1, 2, 2, 3, 4]);
         let pods = if pod_hosts <= 7 && rng.chance(0.12) { 2 } else { 1 };
         let hosts = pods * pod_hosts;
         Self {
-            code: Code { k: k as u8, m: m as u8 },
+            code: ErasureCode { k: k as u8, m: m as u8 },
             stripes: (pods * rng.pick(&[1, 1, 1, 2, 2, 3, 5])) as u16,
             pods,
             pod_hosts,
@@ -158,30 +159,30 @@ impl Layout {
         }
     }
 
-    pub fn of_one_stripe(code: Code, pod_hosts: usize) -> Self {
+    pub fn of_one_stripe(code: ErasureCode, pod_hosts: usize) -> Self {
         Self { code, stripes: 1, pods: 1, pod_hosts, nodes_per_host: 1, racks: None, late_hosts: 1 }
     }
 
     /// The seats whose nodes form the cluster.
-    pub fn initial_nodes(self) -> impl Iterator<Item = Seat> {
-        (0..self.pods * self.pod_hosts * self.nodes_per_host).map(Seat)
+    pub fn initial_nodes(self) -> impl Iterator<Item = NodeAddress> {
+        (0..self.pods * self.pod_hosts * self.nodes_per_host).map(NodeAddress)
     }
 
-    pub fn node_addresses(self) -> impl Iterator<Item = Seat> {
-        (0..(self.pods * self.pod_hosts + self.late_hosts) * self.nodes_per_host).map(Seat)
+    pub fn node_addresses(self) -> impl Iterator<Item = NodeAddress> {
+        (0..(self.pods * self.pod_hosts + self.late_hosts) * self.nodes_per_host).map(NodeAddress)
     }
 
-    pub fn host(self, node_address: Seat) -> usize {
+    pub fn host(self, node_address: NodeAddress) -> usize {
         node_address.0 / self.nodes_per_host
     }
 
-    pub fn rack(self, node_address: Seat) -> Option<usize> {
+    pub fn rack(self, node_address: NodeAddress) -> Option<usize> {
         self.racks.map(|racks| self.host(node_address) % racks)
     }
 }
 
-impl Storm {
-    fn new(rng: &mut Dice) -> Self {
+impl FaultPhase {
+    fn new(rng: &mut SimRng) -> Self {
         match rng.between(1, 20) {
             1 => Self::Long,
             2 | 3 => Self::Decay,

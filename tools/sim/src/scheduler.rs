@@ -2,25 +2,25 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::site::Site;
-use crate::time::{Agenda, Time};
+use crate::site::ActorId;
+use crate::time::{EventQueue, TrueTime};
 
 /// When each site runs next. A site that wants a later turn asks for it in each turn.
 #[derive(Default)]
 pub struct Scheduler {
-    agenda: Agenda<Site>,
-    sleepers: FxHashMap<Site, Sleeper>,
+    agenda: EventQueue<ActorId>,
+    sleepers: FxHashMap<ActorId, ScheduledActor>,
 }
 
 #[derive(Default)]
-struct Sleeper {
-    alarm: Option<Time>,
-    paused_until: Time,
+struct ScheduledActor {
+    alarm: Option<TrueTime>,
+    paused_until: TrueTime,
 }
 
 impl Scheduler {
     /// Gives `actor` a turn no later than `at`, or than the end of its pause.
-    pub fn wake(&mut self, actor: Site, at: Time) {
+    pub fn wake(&mut self, actor: ActorId, at: TrueTime) {
         let sleeper = self.sleepers.entry(actor).or_default();
         let at = at.max(sleeper.paused_until);
         if sleeper.alarm.is_none_or(|alarm| at < alarm) {
@@ -29,7 +29,7 @@ impl Scheduler {
         }
     }
 
-    pub fn pause(&mut self, actor: Site, until: Time) {
+    pub fn pause(&mut self, actor: ActorId, until: TrueTime) {
         let sleeper = self.sleepers.entry(actor).or_default();
         sleeper.paused_until = sleeper.paused_until.max(until);
         sleeper.alarm = None;
@@ -37,12 +37,12 @@ impl Scheduler {
     }
 
     /// Forgets the alarm and the pause of a process that has ended.
-    pub fn forget(&mut self, actor: Site) {
+    pub fn forget(&mut self, actor: ActorId) {
         self.sleepers.remove(&actor);
     }
 
     /// The next turn, if it is due by `limit`.
-    pub fn take_due(&mut self, limit: Time) -> Option<(Time, Site)> {
+    pub fn take_due(&mut self, limit: TrueTime) -> Option<(TrueTime, ActorId)> {
         loop {
             let (due, actor) = self.agenda.take_due(limit)?;
             let Some(sleeper) = self.sleepers.get_mut(&actor) else { continue };

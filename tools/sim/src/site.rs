@@ -2,16 +2,16 @@
 
 use std::fmt;
 
-use cluster::{Map, NodeId};
+use cluster::{ClusterMap, NodeId};
 
 /// The place of one node: an address, on a host. Each process that starts there is a new node.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Seat(pub usize);
+pub struct NodeAddress(pub usize);
 
 /// Anything that takes turns.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Site {
-    Node(Seat),
+pub enum ActorId {
+    Node(NodeAddress),
     Controller(usize),
     Client(usize),
     Store,
@@ -20,26 +20,28 @@ pub enum Site {
 
 /// Which of a site's listening sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Port {
+pub enum PortKind {
     Client = 7000,
     Peer = 17000,
     Control = 7100,
 }
 
-impl Site {
-    pub fn address(self, port: Port) -> String {
+impl ActorId {
+    pub fn address(self, port: PortKind) -> String {
         format!("{self:?}:{}", port as u16)
     }
 
     /// The reverse of [`Self::address`].
-    pub fn at(address: &str) -> (Self, Port) {
+    pub fn at(address: &str) -> (Self, PortKind) {
         let parse = || {
             let (name, port) = address.split_once(':')?;
-            let ports = [Port::Client, Port::Peer, Port::Control];
+            let ports = [PortKind::Client, PortKind::Peer, PortKind::Control];
             let port = ports.into_iter().find(|known| port.parse() == Ok(*known as u16))?;
             let actor = match port {
-                Port::Control => Self::Controller(name.strip_prefix("controller")?.parse().ok()?),
-                _ => Self::Node(Seat(name.strip_prefix("node")?.parse().ok()?)),
+                PortKind::Control => {
+                    Self::Controller(name.strip_prefix("controller")?.parse().ok()?)
+                }
+                _ => Self::Node(NodeAddress(name.strip_prefix("node")?.parse().ok()?)),
             };
             Some((actor, port))
         };
@@ -47,28 +49,28 @@ impl Site {
     }
 }
 
-impl Seat {
+impl NodeAddress {
     /// Where a member of `map` runs, or ran.
-    pub fn of(node: NodeId, map: &Map) -> Self {
+    pub fn of(node: NodeId, map: &ClusterMap) -> Self {
         Self::at(&map.members[&node].profile.client_address)
     }
 
     /// The seat that has this client or peer address.
     pub fn at(address: &str) -> Self {
-        match Site::at(address) {
-            (Site::Node(node_address), _) => node_address,
+        match ActorId::at(address) {
+            (ActorId::Node(node_address), _) => node_address,
             _ => panic!("{address:?} is no node's address"),
         }
     }
 }
 
-impl fmt::Debug for Seat {
+impl fmt::Debug for NodeAddress {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "node{}", self.0)
     }
 }
 
-impl fmt::Debug for Site {
+impl fmt::Debug for ActorId {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Node(node_address) => node_address.fmt(out),

@@ -1,24 +1,24 @@
 //! A connection with buffers, for those who need no backpressure.
 
-use crate::network::{Network, Socket};
+use crate::network::{SimNetwork, SocketId};
 
-pub struct Stream {
-    pub socket: Socket,
+pub struct BufferedSocket {
+    pub socket: SocketId,
     pub input: Vec<u8>,
     pub output: Vec<u8>,
 }
 
-impl Stream {
-    pub fn new(socket: Socket) -> Self {
+impl BufferedSocket {
+    pub fn new(socket: SocketId) -> Self {
         Self { socket, input: Vec::new(), output: Vec::new() }
     }
 
     /// Takes in what has arrived, and tells whether more may come.
-    pub fn fill(&mut self, network: &mut Network) -> bool {
+    pub fn fill(&mut self, network: &mut SimNetwork) -> bool {
         network.read(self.socket, &mut self.input).is_none()
     }
 
-    pub fn flush(&mut self, network: &mut Network) {
+    pub fn flush(&mut self, network: &mut SimNetwork) {
         if !self.output.is_empty() {
             let sent = network.write(self.socket, &self.output);
             self.output.drain(..sent);

@@ -7,14 +7,14 @@ use std::thread;
 
 use probes::Rule;
 
-use crate::{Report, run};
+use crate::{SeedReport, run};
 
 /// Runs `seeds` and shows each report to `visit`, in about their order, until it breaks off.
 pub fn sweep<T>(
     seeds: Range<u64>,
     bug: Option<Rule>,
     threads: usize,
-    visit: impl FnMut(Report) -> ControlFlow<T>,
+    visit: impl FnMut(SeedReport) -> ControlFlow<T>,
 ) -> Option<T> {
     let next = AtomicU64::new(seeds.start);
     let (sender, reports) = mpsc::sync_channel(threads);

@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use cluster::{Instant, Now};
+use cluster::{ClockReading, MonoTime};
 
 /// True time, from the start of the run. No process can read it.
-pub type Time = Duration;
+pub type TrueTime = Duration;
 
 /// The true Unix time at which every run starts.
 const START: Duration = Duration::from_secs(1_800_000_000);
@@ -17,26 +17,26 @@ pub const fn millis(count: u64) -> Duration {
 }
 
 /// What a perfect wall clock shows at `time`.
-pub fn unix_ms(time: Time) -> u128 {
+pub fn unix_ms(time: TrueTime) -> u128 {
     (START + time).as_millis()
 }
 
 /// Things to come. Those due at once keep the order in which they were added.
-pub struct Agenda<T> {
-    order: BinaryHeap<Reverse<(Time, u64, usize)>>,
+pub struct EventQueue<T> {
+    order: BinaryHeap<Reverse<(TrueTime, u64, usize)>>,
     things: Vec<Option<T>>,
     vacant: Vec<usize>,
     added: u64,
 }
 
-impl<T> Default for Agenda<T> {
+impl<T> Default for EventQueue<T> {
     fn default() -> Self {
         Self { order: BinaryHeap::new(), things: Vec::new(), vacant: Vec::new(), added: 0 }
     }
 }
 
-impl<T> Agenda<T> {
-    pub fn add(&mut self, due: Time, thing: T) {
+impl<T> EventQueue<T> {
+    pub fn add(&mut self, due: TrueTime, thing: T) {
         let place = self.vacant.pop().unwrap_or_else(|| {
             self.things.push(None);
             self.things.len() - 1
@@ -46,12 +46,12 @@ impl<T> Agenda<T> {
         self.order.push(Reverse((due, self.added, place)));
     }
 
-    pub fn next_due(&self) -> Option<Time> {
+    pub fn next_due(&self) -> Option<TrueTime> {
         self.order.peek().map(|Reverse((due, ..))| *due)
     }
 
     /// The first thing, if it is due by `limit`.
-    pub fn take_due(&mut self, limit: Time) -> Option<(Time, T)> {
+    pub fn take_due(&mut self, limit: TrueTime) -> Option<(TrueTime, T)> {
         self.next_due().filter(|due| *due <= limit)?;
         let Reverse((due, _, place)) = self.order.pop()?;
         self.vacant.push(place);
@@ -61,7 +61,7 @@ impl<T> Agenda<T> {
 
 /// One machine's two clocks.
 #[derive(Clone, Copy, Debug)]
-pub struct Clock {
+pub struct MachineClock {
     /// What the steady clock shows when the run starts.
     pub origin_us: u64,
     /// How far it moves in a true millisecond.
@@ -70,21 +70,21 @@ pub struct Clock {
     pub skew_us: i64,
 }
 
-impl Clock {
+impl MachineClock {
     /// The fastest rate is a sixth above the slowest, which is all that leases allow.
     pub const SLOWEST: u64 = 924;
     pub const FASTEST: u64 = 1078;
 
-    pub fn read(self, time: Time) -> Now {
+    pub fn read(self, time: TrueTime) -> ClockReading {
         let true_us = time.as_micros() as u64;
-        Now {
-            instant: Instant(self.origin_us + true_us * self.us_per_ms / 1000),
+        ClockReading {
+            instant: MonoTime(self.origin_us + true_us * self.us_per_ms / 1000),
             unix_us: (START.as_micros() as u64 + true_us).strict_add_signed(self.skew_us),
         }
     }
 
     /// The true time at which the steady clock reaches `instant`.
-    pub fn reaches(self, instant: Instant) -> Time {
+    pub fn reaches(self, instant: MonoTime) -> TrueTime {
         let ahead_us = instant.0.saturating_sub(self.origin_us);
         Duration::from_micros(ahead_us.saturating_mul(1000).div_ceil(self.us_per_ms))
     }

@@ -3,16 +3,16 @@
 use std::cell::Cell;
 use std::fmt::{self, Write};
 
-use cluster::{Holder, Map, Stripe};
+use cluster::{ClusterMap, Holder, Stripe};
 use tracing::{Level, info};
 use tracing_subscriber::fmt::format::Writer;
 
-use crate::process::Commit;
-use crate::site::{Seat, Site};
-use crate::time::Time;
+use crate::process::CommittedSwap;
+use crate::site::{ActorId, NodeAddress};
+use crate::time::TrueTime;
 
 thread_local! {
-    static SPEAKER: Cell<(Time, Option<Site>)> = const { Cell::new((Time::ZERO, None)) };
+    static SPEAKER: Cell<(TrueTime, Option<ActorId>)> = const { Cell::new((TrueTime::ZERO, None)) };
 }
 
 /// Prints what is logged at `level` or above while `run` runs on this thread.
@@ -29,12 +29,12 @@ pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
 }
 
 /// Puts this time and name on the lines that follow.
-pub fn enter(time: Time, actor: Option<Site>) {
+pub fn enter(time: TrueTime, actor: Option<ActorId>) {
     SPEAKER.set((time, actor));
 }
 
 /// Tells what a swap changed.
-pub fn commit(Commit { before, after }: &Commit) {
+pub fn commit(CommittedSwap { before, after }: &CommittedSwap) {
     if !tracing::enabled!(Level::INFO) {
         return;
     }
@@ -43,7 +43,7 @@ pub fn commit(Commit { before, after }: &Commit) {
     for (id, member) in &after.members {
         if before.as_ref().and_then(|map| map.members.get(id)) != Some(member) {
             let draining = if member.draining { ", draining" } else { "" };
-            let (node_address, pod) = (Seat::of(*id, after), member.pod);
+            let (node_address, pod) = (NodeAddress::of(*id, after), member.pod);
             info!("  {node_address:?} ({id}, pod {pod}) is {:?}{draining}", member.state);
         }
     }
@@ -55,12 +55,12 @@ pub fn commit(Commit { before, after }: &Commit) {
 }
 
 /// The holders by place: `?` marks one that is not whole, `~` a stand-in, and `*` a new tenure.
-fn describe(stripe: &Stripe, map: &Map) -> String {
+fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     let name = |holder: Holder| {
         let new = holder.incarnation == map.version();
         let marks = [(!holder.whole, '?'), (holder.stand_in, '~'), (new, '*')];
         let marks: String = marks.iter().filter(|(on, _)| *on).map(|(_, mark)| mark).collect();
-        format!("{:?}{marks}", Seat::of(holder.node, map))
+        format!("{:?}{marks}", NodeAddress::of(holder.node, map))
     };
     let mut text = String::new();
     for (place, holder) in stripe.places.iter().enumerate() {

@@ -4,80 +4,82 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::Map;
-use controller::{Order, Ticket};
-use probes::Rare;
+use cluster::ClusterMap;
+use controller::{AdminRequest, AdminRequestId};
+use probes::RarePath;
 
-use crate::checks::{Ledger, Violation, check_spread};
-use crate::clients::{Client, Pace, Temper, Workload};
-use crate::dice::Dice;
+use crate::checks::{LossOracle, Violation, check_spread};
+use crate::clients::{ClientBehaviour, LoadLevel, SimClient, Workload};
+use crate::dice::SimRng;
 use crate::faults::Nemesis;
-use crate::fleet::Fleet;
-use crate::network::{Network, Power};
-use crate::process::{Commit, Store};
+use crate::fleet::ProcessTable;
+use crate::network::{MachineState, SimNetwork};
+use crate::process::{CommittedSwap, SimStore};
 use crate::scenario::Scenario;
-use crate::site::{Seat, Site};
-use crate::time::{Time, millis};
+use crate::site::{ActorId, NodeAddress};
+use crate::time::{TrueTime, millis};
 use crate::trace;
 
 /// No sound run comes near this many turns.
-const MOST_TURNS: u64 = 5_000_000;
+const MAX_TURNS: u64 = 5_000_000;
 
 /// Checksums would quietly mend a page that the protocol had garbled. Only a flip may lead here.
-const SIGNS_OF_DAMAGE: [Rare; 3] =
-    [Rare::DecodedPageCorrupt, Rare::DataPageDamaged, Rare::ParityPageCorrected];
+const SIGNS_OF_DAMAGE: [RarePath; 3] =
+    [RarePath::DecodedPageCorrupt, RarePath::DataPageDamaged, RarePath::ParityPageCorrected];
 
 pub struct World {
     pub scenario: Rc<Scenario>,
-    pub rng: Dice,
-    pub network: Network,
-    pub processes: Fleet,
-    pub store: Store,
+    pub rng: SimRng,
+    pub network: SimNetwork,
+    pub processes: ProcessTable,
+    pub store: SimStore,
     /// The last is the auditor.
-    pub clients: Vec<Client>,
+    pub clients: Vec<SimClient>,
     pub workload: Workload,
     pub nemesis: Nemesis,
-    pub loss_oracle: Ledger,
+    pub loss_oracle: LossOracle,
     /// Whether any bit has been flipped.
     pub flipped: bool,
     pub turns: u64,
-    pub reached: [u64; Rare::ALL.len()],
+    pub reached: [u64; RarePath::ALL.len()],
 }
 
 impl World {
-    pub fn new(scenario: Scenario, mut rng: Dice) -> Self {
+    pub fn new(scenario: Scenario, mut rng: SimRng) -> Self {
         let scenario = Rc::new(scenario);
-        let behaviours = (0..scenario.clients).map(|index| Temper::new(index, &mut rng));
-        let behaviours: Vec<Temper> = behaviours.chain([Temper::AUDITOR]).collect();
-        let client = |(index, behaviour)| Client::new(Site::Client(index), behaviour, rng.fork());
+        let behaviours = (0..scenario.clients).map(|index| ClientBehaviour::new(index, &mut rng));
+        let behaviours: Vec<ClientBehaviour> =
+            behaviours.chain([ClientBehaviour::AUDITOR]).collect();
+        let client =
+            |(index, behaviour)| SimClient::new(ActorId::Client(index), behaviour, rng.fork());
         Self {
             clients: behaviours.into_iter().enumerate().map(client).collect(),
-            network: Network::new(scenario.network, rng.fork()),
-            processes: Fleet::new(scenario.clone(), rng.fork()),
-            store: Store::new(scenario.store_latency, rng.fork()),
+            network: SimNetwork::new(scenario.network, rng.fork()),
+            processes: ProcessTable::new(scenario.clone(), rng.fork()),
+            store: SimStore::new(scenario.store_latency, rng.fork()),
             workload: Workload::new(&scenario, rng.fork()),
             nemesis: Nemesis::new(scenario.clone(), rng.fork()),
-            loss_oracle: Ledger::default(),
+            loss_oracle: LossOracle::default(),
             flipped: false,
             turns: 0,
-            reached: [0; Rare::ALL.len()],
+            reached: [0; RarePath::ALL.len()],
             scenario,
             rng,
         }
     }
 
     /// The newest map.
-    pub fn map(&self) -> Arc<Map> {
+    pub fn map(&self) -> Arc<ClusterMap> {
         self.loss_oracle.map.clone().expect("the cluster has formed")
     }
 
-    pub fn set_load_level(&mut self, pace: Pace) {
+    pub fn set_load_level(&mut self, pace: LoadLevel) {
         self.workload.load_level = pace;
         self.clients.iter_mut().for_each(|client| client.wake(&mut self.network));
     }
 
     /// Gives an order to any controller that runs.
-    pub fn admin_request(&mut self, order: Order) -> Option<(usize, Ticket)> {
+    pub fn admin_request(&mut self, order: AdminRequest) -> Option<(usize, AdminRequestId)> {
         let index = self.rng.any(self.processes.controllers.keys().copied())?;
         Some((
             index,
@@ -85,13 +87,13 @@ impl World {
         ))
     }
 
-    pub fn run_until(&mut self, time: Time) -> Result<(), Violation> {
+    pub fn run_until(&mut self, time: TrueTime) -> Result<(), Violation> {
         self.wake_nemesis();
         while let Some(actor) = self.network.next_turn(time.max(self.network.now)) {
             trace::enter(self.network.now, Some(actor));
             self.turn(actor)?;
             self.turns += 1;
-            if self.turns > MOST_TURNS {
+            if self.turns > MAX_TURNS {
                 return Err(Violation::Stuck(format!("{actor:?} is still spinning")));
             }
         }
@@ -116,24 +118,24 @@ impl World {
         }
     }
 
-    fn turn(&mut self, actor: Site) -> Result<(), Violation> {
+    fn turn(&mut self, actor: ActorId) -> Result<(), Violation> {
         match actor {
-            Site::Node(node_address) => self.node_turn(node_address)?,
-            Site::Controller(index) => {
+            ActorId::Node(node_address) => self.node_turn(node_address)?,
+            ActorId::Controller(index) => {
                 if let Some(process) = self.processes.controllers.get_mut(&index) {
                     process.turn(&mut self.network, &mut self.store);
                 }
             }
-            Site::Client(index) => {
+            ActorId::Client(index) => {
                 let map = self.loss_oracle.map.as_ref().expect("clients start once there is a map");
                 self.clients[index].turn(&mut self.network, &mut self.workload, map)?;
             }
-            Site::Store => {
+            ActorId::Store => {
                 for commit in self.store.turn(&mut self.network) {
                     self.handle_commit(&commit)?;
                 }
             }
-            Site::Nemesis => {
+            ActorId::Nemesis => {
                 while let Some(fault) = self.nemesis.poll_fault(&self.map(), self.network.now) {
                     self.inject(fault);
                 }
@@ -143,7 +145,7 @@ impl World {
         self.count_rare_paths(actor)
     }
 
-    fn node_turn(&mut self, node_address: Seat) -> Result<(), Violation> {
+    fn node_turn(&mut self, node_address: NodeAddress) -> Result<(), Violation> {
         let Some(process) = self.processes.nodes.get_mut(&node_address) else { return Ok(()) };
         process.turn(&mut self.network);
         self.loss_oracle.follow(node_address, &process.node)?;
@@ -152,12 +154,12 @@ impl World {
             return Err(Violation::Stuck(format!("{node_address:?} was turned away: {reason}")));
         }
         // It is on a timeline that the store has lost. Its process ends, and is started again.
-        self.processes.end(Site::Node(node_address), Power::Stopped, &mut self.network);
-        self.processes.start(Site::Node(node_address), &mut self.network);
+        self.processes.end(ActorId::Node(node_address), MachineState::Stopped, &mut self.network);
+        self.processes.start(ActorId::Node(node_address), &mut self.network);
         Ok(())
     }
 
-    fn handle_commit(&mut self, commit: &Commit) -> Result<(), Violation> {
+    fn handle_commit(&mut self, commit: &CommittedSwap) -> Result<(), Violation> {
         trace::commit(commit);
         let now = self.network.now;
         check_spread(&commit.after)?;
@@ -173,7 +175,9 @@ impl World {
         if let Some(before) = &commit.before {
             let moved = |lane: &_| before.owner(*lane).node != commit.after.owner(*lane).node;
             for lane in before.slots.iter().map(|range| range.lane).filter(moved) {
-                self.workload.former_owners.insert(lane, Seat::of(before.owner(lane).node, before));
+                self.workload
+                    .former_owners
+                    .insert(lane, NodeAddress::of(before.owner(lane).node, before));
             }
             self.nemesis.handle_change(before, &commit.after, now);
             self.wake_nemesis();
@@ -181,8 +185,8 @@ impl World {
         Ok(())
     }
 
-    fn count_rare_paths(&mut self, actor: Site) -> Result<(), Violation> {
-        for (&path, visits) in Rare::ALL.iter().zip(probes::take_reached()) {
+    fn count_rare_paths(&mut self, actor: ActorId) -> Result<(), Violation> {
+        for (&path, visits) in RarePath::ALL.iter().zip(probes::take_reached()) {
             if visits == 0 {
                 continue;
             }
@@ -191,7 +195,7 @@ impl World {
             if SIGNS_OF_DAMAGE.contains(&path) && !self.flipped {
                 return Err(Violation::Damaged(format!("{} at {actor:?}", path.name())));
             }
-            if let Site::Node(node_address) = actor {
+            if let ActorId::Node(node_address) = actor {
                 self.nemesis.handle_rare(path, node_address, self.network.now);
                 self.wake_nemesis();
             }
@@ -201,7 +205,7 @@ impl World {
 
     fn wake_nemesis(&mut self) {
         if let Some(due) = self.nemesis.deadline() {
-            self.network.scheduler.wake(Site::Nemesis, due);
+            self.network.scheduler.wake(ActorId::Nemesis, due);
         }
     }
 }

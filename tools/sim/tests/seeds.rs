@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use probes::{Rare, Rule};
+use probes::{RarePath, Rule};
 use stripewell_sim::{run, sweep};
 
-const SHARE: u64 = 1000;
+const SEED_COUNT: u64 = 1000;
 /// A search that finds nothing in this many seeds has failed.
-const SEARCH: u64 = 20_000;
+const MAX_SEARCH_SEEDS: u64 = 20_000;
 
 /// Seeds that once caught the shyer bugs. A change to the code may move them, which only costs
 /// time: the test prints the new ones.
@@ -30,15 +30,15 @@ fn threads() -> usize {
 
 #[test]
 fn seeds_pass_and_reach_every_rare_path() {
-    let mut unreached = BTreeSet::from_iter(Rare::ALL);
+    let mut unreached = BTreeSet::from_iter(RarePath::ALL);
     let mut passed = 0;
-    let failure = sweep(0..SEARCH, None, threads(), |report| {
+    let failure = sweep(0..MAX_SEARCH_SEEDS, None, threads(), |report| {
         if let Some(violation) = report.violation {
             return ControlFlow::Break(Some((report.seed, violation)));
         }
         passed += 1;
         unreached.retain(|path| report.reached[**path as usize] == 0);
-        let enough = passed >= SHARE && unreached.is_empty();
+        let enough = passed >= SEED_COUNT && unreached.is_empty();
         if enough { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
     });
     if let Some((seed, violation)) = failure.flatten() {
@@ -52,12 +52,13 @@ fn every_planted_bug_is_caught() {
     assert!(MASKED_BY_DATA.iter().all(|rule| Rule::OF_LEASES.contains(rule)));
     let rules = Rule::ALL.iter().filter(|rule| !MASKED_BY_DATA.contains(rule));
     let missed: Vec<_> = rules.filter(|rule| !is_caught(**rule)).collect();
-    assert!(missed.is_empty(), "{SEARCH} seeds never caught {missed:?}");
+    assert!(missed.is_empty(), "{MAX_SEARCH_SEEDS} seeds never caught {missed:?}");
 }
 
 fn is_caught(rule: Rule) -> bool {
     let known = CAUGHT_BY.iter().find(|(known, _)| *known == rule);
-    let searches = known.map(|&(_, seed)| seed..seed + 1).into_iter().chain(Some(0..SEARCH));
+    let searches =
+        known.map(|&(_, seed)| seed..seed + 1).into_iter().chain(Some(0..MAX_SEARCH_SEEDS));
     searches.into_iter().any(|seeds| {
         let catch = sweep(seeds, Some(rule), threads(), |report| match report.violation {
             // A seed that fails anyway proves nothing of the bug.

@@ -15,9 +15,9 @@ const REQUEST_BYTES: u32 = 72;
 const INODE_OFFSET: usize = 84;
 
 /// A socket, by the name that `/proc/PID/fd` gives it.
-pub struct Socket(PathBuf);
+pub struct SocketInode(PathBuf);
 
-impl Socket {
+impl SocketInode {
     /// The socket that dialled port `to` from port `from`.
     ///
     /// This asks the kernel for that one socket: reading `/proc/net/tcp` takes 16 ms.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use redis::{Cmd, Connection, IntoConnectionInfo, RedisConnectionInfo, RedisResult, Value, cmd};
 
-use crate::{Slot, Slots};
+use crate::{Slot, SlotSet};
 
 /// The errors that promise that a request was not applied.
 const NOT_APPLIED: [&str; 6] =
@@ -17,14 +17,14 @@ const NOT_APPLIED: [&str; 6] =
 
 /// How to reach a cluster.
 #[derive(Clone, Debug)]
-pub struct Target {
+pub struct ClusterTarget {
     /// The client addresses of some of its nodes.
     pub addresses: Vec<String>,
     /// The password for clients, if it has one.
     pub password: Option<String>,
 }
 
-impl Target {
+impl ClusterTarget {
     /// A cluster with no password.
     pub fn at(addresses: Vec<String>) -> Self {
         Self { addresses, password: None }
@@ -48,7 +48,7 @@ impl Target {
 
 /// Why a request has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Miss {
+pub enum RequestError {
     /// It was never sent.
     #[error("not sent: {0}")]
     Unsent(String),
@@ -63,7 +63,7 @@ pub enum Miss {
     TimedOut,
 }
 
-impl Miss {
+impl RequestError {
     /// Whether the request may take effect, now or later.
     pub fn is_open(&self) -> bool {
         matches!(self, Self::Unknown(_) | Self::TimedOut)
@@ -72,9 +72,9 @@ impl Miss {
 
 /// Who owns each slot, as `CLUSTER SLOTS` told it.
 #[derive(Clone, Debug, Default)]
-pub struct Routes(Vec<(RangeInclusive<Slot>, String)>);
+pub struct SlotRoutes(Vec<(RangeInclusive<Slot>, String)>);
 
-impl Routes {
+impl SlotRoutes {
     fn parse(reply: Vec<Vec<Value>>) -> Option<Self> {
         let range = |entry: Vec<Value>| {
             let [Value::Int(first), Value::Int(last), Value::Array(node), ..] = &entry[..] else {
@@ -93,24 +93,26 @@ impl Routes {
     }
 
     /// The slots of the node at `address`.
-    pub fn slots_of(&self, address: &str) -> Slots {
-        Slots(self.0.iter().filter(|(_, owner)| owner == address).map(|it| it.0.clone()).collect())
+    pub fn slots_of(&self, address: &str) -> SlotSet {
+        SlotSet(
+            self.0.iter().filter(|(_, owner)| owner == address).map(|it| it.0.clone()).collect(),
+        )
     }
 }
 
 /// A client of a whole cluster.
-pub struct Client {
-    target: Target,
+pub struct ClusterClient {
+    target: ClusterTarget,
     timeout: Duration,
-    routes: Routes,
+    routes: SlotRoutes,
     /// What `MOVED` has said since the routes were fetched.
     detours: BTreeMap<Slot, String>,
     connections: BTreeMap<String, Connection>,
 }
 
-impl Client {
+impl ClusterClient {
     /// A client that waits `timeout` for each reply.
-    pub fn new(target: &Target, timeout: Duration) -> Self {
+    pub fn new(target: &ClusterTarget, timeout: Duration) -> Self {
         let (routes, detours, connections) = Default::default();
         Self { target: target.clone(), timeout, routes, detours, connections }
     }
@@ -125,9 +127,10 @@ impl Client {
     }
 
     /// Asks the node at `address` who owns each slot.
-    pub fn routes_at(&mut self, address: &str) -> anyhow::Result<Routes> {
+    pub fn routes_at(&mut self, address: &str) -> anyhow::Result<SlotRoutes> {
         let reply = self.send_to(address, &[cmd("CLUSTER").arg("SLOTS").clone()])?;
-        Routes::parse(redis::from_redis_value(reply)?).ok_or(anyhow::anyhow!("bad CLUSTER SLOTS"))
+        SlotRoutes::parse(redis::from_redis_value(reply)?)
+            .ok_or(anyhow::anyhow!("bad CLUSTER SLOTS"))
     }
 
     /// Asks any node for new routes, and keeps the old ones if it does not answer.
@@ -139,32 +142,39 @@ impl Client {
     }
 
     /// Sends one command to the slot's owner. After a miss, it learns new routes for next time.
-    pub fn ask(&mut self, slot: Slot, command: &Cmd) -> Result<Value, Miss> {
+    pub fn ask(&mut self, slot: Slot, command: &Cmd) -> Result<Value, RequestError> {
         self.send(slot, std::slice::from_ref(command)).inspect_err(|miss| {
-            if !matches!(miss, Miss::Refused(why) if why.starts_with("MOVED")) {
+            if !matches!(miss, RequestError::Refused(why) if why.starts_with("MOVED")) {
                 self.refresh();
             }
         })
     }
 
     /// Sends `commands` to the slot's owner, and returns the last reply.
-    pub fn send(&mut self, slot: Slot, commands: &[Cmd]) -> Result<Value, Miss> {
+    pub fn send(&mut self, slot: Slot, commands: &[Cmd]) -> Result<Value, RequestError> {
         let address = self.route(slot);
         self.send_to(&address, commands)
     }
 
     /// Sends `commands` in one write, and returns the last reply. An error that promises nothing
     /// about the outcome is a reply like any other.
-    pub fn send_to(&mut self, address: &str, commands: &[Cmd]) -> Result<Value, Miss> {
+    pub fn send_to(&mut self, address: &str, commands: &[Cmd]) -> Result<Value, RequestError> {
         let (address, mut connection) = match self.connections.remove_entry(address) {
             Some(open) => open,
             None => {
                 let opened = self.target.connect(address, self.timeout);
-                (address.to_owned(), opened.map_err(|error| Miss::Unsent(error.to_string()))?)
+                (
+                    address.to_owned(),
+                    opened.map_err(|error| RequestError::Unsent(error.to_string()))?,
+                )
             }
         };
         let mut replies = exchange(&mut connection, commands).map_err(|error| {
-            if error.is_timeout() { Miss::TimedOut } else { Miss::Unknown(error.to_string()) }
+            if error.is_timeout() {
+                RequestError::TimedOut
+            } else {
+                RequestError::Unknown(error.to_string())
+            }
         })?;
         self.connections.insert(address, connection);
         replies.iter().for_each(|reply| self.follow(reply));
@@ -199,12 +209,12 @@ fn exchange(connection: &mut Connection, commands: &[Cmd]) -> RedisResult<Vec<Va
 }
 
 /// Sorts a reply by what it promises.
-pub fn classify_reply(reply: Value) -> Result<Value, Miss> {
+pub fn classify_reply(reply: Value) -> Result<Value, RequestError> {
     let Value::ServerError(error) = &reply else { return Ok(reply) };
     let text = format!("{} {}", error.code(), error.details().unwrap_or_default());
     match error.code() {
-        code if NOT_APPLIED.contains(&code) => Err(Miss::Refused(text)),
-        "UNCERTAIN" => Err(Miss::Unknown(text)),
+        code if NOT_APPLIED.contains(&code) => Err(RequestError::Refused(text)),
+        "UNCERTAIN" => Err(RequestError::Unknown(text)),
         _ => Ok(reply),
     }
 }

@@ -10,41 +10,42 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{
-    Member, Network, Operator, PATIENCE, Part, Plan, Process, Seat, State, Status, Store, Target,
-    etcd, wait_for,
+    ChildProcess, ClusterPlan, ClusterTarget, FaultProxy, NodeJson, OperatorCli, ProcessId,
+    ProcessState, StatusJson, StoreKind, SupervisedProcess, TEST_TIMEOUT, etcd, wait_for,
 };
 
 const LOG_LINES_SHOWN: usize = 25;
 
 /// A cluster of real processes on loopback. Dropping it kills them; if the thread is panicking,
 /// it also shows the end of each log and keeps them all.
-pub struct Cluster {
-    plan: Plan,
-    processes: BTreeMap<Part, Seat>,
-    network: Option<Network>,
+pub struct TestCluster {
+    plan: ClusterPlan,
+    processes: BTreeMap<ProcessId, SupervisedProcess>,
+    network: Option<FaultProxy>,
     dir: TempDir,
 }
 
-impl Cluster {
+impl TestCluster {
     /// Starts a cluster, and waits until it is protected.
-    pub fn start(plan: Plan) -> Result<Self> {
+    pub fn start(plan: ClusterPlan) -> Result<Self> {
         let mut cluster = Self::launch(plan)?;
         cluster.wait_until("protected").inspect_err(|_| cluster.show_logs())?;
         Ok(cluster)
     }
 
     /// Starts the processes, and waits for nothing.
-    pub fn launch(plan: Plan) -> Result<Self> {
-        let members = if plan.store == Store::File { 0 } else { etcd::MEMBERS };
-        let processes: Vec<_> = ((0..members).map(Part::Etcd))
-            .chain((0..plan.controllers()).map(Part::Controller))
-            .chain((0..plan.nodes).map(Part::Node))
+    pub fn launch(plan: ClusterPlan) -> Result<Self> {
+        let members = if plan.store == StoreKind::File { 0 } else { etcd::MEMBERS };
+        let processes: Vec<_> = ((0..members).map(ProcessId::Etcd))
+            .chain((0..plan.controllers()).map(ProcessId::Controller))
+            .chain((0..plan.nodes).map(ProcessId::Node))
             .collect();
-        let gated = |process| plan.breakable_links && !matches!(process, Part::Etcd(_));
-        let seats = processes.iter().map(|&process| Ok((process, Seat::new(gated(process))?)));
+        let gated = |process| plan.breakable_links && !matches!(process, ProcessId::Etcd(_));
+        let seats =
+            processes.iter().map(|&process| Ok((process, SupervisedProcess::new(gated(process))?)));
         let mut cluster = Self {
             processes: seats.collect::<Result<_>>()?,
-            network: plan.breakable_links.then(Network::new).transpose()?,
+            network: plan.breakable_links.then(FaultProxy::new).transpose()?,
             dir: TempDir::with_prefix("stripewell-")?,
             plan,
         };
@@ -53,7 +54,7 @@ impl Cluster {
     }
 
     /// What it was started from.
-    pub fn plan(&self) -> &Plan {
+    pub fn plan(&self) -> &ClusterPlan {
         &self.plan
     }
 
@@ -69,30 +70,30 @@ impl Cluster {
     }
 
     /// One process and its addresses.
-    pub fn supervised(&self, process: Part) -> &Seat {
+    pub fn supervised(&self, process: ProcessId) -> &SupervisedProcess {
         &self.processes[&process]
     }
 
     /// Every part that there has been.
-    pub fn parts(&self) -> Vec<Part> {
+    pub fn parts(&self) -> Vec<ProcessId> {
         self.processes.keys().copied().collect()
     }
 
     /// Every node that there has been.
     pub fn nodes(&self) -> std::ops::Range<usize> {
-        0..self.processes.keys().filter(|process| matches!(process, Part::Node(_))).count()
+        0..self.processes.keys().filter(|process| matches!(process, ProcessId::Node(_))).count()
     }
 
     /// The nodes that are neither killed nor paused.
     pub fn running_nodes(&self) -> Vec<usize> {
         self.nodes()
-            .filter(|&node| self.supervised(Part::Node(node)).state == State::Running)
+            .filter(|&node| self.supervised(ProcessId::Node(node)).state == ProcessState::Running)
             .collect()
     }
 
     /// A node's client address.
     pub fn address(&self, node: usize) -> String {
-        self.supervised(Part::Node(node)).client.to_string()
+        self.supervised(ProcessId::Node(node)).client.to_string()
     }
 
     /// Every node's client address.
@@ -106,56 +107,59 @@ impl Cluster {
     }
 
     /// How clients reach it.
-    pub fn target(&self) -> Target {
+    pub fn target(&self) -> ClusterTarget {
         let password = self.plan.env.iter().find(|(name, _)| name == "STRIPEWELL_PASSWORD");
-        Target { addresses: self.addresses(), password: password.map(|(_, value)| value.clone()) }
+        ClusterTarget {
+            addresses: self.addresses(),
+            password: password.map(|(_, value)| value.clone()),
+        }
     }
 
     /// The links, which the plan must have made breakable.
-    pub fn network(&self) -> &Network {
+    pub fn network(&self) -> &FaultProxy {
         self.network.as_ref().expect("the plan asks for breakable links")
     }
 
     /// The member of etcd that leads, if any does.
-    pub fn etcd_leader(&self) -> Option<Part> {
+    pub fn etcd_leader(&self) -> Option<ProcessId> {
         let mut members =
-            self.processes.iter().filter(|(process, _)| matches!(process, Part::Etcd(_)));
+            self.processes.iter().filter(|(process, _)| matches!(process, ProcessId::Etcd(_)));
         members
             .find(|(_, supervised)| etcd::leads(supervised).unwrap_or(false))
             .map(|(&process, _)| process)
     }
 
     /// Kills a process, as `kill -9` does.
-    pub fn kill(&mut self, process: Part) {
-        self.change(process, State::Killed, Process::kill);
+    pub fn kill(&mut self, process: ProcessId) {
+        self.change(process, ProcessState::Killed, ChildProcess::kill);
         if let Some(network) = &mut self.network {
             network.close_gate(process);
         }
     }
 
     /// Freezes a process.
-    pub fn pause(&mut self, process: Part) {
-        self.change(process, State::Paused, Process::pause);
+    pub fn pause(&mut self, process: ProcessId) {
+        self.change(process, ProcessState::Paused, ChildProcess::pause);
     }
 
     /// Lets a frozen process run.
-    pub fn resume(&mut self, process: Part) {
-        self.change(process, State::Running, Process::resume);
+    pub fn resume(&mut self, process: ProcessId) {
+        self.change(process, ProcessState::Running, ChildProcess::resume);
     }
 
     /// Starts a new process at the same addresses, killing the old one if it lives.
-    pub fn restart(&mut self, part: Part) -> Result<()> {
+    pub fn restart(&mut self, part: ProcessId) -> Result<()> {
         self.kill(part);
         let (command, log) = (self.command_for(part), self.log_path(part));
         let supervised = self.processes.get_mut(&part).expect("it was just killed");
         if let (Some(network), Some(gate)) = (&mut self.network, &supervised.gate) {
             network.open_gate(part, gate.address(), supervised.peer.address())?;
         }
-        let process = Process::spawn(command, &log)?;
+        let process = ChildProcess::spawn(command, &log)?;
         if let Some(network) = &self.network {
             network.admit(part, process.id());
         }
-        (supervised.process, supervised.state) = (Some(process), State::Running);
+        (supervised.process, supervised.state) = (Some(process), ProcessState::Running);
         supervised.starts += 1;
         Ok(())
     }
@@ -163,14 +167,14 @@ impl Cluster {
     /// Starts one more node, with `flags` beside the plan's, and returns its number.
     pub fn add_node(&mut self, flags: &[&str]) -> Result<usize> {
         let node = self.nodes().end;
-        let mut supervised = Seat::new(self.plan.breakable_links)?;
+        let mut supervised = SupervisedProcess::new(self.plan.breakable_links)?;
         supervised.flags = flags.iter().map(ToString::to_string).collect();
-        self.processes.insert(Part::Node(node), supervised);
-        self.restart(Part::Node(node))?;
+        self.processes.insert(ProcessId::Node(node), supervised);
+        self.restart(ProcessId::Node(node))?;
         Ok(node)
     }
 
-    fn change(&mut self, process: Part, state: State, act: fn(&mut Process)) {
+    fn change(&mut self, process: ProcessId, state: ProcessState, act: fn(&mut ChildProcess)) {
         let supervised =
             self.processes.get_mut(&process).unwrap_or_else(|| panic!("there is no {process}"));
         supervised.process.as_mut().map(act);
@@ -178,8 +182,8 @@ impl Cluster {
     }
 
     /// Runs commands with the plan's binary and environment.
-    pub fn operator(&self) -> Operator {
-        Operator { binary: self.plan.binary.clone(), env: self.plan.env.clone() }
+    pub fn operator(&self) -> OperatorCli {
+        OperatorCli { binary: self.plan.binary.clone(), env: self.plan.env.clone() }
     }
 
     /// Runs `stripewell WORDS --at` a running node. It must succeed; returns what it printed.
@@ -197,14 +201,14 @@ impl Cluster {
     }
 
     /// The same, as far as the rig understands it.
-    pub fn statuses(&self) -> Result<Status> {
+    pub fn statuses(&self) -> Result<StatusJson> {
         Ok(serde_json::from_value(self.status()?)?)
     }
 
     /// Waits until `status` reports this health. `protected` counts only once it is news: when no
     /// lane is still put down to a process that was killed or paused.
     pub fn wait_until(&mut self, health: &str) -> Result<()> {
-        self.watch(&format!("the cluster to be {health}"), PATIENCE, |cluster| {
+        self.watch(&format!("the cluster to be {health}"), TEST_TIMEOUT, |cluster| {
             cluster.check_health(health).map(drop)
         })
     }
@@ -224,7 +228,7 @@ impl Cluster {
     }
 
     /// The status, if it has this health now, as [`Self::wait_until`] means it.
-    pub fn check_health(&self, health: &str) -> Result<Status> {
+    pub fn check_health(&self, health: &str) -> Result<StatusJson> {
         let status = self.statuses()?;
         ensure!(status.health == health, "it is {}. {}", status.health, status.summary);
         if health == "protected" {
@@ -234,11 +238,11 @@ impl Cluster {
         Ok(status)
     }
 
-    fn check_is_running(&self, member: &Member) -> Result<()> {
+    fn check_is_running(&self, member: &NodeJson) -> Result<()> {
         let Some(node) = self.node_at(&member.address) else { return Ok(()) };
-        let supervised = self.supervised(Part::Node(node));
+        let supervised = self.supervised(ProcessId::Node(node));
         ensure!(
-            supervised.state == State::Running,
+            supervised.state == ProcessState::Running,
             "node{node} is {:?}, and has lanes",
             supervised.state
         );
@@ -252,10 +256,12 @@ impl Cluster {
 
     /// Fails if any process has ended by itself.
     pub fn check_alive(&mut self) -> Result<()> {
-        for (process, supervised) in
-            self.processes.iter_mut().filter(|(_, supervised)| supervised.state != State::Killed)
+        for (process, supervised) in self
+            .processes
+            .iter_mut()
+            .filter(|(_, supervised)| supervised.state != ProcessState::Killed)
         {
-            if let Some(ending) = supervised.process.as_mut().and_then(Process::ended) {
+            if let Some(ending) = supervised.process.as_mut().and_then(ChildProcess::ended) {
                 bail!(
                     "{process} ended by itself ({ending}):\n{}",
                     tail(&supervised.process().log())
@@ -273,13 +279,13 @@ impl Cluster {
         Ok(())
     }
 
-    fn log_path(&self, process: Part) -> PathBuf {
+    fn log_path(&self, process: ProcessId) -> PathBuf {
         self.dir().join(format!("{process}.log"))
     }
 
     fn show_logs(&mut self) {
         for (process, supervised) in &self.processes {
-            let log = supervised.process.as_ref().map(Process::log).unwrap_or_default();
+            let log = supervised.process.as_ref().map(ChildProcess::log).unwrap_or_default();
             eprintln!("---- {process} ({:?}) ----\n{}", supervised.state, tail(&log));
         }
         self.dir.disable_cleanup(true);
@@ -287,7 +293,7 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
+impl Drop for TestCluster {
     fn drop(&mut self) {
         if thread::panicking() {
             self.show_logs();

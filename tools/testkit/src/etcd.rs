@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::seat::Seat;
+use crate::seat::SupervisedProcess;
 
 /// How many members it has.
 pub const MEMBERS: usize = 3;
 
 /// The command that runs one of `members`, or runs it again on the data that it left.
-pub fn command(index: usize, members: &[&Seat], dir: &Path) -> Command {
-    let url = |supervised: &Seat| format!("http://{}", supervised.peer);
+pub fn command(index: usize, members: &[&SupervisedProcess], dir: &Path) -> Command {
+    let url = |supervised: &SupervisedProcess| format!("http://{}", supervised.peer);
     let all: Vec<_> = members
         .iter()
         .enumerate()
@@ -32,7 +32,7 @@ pub fn command(index: usize, members: &[&Seat], dir: &Path) -> Command {
 }
 
 /// Whether this member says that it leads.
-pub fn leads(member: &Seat) -> Result<bool> {
+pub fn leads(member: &SupervisedProcess) -> Result<bool> {
     let mut stream = TcpStream::connect(member.client.address())?;
     stream.set_read_timeout(Some(Duration::from_secs(1)))?;
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;

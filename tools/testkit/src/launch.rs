@@ -2,14 +2,14 @@
 
 use std::process::Command;
 
-use crate::{Cluster, Part, Seat, Store, etcd};
+use crate::{ProcessId, StoreKind, SupervisedProcess, TestCluster, etcd};
 
-impl Cluster {
-    pub(crate) fn command_for(&self, process: Part) -> Command {
+impl TestCluster {
+    pub(crate) fn command_for(&self, process: ProcessId) -> Command {
         let mut command = match process {
-            Part::Node(index) => self.node_command(index),
-            Part::Controller(index) => self.controller_command(index),
-            Part::Etcd(index) => etcd::command(index, &self.etcd_members(), self.dir()),
+            ProcessId::Node(index) => self.node_command(index),
+            ProcessId::Controller(index) => self.controller_command(index),
+            ProcessId::Etcd(index) => etcd::command(index, &self.etcd_members(), self.dir()),
         };
         command.args(&self.supervised(process).flags);
         command
@@ -24,14 +24,14 @@ impl Cluster {
         urls.collect::<Vec<_>>().join(",")
     }
 
-    fn etcd_members(&self) -> Vec<&Seat> {
-        (0..etcd::MEMBERS).map(|index| self.supervised(Part::Etcd(index))).collect()
+    fn etcd_members(&self) -> Vec<&SupervisedProcess> {
+        (0..etcd::MEMBERS).map(|index| self.supervised(ProcessId::Etcd(index))).collect()
     }
 
     fn node_command(&self, index: usize) -> Command {
-        let (plan, supervised) = (self.plan(), self.supervised(Part::Node(index)));
+        let (plan, supervised) = (self.plan(), self.supervised(ProcessId::Node(index)));
         let controllers: Vec<_> = (0..plan.controllers())
-            .map(|index| self.supervised(Part::Controller(index)).advertised().to_string())
+            .map(|index| self.supervised(ProcessId::Controller(index)).advertised().to_string())
             .collect();
         let mut command = self.operator().command(&["node"]);
         command.args(["--listen", &supervised.client.to_string()]);
@@ -48,7 +48,7 @@ impl Cluster {
     }
 
     fn controller_command(&self, index: usize) -> Command {
-        let (plan, supervised) = (self.plan(), self.supervised(Part::Controller(index)));
+        let (plan, supervised) = (self.plan(), self.supervised(ProcessId::Controller(index)));
         let mut command = self.operator().command(&["controller"]);
         command.args([
             "--listen",
@@ -59,8 +59,8 @@ impl Cluster {
         command.args(["--code", &format!("{}+{}", plan.k, plan.m)]);
         command.args(["--nodes", &plan.nodes.to_string()]);
         match plan.store {
-            Store::File => command.arg("--dir").arg(self.dir().join("map")),
-            Store::Etcd { .. } => command.args(["--etcd", &self.etcd_urls()]),
+            StoreKind::File => command.arg("--dir").arg(self.dir().join("map")),
+            StoreKind::Etcd { .. } => command.args(["--etcd", &self.etcd_urls()]),
         };
         command.args(&plan.controller_flags);
         command

@@ -1,7 +1,7 @@
 //! What the tests of real processes, `torture` and `measure` share. Linux only.
 //!
-//! There are two clients: [`Client`] follows a cluster's routes and says whether a request may have
-//! been applied, and [`raw_client`] speaks to one socket. A [`Cluster`] is a cluster of real
+//! There are two clients: [`ClusterClient`] follows a cluster's routes and says whether a request may have
+//! been applied, and [`raw_client`] speaks to one socket. A [`TestCluster`] is a cluster of real
 //! processes, which can be broken on request:
 //!
 //! ```no_run
@@ -37,19 +37,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-pub use self::cluster::Cluster;
-pub use client::{Client, Miss, Routes, Target, classify_reply};
-pub use network::{Network, Passage};
-pub use operator::Operator;
-pub use plan::{Plan, Store};
-pub use port::Port;
-pub use process::Process;
-pub use seat::{Part, Seat, State};
-pub use slot::{Slot, Slots};
-pub use status::{Lane, Member, Status, Stripe};
+pub use self::cluster::TestCluster;
+pub use client::{ClusterClient, ClusterTarget, RequestError, SlotRoutes, classify_reply};
+pub use network::{FaultProxy, LinkMode};
+pub use operator::OperatorCli;
+pub use plan::{ClusterPlan, StoreKind};
+pub use port::ReservedPort;
+pub use process::ChildProcess;
+pub use seat::{ProcessId, ProcessState, SupervisedProcess};
+pub use slot::{Slot, SlotSet};
+pub use status::{LaneJson, NodeJson, StatusJson, StripeJson};
 
 /// How long to wait for what should take moments, on a machine that may be very busy.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Tries `attempt` until it succeeds. After `limit`, fails with its latest error.
 pub fn wait_for<T>(
@@ -64,10 +64,12 @@ pub fn wait_for<T>(
             Err(error) if start.elapsed() > limit => {
                 return Err(error.context(format!("waited {limit:?} for {what}")));
             }
-            Err(_) => thread::sleep((start.elapsed() / 8).clamp(SHORTEST_NAP, LONGEST_NAP)),
+            Err(_) => {
+                thread::sleep((start.elapsed() / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+            }
         }
     }
 }
 
-const SHORTEST_NAP: Duration = Duration::from_millis(1);
-const LONGEST_NAP: Duration = Duration::from_millis(50);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -19,15 +19,15 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{self, JoinHandle};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Part;
-use crate::caller::Socket;
+use crate::ProcessId;
+use crate::caller::SocketInode;
 
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 256;
 
 /// What becomes of the bytes that one process sends another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Passage {
+pub enum LinkMode {
     /// They pass.
     #[default]
     Clear,
@@ -39,27 +39,27 @@ pub enum Passage {
 
 /// One direction between two processes.
 #[derive(Clone, Copy, Default)]
-struct Link {
-    passage: Passage,
+struct DirectedLink {
+    passage: LinkMode,
     /// Raising this breaks the connections that are open.
     resets: u64,
 }
 
 /// What the gates share.
 #[derive(Default)]
-struct Wiring {
-    links: Mutex<BTreeMap<(Part, Part), watch::Sender<Link>>>,
-    pids: Mutex<BTreeMap<Part, u32>>,
+struct ProxyState {
+    links: Mutex<BTreeMap<(ProcessId, ProcessId), watch::Sender<DirectedLink>>>,
+    pids: Mutex<BTreeMap<ProcessId, u32>>,
 }
 
 /// The links between nodes, and between nodes and controllers. Clients bypass it.
-pub struct Network {
-    wiring: Arc<Wiring>,
-    gates: BTreeMap<Part, JoinHandle<()>>,
+pub struct FaultProxy {
+    wiring: Arc<ProxyState>,
+    gates: BTreeMap<ProcessId, JoinHandle<()>>,
     runtime: Runtime,
 }
 
-impl Network {
+impl FaultProxy {
     pub(crate) fn new() -> Result<Self> {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
@@ -67,12 +67,12 @@ impl Network {
     }
 
     /// Sets what becomes of all that `from` sends to `to`, whichever of them dialled.
-    pub fn set(&self, from: Part, to: Part, mode: Passage) {
+    pub fn set(&self, from: ProcessId, to: ProcessId, mode: LinkMode) {
         self.wiring.link(from, to).send_modify(|link| link.passage = mode);
     }
 
     /// Breaks the connections between two processes, and loses whatever was in flight.
-    pub fn reset(&self, one: Part, other: Part) {
+    pub fn reset(&self, one: ProcessId, other: ProcessId) {
         for (from, to) in [(one, other), (other, one)] {
             self.wiring.link(from, to).send_modify(|link| link.resets += 1);
         }
@@ -81,7 +81,7 @@ impl Network {
     /// Clears every link.
     pub fn heal(&self) {
         for link in self.wiring.links.lock().unwrap().values() {
-            link.send_modify(|link| link.passage = Passage::Clear);
+            link.send_modify(|link| link.passage = LinkMode::Clear);
         }
     }
 
@@ -89,7 +89,7 @@ impl Network {
     /// gate comes first, or the process could advertise a port that refuses.
     pub(crate) fn open_gate(
         &mut self,
-        process: Part,
+        process: ProcessId,
         front: SocketAddr,
         back: SocketAddr,
     ) -> Result<()> {
@@ -100,12 +100,12 @@ impl Network {
     }
 
     /// Learns which process plays `process`.
-    pub(crate) fn admit(&self, process: Part, pid: u32) {
+    pub(crate) fn admit(&self, process: ProcessId, pid: u32) {
         self.wiring.pids.lock().unwrap().insert(process, pid);
     }
 
     /// Closes the gate of a process that has died. What it sent before may still arrive.
-    pub(crate) fn close_gate(&mut self, process: Part) {
+    pub(crate) fn close_gate(&mut self, process: ProcessId) {
         self.wiring.pids.lock().unwrap().remove(&process);
         if let Some(gate) = self.gates.remove(&process) {
             gate.abort();
@@ -114,25 +114,30 @@ impl Network {
     }
 }
 
-impl Wiring {
-    fn link(&self, from: Part, to: Part) -> watch::Sender<Link> {
+impl ProxyState {
+    fn link(&self, from: ProcessId, to: ProcessId) -> watch::Sender<DirectedLink> {
         self.links.lock().unwrap().entry((from, to)).or_default().clone()
     }
 
-    fn caller(&self, from: SocketAddr, to: SocketAddr) -> Option<Part> {
-        let socket = Socket::that_dialled(from.port(), to.port())?;
+    fn caller(&self, from: SocketAddr, to: SocketAddr) -> Option<ProcessId> {
+        let socket = SocketInode::that_dialled(from.port(), to.port())?;
         let pids = self.pids.lock().unwrap().clone();
         pids.into_iter().find(|&(_, pid)| socket.is_held_by(pid)).map(|(process, _)| process)
     }
 
     /// Whether the process has ended by itself, and nobody has noticed yet.
-    fn has_ended(&self, process: Part) -> bool {
+    fn has_ended(&self, process: ProcessId) -> bool {
         let Some(pid) = self.pids.lock().unwrap().get(&process).copied() else { return false };
         fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
     }
 }
 
-async fn keep_gate(wiring: Arc<Wiring>, process: Part, listener: TcpListener, back: SocketAddr) {
+async fn keep_gate(
+    wiring: Arc<ProxyState>,
+    process: ProcessId,
+    listener: TcpListener,
+    back: SocketAddr,
+) {
     loop {
         let accepted = listener.accept().await;
         if wiring.has_ended(process) {
@@ -147,8 +152,8 @@ async fn keep_gate(wiring: Arc<Wiring>, process: Part, listener: TcpListener, ba
 
 /// Carries one connection. That of a stranger, such as an operator's command, is never disturbed.
 async fn relay(
-    wiring: Arc<Wiring>,
-    callee: Part,
+    wiring: Arc<ProxyState>,
+    callee: ProcessId,
     mut near: TcpStream,
     back: SocketAddr,
 ) -> io::Result<()> {
@@ -173,7 +178,7 @@ async fn relay(
 }
 
 /// Carries one direction. The end of the stream is an empty chunk, and is delayed like any other.
-async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &watch::Sender<Link>) {
+async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &watch::Sender<DirectedLink>) {
     let (flight, mut arrivals) = mpsc::channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT);
     let take = async move {
         let mut buffer = vec![0; CHUNK_BYTES];
@@ -199,13 +204,13 @@ async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &watch::Sende
 }
 
 /// Waits until bytes that were sent at `sent` may arrive.
-async fn hold(link: &mut watch::Receiver<Link>, sent: Instant) {
+async fn hold(link: &mut watch::Receiver<DirectedLink>, sent: Instant) {
     loop {
         let mode = link.borrow_and_update().passage;
         match mode {
-            Passage::Clear => return,
-            Passage::Cut => drop(link.changed().await),
-            Passage::Lagging(lag) => tokio::select! {
+            LinkMode::Clear => return,
+            LinkMode::Cut => drop(link.changed().await),
+            LinkMode::Lagging(lag) => tokio::select! {
                 () = sleep_until(sent + lag) => return,
                 _ = link.changed() => {}
             },
@@ -219,14 +224,14 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::Port;
+    use crate::ReservedPort;
 
-    const CALLER: Part = Part::Node(0);
-    const CALLEE: Part = Part::Node(1);
+    const CALLER: ProcessId = ProcessId::Node(0);
+    const CALLEE: ProcessId = ProcessId::Node(1);
 
     /// The network, the gate's port, and the caller's and the callee's ends of a connection.
-    fn connected() -> (Network, Port, TcpStream, TcpStream) {
-        let (mut network, gate) = (Network::new().unwrap(), Port::reserve().unwrap());
+    fn connected() -> (FaultProxy, ReservedPort, TcpStream, TcpStream) {
+        let (mut network, gate) = (FaultProxy::new().unwrap(), ReservedPort::reserve().unwrap());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         network.admit(CALLER, std::process::id());
         network.open_gate(CALLEE, gate.address(), listener.local_addr().unwrap()).unwrap();
@@ -237,7 +242,7 @@ mod tests {
     #[test]
     fn a_cut_holds_one_direction_until_it_heals() {
         let (network, _gate, mut caller, mut callee) = connected();
-        network.set(CALLER, CALLEE, Passage::Cut);
+        network.set(CALLER, CALLEE, LinkMode::Cut);
         caller.write_all(b"a").unwrap();
         callee.write_all(b"b").unwrap();
         caller.read_exact(&mut [0]).unwrap();
@@ -252,7 +257,7 @@ mod tests {
     #[test]
     fn a_reset_loses_what_was_in_flight() {
         let (network, _gate, mut caller, mut callee) = connected();
-        network.set(CALLER, CALLEE, Passage::Cut);
+        network.set(CALLER, CALLEE, LinkMode::Cut);
         caller.write_all(b"a").unwrap();
         network.reset(CALLEE, CALLER);
         assert_eq!(callee.read(&mut [0]).unwrap_or(0), 0);
@@ -261,7 +266,7 @@ mod tests {
     #[test]
     fn a_gate_refuses_only_once_it_is_closed() {
         let (mut network, gate, ..) = connected();
-        network.set(CALLER, CALLEE, Passage::Cut);
+        network.set(CALLER, CALLEE, LinkMode::Cut);
         TcpStream::connect(gate.address()).unwrap();
         network.close_gate(CALLEE);
         assert_eq!(

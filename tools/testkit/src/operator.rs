@@ -8,31 +8,31 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
-use crate::{Process, wait_for};
+use crate::{ChildProcess, wait_for};
 
-const STATUS_LIMIT: Duration = Duration::from_secs(3);
-const COMMAND_LIMIT: Duration = Duration::from_secs(180);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Runs `stripewell` commands against a cluster.
 #[derive(Clone, Debug)]
-pub struct Operator {
+pub struct OperatorCli {
     /// The `stripewell` program.
     pub binary: PathBuf,
     /// More environment for it.
     pub env: Vec<(String, String)>,
 }
 
-impl Operator {
+impl OperatorCli {
     /// What the node at `at` says to `status --json`, whatever the exit code.
     pub fn status(&self, at: &str) -> Result<Value> {
-        let (_, text) = self.finish(&["status", "--json"], at, STATUS_LIMIT)?;
+        let (_, text) = self.finish(&["status", "--json"], at, STATUS_TIMEOUT)?;
         let json = text.lines().find(|line| line.starts_with('{')).unwrap_or_default();
         serde_json::from_str(json).with_context(|| format!("status at {at} said: {text}"))
     }
 
     /// Runs a command that must succeed, and returns what it printed.
     pub fn run(&self, words: &[&str], at: &str) -> Result<String> {
-        let (succeeded, text) = self.finish(words, at, COMMAND_LIMIT)?;
+        let (succeeded, text) = self.finish(words, at, COMMAND_TIMEOUT)?;
         ensure!(succeeded, "`stripewell {}` failed: {text}", words.join(" "));
         Ok(text)
     }
@@ -48,7 +48,7 @@ impl Operator {
         let output = NamedTempFile::new()?;
         let mut command = self.command(words);
         command.args(["--at", at]);
-        let mut process = Process::spawn(command, output.path())?;
+        let mut process = ChildProcess::spawn(command, output.path())?;
         let what = format!("`stripewell {}` to end", words.join(" "));
         let ending = wait_for(&what, limit, || process.ended().context("it still runs"))?;
         Ok((ending.success(), process.log()))

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 /// Where the controllers keep the map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Store {
+pub enum StoreKind {
     /// In a file, for one controller.
     File,
     /// In an etcd of three members. `etcd` must be on the path.
@@ -14,9 +14,9 @@ pub enum Store {
     },
 }
 
-/// What to start. Begin with [`Plan::new`], and change what the test is about.
+/// What to start. Begin with [`ClusterPlan::new`], and change what the test is about.
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub struct ClusterPlan {
     /// The `stripewell` program.
     pub binary: PathBuf,
     /// How many nodes found the cluster.
@@ -26,12 +26,12 @@ pub struct Plan {
     /// Parity lanes in a stripe.
     pub m: usize,
     /// Where the map is kept.
-    pub store: Store,
+    pub store: StoreKind,
     /// How many nodes in a row share a host label.
     pub nodes_per_host: usize,
     /// How many racks the hosts are dealt to, in turn.
     pub racks: Option<usize>,
-    /// Whether nodes and controllers talk through a [`Network`](crate::Network).
+    /// Whether nodes and controllers talk through a [`Network`](crate::FaultProxy).
     pub breakable_links: bool,
     /// More flags for every node.
     pub node_flags: Vec<String>,
@@ -41,7 +41,7 @@ pub struct Plan {
     pub env: Vec<(String, String)>,
 }
 
-impl Plan {
+impl ClusterPlan {
     /// Eight nodes at 4+2, each its own host, under one controller.
     pub fn new(binary: impl Into<PathBuf>) -> Self {
         Self {
@@ -49,7 +49,7 @@ impl Plan {
             nodes: 8,
             k: 4,
             m: 2,
-            store: Store::File,
+            store: StoreKind::File,
             nodes_per_host: 1,
             racks: None,
             breakable_links: false,
@@ -62,8 +62,8 @@ impl Plan {
     /// How many controllers there are.
     pub fn controllers(&self) -> usize {
         match self.store {
-            Store::File => 1,
-            Store::Etcd { controllers } => controllers,
+            StoreKind::File => 1,
+            StoreKind::Etcd { controllers } => controllers,
         }
     }
 

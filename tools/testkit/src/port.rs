@@ -16,12 +16,12 @@ const RANGE: Range<u16> = 26_000..32_700;
 /// The reservation is a name in the abstract socket namespace, so it holds while nothing listens
 /// on the port, as after a kill, and ends with this process.
 #[derive(Debug)]
-pub struct Port {
+pub struct ReservedPort {
     number: u16,
     _claim: UnixDatagram,
 }
 
-impl Port {
+impl ReservedPort {
     /// Reserves any free port.
     pub fn reserve() -> Result<Self> {
         Ok(Self::reserve_run(1)?.remove(0))
@@ -60,7 +60,7 @@ impl Port {
     }
 }
 
-impl fmt::Display for Port {
+impl fmt::Display for ReservedPort {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.address().fmt(out)
     }

@@ -15,12 +15,12 @@ use rustix::process::{
 
 /// A child process. It is killed when this is dropped, or when this process dies.
 #[derive(Debug)]
-pub struct Process {
+pub struct ChildProcess {
     child: Child,
     log: PathBuf,
 }
 
-impl Process {
+impl ChildProcess {
     /// Runs `command`, and adds all that it prints to the file `log`.
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(log)?;
@@ -81,7 +81,7 @@ impl Process {
     }
 }
 
-impl Drop for Process {
+impl Drop for ChildProcess {
     fn drop(&mut self) {
         self.kill();
     }
@@ -89,9 +89,9 @@ impl Drop for Process {
 
 /// The kernel ties a child to the *thread* that made it, so one lasting thread makes them all.
 fn spawn_tied(mut command: Command) -> io::Result<Child> {
-    type Order = (Command, mpsc::Sender<io::Result<Child>>);
-    static PARENT: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
-        let (sender, orders) = mpsc::channel::<Order>();
+    type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
+    static PARENT: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {
+        let (sender, orders) = mpsc::channel::<SpawnRequest>();
         thread::spawn(move || {
             for (mut command, reply) in orders {
                 reply.send(command.spawn()).expect("the caller waits");

@@ -5,20 +5,20 @@ use std::process::{Command, ExitStatus};
 use anyhow::{Context, Result, ensure};
 use tempfile::NamedTempFile;
 
-use crate::{PATIENCE, Process, wait_for};
+use crate::{ChildProcess, TEST_TIMEOUT, wait_for};
 
 /// A process, and all that it prints.
-pub struct Run {
+pub struct CapturedRun {
     /// The process, whose log is what it has printed.
-    pub process: Process,
+    pub process: ChildProcess,
     _output: NamedTempFile,
 }
 
-impl Run {
+impl CapturedRun {
     /// Starts `command`.
     pub fn start(command: Command) -> Result<Self> {
         let output = NamedTempFile::new()?;
-        Ok(Self { process: Process::spawn(command, output.path())?, _output: output })
+        Ok(Self { process: ChildProcess::spawn(command, output.path())?, _output: output })
     }
 
     /// Waits until it has printed `text`, and returns all that it has printed.
@@ -28,15 +28,15 @@ impl Run {
 
     /// Waits until it ends.
     pub fn finish(&mut self) -> Result<ExitStatus> {
-        wait_for("the process to end", PATIENCE, || {
+        wait_for("the process to end", TEST_TIMEOUT, || {
             self.process.ended().with_context(|| self.process.log())
         })
     }
 }
 
 /// Waits until `process` has printed `text`, and returns all that it has printed.
-pub fn wait_to_print(process: &Process, text: &str) -> Result<String> {
-    wait_for(&format!("`{text}`"), PATIENCE, || {
+pub fn wait_to_print(process: &ChildProcess, text: &str) -> Result<String> {
+    wait_for(&format!("`{text}`"), TEST_TIMEOUT, || {
         let printed = process.log();
         ensure!(printed.contains(text), "it has printed:\n{printed}");
         Ok(printed)
@@ -45,7 +45,7 @@ pub fn wait_to_print(process: &Process, text: &str) -> Result<String> {
 
 /// Runs a command that must end in an error, not a crash, and give this advice.
 pub fn expect_failure(command: Command, advice: &str) -> Result<String> {
-    let mut run = Run::start(command)?;
+    let mut run = CapturedRun::start(command)?;
     let (status, printed) = (run.finish()?, run.process.log());
     ensure!(matches!(status.code(), Some(1 | 2)), "it ended with {status}:\n{printed}");
     ensure!(printed.contains(advice), "it does not say `{advice}`:\n{printed}");

@@ -4,15 +4,15 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 
 use anyhow::{Context, Result, bail, ensure};
-use resp::Reply;
+use resp::RespReply;
 
-use crate::PATIENCE;
+use crate::TEST_TIMEOUT;
 
 /// A connection on which no read or write waits for ever.
 pub fn connect(address: impl ToSocketAddrs) -> Result<TcpStream> {
     let socket = TcpStream::connect(address)?;
-    socket.set_read_timeout(Some(PATIENCE))?;
-    socket.set_write_timeout(Some(PATIENCE))?;
+    socket.set_read_timeout(Some(TEST_TIMEOUT))?;
+    socket.set_write_timeout(Some(TEST_TIMEOUT))?;
     Ok(socket)
 }
 
@@ -26,20 +26,20 @@ pub fn read_until_closed(mut socket: impl Read) -> Result<Vec<u8>> {
 }
 
 /// Speaks RESP on one connection, and follows no redirection.
-pub struct Client<Stream = TcpStream> {
+pub struct RawClient<Stream = TcpStream> {
     /// The connection.
     pub stream: Stream,
     input: Vec<u8>,
 }
 
-impl Client {
+impl RawClient {
     /// Connects over TCP.
     pub fn connect(address: impl ToSocketAddrs) -> Result<Self> {
         Ok(Self::over(connect(address)?))
     }
 }
 
-impl<Stream: Read + Write> Client<Stream> {
+impl<Stream: Read + Write> RawClient<Stream> {
     /// Uses a connection that is already open.
     pub fn over(stream: Stream) -> Self {
         Self { stream, input: Vec::new() }
@@ -69,17 +69,17 @@ impl<Stream: Read + Write> Client<Stream> {
     /// The next reply, as text. An error starts with `-`.
     pub fn reply(&mut self) -> Result<String> {
         self.next_reply(|reply, _| match reply {
-            Reply::Error(error) => format!("-{}", String::from_utf8_lossy(error)),
-            Reply::Simple(text) | Reply::Bulk(text) => String::from_utf8_lossy(text).into(),
-            Reply::Integer(number) => number.to_string(),
+            RespReply::Error(error) => format!("-{}", String::from_utf8_lossy(error)),
+            RespReply::Simple(text) | RespReply::Bulk(text) => String::from_utf8_lossy(text).into(),
+            RespReply::Integer(number) => number.to_string(),
             other => format!("{other:?}"),
         })
     }
 
-    fn next_reply<T>(&mut self, convert: impl FnOnce(Reply<'_>, &[u8]) -> T) -> Result<T> {
+    fn next_reply<T>(&mut self, convert: impl FnOnce(RespReply<'_>, &[u8]) -> T) -> Result<T> {
         let mut chunk = vec![0; 1 << 16];
         loop {
-            if let Some((reply, length)) = Reply::parse(&self.input)? {
+            if let Some((reply, length)) = RespReply::parse(&self.input)? {
                 let converted = convert(reply, &self.input[..length]);
                 self.input.drain(..length);
                 return Ok(converted);

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use cluster::{
-    Change, ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence,
-    Profile, Settings, Slot, SlotRange, Stripe, StripeId, Version,
+    ClusterId, ClusterMap, ClusterSettings, ErasureCode, HashSlot, Holder, LaneId, MapChange,
+    MapVersion, Member, MemberState, NodeId, NodeProfile, PodId, SlotRange, Stripe, StripeId,
+    VersionHistory,
 };
 
 const POD_NODES: usize = 25;
 /// Versions are Unix times, and so take eight bytes each.
-const FOUNDED: Version = Version(1_800_000_000_000_000);
+const FIRST_VERSION: MapVersion = MapVersion(1_800_000_000_000_000);
 
 /// The id of the member with this index.
 pub fn node_id(index: usize) -> NodeId {
@@ -17,31 +18,31 @@ pub fn node_id(index: usize) -> NodeId {
 }
 
 /// A protected cluster at 4+2.
-pub fn map(nodes: usize, stripes: usize) -> Map {
-    let (code, pod_nodes) = (Code { k: 4, m: 2 }, nodes.min(POD_NODES));
+pub fn map(nodes: usize, stripes: usize) -> ClusterMap {
+    let (code, pod_nodes) = (ErasureCode { k: 4, m: 2 }, nodes.min(POD_NODES));
     let stripe = |index: usize| {
         let pod = index * (nodes / pod_nodes) / stripes;
         let holder = |place| Holder {
             node: node_id(pod * pod_nodes + (index + place) % pod_nodes),
-            incarnation: FOUNDED,
+            incarnation: FIRST_VERSION,
             whole: true,
             stand_in: false,
         };
         let places = (0..code.width()).map(holder).map(Some).collect();
-        Stripe { epoch: FOUNDED, pod: PodId(0), places, incoming: None, halted: false }
+        Stripe { epoch: FIRST_VERSION, pod: PodId(0), places, incoming: None, halted: false }
     };
-    let start = |lane: usize| (lane * usize::from(Slot::COUNT) / (4 * stripes)) as u16;
+    let start = |lane: usize| (lane * usize::from(HashSlot::COUNT) / (4 * stripes)) as u16;
     let range = |lane| SlotRange {
-        first: Slot(start(lane)),
-        last: Slot(start(lane + 1) - 1),
+        first: HashSlot(start(lane)),
+        last: HashSlot(start(lane + 1) - 1),
         lane: LaneId { stripe: StripeId((lane / 4) as u16), place: (lane % 4) as u8 },
     };
-    Map {
+    ClusterMap {
         cluster: ClusterId(0x5712_19e3_e11a_c0de),
-        history: History::starting_at(FOUNDED),
+        history: VersionHistory::starting_at(FIRST_VERSION),
         code,
         seed: 1,
-        settings: Settings { repair_bytes_per_s: 256 << 20, scrub_round: 0 },
+        settings: ClusterSettings { repair_bytes_per_s: 256 << 20, scrub_round: 0 },
         members: (0..nodes).map(|index| (node_id(index), member(index))).collect(),
         stripes: (0..stripes).map(stripe).collect(),
         slots: (0..4 * stripes).map(range).collect(),
@@ -51,7 +52,7 @@ pub fn map(nodes: usize, stripes: usize) -> Map {
 /// A member that is up, on a host of its own.
 pub fn member(index: usize) -> Member {
     let address = |port| format!("10.0.{}.{}:{port}", index / 250, index % 250);
-    let profile = Profile {
+    let profile = NodeProfile {
         client_address: address(7000),
         peer_address: address(17000),
         host: format!("host-{index:04}"),
@@ -59,21 +60,21 @@ pub fn member(index: usize) -> Member {
         memory_bytes: None,
     };
     let pod = PodId((index / POD_NODES) as u16);
-    Member { profile, pod, state: Presence::Up, draining: false }
+    Member { profile, pod, state: MemberState::Up, draining: false }
 }
 
 /// The map after a change that puts `mark` in its settings and restarts one parity lane.
-pub fn step(map: &Map, mark: u64) -> (Arc<Map>, Change) {
-    let to = Version(map.version().0 + 1 + mark);
+pub fn step(map: &ClusterMap, mark: u64) -> (Arc<ClusterMap>, MapChange) {
+    let to = MapVersion(map.version().0 + 1 + mark);
     let id = StripeId((mark % map.stripes.len() as u64) as u16);
     let mut stripe = Stripe { epoch: to, ..map.stripe(id).clone() };
     stripe.places[5] = stripe.places[5].map(|it| Holder { incarnation: to, whole: false, ..it });
-    let change = Change {
+    let change = MapChange {
         to,
-        settings: Some(Settings { scrub_round: mark, ..map.settings }),
+        settings: Some(ClusterSettings { scrub_round: mark, ..map.settings }),
         stripes: vec![(id, stripe)],
         between: Vec::new(),
-        ..Change::diff(map, map)
+        ..MapChange::diff(map, map)
     };
     let mut next = map.clone();
     next.apply(&change).unwrap();
@@ -81,9 +82,9 @@ pub fn step(map: &Map, mark: u64) -> (Arc<Map>, Change) {
 }
 
 /// Kills the first `dead` nodes, and has a rebuild under way on the last.
-pub fn troubled(mut map: Map, dead: usize) -> Map {
+pub fn troubled(mut map: ClusterMap, dead: usize) -> ClusterMap {
     for index in 0..dead {
-        map.members.get_mut(&node_id(index)).unwrap().state = Presence::Dead;
+        map.members.get_mut(&node_id(index)).unwrap().state = MemberState::Dead;
     }
     let last = node_id(map.members.len() - 1);
     let holders = map.stripes.iter_mut().flat_map(|stripe| &mut stripe.places).flatten();

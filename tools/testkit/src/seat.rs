@@ -4,11 +4,11 @@ use std::fmt;
 
 use anyhow::Result;
 
-use crate::{Port, Process};
+use crate::{ChildProcess, ReservedPort};
 
 /// Names one process of a cluster, and whichever follows it after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Part {
+pub enum ProcessId {
     /// A node.
     Node(usize),
     /// A controller.
@@ -17,7 +17,7 @@ pub enum Part {
     Etcd(usize),
 }
 
-impl Part {
+impl ProcessId {
     /// Its number, if it is a node.
     pub fn node(self) -> Option<usize> {
         match self {
@@ -27,7 +27,7 @@ impl Part {
     }
 }
 
-impl fmt::Display for Part {
+impl fmt::Display for ProcessId {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Node(index) => write!(out, "node{index}"),
@@ -39,7 +39,7 @@ impl fmt::Display for Part {
 
 /// What the rig last did to a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
+pub enum ProcessState {
     /// Started or resumed it.
     Running,
     /// Paused it.
@@ -50,49 +50,49 @@ pub enum State {
 
 /// A process and its addresses.
 #[derive(Debug)]
-pub struct Seat {
+pub struct SupervisedProcess {
     /// Where a node or a member of etcd takes clients.
-    pub client: Port,
+    pub client: ReservedPort,
     /// Where it takes its peers; for a controller, the nodes.
-    pub peer: Port,
+    pub peer: ReservedPort,
     /// Where a node or a controller serves HTTP.
-    pub http: Port,
+    pub http: ReservedPort,
     /// What stands in front of `peer`, when links are breakable.
-    pub(crate) gate: Option<Port>,
+    pub(crate) gate: Option<ReservedPort>,
     /// More flags for this one alone.
     pub(crate) flags: Vec<String>,
-    pub(crate) process: Option<Process>,
-    pub(crate) state: State,
+    pub(crate) process: Option<ChildProcess>,
+    pub(crate) state: ProcessState,
     /// How many processes it has had.
     pub(crate) starts: usize,
 }
 
-impl Seat {
+impl SupervisedProcess {
     pub(crate) fn new(gated: bool) -> Result<Self> {
         Ok(Self {
-            client: Port::reserve()?,
-            peer: Port::reserve()?,
-            http: Port::reserve()?,
-            gate: gated.then(Port::reserve).transpose()?,
+            client: ReservedPort::reserve()?,
+            peer: ReservedPort::reserve()?,
+            http: ReservedPort::reserve()?,
+            gate: gated.then(ReservedPort::reserve).transpose()?,
             flags: Vec::new(),
             process: None,
-            state: State::Killed,
+            state: ProcessState::Killed,
             starts: 0,
         })
     }
 
     /// Where its peers are told to find it.
-    pub fn advertised(&self) -> &Port {
+    pub fn advertised(&self) -> &ReservedPort {
         self.gate.as_ref().unwrap_or(&self.peer)
     }
 
     /// What the rig last did to it.
-    pub fn state(&self) -> State {
+    pub fn state(&self) -> ProcessState {
         self.state
     }
 
     /// Its latest process.
-    pub fn process(&self) -> &Process {
+    pub fn process(&self) -> &ChildProcess {
         self.process.as_ref().expect("a seat is filled when it is made")
     }
 }

@@ -36,9 +36,9 @@ impl Slot {
 
 /// Some slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Slots(pub Vec<RangeInclusive<Slot>>);
+pub struct SlotSet(pub Vec<RangeInclusive<Slot>>);
 
-impl Slots {
+impl SlotSet {
     /// Every slot.
     pub fn all() -> Self {
         Self(vec![Slot(0)..=Slot(Slot::COUNT - 1)])

@@ -2,11 +2,11 @@
 
 use serde::Deserialize;
 
-use crate::{Slot, Slots};
+use crate::{Slot, SlotSet};
 
 /// How the cluster says that it is.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Status {
+pub struct StatusJson {
     /// `protected`, or something worse.
     pub health: String,
     /// The reason for it.
@@ -14,16 +14,16 @@ pub struct Status {
     /// The controller that answered, if one did.
     pub controller: Option<String>,
     /// The members.
-    pub nodes: Vec<Member>,
+    pub nodes: Vec<NodeJson>,
     /// The stripes.
-    pub stripes: Vec<Stripe>,
-    repair: Repair,
+    pub stripes: Vec<StripeJson>,
+    repair: RepairJson,
     lost_slots: Vec<SlotRange>,
 }
 
 /// A node in the map.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Member {
+pub struct NodeJson {
     /// Its name, which no other process has had.
     pub id: String,
     /// Its client address.
@@ -36,19 +36,19 @@ pub struct Member {
     pub data_lanes: usize,
     /// How many parity lanes it holds.
     pub parity_lanes: usize,
-    stats: Option<Vitals>,
+    stats: Option<NodeStatsJson>,
 }
 
 /// Who holds one stripe.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Stripe {
+pub struct StripeJson {
     /// The data places, then the parity places.
-    pub places: Vec<Option<Lane>>,
+    pub places: Vec<Option<LaneJson>>,
 }
 
 /// Who holds one lane.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Lane {
+pub struct LaneJson {
     /// The holder's client address.
     pub address: String,
     /// Whether the holder has all its bytes.
@@ -60,7 +60,7 @@ pub struct Lane {
 }
 
 #[derive(Clone, Debug, Deserialize)]
-struct Repair {
+struct RepairJson {
     limit_bytes_per_s: u64,
 }
 
@@ -71,15 +71,15 @@ struct SlotRange {
 }
 
 #[derive(Clone, Debug, Deserialize)]
-struct Vitals {
+struct NodeStatsJson {
     damaged_data_pages: u64,
     damaged_parity_pages: u64,
 }
 
-impl Status {
+impl StatusJson {
     /// The slots whose keys are refused.
-    pub fn lost_slots(&self) -> Slots {
-        Slots(self.lost_slots.iter().map(|range| range.first..=range.last).collect())
+    pub fn lost_slots(&self) -> SlotSet {
+        SlotSet(self.lost_slots.iter().map(|range| range.first..=range.last).collect())
     }
 
     /// The most that one node may send for repair, in bytes a second.
@@ -88,12 +88,12 @@ impl Status {
     }
 
     /// The living member at `address`.
-    pub fn living_at(&self, address: &str) -> Option<&Member> {
+    pub fn living_at(&self, address: &str) -> Option<&NodeJson> {
         self.nodes.iter().find(|member| member.living && member.address == address)
     }
 }
 
-impl Member {
+impl NodeJson {
     /// How many lanes it holds.
     pub fn lanes(&self) -> usize {
         self.data_lanes + self.parity_lanes

@@ -6,18 +6,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use testkit::{Plan, Store, Target};
+use testkit::{ClusterPlan, ClusterTarget, StoreKind};
 
 use crate::faults::{EPISODES, Episode};
-use crate::{Kind, Workload};
+use crate::{KeyKind, Workload};
 
-const OWN: &str = "The cluster that it starts";
-const OUTSIDE: &str = "A cluster that is already running";
-const LOAD: &str = "The load";
+const OWN_CLUSTER_HEADING: &str = "The cluster that it starts";
+const EXTERNAL_CLUSTER_HEADING: &str = "A cluster that is already running";
+const LOAD_HEADING: &str = "The load";
 
 /// What to torture, and how.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Args {
+pub struct TortureArgs {
     /// How long to go on, such as 90s or 1h. Ctrl-C ends it early, with a verdict
     #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
     pub(crate) duration: Duration,
@@ -35,54 +35,54 @@ pub struct Args {
     binary: Option<PathBuf>,
 
     /// How many nodes
-    #[arg(long, default_value_t = 12, help_heading = OWN)]
+    #[arg(long, default_value_t = 12, help_heading = OWN_CLUSTER_HEADING)]
     nodes: usize,
     /// Data and parity lanes in a stripe
-    #[arg(long, default_value = "4+2", value_name = "K+M", value_parser = code, help_heading = OWN)]
+    #[arg(long, default_value = "4+2", value_name = "K+M", value_parser = code, help_heading = OWN_CLUSTER_HEADING)]
     code: (usize, usize),
     /// How many racks the nodes are in, or 0 for no rack labels
-    #[arg(long, default_value_t = 4, help_heading = OWN)]
+    #[arg(long, default_value_t = 4, help_heading = OWN_CLUSTER_HEADING)]
     racks: usize,
     /// How many controllers. More than one share a real etcd, which must be installed
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..), help_heading = OWN)]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..), help_heading = OWN_CLUSTER_HEADING)]
     controllers: u8,
     /// Only these faults [default: all]
-    #[arg(long, value_delimiter = ',', value_parser = episode(), help_heading = OWN)]
+    #[arg(long, value_delimiter = ',', value_parser = episode(), help_heading = OWN_CLUSTER_HEADING)]
     faults: Vec<Episode>,
 
     /// Load and check the cluster that has nodes at these addresses, and inject no faults
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", help_heading = OUTSIDE)]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", help_heading = EXTERNAL_CLUSTER_HEADING)]
     #[arg(conflicts_with_all = ["nodes", "code", "racks", "controllers", "faults"])]
     at: Vec<String>,
     /// How far its nodes' clocks may be from each other, for judging expiry
-    #[arg(long, default_value = "250ms", value_parser = humantime::parse_duration, help_heading = OUTSIDE)]
+    #[arg(long, default_value = "250ms", value_parser = humantime::parse_duration, help_heading = EXTERNAL_CLUSTER_HEADING)]
     clock_error: Duration,
     /// The password for its clients
-    #[arg(long, env = "STRIPEWELL_PASSWORD", hide_env_values = true, help_heading = OUTSIDE)]
+    #[arg(long, env = "STRIPEWELL_PASSWORD", hide_env_values = true, help_heading = EXTERNAL_CLUSTER_HEADING)]
     password: Option<String>,
 
     /// About how many requests to send a second
-    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..), help_heading = LOAD)]
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..), help_heading = LOAD_HEADING)]
     rate: u32,
     /// How many keys are in use at once, each by four clients
-    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..), help_heading = LOAD)]
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..), help_heading = LOAD_HEADING)]
     client_groups: u16,
     /// Only these kinds of key [default: all]
-    #[arg(long, value_delimiter = ',', help_heading = LOAD)]
-    kinds: Vec<Kind>,
+    #[arg(long, value_delimiter = ',', help_heading = LOAD_HEADING)]
+    kinds: Vec<KeyKind>,
     /// How much cold data to store, so that rebuilds take time
-    #[arg(long, default_value_t = 128, value_name = "MIB", help_heading = LOAD)]
+    #[arg(long, default_value_t = 128, value_name = "MIB", help_heading = LOAD_HEADING)]
     cold_data: u64,
 }
 
-impl Args {
+impl TortureArgs {
     pub(crate) fn workload(&self) -> Workload {
         let usual = Workload::default();
         Workload {
             seed: self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000)),
             client_groups: self.client_groups.into(),
             rate: self.rate,
-            kinds: or_all(&self.kinds, Kind::value_variants()),
+            kinds: or_all(&self.kinds, KeyKind::value_variants()),
             cold_data_bytes: self.cold_data << 20,
             clock_error: if self.at.is_empty() { usual.clock_error } else { self.clock_error },
             stall_limit: self.stall_limit,
@@ -94,9 +94,9 @@ impl Args {
     }
 
     /// The cluster to load, unless one is to be started.
-    pub(crate) fn outside(&self) -> Option<Target> {
+    pub(crate) fn outside(&self) -> Option<ClusterTarget> {
         (!self.at.is_empty())
-            .then(|| Target { addresses: self.at.clone(), password: self.password.clone() })
+            .then(|| ClusterTarget { addresses: self.at.clone(), password: self.password.clone() })
     }
 
     pub(crate) fn binary(&self) -> Result<PathBuf> {
@@ -108,19 +108,19 @@ impl Args {
         Ok(std::path::absolute(binary)?)
     }
 
-    pub(crate) fn plan(&self, seed: u64) -> Result<Plan> {
+    pub(crate) fn plan(&self, seed: u64) -> Result<ClusterPlan> {
         let (k, m) = self.code;
         if self.nodes <= k + m {
             bail!("at {k}+{m}, repair needs --nodes {} or more", k + m + 1);
         }
         let flags = [(seed % 2 == 1, "--verify-reads"), (seed % 5 == 4, "--confirm-reads")];
-        Ok(Plan {
+        Ok(ClusterPlan {
             nodes: self.nodes,
             k,
             m,
             store: match self.controllers {
-                1 => Store::File,
-                count => Store::Etcd { controllers: count.into() },
+                1 => StoreKind::File,
+                count => StoreKind::Etcd { controllers: count.into() },
             },
             racks: (self.racks > 0).then_some(self.racks),
             breakable_links: true,
@@ -134,7 +134,7 @@ impl Args {
                 .iter()
                 .map(|it| ("STRIPEWELL_PASSWORD".into(), it.clone()))
                 .collect(),
-            ..Plan::new(self.binary()?)
+            ..ClusterPlan::new(self.binary()?)
         })
     }
 }

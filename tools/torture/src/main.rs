@@ -9,7 +9,7 @@ use clap::Parser;
 #[command(name = "torture", version)]
 struct Cli {
     #[command(flatten)]
-    args: stripewell_torture::Args,
+    args: stripewell_torture::TortureArgs,
 }
 
 fn main() -> ExitCode {

@@ -4,17 +4,17 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use testkit::{Slot, Slots};
+use testkit::{Slot, SlotSet};
 
-use crate::history::{Entry, NEVER};
+use crate::history::{HistoryEntry, NEVER};
 use crate::timeline::Timeline;
 
 /// More than this many failures tell nothing new.
-const MOST_FAILURES: usize = 20;
+const MAX_FAILURES: usize = 20;
 
 /// A broken promise.
 #[derive(Clone, Debug)]
-pub struct Failure {
+pub struct BrokenPromise {
     /// When it was found, in the time of the run.
     pub at: Duration,
     /// What went wrong.
@@ -25,7 +25,7 @@ pub struct Failure {
 
 /// What a run has seen so far. Clones share it.
 #[derive(Clone)]
-pub struct Record {
+pub struct RunRecord {
     start: Instant,
     timeline: Arc<Mutex<Timeline>>,
     findings: Arc<Mutex<Findings>>,
@@ -33,19 +33,19 @@ pub struct Record {
 
 #[derive(Default)]
 struct Findings {
-    failures: Vec<Failure>,
+    failures: Vec<BrokenPromise>,
     checked_keys: u64,
-    hangs: Vec<Entry>,
-    losses: Vec<(Slots, Range<Duration>)>,
+    hangs: Vec<HistoryEntry>,
+    losses: Vec<(SlotSet, Range<Duration>)>,
 }
 
-impl Default for Record {
+impl Default for RunRecord {
     fn default() -> Self {
         Self { start: Instant::now(), timeline: Arc::default(), findings: Arc::default() }
     }
 }
 
-impl Record {
+impl RunRecord {
     /// The time of the run.
     pub fn now(&self) -> Duration {
         self.start.elapsed()
@@ -61,7 +61,7 @@ impl Record {
     }
 
     /// The promises that were broken.
-    pub fn failures(&self) -> Vec<Failure> {
+    pub fn failures(&self) -> Vec<BrokenPromise> {
         self.findings().failures.clone()
     }
 
@@ -94,22 +94,22 @@ impl Record {
 
     pub(crate) fn fail_with_story(&self, headline: String, details: &str) {
         let failures = &mut self.findings().failures;
-        if failures.len() < MOST_FAILURES {
-            failures.push(Failure { at: self.now(), headline, details: details.to_owned() });
+        if failures.len() < MAX_FAILURES {
+            failures.push(BrokenPromise { at: self.now(), headline, details: details.to_owned() });
         }
     }
 
     /// Notes a request that outlasted the most patient client.
-    pub(crate) fn add_hang(&self, entry: Entry) {
+    pub(crate) fn add_hang(&self, entry: HistoryEntry) {
         self.findings().hangs.push(entry);
     }
 
-    pub(crate) fn hangs(&self) -> Vec<Entry> {
+    pub(crate) fn hangs(&self) -> Vec<HistoryEntry> {
         self.findings().hangs.clone()
     }
 
     /// Lets the keys of `slots` vanish while `accept` runs.
-    pub(crate) fn excuse_loss<T>(&self, slots: &Slots, accept: impl FnOnce() -> T) -> T {
+    pub(crate) fn excuse_loss<T>(&self, slots: &SlotSet, accept: impl FnOnce() -> T) -> T {
         self.findings().losses.push((slots.clone(), self.now()..NEVER));
         let outcome = accept();
         self.findings().losses.last_mut().expect("it was just added").1.end = self.now();

@@ -5,15 +5,15 @@ use std::path::Path;
 
 use anyhow::Result;
 
-use crate::Record;
-use crate::timeline::{Family, Tally};
+use crate::RunRecord;
+use crate::timeline::{FaultCategory, RequestCounts};
 
 const FAILURES_SHOWN: usize = 3;
 
 /// One line on how far the run has come.
-pub fn progress(record: &Record, news: &str) -> String {
+pub fn progress(record: &RunRecord, news: &str) -> String {
     let (seconds, keys) = (record.now().as_secs(), record.checked_keys());
-    let Tally { reads, writes, refused, unknown } = record.timeline().total();
+    let RequestCounts { reads, writes, refused, unknown } = record.timeline().total();
     let faults = record.timeline().marks.len();
     let faults = if faults > 0 { format!("  {faults} faults") } else { String::new() };
     format!(
@@ -25,7 +25,7 @@ pub fn progress(record: &Record, news: &str) -> String {
 }
 
 /// Prints the verdict, and writes the picture, the faults and any failing histories into `out`.
-pub fn print_result(record: &Record, setting: &str, out: &Path) -> Result<()> {
+pub fn print_result(record: &RunRecord, setting: &str, out: &Path) -> Result<()> {
     let (failures, summary) = (record.failures(), summary(record));
     let verdict = if failures.is_empty() { "PASSED" } else { "FAILED" };
     let title = format!("{verdict}: {setting}");
@@ -50,8 +50,8 @@ pub fn print_result(record: &Record, setting: &str, out: &Path) -> Result<()> {
     Ok(())
 }
 
-fn summary(record: &Record) -> String {
-    let Tally { reads, writes, refused, unknown } = record.timeline().total();
+fn summary(record: &RunRecord) -> String {
+    let RequestCounts { reads, writes, refused, unknown } = record.timeline().total();
     format!(
         "{reads} reads and {writes} writes answered, {refused} refused or redirected, {unknown} of \
          unknown outcome. The histories of {} keys are linearizable.",
@@ -59,18 +59,18 @@ fn summary(record: &Record) -> String {
     )
 }
 
-fn fault_counts(record: &Record) -> String {
+fn fault_counts(record: &RunRecord) -> String {
     let marks = &record.timeline().marks;
     if marks.is_empty() {
         return "No faults were injected from here.".to_owned();
     }
-    let count = |category: Family| {
+    let count = |category: FaultCategory| {
         format!("{} {}", category.name(), marks.iter().filter(|it| it.category == category).count())
     };
-    format!("{} faults: {}.", marks.len(), Family::ALL.map(count).join(", "))
+    format!("{} faults: {}.", marks.len(), FaultCategory::ALL.map(count).join(", "))
 }
 
-fn fault_list(record: &Record) -> String {
+fn fault_list(record: &RunRecord) -> String {
     let began = humantime::format_rfc3339_micros(std::time::SystemTime::now() - record.now());
     let marks = &record.timeline().marks;
     let lines = marks.iter().map(|mark| {

@@ -10,22 +10,27 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use redis::{Value, cmd};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use testkit::{Client, Cluster, Operator, Slot, Target, wait_for};
+use testkit::{ClusterClient, ClusterTarget, OperatorCli, Slot, TestCluster, wait_for};
 
-use crate::faults::Director;
-use crate::{Args, Kind, Load, Record, Workload, report};
+use crate::faults::Nemesis;
+use crate::{KeyKind, RunRecord, RunningLoad, TortureArgs, Workload, report};
 
-const NEWS_INTERVAL: Duration = Duration::from_secs(5);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A request may go unanswered for as long as its node is frozen, and a little more.
 const HANG_MARGIN: Duration = Duration::from_secs(8);
 
 /// Runs `torture`. The exit code is 0 if every promise held.
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: TortureArgs) -> Result<ExitCode> {
     let workload = args.workload();
     let out = args.out.clone().unwrap_or_else(|| format!("torture-{}", workload.seed).into());
     fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
-    let trial =
-        Trial { args, workload, out, record: Record::default(), interrupted: Arc::default() };
+    let trial = TortureRun {
+        args,
+        workload,
+        out,
+        record: RunRecord::default(),
+        interrupted: Arc::default(),
+    };
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register_conditional_default(signal, trial.interrupted.clone())?;
         signal_hook::flag::register(signal, trial.interrupted.clone())?;
@@ -38,22 +43,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(if trial.record.has_failed() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-struct Trial {
-    args: Args,
+struct TortureRun {
+    args: TortureArgs,
     workload: Workload,
     out: PathBuf,
-    record: Record,
+    record: RunRecord,
     interrupted: Arc<AtomicBool>,
 }
 
-impl Trial {
+impl TortureRun {
     /// Starts a cluster and hurts it. Returns a description of the cluster.
     fn torture(&self) -> Result<String> {
         let (seed, plan) = (self.workload.seed, self.args.plan(self.workload.seed)?);
         let flags: String = plan.node_flags.iter().map(|flag| format!(" {flag}")).collect();
         let setting = format!("{} nodes at {}+{}{flags}, seed {seed}", plan.nodes, plan.k, plan.m);
         println!("Starting {setting}");
-        let mut cluster = Cluster::start(plan)?;
+        let mut cluster = TestCluster::start(plan)?;
         self.record.require(|| self.direct(&mut cluster));
         if self.record.has_failed() {
             if let Err(crash) = cluster.check_alive() {
@@ -67,9 +72,10 @@ impl Trial {
         Ok(setting)
     }
 
-    fn direct(&self, cluster: &mut Cluster) -> Result<()> {
-        let mut load = Load::start(cluster.target(), self.workload.clone(), self.record.clone())?;
-        let mut nemesis = Director::new(cluster, &load, &self.args.episodes())?;
+    fn direct(&self, cluster: &mut TestCluster) -> Result<()> {
+        let mut load =
+            RunningLoad::start(cluster.target(), self.workload.clone(), self.record.clone())?;
+        let mut nemesis = Nemesis::new(cluster, &load, &self.args.episodes())?;
         let end = self.record.now() + self.args.duration;
         while self.goes_on(end) {
             self.record.require(|| {
@@ -88,39 +94,39 @@ impl Trial {
     }
 
     /// Loads a cluster while someone else hurts it. Returns a description of the cluster.
-    fn watch(&self, target: Target) -> Result<String> {
+    fn watch(&self, target: ClusterTarget) -> Result<String> {
         let mut workload = self.workload.clone();
         let is_stripewell = self.is_stripewell(&target)?;
         if !is_stripewell {
             println!("This is not Stripewell, so there will be no compare-and-set and no scrub");
-            workload.kinds.retain(|&kind| kind != Kind::Guarded);
+            workload.kinds.retain(|&kind| kind != KeyKind::Guarded);
             ensure!(!workload.kinds.is_empty(), "no kind of key is left");
         }
         let binary = is_stripewell.then(|| self.args.binary()).transpose()?;
         let setting = format!("the cluster at {}, seed {}", target.addresses[0], workload.seed);
         println!("Loading {setting}");
-        let mut load = Load::start(target, workload, self.record.clone())?;
+        let mut load = RunningLoad::start(target, workload, self.record.clone())?;
         println!("The load is on: faults may begin");
         let (end, mut news_due) = (self.record.now() + self.args.duration, self.record.now());
         while self.goes_on(end) {
-            thread::sleep(NEWS_INTERVAL / 50);
-            if self.record.now() >= news_due + NEWS_INTERVAL {
-                news_due += NEWS_INTERVAL;
+            thread::sleep(PROGRESS_INTERVAL / 50);
+            if self.record.now() >= news_due + PROGRESS_INTERVAL {
+                news_due += PROGRESS_INTERVAL;
                 println!("{}", report::progress(&self.record, ""));
             }
         }
         println!("Reading everything back");
         load.finish();
         if let Some(binary) = binary {
-            let operator = Operator { binary, env: Vec::new() };
+            let operator = OperatorCli { binary, env: Vec::new() };
             self.record.require(|| self.scrub_outside(&operator, load.target()));
         }
         self.record.require(|| load.cold_data().remove());
         Ok(setting)
     }
 
-    fn is_stripewell(&self, target: &Target) -> Result<bool> {
-        let mut client = Client::new(target, Duration::from_secs(2));
+    fn is_stripewell(&self, target: &ClusterTarget) -> Result<bool> {
+        let mut client = ClusterClient::new(target, Duration::from_secs(2));
         let question = cmd("STRIPEWELL").arg("CONTROLLERS").clone();
         let reply = wait_for("any node to answer", self.workload.stall_limit, || {
             Ok(client.ask(Slot(0), &question)?)
@@ -134,7 +140,7 @@ impl Trial {
         }
     }
 
-    fn scrub_outside(&self, operator: &Operator, target: &Target) -> Result<()> {
+    fn scrub_outside(&self, operator: &OperatorCli, target: &ClusterTarget) -> Result<()> {
         let mut addresses = target.addresses.iter().cycle();
         let at = wait_for("full protection", self.workload.stall_limit, || {
             let at = addresses.next().expect("a target has an address");

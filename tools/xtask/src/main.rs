@@ -16,7 +16,7 @@ use crate::shell::cargo;
 /// The project's chores.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
-enum Chore {
+enum Task {
     /// Install what is missing, then run every check and every test
     Test,
     /// Check the formatting, and run clippy
@@ -50,21 +50,21 @@ enum Chore {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = run(Chore::parse()) else { return ExitCode::SUCCESS };
+    let Err(error) = run(Task::parse()) else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::FAILURE
 }
 
-fn run(chore: Chore) -> anyhow::Result<()> {
+fn run(chore: Task) -> anyhow::Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))?;
     match chore {
-        Chore::Test => test(),
-        Chore::Lint => lint(),
-        Chore::Install => install(),
-        Chore::Measure { words } => measure(&words),
-        Chore::Sim { words } => run_checker("stripewell-sim", &words),
-        Chore::Torture { words } => torture(&words),
-        Chore::Hostile { words } => run_checker("stripewell-hostile", &words),
+        Task::Test => test(),
+        Task::Lint => lint(),
+        Task::Install => install(),
+        Task::Measure { words } => measure(&words),
+        Task::Sim { words } => run_checker("stripewell-sim", &words),
+        Task::Torture { words } => torture(&words),
+        Task::Hostile { words } => run_checker("stripewell-hostile", &words),
     }
 }
 

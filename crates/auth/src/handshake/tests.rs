@@ -1,31 +1,37 @@
 use super::*;
 
-type Outcome = Result<Option<Pass>, Refusal>;
+type HandshakeResult = Result<Option<AuthenticatedPeer>, HandshakeError>;
 
 const SECRET: &[u8] = b"correct horse battery staple";
 
 /// One end, with all that it has said.
-struct End {
+struct TestEndpoint {
     handshake: Handshake,
     said: Vec<u8>,
     heard: usize,
-    outcome: Outcome,
+    outcome: HandshakeResult,
 }
 
-impl End {
-    fn new(side: Side, secret: &[u8], binding: &[u8], (oldest, newest): (u16, u16)) -> Self {
+impl TestEndpoint {
+    fn new(
+        side: HandshakeSide,
+        secret: &[u8],
+        binding: &[u8],
+        (oldest, newest): (u16, u16),
+    ) -> Self {
         let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
-        let mut handshake = Handshake::new(side, Role::Node, &[Role::Node], secret, binding);
-        handshake.versions = Versions { oldest, newest };
+        let mut handshake =
+            Handshake::new(side, ProcessRole::Node, &[ProcessRole::Node], secret, binding);
+        handshake.versions = VersionRange { oldest, newest };
         handshake.address = Some(digest_of("node:1"));
         let mut said = Vec::new();
-        if side == Side::Dialer {
+        if side == HandshakeSide::Dialer {
             handshake.send_hello(&mut said);
         }
         Self { handshake, said, heard: 0, outcome: Ok(None) }
     }
 
-    fn honest(side: Side) -> Self {
+    fn honest(side: HandshakeSide) -> Self {
         Self::new(side, SECRET, b"", (1, 1))
     }
 
@@ -39,7 +45,7 @@ impl End {
     }
 }
 
-fn converse(dialer: &mut End, listener: &mut End) -> [Outcome; 2] {
+fn converse(dialer: &mut TestEndpoint, listener: &mut TestEndpoint) -> [HandshakeResult; 2] {
     for _ in 0..2 {
         listener.hear(&dialer.said);
         dialer.hear(&listener.said);
@@ -47,91 +53,103 @@ fn converse(dialer: &mut End, listener: &mut End) -> [Outcome; 2] {
     [dialer.outcome, listener.outcome]
 }
 
-fn with_versions(dialer: (u16, u16), listener: (u16, u16)) -> [Outcome; 2] {
-    let mut dialer = End::new(Side::Dialer, SECRET, b"", dialer);
-    converse(&mut dialer, &mut End::new(Side::Listener, SECRET, b"", listener))
+fn with_versions(dialer: (u16, u16), listener: (u16, u16)) -> [HandshakeResult; 2] {
+    let mut dialer = TestEndpoint::new(HandshakeSide::Dialer, SECRET, b"", dialer);
+    converse(&mut dialer, &mut TestEndpoint::new(HandshakeSide::Listener, SECRET, b"", listener))
 }
 
 #[test]
 fn the_highest_common_version_is_chosen() {
-    let pass = Ok(Some(Pass { role: Role::Node, version: 3 }));
+    let pass = Ok(Some(AuthenticatedPeer { role: ProcessRole::Node, version: 3 }));
     assert_eq!(with_versions((2, 3), (1, 5)), [pass; 2]);
     assert_eq!(with_versions((3, 4), (2, 3)), [pass; 2]);
 }
 
 #[test]
 fn both_ends_learn_that_no_version_is_common() {
-    let (old, new) = (Versions { oldest: 1, newest: 2 }, Versions { oldest: 3, newest: 4 });
-    let refused = |ours, theirs| Err(Refusal::Incompatible { ours, theirs });
+    let (old, new) = (VersionRange { oldest: 1, newest: 2 }, VersionRange { oldest: 3, newest: 4 });
+    let refused = |ours, theirs| Err(HandshakeError::Incompatible { ours, theirs });
     assert_eq!(with_versions((1, 2), (3, 4)), [refused(old, new), refused(new, old)]);
 }
 
 #[test]
 fn a_dialer_with_another_secret_is_given_no_proof() {
-    let mut listener = End::honest(Side::Listener);
-    let outcomes = converse(&mut End::new(Side::Dialer, b"", b"", (1, 1)), &mut listener);
-    assert_eq!(outcomes, [Err(Refusal::WrongSecret); 2]);
+    let mut listener = TestEndpoint::honest(HandshakeSide::Listener);
+    let outcomes =
+        converse(&mut TestEndpoint::new(HandshakeSide::Dialer, b"", b"", (1, 1)), &mut listener);
+    assert_eq!(outcomes, [Err(HandshakeError::WrongSecret); 2]);
     assert_eq!(listener.said[HELLO_BYTES..], [DENIED]);
 }
 
 #[test]
 fn a_recorded_handshake_opens_nothing() {
-    let (mut dialer, mut listener) = (End::honest(Side::Dialer), End::honest(Side::Listener));
+    let (mut dialer, mut listener) = (
+        TestEndpoint::honest(HandshakeSide::Dialer),
+        TestEndpoint::honest(HandshakeSide::Listener),
+    );
     assert!(matches!(converse(&mut dialer, &mut listener), [Ok(Some(_)), Ok(Some(_))]));
-    for (side, recording) in [(Side::Listener, dialer.said), (Side::Dialer, listener.said)] {
-        let mut victim = End::honest(side);
+    for (side, recording) in
+        [(HandshakeSide::Listener, dialer.said), (HandshakeSide::Dialer, listener.said)]
+    {
+        let mut victim = TestEndpoint::honest(side);
         victim.hear(&recording);
-        assert_eq!(victim.outcome, Err(Refusal::WrongSecret));
+        assert_eq!(victim.outcome, Err(HandshakeError::WrongSecret));
     }
 }
 
 #[test]
 fn a_dialer_is_not_fooled_by_its_own_proof() {
-    let mut dialer = End::honest(Side::Dialer);
+    let mut dialer = TestEndpoint::honest(HandshakeSide::Dialer);
     let mut echo = dialer.said.clone();
     dialer.hear(&echo);
     echo.push(ADMITTED);
     echo.extend(&dialer.said[HELLO_BYTES..]);
     dialer.hear(&echo);
-    assert_eq!(dialer.outcome, Err(Refusal::WrongSecret));
+    assert_eq!(dialer.outcome, Err(HandshakeError::WrongSecret));
 }
 
 #[test]
 fn a_proof_cannot_be_relayed_between_tls_sessions() {
-    let mut dialer = End::new(Side::Dialer, SECRET, &[1; 32], (1, 1));
-    let mut listener = End::new(Side::Listener, SECRET, &[2; 32], (1, 1));
-    assert_eq!(converse(&mut dialer, &mut listener), [Err(Refusal::WrongSecret); 2]);
+    let mut dialer = TestEndpoint::new(HandshakeSide::Dialer, SECRET, &[1; 32], (1, 1));
+    let mut listener = TestEndpoint::new(HandshakeSide::Listener, SECRET, &[2; 32], (1, 1));
+    assert_eq!(converse(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
 }
 
 #[test]
 fn a_call_cannot_be_passed_on_to_another_address() {
-    let mut dialer = End::honest(Side::Dialer);
+    let mut dialer = TestEndpoint::honest(HandshakeSide::Dialer);
     dialer.handshake.address = Some(digest_of("dead:1"));
-    let outcomes = converse(&mut dialer, &mut End::honest(Side::Listener));
-    assert_eq!(outcomes, [Err(Refusal::Misdirected); 2]);
+    let outcomes = converse(&mut dialer, &mut TestEndpoint::honest(HandshakeSide::Listener));
+    assert_eq!(outcomes, [Err(HandshakeError::Misdirected); 2]);
 }
 
 #[test]
 fn an_address_altered_on_the_way_is_noticed() {
-    let (mut dialer, mut listener) = (End::honest(Side::Dialer), End::honest(Side::Listener));
+    let (mut dialer, mut listener) = (
+        TestEndpoint::honest(HandshakeSide::Dialer),
+        TestEndpoint::honest(HandshakeSide::Listener),
+    );
     dialer.handshake.address = Some(digest_of("dead:1"));
     listener.hear(&dialer.said);
     dialer.hear(&listener.said);
     dialer.said[HELLO_BYTES + PROOF_BYTES..].copy_from_slice(digest_of("node:1").as_ref());
-    assert_eq!(converse(&mut dialer, &mut listener), [Err(Refusal::WrongSecret); 2]);
+    assert_eq!(converse(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
 }
 
 #[test]
 fn a_version_lowered_on_the_way_is_noticed() {
-    let mut dialer = End::new(Side::Dialer, SECRET, b"", (1, 2));
+    let mut dialer = TestEndpoint::new(HandshakeSide::Dialer, SECRET, b"", (1, 2));
     dialer.said[MAGIC.len() + 2] = 1;
-    let mut listener = End::new(Side::Listener, SECRET, b"", (1, 2));
-    assert_eq!(converse(&mut dialer, &mut listener), [Err(Refusal::WrongSecret); 2]);
+    let mut listener = TestEndpoint::new(HandshakeSide::Listener, SECRET, b"", (1, 2));
+    assert_eq!(converse(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
 }
 
 #[test]
 fn what_follows_the_handshake_is_left_in_the_input() {
-    let (mut dialer, mut listener) = (End::honest(Side::Dialer), End::honest(Side::Listener));
+    let (mut dialer, mut listener) = (
+        TestEndpoint::honest(HandshakeSide::Dialer),
+        TestEndpoint::honest(HandshakeSide::Listener),
+    );
     listener.hear(&dialer.said);
     dialer.hear(&listener.said);
     listener.hear(&dialer.said);
@@ -143,15 +161,15 @@ fn what_follows_the_handshake_is_left_in_the_input() {
 
 #[test]
 fn garbage_is_refused_at_its_first_byte() {
-    let mut listener = End::honest(Side::Listener);
+    let mut listener = TestEndpoint::honest(HandshakeSide::Listener);
     listener.hear(b"*");
-    assert_eq!((listener.outcome, listener.said), (Err(Refusal::Garbage), vec![]));
+    assert_eq!((listener.outcome, listener.said), (Err(HandshakeError::Garbage), vec![]));
 }
 
 #[test]
 fn an_operator_has_no_business_at_a_peer_port() {
-    let mut operator = End::honest(Side::Dialer);
-    operator.said[MAGIC.len() + 4] = Role::Operator as u8;
-    let [_, listener] = converse(&mut operator, &mut End::honest(Side::Listener));
-    assert_eq!(listener, Err(Refusal::WrongRole(Role::Operator)));
+    let mut operator = TestEndpoint::honest(HandshakeSide::Dialer);
+    operator.said[MAGIC.len() + 4] = ProcessRole::Operator as u8;
+    let [_, listener] = converse(&mut operator, &mut TestEndpoint::honest(HandshakeSide::Listener));
+    assert_eq!(listener, Err(HandshakeError::WrongRole(ProcessRole::Operator)));
 }

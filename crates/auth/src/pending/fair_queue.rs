@@ -12,9 +12,9 @@ pub const USUAL_BURST: usize = 16;
 
 /// An IPv4 address, or an IPv6 /64, since one machine commonly has all of that.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Source(IpAddr);
+pub struct SourceAddress(IpAddr);
 
-impl Source {
+impl SourceAddress {
     pub fn of(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -23,25 +23,25 @@ impl Source {
     }
 }
 
-impl fmt::Display for Source {
+impl fmt::Display for SourceAddress {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}{}", self.0, if self.0.is_ipv6() { "/64" } else { "" })
     }
 }
 
 /// Connections, by their positions.
-type Queue = BTreeMap<u64, usize>;
-type Rank = (usize, Reverse<u64>, Source);
+type SourceQueue = BTreeMap<u64, usize>;
+type QueueRank = (usize, Reverse<u64>, SourceAddress);
 
 /// Every operation takes logarithmic time, however many sources there are.
 #[derive(Default)]
 pub struct FairQueue {
     /// None of these is empty.
-    queues: BTreeMap<Source, Queue>,
+    queues: BTreeMap<SourceAddress, SourceQueue>,
     /// One for each queue. The last is the largest.
-    ranks: BTreeSet<Rank>,
+    ranks: BTreeSet<QueueRank>,
     len: usize,
-    last_served: Option<Source>,
+    last_served: Option<SourceAddress>,
 }
 
 impl FairQueue {
@@ -49,11 +49,11 @@ impl FairQueue {
         self.len
     }
 
-    pub fn insert(&mut self, source: Source, position: u64, id: usize) {
+    pub fn insert(&mut self, source: SourceAddress, position: u64, id: usize) {
         self.edit(source, |queue| queue.insert(position, id));
     }
 
-    pub fn remove(&mut self, source: Source, position: Option<u64>) {
+    pub fn remove(&mut self, source: SourceAddress, position: Option<u64>) {
         if let Some(position) = position {
             self.edit(source, |queue| queue.remove(&position));
         }
@@ -79,11 +79,15 @@ impl FairQueue {
         self.largest()?.values().next_back().copied()
     }
 
-    fn largest(&self) -> Option<&Queue> {
+    fn largest(&self) -> Option<&SourceQueue> {
         self.ranks.last().map(|(.., source)| &self.queues[source])
     }
 
-    fn edit(&mut self, source: Source, change: impl FnOnce(&mut Queue) -> Option<usize>) {
+    fn edit(
+        &mut self,
+        source: SourceAddress,
+        change: impl FnOnce(&mut SourceQueue) -> Option<usize>,
+    ) {
         let mut queue = self.queues.remove(&source).unwrap_or_default();
         if let Some(rank) = rank(source, &queue) {
             self.ranks.remove(&rank);
@@ -98,7 +102,7 @@ impl FairQueue {
     }
 }
 
-fn rank(source: Source, queue: &Queue) -> Option<Rank> {
+fn rank(source: SourceAddress, queue: &SourceQueue) -> Option<QueueRank> {
     let (&first, _) = queue.first_key_value()?;
     Some((queue.len() / USUAL_BURST, Reverse(first), source))
 }

@@ -8,40 +8,40 @@ const LIMITS: PortLimits = PortLimits {
     timeout: Duration::from_secs(5),
     min_slice: Duration::from_micros(250),
 };
-const NOW: Instant = Instant(1_000_000);
+const NOW: MonoTime = MonoTime(1_000_000);
 
 /// How far a connection goes.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-enum Conduct {
+enum ConnProgress {
     Silent,
     Unread,
     Started,
 }
 
-struct Port {
+struct TestPort {
     pending: PendingConnections,
     next_id: usize,
 }
 
-impl Port {
+impl TestPort {
     fn new() -> Self {
         Self { pending: PendingConnections::new(LIMITS), next_id: 0 }
     }
 
-    fn arrive(&mut self, from: &str, conduct: Conduct) -> usize {
+    fn arrive(&mut self, from: &str, conduct: ConnProgress) -> usize {
         self.next_id += 1;
         self.pending.insert(self.next_id, from.parse().unwrap(), NOW);
-        if conduct >= Conduct::Unread {
+        if conduct >= ConnProgress::Unread {
             self.pending.mark_ready(self.next_id);
         }
-        while conduct == Conduct::Started && self.pending.next_ready(NOW).is_some() {}
+        while conduct == ConnProgress::Started && self.pending.next_ready(NOW).is_some() {}
         while let Some(id) = self.pending.next_to_close(NOW, 0) {
             self.pending.remove(id);
         }
         self.next_id
     }
 
-    fn flood(&mut self, from: impl Fn(usize) -> String, conduct: Conduct) {
+    fn flood(&mut self, from: impl Fn(usize) -> String, conduct: ConnProgress) {
         for number in 0..1000 {
             self.arrive(&from(number), conduct);
         }
@@ -54,10 +54,10 @@ impl Port {
 
 #[test]
 fn a_flood_is_bounded_and_displaces_nobody_from_another_source() {
-    use Conduct::*;
+    use ConnProgress::*;
     for (flood, most) in [(Silent, 100), (Unread, 300), (Started, 100)] {
         for conduct in [Silent, Unread, Started] {
-            let mut port = Port::new();
+            let mut port = TestPort::new();
             let client = port.arrive("10.0.0.1", conduct);
             port.flood(|number| format!("2001:db8::{number:x}"), flood);
             assert!(port.holds(client), "{flood:?} displaced {conduct:?}");
@@ -68,26 +68,26 @@ fn a_flood_is_bounded_and_displaces_nobody_from_another_source() {
 
 #[test]
 fn silence_displaces_no_handshake_even_from_the_same_source() {
-    let mut port = Port::new();
-    let client = port.arrive("10.0.0.1", Conduct::Started);
-    port.flood(|_| "10.0.0.1".into(), Conduct::Silent);
+    let mut port = TestPort::new();
+    let client = port.arrive("10.0.0.1", ConnProgress::Started);
+    port.flood(|_| "10.0.0.1".into(), ConnProgress::Silent);
     assert!(port.holds(client));
 }
 
 #[test]
 fn a_flood_from_many_sources_does_not_single_out_a_pool() {
-    let mut port = Port::new();
-    port.flood(|number| format!("10.1.{}.{}", number / 256, number % 256), Conduct::Silent);
-    let pool: Vec<_> = (0..10).map(|_| port.arrive("10.0.0.1", Conduct::Silent)).collect();
+    let mut port = TestPort::new();
+    port.flood(|number| format!("10.1.{}.{}", number / 256, number % 256), ConnProgress::Silent);
+    let pool: Vec<_> = (0..10).map(|_| port.arrive("10.0.0.1", ConnProgress::Silent)).collect();
     assert!(pool.into_iter().all(|client| port.holds(client)));
 }
 
 #[test]
 fn sources_take_turns_and_a_handshake_waits_in_line_once() {
-    let mut port = Port::new();
-    let under_way = port.arrive("10.0.0.1", Conduct::Started);
-    port.flood(|_| "10.0.0.1".into(), Conduct::Unread);
-    let elsewhere = port.arrive("10.0.0.2", Conduct::Unread);
+    let mut port = TestPort::new();
+    let under_way = port.arrive("10.0.0.1", ConnProgress::Started);
+    port.flood(|_| "10.0.0.1".into(), ConnProgress::Unread);
+    let elsewhere = port.arrive("10.0.0.2", ConnProgress::Unread);
     port.pending.mark_ready(under_way);
     let served = [(); 2].map(|()| port.pending.next_ready(NOW).unwrap());
     assert_eq!(served, [elsewhere, under_way]);
@@ -95,8 +95,8 @@ fn sources_take_turns_and_a_handshake_waits_in_line_once() {
 
 #[test]
 fn behind_a_standing_flood_the_newest_is_read_first() {
-    let mut port = Port::new();
-    let ids = [(); 3].map(|()| port.arrive("10.0.0.1", Conduct::Unread));
+    let mut port = TestPort::new();
+    let ids = [(); 3].map(|()| port.arrive("10.0.0.1", ConnProgress::Unread));
     assert_eq!(port.pending.next_ready(NOW), Some(ids[0]));
     let later = NOW + 2 * MAX_WAIT_IN_ORDER;
     assert_eq!(port.pending.next_ready(later), None);
@@ -105,9 +105,9 @@ fn behind_a_standing_flood_the_newest_is_read_first() {
 
 #[test]
 fn a_slice_lasts_half_as_long_as_the_other_work_within_bounds() {
-    let mut port = Port::new();
+    let mut port = TestPort::new();
     assert_eq!(port.pending.next_ready(NOW), None);
-    port.flood(|_| "10.0.0.1".into(), Conduct::Unread);
+    port.flood(|_| "10.0.0.1".into(), ConnProgress::Unread);
     let mut now = NOW;
     for (other_work_us, reads_of_100_us) in [(0, 3), (2000, 10), (50_000, 20)] {
         now.0 += other_work_us;
@@ -121,10 +121,10 @@ fn a_slice_lasts_half_as_long_as_the_other_work_within_bounds() {
 
 #[test]
 fn sending_more_earns_no_more_time() {
-    let mut port = Port::new();
-    let id = port.arrive("10.0.0.1", Conduct::Silent);
+    let mut port = TestPort::new();
+    let id = port.arrive("10.0.0.1", ConnProgress::Silent);
     let deadline = port.pending.deadline().unwrap();
     port.pending.mark_ready(id);
-    assert_eq!(port.pending.next_ready(Instant(deadline.0 - 1)), Some(id));
+    assert_eq!(port.pending.next_ready(MonoTime(deadline.0 - 1)), Some(id));
     assert_eq!(port.pending.next_to_close(deadline, 0), Some(id));
 }

@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 /// Runs shorter than this are done a byte at a time. A vector would reach into the next cache line,
 /// and wait for it even under a mask.
-const TINY_BYTES: usize = 16;
+const MIN_VECTOR_BYTES: usize = 16;
 
 /// A way to do [`mul_add`] on slices of equal length.
 struct Kernel {
@@ -38,15 +38,15 @@ fn supported() -> impl Iterator<Item = &'static Kernel> {
 /// Adds `factor` times `source` to `target`, which must be as long.
 #[inline]
 pub fn mul_add(target: &mut [u8], factor: u8, source: &[u8]) {
-    static BEST: LazyLock<&Kernel> =
+    static BEST_KERNEL: LazyLock<&Kernel> =
         LazyLock::new(|| supported().next().expect("the scalar kernel runs anywhere"));
 
     assert_eq!(target.len(), source.len());
-    if target.len() < TINY_BYTES {
+    if target.len() < MIN_VECTOR_BYTES {
         scalar::mul_add(target, factor, source);
     } else if factor != 0 {
         // SAFETY: the processor supports this kernel.
-        unsafe { (BEST.mul_add)(target, factor, source) }
+        unsafe { (BEST_KERNEL.mul_add)(target, factor, source) }
     }
 }
 

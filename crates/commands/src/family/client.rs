@@ -2,21 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use resp::{Args, parse_integer};
+use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
 use crate::ClientId;
-use crate::context::Context;
-use crate::failure::{Outcome, SYNTAX, fail};
-use crate::session::Session;
-use crate::table::{Command, container, node};
-use crate::word::Word;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::session::ClientSession;
+use crate::table::{CommandSpec, container, node};
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[container("client", SUBCOMMANDS, "Describes connections.")];
+pub const COMMANDS: &[CommandSpec] = &[container("client", SUBCOMMANDS, "Describes connections.")];
 
 const NO_BUFFERS: &str = "Lacks the fields on buffers, descriptors and subscriptions.";
 
-const SUBCOMMANDS: &[Command] = &[
+const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|id", 2, &[], id, "Returns the connection's number."),
     node("client|setname", 3, &[], setname, "Names the connection.")
         .with_difference("A name may take 256 bytes."),
@@ -32,11 +32,11 @@ const SUBCOMMANDS: &[Command] = &[
 
 const MAX_LABEL_BYTES: usize = 256;
 
-pub fn parse_name(word: &[u8]) -> Outcome<String> {
+pub fn parse_name(word: &[u8]) -> CommandResult<String> {
     parse_label(word, "Client names")
 }
 
-fn parse_label(word: &[u8], what: &str) -> Outcome<String> {
+fn parse_label(word: &[u8], what: &str) -> CommandResult<String> {
     if !word.iter().all(u8::is_ascii_graphic) {
         return fail(format!("ERR {what} cannot contain spaces, newlines or special characters."));
     }
@@ -46,24 +46,24 @@ fn parse_label(word: &[u8], what: &str) -> Outcome<String> {
     Ok(String::from_utf8_lossy(word).into_owned())
 }
 
-fn id(context: &mut Context, _: Args) -> Outcome {
+fn id(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.integer(context.client.0 as i64);
     Ok(())
 }
 
-fn setname(context: &mut Context, args: Args) -> Outcome {
+fn setname(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     context.session().name = parse_name(&args[2])?;
     context.reply.ok();
     Ok(())
 }
 
-fn getname(context: &mut Context, _: Args) -> Outcome {
+fn getname(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     let name = &context.shared.sessions[&context.client].name;
     context.reply.optional_bulk(Some(name).filter(|name| !name.is_empty()));
     Ok(())
 }
 
-fn setinfo(context: &mut Context, args: Args) -> Outcome {
+fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (session, attribute) = (context.session(), args[2].excerpt());
     let label = match &*attribute.to_lowercase() {
         "lib-name" => &mut session.library,
@@ -75,16 +75,16 @@ fn setinfo(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn no_evict(context: &mut Context, args: Args) -> Outcome {
+fn no_evict(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     context.reply.ok();
     if args[2].is_keyword("on") || args[2].is_keyword("off") { Ok(()) } else { fail(SYNTAX) }
 }
 
-fn info(context: &mut Context, _: Args) -> Outcome {
+fn info(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     write_lines(context, [context.client].into())
 }
 
-fn list(context: &mut Context, args: Args) -> Outcome {
+fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let everyone = context.shared.sessions.keys().copied();
     let clients = match args.len() {
         2 => everyone.collect(),
@@ -102,7 +102,7 @@ fn list(context: &mut Context, args: Args) -> Outcome {
     write_lines(context, clients)
 }
 
-fn write_lines(context: &mut Context, clients: BTreeSet<ClientId>) -> Outcome {
+fn write_lines(context: &mut RequestContext, clients: BTreeSet<ClientId>) -> CommandResult {
     let mut lines = String::new();
     for client in clients {
         let Some(session) = context.shared.sessions.get(&client) else { continue };
@@ -114,8 +114,8 @@ fn write_lines(context: &mut Context, clients: BTreeSet<ClientId>) -> Outcome {
     Ok(())
 }
 
-fn line(client: ClientId, session: &Session, now_us: u64) -> String {
-    let Session { address, name, latest_command, library, library_version, .. } = session;
+fn line(client: ClientId, session: &ClientSession, now_us: u64) -> String {
+    let ClientSession { address, name, latest_command, library, library_version, .. } = session;
     let [age, idle] =
         [session.opened_us, session.latest_us].map(|then| now_us.saturating_sub(then) / 1_000_000);
     let (flags, queued) =

@@ -1,19 +1,19 @@
 //! `CLUSTER`, and what else a Redis Cluster client sends.
 
-use cluster::{Map, Route, Slot};
-use resp::{Args, parse_integer};
+use cluster::{ClusterMap, HashSlot, LaneRoute};
+use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
 use super::sweeps::{count_keys_in_slot, list_keys_in_slot};
-use crate::context::Context;
-use crate::failure::{Outcome, fail};
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, fail};
 use crate::slot_of;
-use crate::table::Flag::{Fast, NoMulti};
-use crate::table::{Command, container, node};
-use crate::topology::{View, masters, node_name};
-use crate::word::Word;
+use crate::table::CommandFlag::{Fast, NoMulti};
+use crate::table::{CommandSpec, container, node};
+use crate::topology::{TopologyReply, masters, node_name};
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     container("cluster", SUBCOMMANDS, "Describes the cluster."),
     node("readonly", 1, &[Fast], accept, "Does nothing: there are no replicas."),
     node("readwrite", 1, &[Fast], accept, "Does nothing: there are no replicas."),
@@ -26,7 +26,7 @@ const LOST_SLOTS: &str =
     "Slots that are out of reach are shown at a living node, which refuses their keys.";
 const SCANS_LANE: &str = "Goes through the slot's whole lane, while other clients are served.";
 
-const SUBCOMMANDS: &[Command] = &[
+const SUBCOMMANDS: &[CommandSpec] = &[
     node("cluster|slots", 2, &[], slots, "Returns each range of slots and its node.")
         .with_difference(LOST_SLOTS),
     node("cluster|shards", 2, &[], shards, "Returns each node and its slots.")
@@ -46,12 +46,12 @@ const SUBCOMMANDS: &[Command] = &[
     node("cluster|help", 2, &[], help, "Lists the subcommands."),
 ];
 
-fn accept(context: &mut Context, _: Args) -> Outcome {
+fn accept(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.ok();
     Ok(())
 }
 
-fn wait(context: &mut Context, args: Args) -> Outcome {
+fn wait(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     args[1].integer()?;
     if parse_integer(&args[2]).ok_or("ERR timeout is not an integer or out of range")? < 0 {
         return fail("ERR timeout is negative");
@@ -60,26 +60,29 @@ fn wait(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn slots(context: &mut Context, _: Args) -> Outcome {
-    show(context, View::Slots)
+fn slots(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    show(context, TopologyReply::Slots)
 }
 
-fn shards(context: &mut Context, _: Args) -> Outcome {
-    show(context, View::Shards)
+fn shards(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    show(context, TopologyReply::Shards)
 }
 
-fn nodes(context: &mut Context, _: Args) -> Outcome {
-    show(context, View::Nodes)
+fn nodes(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    show(context, TopologyReply::Nodes)
 }
 
-fn show(Context { shared, host, reply, .. }: &mut Context, view: View) -> Outcome {
+fn show(
+    RequestContext { shared, host, reply, .. }: &mut RequestContext,
+    view: TopologyReply,
+) -> CommandResult {
     shared.topology.write(view, host.map(), host.id(), reply);
     Ok(())
 }
 
-fn info(context: &mut Context, _: Args) -> Outcome {
+fn info(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     let map = context.host.map();
-    let (state, assigned) = if map.is_some() { ("ok", Slot::COUNT) } else { ("fail", 0) };
+    let (state, assigned) = if map.is_some() { ("ok", HashSlot::COUNT) } else { ("fail", 0) };
     let (lost, epoch) = map.map_or((0, 0), |map| (lost_slots(map), map.version().0));
     let masters = map.map(masters).unwrap_or_default();
     let serving = masters.iter().filter(|master| !master.ranges.is_empty()).count();
@@ -93,36 +96,36 @@ fn info(context: &mut Context, _: Args) -> Outcome {
     Ok(())
 }
 
-fn lost_slots(map: &Map) -> u16 {
-    let lost = map.slots.iter().filter(|range| map.route(range.lane) == Route::Lost);
+fn lost_slots(map: &ClusterMap) -> u16 {
+    let lost = map.slots.iter().filter(|range| map.route(range.lane) == LaneRoute::Lost);
     lost.map(|range| range.last.0 - range.first.0 + 1).sum()
 }
 
-fn myid(context: &mut Context, _: Args) -> Outcome {
+fn myid(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.bulk(node_name(context.host.id()));
     Ok(())
 }
 
-fn keyslot(context: &mut Context, args: Args) -> Outcome {
+fn keyslot(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     context.reply.integer(slot_of(&args[2]).0.into());
     Ok(())
 }
 
-fn countkeysinslot(context: &mut Context, args: Args) -> Outcome {
+fn countkeysinslot(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     count_keys_in_slot(context, to_slot(args[2].integer()?).ok_or("ERR Invalid slot")?)
 }
 
-fn getkeysinslot(context: &mut Context, args: Args) -> Outcome {
+fn getkeysinslot(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (slot, most) = (to_slot(args[2].integer()?), usize::try_from(args[3].integer()?).ok());
     let (slot, most) = slot.zip(most).ok_or("ERR Invalid slot or number of keys")?;
     list_keys_in_slot(context, slot, most)
 }
 
-fn to_slot(number: i64) -> Option<Slot> {
-    u16::try_from(number).ok().filter(|number| *number < Slot::COUNT).map(Slot)
+fn to_slot(number: i64) -> Option<HashSlot> {
+    u16::try_from(number).ok().filter(|number| *number < HashSlot::COUNT).map(HashSlot)
 }
 
-fn replicas(context: &mut Context, args: Args) -> Outcome {
+fn replicas(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let mut members = context.host.map().into_iter().flat_map(|map| map.members.keys());
     if !members.any(|node| args[2].is_keyword(&node_name(*node))) {
         return fail(format!("ERR Unknown node {}", args[2].excerpt()));

@@ -1,19 +1,19 @@
 //! Opening, proving and closing a connection.
 
-use resp::{Args, Protocol, parse_integer};
+use resp::{RequestArgs, RespVersion, parse_integer};
 use subtle::ConstantTimeEq;
 
 use super::REDIS_VERSION;
 use super::client::parse_name;
-use crate::context::Context;
-use crate::failure::{Outcome, SYNTAX, fail, wrong_arity};
-use crate::table::Flag::{Fast, NoAuth, NoMulti, Unqueued};
-use crate::table::{Command, data, node};
-use crate::txn::Txn;
-use crate::word::Word;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, SYNTAX, fail, wrong_arity};
+use crate::table::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
+use crate::table::{CommandSpec, data, node};
+use crate::txn::CommandTxn;
+use crate::word::ArgExt;
 
 // AUTH and HELLO carry the password. Being fast keeps them out of the slow log.
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     node("auth", -2, &[Fast, NoAuth], auth, "Gives the password.")
         .with_difference("The only user is `default`."),
     node(
@@ -32,7 +32,7 @@ pub const COMMANDS: &[Command] = &[
     node("quit", -1, &[Fast, NoAuth, Unqueued], quit, "Closes the connection."),
 ];
 
-fn auth(context: &mut Context, args: Args) -> Outcome {
+fn auth(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     match args.len() {
         2 if context.shared.settings.password.is_none() => fail(
             "ERR AUTH <password> called without any password configured for the default user. \
@@ -46,7 +46,7 @@ fn auth(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn log_in(context: &mut Context, user: &[u8], given: &[u8]) -> Outcome {
+fn log_in(context: &mut RequestContext, user: &[u8], given: &[u8]) -> CommandResult {
     let password = context.shared.settings.password.as_ref();
     if user != b"default"
         || password.is_some_and(|password| password.as_bytes().ct_ne(given).into())
@@ -58,7 +58,7 @@ fn log_in(context: &mut Context, user: &[u8], given: &[u8]) -> Outcome {
     Ok(())
 }
 
-fn hello(context: &mut Context, args: Args) -> Outcome {
+fn hello(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let protocol = args.get(1).map_or(Ok(context.reply.protocol), parse_protocol)?;
     let (mut credentials, mut name) = (None, None);
     let mut words = args.skip(2).iter();
@@ -90,16 +90,16 @@ fn hello(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn parse_protocol(word: &[u8]) -> Outcome<Protocol> {
+fn parse_protocol(word: &[u8]) -> CommandResult<RespVersion> {
     match parse_integer(word) {
-        Some(2) => Ok(Protocol::Resp2),
-        Some(3) => Ok(Protocol::Resp3),
+        Some(2) => Ok(RespVersion::Resp2),
+        Some(3) => Ok(RespVersion::Resp3),
         Some(_) => fail("NOPROTO unsupported protocol version"),
         None => fail("ERR Protocol version is not an integer or out of range"),
     }
 }
 
-fn write_hello(context: &mut Context, protocol: Protocol) {
+fn write_hello(context: &mut RequestContext, protocol: RespVersion) {
     let reply = &mut context.reply;
     reply.protocol = protocol;
     reply.map(7);
@@ -112,7 +112,7 @@ fn write_hello(context: &mut Context, protocol: Protocol) {
     reply.key("modules").array(0);
 }
 
-fn ping(txn: &mut Txn, args: Args) -> Outcome {
+fn ping(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     match args.len() {
         1 => txn.reply.simple("PONG"),
         2 => txn.reply.bulk(&args[1]),
@@ -121,12 +121,12 @@ fn ping(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn echo(txn: &mut Txn, args: Args) -> Outcome {
+fn echo(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.bulk(&args[1]);
     Ok(())
 }
 
-fn select(txn: &mut Txn, args: Args) -> Outcome {
+fn select(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if args[1].integer()? != 0 {
         return fail("ERR SELECT is not allowed in cluster mode");
     }
@@ -134,18 +134,18 @@ fn select(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn reset(context: &mut Context, _: Args) -> Outcome {
+fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.end_transaction(context.client);
     let open_to_all = context.shared.settings.password.is_none();
     let session = context.session();
     session.authenticated = open_to_all;
-    session.protocol = Protocol::Resp2;
+    session.protocol = RespVersion::Resp2;
     session.name.clear();
     context.reply.simple("RESET");
     Ok(())
 }
 
-fn quit(context: &mut Context, _: Args) -> Outcome {
+fn quit(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.closing = true;
     context.reply.ok();
     Ok(())

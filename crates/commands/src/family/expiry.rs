@@ -1,68 +1,68 @@
 //! When keys expire.
 
-use resp::Args;
+use resp::RequestArgs;
 
-use crate::failure::{Failure, Outcome, fail};
-use crate::table::Flag::{Fast, Read, Write};
-use crate::table::{Command, data};
-use crate::txn::Txn;
-use crate::word::Word;
+use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::table::CommandFlag::{Fast, Read, Write};
+use crate::table::{CommandSpec, data};
+use crate::txn::CommandTxn;
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     data(
         "expire",
         -3,
         &[Write, Fast],
-        |txn, args| expire(txn, args, Clock::SECONDS),
+        |txn, args| expire(txn, args, TimeFormat::SECONDS),
         "Sets an expiry, in seconds from now.",
     ),
     data(
         "pexpire",
         -3,
         &[Write, Fast],
-        |txn, args| expire(txn, args, Clock::MILLISECONDS),
+        |txn, args| expire(txn, args, TimeFormat::MILLISECONDS),
         "Sets an expiry, in milliseconds from now.",
     ),
     data(
         "expireat",
         -3,
         &[Write, Fast],
-        |txn, args| expire(txn, args, Clock::UNIX_SECONDS),
+        |txn, args| expire(txn, args, TimeFormat::UNIX_SECONDS),
         "Sets an expiry, in Unix seconds.",
     ),
     data(
         "pexpireat",
         -3,
         &[Write, Fast],
-        |txn, args| expire(txn, args, Clock::UNIX_MILLISECONDS),
+        |txn, args| expire(txn, args, TimeFormat::UNIX_MILLISECONDS),
         "Sets an expiry, in Unix milliseconds.",
     ),
     data(
         "ttl",
         2,
         &[Read, Fast],
-        |txn, args| write_expiry(txn, args, Clock::SECONDS),
+        |txn, args| write_expiry(txn, args, TimeFormat::SECONDS),
         "Returns the seconds that a key has left.",
     ),
     data(
         "pttl",
         2,
         &[Read, Fast],
-        |txn, args| write_expiry(txn, args, Clock::MILLISECONDS),
+        |txn, args| write_expiry(txn, args, TimeFormat::MILLISECONDS),
         "Returns the milliseconds that a key has left.",
     ),
     data(
         "expiretime",
         2,
         &[Read, Fast],
-        |txn, args| write_expiry(txn, args, Clock::UNIX_SECONDS),
+        |txn, args| write_expiry(txn, args, TimeFormat::UNIX_SECONDS),
         "Returns an expiry, in Unix seconds.",
     ),
     data(
         "pexpiretime",
         2,
         &[Read, Fast],
-        |txn, args| write_expiry(txn, args, Clock::UNIX_MILLISECONDS),
+        |txn, args| write_expiry(txn, args, TimeFormat::UNIX_MILLISECONDS),
         "Returns an expiry, in Unix milliseconds.",
     ),
     data("persist", 2, &[Write, Fast], persist, "Removes an expiry."),
@@ -70,12 +70,12 @@ pub const COMMANDS: &[Command] = &[
 
 /// A way to spell a time.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Clock {
+pub struct TimeFormat {
     unit_ms: i64,
     from_now: bool,
 }
 
-impl Clock {
+impl TimeFormat {
     pub const SECONDS: Self = Self { unit_ms: 1000, from_now: true };
     pub const MILLISECONDS: Self = Self { unit_ms: 1, from_now: true };
     const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
@@ -93,7 +93,7 @@ impl Clock {
     }
 
     /// The Unix millisecond that `time` means, for the commands that want it above zero.
-    pub fn positive_deadline(self, time: &[u8], now_ms: i64, command: &str) -> Outcome<u64> {
+    pub fn positive_deadline(self, time: &[u8], now_ms: i64, command: &str) -> CommandResult<u64> {
         let time = time.integer()?;
         let deadline = self.deadline(time, now_ms).filter(|_| time > 0);
         Ok(deadline.ok_or_else(|| invalid_time(command))? as u64)
@@ -108,21 +108,21 @@ impl Clock {
     }
 }
 
-fn invalid_time(command: &str) -> Failure {
+fn invalid_time(command: &str) -> CommandFailure {
     format!("ERR invalid expire time in '{command}' command").into()
 }
 
 /// The options NX, XX, GT and LT.
 #[derive(Default)]
-struct Conditions {
+struct ExpireConditions {
     without: bool,
     with: bool,
     later: bool,
     sooner: bool,
 }
 
-impl Conditions {
-    fn parse(args: Args) -> Outcome<Self> {
+impl ExpireConditions {
+    fn parse(args: RequestArgs) -> CommandResult<Self> {
         let mut only = Self::default();
         for word in args.iter() {
             match &word.to_ascii_lowercase()[..] {
@@ -150,8 +150,8 @@ impl Conditions {
     }
 }
 
-fn expire(txn: &mut Txn, args: Args, clock: Clock) -> Outcome {
-    let (key, conditions) = (&args[1], Conditions::parse(args.skip(3))?);
+fn expire(txn: &mut CommandTxn, args: RequestArgs, clock: TimeFormat) -> CommandResult {
+    let (key, conditions) = (&args[1], ExpireConditions::parse(args.skip(3))?);
     let deadline = clock.deadline(args[2].integer()?, txn.now_ms());
     let deadline = deadline.ok_or_else(|| invalid_time(&args[0].excerpt().to_lowercase()))?;
     let allowed = txn.keys.expiry(key)?.is_some_and(|old| conditions.allow(old, deadline));
@@ -163,7 +163,7 @@ fn expire(txn: &mut Txn, args: Args, clock: Clock) -> Outcome {
     }
 }
 
-fn write_expiry(txn: &mut Txn, args: Args, clock: Clock) -> Outcome {
+fn write_expiry(txn: &mut CommandTxn, args: RequestArgs, clock: TimeFormat) -> CommandResult {
     let time = match txn.keys.expiry(&args[1])? {
         None => -2,
         Some(None) => -1,
@@ -176,7 +176,7 @@ fn write_expiry(txn: &mut Txn, args: Args, clock: Clock) -> Outcome {
     Ok(())
 }
 
-fn persist(txn: &mut Txn, args: Args) -> Outcome {
+fn persist(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let expiring = txn.keys.expiry(&args[1])?.flatten().is_some();
     txn.reply.integer(expiring.into());
     if expiring { txn.keys.set_expiry(&args[1], None) } else { Ok(()) }

@@ -1,18 +1,18 @@
 //! Hashes. Each is one record, laid out in [`crate::fields`].
 
-use keyspace::{Entry, Kind};
-use resp::{Args, Protocol, Writer, parse_integer};
+use keyspace::{KeyEntry, ValueKind};
+use resp::{ReplyWriter, RequestArgs, RespVersion, parse_integer};
 
 use super::sweeps::{ScanOptions, parse_cursor};
-use crate::failure::{NOT_FLOAT, OVERFLOW, Outcome, SYNTAX, fail, wrong_arity};
-use crate::fields::{Fields, find, unpack, with_field};
+use crate::failure::{CommandResult, NOT_FLOAT, OVERFLOW, SYNTAX, fail, wrong_arity};
+use crate::fields::{HashFields, find, unpack, with_field};
 use crate::long_double::LongDouble;
-use crate::table::Flag::{Fast, Grows, Read, Write};
-use crate::table::{Command, data};
-use crate::txn::{Keys, Txn};
-use crate::word::Word;
+use crate::table::CommandFlag::{Fast, Grows, Read, Write};
+use crate::table::{CommandSpec, data};
+use crate::txn::{CommandTxn, TypedKeyspace};
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     data("hset", -4, &[Write, Grows, Fast], hset, "Sets fields, and counts the new ones."),
     data("hmset", -4, &[Write, Grows, Fast], hmset, "Sets fields."),
     data("hsetnx", 4, &[Write, Grows, Fast], hsetnx, "Sets a field, if it does not exist."),
@@ -41,38 +41,40 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 /// The packed hash in `key`. A missing key is an empty hash.
-fn packed<'k>(keys: &'k mut Keys, key: &[u8]) -> Outcome<&'k [u8]> {
-    Ok(keys.get_as(Kind::Hash, key)?.map_or(&[], |entry| entry.value))
+fn packed<'k>(keys: &'k mut TypedKeyspace, key: &[u8]) -> CommandResult<&'k [u8]> {
+    Ok(keys.get_as(ValueKind::Hash, key)?.map_or(&[], |entry| entry.value))
 }
 
 /// Replaces the packed hash in `key` with what `change` makes of it, if anything.
 fn rewrite(
-    keys: &mut Keys,
+    keys: &mut TypedKeyspace,
     key: &[u8],
-    change: impl FnOnce(&[u8]) -> Outcome<Option<Vec<u8>>>,
-) -> Outcome {
-    let old = keys.get_as(Kind::Hash, key)?;
+    change: impl FnOnce(&[u8]) -> CommandResult<Option<Vec<u8>>>,
+) -> CommandResult {
+    let old = keys.get_as(ValueKind::Hash, key)?;
     let expires_at_ms = old.and_then(|entry| entry.expires_at_ms);
     match change(old.map_or(&[], |entry| entry.value))? {
         None => Ok(()),
         Some(value) if value.is_empty() => keys.remove(key).map(drop),
-        Some(value) => keys.put(key, Entry { kind: Kind::Hash, expires_at_ms, value: &value }),
+        Some(value) => {
+            keys.put(key, KeyEntry { kind: ValueKind::Hash, expires_at_ms, value: &value })
+        }
     }
 }
 
-fn hset(txn: &mut Txn, args: Args) -> Outcome {
+fn hset(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let added = set_fields(txn, args, "hset")?;
     txn.reply.count(added);
     Ok(())
 }
 
-fn hmset(txn: &mut Txn, args: Args) -> Outcome {
+fn hmset(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.ok();
     set_fields(txn, args, "hmset").map(drop)
 }
 
 /// Counts the fields that are new.
-fn set_fields(txn: &mut Txn, args: Args, command: &str) -> Outcome<usize> {
+fn set_fields(txn: &mut CommandTxn, args: RequestArgs, command: &str) -> CommandResult<usize> {
     if !args.len().is_multiple_of(2) {
         return wrong_arity(command);
     }
@@ -82,14 +84,15 @@ fn set_fields(txn: &mut Txn, args: Args, command: &str) -> Outcome<usize> {
             added = find(packed, &args[2]).is_none().into();
             return Ok(Some(with_field(packed, &args[2], &args[3])));
         }
-        let mut fields = Fields::open(packed, pairs.clone().map(|(field, _)| field), txn.meter)?;
+        let mut fields =
+            HashFields::open(packed, pairs.clone().map(|(field, _)| field), txn.meter)?;
         added = pairs.enumerate().filter(|(index, (_, value))| fields.set(*index, value)).count();
         Ok(Some(fields.pack()))
     })?;
     Ok(added)
 }
 
-fn hsetnx(txn: &mut Txn, args: Args) -> Outcome {
+fn hsetnx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     rewrite(&mut txn.keys, &args[1], |packed| {
         let absent = find(packed, &args[2]).is_none();
         txn.reply.integer(absent.into());
@@ -97,16 +100,16 @@ fn hsetnx(txn: &mut Txn, args: Args) -> Outcome {
     })
 }
 
-fn hdel(txn: &mut Txn, args: Args) -> Outcome {
+fn hdel(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     rewrite(&mut txn.keys, &args[1], |packed| {
-        let mut fields = Fields::open(packed, args.skip(2).iter(), txn.meter)?;
+        let mut fields = HashFields::open(packed, args.skip(2).iter(), txn.meter)?;
         let removed = (0..args.len() - 2).filter(|&index| fields.remove(index)).count();
         txn.reply.count(removed);
         Ok((removed > 0).then(|| fields.pack()))
     })
 }
 
-fn hincrby(txn: &mut Txn, args: Args) -> Outcome {
+fn hincrby(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let amount = args[3].integer()?;
     rewrite(&mut txn.keys, &args[1], |packed| {
         let old = find(packed, &args[2]).map_or(Some(0), parse_integer);
@@ -117,7 +120,7 @@ fn hincrby(txn: &mut Txn, args: Args) -> Outcome {
     })
 }
 
-fn hincrbyfloat(txn: &mut Txn, args: Args) -> Outcome {
+fn hincrbyfloat(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let amount = LongDouble::parse(&args[3]).ok_or(NOT_FLOAT)?;
     if !amount.is_finite() {
         return fail("ERR value is NaN or Infinity");
@@ -130,14 +133,14 @@ fn hincrbyfloat(txn: &mut Txn, args: Args) -> Outcome {
     })
 }
 
-fn hget(txn: &mut Txn, args: Args) -> Outcome {
+fn hget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.optional_bulk(find(packed(&mut txn.keys, &args[1])?, &args[2]));
     Ok(())
 }
 
-fn hmget(txn: &mut Txn, args: Args) -> Outcome {
+fn hmget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let wanted = args.skip(2);
-    let fields = Fields::open(packed(&mut txn.keys, &args[1])?, wanted.iter(), txn.meter)?;
+    let fields = HashFields::open(packed(&mut txn.keys, &args[1])?, wanted.iter(), txn.meter)?;
     txn.reply.array(wanted.len());
     for index in 0..wanted.len() {
         txn.reply.optional_bulk(fields.get(index));
@@ -146,43 +149,43 @@ fn hmget(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn hexists(txn: &mut Txn, args: Args) -> Outcome {
+fn hexists(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.integer(find(packed(&mut txn.keys, &args[1])?, &args[2]).is_some().into());
     Ok(())
 }
 
-fn hstrlen(txn: &mut Txn, args: Args) -> Outcome {
+fn hstrlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.count(find(packed(&mut txn.keys, &args[1])?, &args[2]).map_or(0, <[u8]>::len));
     Ok(())
 }
 
-fn hlen(txn: &mut Txn, args: Args) -> Outcome {
+fn hlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.count(unpack(packed(&mut txn.keys, &args[1])?).count());
     Ok(())
 }
 
-fn hkeys(txn: &mut Txn, args: Args) -> Outcome {
+fn hkeys(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let pairs = unpack(packed(&mut txn.keys, &args[1])?);
     txn.reply.array(pairs.clone().count());
     pairs.for_each(|(field, _)| txn.reply.bulk(field));
     Ok(())
 }
 
-fn hvals(txn: &mut Txn, args: Args) -> Outcome {
+fn hvals(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let pairs = unpack(packed(&mut txn.keys, &args[1])?);
     txn.reply.array(pairs.clone().count());
     pairs.for_each(|(_, value)| txn.reply.bulk(value));
     Ok(())
 }
 
-fn hgetall(txn: &mut Txn, args: Args) -> Outcome {
+fn hgetall(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let pairs = unpack(packed(&mut txn.keys, &args[1])?);
     txn.reply.map(pairs.clone().count());
     pairs.flat_map(<[_; 2]>::from).for_each(|item| txn.reply.bulk(item));
     Ok(())
 }
 
-fn hscan(txn: &mut Txn, args: Args) -> Outcome {
+fn hscan(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     parse_cursor(&args[2])?;
     let packed = packed(&mut txn.keys, &args[1])?;
     // Redis does not look at the options when the key is missing.
@@ -191,7 +194,7 @@ fn hscan(txn: &mut Txn, args: Args) -> Outcome {
         return fail(SYNTAX);
     }
     let (mut matching, mut count) = (Vec::new(), 0);
-    let mut writer = Writer::new(&mut matching, txn.reply.protocol);
+    let mut writer = ReplyWriter::new(&mut matching, txn.reply.protocol);
     for (field, value) in unpack(packed) {
         if options.pattern.matches(field, txn.meter)? {
             writer.bulk(field);
@@ -206,15 +209,16 @@ fn hscan(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn hrandfield(txn: &mut Txn, args: Args) -> Outcome {
-    let sample = args.get(2).map(|count| Sample::parse(count, args.skip(3))).transpose()?;
+fn hrandfield(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let sample =
+        args.get(2).map(|count| RandomFieldOptions::parse(count, args.skip(3))).transpose()?;
     let mut pairs: Vec<_> = unpack(packed(&mut txn.keys, &args[1])?).collect();
-    let Some(Sample { count, repeats, with_values }) = sample else {
+    let Some(RandomFieldOptions { count, repeats, with_values }) = sample else {
         txn.reply.optional_bulk(pairs.get(txn.random.below(pairs.len())).map(|pair| pair.0));
         return Ok(());
     };
     let count = if repeats && !pairs.is_empty() { count } else { count.min(pairs.len()) };
-    let nested = txn.reply.protocol == Protocol::Resp3;
+    let nested = txn.reply.protocol == RespVersion::Resp3;
     txn.reply.array(if with_values && !nested { count * 2 } else { count });
     for drawn in 0..count {
         let (field, value) = if repeats {
@@ -235,14 +239,14 @@ fn hrandfield(txn: &mut Txn, args: Args) -> Outcome {
 }
 
 /// What `HRANDFIELD` is asked to draw.
-struct Sample {
+struct RandomFieldOptions {
     count: usize,
     repeats: bool,
     with_values: bool,
 }
 
-impl Sample {
-    fn parse(count: &[u8], options: Args) -> Outcome<Self> {
+impl RandomFieldOptions {
+    fn parse(count: &[u8], options: RequestArgs) -> CommandResult<Self> {
         let count = count.integer()?;
         if count == i64::MIN {
             let bounds = format!("{} and {}", -i64::MAX, i64::MAX);

@@ -2,24 +2,24 @@
 
 use std::fmt::{Display, Write};
 
-use cluster::Vitals;
-use resp::Args;
+use cluster::NodeStats;
+use resp::RequestArgs;
 
 use super::REDIS_VERSION;
 use super::server::max_memory;
-use crate::context::Context;
-use crate::failure::Outcome;
-use crate::table::{Command, node};
+use crate::context::RequestContext;
+use crate::failure::CommandResult;
+use crate::table::{CommandSpec, node};
 use crate::topology::{node_name, split_address};
-use crate::word::Word;
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[node("info", -1, &[], info, "Describes the node.")
+pub const COMMANDS: &[CommandSpec] = &[node("info", -1, &[], info, "Describes the node.")
     .tips(&["request_policy:all_shards", "response_policy:special"])
     .with_difference("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
 
-type Fill = fn(&mut Report, &Context, &Vitals);
+type SectionFn = fn(&mut InfoWriter, &RequestContext, &NodeStats);
 
-const SECTIONS: &[(&str, Fill)] = &[
+const SECTIONS: &[(&str, SectionFn)] = &[
     ("Server", server),
     ("Clients", clients),
     ("Memory", memory),
@@ -31,9 +31,9 @@ const SECTIONS: &[(&str, Fill)] = &[
 ];
 
 #[derive(Default)]
-struct Report(String);
+struct InfoWriter(String);
 
-impl Report {
+impl InfoWriter {
     fn heading(&mut self, title: &str) {
         let gap = if self.0.is_empty() { "" } else { "\r\n" };
         let _ = write!(self.0, "{gap}# {title}\r\n");
@@ -44,10 +44,10 @@ impl Report {
     }
 }
 
-fn info(context: &mut Context, args: Args) -> Outcome {
+fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let asked = |name: &str| args.skip(1).iter().any(|word| word.is_keyword(name));
     let everything = args.len() == 1 || asked("all") || asked("default") || asked("everything");
-    let (stats, mut report) = (context.host.stats(), Report::default());
+    let (stats, mut report) = (context.host.stats(), InfoWriter::default());
     for (title, fill) in SECTIONS.iter().filter(|(title, _)| everything || asked(title)) {
         report.heading(title);
         fill(&mut report, context, &stats);
@@ -56,7 +56,7 @@ fn info(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn server(report: &mut Report, context: &Context, stats: &Vitals) {
+fn server(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     report.field("redis_version", REDIS_VERSION);
     report.field("stripewell_version", env!("CARGO_PKG_VERSION"));
     report.field("redis_mode", "cluster");
@@ -71,12 +71,16 @@ fn server(report: &mut Report, context: &Context, stats: &Vitals) {
     report.field("uptime_in_days", stats.uptime_s / 86_400);
 }
 
-fn clients(report: &mut Report, context: &Context, _: &Vitals) {
+fn clients(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
     report.field("connected_clients", context.shared.sessions.len());
     report.field("blocked_clients", 0);
 }
 
-fn memory(report: &mut Report, context: &Context, Vitals { memory, lane_bytes, .. }: &Vitals) {
+fn memory(
+    report: &mut InfoWriter,
+    context: &RequestContext,
+    NodeStats { memory, lane_bytes, .. }: &NodeStats,
+) {
     let used = memory.records + memory.index + memory.holes + memory.parity + memory.buffers;
     report.field("used_memory", used);
     report.field("used_memory_human", format_args!("{:.2}M", used as f64 / f64::from(1 << 20)));
@@ -105,12 +109,12 @@ fn memory(report: &mut Report, context: &Context, Vitals { memory, lane_bytes, .
     }
 }
 
-fn persistence(report: &mut Report, _: &Context, _: &Vitals) {
+fn persistence(report: &mut InfoWriter, _: &RequestContext, _: &NodeStats) {
     report.field("loading", 0);
     report.field("aof_enabled", 0);
 }
 
-fn stats(report: &mut Report, context: &Context, stats: &Vitals) {
+fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     report.field("total_connections_received", context.shared.connections);
     report.field("total_commands_processed", context.shared.requests);
     report.field("total_error_replies", context.shared.errors);
@@ -124,13 +128,13 @@ fn stats(report: &mut Report, context: &Context, stats: &Vitals) {
     report.field("damaged_parity_pages", stats.damaged_parity_pages);
 }
 
-fn replication(report: &mut Report, _: &Context, _: &Vitals) {
+fn replication(report: &mut InfoWriter, _: &RequestContext, _: &NodeStats) {
     report.field("role", "master");
     report.field("connected_slaves", 0);
     report.field("master_repl_offset", 0);
 }
 
-fn cluster(report: &mut Report, context: &Context, stats: &Vitals) {
+fn cluster(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     report.field("cluster_enabled", 1);
     if let Some(map) = context.host.map() {
         report.field("code", format_args!("{}+{}", map.code.k, map.code.m));
@@ -140,7 +144,11 @@ fn cluster(report: &mut Report, context: &Context, stats: &Vitals) {
     report.field("controllers_heard", stats.controllers_heard);
 }
 
-fn keyspace(report: &mut Report, _: &Context, Vitals { keys, expiring_keys, .. }: &Vitals) {
+fn keyspace(
+    report: &mut InfoWriter,
+    _: &RequestContext,
+    NodeStats { keys, expiring_keys, .. }: &NodeStats,
+) {
     if *keys > 0 {
         report.field("db0", format_args!("keys={keys},expires={expiring_keys},avg_ttl=0"));
     }

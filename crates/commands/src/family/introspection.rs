@@ -1,18 +1,18 @@
 //! `COMMAND`: the table, as clients read it to learn where keys are.
 
-use resp::{Args, Writer};
+use resp::{ReplyWriter, RequestArgs};
 
-use super::FAMILIES;
-use crate::context::Context;
-use crate::failure::{Outcome, SYNTAX, fail};
-use crate::glob::Glob;
-use crate::table::{self, Command, Flag, KeyWords, node};
-use crate::word::Word;
+use super::GROUPS;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::glob::GlobPattern;
+use crate::table::{self, CommandFlag, CommandSpec, KeySpec, node};
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] =
+pub const COMMANDS: &[CommandSpec] =
     &[node("command", -1, &[], info, "Describes every command.").subcommands(SUBCOMMANDS)];
 
-const SUBCOMMANDS: &[Command] = &[
+const SUBCOMMANDS: &[CommandSpec] = &[
     node("command|info", -2, &[], info, "Describes some commands.")
         .with_difference("Flags, categories and tips are fewer, and describe Stripewell."),
     node("command|count", 2, &[], count, "Counts the commands."),
@@ -23,18 +23,18 @@ const SUBCOMMANDS: &[Command] = &[
     node("command|help", 2, &[], help, "Lists the subcommands."),
 ];
 
-const FLAG_NAMES: &[(Flag, &str)] = &[
-    (Flag::Write, "write"),
-    (Flag::Read, "readonly"),
-    (Flag::Grows, "denyoom"),
-    (Flag::NoScript, "noscript"),
-    (Flag::Fast, "fast"),
-    (Flag::NoAuth, "no_auth"),
-    (Flag::NoMulti, "no_multi"),
+const FLAG_NAMES: &[(CommandFlag, &str)] = &[
+    (CommandFlag::Write, "write"),
+    (CommandFlag::Read, "readonly"),
+    (CommandFlag::Grows, "denyoom"),
+    (CommandFlag::NoScript, "noscript"),
+    (CommandFlag::Fast, "fast"),
+    (CommandFlag::NoAuth, "no_auth"),
+    (CommandFlag::NoMulti, "no_multi"),
 ];
 
 /// The `HELP` of any container.
-pub fn help(context: &mut Context, args: Args) -> Outcome {
+pub fn help(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let container = table::find(&args[0]).expect("its subcommand is running");
     context.reply.array(1 + 2 * container.subcommands.len());
     let name = container.name.to_uppercase();
@@ -48,12 +48,12 @@ pub fn help(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn count(context: &mut Context, _: Args) -> Outcome {
+fn count(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.count(table::all().count());
     Ok(())
 }
 
-fn list(context: &mut Context, args: Args) -> Outcome {
+fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let mut commands: Vec<_> =
         table::all().flat_map(|top| top.subcommands.iter().chain([top])).collect();
     if args.len() > 2 {
@@ -61,7 +61,7 @@ fn list(context: &mut Context, args: Args) -> Outcome {
             return fail(SYNTAX);
         }
         let wanted = args[4].to_ascii_lowercase();
-        let pattern = Glob::new(&wanted)?;
+        let pattern = GlobPattern::new(&wanted)?;
         match &args[3].to_ascii_lowercase()[..] {
             b"pattern" => {
                 for command in std::mem::take(&mut commands) {
@@ -80,12 +80,12 @@ fn list(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn getkeys(context: &mut Context, args: Args) -> Outcome {
+fn getkeys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let request = args.skip(2);
     table::find(&request[0]).ok_or("ERR Invalid command specified")?;
     let command = table::resolve(request)
         .or(fail("ERR Invalid number of arguments specified for command"))?;
-    if command.keys == KeyWords::None {
+    if command.keys == KeySpec::None {
         return fail("ERR The command has no key arguments");
     }
     context.reply.bulks(&command.keys_in(request).collect::<Vec<_>>());
@@ -93,7 +93,7 @@ fn getkeys(context: &mut Context, args: Args) -> Outcome {
 }
 
 /// The commands that `names` asks for, or all of them.
-fn named(names: Args) -> Vec<Option<&'static Command>> {
+fn named(names: RequestArgs) -> Vec<Option<&'static CommandSpec>> {
     let find = |name: &[u8]| match name.iter().position(|byte| *byte == b'|') {
         Some(bar) => table::find_subcommand(table::find(&name[..bar])?, &name[bar + 1..]),
         None => table::find(name),
@@ -105,7 +105,7 @@ fn named(names: Args) -> Vec<Option<&'static Command>> {
     }
 }
 
-fn info(context: &mut Context, args: Args) -> Outcome {
+fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let commands = named(args.skip(2));
     context.reply.array(commands.len());
     for command in commands {
@@ -118,13 +118,13 @@ fn info(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn write_info(command: &Command, reply: &mut Writer) {
+fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
     reply.array(10);
     reply.bulk(command.name);
     reply.integer(command.arity.into());
     let flags =
         FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
-    let movable = (command.keys == KeyWords::Counted).then_some("movablekeys");
+    let movable = (command.keys == KeySpec::Counted).then_some("movablekeys");
     write_statuses(&flags.chain(movable).collect::<Vec<_>>(), reply);
     key_range(command.keys).into_iter().for_each(|number| reply.integer(number));
     write_statuses(&categories(command), reply);
@@ -135,16 +135,16 @@ fn write_info(command: &Command, reply: &mut Writer) {
     command.subcommands.iter().for_each(|subcommand| write_info(subcommand, reply));
 }
 
-fn write_statuses(names: &[&str], reply: &mut Writer) {
+fn write_statuses(names: &[&str], reply: &mut ReplyWriter) {
     reply.set(names.len());
     names.iter().for_each(|name| reply.simple(name));
 }
 
-fn categories(command: &Command) -> Vec<&'static str> {
-    let fast = command.has_flag(Flag::Fast);
+fn categories(command: &CommandSpec) -> Vec<&'static str> {
+    let fast = command.has_flag(CommandFlag::Fast);
     let all = [
-        (command.has_flag(Flag::Read), "@read"),
-        (command.has_flag(Flag::Write), "@write"),
+        (command.has_flag(CommandFlag::Read), "@read"),
+        (command.has_flag(CommandFlag::Write), "@write"),
         (fast, "@fast"),
         (!fast, "@slow"),
     ];
@@ -152,25 +152,28 @@ fn categories(command: &Command) -> Vec<&'static str> {
 }
 
 /// The first key, the last, and the step between them.
-fn key_range(keys: KeyWords) -> [i64; 3] {
+fn key_range(keys: KeySpec) -> [i64; 3] {
     match keys {
-        KeyWords::None | KeyWords::Counted => [0, 0, 0],
-        KeyWords::At(index) => [index.into(), index.into(), 1],
-        KeyWords::Two => [1, 2, 1],
-        KeyWords::Every(step) => [1, -1, step.into()],
+        KeySpec::None | KeySpec::Counted => [0, 0, 0],
+        KeySpec::At(index) => [index.into(), index.into(), 1],
+        KeySpec::Two => [1, 2, 1],
+        KeySpec::Every(step) => [1, -1, step.into()],
     }
 }
 
-fn write_key_specs(command: &Command, reply: &mut Writer) {
-    if command.keys == KeyWords::None {
+fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
+    if command.keys == KeySpec::None {
         return reply.set(0);
     }
     reply.set(1);
     reply.map(3);
-    let access: &[_] =
-        if command.has_flag(Flag::Read) { &["RO", "access"] } else { &["RW", "access", "update"] };
+    let access: &[_] = if command.has_flag(CommandFlag::Read) {
+        &["RO", "access"]
+    } else {
+        &["RW", "access", "update"]
+    };
     write_statuses(access, reply.key("flags"));
-    if command.keys == KeyWords::Counted {
+    if command.keys == KeySpec::Counted {
         write_search(reply.key("begin_search"), "index", &[("index", 2)]);
         write_search(
             reply.key("find_keys"),
@@ -189,14 +192,14 @@ fn write_key_specs(command: &Command, reply: &mut Writer) {
     }
 }
 
-fn write_search(reply: &mut Writer, kind: &str, spec: &[(&str, i64)]) {
+fn write_search(reply: &mut ReplyWriter, kind: &str, spec: &[(&str, i64)]) {
     reply.map(2);
     reply.key("type").bulk(kind);
     reply.key("spec").map(spec.len());
     spec.iter().for_each(|(name, value)| reply.key(name).integer(*value));
 }
 
-fn docs(context: &mut Context, args: Args) -> Outcome {
+fn docs(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let commands: Vec<_> = named(args.skip(2)).into_iter().flatten().collect();
     context.reply.map(commands.len());
     for command in commands {
@@ -206,9 +209,9 @@ fn docs(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn write_docs(command: &Command, reply: &mut Writer) {
+fn write_docs(command: &CommandSpec, reply: &mut ReplyWriter) {
     let top = command.name.split('|').next();
-    let group = FAMILIES.iter().find(|group| group.commands().any(|known| Some(known.name) == top));
+    let group = GROUPS.iter().find(|group| group.commands().any(|known| Some(known.name) == top));
     reply.key(command.name).map(if command.subcommands.is_empty() { 2 } else { 3 });
     reply.key("summary").bulk(command.summary);
     reply.key("group").bulk(group.expect("every command has a family").group);

@@ -1,25 +1,25 @@
 //! The longest common subsequence of two strings.
 
-use keyspace::Kind;
-use resp::{Args, Writer};
+use keyspace::ValueKind;
+use resp::{ReplyWriter, RequestArgs};
 
-use crate::failure::{Outcome, SYNTAX, fail};
+use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::meter::RequestMeter;
-use crate::table::Flag::Read;
-use crate::table::{Command, KeyWords, data};
-use crate::txn::Txn;
-use crate::word::Word;
+use crate::table::CommandFlag::Read;
+use crate::table::{CommandSpec, KeySpec, data};
+use crate::txn::CommandTxn;
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] =
+pub const COMMANDS: &[CommandSpec] =
     &[data("lcs", -3, &[Read], lcs, "Finds what two strings have in common.")
-        .keys(KeyWords::Two)
+        .keys(KeySpec::Two)
         .with_difference("The limit on a request's time allows two strings of about 2,000 bytes.")];
 
 /// What one cell of the table takes to fill.
 const CELL_NS: usize = 4;
 
 #[derive(Default)]
-struct Options {
+struct LcsOptions {
     length_only: bool,
     positions: bool,
     with_lengths: bool,
@@ -27,9 +27,9 @@ struct Options {
 }
 
 /// Where one common byte lies in each string.
-type Match = (usize, usize);
+type LcsMatch = (usize, usize);
 
-fn lcs(txn: &mut Txn, args: Args) -> Outcome {
+fn lcs(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (one, other) = (operand(txn, &args[1])?, operand(txn, &args[2])?);
     let options = parse_options(args.skip(3))?;
     txn.meter.charge_bytes((one.len() + 1) * (other.len() + 1) * size_of::<u16>())?;
@@ -44,16 +44,16 @@ fn lcs(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn operand(txn: &mut Txn, key: &[u8]) -> Outcome<Vec<u8>> {
+fn operand(txn: &mut CommandTxn, key: &[u8]) -> CommandResult<Vec<u8>> {
     match txn.keys.get(key)? {
         None => Ok(Vec::new()),
-        Some(entry) if entry.kind == Kind::String => Ok(entry.value.to_vec()),
+        Some(entry) if entry.kind == ValueKind::String => Ok(entry.value.to_vec()),
         Some(_) => fail("ERR The specified keys must contain string values"),
     }
 }
 
-fn parse_options(args: Args) -> Outcome<Options> {
-    let mut options = Options::default();
+fn parse_options(args: RequestArgs) -> CommandResult<LcsOptions> {
+    let mut options = LcsOptions::default();
     let mut words = args.iter();
     while let Some(word) = words.next() {
         match &word.to_ascii_lowercase()[..] {
@@ -72,7 +72,7 @@ fn parse_options(args: Args) -> Outcome<Options> {
 
 /// The bytes of a longest common subsequence, the last first. The bound on the table keeps the
 /// shorter string, and so every length, within 16 bits.
-fn align(one: &[u8], other: &[u8], meter: &RequestMeter) -> Outcome<Vec<Match>> {
+fn align(one: &[u8], other: &[u8], meter: &RequestMeter) -> CommandResult<Vec<LcsMatch>> {
     let at = |i: usize, j: usize| i * (other.len() + 1) + j;
     let mut lengths = vec![0u16; at(one.len(), other.len()) + 1];
     for (i, a) in one.iter().enumerate() {
@@ -96,7 +96,7 @@ fn align(one: &[u8], other: &[u8], meter: &RequestMeter) -> Outcome<Vec<Match>> 
     Ok(matches)
 }
 
-fn write_runs(matches: &[Match], options: &Options, reply: &mut Writer) {
+fn write_runs(matches: &[LcsMatch], options: &LcsOptions, reply: &mut ReplyWriter) {
     let runs = matches.chunk_by(|later, earlier| *later == (earlier.0 + 1, earlier.1 + 1));
     let runs: Vec<_> = runs.filter(|run| run.len() as i64 >= options.shortest).collect();
     reply.map(2);

@@ -18,36 +18,36 @@ mod stripewell;
 mod sweeps;
 mod transactions;
 
-pub use sweeps::Sweep;
+pub use sweeps::ScanProgress;
 pub use transactions::{enqueue, mark_dirty};
 
-use crate::table::Family;
+use crate::table::CommandGroup;
 
 /// The version of Redis whose replies these are.
 const REDIS_VERSION: &str = "7.0.15";
 
-pub static FAMILIES: &[Family] = &[
-    Family {
+pub static GROUPS: &[CommandGroup] = &[
+    CommandGroup {
         title: "Strings",
         group: "string",
         parts: &[strings::COMMANDS, set::COMMANDS, counters::COMMANDS, lcs::COMMANDS],
     },
-    Family { title: "Hashes", group: "hash", parts: &[hashes::COMMANDS] },
-    Family { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
-    Family { title: "Keys", group: "generic", parts: &[keys::COMMANDS, sweeps::COMMANDS] },
-    Family { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
-    Family { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
-    Family {
+    CommandGroup { title: "Hashes", group: "hash", parts: &[hashes::COMMANDS] },
+    CommandGroup { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
+    CommandGroup { title: "Keys", group: "generic", parts: &[keys::COMMANDS, sweeps::COMMANDS] },
+    CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
+    CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
+    CommandGroup {
         title: "Connections",
         group: "connection",
         parts: &[connection::COMMANDS, client::COMMANDS],
     },
-    Family {
+    CommandGroup {
         title: "The cluster",
         group: "cluster",
         parts: &[cluster::COMMANDS, stripewell::COMMANDS],
     },
-    Family {
+    CommandGroup {
         title: "The node",
         group: "server",
         parts: &[server::COMMANDS, info::COMMANDS, introspection::COMMANDS],

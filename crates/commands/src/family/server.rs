@@ -1,18 +1,18 @@
 //! Small questions for the node.
 
-use resp::Args;
+use resp::RequestArgs;
 
 use super::introspection::help;
-use crate::context::Context;
-use crate::failure::{Outcome, SYNTAX, fail};
-use crate::glob::Glob;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::glob::GlobPattern;
 use crate::slowlog;
-use crate::table::Flag::{Fast, Read};
-use crate::table::{Command, KeyWords, container, data, node};
-use crate::txn::Txn;
-use crate::word::Word;
+use crate::table::CommandFlag::{Fast, Read};
+use crate::table::{CommandSpec, KeySpec, container, data, node};
+use crate::txn::CommandTxn;
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     data("time", 1, &[Fast], time, "Returns the node's clock.").keyless(),
     node("role", 1, &[Fast], role, "Says that the node is a master without replicas."),
     container("config", CONFIG, "Reads settings."),
@@ -20,20 +20,20 @@ pub const COMMANDS: &[Command] = &[
     container("slowlog", SLOWLOG, "Lists slow commands."),
 ];
 
-const CONFIG: &[Command] = &[
+const CONFIG: &[CommandSpec] = &[
     node("config|get", -3, &[], config_get, "Returns the settings that match.")
         .with_difference("Has only the few that stock tools ask for. None can be set."),
     node("config|help", 2, &[], help, "Lists the subcommands."),
 ];
 
-const MEMORY: &[Command] = &[
+const MEMORY: &[CommandSpec] = &[
     data("memory|usage", -3, &[Read], memory_usage, "Returns the bytes that a key takes.")
-        .keys(KeyWords::At(2))
+        .keys(KeySpec::At(2))
         .with_difference("Counts its record and its share of the index, but not parity."),
     node("memory|help", 2, &[], help, "Lists the subcommands."),
 ];
 
-const SLOWLOG: &[Command] = &[
+const SLOWLOG: &[CommandSpec] = &[
     node("slowlog|get", -2, &[], slowlog_get, "Returns the latest commands that took over 10 ms.")
         .with_difference(
             "Commands flagged `fast` are not timed, and waiting for parities does not count.",
@@ -43,12 +43,12 @@ const SLOWLOG: &[Command] = &[
     node("slowlog|help", 2, &[], help, "Lists the subcommands."),
 ];
 
-fn time(txn: &mut Txn, _: Args) -> Outcome {
+fn time(txn: &mut CommandTxn, _: RequestArgs) -> CommandResult {
     txn.reply.bulks(&[txn.now_us / 1_000_000, txn.now_us % 1_000_000].map(|part| part.to_string()));
     Ok(())
 }
 
-fn role(context: &mut Context, _: Args) -> Outcome {
+fn role(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.array(3);
     context.reply.bulk("master");
     context.reply.integer(0);
@@ -57,12 +57,12 @@ fn role(context: &mut Context, _: Args) -> Outcome {
 }
 
 /// The bound on this node's memory, or 0.
-pub fn max_memory(context: &Context) -> u64 {
+pub fn max_memory(context: &RequestContext) -> u64 {
     let member = context.host.map().and_then(|map| map.members.get(&context.host.id()));
     member.and_then(|member| member.profile.memory_bytes).unwrap_or(0)
 }
 
-fn config_get(context: &mut Context, args: Args) -> Outcome {
+fn config_get(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let mut unmatched = vec![
         ("appendonly", "no".to_owned()),
         ("cluster-enabled", "yes".to_owned()),
@@ -79,7 +79,7 @@ fn config_get(context: &mut Context, args: Args) -> Outcome {
     ];
     let mut settings = Vec::new();
     for pattern in args.skip(2).iter().map(<[u8]>::to_ascii_lowercase) {
-        let pattern = Glob::new(&pattern)?;
+        let pattern = GlobPattern::new(&pattern)?;
         for index in (0..unmatched.len()).rev() {
             if pattern.matches(unmatched[index].0.as_bytes(), context.meter)? {
                 settings.push(unmatched.remove(index));
@@ -92,7 +92,7 @@ fn config_get(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn memory_usage(txn: &mut Txn, args: Args) -> Outcome {
+fn memory_usage(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     for (name, samples) in args.skip(3).pairs() {
         if !name.is_keyword("samples") || samples.integer()? < 0 {
             return fail(SYNTAX);
@@ -108,7 +108,7 @@ fn memory_usage(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn slowlog_get(context: &mut Context, args: Args) -> Outcome {
+fn slowlog_get(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let most = match args.get(2).map_or(Some(10), resp::parse_integer) {
         _ if args.len() > 3 => return fail(SYNTAX),
         Some(most @ -1..) => usize::try_from(most).unwrap_or(usize::MAX),
@@ -120,12 +120,12 @@ fn slowlog_get(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn slowlog_len(context: &mut Context, _: Args) -> Outcome {
+fn slowlog_len(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.count(context.shared.slowlog.entries.len());
     Ok(())
 }
 
-fn slowlog_reset(context: &mut Context, _: Args) -> Outcome {
+fn slowlog_reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.slowlog.entries.clear();
     context.reply.ok();
     Ok(())

@@ -1,17 +1,17 @@
 //! `SET`, its older spellings, and `GETEX`, which shares its options.
 
-use keyspace::Kind;
-use resp::Args;
+use keyspace::ValueKind;
+use resp::RequestArgs;
 
-use super::expiry::Clock;
+use super::expiry::TimeFormat;
 use super::strings::get;
-use crate::failure::{Outcome, SYNTAX, WRONG_TYPE, fail};
-use crate::table::Flag::{Fast, Grows, Write};
-use crate::table::{Command, data};
-use crate::txn::Txn;
-use crate::word::Word;
+use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, fail};
+use crate::table::CommandFlag::{Fast, Grows, Write};
+use crate::table::{CommandSpec, data};
+use crate::txn::CommandTxn;
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     data(
         "set",
         -3,
@@ -28,7 +28,7 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Condition<'a> {
+enum SetCondition<'a> {
     Absent,
     Present,
     Equal(&'a [u8]),
@@ -36,38 +36,38 @@ enum Condition<'a> {
 
 /// What an option says of the key's expiry.
 #[derive(Clone, Copy, PartialEq)]
-enum Lifetime {
+enum ExpiryOption {
     Keep,
     Forever,
-    Until(Clock),
+    Until(TimeFormat),
 }
 
 #[derive(Default)]
-struct Options<'a> {
-    condition: Option<Condition<'a>>,
+struct SetOptions<'a> {
+    condition: Option<SetCondition<'a>>,
     returns_old: bool,
-    lifetime: Option<Lifetime>,
+    lifetime: Option<ExpiryOption>,
     time: &'a [u8],
 }
 
-impl<'a> Options<'a> {
-    fn parse(args: Args<'a>) -> Outcome<Self> {
+impl<'a> SetOptions<'a> {
+    fn parse(args: RequestArgs<'a>) -> CommandResult<Self> {
         let mut options = Self::default();
         let mut words = args.iter();
         while let Some(word) = words.next() {
-            if let Some(clock) = Clock::of_option(word) {
-                choose(&mut options.lifetime, Lifetime::Until(clock))?;
+            if let Some(clock) = TimeFormat::of_option(word) {
+                choose(&mut options.lifetime, ExpiryOption::Until(clock))?;
                 options.time = words.next().ok_or(SYNTAX)?;
             } else if word.is_keyword("nx") {
-                choose(&mut options.condition, Condition::Absent)?;
+                choose(&mut options.condition, SetCondition::Absent)?;
             } else if word.is_keyword("xx") {
-                choose(&mut options.condition, Condition::Present)?;
+                choose(&mut options.condition, SetCondition::Present)?;
             } else if word.is_keyword("ifeq") {
-                choose(&mut options.condition, Condition::Equal(words.next().ok_or(SYNTAX)?))?;
+                choose(&mut options.condition, SetCondition::Equal(words.next().ok_or(SYNTAX)?))?;
             } else if word.is_keyword("keepttl") {
-                choose(&mut options.lifetime, Lifetime::Keep)?;
+                choose(&mut options.lifetime, ExpiryOption::Keep)?;
             } else if word.is_keyword("persist") {
-                choose(&mut options.lifetime, Lifetime::Forever)?;
+                choose(&mut options.lifetime, ExpiryOption::Forever)?;
             } else if word.is_keyword("get") {
                 options.returns_old = true;
             } else {
@@ -77,37 +77,37 @@ impl<'a> Options<'a> {
         Ok(options)
     }
 
-    fn deadline(&self, now_ms: i64, command: &str) -> Outcome<Option<u64>> {
-        let Some(Lifetime::Until(clock)) = self.lifetime else { return Ok(None) };
+    fn deadline(&self, now_ms: i64, command: &str) -> CommandResult<Option<u64>> {
+        let Some(ExpiryOption::Until(clock)) = self.lifetime else { return Ok(None) };
         clock.positive_deadline(self.time, now_ms, command).map(Some)
     }
 }
 
 /// An option may be repeated, but not contradicted.
-fn choose<T: PartialEq + Copy>(choice: &mut Option<T>, new: T) -> Outcome {
+fn choose<T: PartialEq + Copy>(choice: &mut Option<T>, new: T) -> CommandResult {
     if *choice.get_or_insert(new) == new { Ok(()) } else { fail(SYNTAX) }
 }
 
-fn set(txn: &mut Txn, args: Args) -> Outcome {
-    let (key, value, options) = (&args[1], &args[2], Options::parse(args.skip(3))?);
-    if options.lifetime == Some(Lifetime::Forever) {
+fn set(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let (key, value, options) = (&args[1], &args[2], SetOptions::parse(args.skip(3))?);
+    if options.lifetime == Some(ExpiryOption::Forever) {
         return fail(SYNTAX);
     }
     let mut expiry = options.deadline(txn.now_ms(), "set")?;
-    let keeps_expiry = options.lifetime == Some(Lifetime::Keep);
+    let keeps_expiry = options.lifetime == Some(ExpiryOption::Keep);
     let mut allowed = true;
     // A plain SET does not look at the old value, so it need not wait for that to be saved.
     if options.condition.is_some() || options.returns_old || keeps_expiry {
         let old = txn.keys.get(key)?;
         let string = || match old {
-            Some(entry) if entry.kind != Kind::String => fail(WRONG_TYPE),
+            Some(entry) if entry.kind != ValueKind::String => fail(WRONG_TYPE),
             _ => Ok(old.map(|entry| entry.value)),
         };
         allowed = match options.condition {
             None => true,
-            Some(Condition::Absent) => old.is_none(),
-            Some(Condition::Present) => old.is_some(),
-            Some(Condition::Equal(expected)) => string()? == Some(expected),
+            Some(SetCondition::Absent) => old.is_none(),
+            Some(SetCondition::Present) => old.is_some(),
+            Some(SetCondition::Equal(expected)) => string()? == Some(expected),
         };
         if options.returns_old {
             txn.reply.optional_bulk(string()?);
@@ -124,40 +124,45 @@ fn set(txn: &mut Txn, args: Args) -> Outcome {
     if allowed { txn.keys.put_string(key, value, expiry) } else { Ok(()) }
 }
 
-fn setnx(txn: &mut Txn, args: Args) -> Outcome {
+fn setnx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let absent = !txn.keys.exists(&args[1])?;
     txn.reply.integer(absent.into());
     if absent { txn.keys.put_string(&args[1], &args[2], None) } else { Ok(()) }
 }
 
-fn setex(txn: &mut Txn, args: Args) -> Outcome {
-    set_for(txn, args, Clock::SECONDS, "setex")
+fn setex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    set_for(txn, args, TimeFormat::SECONDS, "setex")
 }
 
-fn psetex(txn: &mut Txn, args: Args) -> Outcome {
-    set_for(txn, args, Clock::MILLISECONDS, "psetex")
+fn psetex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    set_for(txn, args, TimeFormat::MILLISECONDS, "psetex")
 }
 
-fn set_for(txn: &mut Txn, args: Args, clock: Clock, command: &str) -> Outcome {
+fn set_for(
+    txn: &mut CommandTxn,
+    args: RequestArgs,
+    clock: TimeFormat,
+    command: &str,
+) -> CommandResult {
     let deadline = clock.positive_deadline(&args[2], txn.now_ms(), command)?;
     txn.reply.ok();
     txn.keys.put_string(&args[1], &args[3], Some(deadline))
 }
 
-fn getset(txn: &mut Txn, args: Args) -> Outcome {
+fn getset(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     get(txn, args)?;
     txn.keys.put_string(&args[1], &args[2], None)
 }
 
-fn getex(txn: &mut Txn, args: Args) -> Outcome {
-    let (key, options) = (&args[1], Options::parse(args.skip(2))?);
+fn getex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let (key, options) = (&args[1], SetOptions::parse(args.skip(2))?);
     if options.condition.is_some()
         || options.returns_old
-        || options.lifetime == Some(Lifetime::Keep)
+        || options.lifetime == Some(ExpiryOption::Keep)
     {
         return fail(SYNTAX);
     }
-    let entry = txn.keys.get_as(Kind::String, key)?;
+    let entry = txn.keys.get_as(ValueKind::String, key)?;
     txn.reply.optional_bulk(entry.map(|entry| entry.value));
     let Some(old_expiry) = entry.map(|entry| entry.expires_at_ms) else { return Ok(()) };
     match options.deadline(txn.now_ms(), "getex")? {

@@ -1,24 +1,24 @@
 //! Reading strings, and changing parts of them.
 
-use keyspace::Kind;
-use resp::Args;
+use keyspace::ValueKind;
+use resp::RequestArgs;
 
-use crate::failure::{Outcome, fail, wrong_arity};
-use crate::table::Flag::{Fast, Grows, Read, Write};
-use crate::table::{Command, KeyWords, data};
-use crate::txn::{Txn, check_value_length};
-use crate::word::Word;
+use crate::failure::{CommandResult, fail, wrong_arity};
+use crate::table::CommandFlag::{Fast, Grows, Read, Write};
+use crate::table::{CommandSpec, KeySpec, data};
+use crate::txn::{CommandTxn, check_value_length};
+use crate::word::ArgExt;
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     data("get", 2, &[Read, Fast], get, "Returns a string."),
     data("mget", -2, &[Read, Fast], mget, "Returns several strings.")
-        .keys(KeyWords::Every(1))
+        .keys(KeySpec::Every(1))
         .tips(&["request_policy:multi_shard"]),
     data("mset", -3, &[Write, Grows], mset, "Sets several strings.")
-        .keys(KeyWords::Every(2))
+        .keys(KeySpec::Every(2))
         .tips(&["request_policy:multi_shard", "response_policy:all_succeeded"]),
     data("msetnx", -3, &[Write, Grows], msetnx, "Sets several strings, if none exists.")
-        .keys(KeyWords::Every(2)),
+        .keys(KeySpec::Every(2)),
     data("getdel", 2, &[Write, Fast], getdel, "Returns a string and deletes it."),
     data("delifeq", 3, &[Write, Fast], delifeq, "Deletes a string if it has the given value.")
         .with_difference("From Valkey; Redis 7.0 lacks it."),
@@ -29,21 +29,21 @@ pub const COMMANDS: &[Command] = &[
     data("setrange", 4, &[Write, Grows], setrange, "Overwrites part of a string."),
 ];
 
-pub fn get(txn: &mut Txn, args: Args) -> Outcome {
+pub fn get(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.optional_bulk(txn.keys.string(&args[1])?);
     Ok(())
 }
 
-fn mget(txn: &mut Txn, args: Args) -> Outcome {
+fn mget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.array(args.len() - 1);
     for key in args.skip(1).iter() {
-        let string = txn.keys.get(key)?.filter(|entry| entry.kind == Kind::String);
+        let string = txn.keys.get(key)?.filter(|entry| entry.kind == ValueKind::String);
         txn.reply.optional_bulk(string.map(|entry| entry.value));
     }
     Ok(())
 }
 
-fn mset(txn: &mut Txn, args: Args) -> Outcome {
+fn mset(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     for (key, value) in storable_pairs("mset", args)? {
         txn.keys.put_string(key, value, None)?;
     }
@@ -51,7 +51,7 @@ fn mset(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn msetnx(txn: &mut Txn, args: Args) -> Outcome {
+fn msetnx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let pairs = storable_pairs("msetnx", args)?;
     for (key, _) in pairs.clone() {
         if txn.keys.exists(key)? {
@@ -68,8 +68,8 @@ fn msetnx(txn: &mut Txn, args: Args) -> Outcome {
 
 fn storable_pairs<'a>(
     command: &str,
-    args: Args<'a>,
-) -> Outcome<impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone> {
+    args: RequestArgs<'a>,
+) -> CommandResult<impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone> {
     if args.len().is_multiple_of(2) {
         return wrong_arity(command);
     }
@@ -78,32 +78,32 @@ fn storable_pairs<'a>(
     Ok(pairs)
 }
 
-fn getdel(txn: &mut Txn, args: Args) -> Outcome {
+fn getdel(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     get(txn, args)?;
     txn.keys.remove(&args[1])?;
     Ok(())
 }
 
-fn delifeq(txn: &mut Txn, args: Args) -> Outcome {
+fn delifeq(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let removed = txn.keys.string(&args[1])? == Some(&args[2]) && txn.keys.remove(&args[1])?;
     txn.reply.integer(removed.into());
     Ok(())
 }
 
-fn strlen(txn: &mut Txn, args: Args) -> Outcome {
+fn strlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     txn.reply.count(txn.keys.string(&args[1])?.map_or(0, <[u8]>::len));
     Ok(())
 }
 
-fn append(txn: &mut Txn, args: Args) -> Outcome {
-    let old = txn.keys.get_as(Kind::String, &args[1])?;
+fn append(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let old = txn.keys.get_as(ValueKind::String, &args[1])?;
     let expiry = old.and_then(|entry| entry.expires_at_ms);
     let value = [old.map_or(&[][..], |entry| entry.value), &args[2]].concat();
     txn.reply.count(value.len());
     txn.keys.put_string(&args[1], &value, expiry)
 }
 
-fn getrange(txn: &mut Txn, args: Args) -> Outcome {
+fn getrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (first, last) = (args[2].integer()?, args[3].integer()?);
     let value = txn.keys.string(&args[1])?.unwrap_or_default();
     let position =
@@ -114,11 +114,11 @@ fn getrange(txn: &mut Txn, args: Args) -> Outcome {
     Ok(())
 }
 
-fn setrange(txn: &mut Txn, args: Args) -> Outcome {
+fn setrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let Ok(start) = usize::try_from(args[2].integer()?) else {
         return fail("ERR offset is out of range");
     };
-    let old = txn.keys.get_as(Kind::String, &args[1])?;
+    let old = txn.keys.get_as(ValueKind::String, &args[1])?;
     let expiry = old.and_then(|entry| entry.expires_at_ms);
     let mut value = old.map_or(Vec::new(), |entry| entry.value.to_vec());
     if !args[3].is_empty() {

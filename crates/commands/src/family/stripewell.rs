@@ -1,15 +1,15 @@
 //! Commands of our own.
 
-use resp::Args;
-use status::Status;
+use resp::RequestArgs;
+use status::ClusterStatus;
 
 use super::introspection::help;
-use crate::context::Context;
-use crate::failure::{NOT_FORMED, Outcome};
-use crate::table::Flag::NoAuth;
-use crate::table::{Command, container, node};
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, NOT_FORMED};
+use crate::table::CommandFlag::NoAuth;
+use crate::table::{CommandSpec, container, node};
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     container("stripewell", SUBCOMMANDS, "Serves the `stripewell` tool."),
     #[cfg(debug_assertions)]
     container(
@@ -17,7 +17,7 @@ pub const COMMANDS: &[Command] = &[
         &[node(
             "debug|flip",
             3,
-            &[crate::table::Flag::NoMulti],
+            &[crate::table::CommandFlag::NoMulti],
             flip,
             "Flips a bit of a data or parity lane.",
         )],
@@ -25,10 +25,10 @@ pub const COMMANDS: &[Command] = &[
     ),
 ];
 
-const OURS: &str = "Stripewell's own.";
+const OWN_COMMAND_NOTE: &str = "Stripewell's own.";
 
 // An operator need not have the clients' password, and a controller has a lock of its own.
-const SUBCOMMANDS: &[Command] = &[
+const SUBCOMMANDS: &[CommandSpec] = &[
     node(
         "stripewell|controllers",
         2,
@@ -36,7 +36,7 @@ const SUBCOMMANDS: &[Command] = &[
         controllers,
         "Returns the controllers' addresses, even before `AUTH`.",
     )
-    .with_difference(OURS),
+    .with_difference(OWN_COMMAND_NOTE),
     node(
         "stripewell|status",
         2,
@@ -44,23 +44,24 @@ const SUBCOMMANDS: &[Command] = &[
         status,
         "Returns what this node's map says of the cluster's health, as JSON.",
     )
-    .with_difference(OURS),
-    node("stripewell|help", 2, &[], help, "Lists the subcommands.").with_difference(OURS),
+    .with_difference(OWN_COMMAND_NOTE),
+    node("stripewell|help", 2, &[], help, "Lists the subcommands.")
+        .with_difference(OWN_COMMAND_NOTE),
 ];
 
-fn controllers(context: &mut Context, _: Args) -> Outcome {
+fn controllers(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.reply.bulks(context.host.controllers());
     Ok(())
 }
 
-fn status(context: &mut Context, _: Args) -> Outcome {
-    let status = Status::of_map(context.host.map().ok_or(NOT_FORMED)?);
+fn status(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    let status = ClusterStatus::of_map(context.host.map().ok_or(NOT_FORMED)?);
     context.reply.bulk(serde_json::to_vec(&status).expect("a status is plain data"));
     Ok(())
 }
 
 #[cfg(debug_assertions)]
-fn flip(context: &mut Context, args: Args) -> Outcome {
+fn flip(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     use crate::failure::{SYNTAX, fail};
 
     let parity = match &args[2].to_ascii_lowercase()[..] {

@@ -4,23 +4,23 @@
 //! can wait for a page, or yield to other clients, and go on where they were. They are not atomic,
 //! and so not allowed in `MULTI` or in scripts.
 
-use cluster::{LaneId, Route, Slot, StripeId};
-use keyspace::{Halt, Keyspace};
-use resp::{Args, OwnedArgs, Writer};
+use cluster::{HashSlot, LaneId, LaneRoute, StripeId};
+use keyspace::{Keyspace, TxnAbort};
+use resp::{OwnedArgs, ReplyWriter, RequestArgs};
 
 use super::keys::kind_name;
-use crate::context::Context;
-use crate::failure::{Failure, NOT_FORMED, Outcome, SYNTAX, fail};
-use crate::glob::Glob;
-use crate::table::Flag::{Fast, NoMulti, Read, Write};
-use crate::table::{Command, node};
-use crate::word::Word;
-use crate::{Stop, slot_of};
+use crate::context::RequestContext;
+use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, fail};
+use crate::glob::GlobPattern;
+use crate::table::CommandFlag::{Fast, NoMulti, Read, Write};
+use crate::table::{CommandSpec, node};
+use crate::word::ArgExt;
+use crate::{HostError, slot_of};
 
-const FLUSHES: &str = "Empties this node's lanes one by one. If it fails midway, it says `UNCERTAIN`. A lane that moves away first is not emptied.";
-const EVERYWHERE: &[&str] = &["request_policy:all_shards", "response_policy:all_succeeded"];
+const FLUSH_NOTE: &str = "Empties this node's lanes one by one. If it fails midway, it says `UNCERTAIN`. A lane that moves away first is not emptied.";
+const ALL_NODES_TIPS: &[&str] = &["request_policy:all_shards", "response_policy:all_succeeded"];
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     node("dbsize", 1, &[Read, Fast, NoMulti], dbsize, "Counts this node's keys.")
         .tips(&["request_policy:all_shards", "response_policy:agg_sum"]),
     node("keys", 2, &[Read, NoMulti], keys, "Returns this node's keys that match a pattern.")
@@ -31,8 +31,8 @@ pub const COMMANDS: &[Command] = &[
         .with_difference("`COUNT` is capped at 10,000. A lane that moves to another node in mid-scan takes its keys along."),
     node("randomkey", 1, &[Read, NoMulti], randomkey, "Returns one of this node's keys.")
         .tips(&["request_policy:all_shards"]),
-    node("flushall", -1, &[Write, NoMulti], flush, "Deletes this node's keys.").tips(EVERYWHERE).with_difference(FLUSHES),
-    node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").tips(EVERYWHERE).with_difference(FLUSHES),
+    node("flushall", -1, &[Write, NoMulti], flush, "Deletes this node's keys.").tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
+    node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
 ];
 
 const MAX_SCAN_COUNT: usize = 10_000;
@@ -43,8 +43,8 @@ const LANE_MOVED: &str = "TRYAGAIN A lane is moving to another node";
 
 /// How far a request has got, and what it has gathered.
 #[derive(Default)]
-pub struct Sweep {
-    cursor: Cursor,
+pub struct ScanProgress {
+    cursor: ScanCursor,
     /// The keys of the latest transaction. One key can take milliseconds to match with a pattern,
     /// so that is done afterwards, when the request can yield between any two.
     batch: OwnedArgs,
@@ -59,12 +59,12 @@ pub struct Sweep {
     draw: Option<u64>,
 }
 
-impl Sweep {
+impl ScanProgress {
     pub fn held_bytes(&self) -> usize {
         self.batch.held_bytes() + self.found.capacity()
     }
 
-    fn write_found(&mut self, reply: &mut Writer) {
+    fn write_found(&mut self, reply: &mut ReplyWriter) {
         reply.array(self.count);
         reply.adopt(std::mem::take(&mut self.found));
     }
@@ -73,18 +73,18 @@ impl Sweep {
 /// A place among the keys of all lanes. It names its lane, so it stays good as lanes come and go.
 /// As a number it fits in 53 bits, for clients that keep it in a float.
 #[derive(Clone, Copy)]
-struct Cursor {
+struct ScanCursor {
     lane: LaneId,
     within: u32,
 }
 
-impl Default for Cursor {
+impl Default for ScanCursor {
     fn default() -> Self {
         Self::from_number(0)
     }
 }
 
-impl Cursor {
+impl ScanCursor {
     fn from_number(number: u64) -> Self {
         let lane =
             LaneId { stripe: StripeId((number >> 37) as u16), place: (number >> 32) as u8 & 31 };
@@ -111,8 +111,8 @@ impl Cursor {
 }
 
 /// The data lanes that this node serves, in order.
-fn own_lanes(context: &Context) -> Outcome<Vec<LaneId>> {
-    let (map, here) = (context.host.map().ok_or(NOT_FORMED)?, Route::Owner(context.host.id()));
+fn own_lanes(context: &RequestContext) -> CommandResult<Vec<LaneId>> {
+    let (map, here) = (context.host.map().ok_or(NOT_FORMED)?, LaneRoute::Owner(context.host.id()));
     let stripes = (0..map.stripes.len()).map(|index| StripeId(index as u16));
     let lanes =
         stripes.flat_map(|stripe| (0..map.code.k).map(move |place| LaneId { stripe, place }));
@@ -121,30 +121,31 @@ fn own_lanes(context: &Context) -> Outcome<Vec<LaneId>> {
 
 /// What one transaction found.
 fn on_lane<T>(
-    context: &mut Context,
+    context: &mut RequestContext,
     lane: LaneId,
-    mut work: impl FnMut(&mut Keyspace) -> Result<T, Halt>,
-) -> Outcome<T> {
+    mut work: impl FnMut(&mut Keyspace) -> Result<T, TxnAbort>,
+) -> CommandResult<T> {
     let mut found = None;
     match context.host.transact(lane, &mut |space| work(space).map(|value| found = Some(value))) {
         Ok(()) => Ok(found.expect("the work ran to its end")),
-        Err(Stop::Wait) => Err(Failure::Wait),
-        Err(Stop::Moved(_)) => fail(LANE_MOVED),
-        Err(Stop::Refused(error)) => fail(error),
+        Err(HostError::Wait) => Err(CommandFailure::Wait),
+        Err(HostError::Moved(_)) => fail(LANE_MOVED),
+        Err(HostError::Refused(error)) => fail(error),
     }
 }
 
 /// Runs `body` on the request's progress, which is kept if the request is to be offered again.
 fn resume(
-    context: &mut Context,
-    start: Cursor,
-    body: impl FnOnce(&mut Context, &mut Sweep) -> Outcome,
-) -> Outcome {
+    context: &mut RequestContext,
+    start: ScanCursor,
+    body: impl FnOnce(&mut RequestContext, &mut ScanProgress) -> CommandResult,
+) -> CommandResult {
     let kept = context.session().scan.take();
     context.shared.session_bytes -= kept.as_ref().map_or(0, |scan| scan.held_bytes());
-    let mut scan = kept.unwrap_or_else(|| Box::new(Sweep { cursor: start, ..Sweep::default() }));
+    let mut scan =
+        kept.unwrap_or_else(|| Box::new(ScanProgress { cursor: start, ..ScanProgress::default() }));
     let outcome = body(context, &mut scan);
-    if let Err(Failure::Wait | Failure::Yield) = outcome {
+    if let Err(CommandFailure::Wait | CommandFailure::Yield) = outcome {
         context.shared.session_bytes += scan.held_bytes();
         context.session().scan = Some(scan);
     }
@@ -153,10 +154,10 @@ fn resume(
 
 /// Takes one `step` for each of this node's lanes that the sweep has yet to pass.
 fn each_lane(
-    context: &mut Context,
-    scan: &mut Sweep,
-    mut step: impl FnMut(&mut Context, &mut Sweep, LaneId) -> Outcome,
-) -> Outcome {
+    context: &mut RequestContext,
+    scan: &mut ScanProgress,
+    mut step: impl FnMut(&mut RequestContext, &mut ScanProgress, LaneId) -> CommandResult,
+) -> CommandResult {
     let lanes = own_lanes(context)?;
     while let Some(cursor) = scan.cursor.next_in_lanes(&lanes) {
         step(context, scan, cursor.lane)?;
@@ -168,19 +169,19 @@ fn each_lane(
 
 /// Which keys a sweep looks for, and when it has seen enough.
 #[derive(Clone, Copy)]
-struct Search<'a> {
-    pattern: Glob<'a>,
+struct ScanQuery<'a> {
+    pattern: GlobPattern<'a>,
     kind: Option<&'a [u8]>,
-    slot: Option<Slot>,
+    slot: Option<HashSlot>,
     counts_only: bool,
     max_found: usize,
     /// Only `SCAN` has this. It may also stop short, since its client goes on from its cursor.
     max_visited: Option<usize>,
 }
 
-impl Search<'_> {
+impl ScanQuery<'_> {
     const ALL: Self = Self {
-        pattern: Glob::ALL,
+        pattern: GlobPattern::ALL,
         kind: None,
         slot: None,
         counts_only: false,
@@ -189,7 +190,12 @@ impl Search<'_> {
     };
 
     /// Goes through `lanes` from the sweep's cursor.
-    fn run(self, context: &mut Context, scan: &mut Sweep, lanes: &[LaneId]) -> Outcome {
+    fn run(
+        self,
+        context: &mut RequestContext,
+        scan: &mut ScanProgress,
+        lanes: &[LaneId],
+    ) -> CommandResult {
         loop {
             self.match_batch(context, scan)?;
             let is_enough = |most| scan.visited >= most || scan.found.len() >= MAX_SCAN_BYTES;
@@ -202,14 +208,19 @@ impl Search<'_> {
             }
             let Some(cursor) = scan.cursor.next_in_lanes(lanes) else { return Ok(()) };
             match self.read_batch(context, scan, cursor) {
-                Err(Failure::Wait) if is_partial && scan.visited > 0 => return Ok(()),
+                Err(CommandFailure::Wait) if is_partial && scan.visited > 0 => return Ok(()),
                 outcome => outcome?,
             }
             context.meter.yield_if_due()?;
         }
     }
 
-    fn read_batch(self, context: &mut Context, scan: &mut Sweep, at: Cursor) -> Outcome {
+    fn read_batch(
+        self,
+        context: &mut RequestContext,
+        scan: &mut ScanProgress,
+        at: ScanCursor,
+    ) -> CommandResult {
         let count = self.max_visited.map_or(usize::MAX, |most| most - scan.visited);
         let (batch, visited, next) = on_lane(context, at.lane, |space| {
             let (mut batch, mut visited) = (OwnedArgs::default(), 0);
@@ -229,14 +240,14 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn match_batch(self, context: &Context, scan: &mut Sweep) -> Outcome {
+    fn match_batch(self, context: &RequestContext, scan: &mut ScanProgress) -> CommandResult {
         while scan.count < self.max_found
             && let Some(key) = scan.batch.as_args().get(scan.matched)
         {
             if self.pattern.matches(key, context.meter)? {
                 scan.count += 1;
                 if !self.counts_only {
-                    Writer::new(&mut scan.found, context.reply.protocol).bulk(key);
+                    ReplyWriter::new(&mut scan.found, context.reply.protocol).bulk(key);
                     context.meter.check_size(scan.found.len())?;
                 }
             }
@@ -248,55 +259,61 @@ impl Search<'_> {
 }
 
 /// The lane of `slot`, if it is this node's.
-fn own_lane_of(context: &Context, slot: Slot) -> Outcome<Vec<LaneId>> {
+fn own_lane_of(context: &RequestContext, slot: HashSlot) -> CommandResult<Vec<LaneId>> {
     let (lane, mut lanes) = (context.lane_of(slot)?, own_lanes(context)?);
     lanes.retain(|own| *own == lane);
     Ok(lanes)
 }
 
-pub fn count_keys_in_slot(context: &mut Context, slot: Slot) -> Outcome {
-    let search = Search { slot: Some(slot), counts_only: true, ..Search::ALL };
-    resume(context, Cursor::default(), |context, scan| {
+pub fn count_keys_in_slot(context: &mut RequestContext, slot: HashSlot) -> CommandResult {
+    let search = ScanQuery { slot: Some(slot), counts_only: true, ..ScanQuery::ALL };
+    resume(context, ScanCursor::default(), |context, scan| {
         search.run(context, scan, &own_lane_of(context, slot)?)?;
         context.reply.count(scan.count);
         Ok(())
     })
 }
 
-pub fn list_keys_in_slot(context: &mut Context, slot: Slot, max_found: usize) -> Outcome {
-    let search = Search { slot: Some(slot), max_found, ..Search::ALL };
-    resume(context, Cursor::default(), |context, scan| {
+pub fn list_keys_in_slot(
+    context: &mut RequestContext,
+    slot: HashSlot,
+    max_found: usize,
+) -> CommandResult {
+    let search = ScanQuery { slot: Some(slot), max_found, ..ScanQuery::ALL };
+    resume(context, ScanCursor::default(), |context, scan| {
         search.run(context, scan, &own_lane_of(context, slot)?)?;
         scan.write_found(&mut context.reply);
         Ok(())
     })
 }
 
-fn keys(context: &mut Context, args: Args) -> Outcome {
-    let search = Search { pattern: Glob::new(&args[1])?, ..Search::ALL };
-    resume(context, Cursor::default(), |context, scan| {
+fn keys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let search = ScanQuery { pattern: GlobPattern::new(&args[1])?, ..ScanQuery::ALL };
+    resume(context, ScanCursor::default(), |context, scan| {
         search.run(context, scan, &own_lanes(context)?)?;
         scan.write_found(&mut context.reply);
         Ok(())
     })
 }
 
-fn scan(context: &mut Context, args: Args) -> Outcome {
-    let start = Cursor::from_number(parse_cursor(&args[1])?);
+fn scan(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let start = ScanCursor::from_number(parse_cursor(&args[1])?);
     let ScanOptions { pattern, kind, count } = ScanOptions::parse(args.skip(2))?;
-    let search = Search { pattern, kind, max_visited: Some(count), ..Search::ALL };
+    let search = ScanQuery { pattern, kind, max_visited: Some(count), ..ScanQuery::ALL };
     resume(context, start, |context, scan| {
         let lanes = own_lanes(context)?;
         search.run(context, scan, &lanes)?;
         context.reply.array(2);
-        context.reply.bulk(scan.cursor.next_in_lanes(&lanes).map_or(0, Cursor::number).to_string());
+        context
+            .reply
+            .bulk(scan.cursor.next_in_lanes(&lanes).map_or(0, ScanCursor::number).to_string());
         scan.write_found(&mut context.reply);
         Ok(())
     })
 }
 
-fn dbsize(context: &mut Context, _: Args) -> Outcome {
-    resume(context, Cursor::default(), |context, scan| {
+fn dbsize(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    resume(context, ScanCursor::default(), |context, scan| {
         each_lane(context, scan, |context, scan, lane| {
             scan.count += on_lane(context, lane, |space| space.usage())?.keys as usize;
             Ok(())
@@ -306,13 +323,13 @@ fn dbsize(context: &mut Context, _: Args) -> Outcome {
     })
 }
 
-fn flush(context: &mut Context, args: Args) -> Outcome {
+fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     if args.len() > 2
         || args.get(1).is_some_and(|mode| !mode.is_keyword("sync") && !mode.is_keyword("async"))
     {
         return fail(SYNTAX);
     }
-    resume(context, Cursor::default(), |context, scan| {
+    resume(context, ScanCursor::default(), |context, scan| {
         let outcome = each_lane(context, scan, |context, scan, lane| {
             on_lane(context, lane, |space| space.clear())?;
             scan.count += 1;
@@ -320,7 +337,7 @@ fn flush(context: &mut Context, args: Args) -> Outcome {
         });
         match outcome {
             // The usual errors promise that nothing was applied.
-            Err(Failure::Reply(error)) if scan.count > 0 => {
+            Err(CommandFailure::Reply(error)) if scan.count > 0 => {
                 fail(format!("UNCERTAIN Only some keys were deleted: {error}"))
             }
             outcome => outcome.map(|()| context.reply.ok()),
@@ -328,8 +345,8 @@ fn flush(context: &mut Context, args: Args) -> Outcome {
     })
 }
 
-fn randomkey(context: &mut Context, _: Args) -> Outcome {
-    resume(context, Cursor::default(), |context, scan| {
+fn randomkey(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    resume(context, ScanCursor::default(), |context, scan| {
         each_lane(context, scan, |context, scan, lane| {
             // A fresh draw at each offer could need a fresh page each time, and never finish.
             let random = *scan.draw.get_or_insert_with(|| context.shared.random.next());
@@ -345,7 +362,7 @@ fn randomkey(context: &mut Context, _: Args) -> Outcome {
 }
 
 /// Redis takes whatever C's `strtoul` does.
-pub fn parse_cursor(word: &[u8]) -> Outcome<u64> {
+pub fn parse_cursor(word: &[u8]) -> CommandResult<u64> {
     let cursor = match str::from_utf8(word).unwrap_or("?") {
         "" => Some(0),
         negative if negative.starts_with('-') => negative.parse().ok().map(i64::cast_unsigned),
@@ -355,17 +372,17 @@ pub fn parse_cursor(word: &[u8]) -> Outcome<u64> {
 }
 
 pub struct ScanOptions<'a> {
-    pub pattern: Glob<'a>,
+    pub pattern: GlobPattern<'a>,
     pub kind: Option<&'a [u8]>,
     count: usize,
 }
 
 impl<'a> ScanOptions<'a> {
-    pub fn parse(args: Args<'a>) -> Outcome<Self> {
-        let mut options = Self { pattern: Glob::ALL, kind: None, count: 10 };
+    pub fn parse(args: RequestArgs<'a>) -> CommandResult<Self> {
+        let mut options = Self { pattern: GlobPattern::ALL, kind: None, count: 10 };
         for (name, value) in args.pairs() {
             match &name.to_ascii_lowercase()[..] {
-                b"match" => options.pattern = Glob::new(value)?,
+                b"match" => options.pattern = GlobPattern::new(value)?,
                 b"type" => options.kind = Some(value),
                 b"count" if let count @ 1.. = value.integer()? => {
                     options.count = MAX_SCAN_COUNT.min(count as usize)

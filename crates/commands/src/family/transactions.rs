@@ -1,26 +1,26 @@
 //! `MULTI` to `EXEC`: many commands, one transaction, one delta.
 
-use cluster::Slot;
-use resp::{Args, OwnedArgs, Writer};
+use cluster::HashSlot;
+use resp::{OwnedArgs, ReplyWriter, RequestArgs};
 
-use crate::context::Context;
-use crate::failure::{Failure, Outcome, fail};
-use crate::session::{Queue, Session};
-use crate::slowlog::Slowlog;
-use crate::table::Flag::{Fast, NoMulti, Unqueued};
-use crate::table::{self, Command, KeyWords, Run, node, same_slot};
-use crate::txn::Txn;
+use crate::context::RequestContext;
+use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::session::{ClientSession, MultiQueue};
+use crate::slowlog::SlowLog;
+use crate::table::CommandFlag::{Fast, NoMulti, Unqueued};
+use crate::table::{self, CommandHandler, CommandSpec, KeySpec, node, same_slot};
+use crate::txn::CommandTxn;
 use crate::watch::SessionWatches;
 use crate::{MAX_REQUEST_BYTES, slot_of};
 
-pub const COMMANDS: &[Command] = &[
+pub const COMMANDS: &[CommandSpec] = &[
     node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").with_difference("The queue may take 16 MiB. `EXEC` is one request, with one request's limits."),
     node("exec", 1, &[Unqueued], exec, "Runs the queue, all or nothing.").with_difference(
         "Watched keys must be in the transaction's slot too. `CROSSSLOT` outranks a broken watch. A watch also breaks when its lane moves.",
     ),
     node("discard", 1, &[Fast, Unqueued], discard, "Drops the queue and the watches."),
     node("watch", -2, &[Fast, Unqueued], watch, "Makes the next `EXEC` fail if these keys change.")
-        .keys(KeyWords::Every(1))
+        .keys(KeySpec::Every(1))
         .with_difference("A connection may watch 10,000 keys, of 1 MiB in all."),
     node("unwatch", 1, &[Fast], unwatch, "Drops the watches."),
 ];
@@ -31,16 +31,16 @@ const QUEUED_COMMAND_NS: usize = 50;
 const MAX_WATCHES: usize = 10_000;
 const MAX_WATCHED_BYTES: usize = 1 << 20;
 
-fn multi(context: &mut Context, _: Args) -> Outcome {
+fn multi(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     if context.session().queue.is_some() {
         return fail("ERR MULTI calls can not be nested");
     }
-    context.session().queue = Some(Queue::default());
+    context.session().queue = Some(MultiQueue::default());
     context.reply.ok();
     Ok(())
 }
 
-fn discard(context: &mut Context, args: Args) -> Outcome {
+fn discard(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     if context.session().queue.is_none() {
         return fail("ERR DISCARD without MULTI");
     }
@@ -49,13 +49,13 @@ fn discard(context: &mut Context, args: Args) -> Outcome {
 
 /// There is no queue by now: after `MULTI`, this is queued itself. `EXEC` has then put the watches
 /// out of its reach.
-fn unwatch(context: &mut Context, _: Args) -> Outcome {
+fn unwatch(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.end_transaction(context.client);
     context.reply.ok();
     Ok(())
 }
 
-fn watch(context: &mut Context, args: Args) -> Outcome {
+fn watch(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let slot = table::resolve(args)?.slot(args).inspect_err(|_| mark_dirty(context))?;
     let (keys, session) = (args.skip(1), context.session());
     if session.queue.is_some() {
@@ -74,7 +74,7 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
     context.host.forbid_look_back();
     let mut existed = Vec::new();
     context.transact(slot, |txn| {
-        existed = keys.iter().map(|key| txn.keys.exists(key)).collect::<Outcome<_>>()?;
+        existed = keys.iter().map(|key| txn.keys.exists(key)).collect::<CommandResult<_>>()?;
         Ok(())
     })?;
     let generation = lane_generation(context, slot)?;
@@ -89,21 +89,29 @@ fn watch(context: &mut Context, args: Args) -> Outcome {
     Ok(())
 }
 
-fn lane_generation(context: &Context, slot: Option<Slot>) -> Outcome<Option<u64>> {
+fn lane_generation(context: &RequestContext, slot: Option<HashSlot>) -> CommandResult<Option<u64>> {
     let Some(slot) = slot else { return Ok(None) };
     Ok(context.host.lane_generation(context.lane_of(slot)?))
 }
 
 /// Queues a command for `EXEC`, or spoils the transaction.
-pub fn enqueue(context: &mut Context, command: &'static Command, args: Args) -> Outcome {
+pub fn enqueue(
+    context: &mut RequestContext,
+    command: &'static CommandSpec,
+    args: RequestArgs,
+) -> CommandResult {
     let outcome = try_enqueue(context, command, args);
-    if let Err(Failure::Reply(_)) = outcome {
+    if let Err(CommandFailure::Reply(_)) = outcome {
         mark_dirty(context);
     }
     outcome
 }
 
-fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> Outcome {
+fn try_enqueue(
+    context: &mut RequestContext,
+    command: &'static CommandSpec,
+    args: RequestArgs,
+) -> CommandResult {
     if command.has_flag(NoMulti) {
         return fail("ERR Command not allowed inside a transaction");
     }
@@ -120,7 +128,7 @@ fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> 
     let is_too_large = queue.held_bytes() > MAX_REQUEST_BYTES;
     if is_too_large {
         // The error spoils the transaction, so none of it will run.
-        *queue = Queue::default();
+        *queue = MultiQueue::default();
     }
     let after = queue.held_bytes();
     context.shared.session_bytes = context.shared.session_bytes + after - before;
@@ -132,24 +140,28 @@ fn try_enqueue(context: &mut Context, command: &'static Command, args: Args) -> 
 }
 
 /// Makes the coming `EXEC`, if there is one, run nothing.
-pub fn mark_dirty(context: &mut Context) {
+pub fn mark_dirty(context: &mut RequestContext) {
     if let Some(queue) = &mut context.session().queue {
         queue.dirty = true;
     }
 }
 
-fn exec(context: &mut Context, _: Args) -> Outcome {
+fn exec(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     let queue = context.session().queue.take().ok_or("ERR EXEC without MULTI")?;
     let watches = std::mem::take(&mut context.session().watches);
     let outcome = run_queue(context, &queue, &watches);
     (context.session().queue, context.session().watches) = (Some(queue), watches);
-    if !matches!(outcome, Err(Failure::Wait | Failure::Yield)) {
+    if !matches!(outcome, Err(CommandFailure::Wait | CommandFailure::Yield)) {
         context.shared.end_transaction(context.client);
     }
     outcome
 }
 
-fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> Outcome {
+fn run_queue(
+    context: &mut RequestContext,
+    queue: &MultiQueue,
+    watches: &SessionWatches,
+) -> CommandResult {
     let mut slot = None;
     for (command, args) in queue.iter() {
         context
@@ -167,8 +179,9 @@ fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> 
     // A write that has run is not one that a watch will notice, so the queue must see it.
     context.host.forbid_look_back();
 
-    let has_node_commands = queue.iter().any(|(it, _)| matches!(it.handler, Run::Node(_)));
-    let checkpoint = has_node_commands.then(|| Checkpoint::take(context));
+    let has_node_commands =
+        queue.iter().any(|(it, _)| matches!(it.handler, CommandHandler::Node(_)));
+    let checkpoint = has_node_commands.then(|| SessionCheckpoint::take(context));
     let mut ran = false;
     let outcome = run_node_commands(context, queue).and_then(|node_replies| {
         context.transact(slot, |txn| {
@@ -187,19 +200,19 @@ fn run_queue(context: &mut Context, queue: &Queue, watches: &SessionWatches) -> 
 }
 
 /// All that a queued node command can change. One that changes anything else must be `NoMulti`.
-struct Checkpoint {
+struct SessionCheckpoint {
     labels: [String; 3],
-    slowlog: Slowlog,
+    slowlog: SlowLog,
 }
 
-impl Checkpoint {
-    fn take(context: &mut Context) -> Self {
-        let Session { name, library, library_version, .. } = context.session();
+impl SessionCheckpoint {
+    fn take(context: &mut RequestContext) -> Self {
+        let ClientSession { name, library, library_version, .. } = context.session();
         let labels = [name.clone(), library.clone(), library_version.clone()];
         Self { labels, slowlog: context.shared.slowlog.clone() }
     }
 
-    fn restore(self, context: &mut Context) {
+    fn restore(self, context: &mut RequestContext) {
         let session = context.session();
         [session.name, session.library, session.library_version] = self.labels;
         context.shared.slowlog = self.slowlog;
@@ -207,14 +220,14 @@ impl Checkpoint {
 }
 
 /// A watched key, and whether it must exist.
-type Expected<'w> = (&'w [u8], bool);
+type WatchExpectation<'w> = (&'w [u8], bool);
 
 /// What the transaction must find, or `None` if a watch has already been broken.
 fn expected_keys<'w>(
-    context: &Context,
+    context: &RequestContext,
     watches: &'w SessionWatches,
-    slot: Option<Slot>,
-) -> Outcome<Option<Vec<Expected<'w>>>> {
+    slot: Option<HashSlot>,
+) -> CommandResult<Option<Vec<WatchExpectation<'w>>>> {
     let generation = lane_generation(context, slot)?;
     let expected = watches.iter().map(|(key, watch)| {
         let intact = generation.is_some()
@@ -225,7 +238,10 @@ fn expected_keys<'w>(
     Ok(expected.collect())
 }
 
-fn expectations_hold(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bool> {
+fn expectations_hold(
+    txn: &mut CommandTxn,
+    expected: Option<&[WatchExpectation]>,
+) -> CommandResult<bool> {
     for (key, existed) in expected.unwrap_or_default() {
         if txn.keys.exists(key)? != *existed {
             return Ok(false);
@@ -236,10 +252,10 @@ fn expectations_hold(txn: &mut Txn, expected: Option<&[Expected]>) -> Outcome<bo
 
 /// The replies of the queue's node commands. Those touch no key, so no client can tell that they
 /// run first. Nothing is then left to do after the commit, when it would be too late to fail.
-fn run_node_commands(context: &mut Context, queue: &Queue) -> Outcome<OwnedArgs> {
+fn run_node_commands(context: &mut RequestContext, queue: &MultiQueue) -> CommandResult<OwnedArgs> {
     let (mut replies, start) = (OwnedArgs::default(), context.reply.mark());
     for (command, args) in queue.iter() {
-        let Run::Node(handler) = command.handler else { continue };
+        let CommandHandler::Node(handler) = command.handler else { continue };
         let outcome = handler.run(context, args);
         write_error(outcome, &mut context.reply, start)?;
         context.meter.charge_bytes(context.reply.written_since(start).len())?;
@@ -249,14 +265,20 @@ fn run_node_commands(context: &mut Context, queue: &Queue) -> Outcome<OwnedArgs>
     Ok(replies)
 }
 
-fn run_data_commands(txn: &mut Txn, queue: &Queue, node_replies: Args) -> Outcome {
+fn run_data_commands(
+    txn: &mut CommandTxn,
+    queue: &MultiQueue,
+    node_replies: RequestArgs,
+) -> CommandResult {
     let mut node_replies = node_replies.iter();
     txn.reply.array(queue.len());
     for (command, args) in queue.iter() {
         let start = txn.reply.mark();
         match command.handler {
-            Run::Node(_) => txn.reply.raw(node_replies.next().expect("each has had its reply")),
-            Run::Data(handler) => {
+            CommandHandler::Node(_) => {
+                txn.reply.raw(node_replies.next().expect("each has had its reply"))
+            }
+            CommandHandler::Data(handler) => {
                 let outcome = handler.run(txn, args);
                 write_error(outcome, &mut txn.reply, start)?;
             }
@@ -267,8 +289,8 @@ fn run_data_commands(txn: &mut Txn, queue: &Queue, node_replies: Args) -> Outcom
 }
 
 /// An ordinary error is its command's reply, and the queue goes on. Any other failure ends it.
-fn write_error(outcome: Outcome, reply: &mut Writer, start: usize) -> Outcome {
-    let Err(Failure::Reply(error)) = outcome else { return outcome };
+fn write_error(outcome: CommandResult, reply: &mut ReplyWriter, start: usize) -> CommandResult {
+    let Err(CommandFailure::Reply(error)) = outcome else { return outcome };
     reply.rewind(start);
     reply.error(&*error);
     Ok(())

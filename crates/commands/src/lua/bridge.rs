@@ -1,13 +1,13 @@
 //! What the interpreter sees of a request: its meter, its reply, and `redis.call`, which runs a data
 //! command within the script's own transaction.
 
-use lua::Stop;
-use resp::{Args, Protocol, Writer};
+use lua::StopReason;
+use resp::{ReplyWriter, RequestArgs, RespVersion};
 
-use super::Access;
-use crate::failure::{Failure, Outcome, fail};
-use crate::table::{self, Command, Flag, Run};
-use crate::txn::Txn;
+use super::ScriptAccess;
+use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::table::{self, CommandFlag, CommandHandler, CommandSpec};
+use crate::txn::CommandTxn;
 
 /// About what one of the interpreter's steps takes. It only decides how often the clock is read.
 const STEP_NS: usize = 8;
@@ -16,33 +16,33 @@ const FREE_NS: usize = 100;
 const OUT_OF_MEMORY: &str = "ERR the script needed a string of over 4 MiB, or over 32 MiB in all \
                              (less on a node with under 512 MiB), and was rolled back";
 
-pub struct Bridge<'b, 't, 'm> {
-    txn: &'b mut Txn<'t, 'm>,
-    access: Access,
+pub struct ScriptBridge<'b, 't, 'm> {
+    txn: &'b mut CommandTxn<'t, 'm>,
+    access: ScriptAccess,
     /// Why the script was stopped: a limit of the request, or a page that is absent.
-    failure: Option<Failure>,
+    failure: Option<CommandFailure>,
 }
 
-impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
-    pub fn new(txn: &'b mut Txn<'t, 'm>, access: Access) -> Self {
+impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
+    pub fn new(txn: &'b mut CommandTxn<'t, 'm>, access: ScriptAccess) -> Self {
         Self { txn, access, failure: None }
     }
 
-    /// The failure behind an interpreter's [`Stop`].
-    pub fn explain(self, stop: Stop) -> Failure {
+    /// The failure behind an interpreter's [`StopReason`].
+    pub fn explain(self, stop: StopReason) -> CommandFailure {
         match stop {
-            Stop::Host => self.failure.expect("the bridge notes why it stops a script"),
-            Stop::OutOfMemory => Failure::LimitExceeded(OUT_OF_MEMORY),
+            StopReason::Host => self.failure.expect("the bridge notes why it stops a script"),
+            StopReason::OutOfMemory => CommandFailure::LimitExceeded(OUT_OF_MEMORY),
         }
     }
 
-    fn stop(&mut self, failure: Failure) -> Stop {
+    fn stop(&mut self, failure: CommandFailure) -> StopReason {
         self.failure = Some(failure);
-        Stop::Host
+        StopReason::Host
     }
 
     /// Runs a command, and returns a copy of the reply or the error that it writes.
-    fn capture(&mut self, args: Args<'_>) -> Outcome<Vec<u8>> {
+    fn capture(&mut self, args: RequestArgs<'_>) -> CommandResult<Vec<u8>> {
         let start = self.txn.reply.mark();
         // The script must have room for the reply, and for the values that it becomes.
         let most_bytes = super::max_memory_bytes(self.txn.meter) / 2;
@@ -51,12 +51,12 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
         let outcome = self.run(args);
         *self.txn.reply.limit_mut() = request_limit;
         match outcome {
-            Ok(()) | Err(Failure::LimitExceeded(_))
+            Ok(()) | Err(CommandFailure::LimitExceeded(_))
                 if self.txn.reply.mark() - start > most_bytes =>
             {
-                return Err(Failure::LimitExceeded(OUT_OF_MEMORY));
+                return Err(CommandFailure::LimitExceeded(OUT_OF_MEMORY));
             }
-            Err(Failure::Reply(error)) => {
+            Err(CommandFailure::Reply(error)) => {
                 self.txn.reply.rewind(start);
                 self.txn.reply.error(&*error);
             }
@@ -68,13 +68,14 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
         Ok(reply.to_vec())
     }
 
-    fn run(&mut self, args: Args<'_>) -> Outcome {
+    fn run(&mut self, args: RequestArgs<'_>) -> CommandResult {
         let command = resolve(args)?;
-        let (Run::Data(handler), false) = (command.handler, command.has_flag(Flag::NoScript))
+        let (CommandHandler::Data(handler), false) =
+            (command.handler, command.has_flag(CommandFlag::NoScript))
         else {
             return fail("ERR This Redis command is not allowed from script");
         };
-        if command.has_flag(Flag::Write) && self.access == Access::Read {
+        if command.has_flag(CommandFlag::Write) && self.access == ScriptAccess::Read {
             return fail("ERR Write commands are not allowed from read-only scripts.");
         }
         match (command.slot(args)?, self.txn.slot) {
@@ -89,8 +90,8 @@ impl<'b, 't, 'm> Bridge<'b, 't, 'm> {
     }
 }
 
-impl lua::Host for Bridge<'_, '_, '_> {
-    fn charge(&mut self, steps: usize) -> Result<(), Stop> {
+impl lua::ScriptHost for ScriptBridge<'_, '_, '_> {
+    fn charge(&mut self, steps: usize) -> Result<(), StopReason> {
         self.txn.meter.charge(steps * STEP_NS).map_err(|failure| self.stop(failure))
     }
 
@@ -99,7 +100,11 @@ impl lua::Host for Bridge<'_, '_, '_> {
     }
 
     /// The command writes after the client's reply so far, and that is then taken back.
-    fn call(&mut self, command: Args<'_>, protocol: Protocol) -> Result<Vec<u8>, Stop> {
+    fn call(
+        &mut self,
+        command: RequestArgs<'_>,
+        protocol: RespVersion,
+    ) -> Result<Vec<u8>, StopReason> {
         let start = self.txn.reply.mark();
         let client_protocol = std::mem::replace(&mut self.txn.reply.protocol, protocol);
         let reply = self.capture(command);
@@ -108,12 +113,12 @@ impl lua::Host for Bridge<'_, '_, '_> {
         reply.map_err(|failure| self.stop(failure))
     }
 
-    fn reply(&mut self) -> Writer<'_> {
+    fn reply(&mut self) -> ReplyWriter<'_> {
         self.txn.reply.reborrow()
     }
 }
 
-fn resolve(args: Args<'_>) -> Outcome<&'static Command> {
+fn resolve(args: RequestArgs<'_>) -> CommandResult<&'static CommandSpec> {
     let name =
         args.get(0).ok_or("ERR Please specify at least one argument for this redis lib call")?;
     table::find(name).ok_or("ERR Unknown Redis command called from script")?;

@@ -5,52 +5,52 @@ mod source;
 
 use std::collections::BTreeMap;
 
-use bridge::Bridge;
-use lua::{CHUNK_NAME, Invocation, Library, Script};
-use resp::Args;
-pub use source::Digest;
-use source::Source;
+use bridge::ScriptBridge;
+use lua::{CHUNK_NAME, CompiledScript, Invocation, Library};
+use resp::RequestArgs;
+pub use source::ScriptDigest;
+use source::ScriptSource;
 
-use crate::failure::{Outcome, fail};
+use crate::failure::{CommandResult, fail};
 use crate::meter::RequestMeter;
-use crate::txn::Txn;
+use crate::txn::CommandTxn;
 
 const MAX_SCRIPTS: usize = 1000;
 /// What a script takes in the cache's own tree, whose nodes may be half empty.
-const ENTRY_BYTES: usize = 2 * size_of::<(Digest, Cached)>();
+const ENTRY_BYTES: usize = 2 * size_of::<(ScriptDigest, CachedScript)>();
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 const TURNED_OFF: &str = "ERR scripts are turned off on this node, by --no-scripts";
 
 /// What a script may do to keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Access {
+pub enum ScriptAccess {
     Read,
     Write,
 }
 
 /// One call of a script.
-pub struct Call<'a> {
+pub struct ScriptCall<'a> {
     /// `KEYS`, then `ARGV`.
-    pub words: Args<'a>,
+    pub words: RequestArgs<'a>,
     pub keys: usize,
-    pub access: Access,
+    pub access: ScriptAccess,
 }
 
 /// The compiled scripts that a node knows. They are all that scripting holds between requests, and
 /// the stalest make way for new ones, so they are never a reason to close a client.
-pub struct Scripts {
+pub struct ScriptCache {
     is_enabled: bool,
-    cache: BTreeMap<Digest, Cached>,
+    cache: BTreeMap<ScriptDigest, CachedScript>,
     cached_bytes: usize,
     uses: u64,
     /// Made when first needed, so that a node without scripts pays nothing.
     library: Option<Library>,
 }
 
-struct Cached {
-    script: Script,
+struct CachedScript {
+    script: CompiledScript,
     /// What its `#!lua` line declares, if it has one.
-    access: Option<Access>,
+    access: Option<ScriptAccess>,
     bytes: usize,
     last_use: u64,
 }
@@ -65,12 +65,12 @@ fn max_cached_bytes(meter: &RequestMeter) -> usize {
     (meter.max_bytes() / 2).min(8 << 20)
 }
 
-impl Scripts {
+impl ScriptCache {
     pub fn new(is_enabled: bool) -> Self {
         Self { is_enabled, cache: BTreeMap::new(), cached_bytes: 0, uses: 0, library: None }
     }
 
-    pub fn has(&self, digest: Digest) -> bool {
+    pub fn has(&self, digest: ScriptDigest) -> bool {
         self.cache.contains_key(&digest)
     }
 
@@ -79,34 +79,43 @@ impl Scripts {
     }
 
     /// Keeps a script, if it compiles.
-    pub fn load(&mut self, text: &[u8], txn: &mut Txn<'_, '_>) -> Outcome<Digest> {
+    pub fn load(
+        &mut self,
+        text: &[u8],
+        txn: &mut CommandTxn<'_, '_>,
+    ) -> CommandResult<ScriptDigest> {
         self.check_enabled()?;
-        let Source { code, access } = Source::parse(text)?;
-        let digest = Digest::of(text, txn.meter)?;
+        let ScriptSource { code, access } = ScriptSource::parse(text)?;
+        let digest = ScriptDigest::of(text, txn.meter)?;
         if self.has(digest) {
             return Ok(digest);
         }
-        let mut bridge = Bridge::new(txn, Access::Read);
-        let script = Script::compile(code, &mut bridge).map_err(|error| match error {
-            lua::Error::Script { message, .. } => {
+        let mut bridge = ScriptBridge::new(txn, ScriptAccess::Read);
+        let script = CompiledScript::compile(code, &mut bridge).map_err(|error| match error {
+            lua::ScriptError::Script { message, .. } => {
                 format!("ERR Error compiling script (new function): {message}").into()
             }
-            lua::Error::Stopped(stop) => bridge.explain(stop),
+            lua::ScriptError::Stopped(stop) => bridge.explain(stop),
         })?;
         let bytes = script.held_bytes() + ENTRY_BYTES;
         self.make_room(bytes, txn.meter)?;
         self.cached_bytes += bytes;
         self.uses += 1;
-        self.cache.insert(digest, Cached { script, access, bytes, last_use: self.uses });
+        self.cache.insert(digest, CachedScript { script, access, bytes, last_use: self.uses });
         Ok(digest)
     }
 
-    pub fn run(&mut self, digest: Digest, call: Call<'_>, txn: &mut Txn<'_, '_>) -> Outcome {
+    pub fn run(
+        &mut self,
+        digest: ScriptDigest,
+        call: ScriptCall<'_>,
+        txn: &mut CommandTxn<'_, '_>,
+    ) -> CommandResult {
         self.check_enabled()?;
         let cached = self.cache.get_mut(&digest).ok_or(NO_SCRIPT)?;
         self.uses += 1;
         cached.last_use = self.uses;
-        if (cached.access, call.access) == (Some(Access::Write), Access::Read) {
+        if (cached.access, call.access) == (Some(ScriptAccess::Write), ScriptAccess::Read) {
             return fail("ERR Can not execute a script with write flag using *_ro command.");
         }
         let invocation = Invocation {
@@ -115,27 +124,27 @@ impl Scripts {
             seed: txn.random.next(),
             memory_bytes: max_memory_bytes(txn.meter),
         };
-        let mut bridge = Bridge::new(txn, cached.access.unwrap_or(call.access));
+        let mut bridge = ScriptBridge::new(txn, cached.access.unwrap_or(call.access));
         let outcome =
             cached.script.run(self.library.get_or_insert_default(), invocation, &mut bridge);
         // Its blocks have been freed, in time that the clock has counted.
-        lua::Host::reserve_cleanup(&mut bridge, 0);
+        lua::ScriptHost::reserve_cleanup(&mut bridge, 0);
         match outcome {
             Ok(()) => Ok(()),
-            Err(lua::Error::Script { message, line: None }) => fail(message),
-            Err(lua::Error::Script { message, line: Some(line) }) => {
+            Err(lua::ScriptError::Script { message, line: None }) => fail(message),
+            Err(lua::ScriptError::Script { message, line: Some(line) }) => {
                 fail(format!("{message} script: {}, on @{CHUNK_NAME}:{line}.", digest.as_str()))
             }
-            Err(lua::Error::Stopped(stop)) => Err(bridge.explain(stop)),
+            Err(lua::ScriptError::Stopped(stop)) => Err(bridge.explain(stop)),
         }
     }
 
-    fn check_enabled(&self) -> Outcome {
+    fn check_enabled(&self) -> CommandResult {
         if self.is_enabled { Ok(()) } else { fail(TURNED_OFF) }
     }
 
     /// Forgets the scripts that have gone unused for longest, until one of this size fits.
-    fn make_room(&mut self, bytes: usize, meter: &RequestMeter) -> Outcome {
+    fn make_room(&mut self, bytes: usize, meter: &RequestMeter) -> CommandResult {
         let Some(most_bytes) = max_cached_bytes(meter).checked_sub(bytes) else {
             return fail("ERR the compiled script is too large for a node with so little memory");
         };

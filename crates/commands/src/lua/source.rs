@@ -1,9 +1,9 @@
 //! A script's text, and its name.
 
-use super::{Access, NO_SCRIPT};
-use crate::failure::{Outcome, fail};
+use super::{NO_SCRIPT, ScriptAccess};
+use crate::failure::{CommandResult, fail};
 use crate::meter::RequestMeter;
-use crate::word::Word;
+use crate::word::ArgExt;
 
 /// A script of this length compiles within a request's time, and fits in the cache.
 const MAX_SCRIPT_BYTES: usize = 64 << 10;
@@ -11,16 +11,16 @@ const DIGEST_NS_PER_BYTE: usize = 4;
 
 /// A script's SHA-1, in lower-case hexadecimal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Digest([u8; 40]);
+pub struct ScriptDigest([u8; 40]);
 
-impl Digest {
-    pub fn of(text: &[u8], meter: &RequestMeter) -> Outcome<Self> {
+impl ScriptDigest {
+    pub fn of(text: &[u8], meter: &RequestMeter) -> CommandResult<Self> {
         meter.charge(text.len() * DIGEST_NS_PER_BYTE)?;
         let hex = sha1_smol::Sha1::from(text).digest().to_string();
         Ok(Self(hex.as_bytes().try_into().expect("SHA-1 has 160 bits")))
     }
 
-    pub fn parse(word: &[u8]) -> Outcome<Self> {
+    pub fn parse(word: &[u8]) -> CommandResult<Self> {
         let mut hex =
             <[u8; 40]>::try_from(word).ok().filter(|hex| hex.is_ascii()).ok_or(NO_SCRIPT)?;
         hex.make_ascii_lowercase();
@@ -32,14 +32,14 @@ impl Digest {
     }
 }
 
-pub struct Source<'t> {
+pub struct ScriptSource<'t> {
     pub code: &'t [u8],
     /// What its `#!lua` line declares, if it has one.
-    pub access: Option<Access>,
+    pub access: Option<ScriptAccess>,
 }
 
-impl<'t> Source<'t> {
-    pub fn parse(text: &'t [u8]) -> Outcome<Self> {
+impl<'t> ScriptSource<'t> {
+    pub fn parse(text: &'t [u8]) -> CommandResult<Self> {
         if text.len() > MAX_SCRIPT_BYTES {
             return fail(format!("ERR a script may take at most {MAX_SCRIPT_BYTES} bytes"));
         }
@@ -53,8 +53,8 @@ impl<'t> Source<'t> {
     }
 }
 
-fn parse_shebang(line: &str) -> Outcome<Access> {
-    let (mut words, mut access) = (line.split_whitespace(), Access::Write);
+fn parse_shebang(line: &str) -> CommandResult<ScriptAccess> {
+    let (mut words, mut access) = (line.split_whitespace(), ScriptAccess::Write);
     if let Some(engine) = words.next().filter(|engine| *engine != "#!lua") {
         return fail(format!("ERR Unexpected engine in script shebang: {engine}"));
     }
@@ -64,7 +64,7 @@ fn parse_shebang(line: &str) -> Outcome<Access> {
             flags.ok_or_else(|| format!("ERR Unknown lua shebang option: {option}"))?.split(',')
         {
             match flag {
-                "no-writes" => access = Access::Read,
+                "no-writes" => access = ScriptAccess::Read,
                 "" | "allow-oom" | "allow-stale" | "allow-cross-slot-keys" => {}
                 "no-cluster" => {
                     return fail("ERR Can not run script on cluster, 'no-cluster' flag is set.");

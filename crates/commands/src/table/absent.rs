@@ -1,9 +1,9 @@
 //! The commands of Redis 7.0 that Stripewell lacks, so that it can say why.
 
-use crate::word::Word;
+use crate::word::ArgExt;
 
 /// What there is none of, and the commands that go with it.
-pub const ABSENT: &[(&str, &str)] = &[
+pub const UNSUPPORTED: &[(&str, &str)] = &[
     (
         "lists",
         "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush \
@@ -50,5 +50,5 @@ pub const ABSENT: &[(&str, &str)] = &[
 /// What is lacking, if `name` is one of these commands.
 pub fn feature_of(name: &[u8]) -> Option<&'static str> {
     let lists_it = |names: &str| names.split(' ').any(|absent| name.is_keyword(absent));
-    ABSENT.iter().find(|(_, names)| lists_it(names)).map(|(feature, _)| *feature)
+    UNSUPPORTED.iter().find(|(_, names)| lists_it(names)).map(|(feature, _)| *feature)
 }

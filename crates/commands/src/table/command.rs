@@ -1,28 +1,28 @@
 //! How a command is declared.
 
-use cluster::Slot;
+use cluster::HashSlot;
 use keyspace::MAX_KEY_BYTES;
-use resp::{Args, parse_integer};
+use resp::{RequestArgs, parse_integer};
 
-use crate::context::Context;
-use crate::failure::{CROSS_SLOT, Outcome, fail};
+use crate::context::RequestContext;
+use crate::failure::{CROSS_SLOT, CommandResult, fail};
 use crate::slot_of;
-use crate::txn::Txn;
+use crate::txn::CommandTxn;
 
-type DataFn = fn(&mut Txn<'_, '_>, Args<'_>) -> Outcome;
-type NodeFn = fn(&mut Context<'_>, Args<'_>) -> Outcome;
+type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
+type NodeFn = fn(&mut RequestContext<'_>, RequestArgs<'_>) -> CommandResult;
 
 /// All that is known of one command. Dispatch, `COMMAND` and the manual come from this.
-pub struct Command {
+pub struct CommandSpec {
     /// In lower case. A subcommand is `container|name`.
     pub name: &'static str,
     /// How many words it takes, with its name; if negative, the least.
     pub arity: i8,
     flags: u16,
-    pub keys: KeyWords,
-    pub handler: Run,
+    pub keys: KeySpec,
+    pub handler: CommandHandler,
     /// If there are any, the second word picks one.
-    pub subcommands: &'static [Command],
+    pub subcommands: &'static [CommandSpec],
     pub summary: &'static str,
     /// How it differs from Redis 7.0.
     pub difference: Option<&'static str>,
@@ -31,29 +31,29 @@ pub struct Command {
 }
 
 #[derive(Clone, Copy)]
-pub enum Run {
-    Data(Handler<DataFn>),
-    Node(Handler<NodeFn>),
+pub enum CommandHandler {
+    Data(MeteredHandler<DataFn>),
+    Node(MeteredHandler<NodeFn>),
 }
 
 /// A command's code. It can be run only through the request's meter, from wherever it is called.
 #[derive(Clone, Copy)]
-pub struct Handler<F>(F);
+pub struct MeteredHandler<F>(F);
 
-impl Handler<DataFn> {
+impl MeteredHandler<DataFn> {
     /// Runs the command. Unless that fails, it has written one whole reply.
     #[inline]
-    pub fn run(self, txn: &mut Txn<'_, '_>, args: Args<'_>) -> Outcome {
+    pub fn run(self, txn: &mut CommandTxn<'_, '_>, args: RequestArgs<'_>) -> CommandResult {
         txn.meter.begin_command(args.len())?;
         (self.0)(txn, args)?;
         txn.meter.check_reply(&txn.reply)
     }
 }
 
-impl Handler<NodeFn> {
+impl MeteredHandler<NodeFn> {
     /// Runs the command. Unless that fails, it has written one whole reply.
     #[inline]
-    pub fn run(self, context: &mut Context<'_>, args: Args<'_>) -> Outcome {
+    pub fn run(self, context: &mut RequestContext<'_>, args: RequestArgs<'_>) -> CommandResult {
         context.meter.begin_command(args.len())?;
         (self.0)(context, args)?;
         context.meter.check_reply(&context.reply)
@@ -61,7 +61,7 @@ impl Handler<NodeFn> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Flag {
+pub enum CommandFlag {
     /// It may change keys.
     Write,
     /// It reads keys and changes none.
@@ -82,7 +82,7 @@ pub enum Flag {
 
 /// Which words are keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum KeyWords {
+pub enum KeySpec {
     None,
     /// The word at this index.
     At(u8),
@@ -94,52 +94,55 @@ pub enum KeyWords {
     Counted,
 }
 
-/// A command on the key that follows its name, unless [`Command::keys`] says otherwise.
+/// A command on the key that follows its name, unless [`CommandSpec::keys`] says otherwise.
 pub const fn data(
     name: &'static str,
     arity: i8,
-    flags: &[Flag],
+    flags: &[CommandFlag],
     run: DataFn,
     summary: &'static str,
-) -> Command {
-    declare(name, arity, flags, Run::Data(Handler(run)), summary).keys(KeyWords::At(1))
+) -> CommandSpec {
+    declare(name, arity, flags, CommandHandler::Data(MeteredHandler(run)), summary)
+        .keys(KeySpec::At(1))
 }
 
 /// A command on the connection, the node or the cluster.
 pub const fn node(
     name: &'static str,
     arity: i8,
-    flags: &[Flag],
+    flags: &[CommandFlag],
     run: NodeFn,
     summary: &'static str,
-) -> Command {
-    declare(name, arity, flags, Run::Node(Handler(run)), summary).with_flags(Flag::NoScript)
+) -> CommandSpec {
+    declare(name, arity, flags, CommandHandler::Node(MeteredHandler(run)), summary)
+        .with_flags(CommandFlag::NoScript)
 }
 
 /// A name that means nothing without a subcommand.
 pub const fn container(
     name: &'static str,
-    subcommands: &'static [Command],
+    subcommands: &'static [CommandSpec],
     summary: &'static str,
-) -> Command {
-    let run = Run::Node(Handler(|_, _| unreachable!("its arity demands a subcommand")));
+) -> CommandSpec {
+    let run =
+        CommandHandler::Node(MeteredHandler(|_, _| unreachable!("its arity demands a subcommand")));
     declare(name, -2, &[], run, summary).subcommands(subcommands)
 }
 
 const fn declare(
     name: &'static str,
     arity: i8,
-    flags: &[Flag],
-    handler: Run,
+    flags: &[CommandFlag],
+    handler: CommandHandler,
     summary: &'static str,
-) -> Command {
+) -> CommandSpec {
     match flags {
         [first, rest @ ..] => declare(name, arity, rest, handler, summary).with_flags(*first),
-        [] => Command {
+        [] => CommandSpec {
             name,
             arity,
             flags: 0,
-            keys: KeyWords::None,
+            keys: KeySpec::None,
             handler,
             subcommands: &[],
             summary,
@@ -149,17 +152,17 @@ const fn declare(
     }
 }
 
-impl Command {
-    const fn with_flags(self, flag: Flag) -> Self {
+impl CommandSpec {
+    const fn with_flags(self, flag: CommandFlag) -> Self {
         Self { flags: self.flags | 1 << flag as u16, ..self }
     }
 
-    pub const fn keys(self, keys: KeyWords) -> Self {
+    pub const fn keys(self, keys: KeySpec) -> Self {
         Self { keys, ..self }
     }
 
     pub const fn keyless(self) -> Self {
-        self.keys(KeyWords::None)
+        self.keys(KeySpec::None)
     }
 
     pub const fn subcommands(self, subcommands: &'static [Self]) -> Self {
@@ -175,7 +178,7 @@ impl Command {
     }
 
     #[inline]
-    pub fn has_flag(&self, flag: Flag) -> bool {
+    pub fn has_flag(&self, flag: CommandFlag) -> bool {
         self.flags & 1 << flag as u16 != 0
     }
 
@@ -186,13 +189,13 @@ impl Command {
     }
 
     /// The keys in a request that [`Self::accepts_arity`] its length.
-    pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    pub fn keys_in<'a>(&self, args: RequestArgs<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let (first, count, step) = match self.keys {
-            KeyWords::None => (0, 0, 1),
-            KeyWords::At(index) => (index, 1, 1),
-            KeyWords::Two => (1, 2, 1),
-            KeyWords::Every(step) => (1, usize::MAX, step),
-            KeyWords::Counted => {
+            KeySpec::None => (0, 0, 1),
+            KeySpec::At(index) => (index, 1, 1),
+            KeySpec::Two => (1, 2, 1),
+            KeySpec::Every(step) => (1, usize::MAX, step),
+            KeySpec::Counted => {
                 let count = parse_integer(&args[2]).and_then(|count| usize::try_from(count).ok());
                 (3, count.filter(|count| *count <= args.len() - 3).unwrap_or(0), 1)
             }
@@ -202,8 +205,8 @@ impl Command {
 
     /// The one slot of the request's keys, if it has any.
     #[inline]
-    pub fn slot(&self, args: Args<'_>) -> Outcome<Option<Slot>> {
-        if let KeyWords::At(index) = self.keys {
+    pub fn slot(&self, args: RequestArgs<'_>) -> CommandResult<Option<HashSlot>> {
+        if let KeySpec::At(index) = self.keys {
             return checked_slot(&args[index.into()]).map(Some);
         }
         self.keys_in(args).try_fold(None, |slot, key| same_slot(slot, Some(checked_slot(key)?)))
@@ -211,7 +214,7 @@ impl Command {
 }
 
 #[inline]
-fn checked_slot(key: &[u8]) -> Outcome<Slot> {
+fn checked_slot(key: &[u8]) -> CommandResult<HashSlot> {
     if key.len() > MAX_KEY_BYTES {
         return fail(format!("ERR a key may take at most {MAX_KEY_BYTES} bytes"));
     }
@@ -219,7 +222,10 @@ fn checked_slot(key: &[u8]) -> Outcome<Slot> {
 }
 
 /// The slot that two parts of a request agree on.
-pub fn same_slot(one: Option<Slot>, other: Option<Slot>) -> Outcome<Option<Slot>> {
+pub fn same_slot(
+    one: Option<HashSlot>,
+    other: Option<HashSlot>,
+) -> CommandResult<Option<HashSlot>> {
     match (one, other) {
         (Some(one), Some(other)) if one != other => fail(CROSS_SLOT),
         _ => Ok(one.or(other)),

@@ -1,13 +1,13 @@
 //! `docs/commands.md`.
 
-use super::absent::ABSENT;
-use super::{Command, Flag, Run};
-use crate::family::FAMILIES;
+use super::absent::UNSUPPORTED;
+use super::{CommandFlag, CommandHandler, CommandSpec};
+use crate::family::GROUPS;
 
 /// The manual of commands, in Markdown.
 pub fn manual() -> String {
     let mut text = include_str!("preface.md").to_owned();
-    for group in FAMILIES {
+    for group in GROUPS {
         text += &format!("\n## {}\n\n", group.title);
         text += "| command | what it does | works in | how it differs from Redis |\n|---|---|---|---|\n";
         // DEBUG is in no release build.
@@ -20,21 +20,25 @@ pub fn manual() -> String {
     text += "So does any subcommand\nthat is not listed above, with `ERR unknown subcommand`.\n\n";
     text += "| Stripewell has no | commands |\n|---|---|\n";
     text.extend(
-        ABSENT.iter().map(|(feature, names)| format!("| {feature} | {} |\n", names.to_uppercase())),
+        UNSUPPORTED
+            .iter()
+            .map(|(feature, names)| format!("| {feature} | {} |\n", names.to_uppercase())),
     );
     text
 }
 
-fn callable(command: &'static Command) -> impl Iterator<Item = &'static Command> {
+fn callable(command: &'static CommandSpec) -> impl Iterator<Item = &'static CommandSpec> {
     let alone = command.subcommands.is_empty() || command.accepts_arity(1);
     command.subcommands.iter().chain(alone.then_some(command))
 }
 
-fn row(command: &Command) -> String {
+fn row(command: &CommandSpec) -> String {
     let name = command.name.replace('|', " ").to_uppercase();
     let works_in = match command.handler {
-        _ if command.has_flag(Flag::NoMulti) || command.has_flag(Flag::Unqueued) => "",
-        Run::Data(_) if !command.has_flag(Flag::NoScript) => "`MULTI`, scripts",
+        _ if command.has_flag(CommandFlag::NoMulti) || command.has_flag(CommandFlag::Unqueued) => {
+            ""
+        }
+        CommandHandler::Data(_) if !command.has_flag(CommandFlag::NoScript) => "`MULTI`, scripts",
         _ => "`MULTI`",
     };
     format!(

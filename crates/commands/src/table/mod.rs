@@ -6,31 +6,33 @@ mod manual;
 
 use std::sync::LazyLock;
 
-pub use command::{Command, Flag, KeyWords, Run, container, data, node, same_slot};
+pub use command::{
+    CommandFlag, CommandHandler, CommandSpec, KeySpec, container, data, node, same_slot,
+};
 pub use manual::manual;
-use resp::Args;
+use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
-use crate::failure::{Outcome, fail, wrong_arity};
-use crate::family::FAMILIES;
-use crate::word::Word;
+use crate::failure::{CommandResult, fail, wrong_arity};
+use crate::family::GROUPS;
+use crate::word::ArgExt;
 
 /// Commands that belong together.
-pub struct Family {
+pub struct CommandGroup {
     /// Its heading in the manual.
     pub title: &'static str,
     /// Its group in `COMMAND DOCS`.
     pub group: &'static str,
-    pub parts: &'static [&'static [Command]],
+    pub parts: &'static [&'static [CommandSpec]],
 }
 
-impl Family {
-    pub fn commands(&self) -> impl Iterator<Item = &'static Command> + use<> {
+impl CommandGroup {
+    pub fn commands(&self) -> impl Iterator<Item = &'static CommandSpec> + use<> {
         self.parts.iter().copied().flatten()
     }
 }
 
-static BY_NAME: LazyLock<FxHashMap<u128, &'static Command>> = LazyLock::new(|| {
+static BY_NAME: LazyLock<FxHashMap<u128, &'static CommandSpec>> = LazyLock::new(|| {
     all()
         .map(|command| (pack(command.name.as_bytes()).expect("names are short"), command))
         .collect()
@@ -44,16 +46,16 @@ fn pack(name: &[u8]) -> Option<u128> {
 }
 
 /// Every command but the subcommands.
-pub fn all() -> impl Iterator<Item = &'static Command> {
-    FAMILIES.iter().flat_map(Family::commands)
+pub fn all() -> impl Iterator<Item = &'static CommandSpec> {
+    GROUPS.iter().flat_map(CommandGroup::commands)
 }
 
 #[inline]
-pub fn find(name: &[u8]) -> Option<&'static Command> {
+pub fn find(name: &[u8]) -> Option<&'static CommandSpec> {
     BY_NAME.get(&pack(name)?).copied()
 }
 
-pub fn find_subcommand(container: &Command, name: &[u8]) -> Option<&'static Command> {
+pub fn find_subcommand(container: &CommandSpec, name: &[u8]) -> Option<&'static CommandSpec> {
     container
         .subcommands
         .iter()
@@ -62,7 +64,7 @@ pub fn find_subcommand(container: &Command, name: &[u8]) -> Option<&'static Comm
 
 /// The command or subcommand that a request names, if it has the right number of words.
 #[inline]
-pub fn resolve(args: Args<'_>) -> Outcome<&'static Command> {
+pub fn resolve(args: RequestArgs<'_>) -> CommandResult<&'static CommandSpec> {
     let Some(mut command) = find(&args[0]) else { return unknown(args) };
     if let ([_, ..], Some(name)) = (command.subcommands, args.get(1)) {
         command = find_subcommand(command, name).ok_or_else(|| {
@@ -74,7 +76,7 @@ pub fn resolve(args: Args<'_>) -> Outcome<&'static Command> {
 }
 
 #[cold]
-fn unknown<T>(args: Args<'_>) -> Outcome<T> {
+fn unknown<T>(args: RequestArgs<'_>) -> CommandResult<T> {
     let name = args[0].excerpt();
     if let Some(what) = absent::feature_of(&args[0]) {
         return fail(format!("ERR unknown command '{name}': Stripewell has no {what}"));

@@ -2,36 +2,39 @@
 //! The fuzzer and the property test share this.
 
 use keyspace::{Keyspace, Superblock};
-use resp::Reply;
-use stripewell_commands::{Clients, Step};
+use resp::RespReply;
+use stripewell_commands::{CommandEngine, StepResult};
 
 use crate::clocks;
-use crate::host::{TestHost, Upset};
+use crate::host::{HostFault, TestHost};
 
 /// The first byte says how the rest trickles in, and where pages go absent.
 pub fn check_input(bytes: &[u8]) {
     let Some((&mood, mut input)) = bytes.split_first() else { return };
     // Only the passing of time ends an endless script.
-    let (mut host, mut clients) = (TestHost::default(), Clients::new(clocks::stepping(10, 10)));
-    host.faults = [Upset::Nothing, Upset::AbsentAfter(u32::from(mood / 8))].repeat(8);
+    let (mut host, mut clients) =
+        (TestHost::default(), CommandEngine::new(clocks::stepping(10, 10)));
+    host.faults = [HostFault::Nothing, HostFault::AbsentAfter(u32::from(mood / 8))].repeat(8);
     let client = clients.open("10.1.1.1:1", host.unix_us);
     let mut arrived = 0;
     loop {
         let mut reply = Vec::new();
         let step = clients.step(client, &input[..arrived], &mut host, &mut reply);
         if !reply.is_empty() {
-            assert!(matches!(step, Step::Answered { .. } | Step::Close));
-            assert!(matches!(Reply::parse(&reply), Ok(Some((_, length))) if length == reply.len()));
+            assert!(matches!(step, StepResult::Answered { .. } | StepResult::Close));
+            assert!(
+                matches!(RespReply::parse(&reply), Ok(Some((_, length))) if length == reply.len())
+            );
         }
         match step {
-            Step::Answered { consumed } => {
+            StepResult::Answered { consumed } => {
                 (input, arrived) = (&input[consumed..], arrived - consumed)
             }
-            Step::Incomplete if arrived < input.len() => {
+            StepResult::Incomplete if arrived < input.len() => {
                 arrived = input.len().min(arrived + (1 << (mood % 8)))
             }
-            Step::Incomplete | Step::Close => break,
-            Step::Waiting | Step::Yielded => {}
+            StepResult::Incomplete | StepResult::Close => break,
+            StepResult::Waiting | StepResult::Yielded => {}
         }
     }
     clients.close(client);

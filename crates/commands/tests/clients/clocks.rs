@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use stripewell_commands::Settings;
+use stripewell_commands::CommandSettings;
 
 use crate::host::SETTINGS;
 
@@ -13,13 +13,13 @@ thread_local! {
 }
 
 /// Settings in which each reading of the stopwatch moves both clocks on, by these steps.
-pub fn stepping(stopwatch_step_us: u64, cpu_step_us: u64) -> Settings {
+pub fn stepping(stopwatch_step_us: u64, cpu_step_us: u64) -> CommandSettings {
     set_steps(stopwatch_step_us, cpu_step_us);
     let stopwatch_us = || {
         NOW_US.set([0, 1].map(|clock| NOW_US.get()[clock] + STEPS_US.get()[clock]));
         NOW_US.get()[0]
     };
-    Settings { stopwatch_us, cpu_time_us, ..SETTINGS }
+    CommandSettings { stopwatch_us, cpu_time_us, ..SETTINGS }
 }
 
 /// The CPU time so far.

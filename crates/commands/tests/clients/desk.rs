@@ -1,23 +1,23 @@
 //! Two clients at one node, and replies in a form that is easy to assert on.
 
-use resp::{Reply, encode_request};
-use stripewell_commands::{ClientId, Clients, Settings, Step};
+use resp::{RespReply, encode_request};
+use stripewell_commands::{ClientId, CommandEngine, CommandSettings, StepResult};
 
 use crate::host::{SETTINGS, TestHost};
 
-pub struct Desk {
+pub struct TestClients {
     pub host: TestHost,
-    pub clients: Clients,
+    pub clients: CommandEngine,
     pub ids: [ClientId; 2],
 }
 
-impl Desk {
+impl TestClients {
     pub fn new() -> Self {
         Self::with(SETTINGS)
     }
 
-    pub fn with(settings: Settings) -> Self {
-        let (host, mut clients) = (TestHost::default(), Clients::new(settings));
+    pub fn with(settings: CommandSettings) -> Self {
+        let (host, mut clients) = (TestHost::default(), CommandEngine::new(settings));
         let ids = ["10.1.1.1:1", "10.1.1.2:2"].map(|address| clients.open(address, host.unix_us));
         Self { host, clients, ids }
     }
@@ -28,9 +28,9 @@ impl Desk {
         let mut reply = EARLIER.to_vec();
         loop {
             match self.clients.step(self.ids[client], request, &mut self.host, &mut reply) {
-                Step::Waiting | Step::Yielded => assert_eq!(reply, EARLIER),
+                StepResult::Waiting | StepResult::Yielded => assert_eq!(reply, EARLIER),
                 step => {
-                    assert_eq!(step, Step::Answered { consumed: request.len() });
+                    assert_eq!(step, StepResult::Answered { consumed: request.len() });
                     return reply.strip_prefix(EARLIER).unwrap().to_vec();
                 }
             }
@@ -61,22 +61,23 @@ impl Desk {
 }
 
 fn show(bytes: &[u8]) -> String {
-    let (reply, length) = Reply::parse(bytes).unwrap().unwrap();
+    let (reply, length) = RespReply::parse(bytes).unwrap().unwrap();
     assert_eq!(length, bytes.len(), "one request has one reply");
     plain(&reply)
 }
 
-fn plain(reply: &Reply<'_>) -> String {
+fn plain(reply: &RespReply<'_>) -> String {
     let list = |items: Vec<String>| format!("[{}]", items.join(" "));
     match reply {
-        Reply::Simple(text) | Reply::Error(text) | Reply::Bulk(text) | Reply::Double(text) => {
-            String::from_utf8_lossy(text).into()
-        }
-        Reply::Integer(value) => value.to_string(),
-        Reply::Boolean(truth) => truth.to_string(),
-        Reply::Null => "nil".into(),
-        Reply::Array(items) => list(items.iter().map(plain).collect()),
-        Reply::Map(pairs) => {
+        RespReply::Simple(text)
+        | RespReply::Error(text)
+        | RespReply::Bulk(text)
+        | RespReply::Double(text) => String::from_utf8_lossy(text).into(),
+        RespReply::Integer(value) => value.to_string(),
+        RespReply::Boolean(truth) => truth.to_string(),
+        RespReply::Null => "nil".into(),
+        RespReply::Array(items) => list(items.iter().map(plain).collect()),
+        RespReply::Map(pairs) => {
             list(pairs.iter().map(|(key, value)| plain(key) + "=" + &plain(value)).collect())
         }
     }

@@ -5,34 +5,34 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use anyhow::Context;
-use resp::{Reply, encode_request};
-use testkit::raw_client::Client;
-use testkit::{PATIENCE, Port, Process, redis_server, wait_for};
+use resp::{RespReply, encode_request};
+use testkit::raw_client::RawClient;
+use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
-use crate::desk::Desk;
-use crate::host::Upset;
-use crate::requests::{Requests, Words};
+use crate::desk::TestClients;
+use crate::host::HostFault;
+use crate::requests::{RequestGenerator, Words};
 
 const ROUNDS: usize = 30_000;
 
-struct Redis {
-    connections: [Client<UnixStream>; 2],
-    _process: Process,
-    _ports: [Port; 2],
+struct RedisServer {
+    connections: [RawClient<UnixStream>; 2],
+    _process: ChildProcess,
+    _ports: [ReservedPort; 2],
     _dir: tempfile::TempDir,
 }
 
-impl Redis {
+impl RedisServer {
     fn start() -> Self {
         let (dir, ports) =
-            (tempfile::tempdir().unwrap(), [(); 2].map(|()| Port::reserve().unwrap()));
+            (tempfile::tempdir().unwrap(), [(); 2].map(|()| ReservedPort::reserve().unwrap()));
         let flags = "--unixsocket socket --hash-max-listpack-entries 10000 \
                      --hash-max-listpack-value 100000";
         let process = redis_server::start(Command::new("redis-server"), &ports, dir.path(), flags)
             .expect("redis-server is installed");
         let connect = || {
-            wait_for("Redis to listen", PATIENCE, || {
-                Ok(Client::over(UnixStream::connect(dir.path().join("socket"))?))
+            wait_for("Redis to listen", TEST_TIMEOUT, || {
+                Ok(RawClient::over(UnixStream::connect(dir.path().join("socket"))?))
             })
             .unwrap()
         };
@@ -43,7 +43,7 @@ impl Redis {
             _dir: dir,
         };
         redis.exchange(0, b"cluster addslotsrange 0 16383\r\n");
-        wait_for("Redis to serve", PATIENCE, || {
+        wait_for("Redis to serve", TEST_TIMEOUT, || {
             (redis.exchange(0, b"exists k\r\n") == b":0\r\n")
                 .then_some(())
                 .context("its cluster is down")
@@ -63,30 +63,35 @@ impl Redis {
     }
 }
 
-struct Twins {
-    redis: Redis,
-    ours: Desk,
-    requests: Requests,
+struct DifferentialPair {
+    redis: RedisServer,
+    ours: TestClients,
+    requests: RequestGenerator,
     recent: Vec<String>,
 }
 
-impl Twins {
+impl DifferentialPair {
     fn new(protocol: u8) -> Self {
-        let (mut redis, mut ours) = (Redis::start(), Desk::new());
+        let (mut redis, mut ours) = (RedisServer::start(), TestClients::new());
         let hello = format!("hello {protocol}\r\n");
         redis.exchange(0, hello.as_bytes());
         ours.exchange(0, hello.as_bytes());
         ours.host.unix_us = redis.unix_us();
         let seed = std::env::var("SEED").map_or(protocol.into(), |seed| seed.parse().unwrap());
-        Self { redis, ours, requests: Requests(fastrand::Rng::with_seed(seed)), recent: Vec::new() }
+        Self {
+            redis,
+            ours,
+            requests: RequestGenerator(fastrand::Rng::with_seed(seed)),
+            recent: Vec::new(),
+        }
     }
 
     fn both(&mut self, client: usize, words: &Words) -> [Vec<u8>; 2] {
         let random = &mut self.requests.0;
         let fault = |random: &mut fastrand::Rng| match random.u8(..4) {
-            0 => Upset::Wait,
-            1 => Upset::Nothing,
-            _ => Upset::AbsentAfter(random.u32(..40)),
+            0 => HostFault::Wait,
+            1 => HostFault::Nothing,
+            _ => HostFault::AbsentAfter(random.u32(..40)),
         };
         // A SCAN that must wait rightly returns early, with a cursor that Redis has no need of.
         let upsets = if words[0] == b"scan" { 0 } else { random.u8(..4) };
@@ -105,7 +110,7 @@ impl Twins {
         // Once a watch is broken Redis stops queueing, and so misses a command in another slot.
         let outranked = words[0] == b"exec"
             && ours.starts_with(b"-CROSSSLOT")
-            && (parse(&theirs) == Reply::Null || theirs.starts_with(b"-EXECABORT"));
+            && (parse(&theirs) == RespReply::Null || theirs.starts_with(b"-EXECABORT"));
         assert!(
             ours == theirs || outranked,
             "{}\nours:  {}\nRedis: {}",
@@ -185,19 +190,19 @@ impl Twins {
     }
 }
 
-fn parse(bytes: &[u8]) -> Reply<'_> {
-    Reply::parse(bytes).unwrap().unwrap().0
+fn parse(bytes: &[u8]) -> RespReply<'_> {
+    RespReply::parse(bytes).unwrap().unwrap().0
 }
 
-fn sorted(reply: Reply<'_>) -> Reply<'_> {
-    let Reply::Array(items) = reply else { return reply };
+fn sorted(reply: RespReply<'_>) -> RespReply<'_> {
+    let RespReply::Array(items) = reply else { return reply };
     let mut items: Vec<_> = items.into_iter().map(sorted).collect();
     items.sort();
-    Reply::Array(items)
+    RespReply::Array(items)
 }
 
 fn replies_match(protocol: u8) {
-    let mut twins = Twins::new(protocol);
+    let mut twins = DifferentialPair::new(protocol);
     let shebangs = [
         "#!lua\nerror('x')",
         "#!lua flags=no-writes\nreturn redis.call('del', KEYS[1])",

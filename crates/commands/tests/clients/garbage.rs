@@ -6,15 +6,15 @@ use proptest::sample::{Index, select};
 use resp::encode_request;
 
 use crate::abuse::check_input;
-use crate::desk::Desk;
+use crate::desk::TestClients;
 
 const WORDS: &str = "k|{k}2||0|1|-1|2|9223372036854775807|-9223372036854775808|1e308|*|[|nx|get|ex|count|match\
     |type|id|idx|db|auth|setname|filterby|pattern|withvalues|get k|return KEYS|#!lua\n|\r\n|\u{0}|é";
 
 /// Any command or subcommand in the table, with any words after it.
 fn request() -> impl Strategy<Value = Vec<u8>> {
-    let names =
-        Desk::new().ask("command list").replace(['[', ']'], "") + &" multi exec set hset".repeat(5);
+    let names = TestClients::new().ask("command list").replace(['[', ']'], "")
+        + &" multi exec set hset".repeat(5);
     let names: Vec<_> = names.split(' ').map(str::to_owned).collect();
     let words = select(WORDS.split('|').collect::<Vec<_>>());
     (select(names), vec(words, 0..5)).prop_map(|(name, words)| {

@@ -4,14 +4,17 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use cluster::{
-    ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence, Profile, Route,
-    Slot, SlotRange, Stripe, StripeId, Version, Vitals,
+    ClusterId, ClusterMap, ErasureCode, HashSlot, Holder, LaneId, LaneRoute, MapVersion, Member,
+    MemberState, NodeId, NodeProfile, NodeStats, PodId, SlotRange, Stripe, StripeId,
+    VersionHistory,
 };
-use keyspace::{Halt, Keyspace, Memory, PlainMemory, Superblock, Touch, TransactionSize};
-use stripewell_commands::{Host, Settings, Stop, Work};
+use keyspace::{
+    KeyAccess, Keyspace, PlainMemory, Superblock, TransactionSize, TxnAbort, TxnMemory,
+};
+use stripewell_commands::{CommandHost, CommandSettings, HostError, TxnBody};
 
 pub const ME: NodeId = NodeId(1);
-pub const SETTINGS: Settings = Settings {
+pub const SETTINGS: CommandSettings = CommandSettings {
     password: None,
     cpu_time_us: || 0,
     limits: stripewell_commands::RequestLimits::MAX,
@@ -22,12 +25,12 @@ pub const SETTINGS: Settings = Settings {
 };
 
 pub struct TestHost {
-    pub map: Option<Map>,
+    pub map: Option<ClusterMap>,
     pub lanes: BTreeMap<LaneId, PlainMemory>,
     pub generation: u64,
     pub unix_us: u64,
     /// How coming transactions are upset, the next one last.
-    pub faults: Vec<Upset>,
+    pub faults: Vec<HostFault>,
     /// What the latest transaction would have sent to each parity.
     pub changed_bytes: u64,
     pub measures_changes: bool,
@@ -38,7 +41,7 @@ pub struct TestHost {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Upset {
+pub enum HostFault {
     /// It goes well.
     Nothing,
     /// It does not start.
@@ -50,28 +53,33 @@ pub enum Upset {
 }
 
 /// Three nodes and two stripes, with every data lane at [`ME`].
-pub fn map() -> Map {
+pub fn map() -> ClusterMap {
     let holder = |node| {
-        Some(Holder { node: NodeId(node), incarnation: Version(1), whole: true, stand_in: false })
+        Some(Holder {
+            node: NodeId(node),
+            incarnation: MapVersion(1),
+            whole: true,
+            stand_in: false,
+        })
     };
     let stripe = Stripe {
         pod: PodId(0),
-        epoch: Version(1),
+        epoch: MapVersion(1),
         places: vec![holder(1), holder(1), holder(2)],
         incoming: None,
         halted: false,
     };
     let range = |index: u16| SlotRange {
-        first: Slot(index * 4096),
-        last: Slot(index * 4096 + 4095),
+        first: HashSlot(index * 4096),
+        last: HashSlot(index * 4096 + 4095),
         lane: LaneId { stripe: StripeId(index / 2), place: index as u8 % 2 },
     };
-    Map {
+    ClusterMap {
         cluster: ClusterId(9),
-        history: History::starting_at(Version(1)),
-        code: Code { k: 2, m: 1 },
+        history: VersionHistory::starting_at(MapVersion(1)),
+        code: ErasureCode { k: 2, m: 1 },
         seed: 0x5ec2e7,
-        settings: cluster::Settings { repair_bytes_per_s: 1, scrub_round: 0 },
+        settings: cluster::ClusterSettings { repair_bytes_per_s: 1, scrub_round: 0 },
         members: (1..=3).map(|node| (NodeId(node), member(node))).collect(),
         stripes: vec![stripe; 2],
         slots: (0..4).map(range).collect(),
@@ -79,14 +87,14 @@ pub fn map() -> Map {
 }
 
 fn member(node: u64) -> Member {
-    let profile = Profile {
+    let profile = NodeProfile {
         client_address: format!("10.0.0.{node}:7000"),
         peer_address: format!("10.0.0.{node}:17000"),
         host: format!("host{node}"),
         rack: None,
         memory_bytes: None,
     };
-    Member { profile, pod: PodId(0), state: Presence::Up, draining: false }
+    Member { profile, pod: PodId(0), state: MemberState::Up, draining: false }
 }
 
 impl Default for TestHost {
@@ -105,43 +113,44 @@ impl Default for TestHost {
     }
 }
 
-impl Host for TestHost {
-    fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop> {
+impl CommandHost for TestHost {
+    fn transact(&mut self, lane: LaneId, work: TxnBody<'_>) -> Result<(), HostError> {
         let map = self.map.as_ref().expect("there are no lanes before the map");
         match map.route(lane) {
-            Route::Owner(ME) => {}
-            Route::Owner(other) => {
-                return Err(Stop::Moved(map.members[&other].profile.client_address.clone()));
+            LaneRoute::Owner(ME) => {}
+            LaneRoute::Owner(other) => {
+                return Err(HostError::Moved(map.members[&other].profile.client_address.clone()));
             }
-            Route::Lost => return Err(Stop::Refused("CLUSTERDOWN lost")),
+            LaneRoute::Lost => return Err(HostError::Refused("CLUSTERDOWN lost")),
         }
-        let fault = self.faults.pop().unwrap_or(Upset::Nothing);
+        let fault = self.faults.pop().unwrap_or(HostFault::Nothing);
         let accesses = match fault {
-            Upset::Wait => return Err(Stop::Wait),
-            Upset::AbsentAfter(accesses) => accesses,
-            Upset::Nothing | Upset::Refuse(_) => u32::MAX,
+            HostFault::Wait => return Err(HostError::Wait),
+            HostFault::AbsentAfter(accesses) => accesses,
+            HostFault::Nothing | HostFault::Refuse(_) => u32::MAX,
         };
         let memory = self.lanes.entry(lane).or_default();
-        let mut patchy = Patchy { memory, accesses_left: Cell::new(Some(accesses)) };
+        let mut patchy = FaultyMemory { memory, accesses_left: Cell::new(Some(accesses)) };
         let outcome = work(&mut Keyspace::new(
             &mut patchy,
             Superblock::new(0..=0, map.seed),
             self.unix_us / 1000,
         ));
         assert!(
-            patchy.accesses_left.get().is_some() || outcome == Err(Halt::Absent),
+            patchy.accesses_left.get().is_some() || outcome == Err(TxnAbort::Absent),
             "a halt was swallowed"
         );
 
         let stop = match (fault, outcome) {
-            (Upset::AbsentAfter(_), _) => Stop::Wait,
-            (Upset::Refuse(error), _) => Stop::Refused(error),
-            (_, Err(_)) => Stop::Refused("OOM full"),
+            (HostFault::AbsentAfter(_), _) => HostError::Wait,
+            (HostFault::Refuse(error), _) => HostError::Refused(error),
+            (_, Err(_)) => HostError::Refused("OOM full"),
             (_, Ok(())) => {
                 if self.measures_changes {
                     self.changed_bytes = memory.cost().changed_bytes;
                 }
-                self.could_rerun = memory.accesses().iter().all(|it| matches!(it, Touch::Read(_)));
+                self.could_rerun =
+                    memory.accesses().iter().all(|it| matches!(it, KeyAccess::Read(_)));
                 memory.commit();
                 return Ok(());
             }
@@ -155,10 +164,10 @@ impl Host for TestHost {
     }
 
     fn lane_generation(&self, lane: LaneId) -> Option<u64> {
-        (self.map.as_ref()?.route(lane) == Route::Owner(ME)).then_some(self.generation)
+        (self.map.as_ref()?.route(lane) == LaneRoute::Owner(ME)).then_some(self.generation)
     }
 
-    fn map(&self) -> Option<&Map> {
+    fn map(&self) -> Option<&ClusterMap> {
         self.map.as_ref()
     }
 
@@ -166,8 +175,8 @@ impl Host for TestHost {
         ME
     }
 
-    fn stats(&mut self) -> Vitals {
-        Vitals::default()
+    fn stats(&mut self) -> NodeStats {
+        NodeStats::default()
     }
 
     fn controllers(&self) -> &[String] {
@@ -180,43 +189,43 @@ impl Host for TestHost {
 }
 
 /// A memory whose pages go absent after some accesses.
-struct Patchy<'a> {
+struct FaultyMemory<'a> {
     memory: &'a mut PlainMemory,
     accesses_left: Cell<Option<u32>>,
 }
 
-impl Patchy<'_> {
-    fn access(&self) -> Result<(), Halt> {
+impl FaultyMemory<'_> {
+    fn access(&self) -> Result<(), TxnAbort> {
         let left = self.accesses_left.get().expect("work went on after a halt");
         self.accesses_left.set(left.checked_sub(1));
-        if left == 0 { Err(Halt::Absent) } else { Ok(()) }
+        if left == 0 { Err(TxnAbort::Absent) } else { Ok(()) }
     }
 }
 
-impl Memory for Patchy<'_> {
+impl TxnMemory for FaultyMemory<'_> {
     fn length(&self) -> u32 {
         self.memory.length()
     }
 
-    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
         self.access()?;
         self.memory.read(offset, length)
     }
 
-    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort> {
         self.access()?;
         self.memory.write(offset, bytes)
     }
 
-    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+    fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         self.memory.resize(length)
     }
 
-    fn free_map(&mut self) -> &mut keyspace::Chart {
+    fn free_map(&mut self) -> &mut keyspace::FreeMap {
         self.memory.free_map()
     }
 
-    fn record_access(&mut self, touch: Touch) {
+    fn record_access(&mut self, touch: KeyAccess) {
         self.memory.record_access(touch);
     }
 

@@ -1,14 +1,14 @@
 //! What is too large gets an error, changes nothing, and leaves the connection usable.
 
 use keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use stripewell_commands::{RequestLimits, Settings};
+use stripewell_commands::{CommandSettings, RequestLimits};
 
-use crate::desk::{Desk, format_reply};
+use crate::desk::{TestClients, format_reply};
 use crate::host::SETTINGS;
 
 #[test]
 fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
     assert_eq!(clients.send(&["set", &key, &value]), "OK");
     format_reply(clients.send(&["get", &format!("{key}k")]), "at most 1024 bytes");
@@ -29,7 +29,7 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
 
 #[test]
 fn a_short_request_cannot_ask_for_a_vast_reply() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("setrange k 1000000 v");
     clients.send(&["hset", "{k}h", "k", &"v".repeat(1_000_000)]);
     let many = " k".repeat(10_000);
@@ -50,8 +50,10 @@ fn a_short_request_cannot_ask_for_a_vast_reply() {
 
 #[test]
 fn a_small_node_allows_a_request_less_but_still_the_longest_value() {
-    let mut clients =
-        Desk::with(Settings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS });
+    let mut clients = TestClients::with(CommandSettings {
+        limits: RequestLimits::for_memory(128 << 20),
+        ..SETTINGS
+    });
     clients.ask(&format!("setrange k {} v", MAX_VALUE_BYTES - 2));
     assert_eq!(clients.ask("append k v"), MAX_VALUE_BYTES.to_string());
     format_reply(clients.ask("mget k k k k"), "less on a node with under 4 GiB");
@@ -59,7 +61,7 @@ fn a_small_node_allows_a_request_less_but_still_the_longest_value() {
 
 #[test]
 fn a_queue_is_bounded() {
-    let (mut clients, value) = (Desk::new(), "v".repeat(MAX_VALUE_BYTES));
+    let (mut clients, value) = (TestClients::new(), "v".repeat(MAX_VALUE_BYTES));
     clients.ask("multi");
     (0..40).for_each(|_| drop(clients.send(&["set", "k", &value])));
     assert!(clients.clients.held_bytes() <= stripewell_commands::MAX_REQUEST_BYTES);

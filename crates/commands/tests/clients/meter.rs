@@ -5,19 +5,19 @@
 
 use std::collections::BTreeSet;
 
-use resp::{Reply, encode_request};
-use stripewell_commands::{RequestLimits, Settings, Step};
+use resp::{RespReply, encode_request};
+use stripewell_commands::{CommandSettings, RequestLimits, StepResult};
 
 use crate::clocks;
-use crate::desk::{Desk, format_reply};
-use crate::host::{SETTINGS, Upset};
+use crate::desk::{TestClients, format_reply};
+use crate::host::{HostFault, SETTINGS};
 
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
 const STEP_US: u64 = 100;
 
 /// A node whose clocks stand still until `prepare` is done.
-fn timed(prepare: impl FnOnce(&mut Desk)) -> Desk {
-    let mut clients = Desk::with(clocks::stepping(0, 0));
+fn timed(prepare: impl FnOnce(&mut TestClients)) -> TestClients {
+    let mut clients = TestClients::with(clocks::stepping(0, 0));
     prepare(&mut clients);
     clocks::set_steps(STEP_US, STEP_US);
     clients
@@ -41,7 +41,7 @@ fn slow_pattern() -> String {
 }
 
 #[track_caller]
-fn runs_out_of_time(clients: &mut Desk, words: &[String]) {
+fn runs_out_of_time(clients: &mut TestClients, words: &[String]) {
     let began_us = clocks::cpu_time_us();
     let reply = clients.send(words);
     assert!(reply == OUT_OF_TIME, "{} {} gave {reply:.100}", words[0], words.len());
@@ -106,17 +106,17 @@ fn a_transaction_shares_one_meter_and_is_rolled_back_whole() {
 
 #[test]
 fn a_transaction_that_does_not_run_leaves_its_connection_as_it_was() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("watch k; multi; unwatch; client setname after");
     clients.other_asks("set k v");
-    clients.host.faults = vec![Upset::Wait];
+    clients.host.faults = vec![HostFault::Wait];
     assert_eq!(clients.ask("exec"), "nil");
     assert_eq!(clients.ask("client getname"), "nil");
 }
 
 #[test]
 fn a_command_with_too_many_words_is_refused_before_it_looks_at_them() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     format_reply(clients.send(&request("mset", pairs(524_000 / 2))), "at most 100,000 arguments");
     clients.ask("multi");
     format_reply(clients.send(&request("info", keys(100_000))), "at most 100,000 arguments");
@@ -124,7 +124,7 @@ fn a_command_with_too_many_words_is_refused_before_it_looks_at_them() {
 }
 
 /// Queues writes of so many megabytes, and then commands that only take time.
-fn queue_large_write(clients: &mut Desk, megabytes: usize) {
+fn queue_large_write(clients: &mut TestClients, megabytes: usize) {
     clients.ask("multi");
     keys(megabytes).for_each(|key| _ = clients.send(&["set", &key, &"v".repeat(1_000_000)]));
     (0..1_000).for_each(|_| _ = clients.ask("ping"));
@@ -147,7 +147,7 @@ fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
 
 #[test]
 fn a_write_too_large_for_a_followers_turn_is_refused() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     queue_large_write(&mut clients, 10);
     format_reply(clients.ask("exec"), "may change at most 9 MiB");
     assert_eq!(clients.ask("dbsize"), "0");
@@ -155,7 +155,7 @@ fn a_write_too_large_for_a_followers_turn_is_refused() {
 
 #[test]
 fn pauses_of_the_process_fail_no_request() {
-    let mut clients = Desk::with(clocks::stepping(5_000_000, 1));
+    let mut clients = TestClients::with(clocks::stepping(5_000_000, 1));
     assert_eq!(clients.send(&request("mset", pairs(5_000))), "OK");
     assert_eq!(clients.send(&request("exists", keys(5_000))), "5000");
 }
@@ -173,8 +173,11 @@ fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
 #[test]
 fn a_small_request_reads_no_clock() {
     let unread = || panic!("a clock was read");
-    let mut clients =
-        Desk::with(Settings { stopwatch_us: unread, cpu_time_us: unread, ..SETTINGS });
+    let mut clients = TestClients::with(CommandSettings {
+        stopwatch_us: unread,
+        cpu_time_us: unread,
+        ..SETTINGS
+    });
     assert_eq!(clients.ask("set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k"), "v");
 }
 
@@ -189,8 +192,10 @@ fn a_slow_read_is_not_run_again_to_look_back() {
 
 #[test]
 fn no_reply_outgrows_the_limit_whichever_command_writes_it() {
-    let mut clients =
-        Desk::with(Settings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS });
+    let mut clients = TestClients::with(CommandSettings {
+        limits: RequestLimits::for_memory(128 << 20),
+        ..SETTINGS
+    });
     let words = request("command getkeys mget", vec!["k".repeat(100); 90_000]);
     let (mut input, mut reply) = (Vec::new(), Vec::new());
     encode_request(&mut input, &words);
@@ -200,14 +205,18 @@ fn no_reply_outgrows_the_limit_whichever_command_writes_it() {
 }
 
 /// Offers a request until it is answered. Gives its reply, and the longest that an offer took.
-fn offer(clients: &mut Desk, words: &[&str], mut between: impl FnMut(&mut Desk)) -> (Vec<u8>, u64) {
+fn offer(
+    clients: &mut TestClients,
+    words: &[&str],
+    mut between: impl FnMut(&mut TestClients),
+) -> (Vec<u8>, u64) {
     let (mut input, mut reply, mut longest_us) = (Vec::new(), Vec::new(), 0);
     encode_request(&mut input, words);
     for yields in 0.. {
         let began_us = clocks::cpu_time_us();
         let step = clients.clients.step(clients.ids[0], &input, &mut clients.host, &mut reply);
         longest_us = longest_us.max(clocks::cpu_time_us() - began_us);
-        if step != Step::Yielded {
+        if step != StepResult::Yielded {
             assert!(yields > 0, "{} never yielded", words[0]);
             break;
         }
@@ -216,9 +225,9 @@ fn offer(clients: &mut Desk, words: &[&str], mut between: impl FnMut(&mut Desk))
     (reply, longest_us)
 }
 
-fn members(reply: &Reply<'_>) -> Vec<String> {
-    let text = |member: &Reply<'_>| match member {
-        Reply::Bulk(bytes) => String::from_utf8_lossy(bytes).into_owned(),
+fn members(reply: &RespReply<'_>) -> Vec<String> {
+    let text = |member: &RespReply<'_>| match member {
+        RespReply::Bulk(bytes) => String::from_utf8_lossy(bytes).into_owned(),
         other => panic!("{other:?} is no key"),
     };
     reply.as_array().unwrap().iter().map(text).collect()
@@ -234,7 +243,7 @@ fn keys_yields_and_lists_each_key_once_however_many_there_are() {
     let (reply, longest_us) = offer(&mut clients, &["keys", "*"], |clients| {
         most_held = clients.clients.held_by(clients.ids[0])
     });
-    let listed = members(&Reply::parse(&reply).unwrap().unwrap().0);
+    let listed = members(&RespReply::parse(&reply).unwrap().unwrap().0);
     assert_eq!(listed.len(), 510_000);
     assert!(BTreeSet::from_iter(listed) == keys(510_000).collect());
     assert!(longest_us < 4_000 && most_held > reply.len() / 2, "{longest_us} {most_held}");
@@ -253,7 +262,7 @@ fn a_scan_with_a_slow_pattern_yields_between_keys() {
     clocks::set_steps(10, 10);
     let (reply, longest_us) =
         offer(&mut clients, &["scan", "0", "match", &slow_pattern(), "count", "1000"], |_| {});
-    let (reply, _) = Reply::parse(&reply).unwrap().unwrap();
+    let (reply, _) = RespReply::parse(&reply).unwrap().unwrap();
     let found = BTreeSet::from_iter(members(&reply.as_array().unwrap()[1]));
     assert!(found == (0..40).step_by(2).map(name).collect() && longest_us < 5_000);
 }
@@ -280,7 +289,7 @@ fn keys_does_not_return_part_of_a_lane_that_has_moved_away() {
 
 #[test]
 fn the_queue_of_a_closed_client_is_dropped_at_once() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     format_reply(clients.ask("multi"), "OK");
     format_reply(clients.ask("set k v"), "QUEUED");
     clients.clients.close(clients.ids[0]);
@@ -289,7 +298,7 @@ fn the_queue_of_a_closed_client_is_dropped_at_once() {
 
 #[test]
 fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
-    let mut clients = Desk::with(clocks::stepping(1, 1));
+    let mut clients = TestClients::with(clocks::stepping(1, 1));
     let script = "local t = {} for i = 1, 1e5 do t[i] = {i} end while true do end";
     let began_us = clocks::cpu_time_us();
     assert_eq!(clients.send(&["eval", script, "0"]), OUT_OF_TIME);
@@ -298,7 +307,7 @@ fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
 
 #[test]
 fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     format_reply(
         clients.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))),
         "at most",
@@ -319,6 +328,6 @@ fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
 #[test]
 fn looking_ahead_passes_over_few_requests_that_have_no_keys() {
     let input = b"x\n".repeat(30_000);
-    let skimmed = Desk::new().clients.peek_keys(&input, |_, _| unreachable!());
+    let skimmed = TestClients::new().clients.peek_keys(&input, |_, _| unreachable!());
     assert!(skimmed < input.len() / 10);
 }

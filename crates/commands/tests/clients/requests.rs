@@ -4,9 +4,9 @@ use fastrand::Rng;
 
 pub type Words = Vec<Vec<u8>>;
 
-/// In a shape, `$x` is drawn by [`Requests::draw`], `a|b` is a choice, and `[...]` comes 0 to 3 times.
+/// In a shape, `$x` is drawn by [`RequestGenerator::draw`], `a|b` is a choice, and `[...]` comes 0 to 3 times.
 #[rustfmt::skip]
-const DATA_SHAPES: &[&str] = &[
+const DATA_TEMPLATES: &[&str] = &[
     "get $k", "set $k $v", "set $k $v", "SET $k $v [nx|xx|get|keepttl|persist|GET]",
     "set $k $v [NX|xx|get] ex|px $t [keepttl|get]", "set $k $v exat|pxat $t [ex|exat $t]",
     "setnx $k $v", "setex|psetex $k $t $v", "getset $k $v", "getdel $k", "getex $k [persist|nx]",
@@ -24,7 +24,7 @@ const DATA_SHAPES: &[&str] = &[
 ];
 
 #[rustfmt::skip]
-const NODE_SHAPES: &[&str] = &[
+const NODE_TEMPLATES: &[&str] = &[
     "cluster keyslot $v", "client setname $v", "client getname", "client|cluster|config|script $v",
     "nonesuch [$v]", "select $n", "unwatch", "readonly|readwrite", "command getkeys mset $k $v [$k $v]",
     "command getkeys get|ping|nonesuch [$k]", "config get appendonly|nonesuch", "auth $v [$v]",
@@ -38,12 +38,12 @@ const INTEGERS: &str = "0 1 -1 2 -2 5 -7 100 -100 9223372036854775807 -922337203
 const GLOBS: &str = r"* f* *1 f? ?? f[0-3] f[^12] f[3-1]* \f* f[\1] f[ *[a-]x]* *f*f* f\ [^";
 const JUNK: &[&str] = &["", "junk", "-1", "0", " 1", "{a}9"];
 
-pub struct Requests(pub Rng);
+pub struct RequestGenerator(pub Rng);
 
-impl Requests {
+impl RequestGenerator {
     /// A command on keys, now and then malformed.
     pub fn data(&mut self) -> Words {
-        let shape = self.pick(DATA_SHAPES);
+        let shape = self.pick(DATA_TEMPLATES);
         let mut words = self.fill(shape);
         match self.0.u8(..40) {
             // Without its count, it picks at random.
@@ -63,7 +63,7 @@ impl Requests {
     pub fn any(&mut self) -> Words {
         match self.0.u8(..10) {
             0 => {
-                let shape = self.pick(NODE_SHAPES);
+                let shape = self.pick(NODE_TEMPLATES);
                 self.fill(shape)
             }
             1 | 2 => self.script(),

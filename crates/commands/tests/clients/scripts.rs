@@ -1,18 +1,18 @@
 //! The sandbox holds.
 
-use stripewell_commands::{RequestLimits, Settings};
+use stripewell_commands::{CommandSettings, RequestLimits};
 
 use crate::clocks;
-use crate::desk::{Desk, format_reply};
-use crate::host::{SETTINGS, Upset};
+use crate::desk::{TestClients, format_reply};
+use crate::host::{HostFault, SETTINGS};
 
-fn eval(clients: &mut Desk, script: &str) -> String {
+fn eval(clients: &mut TestClients, script: &str) -> String {
     clients.send(&["eval", script, "1", "k"])
 }
 
 /// The script writes, and then does `mischief`.
 #[track_caller]
-fn is_rolled_back(clients: &mut Desk, mischief: &str, limit: &str) {
+fn is_rolled_back(clients: &mut TestClients, mischief: &str, limit: &str) {
     let reply =
         eval(clients, &format!("redis.call('set', KEYS[1], 1) {mischief} return 'survived'"));
     assert!(reply.contains(limit), "{mischief} gave {reply:.200}");
@@ -35,7 +35,7 @@ fn a_runaway_script_is_rolled_back_whatever_it_catches() {
         "local t = {} for i = 1, 50 do t = {t, t} end if t then return t end",
         "while true do redis.pcall('get', KEYS[1]) end",
     ] {
-        is_rolled_back(&mut Desk::with(clocks::stepping(100, 100)), mischief, "25 ms");
+        is_rolled_back(&mut TestClients::with(clocks::stepping(100, 100)), mischief, "25 ms");
     }
 }
 
@@ -44,7 +44,7 @@ fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
     let run = "eval 'for i = 1, 50000 do end' 0;".repeat(20);
     let load = (0..20).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
     for requests in [run, load.collect()] {
-        let mut clients = Desk::with(clocks::stepping(100, 100));
+        let mut clients = TestClients::with(clocks::stepping(100, 100));
         format_reply(clients.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
         assert_eq!(clients.ask("exists k"), "0");
         for alone in requests.split_terminator(';') {
@@ -63,13 +63,13 @@ fn a_greedy_script_is_rolled_back() {
         "redis.call('set', '{k}2', ('a'):rep(1e6)) local t = {} while true do redis.call('append', '{k}2', 'a') \
          t[#t + 1] = redis.pcall('get', '{k}2') t[#t + 1] = t[#t] .. 1 t[#t + 1] = t[#t] .. 1 end",
     ] {
-        is_rolled_back(&mut Desk::new(), mischief, "32 MiB");
+        is_rolled_back(&mut TestClients::new(), mischief, "32 MiB");
     }
 }
 
 #[test]
 fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
-    let mut clients = Desk::with(clocks::stepping(10, 10));
+    let mut clients = TestClients::with(clocks::stepping(10, 10));
     let mut time_us = |strings| {
         let started_us = clocks::cpu_time_us();
         let hoard = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
@@ -82,15 +82,15 @@ fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
 #[test]
 fn a_script_may_take_less_memory_on_a_small_node() {
     let hoard = "local t = {} for i = 1, 20 do t[i] = ('a'):rep(2^20) end";
-    assert_eq!(eval(&mut Desk::new(), hoard), "nil");
-    let small = Settings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS };
-    is_rolled_back(&mut Desk::with(small), hoard, "less on a node");
+    assert_eq!(eval(&mut TestClients::new(), hoard), "nil");
+    let small = CommandSettings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS };
+    is_rolled_back(&mut TestClients::with(small), hoard, "less on a node");
 }
 
 #[test]
 fn scripts_can_be_turned_off() {
-    let mut clients = Desk::with(Settings { scripts_enabled: false, ..SETTINGS });
-    let digest = Desk::new().ask("script load 'return 1'");
+    let mut clients = TestClients::with(CommandSettings { scripts_enabled: false, ..SETTINGS });
+    let digest = TestClients::new().ask("script load 'return 1'");
     for request in [
         "eval 'return 1' 0",
         "eval_ro 'return 1' 0",
@@ -106,10 +106,10 @@ fn scripts_can_be_turned_off() {
 #[test]
 fn slow_instructions_stop_a_script_but_pauses_of_the_process_do_not() {
     let busy = "for i = 1, 100000 do end";
-    let mut slow = Desk::with(clocks::stepping(1_000, 1_000));
+    let mut slow = TestClients::with(clocks::stepping(1_000, 1_000));
     is_rolled_back(&mut slow, busy, "25 ms");
     format_reply(slow.ask("slowlog get -1"), "[eval redis.call('set'");
-    assert_eq!(eval(&mut Desk::with(clocks::stepping(5_000_000, 0)), busy), "nil");
+    assert_eq!(eval(&mut TestClients::with(clocks::stepping(5_000_000, 0)), busy), "nil");
 }
 
 #[test]
@@ -117,15 +117,15 @@ fn an_absent_page_cannot_be_caught() {
     let script = "local ok = pcall(redis.call, 'incr', KEYS[1]) redis.pcall('incr', KEYS[1]) \
                   return {ok, xpcall(function() return redis.call('incr', KEYS[1]) end, type)}";
     for accesses in 0..60 {
-        let mut clients = Desk::new();
-        clients.host.faults = vec![Upset::AbsentAfter(accesses)];
+        let mut clients = TestClients::new();
+        clients.host.faults = vec![HostFault::AbsentAfter(accesses)];
         assert_eq!(eval(&mut clients, script), "[1 1 3]");
     }
 }
 
 #[test]
 fn nothing_passes_from_one_script_to_the_next() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     for attempt in [
         "leak = 1",
         "_G.leak = 1",
@@ -146,7 +146,7 @@ fn nothing_passes_from_one_script_to_the_next() {
 
 #[test]
 fn there_is_no_way_out() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     for name in "os io debug package require dofile loadfile load loadstring getfenv setfenv newproxy coroutine".split(' ') {
         format_reply(eval(&mut clients, &format!("return {name}")), "nonexistent global");
     }
@@ -156,7 +156,7 @@ fn there_is_no_way_out() {
 
 #[test]
 fn extremes_are_errors_rather_than_crashes() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     format_reply(eval(&mut clients, "return unpack({}, 0, 2^31 - 1)"), "too many results");
     format_reply(eval(&mut clients, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"), "too complex");
     format_reply(eval(&mut clients, "table.insert({}, -2^31, 1)"), "out of range");
@@ -180,7 +180,7 @@ fn extremes_are_errors_rather_than_crashes() {
 
 #[test]
 fn a_script_has_every_key_of_its_slot_and_no_other() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     assert_eq!(eval(&mut clients, "return redis.call('incr', '{k}undeclared')"), "1");
     format_reply(eval(&mut clients, "return redis.call('incr', 'elsewhere')"), "same slot");
     format_reply(clients.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
@@ -188,7 +188,7 @@ fn a_script_has_every_key_of_its_slot_and_no_other() {
 
 #[test]
 fn the_cache_keeps_the_scripts_in_use() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     let (used, unused) =
         (clients.ask("script load 'return 1'"), clients.ask("script load 'return 2'"));
     for number in 0..3000 {

@@ -1,17 +1,17 @@
 //! The password, and what a connection can learn.
 
-use stripewell_commands::{Screening, Settings, Step};
+use stripewell_commands::{CommandSettings, ScreeningResult, StepResult};
 
-use crate::desk::{Desk, format_reply};
+use crate::desk::{TestClients, format_reply};
 use crate::host::SETTINGS;
 
-fn locked() -> Desk {
-    Desk::with(Settings { password: Some("sesame".into()), ..SETTINGS })
+fn locked() -> TestClients {
+    TestClients::with(CommandSettings { password: Some("sesame".into()), ..SETTINGS })
 }
 
 #[test]
 fn without_the_password_only_the_door_answers() {
-    let names = Desk::new().ask("command list").replace(['[', ']'], "");
+    let names = TestClients::new().ask("command list").replace(['[', ']'], "");
     let open = ["auth", "hello", "quit", "reset", "stripewell|controllers"];
     for name in names.split(' ').filter(|name| !open.contains(name)) {
         let with = |words| locked().ask(&(name.replace('|', " ") + &" 1".repeat(words)));
@@ -43,14 +43,18 @@ fn the_password_opens_one_connection_until_it_is_reset() {
 fn screening_answers_a_stranger_and_leaves_the_right_password_to_be_run() {
     let mut clients = locked();
     for (request, screening, reply) in [
-        ("auth ses", Screening::Incomplete, ""),
-        ("get k\r\nauth sesame\r\n", Screening::Answered { consumed: 7 }, "-NOAUTH"),
-        ("auth open\r\n", Screening::WrongPassword { consumed: 11 }, "-WRONGPASS"),
-        ("hello 3 auth root sesame\n", Screening::WrongPassword { consumed: 25 }, "-WRONGPASS"),
-        ("auth sesame\r\nget k\r\n", Screening::Passed, ""),
-        ("hello 3 auth default sesame\r\n", Screening::Passed, ""),
-        ("get k\r\n", Screening::Answered { consumed: 7 }, "-NOAUTH"),
-        ("quit\r\n", Screening::Close, "+OK"),
+        ("auth ses", ScreeningResult::Incomplete, ""),
+        ("get k\r\nauth sesame\r\n", ScreeningResult::Answered { consumed: 7 }, "-NOAUTH"),
+        ("auth open\r\n", ScreeningResult::WrongPassword { consumed: 11 }, "-WRONGPASS"),
+        (
+            "hello 3 auth root sesame\n",
+            ScreeningResult::WrongPassword { consumed: 25 },
+            "-WRONGPASS",
+        ),
+        ("auth sesame\r\nget k\r\n", ScreeningResult::Passed, ""),
+        ("hello 3 auth default sesame\r\n", ScreeningResult::Passed, ""),
+        ("get k\r\n", ScreeningResult::Answered { consumed: 7 }, "-NOAUTH"),
+        ("quit\r\n", ScreeningResult::Close, "+OK"),
     ] {
         let mut output = Vec::new();
         assert_eq!(
@@ -67,13 +71,13 @@ fn a_stranger_cannot_make_the_node_buffer_much() {
     clients.other_asks("auth sesame");
     let steps =
         clients.ids.map(|id| clients.clients.step(id, request, &mut clients.host, &mut Vec::new()));
-    assert_eq!(steps, [Step::Close, Step::Incomplete]);
+    assert_eq!(steps, [StepResult::Close, StepResult::Incomplete]);
 }
 
 #[test]
 fn quitting_and_speaking_http_close_the_connection() {
     for request in ["quit\r\n", "POST / HTTP/1.1\r\n", "Host: localhost\r\n"] {
-        let mut clients = Desk::new();
+        let mut clients = TestClients::new();
         assert_eq!(
             clients.clients.step(
                 clients.ids[0],
@@ -81,14 +85,14 @@ fn quitting_and_speaking_http_close_the_connection() {
                 &mut clients.host,
                 &mut Vec::new()
             ),
-            Step::Close
+            StepResult::Close
         );
     }
 }
 
 #[test]
 fn the_table_tells_clients_where_keys_are() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     format_reply(clients.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
     format_reply(clients.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
     format_reply(clients.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
@@ -102,7 +106,7 @@ fn the_table_tells_clients_where_keys_are() {
 #[test]
 fn an_absent_command_says_why() {
     assert_eq!(
-        Desk::new().ask("LPUSH k v"),
+        TestClients::new().ask("LPUSH k v"),
         "ERR unknown command 'LPUSH': Stripewell has no lists"
     );
 }

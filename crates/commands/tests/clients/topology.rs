@@ -2,19 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{History, Map, NodeId, Presence, Version};
+use cluster::{ClusterMap, MapVersion, MemberState, NodeId, VersionHistory};
 
-use crate::desk::{Desk, format_reply};
-use crate::host::Upset;
+use crate::desk::{TestClients, format_reply};
+use crate::host::HostFault;
 
-fn change_map(clients: &mut Desk, change: impl FnOnce(&mut Map)) {
+fn change_map(clients: &mut TestClients, change: impl FnOnce(&mut ClusterMap)) {
     let map = clients.host.map.as_mut().unwrap();
     change(map);
-    map.history = History::starting_at(Version(map.version().0 + 1));
+    map.history = VersionHistory::starting_at(MapVersion(map.version().0 + 1));
 }
 
 /// Moves one of the four data lanes.
-pub fn give_away(clients: &mut Desk, lane: usize, to: NodeId) {
+pub fn give_away(clients: &mut TestClients, lane: usize, to: NodeId) {
     change_map(clients, |map| map.stripes[lane / 2].places[lane % 2].as_mut().unwrap().node = to);
 }
 
@@ -22,15 +22,15 @@ fn name(node: u8) -> String {
     format!("{node:016}{:024}", 0)
 }
 
-fn filled(keys: usize) -> Desk {
-    let mut clients = Desk::new();
+fn filled(keys: usize) -> TestClients {
+    let mut clients = TestClients::new();
     (0..keys).for_each(|key| drop(clients.ask(&format!("set key{key} v"))));
     clients
 }
 
 #[test]
 fn ranges_are_merged_and_follow_the_map() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     let range = |slots, node| format!("[{slots} [10.0.0.{node} 7000 {} []]]", name(node));
     assert_eq!(clients.ask("cluster slots"), format!("[{}]", range("0 16383", 1)));
     give_away(&mut clients, 1, NodeId(3));
@@ -44,11 +44,11 @@ fn ranges_are_merged_and_follow_the_map() {
 
 #[test]
 fn lost_slots_are_shown_at_a_living_node_which_refuses_them() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     give_away(&mut clients, 1, NodeId(3));
     change_map(&mut clients, |map| {
         map.stripes[0].halted = true;
-        map.members.get_mut(&NodeId(3)).unwrap().state = Presence::Dead;
+        map.members.get_mut(&NodeId(3)).unwrap().state = MemberState::Dead;
     });
     format_reply(clients.ask("cluster slots"), "[[0 16383 [10.0.0.1 ");
     assert!(!clients.ask("cluster nodes").contains("10.0.0.3"));
@@ -58,7 +58,7 @@ fn lost_slots_are_shown_at_a_living_node_which_refuses_them() {
 
 #[test]
 fn before_the_map_only_keys_are_refused() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     let map = clients.host.map.take();
     for request in ["get k", "dbsize", "watch k", "eval 'return 1' 1 k", "stripewell status"] {
         format_reply(clients.ask(request), "CLUSTERDOWN");
@@ -73,7 +73,7 @@ fn before_the_map_only_keys_are_refused() {
 
 #[test]
 fn the_status_keeps_the_seed_secret() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     let status = clients.ask("stripewell status");
     assert!(
         status.contains("\"health\"")
@@ -86,7 +86,8 @@ fn a_scan_shows_every_key_of_the_lanes_that_stay() {
     let mut clients = filled(2000);
     let (mut seen, mut cursor) = (BTreeSet::new(), "0".to_owned());
     for turn in 0.. {
-        clients.host.faults = vec![Upset::AbsentAfter(turn % 50), Upset::Nothing, Upset::Wait];
+        clients.host.faults =
+            vec![HostFault::AbsentAfter(turn % 50), HostFault::Nothing, HostFault::Wait];
         let reply = clients.ask(&format!("scan {cursor} count 37")).replace(['[', ']'], "");
         let mut words = reply.split_whitespace().map(str::to_owned);
         cursor = words.next().unwrap();
@@ -106,7 +107,7 @@ fn a_scan_shows_every_key_of_the_lanes_that_stay() {
 #[test]
 fn a_sweep_that_waits_goes_on_where_it_was() {
     let mut clients = filled(100);
-    clients.host.faults = [Upset::Nothing, Upset::AbsentAfter(0)].repeat(4);
+    clients.host.faults = [HostFault::Nothing, HostFault::AbsentAfter(0)].repeat(4);
     assert_eq!(clients.ask("dbsize"), "100");
     assert_eq!(
         clients.ask("cluster countkeysinslot 7629; set k v; cluster getkeysinslot 7629 5"),
@@ -119,8 +120,9 @@ fn a_sweep_that_waits_goes_on_where_it_was() {
 #[test]
 fn a_flush_that_fails_midway_does_not_claim_to_have_done_nothing() {
     let mut clients = filled(100);
-    clients.host.faults = vec![Upset::Refuse("NOREPLICAS no")];
+    clients.host.faults = vec![HostFault::Refuse("NOREPLICAS no")];
     assert_eq!(clients.ask("flushall"), "NOREPLICAS no");
-    clients.host.faults = vec![Upset::Refuse("TRYAGAIN no"), Upset::Wait, Upset::Nothing];
+    clients.host.faults =
+        vec![HostFault::Refuse("TRYAGAIN no"), HostFault::Wait, HostFault::Nothing];
     assert!(clients.ask("flushall").starts_with("UNCERTAIN"));
 }

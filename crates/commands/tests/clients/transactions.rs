@@ -2,15 +2,15 @@
 
 use cluster::NodeId;
 
-use crate::desk::{Desk, format_reply};
-use crate::host::Upset;
+use crate::desk::{TestClients, format_reply};
+use crate::host::HostFault;
 use crate::topology::give_away;
 
 const WRITE: &str = "multi; set k new; exec";
 
 #[test]
 fn compare_and_set_and_delete_need_the_old_value() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     assert_eq!(clients.ask("set k b ifeq a"), "nil");
     assert_eq!(clients.ask("set k a; set k b ifeq x"), "nil");
     assert_eq!(clients.ask("set k b ifeq x get"), "a");
@@ -25,7 +25,7 @@ fn compare_and_set_and_delete_need_the_old_value() {
 #[test]
 fn watches_and_transactions_never_look_back() {
     for (requests, insists) in [("get k", false), ("watch k", true), ("multi; get k; exec", true)] {
-        let mut clients = Desk::new();
+        let mut clients = TestClients::new();
         clients.ask(requests);
         assert_eq!(clients.host.look_back_forbidden, insists, "{requests}");
     }
@@ -33,7 +33,7 @@ fn watches_and_transactions_never_look_back() {
 
 #[test]
 fn a_watch_breaks_when_the_tenure_ends() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("watch k");
     clients.host.generation += 1;
     assert_eq!(clients.ask(WRITE), "nil");
@@ -42,7 +42,7 @@ fn a_watch_breaks_when_the_tenure_ends() {
 
 #[test]
 fn a_watch_breaks_when_its_key_expires_or_is_flushed() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("set k old px 5; watch k");
     clients.host.unix_us += 6000;
     assert_eq!(clients.ask(WRITE), "nil");
@@ -54,16 +54,16 @@ fn a_watch_breaks_when_its_key_expires_or_is_flushed() {
 
 #[test]
 fn a_write_that_was_rolled_back_breaks_no_watch() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("watch k");
-    clients.host.faults = vec![Upset::Refuse("NOREPLICAS no")];
+    clients.host.faults = vec![HostFault::Refuse("NOREPLICAS no")];
     assert_eq!(clients.other_asks("set k other"), "NOREPLICAS no");
     assert_eq!(clients.ask(WRITE), "[OK]");
 }
 
 #[test]
 fn a_watch_in_another_slot_is_never_ignored() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("watch elsewhere");
     format_reply(clients.ask(WRITE), "CROSSSLOT");
     assert_eq!(clients.ask("get k"), "nil");
@@ -71,10 +71,10 @@ fn a_watch_in_another_slot_is_never_ignored() {
 
 #[test]
 fn a_refused_transaction_leaves_no_trace() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("watch k; multi; set k v; client setname queued");
     assert!(clients.clients.held_bytes() > 0);
-    clients.host.faults = vec![Upset::Refuse("OOM no")];
+    clients.host.faults = vec![HostFault::Refuse("OOM no")];
     assert_eq!(clients.ask("exec"), "OOM no");
     assert_eq!([clients.ask("get k"), clients.ask("client getname")], ["nil", "nil"]);
     assert_eq!(clients.clients.held_bytes(), 0);
@@ -82,14 +82,14 @@ fn a_refused_transaction_leaves_no_trace() {
 
 #[test]
 fn a_runaway_script_takes_its_whole_transaction_with_it() {
-    let mut clients = Desk::with(crate::clocks::stepping(100, 100));
+    let mut clients = TestClients::with(crate::clocks::stepping(100, 100));
     format_reply(clients.ask("multi; set k v; eval 'while true do end' 0; exec"), "rolled back");
     assert_eq!(clients.ask("get k"), "nil");
 }
 
 #[test]
 fn a_transaction_on_a_lane_that_moved_is_redirected() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("multi; set k v");
     clients.other_asks("multi");
     give_away(&mut clients, 1, NodeId(3));
@@ -100,7 +100,7 @@ fn a_transaction_on_a_lane_that_moved_is_redirected() {
 
 #[test]
 fn a_client_that_leaves_takes_its_queue_and_watches() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.ask("watch k; multi; set k v");
     clients.clients.close(clients.ids[0]);
     assert_eq!(clients.clients.held_bytes(), 0);
@@ -108,7 +108,7 @@ fn a_client_that_leaves_takes_its_queue_and_watches() {
 
 #[test]
 fn changing_one_field_at_the_same_size_changes_only_its_bytes() {
-    let mut clients = Desk::new();
+    let mut clients = TestClients::new();
     clients.host.measures_changes = true;
     (0..200).for_each(|item| drop(clients.ask(&format!("hset inventory item{item} 1000"))));
     assert_eq!(clients.ask("hincrby inventory item77 1111"), "2111");

@@ -9,31 +9,31 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 
-use cluster::{Instant, Now};
-use monitoring::http::{self, Hosts, Response};
+use cluster::{ClockReading, MonoTime};
+use monitoring::http::{self, AllowedHosts, HttpResponse};
 use monitoring::metrics;
 use runtime::clock;
-use status::Status;
-use view::Sample;
+use status::ClusterStatus;
+use view::TrendSample;
 
-use crate::metrics::{StoreVitals, of_controller};
+use crate::metrics::{StoreStats, of_controller};
 
 /// Five minutes of them.
 const MAX_SAMPLES: usize = 300;
 
 /// Where the controller's loop leaves its news. Rendering is done on the reader's own thread.
-pub struct Page(Arc<Mutex<Arc<News>>>);
+pub struct DashboardServer(Arc<Mutex<Arc<DashboardSnapshot>>>);
 
 #[derive(Default)]
-struct News {
-    status: Status,
-    store: StoreVitals,
-    trend: VecDeque<Sample>,
-    at: Instant,
+struct DashboardSnapshot {
+    status: ClusterStatus,
+    store: StoreStats,
+    trend: VecDeque<TrendSample>,
+    at: MonoTime,
 }
 
-impl Page {
-    pub fn serve(listener: TcpListener, hosts: Hosts) -> io::Result<Self> {
+impl DashboardServer {
+    pub fn serve(listener: TcpListener, hosts: AllowedHosts) -> io::Result<Self> {
         let page = Self(Arc::default());
         let reader = Self(page.0.clone());
         http::serve(listener, hosts, move |path| reader.latest().respond(path, clock::instant()))?;
@@ -41,41 +41,41 @@ impl Page {
     }
 
     /// Call this every second.
-    pub fn publish(&self, status: Status, store: StoreVitals, now: Now) {
+    pub fn publish(&self, status: ClusterStatus, store: StoreStats, now: ClockReading) {
         let mut trend = self.latest().trend.clone();
-        trend.push_back(Sample::of(&status, now));
+        trend.push_back(TrendSample::of(&status, now));
         trend.drain(..trend.len().saturating_sub(MAX_SAMPLES));
-        let snapshot = Arc::new(News { status, store, trend, at: now.instant });
+        let snapshot = Arc::new(DashboardSnapshot { status, store, trend, at: now.instant });
         *self.0.lock().expect("nothing panics under this lock") = snapshot;
     }
 
-    fn latest(&self) -> Arc<News> {
+    fn latest(&self) -> Arc<DashboardSnapshot> {
         self.0.lock().expect("nothing panics under this lock").clone()
     }
 }
 
-impl News {
-    fn respond(&self, path: &str, now: Instant) -> Response {
+impl DashboardSnapshot {
+    fn respond(&self, path: &str, now: MonoTime) -> HttpResponse {
         let alive = (now - self.at < metrics::STUCK_AFTER).then_some(()).ok_or("its loop is stuck");
         // A controller that cannot write stays in service, so that `status` can say so.
         let stored = self.store.answers(now).then_some(()).ok_or("the map's store does not answer");
         match path {
-            "/" => Response::ok("text/html; charset=utf-8", include_str!("page.html")),
-            "/page.css" => Response::ok("text/css", include_str!("page.css")),
-            "/page.js" => Response::ok("text/javascript", include_str!("page.js")),
-            "/icon.svg" => Response::ok("image/svg+xml", include_str!("icon.svg")),
+            "/" => HttpResponse::ok("text/html; charset=utf-8", include_str!("page.html")),
+            "/page.css" => HttpResponse::ok("text/css", include_str!("page.css")),
+            "/page.js" => HttpResponse::ok("text/javascript", include_str!("page.js")),
+            "/icon.svg" => HttpResponse::ok("image/svg+xml", include_str!("icon.svg")),
             // Old news must not pass for the present.
-            "/view.json" | "/metrics" if alive.is_err() => Response::health_check(alive),
+            "/view.json" | "/metrics" if alive.is_err() => HttpResponse::health_check(alive),
             "/view.json" => {
-                Response::ok("application/json", view::render(&self.status, &self.trend))
+                HttpResponse::ok("application/json", view::render(&self.status, &self.trend))
             }
             "/metrics" => {
                 let text = of_controller(&self.status, &self.store, now);
-                Response::ok(metrics::CONTENT_TYPE, text)
+                HttpResponse::ok(metrics::CONTENT_TYPE, text)
             }
-            "/healthz" => Response::health_check(alive),
-            "/readyz" => Response::health_check(alive.and(stored)),
-            _ => Response::not_found(),
+            "/healthz" => HttpResponse::health_check(alive),
+            "/readyz" => HttpResponse::health_check(alive.and(stored)),
+            _ => HttpResponse::not_found(),
         }
     }
 }

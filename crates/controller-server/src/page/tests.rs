@@ -2,21 +2,21 @@
 
 use std::process::Command;
 
-use cluster::Map;
-use status::{Memory, Percentiles, Repair, Traffic};
+use cluster::ClusterMap;
+use status::{LatencyPercentiles, MemoryStatus, RepairStatus, TrafficStatus};
 use testkit::samples;
 
 use super::*;
 
 /// The document once its script has run, as a browser shows `status` after a minute of it.
-fn browse(name: &str, status: Status) -> String {
+fn browse(name: &str, status: ClusterStatus) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap());
-    let page = Page::serve(listener, Hosts::new([])).unwrap();
+    let page = DashboardServer::serve(listener, AllowedHosts::new([])).unwrap();
     for second in 0..60 {
         // From the future, so that the news stays fresh however slowly the browser starts.
-        let now = Now { instant: Instant(u64::MAX), unix_us: second * 1_000_000 };
-        page.publish(status.clone(), StoreVitals::default(), now);
+        let now = ClockReading { instant: MonoTime(u64::MAX), unix_us: second * 1_000_000 };
+        page.publish(status.clone(), StoreStats::default(), now);
     }
     let profile = tempfile::tempdir().unwrap();
     let mut browser = Command::new(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
@@ -36,22 +36,22 @@ fn browse(name: &str, status: Status) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-fn busy(map: &Map) -> Status {
-    let status = Status::of_map(map);
-    let latency = |p99_us| Some(Percentiles { p50_us: 8, p99_us, p999_us: 4096 });
-    let traffic = Traffic {
+fn busy(map: &ClusterMap) -> ClusterStatus {
+    let status = ClusterStatus::of_map(map);
+    let latency = |p99_us| Some(LatencyPercentiles { p50_us: 8, p99_us, p999_us: 4096 });
+    let traffic = TrafficStatus {
         reads_per_s: 4_000_000,
         writes_per_s: 1_200_000,
         read_latency: latency(64),
         write_latency: latency(512),
-        ..Traffic::default()
+        ..TrafficStatus::default()
     };
     let (raw, records, parity, resident) = (100 << 30, 102 << 30, 51 << 30, 153 << 30);
-    let memory = Memory { raw, records, parity, resident, ..Memory::default() };
-    let memory = Memory { ratio: Some(1.53), ratio_is_meaningful: true, ..memory };
+    let memory = MemoryStatus { raw, records, parity, resident, ..MemoryStatus::default() };
+    let memory = MemoryStatus { ratio: Some(1.53), ratio_is_meaningful: true, ..memory };
     let (done_bytes, pending_bytes, seconds_left) = (3 << 30, 1 << 30, Some(7));
-    let repair = Repair { done_bytes, pending_bytes, seconds_left, ..status.repair };
-    Status { traffic, memory, repair, ..status }
+    let repair = RepairStatus { done_bytes, pending_bytes, seconds_left, ..status.repair };
+    ClusterStatus { traffic, memory, repair, ..status }
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn hostile_labels_are_shown_as_text() {
     let profile = &mut map.members.get_mut(&samples::node_id(0)).unwrap().profile;
     (profile.client_address, profile.host) = (label.clone(), label.clone());
     profile.rack = Some(label.clone());
-    let document = browse("small", Status { warnings: vec![label], ..busy(&map) });
+    let document = browse("small", ClusterStatus { warnings: vec![label], ..busy(&map) });
     assert_eq!(document.matches("class=\"card ").count(), 8);
     assert_eq!(document.matches("&lt;img/src=x").count(), 4 * 5);
     assert_eq!(document.matches("<img").count(), 1, "the logo is the only image");
@@ -90,5 +90,5 @@ fn hostile_labels_are_shown_as_text() {
 
 #[test]
 fn a_cluster_that_has_yet_to_form_says_so() {
-    assert!(browse("forming", Status::default()).contains("There is no cluster yet."));
+    assert!(browse("forming", ClusterStatus::default()).contains("There is no cluster yet."));
 }

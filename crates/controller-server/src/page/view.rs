@@ -1,16 +1,16 @@
-//! What the page's script is given each second: a [`Status`] cut down, and its recent past.
+//! What the page's script is given each second: a [`ClusterStatus`] cut down, and its recent past.
 
 use std::collections::VecDeque;
 
-use cluster::Now;
+use cluster::ClockReading;
 use serde::Serialize;
 use serde_json::{Value, json};
-use status::words::{self, Condition};
-use status::{Health, NodeStatus, Status};
+use status::words::{self, NodeCondition};
+use status::{ClusterStatus, Health, NodeStatus};
 
 /// One point of the charts.
 #[derive(Clone, Copy, Serialize)]
-pub struct Sample {
+pub struct TrendSample {
     unix_s: u64,
     health: Health,
     reads_per_s: u64,
@@ -21,8 +21,11 @@ pub struct Sample {
     repair_bytes_per_s: u64,
 }
 
-impl Sample {
-    pub fn of(Status { health, traffic, repair, .. }: &Status, now: Now) -> Self {
+impl TrendSample {
+    pub fn of(
+        ClusterStatus { health, traffic, repair, .. }: &ClusterStatus,
+        now: ClockReading,
+    ) -> Self {
         Self {
             unix_s: now.unix_us / 1_000_000,
             health: *health,
@@ -36,7 +39,7 @@ impl Sample {
     }
 }
 
-pub fn render(status: &Status, trend: &VecDeque<Sample>) -> String {
+pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
     let lost = (!status.lost_slots.is_empty())
         .then(|| format!("Refused slots: {}", words::slots(&status.lost_slots, 24)));
     let view = json!({
@@ -63,7 +66,7 @@ fn tile(node: &NodeStatus) -> Value {
         "host": node.host,
         "rack": node.rack,
         "pod": node.pod,
-        "condition": Condition::of(node).name(),
+        "condition": NodeCondition::of(node).name(),
         "lanes": node.lanes(),
         "unfinished_lanes": node.unfinished_lanes,
         "resident": node.stats.as_ref().filter(|_| node.living).map(|it| it.memory.resident),

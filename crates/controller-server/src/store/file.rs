@@ -11,26 +11,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use cluster::{Change, Map, Version};
+use cluster::{ClusterMap, MapChange, MapVersion};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Store, record};
+use super::{MapStore, record};
 
 /// How long a swap may keep the controller from its next read.
-const PATIENCE: Duration = Duration::from_millis(100);
+const SAVE_TIMEOUT: Duration = Duration::from_millis(100);
 
 const MAP_FILE: &str = "map";
 /// A copy of the map that nothing reads. Writing it shows that the map could be written.
 const TRIAL_FILE: &str = "trial";
 
 /// Puts a file on the disk for good, under this name, however long that takes.
-type Save = Arc<dyn Fn(&str, &[u8]) -> io::Result<()> + Send + Sync>;
+type SaveFn = Arc<dyn Fn(&str, &[u8]) -> io::Result<()> + Send + Sync>;
 
 pub struct FileStore {
-    saved: Option<Arc<Map>>,
-    saving: Option<JoinHandle<io::Result<Arc<Map>>>>,
-    save: Save,
+    saved: Option<Arc<ClusterMap>>,
+    saving: Option<JoinHandle<io::Result<Arc<ClusterMap>>>>,
+    save: SaveFn,
 }
 
 impl FileStore {
@@ -67,23 +67,23 @@ impl FileStore {
     }
 }
 
-impl Store for FileStore {
-    async fn read(&mut self) -> anyhow::Result<Option<Arc<Map>>> {
+impl MapStore for FileStore {
+    async fn read(&mut self) -> anyhow::Result<Option<Arc<ClusterMap>>> {
         if self.saving.as_ref().is_some_and(JoinHandle::is_finished) {
-            self.finish_saving(Instant::now() + PATIENCE).await?;
+            self.finish_saving(Instant::now() + SAVE_TIMEOUT).await?;
         }
         Ok(self.saved.clone())
     }
 
     async fn swap(
         &mut self,
-        expected: Option<Version>,
-        map: Arc<Map>,
-        _: Option<Change>,
+        expected: Option<MapVersion>,
+        map: Arc<ClusterMap>,
+        _: Option<MapChange>,
     ) -> anyhow::Result<bool> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + SAVE_TIMEOUT;
         self.finish_saving(deadline).await?;
-        if self.saved.as_deref().map(Map::version) != expected {
+        if self.saved.as_deref().map(ClusterMap::version) != expected {
             return Ok(false);
         }
         let save = self.save.clone();
@@ -113,7 +113,7 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     }
 }
 
-fn load(dir: &Path) -> anyhow::Result<Option<Arc<Map>>> {
+fn load(dir: &Path) -> anyhow::Result<Option<Arc<ClusterMap>>> {
     // The last controller may have died between its rename and its sync.
     File::open(dir)?.sync_all()?;
     match fs::read(dir.join(MAP_FILE)) {

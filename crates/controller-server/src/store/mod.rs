@@ -10,30 +10,30 @@ mod write_probe;
 use std::mem;
 use std::sync::Arc;
 
-use cluster::{Change, Instant, Map, Version};
+use cluster::{ClusterMap, MapChange, MapVersion, MonoTime};
 use controller::{StoreReply, StoreRequest};
 pub use etcd::{EtcdArgs, EtcdStore};
 pub use file::FileStore;
 use runtime::clock;
-use runtime::logging::Throttle;
+use runtime::logging::LogThrottle;
 use tokio::sync::mpsc;
 use tracing::warn;
 use write_probe::WriteProbe;
 
-use crate::metrics::StoreVitals;
+use crate::metrics::StoreStats;
 
 /// A linearizable register that holds the map. Every call returns within a few seconds.
-pub trait Store: Send + 'static {
+pub trait MapStore: Send + 'static {
     /// The map as it is now.
-    fn read(&mut self) -> impl Future<Output = anyhow::Result<Option<Arc<Map>>>> + Send;
+    fn read(&mut self) -> impl Future<Output = anyhow::Result<Option<Arc<ClusterMap>>>> + Send;
 
     /// Writes `map` if the store is at `expected`, and tells whether it was. After an error the
     /// swap may have taken place, or may yet.
     fn swap(
         &mut self,
-        expected: Option<Version>,
-        map: Arc<Map>,
-        change: Option<Change>,
+        expected: Option<MapVersion>,
+        map: Arc<ClusterMap>,
+        change: Option<MapChange>,
     ) -> impl Future<Output = anyhow::Result<bool>> + Send;
 
     /// A write that changes nothing, and fails when a swap would. It may take any time, and runs
@@ -42,18 +42,18 @@ pub trait Store: Send + 'static {
 }
 
 /// Where the controller hands in its requests, one at a time, to a store that runs beside it.
-pub struct Desk {
+pub struct StoreHandle {
     requests: mpsc::Sender<StoreRequest>,
     outcomes: mpsc::Receiver<anyhow::Result<StoreReply>>,
-    submitted_at: Instant,
-    stats: StoreVitals,
+    submitted_at: MonoTime,
+    stats: StoreStats,
     write_probe: WriteProbe,
-    log_throttle: Throttle,
+    log_throttle: LogThrottle,
     failing: bool,
 }
 
-impl Desk {
-    pub fn open(mut store: impl Store) -> Self {
+impl StoreHandle {
+    pub fn open(mut store: impl MapStore) -> Self {
         let (requests, mut inbox) = mpsc::channel(1);
         let (outbox, outcomes) = mpsc::channel(1);
         let write_probe = WriteProbe::default();
@@ -96,16 +96,16 @@ impl Desk {
         reply
     }
 
-    pub fn is_writable(&self, now: Instant) -> bool {
+    pub fn is_writable(&self, now: MonoTime) -> bool {
         self.write_probe.is_writable(now)
     }
 
-    pub fn stats(&self, now: Instant) -> StoreVitals {
+    pub fn stats(&self, now: MonoTime) -> StoreStats {
         self.stats.with_writable(self.is_writable(now))
     }
 }
 
-async fn execute(store: &mut impl Store, request: StoreRequest) -> anyhow::Result<StoreReply> {
+async fn execute(store: &mut impl MapStore, request: StoreRequest) -> anyhow::Result<StoreReply> {
     Ok(match request {
         StoreRequest::Read { known } => match store.read().await? {
             Some(map) if Some(map.version()) == known => StoreReply::Unchanged,

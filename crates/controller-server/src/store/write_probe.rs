@@ -6,7 +6,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use cluster::Instant;
+use cluster::MonoTime;
 use runtime::clock;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -14,21 +14,21 @@ use tracing::{info, warn};
 use crate::metrics::STORE_DOWN_AFTER;
 
 /// Short enough that one failed trial is followed by another within [`STORE_DOWN_AFTER`].
-const TRIAL_GAP: Duration = Duration::from_secs(2);
+const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the trial writes have shown. Clones share it.
 #[derive(Clone, Default)]
-pub struct WriteProbe(Arc<Mutex<State>>);
+pub struct WriteProbe(Arc<Mutex<WriteProbeState>>);
 
 #[derive(Default)]
-struct State {
+struct WriteProbeState {
     /// When the first trial since the last success began. A trial that hangs counts as failing.
-    unproven_since: Option<Instant>,
+    unproven_since: Option<MonoTime>,
     has_warned: bool,
 }
 
 impl WriteProbe {
-    pub fn is_writable(&self, now: Instant) -> bool {
+    pub fn is_writable(&self, now: MonoTime) -> bool {
         self.state().unproven_since.is_none_or(|since| now - since < STORE_DOWN_AFTER)
     }
 
@@ -37,7 +37,7 @@ impl WriteProbe {
         self.state().unproven_since.get_or_insert_with(clock::instant);
         let outcome = trial.await;
         self.record(outcome);
-        sleep(TRIAL_GAP).await;
+        sleep(TRIAL_INTERVAL).await;
     }
 
     fn record(&self, outcome: anyhow::Result<()>) {
@@ -50,7 +50,7 @@ impl WriteProbe {
         state.unproven_since.take_if(|_| outcome.is_ok());
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, WriteProbeState> {
         self.0.lock().expect("nothing panics under this lock")
     }
 }

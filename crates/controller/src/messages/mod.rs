@@ -4,5 +4,5 @@
 mod order;
 mod store;
 
-pub use order::{Order, Reply, Ticket};
+pub use order::{AdminReply, AdminRequest, AdminRequestId};
 pub use store::{StoreReply, StoreRequest};

@@ -2,16 +2,16 @@
 
 use cluster::{NodeId, SlotRange};
 use serde::{Deserialize, Serialize};
-use status::Status;
+use status::ClusterStatus;
 
-/// Pairs a [`Reply`] with its [`Order`]. The caller chooses it.
+/// Pairs a [`AdminReply`] with its [`AdminRequest`]. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct AdminRequestId(pub u64);
 
 /// An operator's request. Each gets one reply within seconds: if it changes the map, then once the
 /// change is in the store. Any may be repeated without harm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
+pub enum AdminRequest {
     /// Tells how the cluster is.
     Status,
     /// Starts a fast scrub of every stripe.
@@ -35,12 +35,12 @@ pub enum Order {
     },
 }
 
-/// What came of an [`Order`].
+/// What came of an [`AdminRequest`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Reply {
+pub enum AdminReply {
     /// How the cluster is.
-    Status(Box<Status>),
-    /// The scrub has begun. It is over when [`Scrub::finished_round`](status::Scrub) reaches this.
+    Status(Box<ClusterStatus>),
+    /// The scrub has begun. It is over when [`Scrub::finished_round`](status::ScrubStatus) reaches this.
     Scrubbing {
         /// Its round.
         round: u64,

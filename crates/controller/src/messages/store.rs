@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cluster::{Change, Map, Version};
+use cluster::{ClusterMap, MapChange, MapVersion};
 
 /// A linearizable operation on the store. A controller has one under way at a time.
 #[derive(Clone, Debug)]
@@ -10,16 +10,16 @@ pub enum StoreRequest {
     /// Reads the map.
     Read {
         /// The version at hand, which need not be sent again.
-        known: Option<Version>,
+        known: Option<MapVersion>,
     },
     /// Writes the map, if the store is as expected.
     Swap {
         /// The version that the store must hold, or `None` if it must be empty.
-        expected: Option<Version>,
+        expected: Option<MapVersion>,
         /// The new map.
-        map: Arc<Map>,
+        map: Arc<ClusterMap>,
         /// The step from `expected` to it, if it is one step. A store may write just this.
-        change: Option<Change>,
+        change: Option<MapChange>,
     },
 }
 
@@ -29,7 +29,7 @@ pub enum StoreReply {
     /// The store holds the known version.
     Unchanged,
     /// The store holds this other map, which may be older.
-    Found(Arc<Map>),
+    Found(Arc<ClusterMap>),
     /// The store holds no map.
     Empty,
     /// The swap took place.

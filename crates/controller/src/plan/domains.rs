@@ -2,28 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{Code, Profile};
+use cluster::{ErasureCode, NodeProfile};
 
-use super::Unfit;
+use super::BootstrapError;
 
 /// How far from even a node may be pushed for the sake of a thinner spread over racks.
-const SKEW: f64 = 0.07;
+const MAX_RACK_SKEW: f64 = 0.07;
 
 /// A rack. A host that names none is a rack of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Rack<'a> {
+pub(super) enum RackId<'a> {
     Named(&'a str),
     OfHost(&'a str),
 }
 
-impl<'a> Rack<'a> {
-    pub fn of(profile: &'a Profile) -> Self {
+impl<'a> RackId<'a> {
+    pub fn of(profile: &'a NodeProfile) -> Self {
         profile.rack.as_deref().map_or(Self::OfHost(&profile.host), Self::Named)
     }
 }
 
 #[derive(Default)]
-struct Tenants<'a> {
+struct RackCapacity<'a> {
     hosts: BTreeSet<&'a str>,
     nodes: usize,
 }
@@ -31,12 +31,12 @@ struct Tenants<'a> {
 /// The most lanes of one stripe that a rack need hold among these nodes: never over m, and as few
 /// as leaves the nodes evenly loaded.
 pub(super) fn lanes_per_rack<'a>(
-    nodes: impl IntoIterator<Item = &'a Profile>,
-    code: Code,
-) -> Result<usize, Unfit> {
-    let mut racks: BTreeMap<Rack, Tenants> = BTreeMap::new();
+    nodes: impl IntoIterator<Item = &'a NodeProfile>,
+    code: ErasureCode,
+) -> Result<usize, BootstrapError> {
+    let mut racks: BTreeMap<RackId, RackCapacity> = BTreeMap::new();
     for profile in nodes {
-        let rack = racks.entry(Rack::of(profile)).or_default();
+        let rack = racks.entry(RackId::of(profile)).or_default();
         rack.hosts.insert(&profile.host);
         rack.nodes += 1;
     }
@@ -44,14 +44,14 @@ pub(super) fn lanes_per_rack<'a>(
     let places = |cap: usize| racks.values().map(|rack| rack.hosts.len().min(cap)).sum::<usize>();
     let m = usize::from(code.m);
     if hosts < code.width() {
-        return Err(Unfit::Hosts { code, hosts });
+        return Err(BootstrapError::Hosts { code, hosts });
     }
     if places(m) < code.width() {
-        return Err(Unfit::Racks { code, racks: racks.len(), places: places(m) });
+        return Err(BootstrapError::Racks { code, racks: racks.len(), places: places(m) });
     }
 
     let nodes: usize = racks.values().map(|rack| rack.nodes).sum();
-    let share = |rack: &Tenants| (rack.nodes * code.width()) as f64 / nodes as f64;
+    let share = |rack: &RackCapacity| (rack.nodes * code.width()) as f64 / nodes as f64;
     let shares: Vec<f64> = racks.values().map(share).collect();
     Ok((1..m).find(|&cap| places(cap) >= code.width() && stays_even(&shares, cap)).unwrap_or(m))
 }
@@ -61,5 +61,6 @@ fn stays_even(shares: &[f64], cap: usize) -> bool {
     let cap = cap as f64;
     let spilled: f64 = shares.iter().map(|share| (share - cap).max(0.0)).sum();
     let absorbing: f64 = shares.iter().filter(|&&share| share < cap).sum();
-    shares.iter().all(|share| share * (1.0 - SKEW) <= cap) && spilled <= absorbing * SKEW
+    shares.iter().all(|share| share * (1.0 - MAX_RACK_SKEW) <= cap)
+        && spilled <= absorbing * MAX_RACK_SKEW
 }

@@ -1,17 +1,19 @@
 //! The next version of the map, while it is being decided.
 
-use cluster::{Change, Holder, LaneId, Map, NodeId, Presence, Stripe, StripeId, Version};
-use probes::{Rare, Rule};
+use cluster::{
+    ClusterMap, Holder, LaneId, MapChange, MapVersion, MemberState, NodeId, Stripe, StripeId,
+};
+use probes::{RarePath, Rule};
 
 /// The next version of the map, while it is being decided.
 #[derive(Clone)]
-pub(crate) struct Draft {
-    pub map: Map,
-    version: Version,
+pub(crate) struct MapBuilder {
+    pub map: ClusterMap,
+    version: MapVersion,
 }
 
-impl Draft {
-    pub fn new(map: Map, version: Version) -> Self {
+impl MapBuilder {
+    pub fn new(map: ClusterMap, version: MapVersion) -> Self {
         Self { map, version }
     }
 
@@ -32,7 +34,7 @@ impl Draft {
     }
 
     pub fn is_away(&self, node: NodeId) -> bool {
-        self.map.members[&node].state != Presence::Up
+        self.map.members[&node].state != MemberState::Up
     }
 
     /// Gives a place to another holder, or to none. That ends any planned move in the stripe.
@@ -45,14 +47,14 @@ impl Draft {
         if usize::from(lane.place) < k && probes::follows_rule(Rule::RestartParity) {
             let unfinished = stripe.places[k..].iter_mut().flatten().filter(|it| !it.whole);
             for parity in unfinished.filter(|it| it.incarnation != version) {
-                probes::reach(Rare::ParityRestarted);
+                probes::reach(RarePath::ParityRestarted);
                 parity.incarnation = version;
             }
         }
     }
 
     /// The new map and the step to it, unless it is no different from `old`.
-    pub fn finish(self, old: &Map) -> Option<(Map, Change)> {
+    pub fn finish(self, old: &ClusterMap) -> Option<(ClusterMap, MapChange)> {
         let mut map = self.map;
         if (map.settings, &map.members, &map.stripes) == (old.settings, &old.members, &old.stripes)
         {
@@ -60,7 +62,7 @@ impl Draft {
         }
         map.history = old.history.continued(&[], self.version).expect("versions only rise");
         assert_eq!(map.validate(), Ok(()), "no controller may store a malformed map");
-        let change = Change::diff(old, &map);
+        let change = MapChange::diff(old, &map);
         Some((map, change))
     }
 }

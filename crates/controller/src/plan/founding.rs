@@ -3,59 +3,59 @@
 use std::collections::BTreeMap;
 
 use cluster::{
-    ClusterId, Code, History, Holder, LaneId, Map, Member, NodeId, PodId, Presence, Profile,
-    Settings, Slot, SlotRange, Stripe, StripeId, Version,
+    ClusterId, ClusterMap, ClusterSettings, ErasureCode, HashSlot, Holder, LaneId, MapVersion,
+    Member, MemberState, NodeId, NodeProfile, PodId, SlotRange, Stripe, StripeId, VersionHistory,
 };
 
 use super::domains::lanes_per_rack;
-use super::{Draft, Layout, Outlook, Report, migration, moves, pods, stable_hash};
+use super::{MapBuilder, MemberReport, Placement, PlanInput, migration, moves, pods, stable_hash};
 
 /// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, one lane is
 /// more than the tenth by which a node may differ from the mean.
 const DATA_LANES_PER_NODE: usize = 80;
 const REPAIR_BYTES_PER_S: u64 = 300 << 20;
 /// Dealing leaves a few nodes a lane or two from even. This many rounds of moves settle that.
-const POLISHING_ROUNDS: usize = 16;
-const SLOTS: usize = Slot::COUNT as usize;
+const REBALANCE_ROUNDS: usize = 16;
+const SLOTS: usize = HashSlot::COUNT as usize;
 
 /// How to form the cluster, if there is none yet.
 #[derive(Clone, Debug)]
-pub struct Founding {
+pub struct BootstrapConfig {
     /// The shape of the stripes.
-    pub code: Code,
+    pub code: ErasureCode,
     /// How many nodes to wait for.
     pub nodes: usize,
     /// How many stripes to make, if not the default for that many nodes.
     pub stripes: Option<u16>,
     /// About how many hosts make a pod.
     pub pod_hosts: usize,
-    /// Becomes [`Map::seed`]. It must be random, and drawn apart from every other number.
+    /// Becomes [`ClusterMap::seed`]. It must be random, and drawn apart from every other number.
     pub hash_key: u64,
 }
 
 /// Why some nodes cannot make a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message explains its variant")]
-pub enum Unfit {
+pub enum BootstrapError {
     #[error(
         "a {code} stripe needs {} hosts, and the nodes are on {hosts}: add hosts, name them with \
          --host, or choose a narrower --code",
         code.width()
     )]
-    Hosts { code: Code, hosts: usize },
+    Hosts { code: ErasureCode, hosts: usize },
     #[error(
         "a rack may hold {} of a {code} stripe's lanes, so the {racks} named have room for only \
          {places}: use more racks, or leave out --rack",
         code.m
     )]
-    Racks { code: Code, racks: usize, places: usize },
+    Racks { code: ErasureCode, racks: usize, places: usize },
     #[error("every data lane needs a slot, so --stripes must be from 1 to {most}")]
     Stripes { most: usize },
 }
 
-impl Founding {
+impl BootstrapConfig {
     /// Whether these nodes can make a cluster.
-    pub fn check(&self, nodes: &BTreeMap<NodeId, Profile>) -> Result<(), Unfit> {
+    pub fn check(&self, nodes: &BTreeMap<NodeId, NodeProfile>) -> Result<(), BootstrapError> {
         lanes_per_rack(nodes.values(), self.code)?;
         self.stripe_count(nodes.len()).map(drop)
     }
@@ -64,36 +64,36 @@ impl Founding {
     /// cluster's name and its placement follow from it.
     pub fn first_map(
         &self,
-        nodes: &BTreeMap<NodeId, Profile>,
+        nodes: &BTreeMap<NodeId, NodeProfile>,
         seed: u64,
-        version: Version,
-    ) -> Result<Map, Unfit> {
+        version: MapVersion,
+    ) -> Result<ClusterMap, BootstrapError> {
         self.check(nodes)?;
         let stripes = self.stripe_count(nodes.len())?;
         let pods = pods::assign_hosts_to_pods(nodes.values(), self.code, self.pod_hosts);
-        let member = |profile: &Profile| Member {
+        let member = |profile: &NodeProfile| Member {
             profile: profile.clone(),
             pod: pods[profile.host.as_str()],
-            state: Presence::Up,
+            state: MemberState::Up,
             draining: false,
         };
         let places = vec![None; self.code.width()];
         let vacant =
             Stripe { epoch: version, pod: PodId(0), places, incoming: None, halted: false };
-        let map = Map {
+        let map = ClusterMap {
             cluster: ClusterId(stable_hash((seed, version))),
-            history: History::starting_at(version),
+            history: VersionHistory::starting_at(version),
             code: self.code,
             seed: self.hash_key,
-            settings: Settings { repair_bytes_per_s: REPAIR_BYTES_PER_S, scrub_round: 0 },
+            settings: ClusterSettings { repair_bytes_per_s: REPAIR_BYTES_PER_S, scrub_round: 0 },
             members: nodes.iter().map(|(&node, profile)| (node, member(profile))).collect(),
             stripes: vec![vacant; stripes],
             slots: assign_slots(slots_per_stripe(stripes, self.code.k)),
         };
 
-        let reports = nodes.keys().map(|&node| (node, Report::NEWCOMER)).collect();
-        let input = Outlook { reports, ..Outlook::default() };
-        let mut builder = Draft::new(map, version);
+        let reports = nodes.keys().map(|&node| (node, MemberReport::NEWCOMER)).collect();
+        let input = PlanInput { reports, ..PlanInput::default() };
+        let mut builder = MapBuilder::new(map, version);
         migration::assign_stripes_to_pods(&mut builder.map);
         place_lanes(&mut builder, &input);
         rebalance(&mut builder, &input);
@@ -101,12 +101,12 @@ impl Founding {
         Ok(builder.map)
     }
 
-    fn stripe_count(&self, nodes: usize) -> Result<usize, Unfit> {
+    fn stripe_count(&self, nodes: usize) -> Result<usize, BootstrapError> {
         let most = SLOTS / usize::from(self.code.k);
         // A whole number of slots to a lane makes all lanes alike, so any can stand for another.
         let slots_per_lane = (SLOTS / (DATA_LANES_PER_NODE * nodes)).max(1);
         let stripes = self.stripes.map_or(most / slots_per_lane, usize::from);
-        (1..=most).contains(&stripes).then_some(stripes).ok_or(Unfit::Stripes { most })
+        (1..=most).contains(&stripes).then_some(stripes).ok_or(BootstrapError::Stripes { most })
     }
 }
 
@@ -122,15 +122,15 @@ fn slots_per_stripe(stripes: usize, k: u8) -> Vec<(LaneId, usize)> {
 fn assign_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
     let mut next = 0;
     let range = |(lane, slots)| {
-        let first = Slot(next);
+        let first = HashSlot(next);
         next += slots as u16;
-        SlotRange { first, last: Slot(next - 1), lane }
+        SlotRange { first, last: HashSlot(next - 1), lane }
     };
     shares.into_iter().map(range).collect()
 }
 
-fn place_lanes(builder: &mut Draft, input: &Outlook) {
-    let mut placement = Layout::of(&builder.map, input);
+fn place_lanes(builder: &mut MapBuilder, input: &PlanInput) {
+    let mut placement = Placement::of(&builder.map, input);
     for id in builder.stripe_ids() {
         // Parities first: they are fewer, so each one that strays from even counts for more.
         for place in (0..builder.map.code.width() as u8).rev() {
@@ -143,8 +143,8 @@ fn place_lanes(builder: &mut Draft, input: &Outlook) {
 }
 
 /// Makes at once the moves that the new cluster would otherwise begin its life with.
-fn rebalance(builder: &mut Draft, input: &Outlook) {
-    for _ in 0..POLISHING_ROUNDS {
+fn rebalance(builder: &mut MapBuilder, input: &PlanInput) {
+    for _ in 0..REBALANCE_ROUNDS {
         moves::start_moves(builder, input);
         let moving = builder.map.stripes_with_ids().filter_map(|(id, it)| Some((id, it.incoming?)));
         let moving: Vec<_> = moving.collect();
@@ -159,7 +159,7 @@ fn rebalance(builder: &mut Draft, input: &Outlook) {
 }
 
 /// Lays each node's slots side by side, which keeps `CLUSTER SLOTS` small.
-fn gather_slots(map: &mut Map) {
+fn gather_slots(map: &mut ClusterMap) {
     let mut shares: Vec<_> = map.slots.iter().map(|range| (range.lane, range.count())).collect();
     shares.sort_by_cached_key(|&(lane, _)| {
         let node = map.owner(lane).node;

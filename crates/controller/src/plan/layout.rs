@@ -3,29 +3,29 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 
-use cluster::{Code, LaneId, Map, NodeId, PodId, Stripe, StripeId};
+use cluster::{ClusterMap, ErasureCode, LaneId, NodeId, PodId, Stripe, StripeId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::Outlook;
-use super::domains::{Rack, lanes_per_rack};
+use super::PlanInput;
+use super::domains::{RackId, lanes_per_rack};
 
 /// Data and parity are evened out apart: one costs requests, and the other deltas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Kind {
+pub(super) enum LaneKind {
     Data,
     Parity,
 }
 
-/// One member, as a place to put lanes. Loads are in slots: see [`Layout::weight`].
+/// One member, as a place to put lanes. Loads are in slots: see [`Placement::weight`].
 #[derive(Clone, Debug)]
-pub(super) struct Site {
+pub(super) struct NodeLoad {
     pub node: NodeId,
     pub pod: PodId,
     host: usize,
     rack: usize,
     pub living: bool,
     pub draining: bool,
-    /// Its load of each [`Kind`] from its own pod's stripes, once the moves under way are over.
+    /// Its load of each [`LaneKind`] from its own pod's stripes, once the moves under way are over.
     loads: [u32; 2],
     /// Its load from other pods' stripes.
     foreign_load: u32,
@@ -36,7 +36,7 @@ pub(super) struct Site {
 
 /// The members of one pod that can take lanes.
 #[derive(Clone, Debug)]
-pub(super) struct Pod {
+pub(super) struct PodMembers {
     pub nodes: Vec<NodeId>,
     /// See [`lanes_per_rack`]. There is none if they cannot hold a stripe by themselves.
     pub lanes_per_rack: Option<usize>,
@@ -44,40 +44,40 @@ pub(super) struct Pod {
 
 /// How much each node holds. Whoever alters the draft keeps this in step, by [`Self::record_lane`].
 #[derive(Clone)]
-pub(crate) struct Layout {
-    code: Code,
+pub(crate) struct Placement {
+    code: ErasureCode,
     seed: u64,
-    nodes: FxHashMap<NodeId, Site>,
-    pub(super) pods: BTreeMap<PodId, Pod>,
+    nodes: FxHashMap<NodeId, NodeLoad>,
+    pub(super) pods: BTreeMap<PodId, PodMembers>,
     weights: Vec<u32>,
     /// The longest lane reported of each stripe. Lanes of a stripe are of about one length.
     lane_bytes: Vec<u64>,
 }
 
 /// The hosts and racks of a stripe's lanes, bar the one that is to be placed.
-struct Neighbours(Vec<(usize, usize)>);
+struct UsedDomains(Vec<(usize, usize)>);
 
-impl Neighbours {
-    fn on_host(&self, node_load: &Site) -> usize {
+impl UsedDomains {
+    fn on_host(&self, node_load: &NodeLoad) -> usize {
         self.0.iter().filter(|&&(host, _)| host == node_load.host).count()
     }
 
-    fn in_rack(&self, node_load: &Site) -> usize {
+    fn in_rack(&self, node_load: &NodeLoad) -> usize {
         self.0.iter().filter(|&&(_, rack)| rack == node_load.rack).count()
     }
 
-    fn allow(&self, node_load: &Site, lanes_per_rack: usize) -> bool {
+    fn allow(&self, node_load: &NodeLoad, lanes_per_rack: usize) -> bool {
         self.on_host(node_load) == 0 && self.in_rack(node_load) < lanes_per_rack
     }
 }
 
-impl Site {
-    pub fn load(&self, kind: Kind) -> u32 {
+impl NodeLoad {
+    pub fn load(&self, kind: LaneKind) -> u32 {
         self.loads[kind as usize]
     }
 
     /// Of two sites in a pod, the one where this is less is given the next lane of this kind.
-    pub fn relative_load(&self, kind: Kind) -> (u32, usize, u32) {
+    pub fn relative_load(&self, kind: LaneKind) -> (u32, usize, u32) {
         (self.load(kind), self.moves, self.total())
     }
 
@@ -86,8 +86,8 @@ impl Site {
     }
 }
 
-impl Layout {
-    pub fn of(map: &Map, input: &Outlook) -> Self {
+impl Placement {
+    pub fn of(map: &ClusterMap, input: &PlanInput) -> Self {
         let mut placement = Self {
             code: map.code,
             seed: map.cluster.0,
@@ -111,7 +111,7 @@ impl Layout {
         self
     }
 
-    pub(super) fn node_load(&self, node: NodeId) -> &Site {
+    pub(super) fn node_load(&self, node: NodeId) -> &NodeLoad {
         &self.nodes[&node]
     }
 
@@ -121,8 +121,8 @@ impl Layout {
         self.weights[usize::from(stripe.0)]
     }
 
-    pub(super) fn kind(&self, place: u8) -> Kind {
-        if place < self.code.k { Kind::Data } else { Kind::Parity }
+    pub(super) fn kind(&self, place: u8) -> LaneKind {
+        if place < self.code.k { LaneKind::Data } else { LaneKind::Parity }
     }
 
     /// Notes that `node` is to hold `lane`.
@@ -147,10 +147,10 @@ impl Layout {
     pub(super) fn replacement(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
         let neighbours = self.used_domains(lane, stripe, true);
         let (most, wanted) = (usize::from(self.code.m), self.lanes_per_rack(stripe));
-        let fits = |node_load: &&Site| {
+        let fits = |node_load: &&NodeLoad| {
             self.can_take(node_load, lane, stripe) && neighbours.allow(node_load, most)
         };
-        let rank = |node_load: &&Site| {
+        let rank = |node_load: &&NodeLoad| {
             (
                 node_load.draining,
                 !neighbours.allow(node_load, wanted),
@@ -170,13 +170,14 @@ impl Layout {
             .nodes
             .values()
             .filter(|node_load| node_load.living && self.has_room(node_load, lane));
-        let rank =
-            |node_load: &&Site| (neighbours.on_host(node_load), self.rank(node_load, lane, stripe));
+        let rank = |node_load: &&NodeLoad| {
+            (neighbours.on_host(node_load), self.rank(node_load, lane, stripe))
+        };
         able.min_by_key(rank).map(|node_load| node_load.node)
     }
 
     /// The best node for `lane` among those where it would be well placed.
-    pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&Site> {
+    pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&NodeLoad> {
         let neighbours = self.used_domains(lane, stripe, true);
         let wanted = self.lanes_per_rack(stripe);
         self.pod_nodes(stripe.pod)
@@ -191,10 +192,10 @@ impl Layout {
     /// The first of these sites of its pod where `lane` would be well placed.
     pub(super) fn first_fit<'a>(
         &self,
-        mut node_loads: impl Iterator<Item = &'a Site>,
+        mut node_loads: impl Iterator<Item = &'a NodeLoad>,
         lane: LaneId,
         stripe: &Stripe,
-    ) -> Option<&'a Site> {
+    ) -> Option<&'a NodeLoad> {
         let (neighbours, wanted) =
             (self.used_domains(lane, stripe, true), self.lanes_per_rack(stripe));
         node_loads.find(|node_load| {
@@ -214,7 +215,7 @@ impl Layout {
         self.used_domains(lane, stripe, false).allow(self.node_load(node), usize::from(self.code.m))
     }
 
-    pub(super) fn pod_nodes(&self, pod: PodId) -> impl Iterator<Item = &Site> {
+    pub(super) fn pod_nodes(&self, pod: PodId) -> impl Iterator<Item = &NodeLoad> {
         self.pods.get(&pod).into_iter().flat_map(|pod| &pod.nodes).map(|&node| self.node_load(node))
     }
 
@@ -223,21 +224,21 @@ impl Layout {
         wanted.unwrap_or(usize::from(self.code.m))
     }
 
-    fn used_domains(&self, lane: LaneId, stripe: &Stripe, with_stand_ins: bool) -> Neighbours {
+    fn used_domains(&self, lane: LaneId, stripe: &Stripe, with_stand_ins: bool) -> UsedDomains {
         let others = stripe.placed().filter(|&(place, _)| place != lane.place);
         let counted = others.filter(|(_, holder)| with_stand_ins || !holder.stand_in);
         let node_loads = counted.map(|(_, holder)| self.node_load(holder.node));
-        Neighbours(node_loads.map(|node_load| (node_load.host, node_load.rack)).collect())
+        UsedDomains(node_loads.map(|node_load| (node_load.host, node_load.rack)).collect())
     }
 
-    fn can_take(&self, node_load: &Site, lane: LaneId, stripe: &Stripe) -> bool {
+    fn can_take(&self, node_load: &NodeLoad, lane: LaneId, stripe: &Stripe) -> bool {
         let holder = stripe.places[usize::from(lane.place)];
         node_load.living
             && self.has_room(node_load, lane)
             && holder.is_none_or(|it| it.node != node_load.node)
     }
 
-    fn has_room(&self, node_load: &Site, lane: LaneId) -> bool {
+    fn has_room(&self, node_load: &NodeLoad, lane: LaneId) -> bool {
         node_load.room_bytes >= self.bytes(lane)
     }
 
@@ -247,7 +248,7 @@ impl Layout {
 
     /// Lightest first. Ties fall as if by lot, which spreads a node's stripe-mates over its pod.
     /// Loads count in whole lanes, or a slot more or less would settle every tie the same way.
-    fn rank(&self, node_load: &Site, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
+    fn rank(&self, node_load: &NodeLoad, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
         let is_guest = node_load.pod != stripe.pod;
         let load = if is_guest { node_load.total() } else { node_load.load(self.kind(lane.place)) };
         let weight = self.weight(lane.stripe);
@@ -255,11 +256,11 @@ impl Layout {
         (is_guest, load, node_load.moves, total, self.tiebreak(node_load, lane))
     }
 
-    fn tiebreak(&self, node_load: &Site, lane: LaneId) -> (u64, NodeId) {
+    fn tiebreak(&self, node_load: &NodeLoad, lane: LaneId) -> (u64, NodeId) {
         (stable_hash((self.seed, lane, node_load.node)), node_load.node)
     }
 
-    fn node_load_mut(&mut self, node: NodeId) -> &mut Site {
+    fn node_load_mut(&mut self, node: NodeId) -> &mut NodeLoad {
         self.nodes.get_mut(&node).expect("every holder is a member")
     }
 
@@ -284,7 +285,7 @@ impl Layout {
     }
 
     /// Learns the lanes' lengths, and sets aside what nodes have been given but do not yet show.
-    fn reserve_room(&mut self, map: &Map, input: &Outlook) {
+    fn reserve_room(&mut self, map: &ClusterMap, input: &PlanInput) {
         let mut shown = FxHashMap::default();
         for (&node, report) in &input.reports {
             for &(lane, bytes) in report.stats.iter().flat_map(|stats| &stats.lane_bytes) {
@@ -316,7 +317,7 @@ pub(crate) fn stable_hash(of: impl Hash) -> u64 {
     FxBuildHasher.hash_one(rough ^ (rough >> 29))
 }
 
-fn node_loads(map: &Map, input: &Outlook) -> FxHashMap<NodeId, Site> {
+fn node_loads(map: &ClusterMap, input: &PlanInput) -> FxHashMap<NodeId, NodeLoad> {
     fn number<T: Ord>(names: &mut BTreeMap<T, usize>, name: T) -> usize {
         let next = names.len();
         *names.entry(name).or_insert(next)
@@ -324,11 +325,11 @@ fn node_loads(map: &Map, input: &Outlook) -> FxHashMap<NodeId, Site> {
     let (mut hosts, mut racks) = (BTreeMap::new(), BTreeMap::new());
     let node_loads = map.members.iter().map(|(&node, member)| {
         let room = input.reports.get(&node).and_then(|report| report.stats?.memory.room);
-        let node_load = Site {
+        let node_load = NodeLoad {
             node,
             pod: member.pod,
             host: number(&mut hosts, &member.profile.host),
-            rack: number(&mut racks, Rack::of(&member.profile)),
+            rack: number(&mut racks, RackId::of(&member.profile)),
             living: input.is_living(node),
             draining: member.draining,
             loads: [0; 2],
@@ -341,7 +342,7 @@ fn node_loads(map: &Map, input: &Outlook) -> FxHashMap<NodeId, Site> {
     node_loads.collect()
 }
 
-fn pod_members(map: &Map) -> BTreeMap<PodId, Pod> {
+fn pod_members(map: &ClusterMap) -> BTreeMap<PodId, PodMembers> {
     let mut pods: BTreeMap<PodId, Vec<NodeId>> = BTreeMap::new();
     for (&node, member) in &map.members {
         if member.accepts_lanes() {
@@ -350,13 +351,13 @@ fn pod_members(map: &Map) -> BTreeMap<PodId, Pod> {
     }
     let describe = |nodes: Vec<NodeId>| {
         let profiles = nodes.iter().map(|node| &map.members[node].profile);
-        Pod { lanes_per_rack: lanes_per_rack(profiles, map.code).ok(), nodes }
+        PodMembers { lanes_per_rack: lanes_per_rack(profiles, map.code).ok(), nodes }
     };
     pods.into_iter().map(|(id, nodes)| (id, describe(nodes))).collect()
 }
 
-/// See [`Layout::weight`].
-pub(super) fn stripe_weights(map: &Map) -> Vec<u32> {
+/// See [`Placement::weight`].
+pub(super) fn stripe_weights(map: &ClusterMap) -> Vec<u32> {
     let mut slots = vec![0; map.stripes.len()];
     for range in &map.slots {
         slots[usize::from(range.lane.stripe.0)] += range.count() as u32;

@@ -2,22 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{Holder, LaneId, NodeId, Presence, SlotRange, Stripe, StripeId};
-use probes::Rare;
+use cluster::{Holder, LaneId, MemberState, NodeId, SlotRange, Stripe, StripeId};
+use probes::RarePath;
 
 use super::repair::successor;
-use super::{Draft, Layout, Outlook};
+use super::{MapBuilder, Placement, PlanInput};
 
 /// Reopens every lost lane, empty, and returns the slots of those. It returns nothing, and leaves
 /// the draft unfit for use, if there is no node to put them on.
-pub(crate) fn accept_loss(builder: &mut Draft, input: &Outlook) -> Option<Vec<SlotRange>> {
+pub(crate) fn accept_loss(builder: &mut MapBuilder, input: &PlanInput) -> Option<Vec<SlotRange>> {
     mark_dead(input.unwitnessed.iter().copied(), builder, input);
     let reporting = input.reports.values().filter(|report| report.heard);
     let stats = reporting.filter_map(|report| report.stats);
     let undecodable: BTreeSet<LaneId> =
         stats.flat_map(|it| &it.undecodable_lanes).copied().collect();
 
-    let mut placement = Layout::of(&builder.map, input).without_data();
+    let mut placement = Placement::of(&builder.map, input).without_data();
     let (mut lost, mut mourned) = (BTreeSet::new(), BTreeSet::new());
     for id in builder.stripe_ids() {
         let stripe = builder.map.stripe(id).clone();
@@ -45,10 +45,10 @@ fn reopen(
     id: StripeId,
     was: &Stripe,
     emptied: &[u8],
-    builder: &mut Draft,
-    placement: &mut Layout,
+    builder: &mut MapBuilder,
+    placement: &mut Placement,
 ) -> Option<()> {
-    probes::reach(Rare::LossAccepted);
+    probes::reach(RarePath::LossAccepted);
     let code = builder.map.code;
     let renewed = || emptied.iter().copied().chain(code.k..code.width() as u8);
     for place in renewed() {
@@ -68,9 +68,9 @@ fn reopen(
 }
 
 /// The operator's word is as good as proof, so no other stripe need wait for these nodes.
-fn mark_dead(nodes: impl IntoIterator<Item = NodeId>, builder: &mut Draft, input: &Outlook) {
+fn mark_dead(nodes: impl IntoIterator<Item = NodeId>, builder: &mut MapBuilder, input: &PlanInput) {
     let is_heard = |node: &NodeId| input.reports.get(node).is_some_and(|report| report.heard);
     for node in nodes.into_iter().filter(|node| !is_heard(node)) {
-        builder.map.members.entry(node).and_modify(|member| member.state = Presence::Dead);
+        builder.map.members.entry(node).and_modify(|member| member.state = MemberState::Dead);
     }
 }

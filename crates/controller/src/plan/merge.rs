@@ -4,30 +4,30 @@
 //! nodes that took the first can never take the second. But stripes know nothing of each other, so
 //! one map can be the future of both, if each stripe can take a step that is lawful on both.
 
-use cluster::{Holder, Map, Settings, Stripe, Version};
+use cluster::{ClusterMap, ClusterSettings, Holder, MapVersion, Stripe};
 use probes::Rule;
 
 /// Two timelines, and the version that is to follow both.
-pub(crate) struct Merge<'a> {
+pub(crate) struct TimelineMerge<'a> {
     /// Followed where nothing hangs on the choice.
-    pub ours: &'a Map,
-    pub theirs: &'a Map,
-    pub version: Version,
+    pub ours: &'a ClusterMap,
+    pub theirs: &'a ClusterMap,
+    pub version: MapVersion,
 }
 
-impl Merge<'_> {
+impl TimelineMerge<'_> {
     /// The map that descends from both, if there is one.
-    pub fn map(&self) -> Option<Map> {
+    pub fn map(&self) -> Option<ClusterMap> {
         let Self { ours, theirs, version, .. } = *self;
         if ours.cluster != theirs.cluster || !ours.has_shape_of(theirs) {
             return None;
         }
         let pairs = ours.stripes.iter().zip(&theirs.stripes);
-        let mut merged = Map {
+        let mut merged = ClusterMap {
             history: ours.history.union(&theirs.history).continued(&[], version).ok()?,
             stripes: pairs.map(|(our, their)| self.stripe(our, their)).collect::<Option<_>>()?,
             // A node passes over any round of scrubbing that is not above the last that it did.
-            settings: Settings {
+            settings: ClusterSettings {
                 scrub_round: ours.settings.scrub_round.max(theirs.settings.scrub_round),
                 ..ours.settings
             },

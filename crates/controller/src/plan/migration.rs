@@ -2,40 +2,40 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{Map, PodId, Presence, Stripe, StripeId};
+use cluster::{ClusterMap, MemberState, PodId, Stripe, StripeId};
 
 use super::layout::stripe_weights;
 use super::pods::{holds_stripes, staying_members};
-use super::{Draft, Outlook, moves};
+use super::{MapBuilder, PlanInput, moves};
 
 /// Stripes migrate when a pod's nodes are this far from the cluster's mean. It is just more than
 /// the loss of one host in 24 brings about, which a new host will soon undo.
-const TOLERANCE: f64 = 0.05;
+const POD_IMBALANCE_TOLERANCE: f64 = 0.05;
 /// How far from even a node may be in all. Where one lane is much of that, pods are given less.
-const UNEVENNESS: f64 = 0.1;
+const MAX_NODE_IMBALANCE: f64 = 0.1;
 
 /// What the stripes of one pod weigh, and how many nodes bear that.
 #[derive(Clone, Copy, Default)]
-struct Burden {
+struct PodLoad {
     weight: u32,
     nodes: usize,
 }
 
-impl Burden {
+impl PodLoad {
     fn per_node(self, extra: f64) -> f64 {
         (f64::from(self.weight) + extra) / self.nodes as f64
     }
 }
 
 /// The pod that one more stripe of this weight would burden least.
-fn lightest(loads: &BTreeMap<PodId, Burden>, weight: u32) -> Option<PodId> {
-    let with = |load: &Burden| load.per_node(f64::from(weight) / 2.0);
+fn lightest(loads: &BTreeMap<PodId, PodLoad>, weight: u32) -> Option<PodId> {
+    let with = |load: &PodLoad| load.per_node(f64::from(weight) / 2.0);
     loads.iter().min_by(|a, b| with(a.1).total_cmp(&with(b.1))).map(|(&pod, _)| pod)
 }
 
 /// Shares the stripes of a new cluster among its pods.
-pub(super) fn assign_stripes_to_pods(map: &mut Map) {
-    let mut loads: BTreeMap<PodId, Burden> = BTreeMap::new();
+pub(super) fn assign_stripes_to_pods(map: &mut ClusterMap) {
+    let mut loads: BTreeMap<PodId, PodLoad> = BTreeMap::new();
     for member in map.members.values() {
         loads.entry(member.pod).or_default().nodes += 1;
     }
@@ -46,8 +46,8 @@ pub(super) fn assign_stripes_to_pods(map: &mut Map) {
 }
 
 /// Gives the stripes of pods that are no more, and then some of heavy pods, to light ones.
-pub(crate) fn migrate(builder: &mut Draft, input: &Outlook) {
-    let mut migration = Migration::new(&builder.map);
+pub(crate) fn migrate(builder: &mut MapBuilder, input: &PlanInput) {
+    let mut migration = StripeMigration::new(&builder.map);
     for id in builder.stripe_ids() {
         let stripe = builder.map.stripe(id);
         if !migration.loads.contains_key(&stripe.pod)
@@ -63,17 +63,17 @@ pub(crate) fn migrate(builder: &mut Draft, input: &Outlook) {
     }
 }
 
-struct Migration {
+struct StripeMigration {
     /// Of the pods that take part.
-    loads: BTreeMap<PodId, Burden>,
+    loads: BTreeMap<PodId, PodLoad>,
     weights: Vec<u32>,
 }
 
-impl Migration {
-    fn new(map: &Map) -> Self {
+impl StripeMigration {
+    fn new(map: &ClusterMap) -> Self {
         let pods = staying_members(map).into_iter().filter(|(_, it)| holds_stripes(it, map.code));
         let mut loads: BTreeMap<_, _> =
-            pods.map(|(pod, it)| (pod, Burden { weight: 0, nodes: it.len() })).collect();
+            pods.map(|(pod, it)| (pod, PodLoad { weight: 0, nodes: it.len() })).collect();
         let weights = stripe_weights(map);
         for (stripe, weight) in map.stripes.iter().zip(&weights) {
             loads.entry(stripe.pod).and_modify(|load| load.weight += weight);
@@ -85,7 +85,7 @@ impl Migration {
         self.weights[usize::from(id.0)]
     }
 
-    fn migrate(&mut self, id: StripeId, to: PodId, builder: &mut Draft) {
+    fn migrate(&mut self, id: StripeId, to: PodId, builder: &mut MapBuilder) {
         let (from, weight) =
             (std::mem::replace(&mut builder.stripe_mut(id).pod, to), self.weight(id));
         self.loads.entry(from).and_modify(|load| load.weight -= weight);
@@ -94,8 +94,8 @@ impl Migration {
 
     /// A pod that is rebuilding or congested has better things to do, and one with a silent node
     /// does not yet know its size.
-    fn leave_out_unsettled(&mut self, map: &Map, input: &Outlook) {
-        let silent = map.members.values().filter(|it| it.state == Presence::Silent);
+    fn leave_out_unsettled(&mut self, map: &ClusterMap, input: &PlanInput) {
+        let silent = map.members.values().filter(|it| it.state == MemberState::Silent);
         let rebuilding = map.stripes.iter().filter(|it| it.placed().any(|(_, it)| !it.whole));
         let busy = rebuilding.map(|it| it.pod).chain(input.congested.iter().copied());
         for pod in silent.map(|it| it.pod).chain(busy) {
@@ -104,7 +104,7 @@ impl Migration {
     }
 
     /// The heaviest pod and the lightest, if either is too far from the mean.
-    fn extremes(&self, map: &Map) -> Option<(PodId, PodId)> {
+    fn extremes(&self, map: &ClusterMap) -> Option<(PodId, PodId)> {
         let levels = || self.loads.iter().map(|(&pod, load)| (pod, load.per_node(0.0)));
         let (from, high) = levels().max_by(|a, b| a.1.total_cmp(&b.1))?;
         let (to, low) = levels().min_by(|a, b| a.1.total_cmp(&b.1))?;
@@ -114,13 +114,13 @@ impl Migration {
 
         let scarcer_lanes = map.stripes.len() * usize::from(map.code.m.min(map.code.k));
         let one_lane = map.members.len() as f64 / scarcer_lanes as f64;
-        let tolerance = TOLERANCE.min(UNEVENNESS - one_lane);
+        let tolerance = POD_IMBALANCE_TOLERANCE.min(MAX_NODE_IMBALANCE - one_lane);
         ((high - mean).max(mean - low) > mean * tolerance).then_some((from, to))
     }
 
     /// The stripe that is cheapest to send next, and where to. Each that is sent lowers the sum of
     /// the squares of the nodes' loads, so they cannot go round in a circle.
-    fn next(&self, map: &Map, input: &Outlook) -> Option<(StripeId, PodId)> {
+    fn next(&self, map: &ClusterMap, input: &PlanInput) -> Option<(StripeId, PodId)> {
         let (from, to) = self.extremes(map)?;
         let helps = |id| {
             let half = f64::from(self.weight(id)) / 2.0;

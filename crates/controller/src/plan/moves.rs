@@ -3,27 +3,28 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use cluster::{Holder, Incoming, LaneId, NodeId, PodId, Stripe};
+use cluster::{Holder, LaneId, NodeId, PlannedMove, PodId, Stripe};
 
-use super::layout::{Kind, Site};
-use super::{Draft, Layout, Outlook};
+use super::layout::{LaneKind, NodeLoad};
+use super::{MapBuilder, Placement, PlanInput};
 
 /// The most moves that a node takes part in at once. Each costs a copy of a lane.
-const MOVES_PER_NODE: usize = 4;
+const MAX_MOVES_PER_NODE: usize = 4;
 /// The most that one change starts, so that planning it holds up no failover.
-const MOVES_PER_CHANGE: usize = 512;
+const MAX_MOVES_PER_CHANGE: usize = 512;
 /// A node this near to its pod's mean is left alone.
-const TOLERANCE: f64 = 0.03;
+const NODE_IMBALANCE_TOLERANCE: f64 = 0.03;
 
 /// Whether a move may start in the stripe.
-pub(super) fn can_start_moves(stripe: &Stripe, input: &Outlook) -> bool {
+pub(super) fn can_start_moves(stripe: &Stripe, input: &PlanInput) -> bool {
     let is_sound = |holder: Holder| holder.whole && input.is_living(holder.node);
     !stripe.halted && stripe.incoming.is_none() && stripe.placed().all(|(_, it)| is_sound(it))
 }
 
 /// Starts as many moves as are called for and allowed.
-pub(crate) fn start_moves(builder: &mut Draft, input: &Outlook) {
-    let mut planner = Mover { placement: Layout::of(&builder.map, input), builder, started: 0 };
+pub(crate) fn start_moves(builder: &mut MapBuilder, input: &PlanInput) {
+    let mut planner =
+        MovePlanner { placement: Placement::of(&builder.map, input), builder, started: 0 };
     let mut movable: BTreeMap<NodeId, Vec<LaneId>> = BTreeMap::new();
     let mut troubled = input.congested.clone();
     for id in planner.builder.stripe_ids() {
@@ -43,16 +44,16 @@ pub(crate) fn start_moves(builder: &mut Draft, input: &Outlook) {
     // Evenness can wait until a pod has its protection back, and a calm network.
     let pods = planner.placement.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
-        planner.rebalance(pod, Reach::AcrossMean, &movable);
+        planner.rebalance(pod, RebalanceScope::AcrossMean, &movable);
         if planner.placement.pod_nodes(pod).all(|node_load| node_load.moves == 0) {
-            planner.rebalance(pod, Reach::Anywhere, &movable);
+            planner.rebalance(pod, RebalanceScope::Anywhere, &movable);
         }
     }
 }
 
 /// Finds a lane of a draining node that has nowhere to go, if there is one.
-pub(crate) fn check_drains(builder: &Draft, input: &Outlook) -> Result<(), LaneId> {
-    let mut placement = Layout::of(&builder.map, input);
+pub(crate) fn check_drains(builder: &MapBuilder, input: &PlanInput) -> Result<(), LaneId> {
+    let mut placement = Placement::of(&builder.map, input);
     for (id, stripe) in builder.map.stripes_with_ids() {
         let mut drained = stripe.clone();
         for (place, holder) in stripe.placed() {
@@ -71,11 +72,11 @@ pub(crate) fn check_drains(builder: &Draft, input: &Outlook) -> Result<(), LaneI
 
 /// Each node's lanes that have yet to be considered. One that has nowhere to go is not considered
 /// again before the next change, or a wide pod would be searched once for every move.
-type Untried = BTreeMap<NodeId, std::vec::IntoIter<LaneId>>;
+type MoveCandidates = BTreeMap<NodeId, std::vec::IntoIter<LaneId>>;
 
 /// Between which nodes lanes are moved for evenness.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Reach {
+enum RebalanceScope {
     /// From above their pod's mean to below it.
     AcrossMean,
     /// From any to a lighter one. This is for when no other move is left, or a light node would
@@ -83,19 +84,19 @@ enum Reach {
     Anywhere,
 }
 
-struct Move {
+struct LaneMove {
     lane: LaneId,
     from: NodeId,
     to: NodeId,
 }
 
-struct Mover<'a> {
-    builder: &'a mut Draft,
-    placement: Layout,
+struct MovePlanner<'a> {
+    builder: &'a mut MapBuilder,
+    placement: Placement,
     started: usize,
 }
 
-impl Mover<'_> {
+impl MovePlanner<'_> {
     /// Moves a lane that is where it should not be.
     fn move_misplaced(&mut self, from: NodeId, lane: LaneId) {
         let (stripe, node_load) =
@@ -112,12 +113,17 @@ impl Mover<'_> {
             None
         };
         if let Some(to) = to.filter(|to| is_free(to) && (is_stand_in || !to.draining)) {
-            self.start(Move { lane, from, to: to.node });
+            self.start(LaneMove { lane, from, to: to.node });
         }
     }
 
-    fn rebalance(&mut self, pod: PodId, reach: Reach, movable: &BTreeMap<NodeId, Vec<LaneId>>) {
-        for kind in [Kind::Data, Kind::Parity] {
+    fn rebalance(
+        &mut self,
+        pod: PodId,
+        reach: RebalanceScope,
+        movable: &BTreeMap<NodeId, Vec<LaneId>>,
+    ) {
+        for kind in [LaneKind::Data, LaneKind::Parity] {
             let mut untried = self.lanes_of(pod, kind, movable);
             while self.may_start()
                 && let Some(next) = self.rebalancing_move(pod, kind, reach, &mut untried)
@@ -127,8 +133,13 @@ impl Mover<'_> {
         }
     }
 
-    fn lanes_of(&self, pod: PodId, kind: Kind, movable: &BTreeMap<NodeId, Vec<LaneId>>) -> Untried {
-        let lanes = |node_load: &Site| {
+    fn lanes_of(
+        &self,
+        pod: PodId,
+        kind: LaneKind,
+        movable: &BTreeMap<NodeId, Vec<LaneId>>,
+    ) -> MoveCandidates {
+        let lanes = |node_load: &NodeLoad| {
             let mut lanes = movable.get(&node_load.node)?.clone();
             lanes.retain(|lane| self.placement.kind(lane.place) == kind);
             Some((node_load.node, lanes.into_iter()))
@@ -143,25 +154,25 @@ impl Mover<'_> {
     fn rebalancing_move(
         &self,
         pod: PodId,
-        kind: Kind,
-        reach: Reach,
-        untried: &mut Untried,
-    ) -> Option<Move> {
+        kind: LaneKind,
+        reach: RebalanceScope,
+        untried: &mut MoveCandidates,
+    ) -> Option<LaneMove> {
         let mut node_loads: Vec<_> = self.placement.pod_nodes(pod).collect();
         node_loads.sort_by_key(|node_load| node_load.relative_load(kind));
-        let load = |node_load: &Site| f64::from(node_load.load(kind));
+        let load = |node_load: &NodeLoad| f64::from(node_load.load(kind));
         let mean = node_loads.iter().map(|node_load| load(node_load)).sum::<f64>()
             / node_loads.len() as f64;
-        let is_worth = |from: &Site, to: &Site, lane: LaneId| {
+        let is_worth = |from: &NodeLoad, to: &NodeLoad, lane: LaneId| {
             let weight = self.placement.weight(lane.stripe);
             (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
-                && (load(from) - mean).max(mean - load(to)) > mean * TOLERANCE
+                && (load(from) - mean).max(mean - load(to)) > mean * NODE_IMBALANCE_TOLERANCE
         };
-        let is_anywhere = reach == Reach::Anywhere;
+        let is_anywhere = reach == RebalanceScope::Anywhere;
         let may_take =
-            |node_load: &Site| is_free(node_load) && (is_anywhere || load(node_load) < mean);
+            |node_load: &NodeLoad| is_free(node_load) && (is_anywhere || load(node_load) < mean);
         let may_give =
-            |node_load: &&Site| is_free(node_load) && (is_anywhere || load(node_load) > mean);
+            |node_load: &&NodeLoad| is_free(node_load) && (is_anywhere || load(node_load) > mean);
         node_loads.iter().find(|node_load| may_take(node_load))?;
         let mut givers: Vec<_> = node_loads.iter().copied().filter(may_give).collect();
         givers.sort_by_key(|node_load| Reverse((node_load.load(kind), node_load.total())));
@@ -175,24 +186,24 @@ impl Mover<'_> {
                 let best = is_open.then(|| self.placement.first_fit(lighter, lane, stripe))??;
                 let is_due = may_take(best) && is_worth(from, best, lane);
                 let to = is_due.then(|| self.placement.destination(lane, stripe))??;
-                Some(Move { lane, from: from.node, to: to.node })
+                Some(LaneMove { lane, from: from.node, to: to.node })
             })
         })
     }
 
     fn may_start(&self) -> bool {
-        self.started < MOVES_PER_CHANGE
+        self.started < MAX_MOVES_PER_CHANGE
     }
 
-    fn start(&mut self, Move { lane, from, to }: Move) {
+    fn start(&mut self, LaneMove { lane, from, to }: LaneMove) {
         self.started += 1;
-        let incoming = Incoming { place: lane.place, holder: self.builder.new_holder(to) };
+        let incoming = PlannedMove { place: lane.place, holder: self.builder.new_holder(to) };
         let stripe = self.builder.stripe_mut(lane.stripe);
         stripe.incoming = Some(incoming);
         self.placement.record_move(from, to, lane, stripe);
     }
 }
 
-fn is_free(node_load: &Site) -> bool {
-    node_load.moves < MOVES_PER_NODE
+fn is_free(node_load: &NodeLoad) -> bool {
+    node_load.moves < MAX_MOVES_PER_NODE
 }

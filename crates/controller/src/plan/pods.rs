@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{Code, Map, Member, PodId, Presence, Profile};
-use probes::Rare;
+use cluster::{ClusterMap, ErasureCode, Member, MemberState, NodeProfile, PodId};
+use probes::RarePath;
 
-use super::domains::{Rack, lanes_per_rack};
+use super::domains::{RackId, lanes_per_rack};
 
 /// The pod of each host of a new cluster. Dealing them out rack by rack makes each pod span racks.
 pub(super) fn assign_hosts_to_pods<'a>(
-    nodes: impl Iterator<Item = &'a Profile> + Clone,
-    code: Code,
+    nodes: impl Iterator<Item = &'a NodeProfile> + Clone,
+    code: ErasureCode,
     pod_hosts: usize,
 ) -> BTreeMap<&'a str, PodId> {
-    let racks: BTreeMap<_, _> = nodes.clone().map(|it| (it.host.as_str(), Rack::of(it))).collect();
+    let racks: BTreeMap<_, _> =
+        nodes.clone().map(|it| (it.host.as_str(), RackId::of(it))).collect();
     let hosts: BTreeSet<_> = racks.into_iter().map(|(host, rack)| (rack, host)).collect();
     let deal = |pods: u16| -> BTreeMap<_, _> {
         hosts.iter().map(|&(_, host)| host).zip((0..pods).map(PodId).cycle()).collect()
@@ -29,7 +30,7 @@ pub(super) fn assign_hosts_to_pods<'a>(
 }
 
 /// The pod for a node that joins: that of its host, or else the one with the least of its rack.
-pub(super) fn pod_for(map: &Map, profile: &Profile) -> PodId {
+pub(super) fn pod_for(map: &ClusterMap, profile: &NodeProfile) -> PodId {
     if let Some(mate) = map.members.values().find(|it| it.profile.host == profile.host) {
         return mate.pod;
     }
@@ -42,7 +43,7 @@ pub(super) fn pod_for(map: &Map, profile: &Profile) -> PodId {
 }
 
 /// Splits a pod that has outgrown `pod_hosts`, or merges one that can no longer hold a stripe.
-pub(crate) fn regroup(map: &mut Map, pod_hosts: usize) {
+pub(crate) fn regroup(map: &mut ClusterMap, pod_hosts: usize) {
     if let Some((hosts, pod)) = find_merge(map).or_else(|| split(map, pod_hosts)) {
         let moved = map.members.values_mut().filter(|it| hosts.contains(&it.profile.host));
         moved.for_each(|member| member.pod = pod);
@@ -50,9 +51,9 @@ pub(crate) fn regroup(map: &mut Map, pod_hosts: usize) {
 }
 
 /// The members of each pod that are not on their way out.
-pub(super) fn staying_members(map: &Map) -> BTreeMap<PodId, Vec<&Member>> {
+pub(super) fn staying_members(map: &ClusterMap) -> BTreeMap<PodId, Vec<&Member>> {
     let mut pods: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for member in map.members.values().filter(|it| it.state != Presence::Dead && !it.draining) {
+    for member in map.members.values().filter(|it| it.state != MemberState::Dead && !it.draining) {
         pods.entry(member.pod).or_default().push(member);
     }
     pods
@@ -62,32 +63,32 @@ fn hosts_of<'a>(members: &[&'a Member]) -> BTreeSet<&'a str> {
     members.iter().map(|member| member.profile.host.as_str()).collect()
 }
 
-pub(super) fn holds_stripes(members: &[&Member], code: Code) -> bool {
+pub(super) fn holds_stripes(members: &[&Member], code: ErasureCode) -> bool {
     lanes_per_rack(members.iter().map(|member| &member.profile), code).is_ok()
 }
 
-fn find_merge(map: &Map) -> Option<(BTreeSet<String>, PodId)> {
+fn find_merge(map: &ClusterMap) -> Option<(BTreeSet<String>, PodId)> {
     let pods = staying_members(map);
     let (&small, members) = pods.iter().find(|(_, it)| !holds_stripes(it, map.code))?;
     let others = pods.iter().filter(|&(&pod, _)| pod != small);
     let (&into, _) = others.min_by_key(|(_, members)| members.len())?;
-    probes::reach(Rare::PodsMerged);
+    probes::reach(RarePath::PodsMerged);
     Some((hosts_of(members).into_iter().map(str::to_owned).collect(), into))
 }
 
-fn split(map: &Map, pod_hosts: usize) -> Option<(BTreeSet<String>, PodId)> {
+fn split(map: &ClusterMap, pod_hosts: usize) -> Option<(BTreeSet<String>, PodId)> {
     let pods = staying_members(map);
     let is_wide =
         |members: &&Vec<&Member>| 2 * hosts_of(members).len() > pod_hosts.saturating_mul(3);
     let hosts = pods.values().filter(is_wide).find_map(|members| halve(members, map))?;
     let is_unused = |pod: &PodId| map.members.values().all(|member| member.pod != *pod);
-    probes::reach(Rare::PodSplit);
+    probes::reach(RarePath::PodSplit);
     Some((hosts, (0..=u16::MAX).map(PodId).find(is_unused)?))
 }
 
 /// Half of the hosts of each rack, if both halves can hold stripes. It takes those with the fewest
 /// lanes, since a host that has just joined can leave without any being moved.
-fn halve(members: &[&Member], map: &Map) -> Option<BTreeSet<String>> {
+fn halve(members: &[&Member], map: &ClusterMap) -> Option<BTreeSet<String>> {
     if members.len() < 2 * map.code.width() {
         return None;
     }
@@ -96,7 +97,7 @@ fn halve(members: &[&Member], map: &Map) -> Option<BTreeSet<String>> {
         *lanes.entry(&map.members[&node].profile.host).or_default() += held;
     }
     let mut racks: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-    for Profile { host, rack, .. } in members.iter().map(|member| &member.profile) {
+    for NodeProfile { host, rack, .. } in members.iter().map(|member| &member.profile) {
         racks.entry(rack).or_default().insert((lanes.get(host.as_str()), host));
     }
     let (mut leaving, mut seen) = (BTreeSet::new(), 0);

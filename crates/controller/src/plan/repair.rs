@@ -1,27 +1,27 @@
 //! Keeps each stripe protected: marks lanes whole, halts, evicts, and ends planned moves.
 
 use cluster::{Holder, LaneId, Stripe, StripeId};
-use probes::{Rare, Rule};
+use probes::{RarePath, Rule};
 
-use super::{Draft, Layout, Outlook, Standing, Timers};
+use super::{EvictionTimers, Liveness, MapBuilder, Placement, PlanInput};
 
 /// Does for every stripe what its holders' standing calls for.
-pub(crate) fn repair(builder: &mut Draft, input: &Outlook, timers: &mut Timers) {
-    let mut repair = Repair { placement: None, builder, input, timers };
+pub(crate) fn repair(builder: &mut MapBuilder, input: &PlanInput, timers: &mut EvictionTimers) {
+    let mut repair = RepairPlanner { placement: None, builder, input, timers };
     for id in repair.builder.stripe_ids() {
         repair.repair_stripe(id);
     }
 }
 
-struct Repair<'a> {
-    builder: &'a mut Draft,
-    input: &'a Outlook<'a>,
-    timers: &'a mut Timers,
+struct RepairPlanner<'a> {
+    builder: &'a mut MapBuilder,
+    input: &'a PlanInput<'a>,
+    timers: &'a mut EvictionTimers,
     /// Surveyed when it is first needed, which it seldom is.
-    placement: Option<Layout>,
+    placement: Option<Placement>,
 }
 
-impl Repair<'_> {
+impl RepairPlanner<'_> {
     fn repair_stripe(&mut self, id: StripeId) {
         let k = usize::from(self.builder.map.code.k);
         let spare = self.sound_lanes(id).checked_sub(k);
@@ -31,7 +31,7 @@ impl Repair<'_> {
             return self.halt_if_short(id);
         }
         if self.stripe(id).halted {
-            probes::reach(Rare::StripeResumed);
+            probes::reach(RarePath::StripeResumed);
             self.builder.stripe_mut(id).halted = false;
         }
         self.mark_whole(id);
@@ -63,7 +63,7 @@ impl Repair<'_> {
         let stripe = self.stripe(id);
         let present = stripe.placed().filter(|(_, it)| it.whole && !self.builder.is_away(it.node));
         if present.count() < usize::from(self.builder.map.code.k) && !stripe.halted {
-            probes::reach(Rare::StripeHalted);
+            probes::reach(RarePath::StripeHalted);
             let stripe = self.builder.stripe_mut(id);
             (stripe.halted, stripe.incoming) = (true, None);
         }
@@ -84,12 +84,12 @@ impl Repair<'_> {
         let Some(incoming) = self.stripe(id).incoming else { return };
         let (lane, holder) = (LaneId { stripe: id, place: incoming.place }, incoming.holder);
         if self.builder.is_away(holder.node) {
-            probes::reach(Rare::MoveCancelled);
+            probes::reach(RarePath::MoveCancelled);
             self.builder.stripe_mut(id).incoming = None;
         } else if self.reports_whole(lane, holder)
             && self.stripe(id).holders().all(|(_, it)| self.input.is_living(it.node))
         {
-            probes::reach(Rare::MoveFinished);
+            probes::reach(RarePath::MoveFinished);
             self.builder.assign(lane, Some(Holder { whole: true, ..holder }));
         }
     }
@@ -112,11 +112,11 @@ impl Repair<'_> {
 
     fn is_given_up(&mut self, lane: LaneId, holder: Holder) -> bool {
         match self.input.liveness(holder.node) {
-            Standing::Dead { .. } => true,
-            Standing::Absent { since, .. } if !self.input.evictions_suspended => {
+            Liveness::Dead { .. } => true,
+            Liveness::Absent { since, .. } if !self.input.evictions_suspended => {
                 self.timers.may_give_up(lane.stripe, holder.whole, since, self.input.now)
             }
-            Standing::Absent { .. } | Standing::Living | Standing::Unknown => false,
+            Liveness::Absent { .. } | Liveness::Living | Liveness::Unknown => false,
         }
     }
 
@@ -128,7 +128,7 @@ impl Repair<'_> {
             return;
         }
         if !holder.whole {
-            probes::reach(Rare::UnfinishedLaneReassigned);
+            probes::reach(RarePath::UnfinishedLaneReassigned);
         }
         self.builder.assign(lane, heir);
     }
@@ -136,7 +136,7 @@ impl Repair<'_> {
     fn fill(&mut self, lane: LaneId) {
         let (placement, builder) = self.placement();
         if let Some(heir) = successor(lane, placement, builder) {
-            probes::reach(Rare::VacancyFilled);
+            probes::reach(RarePath::VacancyFilled);
             self.builder.assign(lane, Some(heir));
         }
     }
@@ -151,23 +151,27 @@ impl Repair<'_> {
         }
     }
 
-    fn placement(&mut self) -> (&mut Layout, &Draft) {
+    fn placement(&mut self) -> (&mut Placement, &MapBuilder) {
         (
-            self.placement.get_or_insert_with(|| Layout::of(&self.builder.map, self.input)),
+            self.placement.get_or_insert_with(|| Placement::of(&self.builder.map, self.input)),
             self.builder,
         )
     }
 }
 
 /// The next holder of a lane, booked in the layout: a proper one, or else a data lane's stand-in.
-pub(super) fn successor(lane: LaneId, placement: &mut Layout, builder: &Draft) -> Option<Holder> {
+pub(super) fn successor(
+    lane: LaneId,
+    placement: &mut Placement,
+    builder: &MapBuilder,
+) -> Option<Holder> {
     let stripe = builder.map.stripe(lane.stripe);
     let successor = match placement.replacement(lane, stripe) {
         Some(node) => builder.new_holder(node),
         None if lane.place >= builder.map.code.k => return None,
         None => {
             let node = placement.stand_in(lane, stripe)?;
-            probes::reach(Rare::StandInChosen);
+            probes::reach(RarePath::StandInChosen);
             Holder { stand_in: true, ..builder.new_holder(node) }
         }
     };

@@ -2,39 +2,39 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, Map, StripeId};
+use cluster::{ClusterMap, MonoTime, StripeId};
 use probes::Rule;
 
 /// How long silence lasts before it costs a lane.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(500);
+pub(crate) const EVICTION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long it lasts before it costs a stripe its last slack.
-const LONG_PATIENCE: Duration = Duration::from_secs(10);
+const LAST_SLACK_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// That wait goes on through a spell this short in which the stripe cannot be decoded. On a busy
 /// machine some holder is late every few seconds, and the wait would never end.
-const LAPSE: Duration = Duration::from_secs(2);
+const MAX_UNDECODABLE_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct StripeTimers {
     /// Since when it has had k whole lanes on living nodes.
-    decodable_since: Option<Instant>,
+    decodable_since: Option<MonoTime>,
     /// Since when it has had more.
-    slack_since: Option<Instant>,
+    slack_since: Option<MonoTime>,
     /// Since when it has been decodable but for lapses.
-    steady_since: Option<Instant>,
+    steady_since: Option<MonoTime>,
     /// Since when it has not been decodable.
-    lapsed_since: Option<Instant>,
+    lapsed_since: Option<MonoTime>,
 }
 
 /// One controller's timers for every stripe.
 #[derive(Debug, Default)]
-pub(crate) struct Timers {
+pub(crate) struct EvictionTimers {
     stripes: Vec<StripeTimers>,
     /// The earliest moment at which something that had to wait falls due.
-    wake_at: Option<Instant>,
+    wake_at: Option<MonoTime>,
 }
 
-impl Timers {
-    pub fn new(map: &Map) -> Self {
+impl EvictionTimers {
+    pub fn new(map: &ClusterMap) -> Self {
         Self { stripes: vec![StripeTimers::default(); map.stripes.len()], wake_at: None }
     }
 
@@ -44,17 +44,18 @@ impl Timers {
     }
 
     /// When to plan again, if anything had to wait.
-    pub fn take_wake(&mut self) -> Option<Instant> {
+    pub fn take_wake(&mut self) -> Option<MonoTime> {
         self.wake_at.take()
     }
 
     /// Notes how many whole lanes beyond k the stripe has on living nodes.
-    pub(super) fn observe(&mut self, id: StripeId, spare: Option<usize>, now: Instant) {
+    pub(super) fn observe(&mut self, id: StripeId, spare: Option<usize>, now: MonoTime) {
         let timers = &mut self.stripes[usize::from(id.0)];
-        let since = |since: Option<Instant>, holds: bool| holds.then(|| since.unwrap_or(now));
+        let since = |since: Option<MonoTime>, holds: bool| holds.then(|| since.unwrap_or(now));
         timers.decodable_since = since(timers.decodable_since, spare.is_some());
         timers.slack_since = since(timers.slack_since, spare > Some(0));
-        let is_lapse_brief = timers.lapsed_since.is_none_or(|lapsed| now - lapsed < LAPSE);
+        let is_lapse_brief =
+            timers.lapsed_since.is_none_or(|lapsed| now - lapsed < MAX_UNDECODABLE_GAP);
         timers.steady_since =
             timers.steady_since.filter(|_| is_lapse_brief).or(timers.decodable_since);
         timers.lapsed_since = since(timers.lapsed_since, spare.is_none());
@@ -65,23 +66,23 @@ impl Timers {
         &mut self,
         id: StripeId,
         is_whole: bool,
-        since: Instant,
-        now: Instant,
+        since: MonoTime,
+        now: MonoTime,
     ) -> bool {
         let timers = self.stripes[usize::from(id.0)];
         let due = match (timers.slack_since, timers.decodable_since) {
             (_, None) => return !probes::follows_rule(Rule::EvictAtMostM),
-            (_, Some(decodable)) if !is_whole => decodable + PATIENCE,
-            (Some(slack), _) => slack + PATIENCE,
+            (_, Some(decodable)) if !is_whole => decodable + EVICTION_TIMEOUT,
+            (Some(slack), _) => slack + EVICTION_TIMEOUT,
             (None, Some(decodable)) => {
                 let steady = timers.steady_since.unwrap_or(decodable);
-                (steady.max(since) + LONG_PATIENCE).max(decodable + PATIENCE)
+                (steady.max(since) + LAST_SLACK_EVICTION_TIMEOUT).max(decodable + EVICTION_TIMEOUT)
             }
         };
         self.is_due(due, now)
     }
 
-    fn is_due(&mut self, due: Instant, now: Instant) -> bool {
+    fn is_due(&mut self, due: MonoTime, now: MonoTime) -> bool {
         if due > now {
             self.wake_at = Some(self.wake_at.map_or(due, |wake| wake.min(due)));
         }

@@ -2,19 +2,19 @@
 
 use stripewell_controller::*;
 
-use crate::rig::State::Killed;
+use crate::rig::ProcessState::Killed;
 use crate::rig::*;
 
 #[test]
 fn repair_stops_with_the_store_and_resumes_with_it() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     assert!((0..8).all(|node| cluster.is_in_step(node)));
     cluster.store_is_down = true;
     cluster.set([7], Killed);
     cluster.run(ms(3000));
     assert!((0..8).all(|node| !cluster.is_in_step(node)));
     assert!(
-        matches!(cluster.admin_request(Order::Scrub), Reply::Refused(why) if why.contains("store"))
+        matches!(cluster.admin_request(AdminRequest::Scrub), AdminReply::Refused(why) if why.contains("store"))
     );
 
     cluster.store_is_down = false;
@@ -24,7 +24,7 @@ fn repair_stops_with_the_store_and_resumes_with_it() {
 
 #[test]
 fn several_controllers_send_changes_and_seldom_race() {
-    let mut cluster = Rig::of(24);
+    let mut cluster = TestCluster::of(24);
     cluster.add_controller();
     cluster.add_controller();
     for node in 0..4 {
@@ -42,7 +42,7 @@ fn several_controllers_send_changes_and_seldom_race() {
 
 #[test]
 fn a_rebuild_takes_few_changes() {
-    let mut cluster = Rig::of(24);
+    let mut cluster = TestCluster::of(24);
     let (before, lanes) = (cluster.stored.len(), cluster.lanes(0));
     cluster.set([0], Killed);
     cluster.until("all is whole", |cluster| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cluster::*;
 use rustc_hash::FxBuildHasher;
 
-use crate::rig::State::{Killed, Paused};
+use crate::rig::ProcessState::{Killed, Paused};
 use crate::rig::*;
 
 const NODES: usize = 24;
@@ -16,14 +16,14 @@ const SPARED: usize = 4;
 
 /// Stalls a link every 20 ms: most for a moment, and every tenth for 6 s.
 #[derive(Default)]
-struct Jam {
+struct CongestedNetwork {
     stalls: u64,
     brief: VecDeque<[usize; 2]>,
     long: VecDeque<[usize; 2]>,
 }
 
-impl Jam {
-    fn step(&mut self, cluster: &mut Rig) {
+impl CongestedNetwork {
+    fn step(&mut self, cluster: &mut TestCluster) {
         self.stalls += 1;
         let lot = |end: u8| (FxBuildHasher.hash_one((self.stalls, end)) >> 8) as usize;
         let [a, b] = [0, 1].map(|end| SPARED + lot(end) % (NODES - SPARED));
@@ -38,7 +38,12 @@ impl Jam {
     }
 
     /// Goes on for `span`, or until the condition holds. Tells how long that was.
-    fn last(&mut self, cluster: &mut Rig, span: Duration, ends: impl Fn(&Rig) -> bool) -> Duration {
+    fn last(
+        &mut self,
+        cluster: &mut TestCluster,
+        span: Duration,
+        ends: impl Fn(&TestCluster) -> bool,
+    ) -> Duration {
         let start = cluster.now.instant;
         while cluster.now.instant - start < span && !ends(cluster) {
             self.step(cluster);
@@ -48,9 +53,9 @@ impl Jam {
 }
 
 /// A cluster that has been congested for a while, and its map from before that.
-fn congested() -> (Rig, Jam, Map) {
-    let (mut cluster, mut jam) = (Rig::of(NODES), Jam::default());
-    let before = Map::clone(&cluster.map());
+fn congested() -> (TestCluster, CongestedNetwork, ClusterMap) {
+    let (mut cluster, mut jam) = (TestCluster::of(NODES), CongestedNetwork::default());
+    let before = ClusterMap::clone(&cluster.map());
     jam.last(&mut cluster, ms(15_000), |_| false);
     (cluster, jam, before)
 }
@@ -61,7 +66,7 @@ fn congestion_costs_no_lane_and_halts_no_stripe() {
     for node in 0..SPARED {
         cluster.set([node], Paused);
         jam.last(&mut cluster, ms(5000), |_| false);
-        cluster.set([node], State::Running);
+        cluster.set([node], ProcessState::Running);
     }
     cluster.heal();
     cluster.settle();
@@ -84,7 +89,7 @@ fn under_congestion_a_node_whose_links_stay_broken_stands_out_and_is_evicted() {
     let (mut cluster, mut jam, _) = congested();
     (1..SPARED).for_each(|peer| cluster.cut(0, peer));
     assert!(jam.last(&mut cluster, ms(30_000), |cluster| cluster.lanes(0) == 0) < ms(20_000));
-    assert!((1..NODES).all(|node| cluster.member_state(node) == Some(Presence::Up)));
+    assert!((1..NODES).all(|node| cluster.member_state(node) == Some(MemberState::Up)));
 }
 
 #[test]
@@ -92,7 +97,7 @@ fn a_new_node_gets_its_share_only_once_the_network_is_calm() {
     let (mut cluster, mut jam, _) = congested();
     cluster.join();
     jam.last(&mut cluster, ms(10_000), |_| false);
-    assert_eq!((cluster.member_state(NODES), cluster.lanes(NODES)), (Some(Presence::Up), 0));
+    assert_eq!((cluster.member_state(NODES), cluster.lanes(NODES)), (Some(MemberState::Up), 0));
 
     cluster.heal();
     cluster.until("it has lanes", |cluster| cluster.lanes(NODES) > 0);

@@ -3,12 +3,12 @@
 use cluster::*;
 use status::*;
 
-use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 #[test]
 fn two_crashes_are_evicted_at_once() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.set([2, 5], Killed);
     assert!(
         cluster.until("both are evicted", |cluster| cluster.lanes(2) + cluster.lanes(5) == 0)
@@ -23,7 +23,7 @@ fn two_crashes_are_evicted_at_once() {
 #[test]
 fn any_two_crashes_leave_the_rest_even_though_no_lane_can_then_move() {
     for (a, b) in (0..8).flat_map(|a| (0..a).map(move |b| (a, b))) {
-        let mut cluster = Rig::of(8);
+        let mut cluster = TestCluster::of(8);
         cluster.set([a, b], Killed);
         cluster.settle();
         assert_within_a_tenth(&cluster.map());
@@ -32,7 +32,7 @@ fn any_two_crashes_leave_the_rest_even_though_no_lane_can_then_move() {
 
 #[test]
 fn a_new_process_at_an_address_proves_the_old_one_dead_and_takes_its_lanes() {
-    let mut cluster = Rig::of(6);
+    let mut cluster = TestCluster::of(6);
     cluster.set([0], Paused);
     cluster.restart(0);
     assert!(cluster.until("it is evicted", |cluster| cluster.lanes(0) == 0) < ms(400));
@@ -42,7 +42,7 @@ fn a_new_process_at_an_address_proves_the_old_one_dead_and_takes_its_lanes() {
 
 #[test]
 fn a_second_node_with_the_address_of_a_living_one_is_turned_away() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let before = cluster.map();
     cluster.restart(0);
     cluster.until("it is rejected", |cluster| cluster.nodes[8].rejection.is_some());
@@ -51,7 +51,7 @@ fn a_second_node_with_the_address_of_a_living_one_is_turned_away() {
 
 #[test]
 fn silence_evicts_after_about_half_a_second() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.set([3], Paused);
     let took = cluster.until("it is evicted", |cluster| cluster.lanes(3) == 0);
     assert!((ms(400)..ms(700)).contains(&took), "{took:?}");
@@ -64,7 +64,7 @@ fn silence_evicts_after_about_half_a_second() {
 
 #[test]
 fn a_short_pause_costs_nothing() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let before = cluster.map();
     cluster.set([3], Paused);
     cluster.run(ms(350));
@@ -75,7 +75,7 @@ fn a_short_pause_costs_nothing() {
 
 #[test]
 fn the_last_slack_goes_only_to_long_silence() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.hold_rebuilds(true);
     cluster.set([0, 1], Paused);
     cluster.run(ms(9000));
@@ -93,7 +93,7 @@ fn the_last_slack_goes_only_to_long_silence() {
 
 #[test]
 fn a_bystander_that_is_late_now_and_then_does_not_put_that_off_for_ever() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.set([0, 1], Paused);
     for _ in 0..4 {
         cluster.run(ms(3000));
@@ -106,7 +106,7 @@ fn a_bystander_that_is_late_now_and_then_does_not_put_that_off_for_ever() {
 
 #[test]
 fn a_silent_pod_that_comes_back_over_100_ms_loses_no_lane() {
-    let mut cluster = Rig::of(72);
+    let mut cluster = TestCluster::of(72);
     let before = cluster.map();
     let pod: Vec<usize> =
         (0..72).filter(|&n| before.members[&NodeId(n as u64)].pod.0 == 0).collect();
@@ -126,7 +126,7 @@ fn a_silent_pod_that_comes_back_over_100_ms_loses_no_lane() {
 
 #[test]
 fn a_pause_of_everything_costs_nothing() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let before = cluster.map();
     cluster.set(0..8, Paused);
     cluster.controllers[0].paused = true;
@@ -142,7 +142,7 @@ fn a_pause_of_everything_costs_nothing() {
 
 #[test]
 fn a_node_that_only_the_controller_cannot_hear_is_kept() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let before = cluster.map();
     cluster.controllers[0].deaf_to.insert(4);
     cluster.run(ms(40_000));
@@ -152,7 +152,7 @@ fn a_node_that_only_the_controller_cannot_hear_is_kept() {
 
 #[test]
 fn the_node_common_to_most_stalls_is_blamed_and_gets_no_lanes_until_its_links_heal() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     (1..4).for_each(|peer| cluster.cut(0, peer));
     assert!(cluster.until("it is evicted", |cluster| cluster.lanes(0) == 0) < ms(1000));
     cluster.settle();
@@ -160,7 +160,7 @@ fn the_node_common_to_most_stalls_is_blamed_and_gets_no_lanes_until_its_links_he
     let repaired = cluster.map();
     cluster.run(ms(40_000));
     assert_eq!(cluster.map(), repaired);
-    assert!((1..8).all(|node| cluster.member_state(node) == Some(Presence::Up)));
+    assert!((1..8).all(|node| cluster.member_state(node) == Some(MemberState::Up)));
 
     cluster.heal();
     cluster.until("it has lanes again", |cluster| cluster.lanes(0) > 0);
@@ -168,12 +168,12 @@ fn the_node_common_to_most_stalls_is_blamed_and_gets_no_lanes_until_its_links_he
 
 #[test]
 fn one_bad_link_costs_one_end_whichever_controller_looks() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.add_controller();
     cluster.cut(2, 6);
     cluster.run(ms(20_000));
     let was_evicted = |node| {
-        cluster.stored.iter().any(|(_, map)| map.members[&NodeId(node)].state != Presence::Up)
+        cluster.stored.iter().any(|(_, map)| map.members[&NodeId(node)].state != MemberState::Up)
     };
     assert_eq!((0..8).filter(|&node| was_evicted(node)).count(), 1);
     assert_eq!(cluster.status().health, Health::Protected);
@@ -181,8 +181,8 @@ fn one_bad_link_costs_one_end_whichever_controller_looks() {
 
 #[test]
 fn a_node_that_keeps_failing_waits_longer_each_time() {
-    let mut cluster = Rig::of(8);
-    let relapse = |cluster: &mut Rig| {
+    let mut cluster = TestCluster::of(8);
+    let relapse = |cluster: &mut TestCluster| {
         cluster.set([3], Paused);
         cluster.until("it is evicted", |cluster| cluster.lanes(3) == 0);
         cluster.set([3], Running);
@@ -194,7 +194,7 @@ fn a_node_that_keeps_failing_waits_longer_each_time() {
 
 #[test]
 fn when_many_nodes_run_late_none_is_evicted_for_being_later_still() {
-    let mut cluster = Rig::of(12);
+    let mut cluster = TestCluster::of(12);
     let before = cluster.map();
     for (node, pause) in (0..12).zip([400, 400, 800, 1200, 1500, 1500].into_iter().cycle()) {
         cluster.set([node], Paused);
@@ -207,7 +207,7 @@ fn when_many_nodes_run_late_none_is_evicted_for_being_later_still() {
 
 #[test]
 fn a_controller_that_hears_a_minority_evicts_none_for_silence() {
-    let mut cluster = Rig::of(24);
+    let mut cluster = TestCluster::of(24);
     cluster.set(0..13, Paused);
     cluster.run(ms(30_000));
     assert_eq!(
@@ -219,7 +219,7 @@ fn a_controller_that_hears_a_minority_evicts_none_for_silence() {
 
 #[test]
 fn controllers_on_two_sides_of_a_partition_do_not_fight() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.add_controller();
     cluster.run(ms(1000));
     cluster.controllers[0].deaf_to.extend(0..2);
@@ -232,7 +232,7 @@ fn controllers_on_two_sides_of_a_partition_do_not_fight() {
 
 #[test]
 fn an_unfinished_parity_restarts_when_a_data_lane_changes_owner() {
-    let mut cluster = Rig::of(9);
+    let mut cluster = TestCluster::of(9);
     cluster.hold_rebuilds(true);
     cluster.set([0], Killed);
     cluster.run(ms(1000));
@@ -256,7 +256,7 @@ fn an_unfinished_parity_restarts_when_a_data_lane_changes_owner() {
 
 #[test]
 fn a_host_and_then_a_rack_are_lost_and_the_rest_stay_even() {
-    let mut cluster = Rig::formed(FOUR_TWO, (0..96).map(|n| profile(n, 2, Some(8))));
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..96).map(|n| profile(n, 2, Some(8))));
     cluster.set([0, 1], Killed);
     cluster.settle();
     assert_even(&cluster.map());
@@ -271,21 +271,21 @@ fn a_host_and_then_a_rack_are_lost_and_the_rest_stay_even() {
 
 #[test]
 fn two_crashes_among_a_thousand_nodes_touch_only_their_own_stripes() {
-    let mut cluster = Rig::formed(FOUR_TWO, (0..1000).map(|n| profile(n, 1, Some(20))));
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..1000).map(|n| profile(n, 1, Some(20))));
     let (before, lanes) = (cluster.map(), cluster.lanes(17) + cluster.lanes(400));
     cluster.set([17, 400], Killed);
     assert!(
         cluster.until("both are evicted", |cluster| cluster.lanes(17) + cluster.lanes(400) == 0)
             <= ms(20)
     );
-    assert!(Change::diff(&before, &cluster.map()).stripes.len() <= lanes);
+    assert!(MapChange::diff(&before, &cluster.map()).stripes.len() <= lanes);
     cluster.settle();
     assert_even(&cluster.map());
 }
 
 #[test]
 fn a_spell_of_stalls_on_every_link_costs_nothing() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let before = cluster.map();
     (0..8).for_each(|a| (0..a).for_each(|b| cluster.cut(a, b)));
     cluster.run(ms(2500));
@@ -296,15 +296,15 @@ fn a_spell_of_stalls_on_every_link_costs_nothing() {
 
 #[test]
 fn a_process_that_spoke_from_its_address_earlier_is_no_proof_of_a_members_death() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let before = cluster.lanes(0);
     cluster.restart(0);
-    cluster.run(BEAT + ms(10));
+    cluster.run(HEARTBEAT_INTERVAL + ms(10));
     cluster.set([8], Paused);
-    cluster.run(BEAT + ms(10));
+    cluster.run(HEARTBEAT_INTERVAL + ms(10));
     cluster.controllers[0].deaf_to.insert(0);
     cluster.run(ms(50));
     cluster.controllers[0].deaf_to.clear();
     cluster.run(ms(1000));
-    assert_eq!((cluster.member_state(0), cluster.lanes(0)), (Some(Presence::Up), before));
+    assert_eq!((cluster.member_state(0), cluster.lanes(0)), (Some(MemberState::Up), before));
 }

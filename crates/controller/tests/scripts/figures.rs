@@ -3,10 +3,10 @@
 
 use cluster::*;
 
-use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
-const SIX_TWO: Code = Code { k: 6, m: 2 };
+const SIX_TWO: ErasureCode = ErasureCode { k: 6, m: 2 };
 const RACKS: usize = 12;
 
 #[test]
@@ -15,9 +15,9 @@ fn longest_turns() {
     for (nodes, per_host) in [(240, 1), (240, 20), (1000, 1), (1000, 20)] {
         let at = |n| profile(n, per_host, Some(RACKS));
         let in_rack = |rack| (0..nodes).filter(move |n| n / per_host % RACKS == rack);
-        let mut cluster = Rig::formed(SIX_TWO, (0..nodes).map(at));
+        let mut cluster = TestCluster::formed(SIX_TWO, (0..nodes).map(at));
         print!("{nodes} nodes, {per_host} a host: formed {:.0?}", cluster.longest_turn);
-        let mut time = |what: &str, event: &dyn Fn(&mut Rig)| {
+        let mut time = |what: &str, event: &dyn Fn(&mut TestCluster)| {
             (cluster.longest_turn, cluster.stored) =
                 (ms(0), cluster.stored.split_off(cluster.stored.len() - 1));
             event(&mut cluster);
@@ -57,17 +57,17 @@ fn unevenness_on_the_way_to_eightfold() {
         (SIX_TWO, 12, Some(6)),
         (SIX_TWO, 24, Some(12)),
     ] {
-        let mut cluster = Rig::formed(code, (0..founders).map(|n| profile(n, 1, racks)));
+        let mut cluster = TestCluster::formed(code, (0..founders).map(|n| profile(n, 1, racks)));
         let mut seen = Vec::new();
         for n in founders..8 * founders {
             cluster.start(profile(n, 1, racks));
             cluster.settle();
-            seen.push(Unevenness::of(&cluster.map()));
+            seen.push(Imbalance::of(&cluster.map()));
         }
         for n in 0..founders / 2 {
             cluster.set([n], Killed);
             cluster.settle();
-            seen.push(Unevenness::of(&cluster.map()));
+            seen.push(Imbalance::of(&cluster.map()));
         }
         report(&format!("{code} from {founders} nodes, in {racks:?} racks"), &seen);
     }
@@ -81,20 +81,21 @@ fn unevenness_with_no_host_to_spare() {
             let nodes = code.width() + 2;
             let pairs = (0..nodes).flat_map(|a| (0..a).map(move |b| (a, b)));
             let lose = |(a, b)| {
-                let mut cluster = Rig::formed(code, (0..nodes).map(|n| profile(n, 1, None)));
+                let mut cluster =
+                    TestCluster::formed(code, (0..nodes).map(|n| profile(n, 1, None)));
                 cluster.set([a], Killed);
                 cluster.run(gap);
                 cluster.set([b], Killed);
                 cluster.settle();
-                Unevenness::of(&cluster.map())
+                Imbalance::of(&cluster.map())
             };
             report(&format!("{code}, any two lost {how}"), &pairs.map(lose).collect::<Vec<_>>());
         }
     }
 }
 
-fn report(what: &str, seen: &[Unevenness]) {
-    let worst = |of: fn(&Unevenness) -> f64| {
+fn report(what: &str, seen: &[Imbalance]) {
+    let worst = |of: fn(&Imbalance) -> f64| {
         let over = seen.iter().filter(|it| of(it) > 0.1).count();
         let worst = 100.0 * seen.iter().map(of).fold(0.0, f64::max);
         format!("{worst:.1}% ({over} of {} over 10%)", seen.len())

@@ -6,30 +6,35 @@ use cluster::*;
 use status::*;
 use stripewell_controller::*;
 
-use crate::rig::State::Killed;
+use crate::rig::ProcessState::Killed;
 use crate::rig::*;
 
-fn drain(node: usize) -> Order {
-    Order::Drain { address: format!("n{node}:7000") }
+fn drain(node: usize) -> AdminRequest {
+    AdminRequest::Drain { address: format!("n{node}:7000") }
 }
 
-fn moves(cluster: &Rig) -> usize {
+fn moves(cluster: &TestCluster) -> usize {
     let stripes = cluster.stored.iter().flat_map(|(_, map)| map.stripes_with_ids());
     let moves = stripes.filter_map(|(id, stripe)| Some((id, stripe.incoming?.holder.incarnation)));
     moves.collect::<BTreeSet<_>>().len()
 }
 
-fn pods(cluster: &Rig) -> usize {
+fn pods(cluster: &TestCluster) -> usize {
     cluster.map().stripes.iter().map(|stripe| stripe.pod).collect::<BTreeSet<_>>().len()
 }
 
-fn assert_always_protected(cluster: &Rig) {
-    assert!(cluster.stored.iter().all(|(_, map)| Status::of_map(map).health == Health::Protected));
+fn assert_always_protected(cluster: &TestCluster) {
+    assert!(
+        cluster
+            .stored
+            .iter()
+            .all(|(_, map)| ClusterStatus::of_map(map).health == Health::Protected)
+    );
 }
 
 #[test]
 fn a_new_node_takes_its_share_and_nothing_else_moves() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.join();
     cluster.settle();
     assert_even(&cluster.map());
@@ -43,7 +48,7 @@ fn a_new_node_takes_its_share_and_nothing_else_moves() {
 
 #[test]
 fn a_cluster_grows_eightfold_a_node_at_a_time() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     for _ in 8..64 {
         cluster.join();
         cluster.settle();
@@ -58,7 +63,7 @@ fn a_cluster_grows_eightfold_a_node_at_a_time() {
 
 #[test]
 fn a_cluster_in_racks_grows_eightfold_at_once() {
-    let mut cluster = Rig::formed(FOUR_TWO, (0..24).map(|n| profile(n, 1, Some(8))));
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..24).map(|n| profile(n, 1, Some(8))));
     (24..192).for_each(|n| cluster.start(profile(n, 1, Some(8))));
     cluster.settle();
     println!("{} moves for {} lanes", moves(&cluster), holders_where(&cluster.map(), |_| true));
@@ -70,8 +75,9 @@ fn a_cluster_in_racks_grows_eightfold_at_once() {
 
 #[test]
 fn a_node_joins_the_pod_of_its_host() {
-    let mut cluster = Rig::of(48);
-    (48..52).for_each(|n| cluster.start(Profile { host: "h7".to_owned(), ..profile(n, 1, None) }));
+    let mut cluster = TestCluster::of(48);
+    (48..52)
+        .for_each(|n| cluster.start(NodeProfile { host: "h7".to_owned(), ..profile(n, 1, None) }));
     cluster.settle();
     let map = cluster.map();
     let pods: BTreeMap<_, _> = map.members.values().map(|it| (&it.profile.host, it.pod)).collect();
@@ -80,17 +86,17 @@ fn a_node_joins_the_pod_of_its_host() {
 
 #[test]
 fn a_drain_empties_a_node_and_protection_never_drops() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let lanes = cluster.lanes(2);
-    assert_eq!(cluster.admin_request(drain(2)), Reply::Draining { node: NodeId(2), lanes });
+    assert_eq!(cluster.admin_request(drain(2)), AdminReply::Draining { node: NodeId(2), lanes });
     cluster.settle();
     assert_eq!(cluster.lanes(2), 0);
     assert_even(&cluster.map());
     assert_always_protected(&cluster);
 
     assert_eq!(
-        cluster.admin_request(Order::CancelDrain { address: "n2:7000".to_owned() }),
-        Reply::Done
+        cluster.admin_request(AdminRequest::CancelDrain { address: "n2:7000".to_owned() }),
+        AdminReply::Done
     );
     cluster.settle();
     assert_even(&cluster.map());
@@ -98,14 +104,14 @@ fn a_drain_empties_a_node_and_protection_never_drops() {
 
 #[test]
 fn a_drain_that_would_cost_protection_is_refused() {
-    let mut cluster = Rig::of(7);
+    let mut cluster = TestCluster::of(7);
     cluster.hold_rebuilds(true);
-    assert!(matches!(cluster.admin_request(drain(0)), Reply::Draining { .. }));
+    assert!(matches!(cluster.admin_request(drain(0)), AdminReply::Draining { .. }));
     assert!(
-        matches!(cluster.admin_request(drain(1)), Reply::Refused(why) if why.contains("cost protection"))
+        matches!(cluster.admin_request(drain(1)), AdminReply::Refused(why) if why.contains("cost protection"))
     );
     assert!(
-        matches!(cluster.admin_request(drain(9)), Reply::Refused(why) if why.contains("no node"))
+        matches!(cluster.admin_request(drain(9)), AdminReply::Refused(why) if why.contains("no node"))
     );
     assert!(!cluster.map().members[&NodeId(1)].draining);
 }
@@ -113,7 +119,7 @@ fn a_drain_that_would_cost_protection_is_refused() {
 #[test]
 fn a_move_ends_when_its_stripe_loses_any_node() {
     for victim in [0, 8] {
-        let mut cluster = Rig::of(8);
+        let mut cluster = TestCluster::of(8);
         cluster.hold_rebuilds(true);
         cluster.join();
         cluster.until("moves have begun", |cluster| cluster.lanes(8) > 0);
@@ -133,7 +139,8 @@ fn a_move_ends_when_its_stripe_loses_any_node() {
 
 #[test]
 fn a_pod_that_is_too_small_borrows_and_then_merges() {
-    let mut cluster = Rig::new(Founding { pod_hosts: 6, ..bootstrap_config(FOUR_TWO, 18) });
+    let mut cluster =
+        TestCluster::new(BootstrapConfig { pod_hosts: 6, ..bootstrap_config(FOUR_TWO, 18) });
     (0..18).for_each(|_| cluster.join());
     cluster.settle();
     assert_eq!(pods(&cluster), 3);
@@ -148,15 +155,15 @@ fn a_pod_that_is_too_small_borrows_and_then_merges() {
 
 #[test]
 fn a_drained_node_is_used_again_rather_than_leave_stripes_unprotected() {
-    let mut cluster = Rig::of(7);
+    let mut cluster = TestCluster::of(7);
     cluster.admin_request(drain(0));
     cluster.settle();
-    cluster.set([0], State::Paused);
+    cluster.set([0], ProcessState::Paused);
     cluster.run(ms(1000));
     cluster.set([1], Killed);
     cluster
         .until("it has stand-ins", |cluster| holders_where(&cluster.map(), |it| it.stand_in) > 0);
 
-    cluster.set([0], State::Running);
+    cluster.set([0], ProcessState::Running);
     cluster.settle();
 }

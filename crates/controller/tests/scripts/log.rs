@@ -7,13 +7,15 @@ use proptest::prelude::*;
 use status::*;
 use stripewell_controller::*;
 
-use crate::rig::State::Killed;
+use crate::rig::ProcessState::Killed;
 use crate::rig::*;
 
 /// The versions of a small map, through a crash and a join.
-fn versions() -> Vec<Arc<Map>> {
-    let mut cluster =
-        Rig::new(Founding { stripes: Some(2), ..bootstrap_config(Code { k: 2, m: 1 }, 3) });
+fn versions() -> Vec<Arc<ClusterMap>> {
+    let mut cluster = TestCluster::new(BootstrapConfig {
+        stripes: Some(2),
+        ..bootstrap_config(ErasureCode { k: 2, m: 1 }, 3)
+    });
     (0..3).for_each(|_| cluster.join());
     cluster.settle();
     cluster.set([0], Killed);
@@ -23,9 +25,9 @@ fn versions() -> Vec<Arc<Map>> {
     cluster.stored.into_iter().map(|(_, map)| map).collect()
 }
 
-fn log_of(maps: &[Arc<Map>]) -> MapLog {
+fn log_of(maps: &[Arc<ClusterMap>]) -> MapLog {
     let mut log = MapLog::default();
-    maps.iter().for_each(|map| assert_eq!(log.apply(Update::Snapshot(map.clone())), Ok(true)));
+    maps.iter().for_each(|map| assert_eq!(log.apply(MapUpdate::Snapshot(map.clone())), Ok(true)));
     log
 }
 
@@ -36,7 +38,7 @@ fn changes_bring_any_earlier_version_up_to_date() {
     for map in &maps[..maps.len() - 1] {
         let mut behind = log_of(std::slice::from_ref(map));
         let update = ahead.update_from(Some(map.version())).unwrap();
-        assert!(matches!(update, Update::Changes(_)));
+        assert!(matches!(update, MapUpdate::Changes(_)));
         assert_eq!(behind.apply(update.clone()), Ok(true));
         assert_eq!(behind.apply(update), Ok(false));
         assert_eq!(behind.map(), ahead.map());
@@ -48,13 +50,13 @@ fn a_map_never_goes_back_or_aside() {
     let maps = versions();
     let mut log = log_of(&maps);
     let mut fork = (*maps[0]).clone();
-    let to = Version(fork.version().0 + 1000);
-    fork.apply(&Change { to, ..Change::diff(&fork, &fork) }).unwrap();
-    let foreign = Map { cluster: ClusterId(1), ..fork.clone() };
+    let to = MapVersion(fork.version().0 + 1000);
+    fork.apply(&MapChange { to, ..MapChange::diff(&fork, &fork) }).unwrap();
+    let foreign = ClusterMap { cluster: ClusterId(1), ..fork.clone() };
 
-    assert_eq!(log.apply(Update::Snapshot(maps[0].clone())), Ok(false));
-    assert_eq!(log.apply(Update::Snapshot(fork.into())), Err(Rejection::Unrelated));
-    assert_eq!(log.apply(Update::Snapshot(foreign.into())), Err(Rejection::OtherCluster));
+    assert_eq!(log.apply(MapUpdate::Snapshot(maps[0].clone())), Ok(false));
+    assert_eq!(log.apply(MapUpdate::Snapshot(fork.into())), Err(UpdateError::Unrelated));
+    assert_eq!(log.apply(MapUpdate::Snapshot(foreign.into())), Err(UpdateError::OtherCluster));
     assert_eq!((log.map(), log.update_from(Some(to))), (maps.last(), None));
 }
 
@@ -64,10 +66,10 @@ fn one_who_is_far_behind_gets_the_whole_map() {
     let mut log = log_of(&maps);
     for _ in 0..200 {
         let map = log.map().unwrap();
-        let change = Change { to: Version(map.version().0 + 1), ..Change::diff(map, map) };
-        assert_eq!(log.apply(Update::Changes(vec![change.into()])), Ok(true));
+        let change = MapChange { to: MapVersion(map.version().0 + 1), ..MapChange::diff(map, map) };
+        assert_eq!(log.apply(MapUpdate::Changes(vec![change.into()])), Ok(true));
     }
-    assert!(matches!(log.update_from(Some(maps[0].version())), Some(Update::Snapshot(_))));
+    assert!(matches!(log.update_from(Some(maps[0].version())), Some(MapUpdate::Snapshot(_))));
 }
 
 #[test]
@@ -76,8 +78,8 @@ fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
     let damage = prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 1..4);
     let config = ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(20_000) };
     proptest!(config, |(step in 1..maps.len(), whole: bool, damage in damage)| {
-        let change = Change::diff(&maps[step - 1], &maps[step]);
-        let update = if whole { Update::Snapshot(maps[step].clone()) } else { Update::Changes(vec![change.into()]) };
+        let change = MapChange::diff(&maps[step - 1], &maps[step]);
+        let update = if whole { MapUpdate::Snapshot(maps[step].clone()) } else { MapUpdate::Changes(vec![change.into()]) };
         let mut bytes = Vec::new();
         wire::encode(&update, &mut bytes);
         damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes[4..]) = byte);
@@ -86,7 +88,7 @@ fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
         if let Ok(Some((update, _))) = wire::decode(&bytes) && log.apply(update) == Ok(true) {
             let map = log.map().unwrap();
             prop_assert_eq!(map.validate(), Ok(()));
-            prop_assert_eq!(Status::of_map(map).stripes.len(), 2);
+            prop_assert_eq!(ClusterStatus::of_map(map).stripes.len(), 2);
         } else {
             prop_assert_eq!(log.map(), Some(&maps[step - 1]));
         }
@@ -95,6 +97,10 @@ fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
 
 #[test]
 fn a_code_reads_as_it_is_written() {
-    assert_eq!("10+3".parse::<Code>().map(|code| code.to_string()), Ok("10+3".to_owned()));
-    assert!(["4", "1+1", "11+2", "4+0", "4+4", "a+b"].iter().all(|it| it.parse::<Code>().is_err()));
+    assert_eq!("10+3".parse::<ErasureCode>().map(|code| code.to_string()), Ok("10+3".to_owned()));
+    assert!(
+        ["4", "1+1", "11+2", "4+0", "4+4", "a+b"]
+            .iter()
+            .all(|it| it.parse::<ErasureCode>().is_err())
+    );
 }

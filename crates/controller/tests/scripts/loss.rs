@@ -4,16 +4,16 @@ use cluster::*;
 use status::*;
 use stripewell_controller::*;
 
-use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
-fn halted(cluster: &Rig) -> usize {
+fn halted(cluster: &TestCluster) -> usize {
     cluster.map().stripes.iter().filter(|stripe| stripe.halted).count()
 }
 
 #[test]
 fn with_no_spare_node_data_gets_a_stand_in_until_one_joins() {
-    let mut cluster = Rig::of(6);
+    let mut cluster = TestCluster::of(6);
     cluster.set([0], Killed);
     cluster.run(ms(1000));
     let is_short =
@@ -27,7 +27,7 @@ fn with_no_spare_node_data_gets_a_stand_in_until_one_joins() {
 
 #[test]
 fn a_lane_is_never_given_to_a_node_without_room() {
-    let mut cluster = Rig::of(7);
+    let mut cluster = TestCluster::of(7);
     let (held, map) = (cluster.lanes(1), cluster.map());
     for node in &mut cluster.nodes {
         let own = map.stripes_with_ids().flat_map(|(stripe, it)| {
@@ -50,7 +50,7 @@ fn a_lane_is_never_given_to_a_node_without_room() {
 
 #[test]
 fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
-    let mut cluster = Rig::of(6);
+    let mut cluster = TestCluster::of(6);
     let before = cluster.map();
     cluster.set(0..3, Paused);
     cluster.run(ms(60_000));
@@ -71,14 +71,14 @@ fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
 
 #[test]
 fn a_dead_owner_is_replaced_only_once_its_stripe_has_resumed() {
-    let mut cluster = Rig::of(6);
+    let mut cluster = TestCluster::of(6);
     cluster.set(0..3, Paused);
     cluster.until("all is halted", |cluster| halted(cluster) > 0);
     cluster.set([0], Killed);
     cluster.run(ms(1000));
     assert_eq!(cluster.lanes(0), cluster.map().stripes.len());
 
-    let owned = |cluster: &Rig| {
+    let owned = |cluster: &TestCluster| {
         cluster.map().slots.iter().filter(|it| cluster.map().owner(it.lane).node.0 == 0).count()
     };
     let before = owned(&cluster);
@@ -89,15 +89,15 @@ fn a_dead_owner_is_replaced_only_once_its_stripe_has_resumed() {
 
 #[test]
 fn only_an_order_reopens_what_three_crashes_took() {
-    let mut cluster = Rig::of(9);
+    let mut cluster = TestCluster::of(9);
     cluster.set(0..3, Killed);
     cluster.run(ms(30_000));
     let (status, before) = (cluster.status(), cluster.map());
     assert_eq!(status.health, Health::Unavailable);
 
     assert_eq!(
-        cluster.admin_request(Order::AcceptLoss),
-        Reply::LossAccepted(status.lost_slots.clone())
+        cluster.admin_request(AdminRequest::AcceptLoss),
+        AdminReply::LossAccepted(status.lost_slots.clone())
     );
     let after = cluster.map();
     for range in &before.slots {
@@ -108,12 +108,15 @@ fn only_an_order_reopens_what_three_crashes_took() {
         assert!(is.placed().all(|(place, holder)| holder.whole == (place < 4)));
     }
     cluster.settle();
-    assert_eq!(cluster.admin_request(Order::AcceptLoss), Reply::LossAccepted(Vec::new()));
+    assert_eq!(
+        cluster.admin_request(AdminRequest::AcceptLoss),
+        AdminReply::LossAccepted(Vec::new())
+    );
 }
 
 #[test]
 fn a_new_controller_finds_proof_of_the_crashes_that_it_missed() {
-    let mut cluster = Rig::of(12);
+    let mut cluster = TestCluster::of(12);
     cluster.set(0..6, Killed);
     cluster.restart_controllers();
     cluster.until("stripes are halted", |cluster| halted(cluster) > 0);
@@ -122,7 +125,7 @@ fn a_new_controller_finds_proof_of_the_crashes_that_it_missed() {
 
 #[test]
 fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.set(0..8, Killed);
     cluster.restart_controllers();
     (0..8).for_each(|node| cluster.restart(node));
@@ -130,7 +133,7 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
     assert_eq!(cluster.status().health, Health::Unavailable);
     assert_eq!(cluster.status().lost_slots, cluster.map().slots);
 
-    cluster.admin_request(Order::AcceptLoss);
+    cluster.admin_request(AdminRequest::AcceptLoss);
     cluster.settle();
     assert_eq!(cluster.map().members.len(), 8);
     assert_even(&cluster.map());
@@ -138,23 +141,26 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
 
 #[test]
 fn a_cluster_that_vanished_can_be_given_up_only_when_other_nodes_stand_ready() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let before = cluster.map();
     cluster.set(0..8, Paused);
     cluster.restart_controllers();
     cluster.run(ms(3000));
-    assert!(matches!(cluster.admin_request(Order::AcceptLoss), Reply::Refused(_)));
+    assert!(matches!(cluster.admin_request(AdminRequest::AcceptLoss), AdminReply::Refused(_)));
     (0..8).for_each(|_| cluster.join());
     cluster.run(ms(3000));
     assert_eq!((cluster.map(), cluster.status().health), (before.clone(), Health::Unavailable));
 
-    assert_eq!(cluster.admin_request(Order::AcceptLoss), Reply::LossAccepted(before.slots.clone()));
+    assert_eq!(
+        cluster.admin_request(AdminRequest::AcceptLoss),
+        AdminReply::LossAccepted(before.slots.clone())
+    );
     cluster.settle();
 }
 
 #[test]
 fn accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for() {
-    let mut cluster = Rig::of(6);
+    let mut cluster = TestCluster::of(6);
     cluster.set(0..5, Killed);
     (0..6).for_each(|_| cluster.join());
     cluster.run(ms(3000));
@@ -162,13 +168,13 @@ fn accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for(
     cluster.controllers[0].deaf_to.insert(5);
     cluster.run(ms(3000));
 
-    cluster.admin_request(Order::AcceptLoss);
+    cluster.admin_request(AdminRequest::AcceptLoss);
     assert_eq!(cluster.lanes(5), held);
 }
 
 #[test]
 fn a_lane_that_cannot_be_decoded_is_a_loss_too() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let range = cluster.map().slots[0];
     let owner = cluster.map().owner(range.lane).node.0 as usize;
     cluster.nodes[owner].stats.undecodable_lanes.push(range.lane);
@@ -177,13 +183,16 @@ fn a_lane_that_cannot_be_decoded_is_a_loss_too() {
         (cluster.status().health, cluster.status().lost_slots),
         (Health::Unavailable, vec![range])
     );
-    assert_eq!(cluster.admin_request(Order::AcceptLoss), Reply::LossAccepted(vec![range]));
+    assert_eq!(
+        cluster.admin_request(AdminRequest::AcceptLoss),
+        AdminReply::LossAccepted(vec![range])
+    );
     assert_eq!(cluster.status().lost_slots, []);
 }
 
 #[test]
 fn a_node_that_another_controller_has_just_brought_back_is_not_given_up() {
-    let mut cluster = Rig::of(7);
+    let mut cluster = TestCluster::of(7);
     cluster.add_controller();
     cluster.run(ms(500));
     cluster.set(0..3, Paused);
@@ -193,10 +202,16 @@ fn a_node_that_another_controller_has_just_brought_back_is_not_given_up() {
     cluster.controllers[0].paused = true;
     cluster.set([0], Running);
     cluster.nodes.iter_mut().for_each(|node| node.heartbeat_at = cluster.now.instant);
-    cluster.until("it is back", |cluster| cluster.member_state(0) == Some(Presence::Up));
+    cluster.until("it is back", |cluster| cluster.member_state(0) == Some(MemberState::Up));
     cluster.controllers[0].paused = false;
-    cluster.nodes.iter_mut().for_each(|node| node.heartbeat_at = cluster.now.instant + BEAT);
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.heartbeat_at = cluster.now.instant + HEARTBEAT_INTERVAL);
     cluster.controllers[1].paused = true;
-    assert_eq!(cluster.admin_request(Order::AcceptLoss), Reply::LossAccepted(Vec::new()));
-    assert_eq!(cluster.member_state(0), Some(Presence::Up));
+    assert_eq!(
+        cluster.admin_request(AdminRequest::AcceptLoss),
+        AdminReply::LossAccepted(Vec::new())
+    );
+    assert_eq!(cluster.member_state(0), Some(MemberState::Up));
 }

@@ -8,12 +8,16 @@ use stripewell_controller::*;
 
 use crate::rig::*;
 
-fn form_with(bootstrap: Founding, per_host: usize, racks: Option<usize>) -> Result<Map, Unfit> {
+fn form_with(
+    bootstrap: BootstrapConfig,
+    per_host: usize,
+    racks: Option<usize>,
+) -> Result<ClusterMap, BootstrapError> {
     let nodes = (0..bootstrap.nodes).map(|n| (NodeId(n as u64), profile(n, per_host, racks)));
-    bootstrap.first_map(&nodes.collect(), 7, Version(1))
+    bootstrap.first_map(&nodes.collect(), 7, MapVersion(1))
 }
 
-fn form(nodes: usize, per_host: usize, racks: Option<usize>) -> Map {
+fn form(nodes: usize, per_host: usize, racks: Option<usize>) -> ClusterMap {
     form_with(bootstrap_config(FOUR_TWO, nodes), per_host, racks).unwrap()
 }
 
@@ -21,12 +25,13 @@ fn form(nodes: usize, per_host: usize, racks: Option<usize>) -> Map {
 fn nothing_else_in_a_map_or_its_status_depends_on_the_hash_key() {
     let [one, other] = [0x1234_5678, 0x8765_4321].map(|hash_key| {
         let map =
-            form_with(Founding { hash_key, ..bootstrap_config(FOUR_TWO, 12) }, 1, None).unwrap();
+            form_with(BootstrapConfig { hash_key, ..bootstrap_config(FOUR_TWO, 12) }, 1, None)
+                .unwrap();
         assert_eq!(map.seed, hash_key);
         map
     });
-    assert_eq!(Status::of_map(&one), Status::of_map(&other));
-    assert_eq!(Map { seed: other.seed, ..one }, other);
+    assert_eq!(ClusterStatus::of_map(&one), ClusterStatus::of_map(&other));
+    assert_eq!(ClusterMap { seed: other.seed, ..one }, other);
 }
 
 #[test]
@@ -52,7 +57,7 @@ fn every_size_is_even_and_spread_over_its_racks() {
         println!("{nodes} nodes, {per_host} to a host, in {racks:?} racks");
         let map = form(nodes, per_host, racks);
         assert_eq!(map.validate(), Ok(()));
-        assert_eq!(Status::of_map(&map).health, Health::Protected);
+        assert_eq!(ClusterStatus::of_map(&map).health, Health::Protected);
         assert_even(&map);
         assert_spread(&map, per_rack);
     }
@@ -63,7 +68,7 @@ fn every_code_is_even_with_and_without_spare_nodes() {
     for (k, m, spare) in
         (2..=10).flat_map(|k| (1..=3).flat_map(move |m| [0, 2].map(|it| (k, m, it))))
     {
-        let code = Code { k, m };
+        let code = ErasureCode { k, m };
         println!("{code} with {spare} spare");
         assert_even(&form_with(bootstrap_config(code, code.width() + spare), 1, None).unwrap());
     }
@@ -87,7 +92,7 @@ fn a_nodes_slots_are_one_range() {
 
 #[test]
 fn the_lanes_of_all_but_one_stripe_have_equal_slots() {
-    let map = form_with(bootstrap_config(Code { k: 6, m: 2 }, 24), 1, None).unwrap();
+    let map = form_with(bootstrap_config(ErasureCode { k: 6, m: 2 }, 24), 1, None).unwrap();
     let mut counts: BTreeMap<StripeId, BTreeSet<usize>> = BTreeMap::new();
     for range in &map.slots {
         counts.entry(range.lane.stripe).or_default().insert(range.count());
@@ -115,16 +120,16 @@ fn a_node_shares_stripes_with_its_whole_pod_and_with_none_unduly() {
 fn a_layout_that_cannot_protect_is_refused_with_the_reason() {
     let refusal =
         |per_host, racks| form_with(bootstrap_config(FOUR_TWO, 8), per_host, racks).unwrap_err();
-    assert_eq!(refusal(2, None), Unfit::Hosts { code: FOUR_TWO, hosts: 4 });
-    assert_eq!(refusal(1, Some(2)), Unfit::Racks { code: FOUR_TWO, racks: 2, places: 4 });
+    assert_eq!(refusal(2, None), BootstrapError::Hosts { code: FOUR_TWO, hosts: 4 });
+    assert_eq!(refusal(1, Some(2)), BootstrapError::Racks { code: FOUR_TWO, racks: 2, places: 4 });
 
-    let crowded = Founding { stripes: Some(5000), ..bootstrap_config(FOUR_TWO, 8) };
-    assert_eq!(form_with(crowded, 1, None), Err(Unfit::Stripes { most: 4096 }));
+    let crowded = BootstrapConfig { stripes: Some(5000), ..bootstrap_config(FOUR_TWO, 8) };
+    assert_eq!(form_with(crowded, 1, None), Err(BootstrapError::Stripes { most: 4096 }));
 }
 
 #[test]
 fn formation_waits_for_a_layout_that_can_protect() {
-    let mut cluster = Rig::new(bootstrap_config(FOUR_TWO, 6));
+    let mut cluster = TestCluster::new(bootstrap_config(FOUR_TWO, 6));
     (0..6).for_each(|n| cluster.start(profile(n, 2, None)));
     cluster.run(ms(1000));
     assert_eq!(cluster.status().health, Health::Forming);

@@ -6,12 +6,12 @@ use proptest::test_runner::RngSeed;
 use status::*;
 use stripewell_controller::*;
 
-use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 /// Nodes and controllers are numbered modulo how many there are.
 #[derive(Clone, Copy, Debug)]
-enum Event {
+enum SoakEvent {
     Pause(usize),
     Resume(usize),
     Replace(usize),
@@ -27,61 +27,64 @@ enum Event {
     RestoreStore(usize),
 }
 
-fn event() -> impl Strategy<Value = Event> {
+fn event() -> impl Strategy<Value = SoakEvent> {
     (0..13, 0..1000usize, 0..1000usize, any::<bool>()).prop_map(|(kind, a, b, on)| match kind {
-        0 => Event::Pause(a),
-        1 => Event::Resume(a),
-        2 => Event::Replace(a),
-        3 => Event::Join,
-        4 => Event::Cut(a, b),
-        5 => Event::Deafen(a, b),
-        6 => Event::Heal,
-        7 => Event::Drain(a),
-        8 => Event::HoldRebuilds(on),
-        9 => Event::PauseController(a),
-        10 => Event::RestartControllers,
-        11 => Event::StoreDown(on),
-        _ => Event::RestoreStore(a),
+        0 => SoakEvent::Pause(a),
+        1 => SoakEvent::Resume(a),
+        2 => SoakEvent::Replace(a),
+        3 => SoakEvent::Join,
+        4 => SoakEvent::Cut(a, b),
+        5 => SoakEvent::Deafen(a, b),
+        6 => SoakEvent::Heal,
+        7 => SoakEvent::Drain(a),
+        8 => SoakEvent::HoldRebuilds(on),
+        9 => SoakEvent::PauseController(a),
+        10 => SoakEvent::RestartControllers,
+        11 => SoakEvent::StoreDown(on),
+        _ => SoakEvent::RestoreStore(a),
     })
 }
 
-fn happen(event: Event, cluster: &mut Rig) {
+fn happen(event: SoakEvent, cluster: &mut TestCluster) {
     let alive: Vec<_> =
         (0..cluster.nodes.len()).filter(|&n| cluster.nodes[n].state != Killed).collect();
     let (node, seats) = (|n: usize| alive[n % alive.len()], cluster.controllers.len());
     match event {
-        Event::Pause(n) => cluster.set([node(n)], Paused),
-        Event::Resume(n) => cluster.set([node(n)], Running),
-        Event::Replace(n) => {
+        SoakEvent::Pause(n) => cluster.set([node(n)], Paused),
+        SoakEvent::Resume(n) => cluster.set([node(n)], Running),
+        SoakEvent::Replace(n) => {
             cluster.set([node(n)], Killed);
             cluster.restart(node(n));
         }
-        Event::Join => cluster.join(),
-        Event::Cut(a, b) => cluster.cut(node(a), node(b)),
-        Event::Deafen(controller, n) => {
+        SoakEvent::Join => cluster.join(),
+        SoakEvent::Cut(a, b) => cluster.cut(node(a), node(b)),
+        SoakEvent::Deafen(controller, n) => {
             cluster.controllers[controller % seats].deaf_to.insert(node(n));
         }
-        Event::Heal => {
+        SoakEvent::Heal => {
             cluster.heal();
             cluster.set(alive.iter().copied(), Running);
             for controller in &mut cluster.controllers {
                 (controller.paused, controller.deaf_to) = Default::default();
             }
         }
-        Event::Drain(n) => {
-            let request =
-                Order::Drain { address: cluster.nodes[node(n)].profile.client_address.clone() };
+        SoakEvent::Drain(n) => {
+            let request = AdminRequest::Drain {
+                address: cluster.nodes[node(n)].profile.client_address.clone(),
+            };
             cluster.controllers[0].paused = false;
             cluster.admin_request(request);
         }
-        Event::HoldRebuilds(held) => cluster.hold_rebuilds(held),
-        Event::PauseController(controller) => cluster.controllers[controller % seats].paused = true,
-        Event::RestartControllers => {
+        SoakEvent::HoldRebuilds(held) => cluster.hold_rebuilds(held),
+        SoakEvent::PauseController(controller) => {
+            cluster.controllers[controller % seats].paused = true
+        }
+        SoakEvent::RestartControllers => {
             cluster.restart_controllers();
             cluster.add_controller();
         }
-        Event::StoreDown(down) => cluster.store_is_down = down,
-        Event::RestoreStore(n) => {
+        SoakEvent::StoreDown(down) => cluster.store_is_down = down,
+        SoakEvent::RestoreStore(n) => {
             cluster.store = Some(cluster.stored[n % cluster.stored.len()].1.clone())
         }
     }
@@ -95,9 +98,9 @@ proptest! {
         (k, m, spare) in (2..5u8, 1..4u8, 0..12usize),
         events in prop::collection::vec((event(), prop_oneof![0..100u64, 0..2000u64, 0..12_000u64]), 1..24),
     ) {
-        let code = Code { k, m };
+        let code = ErasureCode { k, m };
         let nodes = code.width() + spare;
-        let mut rig = Rig::new(Founding { code, nodes, stripes: Some(24), pod_hosts: 7, hash_key: 1 });
+        let mut rig = TestCluster::new(BootstrapConfig { code, nodes, stripes: Some(24), pod_hosts: 7, hash_key: 1 });
         (0..nodes).for_each(|_| rig.join());
         rig.add_controller();
         rig.settle();
@@ -106,14 +109,14 @@ proptest! {
             rig.run(ms(pause));
         }
 
-        for event in [Event::Heal, Event::HoldRebuilds(false), Event::StoreDown(false)] {
+        for event in [SoakEvent::Heal, SoakEvent::HoldRebuilds(false), SoakEvent::StoreDown(false)] {
             happen(event, &mut rig);
         }
         rig.run(ms(12_000));
         let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();
         if rig.status().health == Health::Unavailable {
             prop_assert!(crashes > 0, "data is lost though no node crashed");
-            rig.admin_request(Order::AcceptLoss);
+            rig.admin_request(AdminRequest::AcceptLoss);
         }
         rig.settle();
     }

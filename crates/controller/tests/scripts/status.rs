@@ -4,12 +4,12 @@ use cluster::*;
 use status::*;
 use stripewell_controller::*;
 
-use crate::rig::State::Killed;
+use crate::rig::ProcessState::Killed;
 use crate::rig::*;
 
 #[test]
 fn a_crash_is_never_called_protected_before_it_is_repaired() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let (lost, stripes) = (cluster.lanes(0), cluster.map().stripes.len());
     cluster.hold_rebuilds(true);
     cluster.set([0], Killed);
@@ -24,27 +24,30 @@ fn a_crash_is_never_called_protected_before_it_is_repaired() {
 
 #[test]
 fn a_scrub_is_over_when_the_last_node_says_so() {
-    let mut cluster = Rig::of(8);
-    assert_eq!(cluster.admin_request(Order::Scrub), Reply::Scrubbing { round: 1 });
+    let mut cluster = TestCluster::of(8);
+    assert_eq!(cluster.admin_request(AdminRequest::Scrub), AdminReply::Scrubbing { round: 1 });
     for node in 0..8 {
         assert_eq!(
             (cluster.status().scrub.finished_round, cluster.status().scrub.pending_nodes),
             (0, 8 - node)
         );
         cluster.nodes[node].stats.scrub_round = 1;
-        cluster.run(BEAT);
+        cluster.run(HEARTBEAT_INTERVAL);
     }
     assert_eq!(cluster.status().scrub.finished_round, 1);
 }
 
 #[test]
 fn the_time_left_follows_from_the_pace() {
-    let mut cluster = Rig::of(8);
-    assert_eq!(cluster.admin_request(Order::SetRepairRate { bytes_per_s: 1000 }), Reply::Done);
+    let mut cluster = TestCluster::of(8);
+    assert_eq!(
+        cluster.admin_request(AdminRequest::SetRepairRate { bytes_per_s: 1000 }),
+        AdminReply::Done
+    );
     for done in [0, 100, 200] {
         cluster.nodes[0].stats.repair_done_bytes = done;
         cluster.nodes[0].stats.repair_pending_bytes = 5200 - done;
-        cluster.run(BEAT);
+        cluster.run(HEARTBEAT_INTERVAL);
     }
     let repair = cluster.status().repair;
     assert_eq!((repair.done_bytes, repair.bytes_per_s, repair.seconds_left), (200, 1000, Some(5)));
@@ -54,10 +57,10 @@ fn the_time_left_follows_from_the_pace() {
 #[test]
 fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() {
     let warning = |raw: u64, overhead_percent: u64| {
-        let mut cluster = Rig::of(8);
+        let mut cluster = TestCluster::of(8);
         let records = raw + raw * overhead_percent / 100;
-        cluster.nodes[0].stats.memory = MemoryUse { raw, records, ..MemoryUse::default() };
-        cluster.run(BEAT);
+        cluster.nodes[0].stats.memory = MemoryUsage { raw, records, ..MemoryUsage::default() };
+        cluster.run(HEARTBEAT_INTERVAL);
         cluster.status().memory.warning
     };
     assert!(warning(1 << 30, 16).is_some_and(|it| it.contains("--code 5+2")));
@@ -68,10 +71,10 @@ fn data_that_cannot_keep_the_promise_of_memory_gets_a_warning_with_the_remedy() 
 #[test]
 fn data_under_a_few_hash_tags_gets_a_warning_too() {
     let warning = |parity| {
-        let mut cluster = Rig::of(8);
+        let mut cluster = TestCluster::of(8);
         cluster.nodes[0].stats.memory =
-            MemoryUse { raw: 1 << 30, records: 1 << 30, parity, ..MemoryUse::default() };
-        cluster.run(BEAT);
+            MemoryUsage { raw: 1 << 30, records: 1 << 30, parity, ..MemoryUsage::default() };
+        cluster.run(HEARTBEAT_INTERVAL);
         cluster.status().memory.warning
     };
     assert!(warning(2 << 30).is_some_and(|it| it.contains("hash tags")));

@@ -3,12 +3,12 @@
 use cluster::*;
 use stripewell_controller::*;
 
-use crate::rig::State::{Killed, Paused, Running};
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 /// A cluster that has moved on from the copy of its map.
-fn after_backup() -> (Rig, std::sync::Arc<Map>) {
-    let mut cluster = Rig::of(8);
+fn after_backup() -> (TestCluster, std::sync::Arc<ClusterMap>) {
+    let mut cluster = TestCluster::of(8);
     let backup = cluster.map();
     cluster.set([0], Paused);
     cluster.settle();
@@ -41,7 +41,7 @@ fn a_new_controller_takes_the_map_from_the_nodes() {
 
 #[test]
 fn no_cluster_forms_while_one_node_has_a_map() {
-    let mut rig = Rig::of(6);
+    let mut rig = TestCluster::of(6);
     let cluster = rig.map().cluster;
     rig.set(1..6, Killed);
     (0..6).for_each(|_| rig.join());
@@ -55,7 +55,7 @@ fn no_cluster_forms_while_one_node_has_a_map() {
 fn an_old_copy_is_not_acted_on_though_an_evicted_owner_agrees_with_it() {
     let (mut cluster, backup) = after_backup();
     cluster.nodes[0].log = MapLog::default();
-    cluster.nodes[0].log.apply(Update::Snapshot(backup.clone())).unwrap();
+    cluster.nodes[0].log.apply(MapUpdate::Snapshot(backup.clone())).unwrap();
     cluster.set([0], Running);
     cluster.set(1..8, Paused);
     cluster.store = Some(backup.clone());
@@ -68,7 +68,8 @@ fn an_old_copy_is_not_acted_on_though_an_evicted_owner_agrees_with_it() {
 /// Six nodes of eleven may know of a later map. Two of them die, which leaves five of nine.
 #[test]
 fn with_a_narrow_code_the_dead_do_not_make_a_majority_of_those_who_may_be_behind() {
-    let mut cluster = Rig::formed(Code { k: 2, m: 2 }, (0..11).map(|n| profile(n, 1, None)));
+    let mut cluster =
+        TestCluster::formed(ErasureCode { k: 2, m: 2 }, (0..11).map(|n| profile(n, 1, None)));
     let before = cluster.map();
     cluster.set(0..4, Paused);
     cluster.set(4..6, Killed);
@@ -82,7 +83,7 @@ fn with_a_narrow_code_the_dead_do_not_make_a_majority_of_those_who_may_be_behind
 
 #[test]
 fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     let backup = cluster.map();
     cluster.controllers[0].paused = true;
     cluster.add_controller();
@@ -101,23 +102,23 @@ fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
 type Renewal = (u16, &'static [usize]);
 
 /// Leaves the `ahead` nodes on a version that the store then loses for another.
-fn fork(ahead: std::ops::Range<usize>, lost: Renewal, kept: Renewal) -> Rig {
-    let mut cluster = Rig::of(8);
+fn fork(ahead: std::ops::Range<usize>, lost: Renewal, kept: Renewal) -> TestCluster {
+    let mut cluster = TestCluster::of(8);
     let root = cluster.map();
     let branch = |(stripe, places): Renewal, jump: u64| {
-        let (mut map, to) = ((*root).clone(), Version(root.version().0 + jump));
+        let (mut map, to) = ((*root).clone(), MapVersion(root.version().0 + jump));
         let mut altered = Stripe { epoch: to, ..root.stripe(StripeId(stripe)).clone() };
         for &place in places {
             altered.places[place] =
                 altered.places[place].map(|it| Holder { incarnation: to, whole: false, ..it });
         }
         let stripes = vec![(StripeId(stripe), altered)];
-        map.apply(&Change { to, stripes, ..Change::diff(&root, &root) }).unwrap();
+        map.apply(&MapChange { to, stripes, ..MapChange::diff(&root, &root) }).unwrap();
         std::sync::Arc::new(map)
     };
     for node in ahead {
         cluster.nodes[node]
-            .receive(ToNode::Update(Update::Snapshot(branch(lost, 1))), cluster.now.instant);
+            .receive(ToNode::Update(MapUpdate::Snapshot(branch(lost, 1))), cluster.now.instant);
     }
     cluster.store = Some(branch(kept, 1000));
     cluster.restart_controllers();
@@ -145,7 +146,8 @@ fn timelines_that_altered_different_stripes_are_merged() {
     let (lost, kept) = (cluster.nodes[0].log.map().unwrap().clone(), cluster.map());
     cluster.settle();
 
-    let parity = |map: &Map, stripe| map.stripe(StripeId(stripe)).places[5].unwrap().incarnation;
+    let parity =
+        |map: &ClusterMap, stripe| map.stripe(StripeId(stripe)).places[5].unwrap().incarnation;
     assert_eq!([0, 1].map(|it| parity(&cluster.map(), it)), [lost.version(), kept.version()]);
     assert!((0..8).all(|node| cluster.is_in_step(node)));
 }
@@ -157,10 +159,10 @@ fn a_merge_keeps_a_round_of_scrubbing_that_only_the_lost_timeline_had() {
     lost.settings.scrub_round = 1;
     for node in &mut cluster.nodes[..3] {
         node.log = MapLog::default();
-        node.log.apply(Update::Snapshot(lost.clone().into())).unwrap();
+        node.log.apply(MapUpdate::Snapshot(lost.clone().into())).unwrap();
     }
     cluster.settle();
-    assert_eq!(cluster.admin_request(Order::Scrub), Reply::Scrubbing { round: 2 });
+    assert_eq!(cluster.admin_request(AdminRequest::Scrub), AdminReply::Scrubbing { round: 2 });
 }
 
 #[test]
@@ -178,13 +180,13 @@ fn a_node_on_a_true_fork_is_replaced() {
 fn the_store_stays_with_the_larger_of_two_majorities() {
     let mut cluster = fork(0..3, (0, &[4, 5]), (0, &[3]));
     let lost = cluster.nodes[0].log.map().unwrap().clone();
-    let dead = |id| (id, Some(Member { state: Presence::Dead, ..lost.members[&id].clone() }));
+    let dead = |id| (id, Some(Member { state: MemberState::Dead, ..lost.members[&id].clone() }));
     let members = cluster.nodes[3..].iter().map(|node| dead(node.id)).collect();
-    let to = Version(lost.version().0 + 1);
-    let burial = Change { to, members, ..Change::diff(&lost, &lost) };
+    let to = MapVersion(lost.version().0 + 1);
+    let burial = MapChange { to, members, ..MapChange::diff(&lost, &lost) };
     for node in &mut cluster.nodes[..3] {
         node.receive(
-            ToNode::Update(Update::Changes(vec![burial.clone().into()])),
+            ToNode::Update(MapUpdate::Changes(vec![burial.clone().into()])),
             cluster.now.instant,
         );
         assert_eq!(node.version(), Some(to));
@@ -204,9 +206,9 @@ fn the_store_follows_a_true_fork_that_most_nodes_are_on() {
 
 #[test]
 fn an_order_is_done_once_though_the_store_never_confirms_it() {
-    let mut cluster = Rig::of(8);
+    let mut cluster = TestCluster::of(8);
     cluster.store_is_slow = true;
-    assert_eq!(cluster.admin_request(Order::Scrub), Reply::Scrubbing { round: 1 });
+    assert_eq!(cluster.admin_request(AdminRequest::Scrub), AdminReply::Scrubbing { round: 1 });
     cluster.set([0], Killed);
     assert!(cluster.until("it is evicted", |cluster| cluster.lanes(0) == 0) <= ms(20));
 }
@@ -215,12 +217,13 @@ fn an_order_is_done_once_though_the_store_never_confirms_it() {
 fn three_timelines_are_merged_one_after_another() {
     let mut cluster = fork(0..2, (0, &[1]), (0, &[5]));
     let mut third = (*cluster.stored[0].1).clone();
-    let to = Version(third.version().0 + 500);
+    let to = MapVersion(third.version().0 + 500);
     let mut stripe = Stripe { epoch: to, ..third.stripes[0].clone() };
     stripe.places[1] = stripe.places[1].map(|it| Holder { incarnation: to, whole: false, ..it });
     let stripes = vec![(StripeId(0), stripe)];
-    third.apply(&Change { to, stripes, ..Change::diff(&third, &third) }).unwrap();
-    cluster.nodes[2].receive(ToNode::Update(Update::Snapshot(third.into())), cluster.now.instant);
+    third.apply(&MapChange { to, stripes, ..MapChange::diff(&third, &third) }).unwrap();
+    cluster.nodes[2]
+        .receive(ToNode::Update(MapUpdate::Snapshot(third.into())), cluster.now.instant);
 
     cluster.settle();
     assert!((0..8).all(|node| cluster.is_in_step(node)));

@@ -2,20 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use crate::block::Span;
+use crate::block::ByteRange;
 
 /// A district is a few dozen records wide, so that the edges of its holes fill about a cache line.
-const DISTRICT_BYTES: u32 = 1 << 15;
+const CHUNK_BYTES: u32 = 1 << 15;
 /// A district's list grows by so many edges at a time.
-const ROOM_EDGES: usize = 16;
+const EDGE_LIST_GROWTH: usize = 16;
 /// No record is smaller than this, or none that is worth a search.
-pub const LEAST_LISTED_BYTES: u32 = 18;
+pub const MIN_LISTED_BYTES: u32 = 18;
 
 /// Holes that neither overlap nor touch. Most are crumbs, and cost four bytes here.
 #[derive(Clone, Debug, Default)]
-pub struct Holes {
+pub struct HoleSet {
     /// For each district of the lane, the edges in it, in order.
-    chunks: Vec<Vec<Edge>>,
+    chunks: Vec<Vec<HoleEdge>>,
     /// The size and then the start of each hole that is offered for use.
     by_size: BTreeSet<u64>,
     bytes: u32,
@@ -23,16 +23,16 @@ pub struct Holes {
 
 /// Where a hole starts or ends: an offset in a district, and then a bit that is set for a start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Edge(u16);
+struct HoleEdge(u16);
 
-impl Edge {
+impl HoleEdge {
     /// The district of `at`, and an edge there.
     fn at(at: u32, is_start: bool) -> (usize, Self) {
-        let offset = (at % DISTRICT_BYTES) as u16;
-        ((at / DISTRICT_BYTES) as usize, Self(offset << 1 | u16::from(is_start)))
+        let offset = (at % CHUNK_BYTES) as u16;
+        ((at / CHUNK_BYTES) as usize, Self(offset << 1 | u16::from(is_start)))
     }
 
-    fn both_of(hole: Span) -> [(usize, Self); 2] {
+    fn both_of(hole: ByteRange) -> [(usize, Self); 2] {
         [Self::at(hole.start, true), Self::at(hole.end, false)]
     }
 
@@ -41,58 +41,58 @@ impl Edge {
     }
 
     fn position(self, chunk: usize) -> u32 {
-        chunk as u32 * DISTRICT_BYTES + u32::from(self.0 >> 1)
+        chunk as u32 * CHUNK_BYTES + u32::from(self.0 >> 1)
     }
 }
 
-fn size_key(hole: Span) -> u64 {
+fn size_key(hole: ByteRange) -> u64 {
     u64::from(hole.size()) << 32 | u64::from(hole.start)
 }
 
-impl Holes {
+impl HoleSet {
     /// Their total size.
     pub fn bytes(&self) -> u32 {
         self.bytes
     }
 
-    pub fn starting_at(&self, start: u32) -> Option<Span> {
+    pub fn starting_at(&self, start: u32) -> Option<ByteRange> {
         let (chunk, rank) = self.find(start, true)?;
         let within = self.chunks[chunk].get(rank + 1).map(|edge| edge.position(chunk));
         let beyond = || {
             let mut later = self.chunks.iter().enumerate().skip(chunk + 1);
             later.find_map(|(chunk, edges)| Some(edges.first()?.position(chunk)))
         };
-        Some(Span { start, end: within.or_else(beyond)? })
+        Some(ByteRange { start, end: within.or_else(beyond)? })
     }
 
-    pub fn ending_at(&self, end: u32) -> Option<Span> {
+    pub fn ending_at(&self, end: u32) -> Option<ByteRange> {
         let (chunk, rank) = self.find(end, false)?;
         let (start, _) = self.down_from(chunk, rank).next()?;
-        Some(Span { start, end })
+        Some(ByteRange { start, end })
     }
 
     /// The highest hole that ends at or below `ceiling`.
-    pub fn below(&self, ceiling: u32) -> Option<Span> {
-        let (chunk, edge) = Edge::at(ceiling, true);
+    pub fn below(&self, ceiling: u32) -> Option<ByteRange> {
+        let (chunk, edge) = HoleEdge::at(ceiling, true);
         let rank = self.chunks.get(chunk).map_or(0, |it| it.partition_point(|&it| it < edge));
         let mut edges = self.down_from(chunk, rank).skip_while(|(_, edge)| edge.is_start());
-        Some(Span { end: edges.next()?.0, start: edges.next()?.0 })
+        Some(ByteRange { end: edges.next()?.0, start: edges.next()?.0 })
     }
 
     /// The listed holes of at least `size`: the smallest first, and of equals the lowest.
-    pub fn fitting(&self, size: u32) -> impl Iterator<Item = Span> {
+    pub fn fitting(&self, size: u32) -> impl Iterator<Item = ByteRange> {
         let listings = self.by_size.range(u64::from(size) << 32..);
-        listings.map(|&listing| Span::starting_at(listing as u32, (listing >> 32) as u32))
+        listings.map(|&listing| ByteRange::starting_at(listing as u32, (listing >> 32) as u32))
     }
 
-    pub fn insert(&mut self, hole: Span, is_listed: bool) {
-        for (chunk, edge) in Edge::both_of(hole) {
+    pub fn insert(&mut self, hole: ByteRange, is_listed: bool) {
+        for (chunk, edge) in HoleEdge::both_of(hole) {
             if self.chunks.len() <= chunk {
                 self.chunks.resize_with(chunk + 1, Vec::new);
             }
             let edges = &mut self.chunks[chunk];
             if edges.len() == edges.capacity() {
-                edges.reserve_exact(ROOM_EDGES);
+                edges.reserve_exact(EDGE_LIST_GROWTH);
             }
             edges.insert(edges.partition_point(|&other| other < edge), edge);
         }
@@ -103,31 +103,31 @@ impl Holes {
     }
 
     /// Tells whether it was listed.
-    pub fn remove(&mut self, hole: Span) -> bool {
-        for (chunk, edge) in Edge::both_of(hole) {
+    pub fn remove(&mut self, hole: ByteRange) -> bool {
+        for (chunk, edge) in HoleEdge::both_of(hole) {
             let edges = &mut self.chunks[chunk];
             edges.remove(edges.binary_search(&edge).expect("it is a hole"));
-            if edges.capacity() > edges.len() + 3 * ROOM_EDGES {
-                edges.shrink_to(edges.len() + ROOM_EDGES);
+            if edges.capacity() > edges.len() + 3 * EDGE_LIST_GROWTH {
+                edges.shrink_to(edges.len() + EDGE_LIST_GROWTH);
             }
         }
         self.bytes -= hole.size();
-        hole.size() >= LEAST_LISTED_BYTES && self.by_size.remove(&size_key(hole))
+        hole.size() >= MIN_LISTED_BYTES && self.by_size.remove(&size_key(hole))
     }
 
     /// Every hole, from the top down.
-    pub fn iter(&self) -> impl Iterator<Item = Span> {
+    pub fn iter(&self) -> impl Iterator<Item = ByteRange> {
         std::iter::successors(self.below(u32::MAX), |hole| self.below(hole.start))
     }
 
     /// The district of an edge and its rank there, if there is such an edge.
     fn find(&self, at: u32, is_start: bool) -> Option<(usize, usize)> {
-        let (chunk, edge) = Edge::at(at, is_start);
+        let (chunk, edge) = HoleEdge::at(at, is_start);
         Some((chunk, self.chunks.get(chunk)?.binary_search(&edge).ok()?))
     }
 
     /// The edges below the one at `rank` in `chunk`, going down, with their positions.
-    fn down_from(&self, chunk: usize, rank: usize) -> impl Iterator<Item = (u32, Edge)> {
+    fn down_from(&self, chunk: usize, rank: usize) -> impl Iterator<Item = (u32, HoleEdge)> {
         let districts = self.chunks.iter().enumerate().take(chunk + 1).rev();
         districts.flat_map(move |(number, edges)| {
             let below = if number == chunk { &edges[..rank] } else { edges };
@@ -148,17 +148,17 @@ mod tests {
             mut edges in prop::collection::vec((0..6u32, -2..3i32), 0..24),
             doomed: u16,
         ) {
-            let position = |(district, offset): (u32, i32)| ((district + 1) * DISTRICT_BYTES).wrapping_add_signed(offset);
+            let position = |(district, offset): (u32, i32)| ((district + 1) * CHUNK_BYTES).wrapping_add_signed(offset);
             edges.sort_unstable();
             edges.dedup();
-            let all = edges.chunks_exact(2).map(|pair| Span { start: position(pair[0]), end: position(pair[1]) });
-            let (mut holes, mut plain) = (Holes::default(), Vec::new());
+            let all = edges.chunks_exact(2).map(|pair| ByteRange { start: position(pair[0]), end: position(pair[1]) });
+            let (mut holes, mut plain) = (HoleSet::default(), Vec::new());
             all.clone().rev().for_each(|hole| holes.insert(hole, false));
             for (rank, hole) in all.enumerate() {
                 if doomed >> rank & 1 == 1 { _ = holes.remove(hole) } else { plain.push(hole) }
             }
             for at in (0..7).flat_map(|district| (-3..4).map(move |offset| position((district, offset)))) {
-                let find = |test: &dyn Fn(Span) -> bool| plain.iter().copied().rfind(|&it| test(it));
+                let find = |test: &dyn Fn(ByteRange) -> bool| plain.iter().copied().rfind(|&it| test(it));
                 prop_assert_eq!(holes.starting_at(at), find(&|hole| hole.start == at));
                 prop_assert_eq!(holes.ending_at(at), find(&|hole| hole.end == at));
                 prop_assert_eq!(holes.below(at), find(&|hole| hole.end <= at));

@@ -9,35 +9,35 @@ mod holes;
 
 use std::collections::BTreeMap;
 
-pub(crate) use self::holes::{Holes, LEAST_LISTED_BYTES};
-use crate::block::Span;
-use crate::header::FLOOR;
+pub(crate) use self::holes::{HoleSet, MIN_LISTED_BYTES};
+use crate::block::ByteRange;
+use crate::header::HEAP_START;
 
 /// What the holder of a memory knows of its free bytes. The default knows nothing.
 ///
 /// It is part of each transaction: commit it or roll it back along with the bytes.
 #[derive(Clone, Debug, Default)]
-pub struct Chart {
+pub struct FreeMap {
     /// No block or hole ends above this. Zero until the chart is begun.
     top: u32,
-    holes: Holes,
+    holes: HoleSet,
     /// The start and end of each run of bytes that may or may not be free.
     unknown: BTreeMap<u32, u32>,
     unknown_bytes: u32,
-    undo_log: Vec<Undo>,
+    undo_log: Vec<FreeMapUndo>,
 }
 
 /// A change that the transaction has made.
 #[derive(Clone, Debug)]
-enum Undo {
+enum FreeMapUndo {
     MovedTop { from: u32 },
-    Added(Span),
-    Removed { hole: Span, was_listed: bool },
-    MarkedUsed { block: Span, from: Span },
-    Initialized { former: Box<Chart> },
+    Added(ByteRange),
+    Removed { hole: ByteRange, was_listed: bool },
+    MarkedUsed { block: ByteRange, from: ByteRange },
+    Initialized { former: Box<FreeMap> },
 }
 
-impl Chart {
+impl FreeMap {
     /// Keeps the transaction's changes.
     #[inline]
     pub fn commit(&mut self) {
@@ -61,17 +61,17 @@ impl Chart {
 
     /// Starts afresh, with all below `top` uncharted.
     pub(crate) fn initialize(&mut self, top: u32) {
-        let unknown = (top > FLOOR).then_some((FLOOR, top)).into_iter().collect();
-        let fresh = Self { top, unknown, unknown_bytes: top - FLOOR, ..Self::default() };
+        let unknown = (top > HEAP_START).then_some((HEAP_START, top)).into_iter().collect();
+        let fresh = Self { top, unknown, unknown_bytes: top - HEAP_START, ..Self::default() };
         let former = Box::new(std::mem::replace(self, fresh));
-        self.undo_log.push(Undo::Initialized { former });
+        self.undo_log.push(FreeMapUndo::Initialized { former });
     }
 
     pub(crate) fn top(&self) -> u32 {
         self.top
     }
 
-    pub(crate) fn holes(&self) -> &Holes {
+    pub(crate) fn holes(&self) -> &HoleSet {
         &self.holes
     }
 
@@ -79,49 +79,49 @@ impl Chart {
         self.unknown_bytes
     }
 
-    pub(crate) fn unknown_ranges(&self) -> impl Iterator<Item = Span> {
-        self.unknown.iter().map(|(&start, &end)| Span { start, end })
+    pub(crate) fn unknown_ranges(&self) -> impl Iterator<Item = ByteRange> {
+        self.unknown.iter().map(|(&start, &end)| ByteRange { start, end })
     }
 
     pub(crate) fn set_top(&mut self, top: u32) {
-        self.undo_log.push(Undo::MovedTop { from: std::mem::replace(&mut self.top, top) });
+        self.undo_log.push(FreeMapUndo::MovedTop { from: std::mem::replace(&mut self.top, top) });
     }
 
-    pub(crate) fn add_hole(&mut self, hole: Span, is_listed: bool) {
+    pub(crate) fn add_hole(&mut self, hole: ByteRange, is_listed: bool) {
         self.holes.insert(hole, is_listed);
-        self.undo_log.push(Undo::Added(hole));
+        self.undo_log.push(FreeMapUndo::Added(hole));
     }
 
-    pub(crate) fn remove_hole(&mut self, hole: Span) {
+    pub(crate) fn remove_hole(&mut self, hole: ByteRange) {
         let was_listed = self.holes.remove(hole);
-        self.undo_log.push(Undo::Removed { hole, was_listed });
+        self.undo_log.push(FreeMapUndo::Removed { hole, was_listed });
     }
 
     /// Accounts for `block`, if it is uncharted.
     #[inline]
-    pub(crate) fn mark_used(&mut self, block: Span) {
+    pub(crate) fn mark_used(&mut self, block: ByteRange) {
         let run = self.unknown.range(..=block.start).next_back();
         let Some((&start, &end)) = run.filter(|&(_, &end)| block.end <= end) else { return };
         self.unknown.remove(&start);
         let rest = [(start, block.start), (block.end, end)];
         self.unknown.extend(rest.into_iter().filter(|(start, end)| start < end));
         self.unknown_bytes -= block.size();
-        self.undo_log.push(Undo::MarkedUsed { block, from: Span { start, end } });
+        self.undo_log.push(FreeMapUndo::MarkedUsed { block, from: ByteRange { start, end } });
     }
 
-    fn undo(&mut self, undo: Undo) {
+    fn undo(&mut self, undo: FreeMapUndo) {
         match undo {
-            Undo::MovedTop { from } => self.top = from,
-            Undo::Added(hole) => _ = self.holes.remove(hole),
-            Undo::Removed { hole, was_listed } => self.holes.insert(hole, was_listed),
-            Undo::MarkedUsed { block, from } => {
+            FreeMapUndo::MovedTop { from } => self.top = from,
+            FreeMapUndo::Added(hole) => _ = self.holes.remove(hole),
+            FreeMapUndo::Removed { hole, was_listed } => self.holes.insert(hole, was_listed),
+            FreeMapUndo::MarkedUsed { block, from } => {
                 if block.end < from.end {
                     self.unknown.remove(&block.end);
                 }
                 self.unknown.insert(from.start, from.end);
                 self.unknown_bytes += block.size();
             }
-            Undo::Initialized { former } => *self = *former,
+            FreeMapUndo::Initialized { former } => *self = *former,
         }
     }
 }

@@ -7,37 +7,37 @@
 //!
 //! The slots in use come first, and no overflow piece is empty.
 
-use super::pieces::{BUCKETS_PER_SEGMENT, Level, Piece};
-use crate::Halt;
+use super::pieces::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel};
+use crate::TxnAbort;
 use crate::heap::Heap;
 
-pub const HOME_SLOTS: u32 = 16;
-pub const OVERFLOW_SLOTS: u32 = 8;
-const SLOT_BYTES: usize = 5;
+pub const HOME_ENTRIES: u32 = 16;
+pub const OVERFLOW_ENTRIES: u32 = 8;
+const ENTRY_BYTES: usize = 5;
 
 pub const fn link_bytes(entries: u32) -> u32 {
-    4 + entries * SLOT_BYTES as u32
+    4 + entries * ENTRY_BYTES as u32
 }
 
 /// How many overflow pieces a bucket of so many keys has.
 pub fn overflows_for(keys: usize) -> usize {
-    keys.saturating_sub(HOME_SLOTS as usize).div_ceil(OVERFLOW_SLOTS as usize)
+    keys.saturating_sub(HOME_ENTRIES as usize).div_ceil(OVERFLOW_ENTRIES as usize)
 }
 
 /// One key in the index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Slot {
+pub struct IndexEntry {
     /// A byte of the key's hash, which spares most reads of other keys' records.
     pub tag: u8,
     pub record_end: u32,
 }
 
-impl Slot {
-    fn decode(&[tag, ref end @ ..]: &[u8; SLOT_BYTES]) -> Self {
+impl IndexEntry {
+    fn decode(&[tag, ref end @ ..]: &[u8; ENTRY_BYTES]) -> Self {
         Self { tag, record_end: u32::from_le_bytes(*end) }
     }
 
-    fn encode(self) -> [u8; SLOT_BYTES] {
+    fn encode(self) -> [u8; ENTRY_BYTES] {
         let [a, b, c, d] = self.record_end.to_le_bytes();
         [self.tag, a, b, c, d]
     }
@@ -45,23 +45,26 @@ impl Slot {
 
 /// Where a slot is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seat(u32);
+pub struct EntryOffset(u32);
 
 #[derive(Clone, Copy)]
-pub struct Link<'h> {
+pub struct BucketLink<'h> {
     start: u32,
     pub next: u32,
-    entries: &'h [[u8; SLOT_BYTES]],
+    entries: &'h [[u8; ENTRY_BYTES]],
 }
 
 /// Where the home of `bucket` starts, by way of a reader of words.
 #[inline]
-pub fn home_start(bucket: u32, word: &impl Fn(u32) -> Result<u32, Halt>) -> Result<u32, Halt> {
-    let segment = word(Piece::segment_of(bucket).pointer(word)?)?;
-    Ok(segment.wrapping_add(bucket % BUCKETS_PER_SEGMENT * link_bytes(HOME_SLOTS)))
+pub fn home_start(
+    bucket: u32,
+    word: &impl Fn(u32) -> Result<u32, TxnAbort>,
+) -> Result<u32, TxnAbort> {
+    let segment = word(IndexBlockId::segment_of(bucket).pointer(word)?)?;
+    Ok(segment.wrapping_add(bucket % BUCKETS_PER_SEGMENT * link_bytes(HOME_ENTRIES)))
 }
 
-impl<'h> Link<'h> {
+impl<'h> BucketLink<'h> {
     #[inline]
     pub fn decode(start: u32, bytes: &'h [u8]) -> Self {
         let (next, entries) = bytes.split_first_chunk().expect("a link starts with a word");
@@ -71,30 +74,30 @@ impl<'h> Link<'h> {
     /// The seats that bear `tag`, with the ends of their records. The tags are compared without a
     /// branch, since nothing could predict one.
     #[inline]
-    pub fn entries_with_tag(self, tag: u8) -> impl Iterator<Item = (Seat, u32)> {
+    pub fn entries_with_tag(self, tag: u8) -> impl Iterator<Item = (EntryOffset, u32)> {
         let mut ranks =
             self.entries.iter().rfold(0u32, |ranks, entry| ranks << 1 | u32::from(entry[0] == tag));
         std::iter::from_fn(move || {
             let rank = ranks.trailing_zeros() as usize;
-            let end = Slot::decode(self.entries.get(rank)?).record_end;
+            let end = IndexEntry::decode(self.entries.get(rank)?).record_end;
             ranks &= ranks - 1;
             (end != 0).then(|| (self.entry_offset(rank), end))
         })
     }
 
-    fn entry_offset(self, rank: usize) -> Seat {
-        Seat(self.start + link_bytes(rank as u32))
+    fn entry_offset(self, rank: usize) -> EntryOffset {
+        EntryOffset(self.start + link_bytes(rank as u32))
     }
 
     fn used_entries(self) -> usize {
-        self.entries.partition_point(|entry| Slot::decode(entry).record_end != 0)
+        self.entries.partition_point(|entry| IndexEntry::decode(entry).record_end != 0)
     }
 }
 
 /// All that a bucket holds, and the starts of its overflow pieces.
 #[derive(Default)]
-pub struct Contents {
-    pub entries: Vec<Slot>,
+pub struct BucketContents {
+    pub entries: Vec<IndexEntry>,
     pub overflows: Vec<u32>,
 }
 
@@ -104,8 +107,8 @@ impl Heap<'_> {
         &self,
         bucket: u32,
         tag: u8,
-        mut accept: impl FnMut(u32) -> Result<Option<T>, Halt>,
-    ) -> Result<Option<(Seat, T)>, Halt> {
+        mut accept: impl FnMut(u32) -> Result<Option<T>, TxnAbort>,
+    ) -> Result<Option<(EntryOffset, T)>, TxnAbort> {
         let mut link = self.home_link(bucket)?;
         loop {
             for (entry_offset, record_end) in link.entries_with_tag(tag) {
@@ -118,14 +121,14 @@ impl Heap<'_> {
         }
     }
 
-    pub fn bucket_contents(&self, bucket: u32) -> Result<Contents, Halt> {
-        let mut entries = Vec::with_capacity(2 * HOME_SLOTS as usize);
+    pub fn bucket_contents(&self, bucket: u32) -> Result<BucketContents, TxnAbort> {
+        let mut entries = Vec::with_capacity(2 * HOME_ENTRIES as usize);
         let mut overflows = Vec::new();
         let mut link = self.home_link(bucket)?;
         loop {
-            entries.extend(link.entries[..link.used_entries()].iter().map(Slot::decode));
+            entries.extend(link.entries[..link.used_entries()].iter().map(IndexEntry::decode));
             let Some(next) = self.next_link(link)? else {
-                return Ok(Contents { entries, overflows });
+                return Ok(BucketContents { entries, overflows });
             };
             overflows.push(next.start);
             link = next;
@@ -133,12 +136,12 @@ impl Heap<'_> {
     }
 
     /// Notes that the record of a slot has moved.
-    pub fn repoint(&mut self, entry_offset: Seat, record_end: u32) -> Result<(), Halt> {
+    pub fn repoint(&mut self, entry_offset: EntryOffset, record_end: u32) -> Result<(), TxnAbort> {
         self.set_word(entry_offset.0 + 1, record_end)
     }
 
     /// Where `bucket` keeps the pointer to its overflow piece at `start`.
-    pub fn pointer_to_overflow(&self, bucket: u32, start: u32) -> Result<u32, Halt> {
+    pub fn pointer_to_overflow(&self, bucket: u32, start: u32) -> Result<u32, TxnAbort> {
         let mut link = self.home_link(bucket)?;
         while link.next != start {
             link = self.next_link(link)?.expect("an overflow piece is in its bucket's chain");
@@ -146,33 +149,37 @@ impl Heap<'_> {
         Ok(link.start)
     }
 
-    pub(super) fn push_entry(&mut self, bucket: u32, entry: Slot) -> Result<(), Halt> {
+    pub(super) fn push_entry(&mut self, bucket: u32, entry: IndexEntry) -> Result<(), TxnAbort> {
         let last = self.last_link(bucket)?;
         if last.used_entries() < last.entries.len() {
             return self.memory.write(last.entry_offset(last.used_entries()).0, &entry.encode());
         }
         let pointer = last.start;
-        let index_block = Piece { level: Level::Overflow, number: bucket };
-        let start = self.allocate_index_block(index_block)?.ok_or(Halt::Full)?;
-        self.write_link(start, OVERFLOW_SLOTS, &[entry], 0)?;
+        let index_block = IndexBlockId { level: IndexLevel::Overflow, number: bucket };
+        let start = self.allocate_index_block(index_block)?.ok_or(TxnAbort::Full)?;
+        self.write_link(start, OVERFLOW_ENTRIES, &[entry], 0)?;
         self.set_word(pointer, start)
     }
 
     /// Fills the seat with the bucket's last slot.
-    pub(super) fn remove_entry(&mut self, bucket: u32, entry_offset: Seat) -> Result<(), Halt> {
+    pub(super) fn remove_entry(
+        &mut self,
+        bucket: u32,
+        entry_offset: EntryOffset,
+    ) -> Result<(), TxnAbort> {
         let link = self.last_link(bucket)?;
         let (start, rank) = (link.start, link.used_entries() - 1);
         let (last_seat, last_slot) = (link.entry_offset(rank), link.entries[rank]);
-        let empties_overflow = rank == 0 && link.entries.len() == OVERFLOW_SLOTS as usize;
+        let empties_overflow = rank == 0 && link.entries.len() == OVERFLOW_ENTRIES as usize;
 
         if entry_offset != last_seat {
             self.memory.write(entry_offset.0, &last_slot)?;
         }
         if !empties_overflow {
-            return self.memory.write(last_seat.0, &Slot::default().encode());
+            return self.memory.write(last_seat.0, &IndexEntry::default().encode());
         }
         self.set_word(self.pointer_to_overflow(bucket, start)?, 0)?;
-        self.release_index_block(Level::Overflow, start);
+        self.release_index_block(IndexLevel::Overflow, start);
         Ok(())
     }
 
@@ -180,28 +187,31 @@ impl Heap<'_> {
     pub(super) fn fill_bucket(
         &mut self,
         bucket: u32,
-        entries: &[Slot],
+        entries: &[IndexEntry],
         spares: &mut Vec<u32>,
-    ) -> Result<(), Halt> {
-        let (at_home, rest) = entries.split_at(entries.len().min(HOME_SLOTS as usize));
+    ) -> Result<(), TxnAbort> {
+        let (at_home, rest) = entries.split_at(entries.len().min(HOME_ENTRIES as usize));
         let mut next = 0;
-        for entries in rest.chunks(OVERFLOW_SLOTS as usize).rev() {
+        for entries in rest.chunks(OVERFLOW_ENTRIES as usize).rev() {
             let start = spares.pop().expect("the caller has enough spares");
-            self.write_link(start, OVERFLOW_SLOTS, entries, next)?;
-            self.write_index_trailer(Piece { level: Level::Overflow, number: bucket }, start)?;
+            self.write_link(start, OVERFLOW_ENTRIES, entries, next)?;
+            self.write_index_trailer(
+                IndexBlockId { level: IndexLevel::Overflow, number: bucket },
+                start,
+            )?;
             next = start;
         }
-        self.write_link(self.home_start(bucket)?, HOME_SLOTS, at_home, next)
+        self.write_link(self.home_start(bucket)?, HOME_ENTRIES, at_home, next)
     }
 
     fn write_link(
         &mut self,
         start: u32,
         room: u32,
-        entries: &[Slot],
+        entries: &[IndexEntry],
         next: u32,
-    ) -> Result<(), Halt> {
-        let mut bytes = [0; link_bytes(HOME_SLOTS) as usize];
+    ) -> Result<(), TxnAbort> {
+        let mut bytes = [0; link_bytes(HOME_ENTRIES) as usize];
         bytes[..4].copy_from_slice(&next.to_le_bytes());
         for (entry_offset, entry) in bytes[4..].as_chunks_mut().0.iter_mut().zip(entries) {
             *entry_offset = entry.encode();
@@ -209,19 +219,19 @@ impl Heap<'_> {
         self.memory.write(start, &bytes[..link_bytes(room) as usize])
     }
 
-    fn home_start(&self, bucket: u32) -> Result<u32, Halt> {
+    fn home_start(&self, bucket: u32) -> Result<u32, TxnAbort> {
         home_start(bucket, &|at| self.word(at))
     }
 
-    fn home_link(&self, bucket: u32) -> Result<Link<'_>, Halt> {
-        self.read_link(self.home_start(bucket)?, HOME_SLOTS)
+    fn home_link(&self, bucket: u32) -> Result<BucketLink<'_>, TxnAbort> {
+        self.read_link(self.home_start(bucket)?, HOME_ENTRIES)
     }
 
-    fn next_link(&self, link: Link<'_>) -> Result<Option<Link<'_>>, Halt> {
-        (link.next != 0).then(|| self.read_link(link.next, OVERFLOW_SLOTS)).transpose()
+    fn next_link(&self, link: BucketLink<'_>) -> Result<Option<BucketLink<'_>>, TxnAbort> {
+        (link.next != 0).then(|| self.read_link(link.next, OVERFLOW_ENTRIES)).transpose()
     }
 
-    fn last_link(&self, bucket: u32) -> Result<Link<'_>, Halt> {
+    fn last_link(&self, bucket: u32) -> Result<BucketLink<'_>, TxnAbort> {
         let mut link = self.home_link(bucket)?;
         while let Some(next) = self.next_link(link)? {
             link = next;
@@ -229,7 +239,7 @@ impl Heap<'_> {
         Ok(link)
     }
 
-    fn read_link(&self, start: u32, room: u32) -> Result<Link<'_>, Halt> {
-        Ok(Link::decode(start, self.memory.read(start, link_bytes(room))?))
+    fn read_link(&self, start: u32, room: u32) -> Result<BucketLink<'_>, TxnAbort> {
+        Ok(BucketLink::decode(start, self.memory.read(start, link_bytes(room))?))
     }
 }

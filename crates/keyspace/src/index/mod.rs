@@ -4,25 +4,25 @@ mod bucket;
 mod pieces;
 mod trail;
 
-pub use bucket::{Contents, Seat, Slot, overflows_for};
-pub use pieces::{BUCKETS_PER_SEGMENT, Level, MAX_BUCKETS, Piece, ROOT_COUNT};
+pub use bucket::{BucketContents, EntryOffset, IndexEntry, overflows_for};
+pub use pieces::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel, MAX_BUCKETS, ROOT_COUNT};
 use siphasher::sip::SipHasher13;
-pub use trail::Trail;
+pub use trail::PrefetchProbe;
 
-use crate::Halt;
-use crate::block::{Block, Record, TRAILER_BYTES};
+use crate::TxnAbort;
+use crate::block::{HeapBlock, HeapRecord, TRAILER_BYTES};
 use crate::heap::Heap;
 
 /// A bucket is added when the mean bucket has more keys than this.
-const CROWDED: u32 = 14;
+const SPLIT_LOAD_FACTOR: u32 = 14;
 /// A bucket is taken away when the mean bucket would still have no more keys than this.
-const SPARSE: u32 = 12;
+const MERGE_LOAD_FACTOR: u32 = 12;
 
 /// A key's hash. The low bits choose its bucket, and the highest are its tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hash(pub u64);
+pub struct KeyHash(pub u64);
 
-impl Hash {
+impl KeyHash {
     /// Clients choose the keys, so it must be hard to make them collide without the seed.
     #[inline]
     pub fn of(key: &[u8], seed: u64) -> Self {
@@ -41,9 +41,9 @@ impl Hash {
 
 /// Where a key is, in the index and in the heap.
 #[derive(Clone, Copy, Debug)]
-pub struct Found {
-    pub entry_offset: Seat,
-    pub record: Record,
+pub struct KeyLocation {
+    pub entry_offset: EntryOffset,
+    pub record: HeapRecord,
 }
 
 /// The bucket for `hash`, and how many of its low bits all the keys there share.
@@ -60,7 +60,7 @@ fn parent_bucket(bucket: u32) -> u32 {
 }
 
 impl Heap<'_> {
-    pub fn bucket_of(&self, hash: Hash) -> u32 {
+    pub fn bucket_of(&self, hash: KeyHash) -> u32 {
         bucket_address(hash.0 as u32, self.header.buckets).0
     }
 
@@ -74,7 +74,7 @@ impl Heap<'_> {
         (bucket, last_of_run.wrapping_add(1).reverse_bits())
     }
 
-    pub fn find(&self, key: &[u8], hash: Hash) -> Result<Option<Found>, Halt> {
+    pub fn find(&self, key: &[u8], hash: KeyHash) -> Result<Option<KeyLocation>, TxnAbort> {
         if self.header.buckets == 0 {
             return Ok(None);
         }
@@ -82,11 +82,11 @@ impl Heap<'_> {
             let record = self.record(end)?;
             Ok((self.bytes(record.key())? == key).then_some(record))
         })?;
-        Ok(found.map(|(entry_offset, record)| Found { entry_offset, record }))
+        Ok(found.map(|(entry_offset, record)| KeyLocation { entry_offset, record }))
     }
 
     /// The seat of a record that is known to be there. It reads no record.
-    pub fn entry_offset_of(&self, hash: Hash, record_end: u32) -> Result<Seat, Halt> {
+    pub fn entry_offset_of(&self, hash: KeyHash, record_end: u32) -> Result<EntryOffset, TxnAbort> {
         let is_it = |end| Ok((end == record_end).then_some(()));
         let found = self.search(self.bucket_of(hash), hash.tag(), is_it)?;
         Ok(found.expect("every record is in the index").0)
@@ -94,55 +94,65 @@ impl Heap<'_> {
 
     /// The records of some slots. All are fetched before any is decoded, so that the processor
     /// waits for their cache misses together.
-    pub fn records(&self, entries: &[Slot]) -> Result<Vec<Record>, Halt> {
+    pub fn records(&self, entries: &[IndexEntry]) -> Result<Vec<HeapRecord>, TxnAbort> {
         let mut trailers = vec![[0; TRAILER_BYTES]; entries.len()];
         for (trailer, entry) in trailers.iter_mut().zip(entries) {
             *trailer = self.trailer(entry.record_end)?;
         }
-        let decode =
-            |(entry, trailer): (&Slot, _)| Block::decode(entry.record_end, trailer).record();
+        let decode = |(entry, trailer): (&IndexEntry, _)| {
+            HeapBlock::decode(entry.record_end, trailer).record()
+        };
         Ok(entries.iter().zip(trailers).map(decode).collect())
     }
 
     /// Makes the first bucket, if there is none.
-    pub fn create_index(&mut self) -> Result<(), Halt> {
+    pub fn create_index(&mut self) -> Result<(), TxnAbort> {
         if self.header.buckets != 0 {
             return Ok(());
         }
-        if !self.add_index_block(Piece::segment_of(0))? {
-            return Err(Halt::Full);
+        if !self.add_index_block(IndexBlockId::segment_of(0))? {
+            return Err(TxnAbort::Full);
         }
         self.header.buckets = 1;
         self.fill_bucket(0, &[], &mut Vec::new())
     }
 
-    pub fn index_insert(&mut self, hash: Hash, record_end: u32, seed: u64) -> Result<(), Halt> {
-        self.push_entry(self.bucket_of(hash), Slot { tag: hash.tag(), record_end })?;
+    pub fn index_insert(
+        &mut self,
+        hash: KeyHash,
+        record_end: u32,
+        seed: u64,
+    ) -> Result<(), TxnAbort> {
+        self.push_entry(self.bucket_of(hash), IndexEntry { tag: hash.tag(), record_end })?;
         let buckets = self.header.buckets;
-        if self.header.keys > CROWDED * buckets && buckets < MAX_BUCKETS {
+        if self.header.keys > SPLIT_LOAD_FACTOR * buckets && buckets < MAX_BUCKETS {
             self.split_bucket(seed)?;
         }
         Ok(())
     }
 
-    pub fn index_remove(&mut self, hash: Hash, entry_offset: Seat) -> Result<(), Halt> {
+    pub fn index_remove(
+        &mut self,
+        hash: KeyHash,
+        entry_offset: EntryOffset,
+    ) -> Result<(), TxnAbort> {
         self.remove_entry(self.bucket_of(hash), entry_offset)
     }
 
     /// Adds a bucket, if there is room. Without it chains are longer, and that is all.
-    fn split_bucket(&mut self, seed: u64) -> Result<(), Halt> {
+    fn split_bucket(&mut self, seed: u64) -> Result<(), TxnAbort> {
         let new = self.header.buckets;
         if new.is_multiple_of(BUCKETS_PER_SEGMENT)
-            && !self.add_index_block(Piece::segment_of(new))?
+            && !self.add_index_block(IndexBlockId::segment_of(new))?
         {
             return Ok(());
         }
         self.header.buckets += 1;
 
-        let Contents { entries, mut overflows } = self.bucket_contents(parent_bucket(new))?;
+        let BucketContents { entries, mut overflows } = self.bucket_contents(parent_bucket(new))?;
         let (mut staying, mut leaving) = (Vec::new(), Vec::new());
         for (&entry, record) in entries.iter().zip(self.records(&entries)?) {
-            let hash = Hash::of(self.bytes(record.key())?, seed);
+            let hash = KeyHash::of(self.bytes(record.key())?, seed);
             if self.bucket_of(hash) == new { &mut leaving } else { &mut staying }.push(entry);
         }
         self.fill_bucket(parent_bucket(new), &staying, &mut overflows)?;
@@ -152,21 +162,22 @@ impl Heap<'_> {
     }
 
     pub fn is_sparse(&self) -> bool {
-        self.header.buckets > 1 && self.header.keys <= SPARSE * (self.header.buckets - 1)
+        self.header.buckets > 1 && self.header.keys <= MERGE_LOAD_FACTOR * (self.header.buckets - 1)
     }
 
     /// Takes the last bucket away, unless there is no room for the longer chain that this makes.
-    pub fn merge_bucket(&mut self) -> Result<bool, Halt> {
+    pub fn merge_bucket(&mut self) -> Result<bool, TxnAbort> {
         let last = self.header.buckets - 1;
-        let Contents { mut entries, mut overflows } = self.bucket_contents(parent_bucket(last))?;
+        let BucketContents { mut entries, mut overflows } =
+            self.bucket_contents(parent_bucket(last))?;
         let leaving = self.bucket_contents(last)?;
         entries.extend(leaving.entries);
         overflows.extend(leaving.overflows);
 
         let inherited = overflows.len();
         while overflows.len() < overflows_for(entries.len()) {
-            match self.allocate_index_block(Piece {
-                level: Level::Overflow,
+            match self.allocate_index_block(IndexBlockId {
+                level: IndexLevel::Overflow,
                 number: parent_bucket(last),
             })? {
                 Some(start) => overflows.push(start),
@@ -180,12 +191,12 @@ impl Heap<'_> {
         self.release_overflows(&overflows);
         self.header.buckets = last;
         if last.is_multiple_of(BUCKETS_PER_SEGMENT) {
-            self.remove_index_block(Piece::segment_of(last))?;
+            self.remove_index_block(IndexBlockId::segment_of(last))?;
         }
         Ok(true)
     }
 
     fn release_overflows(&mut self, starts: &[u32]) {
-        starts.iter().for_each(|&start| self.release_index_block(Level::Overflow, start));
+        starts.iter().for_each(|&start| self.release_index_block(IndexLevel::Overflow, start));
     }
 }

@@ -5,35 +5,35 @@
 
 use std::ops::Range;
 
-use super::bucket::{HOME_SLOTS, Link, OVERFLOW_SLOTS, home_start, link_bytes};
-use super::{Hash, bucket_address};
-use crate::Halt;
-use crate::block::{Block, Content, TRAILER_BYTES};
-use crate::header::Header;
+use super::bucket::{BucketLink, HOME_ENTRIES, OVERFLOW_ENTRIES, home_start, link_bytes};
+use super::{KeyHash, bucket_address};
+use crate::TxnAbort;
+use crate::block::{BlockContent, HeapBlock, TRAILER_BYTES};
+use crate::header::KeyspaceHeader;
 
 /// How many of a record's last bytes hold its trailer and, most often, its key.
 const KEY_AND_TRAILER_BYTES: u32 = 48;
 
 /// The way to one key. It is only a hint: the lane may change between its steps.
 #[derive(Clone, Copy, Debug)]
-pub struct Trail {
-    hash: Hash,
-    next: Stop,
+pub struct PrefetchProbe {
+    hash: KeyHash,
+    next: ProbeStage,
     wants_value: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Stop {
+enum ProbeStage {
     Header,
     Link { start: u32, entries: u32 },
     Trailer { end: u32 },
 }
 
-impl Trail {
+impl PrefetchProbe {
     /// It ends at the key, unless it `wants_value`.
     #[inline]
     pub fn new(key: &[u8], seed: u64, wants_value: bool) -> Self {
-        Self { hash: Hash::of(key, seed), next: Stop::Header, wants_value }
+        Self { hash: KeyHash::of(key, seed), next: ProbeStage::Header, wants_value }
     }
 
     /// Reads what the last step fetched of `lane`, and has `fetch` start on what comes next. Tells
@@ -46,35 +46,39 @@ impl Trail {
     }
 
     #[inline]
-    fn follow(&self, lane: &[u8]) -> Option<(Range<u32>, Option<Stop>)> {
+    fn follow(&self, lane: &[u8]) -> Option<(Range<u32>, Option<ProbeStage>)> {
         let from = |at: u32| lane.get(at as usize..);
         let to_link = |start: u32, entries| {
             Some((
                 start..start.checked_add(link_bytes(entries))?,
-                Some(Stop::Link { start, entries }),
+                Some(ProbeStage::Link { start, entries }),
             ))
         };
         match self.next {
-            Stop::Header => {
-                let buckets = Header::peek(lane).filter(Header::has_index)?.buckets;
-                let word = |at| from(at).and_then(<[u8]>::first_chunk).copied().ok_or(Halt::Absent);
+            ProbeStage::Header => {
+                let buckets = KeyspaceHeader::peek(lane).filter(KeyspaceHeader::has_index)?.buckets;
+                let word =
+                    |at| from(at).and_then(<[u8]>::first_chunk).copied().ok_or(TxnAbort::Absent);
                 let (bucket, _) = bucket_address(self.hash.0 as u32, buckets);
                 to_link(
                     home_start(bucket, &|at| word(at).map(u32::from_le_bytes)).ok()?,
-                    HOME_SLOTS,
+                    HOME_ENTRIES,
                 )
             }
-            Stop::Link { start, entries } => {
-                let link = Link::decode(start, from(start)?.get(..link_bytes(entries) as usize)?);
+            ProbeStage::Link { start, entries } => {
+                let link =
+                    BucketLink::decode(start, from(start)?.get(..link_bytes(entries) as usize)?);
                 let Some((_, end)) = link.entries_with_tag(self.hash.tag()).next() else {
-                    return (link.next != 0).then(|| to_link(link.next, OVERFLOW_SLOTS))?;
+                    return (link.next != 0).then(|| to_link(link.next, OVERFLOW_ENTRIES))?;
                 };
-                let next = self.wants_value.then_some(Stop::Trailer { end });
+                let next = self.wants_value.then_some(ProbeStage::Trailer { end });
                 Some((end.checked_sub(KEY_AND_TRAILER_BYTES)?..end, next))
             }
-            Stop::Trailer { end } => {
+            ProbeStage::Trailer { end } => {
                 let trailer = from(end - TRAILER_BYTES as u32)?.first_chunk()?;
-                let content @ Content::Record(_) = Block::content(*trailer) else { return None };
+                let content @ BlockContent::Record(_) = HeapBlock::content(*trailer) else {
+                    return None;
+                };
                 Some((end.checked_sub(content.size())?..end, None))
             }
         }

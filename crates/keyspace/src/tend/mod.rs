@@ -4,18 +4,18 @@ mod compact;
 mod expire;
 mod survey;
 
-use crate::Halt;
-use crate::table::Table;
+use crate::TxnAbort;
+use crate::table::HashTable;
 
 /// The most that one step takes off the length.
 const SHRINK_BYTES: u32 = 8 * 1024;
 
 /// Where background work had got to. Losing it costs only time.
 #[derive(Clone, Debug, Default)]
-pub struct Chores {
+pub struct MaintenanceState {
     /// So many free bytes are not worth winning back, however small the lane.
     pub tolerated_bytes: u32,
-    expiry: expire::Sweep,
+    expiry: expire::ExpiryScan,
     /// Where the survey goes on in the index.
     rebuild_cursor: u32,
     /// Where compaction next looks for a hole to widen, going down.
@@ -24,7 +24,7 @@ pub struct Chores {
 
 /// How soon [`Keyspace::maintain`](crate::Keyspace::maintain) should be called again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Backlog {
+pub enum MaintenanceBacklog {
     /// In a tenth of a second or so.
     Clear,
     /// As soon as other work allows.
@@ -32,9 +32,9 @@ pub enum Backlog {
 }
 
 /// What is left of a step, in bytes written or their equal in time.
-struct Budget(u32);
+struct StepBudget(u32);
 
-impl Budget {
+impl StepBudget {
     const FULL: Self = Self(6 * 1024);
     /// Reading a block that is not in the cache.
     const READ_COST: u32 = 64;
@@ -50,15 +50,18 @@ impl Budget {
     }
 }
 
-impl Table<'_> {
+impl HashTable<'_> {
     /// Expiry goes first and the index next, so that nothing is moved that is about to go. The
     /// survey leaves no budget until it is over, so compaction knows every hole.
-    pub fn maintain(&mut self, maintenance: &mut Chores) -> Result<Backlog, Halt> {
-        let mut budget = Budget::FULL;
+    pub fn maintain(
+        &mut self,
+        maintenance: &mut MaintenanceState,
+    ) -> Result<MaintenanceBacklog, TxnAbort> {
+        let mut budget = StepBudget::FULL;
         self.expire(&mut maintenance.expiry, &mut budget)?;
         self.rebuild_free_map(&mut maintenance.rebuild_cursor, &mut budget)?;
         while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
-            budget.spend(2 * Budget::CHANGE_COST);
+            budget.spend(2 * StepBudget::CHANGE_COST);
         }
         let is_untidy =
             self.heap.header.keys == 0 || self.heap.free_bytes() > maintenance.tolerated_bytes;
@@ -69,11 +72,15 @@ impl Table<'_> {
         self.heap.close()?;
 
         let has_slack = is_untidy && self.shrink()?;
-        Ok(if budget.is_spent() || has_slack { Backlog::Urgent } else { Backlog::Clear })
+        Ok(if budget.is_spent() || has_slack {
+            MaintenanceBacklog::Urgent
+        } else {
+            MaintenanceBacklog::Clear
+        })
     }
 
     /// Gives back some of the bytes above the top, and tells whether more remain.
-    fn shrink(&mut self) -> Result<bool, Halt> {
+    fn shrink(&mut self) -> Result<bool, TxnAbort> {
         let (top, length) = (self.heap.free_map().top(), self.heap.memory.length());
         let mut shorter = length.saturating_sub(SHRINK_BYTES).max(top);
         if self.heap.header.keys == 0 && shorter == top {

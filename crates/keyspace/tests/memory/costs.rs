@@ -4,53 +4,54 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use stripewell_keyspace::{
-    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, Memory, PlainMemory, Superblock, Touch,
+    FreeMap, KeyAccess, KeyEntry, Keyspace, MaintenanceBacklog, MaintenanceState, PlainMemory,
+    Superblock, TxnAbort, TxnMemory, ValueKind,
 };
-use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Trail};
+use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES, PrefetchProbe};
 
-use crate::LIFE;
-use crate::workload::{Lane, MIX, key};
+use crate::TTL_MS;
+use crate::workload::{MIX, TestLane, key};
 
-fn string(value: &[u8]) -> Entry<'_> {
-    Entry { kind: Kind::String, expires_at_ms: None, value }
+fn string(value: &[u8]) -> KeyEntry<'_> {
+    KeyEntry { kind: ValueKind::String, expires_at_ms: None, value }
 }
 
 /// Notes the pages that are read, and allows no change.
-struct ReadOnly<'m>(&'m PlainMemory, RefCell<BTreeSet<u32>>, Chart);
+struct ReadOnly<'m>(&'m PlainMemory, RefCell<BTreeSet<u32>>, FreeMap);
 
-impl Memory for ReadOnly<'_> {
+impl TxnMemory for ReadOnly<'_> {
     fn length(&self) -> u32 {
         self.0.length()
     }
 
-    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
         self.1.borrow_mut().extend(offset / 1024..(offset + length).div_ceil(1024));
         self.0.read(offset, length)
     }
 
-    fn write(&mut self, offset: u32, _: &[u8]) -> Result<(), Halt> {
+    fn write(&mut self, offset: u32, _: &[u8]) -> Result<(), TxnAbort> {
         panic!("wrote at {offset}")
     }
 
-    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+    fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         panic!("resized to {length}")
     }
 
-    fn free_map(&mut self) -> &mut Chart {
+    fn free_map(&mut self) -> &mut FreeMap {
         &mut self.2
     }
 
-    fn record_access(&mut self, _: Touch) {}
+    fn record_access(&mut self, _: KeyAccess) {}
 }
 
-fn pages_read(lane: &Lane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32> {
+fn pages_read(lane: &TestLane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32> {
     let mut memory =
         ReadOnly(&lane.memory, RefCell::default(), lane.memory.clone().free_map().clone());
     work(&mut Keyspace::new(&mut memory, Superblock::new(0..=0, 7), lane.now_ms));
     memory.1.into_inner().into_iter().collect()
 }
 
-fn touches<T>(lane: &mut Lane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<Touch> {
+fn touches<T>(lane: &mut TestLane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<KeyAccess> {
     work(&mut Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms));
     let accesses = lane.memory.accesses().to_vec();
     lane.memory.roll_back();
@@ -59,7 +60,7 @@ fn touches<T>(lane: &mut Lane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec
 
 #[test]
 fn a_get_reads_little_more_than_the_header_a_bucket_and_the_record() {
-    let lane = Lane::loaded(3500, 100..=100, LIFE);
+    let lane = TestLane::loaded(3500, 100..=100, TTL_MS);
     let get = |number| pages_read(&lane, |keyspace| _ = keyspace.get(&key(number)).unwrap()).len();
     let pages: usize = (0..3500).map(get).sum();
     assert!(pages < 3500 * 7 / 2, "{pages}");
@@ -67,7 +68,7 @@ fn a_get_reads_little_more_than_the_header_a_bucket_and_the_record() {
 
 #[test]
 fn a_write_at_a_new_size_changes_only_the_record_its_slot_and_the_counts() {
-    let mut lane = Lane::loaded(3500, MIX, None).fork();
+    let mut lane = TestLane::loaded(3500, MIX, None).fork();
     lane.churn(3, MIX, None);
     assert!(
         lane.requests.total.extents < lane.requests.transactions * 33 / 10,
@@ -78,10 +79,10 @@ fn a_write_at_a_new_size_changes_only_the_record_its_slot_and_the_counts() {
 
 #[test]
 fn a_trail_fetches_the_value_of_nearly_every_key() {
-    let lane = Lane::loaded(20_000, 100..=100, None);
+    let lane = TestLane::loaded(20_000, 100..=100, None);
     let bytes = lane.memory.bytes();
     let leads_to_key = |&number: &u32| {
-        let (mut trail, mut last) = (Trail::new(&key(number), 7, true), 0..0);
+        let (mut trail, mut last) = (PrefetchProbe::new(&key(number), 7, true), 0..0);
         while trail.step(bytes, |fetched| last = fetched) {}
         bytes[last.start as usize..last.end as usize].get(100..124) == Some(&key(number))
     };
@@ -90,13 +91,13 @@ fn a_trail_fetches_the_value_of_nearly_every_key() {
 
 #[test]
 fn a_trail_through_any_bytes_does_no_harm() {
-    let sound = Lane::loaded(8000, 1..=1, None).memory;
+    let sound = TestLane::loaded(8000, 1..=1, None).memory;
     for noise in 0..2000u32 {
         let mut bytes = sound.bytes().to_vec();
         let spoilt = bytes.iter_mut().skip(noise as usize % 64).step_by(3 + noise as usize % 11);
         spoilt.for_each(|byte| *byte ^= (noise.wrapping_mul(0x9e37_79b9) >> 24) as u8);
         bytes.truncate(bytes.len() >> (noise % 16));
-        let mut trail = Trail::new(&key(noise), 7, true);
+        let mut trail = PrefetchProbe::new(&key(noise), 7, true);
         (0..8)
             .for_each(|_| _ = trail.step(&bytes, |fetched| assert!(fetched.start <= fetched.end)));
     }
@@ -104,7 +105,7 @@ fn a_trail_through_any_bytes_does_no_harm() {
 
 #[test]
 fn what_changes_nothing_writes_nothing() {
-    for lane in [Lane::loaded(0, MIX, None), Lane::loaded(100, MIX, LIFE)] {
+    for lane in [TestLane::loaded(0, MIX, None), TestLane::loaded(100, MIX, TTL_MS)] {
         pages_read(&lane, |keyspace| {
             assert_eq!(keyspace.get(b"absent"), Ok(None));
             assert_eq!(keyspace.remove(b"absent"), Ok(false));
@@ -118,16 +119,16 @@ fn what_changes_nothing_writes_nothing() {
 
 #[test]
 fn an_idle_lane_is_tended_by_reading_its_header_and_at_most_its_topmost_trailer() {
-    let mut lane = Lane::loaded(3500, MIX, LIFE);
-    lane.churn(3, MIX, LIFE);
-    let mut maintenance = Chores::default();
+    let mut lane = TestLane::loaded(3500, MIX, TTL_MS);
+    lane.churn(3, MIX, TTL_MS);
+    let mut maintenance = MaintenanceState::default();
     for _ in 0..100 {
         lane.request(|keyspace| keyspace.maintain(&mut maintenance));
     }
     for _ in 0..1000 {
         lane.now_ms += 100;
         let tend = |keyspace: &mut Keyspace<'_>| {
-            assert_eq!(keyspace.maintain(&mut maintenance), Ok(Backlog::Clear));
+            assert_eq!(keyspace.maintain(&mut maintenance), Ok(MaintenanceBacklog::Clear));
         };
         let top_page = (lane.memory.length() - 1) / 1024;
         assert!(pages_read(&lane, tend).iter().all(|page| [0, top_page].contains(page)));
@@ -136,7 +137,7 @@ fn an_idle_lane_is_tended_by_reading_its_header_and_at_most_its_topmost_trailer(
 
 #[test]
 fn changing_or_appending_a_little_is_a_small_delta() {
-    let mut lane = Lane::loaded(100, MIX, None);
+    let mut lane = TestLane::loaded(100, MIX, None);
     let mut value: Vec<u8> = (0..8000).map(|at| (at % 251) as u8).collect();
     lane.request(|keyspace| keyspace.put(b"inventory", string(&value)));
 
@@ -153,7 +154,7 @@ fn changing_or_appending_a_little_is_a_small_delta() {
 #[test]
 fn a_new_key_is_taken_though_the_index_cannot_grow() {
     // The first segment is full, so the next key would bring another.
-    let mut lane = Lane::loaded(16 * 14, 100..=100, None);
+    let mut lane = TestLane::loaded(16 * 14, 100..=100, None);
     lane.memory.limit = Some(lane.memory.length() + 1000);
     (1000..1005).for_each(|number| lane.put(number, &(100..=100), None));
     lane.request(|keyspace| keyspace.check());
@@ -162,8 +163,9 @@ fn a_new_key_is_taken_though_the_index_cannot_grow() {
 #[test]
 fn the_largest_key_value_and_expiry_come_back() {
     let (key, value) = ([b'k'; MAX_KEY_BYTES], vec![b'v'; MAX_VALUE_BYTES]);
-    let entry = Entry { kind: Kind::Hash, expires_at_ms: Some(i64::MAX as u64), value: &value };
-    Lane::loaded(0, MIX, None).request(|keyspace| {
+    let entry =
+        KeyEntry { kind: ValueKind::Hash, expires_at_ms: Some(i64::MAX as u64), value: &value };
+    TestLane::loaded(0, MIX, None).request(|keyspace| {
         keyspace.put(&key, entry)?;
         assert_eq!(keyspace.get(&key)?, Some(entry));
         keyspace.check()
@@ -174,12 +176,13 @@ fn the_largest_key_value_and_expiry_come_back() {
 #[test]
 fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
     const HASH: u64 = 0x2e2ca4daf2bc51f3;
-    let [read, changed, expired] = [Touch::Read, Touch::Changed, Touch::Expired].map(|of| of(HASH));
-    let lane = &mut Lane::loaded(3, MIX, None);
+    let [read, changed, expired] =
+        [KeyAccess::Read, KeyAccess::Changed, KeyAccess::Expired].map(|of| of(HASH));
+    let lane = &mut TestLane::loaded(3, MIX, None);
     assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
     assert_eq!(touches(lane, |keyspace| keyspace.remove(b"k")), [read]);
 
-    let entry = Entry { expires_at_ms: Some(lane.now_ms), ..string(b"v") };
+    let entry = KeyEntry { expires_at_ms: Some(lane.now_ms), ..string(b"v") };
     assert_eq!(touches(lane, |keyspace| keyspace.put(b"k", entry)), [read, changed]);
     lane.request(|keyspace| keyspace.put(b"k", entry));
     assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
@@ -188,9 +191,15 @@ fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
 
     lane.now_ms += 1;
     assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, expired]);
-    assert_eq!(touches(lane, |keyspace| keyspace.maintain(&mut Chores::default())), [expired]);
-    assert_eq!(touches(lane, |keyspace| keyspace.usage()), [Touch::ReadAll]);
-    assert_eq!(touches(lane, |keyspace| keyspace.random_key(0)), [Touch::ReadAll]);
-    assert_eq!(touches(lane, |keyspace| keyspace.scan(0, 1, &mut |_, _| {})), [Touch::ReadAll]);
-    assert_eq!(touches(lane, |keyspace| keyspace.clear()), [Touch::ReadAll, Touch::ChangedAll]);
+    assert_eq!(
+        touches(lane, |keyspace| keyspace.maintain(&mut MaintenanceState::default())),
+        [expired]
+    );
+    assert_eq!(touches(lane, |keyspace| keyspace.usage()), [KeyAccess::ReadAll]);
+    assert_eq!(touches(lane, |keyspace| keyspace.random_key(0)), [KeyAccess::ReadAll]);
+    assert_eq!(touches(lane, |keyspace| keyspace.scan(0, 1, &mut |_, _| {})), [KeyAccess::ReadAll]);
+    assert_eq!(
+        touches(lane, |keyspace| keyspace.clear()),
+        [KeyAccess::ReadAll, KeyAccess::ChangedAll]
+    );
 }

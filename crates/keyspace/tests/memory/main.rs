@@ -4,14 +4,14 @@ mod costs;
 mod tending;
 mod workload;
 
-use workload::{HOUR_MS, Lane, MIX};
+use workload::{HOUR_MS, MIX, TestLane};
 
 /// A lane of a small cluster, and one of a larger.
 const KEY_COUNTS: [u32; 2] = [3500, 30_000];
-const LIFE: Option<u64> = Some(24 * HOUR_MS);
+const TTL_MS: Option<u64> = Some(24 * HOUR_MS);
 
 #[track_caller]
-fn assert_settles_under(mut lane: Lane, bound: f64) {
+fn assert_settles_under(mut lane: TestLane, bound: f64) {
     lane.tick();
     lane.request(|keyspace| keyspace.check());
     assert!(lane.ratio() < bound, "{:.3} with {:?}", lane.ratio(), lane.usage());
@@ -21,15 +21,15 @@ fn assert_settles_under(mut lane: Lane, bound: f64) {
 #[test]
 fn a_loaded_lane_wastes_under_three_percent() {
     for keys in KEY_COUNTS {
-        assert_settles_under(Lane::loaded(keys, MIX, None), 1.03);
+        assert_settles_under(TestLane::loaded(keys, MIX, None), 1.03);
     }
 }
 
 #[test]
 fn constant_rewrites_waste_under_five_percent_and_move_less_than_they_write() {
     for keys in KEY_COUNTS {
-        let mut lane = Lane::loaded(keys, MIX, LIFE).fork();
-        let worst = lane.churn(10, MIX, LIFE);
+        let mut lane = TestLane::loaded(keys, MIX, TTL_MS).fork();
+        let worst = lane.churn(10, MIX, TTL_MS);
         assert!(worst < 1.05, "{worst:.3} with {keys} keys");
         assert!(lane.maintenance.total.changed_bytes < lane.requests.total.changed_bytes / 5 * 3);
     }
@@ -38,8 +38,8 @@ fn constant_rewrites_waste_under_five_percent_and_move_less_than_they_write() {
 #[test]
 fn small_values_with_expiry_waste_under_fifteen_percent_at_every_phase_of_the_index() {
     for keys in (8000..17_000).step_by(500) {
-        let mut lane = Lane::loaded(keys, 100..=100, LIFE);
-        lane.churn(1, 100..=100, LIFE);
+        let mut lane = TestLane::loaded(keys, 100..=100, TTL_MS);
+        lane.churn(1, 100..=100, TTL_MS);
         assert_settles_under(lane, 1.15);
     }
 }
@@ -47,9 +47,9 @@ fn small_values_with_expiry_waste_under_fifteen_percent_at_every_phase_of_the_in
 #[test]
 fn a_lane_shrinks_when_half_its_keys_go() {
     for keys in KEY_COUNTS {
-        let mut churned = Lane::loaded(keys, MIX, None);
-        churned.churn(2, MIX, LIFE);
-        for halve in [Lane::delete_half, Lane::expire_half] {
+        let mut churned = TestLane::loaded(keys, MIX, None);
+        churned.churn(2, MIX, TTL_MS);
+        for halve in [TestLane::delete_half, TestLane::expire_half] {
             let mut lane = churned.fork();
             halve(&mut lane);
             lane.tick();
@@ -63,8 +63,8 @@ fn a_lane_shrinks_when_half_its_keys_go() {
 fn a_lane_follows_sizes_that_drift_up_or_down() {
     for keys in KEY_COUNTS {
         for (from, to) in [(100..=1000, MIX), (MIX, 1024..=8192), (1024..=4096, 100..=2048)] {
-            let mut lane = Lane::loaded(keys, from, LIFE);
-            lane.churn(4, to, LIFE);
+            let mut lane = TestLane::loaded(keys, from, TTL_MS);
+            lane.churn(4, to, TTL_MS);
             assert_settles_under(lane, 1.08);
         }
     }
@@ -73,7 +73,7 @@ fn a_lane_follows_sizes_that_drift_up_or_down() {
 #[test]
 fn holes_are_widened_when_none_fits_the_top() {
     for keys in KEY_COUNTS {
-        let mut lane = Lane::loaded(keys, 100..=300, None);
+        let mut lane = TestLane::loaded(keys, 100..=300, None);
         lane.delete_half_and_grow_a_tenth();
         assert_settles_under(lane, 1.08);
     }

@@ -1,18 +1,21 @@
 //! Background work in the awkward cases.
 
-use stripewell_keyspace::{Backlog, Chart, Chores, Entry, Keyspace, Kind, Memory, Superblock};
+use stripewell_keyspace::{
+    FreeMap, KeyEntry, Keyspace, MaintenanceBacklog, MaintenanceState, Superblock, TxnMemory,
+    ValueKind,
+};
 
-use crate::workload::{HOUR_MS, Lane, MIX, key};
-use crate::{LIFE, assert_settles_under};
+use crate::workload::{HOUR_MS, MIX, TestLane, key};
+use crate::{TTL_MS, assert_settles_under};
 
 #[test]
 fn clearing_is_a_small_change_and_the_room_comes_back_in_steps() {
-    let mut lane = Lane::loaded(3500, MIX, LIFE).fork();
+    let mut lane = TestLane::loaded(3500, MIX, TTL_MS).fork();
     lane.memory.limit = Some(0);
     lane.request(|keyspace| keyspace.clear());
     assert!(lane.requests.largest_delta < 64);
 
-    assert_eq!(lane.maintain(), Backlog::Urgent);
+    assert_eq!(lane.maintain(), MaintenanceBacklog::Urgent);
     lane.put(1, &MIX, Some(1000));
     lane.tick();
     assert!(lane.memory.length() < 8000 && lane.usage().keys == 1);
@@ -25,7 +28,7 @@ fn clearing_is_a_small_change_and_the_room_comes_back_in_steps() {
 
 #[test]
 fn records_larger_than_all_the_holes_do_not_pin_the_top() {
-    let mut lane = Lane::loaded(1000, MIX, None);
+    let mut lane = TestLane::loaded(1000, MIX, None);
     (1000..1003).for_each(|number| lane.put(number, &(1_000_000..=1_000_000), None));
     (0..1000).step_by(2).for_each(|number| lane.remove(number));
     lane.tick();
@@ -35,13 +38,13 @@ fn records_larger_than_all_the_holes_do_not_pin_the_top() {
 
 #[test]
 fn a_new_owner_finds_the_holes_again_while_the_lane_is_written_and_its_index_changes() {
-    let mut lane = Lane::loaded(6000, MIX, LIFE);
+    let mut lane = TestLane::loaded(6000, MIX, TTL_MS);
     lane.delete_half();
-    *lane.memory.free_map() = Chart::default();
+    *lane.memory.free_map() = FreeMap::default();
     let mut steps = 0;
-    while lane.maintain() == Backlog::Urgent {
+    while lane.maintain() == MaintenanceBacklog::Urgent {
         steps += 1;
-        lane.put(steps * 7 % 9000, &MIX, LIFE);
+        lane.put(steps * 7 % 9000, &MIX, TTL_MS);
         lane.remove(steps * 11 % 6000);
         if steps.is_multiple_of(16) {
             lane.request(|keyspace| keyspace.check());
@@ -52,18 +55,20 @@ fn a_new_owner_finds_the_holes_again_while_the_lane_is_written_and_its_index_cha
 
 #[test]
 fn small_lanes_keep_the_holes_that_are_tolerated() {
-    let mut lane = Lane::loaded(100, MIX, None);
+    let mut lane = TestLane::loaded(100, MIX, None);
     lane.delete_half();
-    let mut maintenance = Chores::default();
+    let mut maintenance = MaintenanceState::default();
     maintenance.tolerated_bytes = lane.memory.length();
     let length = lane.memory.length();
-    while lane.request(|keyspace| keyspace.maintain(&mut maintenance)) == Backlog::Urgent {}
+    while lane.request(|keyspace| keyspace.maintain(&mut maintenance)) == MaintenanceBacklog::Urgent
+    {
+    }
     assert_eq!(lane.memory.length(), length);
 }
 
 #[test]
 fn a_lone_expired_key_is_found_in_seconds_without_hurry() {
-    let mut lane = Lane::loaded(3500, 100..=100, LIFE);
+    let mut lane = TestLane::loaded(3500, 100..=100, TTL_MS);
     (0..100).for_each(|_| lane.tick());
     lane.put(0, &(100..=100), Some(0));
     (0..60).for_each(|_| lane.tick());
@@ -73,7 +78,7 @@ fn a_lone_expired_key_is_found_in_seconds_without_hurry() {
 
 #[test]
 fn keys_that_expire_steadily_are_reclaimed_as_they_go() {
-    let mut lane = Lane::loaded(0, MIX, None);
+    let mut lane = TestLane::loaded(0, MIX, None);
     for number in 0..100_000 {
         lane.put(number, &(100..=100), Some(30_000));
         if number % 100 == 0 {
@@ -85,27 +90,29 @@ fn keys_that_expire_steadily_are_reclaimed_as_they_go() {
 
 #[test]
 fn expiry_survives_lost_chores_and_rolled_back_steps() {
-    let mut lane = Lane::loaded(1000, 100..=100, Some(HOUR_MS));
+    let mut lane = TestLane::loaded(1000, 100..=100, Some(HOUR_MS));
     lane.put(0, &(100..=100), Some(0));
     lane.now_ms += 1;
-    lane.request(|keyspace| keyspace.maintain(&mut Chores::default()));
+    lane.request(|keyspace| keyspace.maintain(&mut MaintenanceState::default()));
 
     lane.now_ms += HOUR_MS;
-    let mut maintenance = Chores::default();
+    let mut maintenance = MaintenanceState::default();
     for _ in 0..100 {
         Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms)
             .maintain(&mut maintenance)
             .unwrap();
         lane.memory.roll_back();
     }
-    while lane.request(|keyspace| keyspace.maintain(&mut maintenance)) == Backlog::Urgent {}
+    while lane.request(|keyspace| keyspace.maintain(&mut maintenance)) == MaintenanceBacklog::Urgent
+    {
+    }
     assert_eq!(lane.memory.length(), 0);
 }
 
 #[test]
 fn the_index_grows_through_every_level_of_its_directory_and_back() {
     const KEYS: u32 = 1_900_000;
-    let mut lane = Lane::loaded(KEYS, 1..=1, Some(0));
+    let mut lane = TestLane::loaded(KEYS, 1..=1, Some(0));
     assert!(lane.requests.largest_delta < 1024, "{:?}", lane.requests);
     lane.request(|keyspace| keyspace.check());
 
@@ -121,13 +128,13 @@ fn the_index_grows_through_every_level_of_its_directory_and_back() {
 #[test]
 fn a_merge_that_runs_out_of_room_halfway_leaves_nothing_behind() {
     for keys in (100..2000).step_by(10) {
-        let mut lane = Lane::loaded(keys, 1..=1, None);
+        let mut lane = TestLane::loaded(keys, 1..=1, None);
         (0..keys).step_by(5).for_each(|number| lane.remove(number));
 
         // Records as large as an overflow piece take every hole that would fit one. Then the lane
         // may grow by just one more.
         lane.memory.limit = Some(lane.memory.length());
-        let entry = Entry { kind: Kind::String, expires_at_ms: None, value: &[1; 22] };
+        let entry = KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: &[1; 22] };
         for number in (2..keys).step_by(5) {
             match Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms)
                 .put(&key(number), entry)

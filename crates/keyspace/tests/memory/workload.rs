@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stripewell_keyspace::{
-    Backlog, Chores, Cost, Entry, Halt, Keyspace, Kind, PlainMemory, Superblock, Usage,
+    KeyEntry, Keyspace, KeyspaceUsage, MaintenanceBacklog, MaintenanceState, PlainMemory,
+    Superblock, TxnAbort, TxnCost, ValueKind,
 };
 
 /// Value sizes, spread evenly over their logarithms.
-pub type Sizes = RangeInclusive<u32>;
+pub type SizeRange = RangeInclusive<u32>;
 
-pub const MIX: Sizes = 100..=4096;
+pub const MIX: SizeRange = 100..=4096;
 pub const HOUR_MS: u64 = 3_600_000;
 
 /// How many writes a lane takes between two calls of `maintain`: about its share of a saturated node.
@@ -22,14 +23,14 @@ const NOISE_BYTES: usize = 1 << 20;
 
 /// The sum of some transactions' costs.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Bill {
+pub struct CostTotals {
     pub transactions: u64,
-    pub total: Cost,
+    pub total: TxnCost,
     pub largest_delta: u64,
 }
 
-impl Bill {
-    fn add(&mut self, cost: Cost) {
+impl CostTotals {
+    fn add(&mut self, cost: TxnCost) {
         self.transactions += 1;
         self.total.changed_bytes += cost.changed_bytes;
         self.total.extents += cost.extents;
@@ -39,13 +40,13 @@ impl Bill {
 }
 
 #[derive(Clone)]
-pub struct Lane {
+pub struct TestLane {
     pub memory: PlainMemory,
     pub now_ms: u64,
     pub keys: u32,
-    pub requests: Bill,
-    pub maintenance: Bill,
-    maintenance_state: Chores,
+    pub requests: CostTotals,
+    pub maintenance: CostTotals,
+    maintenance_state: MaintenanceState,
     random: SmallRng,
     noise: Vec<u8>,
 }
@@ -56,16 +57,16 @@ pub fn key(number: u32) -> [u8; 24] {
     key
 }
 
-impl Lane {
-    pub fn loaded(keys: u32, sizes: Sizes, life_ms: Option<u64>) -> Self {
+impl TestLane {
+    pub fn loaded(keys: u32, sizes: SizeRange, life_ms: Option<u64>) -> Self {
         let mut random = SmallRng::seed_from_u64(1);
         let mut lane = Self {
             memory: PlainMemory::default(),
             now_ms: 1_800_000_000_000,
             keys,
-            requests: Bill::default(),
-            maintenance: Bill::default(),
-            maintenance_state: Chores::default(),
+            requests: CostTotals::default(),
+            maintenance: CostTotals::default(),
+            maintenance_state: MaintenanceState::default(),
             noise: (0..NOISE_BYTES).map(|_| random.random()).collect(),
             random,
         };
@@ -75,10 +76,10 @@ impl Lane {
 
     /// The same lane, with nothing on its bills.
     pub fn fork(&self) -> Self {
-        Self { requests: Bill::default(), maintenance: Bill::default(), ..self.clone() }
+        Self { requests: CostTotals::default(), maintenance: CostTotals::default(), ..self.clone() }
     }
 
-    pub fn request<T>(&mut self, work: impl FnOnce(&mut Keyspace<'_>) -> Result<T, Halt>) -> T {
+    pub fn request<T>(&mut self, work: impl FnOnce(&mut Keyspace<'_>) -> Result<T, TxnAbort>) -> T {
         let outcome =
             work(&mut Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms))
                 .unwrap();
@@ -87,13 +88,13 @@ impl Lane {
         outcome
     }
 
-    pub fn put(&mut self, number: u32, sizes: &Sizes, life_ms: Option<u64>) {
+    pub fn put(&mut self, number: u32, sizes: &SizeRange, life_ms: Option<u64>) {
         let (least, most) = (f64::from(*sizes.start()), f64::from(*sizes.end()));
         let length = (least * (most / least).powf(self.random.random())) as usize;
         let noise = std::mem::take(&mut self.noise);
         let value = &noise[self.random.random_range(0..16_384)..][..length];
         let expires_at_ms = life_ms.map(|life_ms| self.now_ms + life_ms);
-        let entry = Entry { kind: Kind::String, expires_at_ms, value };
+        let entry = KeyEntry { kind: ValueKind::String, expires_at_ms, value };
         self.request(|keyspace| keyspace.put(&key(number), entry));
         self.noise = noise;
     }
@@ -102,7 +103,7 @@ impl Lane {
         self.request(|keyspace| keyspace.remove(&key(number)));
     }
 
-    pub fn maintain(&mut self) -> Backlog {
+    pub fn maintain(&mut self) -> MaintenanceBacklog {
         let mut keyspace = Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms);
         let backlog = keyspace.maintain(&mut self.maintenance_state).unwrap();
         self.maintenance.add(self.memory.cost());
@@ -113,10 +114,10 @@ impl Lane {
     /// Lets a tenth of a second pass, as a node would.
     pub fn tick(&mut self) {
         self.now_ms += TICK_MS;
-        while self.maintain() == Backlog::Urgent {}
+        while self.maintain() == MaintenanceBacklog::Urgent {}
     }
 
-    pub fn usage(&mut self) -> Usage {
+    pub fn usage(&mut self) -> KeyspaceUsage {
         let usage = Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms)
             .usage()
             .unwrap();
@@ -130,7 +131,7 @@ impl Lane {
     }
 
     /// Rewrites random keys, so many times each, and returns the worst ratio after any tick.
-    pub fn churn(&mut self, rounds: u32, sizes: Sizes, life_ms: Option<u64>) -> f64 {
+    pub fn churn(&mut self, rounds: u32, sizes: SizeRange, life_ms: Option<u64>) -> f64 {
         let mut worst = 0f64;
         for _ in 0..rounds * self.keys / WRITES_PER_TICK {
             for _ in 0..WRITES_PER_TICK {

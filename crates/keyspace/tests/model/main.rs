@@ -4,18 +4,18 @@ mod twin;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use twin::{Expiry, Keys, Mishap, Operation, Size, Transaction};
+use twin::{Expiry, InjectedFault, KeyRun, Operation, ScriptedTxn, ValueSize};
 
-fn keys() -> impl Strategy<Value = Keys> {
+fn keys() -> impl Strategy<Value = KeyRun> {
     (prop_oneof![0..8u16, 0..2048u16], prop_oneof![0..4u8, any::<u8>()], 0..4u8)
-        .prop_map(|(first, count, stride)| Keys { first, count, stride })
+        .prop_map(|(first, count, stride)| KeyRun { first, count, stride })
 }
 
-fn size() -> impl Strategy<Value = Size> {
+fn size() -> impl Strategy<Value = ValueSize> {
     prop_oneof![
-        any::<u8>().prop_map(Size::Exactly),
-        any::<u8>().prop_map(Size::UpTo),
-        prop_oneof![8185..8200u16, any::<u16>()].prop_map(Size::Large),
+        any::<u8>().prop_map(ValueSize::Exactly),
+        any::<u8>().prop_map(ValueSize::UpTo),
+        prop_oneof![8185..8200u16, any::<u16>()].prop_map(ValueSize::Large),
     ]
 }
 
@@ -42,20 +42,20 @@ fn operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
-fn mishap() -> impl Strategy<Value = Mishap> {
+fn mishap() -> impl Strategy<Value = InjectedFault> {
     prop_oneof![
-        6 => Just(Mishap::None),
-        3 => prop_oneof![0..30u16, 0..3000u16].prop_map(|after| Mishap::Absent { after }),
-        3 => prop_oneof![Just(0), any::<u8>()].prop_map(|room| Mishap::Full { room }),
-        1 => Just(Mishap::Retracted),
-        1 => Just(Mishap::MaintenanceStateLost),
-        1 => Just(Mishap::FreeMapLost),
+        6 => Just(InjectedFault::None),
+        3 => prop_oneof![0..30u16, 0..3000u16].prop_map(|after| InjectedFault::Absent { after }),
+        3 => prop_oneof![Just(0), any::<u8>()].prop_map(|room| InjectedFault::Full { room }),
+        1 => Just(InjectedFault::Retracted),
+        1 => Just(InjectedFault::MaintenanceStateLost),
+        1 => Just(InjectedFault::FreeMapLost),
     ]
 }
 
-fn transaction() -> impl Strategy<Value = Transaction> {
+fn transaction() -> impl Strategy<Value = ScriptedTxn> {
     (vec(operation(), 1..4), mishap())
-        .prop_map(|(operations, fault)| Transaction { operations, fault })
+        .prop_map(|(operations, fault)| ScriptedTxn { operations, fault })
 }
 
 proptest! {

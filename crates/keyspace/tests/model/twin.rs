@@ -5,23 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arbitrary::Arbitrary;
 use stripewell_keyspace::{
-    Backlog, Chart, Chores, Entry, Halt, Keyspace, Kind, MAX_KEY_BYTES, Memory, PlainMemory,
-    Superblock, Touch,
+    FreeMap, KeyAccess, KeyEntry, Keyspace, MAX_KEY_BYTES, MaintenanceBacklog, MaintenanceState,
+    PlainMemory, Superblock, TxnAbort, TxnMemory, ValueKind,
 };
 
 #[derive(Arbitrary, Clone, Debug)]
-pub struct Transaction {
+pub struct ScriptedTxn {
     pub operations: Vec<Operation>,
-    pub fault: Mishap,
+    pub fault: InjectedFault,
 }
 
 /// Keys go by number, and operations take runs of them, so that short scripts make large tables.
 #[derive(Arbitrary, Clone, Copy, Debug)]
 pub enum Operation {
-    Get(Keys),
-    Put(Keys, Size, Expiry),
-    SetExpiry(Keys, Expiry),
-    Remove(Keys),
+    Get(KeyRun),
+    Put(KeyRun, ValueSize, Expiry),
+    SetExpiry(KeyRun, Expiry),
+    Remove(KeyRun),
     Clear,
     Scan { count: u8 },
     RandomKey(u64),
@@ -30,14 +30,14 @@ pub enum Operation {
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
-pub struct Keys {
+pub struct KeyRun {
     pub first: u16,
     pub count: u8,
     pub stride: u8,
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
-pub enum Size {
+pub enum ValueSize {
     Exactly(u8),
     UpTo(u8),
     /// Only the first key of the run gets so much.
@@ -52,7 +52,7 @@ pub enum Expiry {
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
-pub enum Mishap {
+pub enum InjectedFault {
     None,
     /// One read or write fails. The transaction is rolled back and runs again.
     Absent {
@@ -70,22 +70,22 @@ pub enum Mishap {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-struct Held {
-    kind: Kind,
+struct ModelEntry {
+    kind: ValueKind,
     expires_at_ms: Option<u64>,
     value: Vec<u8>,
 }
 
-impl Held {
-    fn entry(&self) -> Entry<'_> {
-        Entry { kind: self.kind, expires_at_ms: self.expires_at_ms, value: &self.value }
+impl ModelEntry {
+    fn entry(&self) -> KeyEntry<'_> {
+        KeyEntry { kind: self.kind, expires_at_ms: self.expires_at_ms, value: &self.value }
     }
 }
 
 /// What the keyspace should hold.
 #[derive(Clone, Default)]
 struct Model {
-    live: BTreeMap<Vec<u8>, Held>,
+    live: BTreeMap<Vec<u8>, ModelEntry>,
     now_ms: u64,
     writes: u32,
     scan_cursor: u32,
@@ -96,16 +96,16 @@ struct Model {
 }
 
 #[derive(Default)]
-pub struct Twins {
+pub struct DifferentialPair {
     seed: u64,
-    memory: Faulty,
-    maintenance: Chores,
+    memory: FaultyMemory,
+    maintenance: MaintenanceState,
     model: Model,
 }
 
 /// Panics unless the keyspace behaves as the map does, and is sound after every transaction.
-pub fn run(seed: u64, script: &[Transaction]) {
-    let mut twins = Twins { seed, ..Twins::default() };
+pub fn run(seed: u64, script: &[ScriptedTxn]) {
+    let mut twins = DifferentialPair { seed, ..DifferentialPair::default() };
     for transaction in script {
         twins.transact(&transaction.operations, transaction.fault);
         twins.keyspace().check().unwrap();
@@ -113,42 +113,42 @@ pub fn run(seed: u64, script: &[Transaction]) {
     twins.wind_down();
 }
 
-impl Twins {
+impl DifferentialPair {
     fn keyspace(&mut self) -> Keyspace<'_> {
         Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), self.model.now_ms)
     }
 
-    fn transact(&mut self, operations: &[Operation], fault: Mishap) {
+    fn transact(&mut self, operations: &[Operation], fault: InjectedFault) {
         let before = self.model.clone();
         match fault {
-            Mishap::Absent { after } => self.memory.accesses_left.set(Some(after)),
-            Mishap::Full { room } => {
+            InjectedFault::Absent { after } => self.memory.accesses_left.set(Some(after)),
+            InjectedFault::Full { room } => {
                 self.memory.plain.limit = Some(self.memory.length() + u32::from(room));
             }
-            Mishap::MaintenanceStateLost => self.maintenance = Chores::default(),
-            Mishap::FreeMapLost => *self.memory.free_map() = Chart::default(),
-            Mishap::None | Mishap::Retracted => {}
+            InjectedFault::MaintenanceStateLost => self.maintenance = MaintenanceState::default(),
+            InjectedFault::FreeMapLost => *self.memory.free_map() = FreeMap::default(),
+            InjectedFault::None | InjectedFault::Retracted => {}
         }
         let outcome = operations.iter().try_for_each(|&operation| {
             let outcome = self.operate(operation);
             let may_need_room = matches!(operation, Operation::Put(..) | Operation::SetExpiry(..));
-            assert!(may_need_room || outcome != Err(Halt::Full), "{operation:?} wanted room");
+            assert!(may_need_room || outcome != Err(TxnAbort::Full), "{operation:?} wanted room");
             outcome
         });
         self.memory.accesses_left.set(None);
         self.memory.plain.limit = None;
 
-        if outcome.is_ok() && !matches!(fault, Mishap::Retracted) {
+        if outcome.is_ok() && !matches!(fault, InjectedFault::Retracted) {
             return self.memory.plain.commit();
         }
         self.memory.plain.roll_back();
         self.model = before;
-        if outcome == Err(Halt::Absent) {
-            self.transact(operations, Mishap::None);
+        if outcome == Err(TxnAbort::Absent) {
+            self.transact(operations, InjectedFault::None);
         }
     }
 
-    fn operate(&mut self, operation: Operation) -> Result<(), Halt> {
+    fn operate(&mut self, operation: Operation) -> Result<(), TxnAbort> {
         match operation {
             Operation::Get(keys) => keys.each().try_for_each(|key| self.get(&key))?,
             Operation::Put(keys, size, expiry) => {
@@ -178,22 +178,23 @@ impl Twins {
     }
 
     /// What `key` should hold, minding that this very operation may have made it expire.
-    fn expected(&self, key: &[u8]) -> Option<Held> {
-        let is_live = |held: &&Held| held.expires_at_ms.is_none_or(|at| at >= self.model.now_ms);
+    fn expected(&self, key: &[u8]) -> Option<ModelEntry> {
+        let is_live =
+            |held: &&ModelEntry| held.expires_at_ms.is_none_or(|at| at >= self.model.now_ms);
         self.model.live.get(key).filter(is_live).cloned()
     }
 
-    fn get(&mut self, key: &[u8]) -> Result<(), Halt> {
+    fn get(&mut self, key: &[u8]) -> Result<(), TxnAbort> {
         let expected = self.expected(key);
-        assert_eq!(self.keyspace().get(key)?, expected.as_ref().map(Held::entry));
+        assert_eq!(self.keyspace().get(key)?, expected.as_ref().map(ModelEntry::entry));
         Ok(())
     }
 
-    fn put(&mut self, key: Vec<u8>, length: usize, expiry: Expiry) -> Result<(), Halt> {
+    fn put(&mut self, key: Vec<u8>, length: usize, expiry: Expiry) -> Result<(), TxnAbort> {
         self.model.writes += 1;
         let salt = self.model.writes as usize;
-        let held = Held {
-            kind: if salt.is_multiple_of(3) { Kind::Hash } else { Kind::String },
+        let held = ModelEntry {
+            kind: if salt.is_multiple_of(3) { ValueKind::Hash } else { ValueKind::String },
             expires_at_ms: expiry.at_ms(self.model.now_ms),
             value: (0..length).map(|at| (at * 31 + salt * 7) as u8).collect(),
         };
@@ -201,24 +202,26 @@ impl Twins {
             .expected(&key)
             .is_some_and(|old| old.value.len() >= length && held.expires_at_ms.is_none());
         let outcome = self.keyspace().put(&key, held.entry());
-        assert!(!(needs_no_room && outcome == Err(Halt::Full)), "a smaller value wanted room");
+        assert!(!(needs_no_room && outcome == Err(TxnAbort::Full)), "a smaller value wanted room");
         self.model.live.insert(key, held);
         outcome
     }
 
-    fn set_expiry(&mut self, key: &[u8], expiry: Expiry) -> Result<(), Halt> {
+    fn set_expiry(&mut self, key: &[u8], expiry: Expiry) -> Result<(), TxnAbort> {
         let (expires_at_ms, expected) = (expiry.at_ms(self.model.now_ms), self.expected(key));
         assert_eq!(self.keyspace().set_expiry(key, expires_at_ms)?, expected.is_some());
-        self.model.live.extend(expected.map(|held| (key.to_vec(), Held { expires_at_ms, ..held })));
+        self.model
+            .live
+            .extend(expected.map(|held| (key.to_vec(), ModelEntry { expires_at_ms, ..held })));
         Ok(())
     }
 
-    fn remove(&mut self, key: &[u8]) -> Result<(), Halt> {
+    fn remove(&mut self, key: &[u8]) -> Result<(), TxnAbort> {
         assert_eq!(self.keyspace().remove(key)?, self.model.live.remove(key).is_some());
         Ok(())
     }
 
-    fn scan(&mut self, count: usize) -> Result<(), Halt> {
+    fn scan(&mut self, count: usize) -> Result<(), TxnAbort> {
         let model = &mut self.model;
         if model.scan_cursor == 0 {
             model.unscanned = model.live.keys().cloned().collect();
@@ -235,7 +238,7 @@ impl Twins {
         Ok(())
     }
 
-    fn maintain(&mut self) -> Result<Backlog, Halt> {
+    fn maintain(&mut self) -> Result<MaintenanceBacklog, TxnAbort> {
         Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), self.model.now_ms)
             .maintain(&mut self.maintenance)
     }
@@ -243,7 +246,10 @@ impl Twins {
     /// With no room to grow, tending must come to an end, with every key kept and little wasted.
     fn wind_down(&mut self) {
         self.memory.plain.limit = Some(0);
-        assert!((0..10_000).any(|_| self.maintain() == Ok(Backlog::Clear)), "tending never ends");
+        assert!(
+            (0..10_000).any(|_| self.maintain() == Ok(MaintenanceBacklog::Clear)),
+            "tending never ends"
+        );
         self.keyspace().check().unwrap();
 
         let (usage, length) = (self.keyspace().usage().unwrap(), self.memory.length());
@@ -255,7 +261,7 @@ impl Twins {
     }
 }
 
-impl Keys {
+impl KeyRun {
     /// Mostly short keys, but also the empty one and some of every length.
     fn each(self) -> impl Iterator<Item = Vec<u8>> {
         (0..=usize::from(self.count)).map(move |rank| {
@@ -269,7 +275,7 @@ impl Keys {
     }
 }
 
-impl Size {
+impl ValueSize {
     fn of(self, rank: usize) -> usize {
         match self {
             Self::Exactly(bytes) => bytes.into(),
@@ -292,42 +298,42 @@ impl Expiry {
 
 /// A memory whose pages go absent on cue.
 #[derive(Default)]
-struct Faulty {
+struct FaultyMemory {
     plain: PlainMemory,
     accesses_left: Cell<Option<u16>>,
 }
 
-impl Faulty {
-    fn access(&self) -> Result<(), Halt> {
+impl FaultyMemory {
+    fn access(&self) -> Result<(), TxnAbort> {
         if let Some(left) = self.accesses_left.get() {
-            self.accesses_left.set(Some(left.checked_sub(1).ok_or(Halt::Absent)?));
+            self.accesses_left.set(Some(left.checked_sub(1).ok_or(TxnAbort::Absent)?));
         }
         Ok(())
     }
 }
 
-impl Memory for Faulty {
+impl TxnMemory for FaultyMemory {
     fn length(&self) -> u32 {
         self.plain.length()
     }
 
-    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
         self.access().and_then(|()| self.plain.read(offset, length))
     }
 
-    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort> {
         self.access().and_then(|()| self.plain.write(offset, bytes))
     }
 
-    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+    fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         self.access().and_then(|()| self.plain.resize(length))
     }
 
-    fn free_map(&mut self) -> &mut Chart {
+    fn free_map(&mut self) -> &mut FreeMap {
         self.plain.free_map()
     }
 
-    fn record_access(&mut self, access: Touch) {
+    fn record_access(&mut self, access: KeyAccess) {
         self.plain.record_access(access);
     }
 }

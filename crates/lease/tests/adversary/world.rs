@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use cluster::{
-    ClusterId, Code, History, Holder, Incoming, Instant, LaneId, Map, Member, NodeId, PodId,
-    Presence, Profile, Settings, Stripe, StripeId, Version,
+    ClusterId, ClusterMap, ClusterSettings, ErasureCode, Holder, LaneId, MapVersion, Member,
+    MemberState, MonoTime, NodeId, NodeProfile, PlannedMove, PodId, Stripe, StripeId,
+    VersionHistory,
 };
 use fastrand::Rng;
-use stripewell_lease::{LeaseMessage, LeaseMode, Leases};
+use stripewell_lease::{LeaseMessage, LeaseMode, LeaseTable};
 
 /// Microseconds on a node's clock in a true millisecond. One is a sixth above the other.
 const CLOCK_RATES: [u64; 2] = [900, 1050];
@@ -20,7 +21,7 @@ pub struct World {
     rng: Rng,
     now_ms: u64,
     /// Every version so far. The map at index i has version i.
-    maps: Vec<Map>,
+    maps: Vec<ClusterMap>,
     /// The version that the store holds.
     stored: usize,
     nodes: Vec<Node>,
@@ -33,7 +34,7 @@ pub struct World {
 }
 
 struct Node {
-    leases: Leases,
+    leases: LeaseTable,
     map: usize,
     clock_rate: u64,
     /// Isolated nodes talk only to each other, and get no maps from the controller.
@@ -49,9 +50,9 @@ pub struct StaleRead;
 impl World {
     pub fn new(seed: u64, mode: LeaseMode) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let code = Code { k: rng.u8(2..=4), m: rng.u8(1..=3) };
+        let code = ErasureCode { k: rng.u8(2..=4), m: rng.u8(1..=3) };
         let node = |index| Node {
-            leases: Leases::new(NodeId(index as u64), mode),
+            leases: LeaseTable::new(NodeId(index as u64), mode),
             map: 0,
             clock_rate: match mode {
                 LeaseMode::Timed => CLOCK_RATES[rng.usize(..2)],
@@ -102,12 +103,12 @@ impl World {
         Ok(())
     }
 
-    fn clock(&self, node: usize) -> Instant {
-        Instant(self.now_ms * self.nodes[node].clock_rate)
+    fn clock(&self, node: usize) -> MonoTime {
+        MonoTime(self.now_ms * self.nodes[node].clock_rate)
     }
 
     fn descends(&self, later: usize, earlier: usize) -> bool {
-        self.maps[later].history.includes(Version(earlier as u64))
+        self.maps[later].history.includes(MapVersion(earlier as u64))
     }
 
     fn restore_store(&mut self) {
@@ -147,11 +148,11 @@ impl World {
         let arrived_ms = self.now_ms.saturating_sub([0, 0, 20, 100][self.rng.usize(..4)]);
         for (place, owners) in (0..).zip(&mut self.first_served_ms) {
             let lane = LaneId { stripe: StripeId(0), place };
-            if !node.leases.covers(lane, Instant(arrived_ms * node.clock_rate), now) {
+            if !node.leases.covers(lane, MonoTime(arrived_ms * node.clock_rate), now) {
                 continue;
             }
             let is_known =
-                |version: usize| self.maps[node.map].history.includes(Version(version as u64));
+                |version: usize| self.maps[node.map].history.includes(MapVersion(version as u64));
             let mut rivals = owners.iter().filter(|(appointed, _)| !is_known(**appointed));
             if rivals.any(|(_, served)| served.is_some_and(|served_ms| served_ms < arrived_ms)) {
                 return Err(StaleRead);
@@ -168,7 +169,7 @@ impl World {
     fn change_map(&mut self, node: usize) {
         let mut map = self.maps[self.stored].clone();
         let (version, k) = (self.maps.len(), usize::from(map.code.k));
-        let (node, incarnation) = (NodeId(node as u64), Version(version as u64));
+        let (node, incarnation) = (NodeId(node as u64), MapVersion(version as u64));
         let stripe = &mut map.stripes[0];
         let stand_in = stripe.holders().any(|(_, holder)| holder.node == node);
         let newcomer = Holder { node, incarnation, whole: false, stand_in };
@@ -182,9 +183,9 @@ impl World {
                 stripe.places[place] = Some(newcomer).filter(|_| place < k || !stand_in);
             }
             (2 | 3, None) if !stand_in && stripe.places[place].is_some() => {
-                stripe.incoming = Some(Incoming { place: place as u8, holder: newcomer });
+                stripe.incoming = Some(PlannedMove { place: place as u8, holder: newcomer });
             }
-            (_, Some(Incoming { place, holder })) if self.reports_whole(place, holder) => {
+            (_, Some(PlannedMove { place, holder })) if self.reports_whole(place, holder) => {
                 stripe.places[usize::from(place)] = Some(Holder { whole: true, ..holder });
                 stripe.incoming = None;
             }
@@ -205,7 +206,7 @@ impl World {
             stripe.epoch = incarnation;
         }
         let runs = [Vec::from(map.history), vec![(incarnation, incarnation)]].concat();
-        map.history = History::try_from(runs).unwrap();
+        map.history = VersionHistory::try_from(runs).unwrap();
         self.maps.push(map);
         self.stored = version;
     }
@@ -218,21 +219,22 @@ impl World {
     }
 }
 
-fn first_map(code: Code, nodes: usize) -> Map {
+fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
     let [client_address, peer_address, host] = [(); 3].map(|()| String::new());
-    let profile = Profile { client_address, peer_address, host, rack: None, memory_bytes: None };
-    let member = Member { profile, pod: PodId(0), state: Presence::Up, draining: false };
-    let holder = |node| Holder { node, incarnation: Version(0), whole: true, stand_in: false };
+    let profile =
+        NodeProfile { client_address, peer_address, host, rack: None, memory_bytes: None };
+    let member = Member { profile, pod: PodId(0), state: MemberState::Up, draining: false };
+    let holder = |node| Holder { node, incarnation: MapVersion(0), whole: true, stand_in: false };
     let places = (0..code.width() as u64).map(|node| Some(holder(NodeId(node)))).collect();
-    Map {
+    ClusterMap {
         cluster: ClusterId(1),
-        history: History::starting_at(Version(0)),
+        history: VersionHistory::starting_at(MapVersion(0)),
         code,
         seed: 0,
-        settings: Settings { repair_bytes_per_s: 1, scrub_round: 0 },
+        settings: ClusterSettings { repair_bytes_per_s: 1, scrub_round: 0 },
         members: (0..nodes as u64).map(|node| (NodeId(node), member.clone())).collect(),
         stripes: vec![Stripe {
-            epoch: Version(0),
+            epoch: MapVersion(0),
             pod: PodId(0),
             places,
             incoming: None,

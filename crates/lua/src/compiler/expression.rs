@@ -1,14 +1,15 @@
 //! Expressions.
 
 use super::lexer::Token;
-use super::{Compiler, Result};
+use super::{CompileResult, Compiler};
 use crate::code::{
-    Arithmetic, Capture, Comparison, ConstantId, Instruction, Results, Slot, Variable, VariableKind,
+    Arithmetic, Comparison, ConstantId, Instruction, ResultCount, StackSlot, UpvalueSource,
+    Variable, VariableKind,
 };
 use crate::value::Value;
 
 /// A constructor moves its items into the table after this many, so as not to fill the stack.
-const ITEMS_PER_BATCH: Slot = 32;
+const ITEMS_PER_BATCH: StackSlot = 32;
 const UNARY_PRIORITY: u8 = 8;
 
 /// An expression whose last instruction is still open, since it may turn out to be assigned to, or
@@ -21,7 +22,7 @@ pub enum Expression {
     Call,
     /// The last instruction is `...`, which so far leaves one value.
     Vararg,
-    Local(Slot, ConstantId),
+    Local(StackSlot, ConstantId),
     Upvalue(u8, ConstantId),
     Global(ConstantId),
     /// The table is on the stack.
@@ -69,12 +70,12 @@ fn binary_operator(token: &Token<'_>) -> Option<(Operator, u8, u8)> {
 
 impl Compiler<'_> {
     /// Compiles an expression, and leaves its one value on the stack.
-    pub(super) fn value(&mut self) -> Result {
+    pub(super) fn value(&mut self) -> CompileResult {
         self.operand(0).map(drop)
     }
 
     /// Compiles a list of expressions. The last is left open, and the others are on the stack.
-    pub(super) fn expression_list(&mut self) -> Result<Expression> {
+    pub(super) fn expression_list(&mut self) -> CompileResult<Expression> {
         let mut last = self.expression(0)?;
         while self.accept(",")? {
             self.push(last)?;
@@ -84,7 +85,7 @@ impl Compiler<'_> {
     }
 
     /// Leaves the first value of an expression on the stack, and returns what errors call it.
-    pub(super) fn push(&mut self, expression: Expression) -> Result<Option<Variable>> {
+    pub(super) fn push(&mut self, expression: Expression) -> CompileResult<Option<Variable>> {
         let named = |kind, name| Some(Variable { kind, name });
         let (instruction, table, variable) = match expression {
             Expression::Value(variable) => return Ok(variable),
@@ -112,24 +113,26 @@ impl Compiler<'_> {
 
     /// Leaves all the values of an expression on the stack. Tells whether their number is unknown,
     /// in which case the next instruction must take them.
-    pub(super) fn push_all(&mut self, expression: Expression) -> Result<bool> {
+    pub(super) fn push_all(&mut self, expression: Expression) -> CompileResult<bool> {
         if !matches!(expression, Expression::Call | Expression::Vararg) {
             return self.push(expression).map(|_| false);
         }
         match self.last_instruction() {
-            Instruction::Call(_, results) | Instruction::Vararg(results) => *results = Results::All,
+            Instruction::Call(_, results) | Instruction::Vararg(results) => {
+                *results = ResultCount::All
+            }
             _ => unreachable!("the expression is still open"),
         }
         Ok(true)
     }
 
-    fn operand(&mut self, priority: u8) -> Result<Option<Variable>> {
+    fn operand(&mut self, priority: u8) -> CompileResult<Option<Variable>> {
         let expression = self.expression(priority)?;
         self.push(expression)
     }
 
     /// Compiles as far as the first operator that binds no more tightly than `priority`.
-    fn expression(&mut self, priority: u8) -> Result<Expression> {
+    fn expression(&mut self, priority: u8) -> CompileResult<Expression> {
         self.nested(|this| {
             let mut left = this.unary_expression()?;
             while let Some((operator, _, right_priority)) =
@@ -149,7 +152,7 @@ impl Compiler<'_> {
         operator: Operator,
         left: Option<Variable>,
         priority: u8,
-    ) -> Result {
+    ) -> CompileResult {
         match operator {
             Operator::Or | Operator::And => {
                 let is_or = matches!(operator, Operator::Or);
@@ -178,7 +181,7 @@ impl Compiler<'_> {
         }
     }
 
-    fn unary_expression(&mut self) -> Result<Expression> {
+    fn unary_expression(&mut self) -> CompileResult<Expression> {
         let instruction = match self.token {
             Token::Symbol("not") => Instruction::Not,
             Token::Symbol("-") => Instruction::Negate,
@@ -191,7 +194,7 @@ impl Compiler<'_> {
         Ok(Expression::Value(None))
     }
 
-    fn simple_expression(&mut self) -> Result<Expression> {
+    fn simple_expression(&mut self) -> CompileResult<Expression> {
         let instruction = match &mut self.token {
             Token::Symbol("nil") => Instruction::Nil,
             Token::Symbol("true") => Instruction::Boolean(true),
@@ -206,7 +209,9 @@ impl Compiler<'_> {
             }
             Token::Symbol("...") => {
                 self.advance()?;
-                return self.emit(Instruction::Vararg(Results::One)).map(|_| Expression::Vararg);
+                return self
+                    .emit(Instruction::Vararg(ResultCount::One))
+                    .map(|_| Expression::Vararg);
             }
             Token::Symbol("{") => return self.constructor().map(|()| Expression::Value(None)),
             Token::Symbol("function") => {
@@ -219,24 +224,24 @@ impl Compiler<'_> {
         self.emit(instruction).map(|_| Expression::Value(None))
     }
 
-    pub(super) fn variable(&mut self) -> Result<Expression> {
+    pub(super) fn variable(&mut self) -> CompileResult<Expression> {
         let name = self.name()?;
         Ok(match self.resolve(name)? {
-            Some(Capture::Local(slot)) => Expression::Local(slot, name),
-            Some(Capture::Upvalue(index)) => Expression::Upvalue(index, name),
+            Some(UpvalueSource::Local(slot)) => Expression::Local(slot, name),
+            Some(UpvalueSource::Upvalue(index)) => Expression::Upvalue(index, name),
             None => Expression::Global(name),
         })
     }
 
     /// Compiles `.name` after an expression.
-    pub(super) fn field(&mut self, table: Expression) -> Result<Expression> {
+    pub(super) fn field(&mut self, table: Expression) -> CompileResult<Expression> {
         let table = self.push(table)?;
         self.advance()?;
         Ok(Expression::Field { table, name: self.name()? })
     }
 
     /// A name or a parenthesis, followed by any fields, indexes and calls.
-    pub(super) fn suffixed_expression(&mut self) -> Result<Expression> {
+    pub(super) fn suffixed_expression(&mut self) -> CompileResult<Expression> {
         let mut expression = match self.token {
             Token::Name(_) => self.variable()?,
             Token::Symbol("(") => {
@@ -273,7 +278,7 @@ impl Compiler<'_> {
     }
 
     /// Compiles `[key]` after a table. A key that is a plain string names a field, as `.key` does.
-    fn index(&mut self, table: Option<Variable>) -> Result<Expression> {
+    fn index(&mut self, table: Option<Variable>) -> CompileResult<Expression> {
         let start = self.next_address() as usize;
         self.bracketed_key()?;
         let function = &mut self.current.function;
@@ -290,14 +295,14 @@ impl Compiler<'_> {
         }
     }
 
-    fn bracketed_key(&mut self) -> Result {
+    fn bracketed_key(&mut self) -> CompileResult {
         self.expect("[")?;
         self.value()?;
         self.expect("]")
     }
 
     /// Compiles the arguments of the function in `slot`, and the call.
-    fn call(&mut self, slot: Slot, function: Option<Variable>) -> Result<Expression> {
+    fn call(&mut self, slot: StackSlot, function: Option<Variable>) -> CompileResult<Expression> {
         let line = self.lexer.line;
         match self.token {
             Token::Symbol("(") if line != self.previous_line => {
@@ -316,12 +321,12 @@ impl Compiler<'_> {
         }
         // A call of several lines is reported on its first.
         let last_line = std::mem::replace(&mut self.previous_line, line);
-        self.emit_with_names(Instruction::Call(slot, Results::One), &[function])?;
+        self.emit_with_names(Instruction::Call(slot, ResultCount::One), &[function])?;
         self.previous_line = last_line;
         Ok(Expression::Call)
     }
 
-    fn constructor(&mut self) -> Result {
+    fn constructor(&mut self) -> CompileResult {
         let (line, table) = (self.lexer.line, self.current.height);
         self.advance()?;
         self.emit(Instruction::NewTable)?;
@@ -347,7 +352,7 @@ impl Compiler<'_> {
     }
 
     /// Compiles a field that has a key, or returns an item that has none.
-    fn constructor_field(&mut self, table: Slot) -> Result<Option<Expression>> {
+    fn constructor_field(&mut self, table: StackSlot) -> CompileResult<Option<Expression>> {
         match self.token {
             Token::Symbol("[") => self.bracketed_key()?,
             Token::Name(_) if self.lexer.clone().next_token()? == Token::Symbol("=") => {
@@ -362,7 +367,7 @@ impl Compiler<'_> {
     }
 
     /// Compiles a function from its parameters to its `end`, and leaves a closure on the stack.
-    pub(super) fn function_body(&mut self, has_self: bool) -> Result {
+    pub(super) fn function_body(&mut self, has_self: bool) -> CompileResult {
         let line = self.lexer.line;
         self.enclosing.push(std::mem::take(&mut self.current));
         if has_self {
@@ -374,7 +379,7 @@ impl Compiler<'_> {
             self.parameters()?;
         }
         self.expect(")")?;
-        self.current.height = self.current.locals.len() as Slot;
+        self.current.height = self.current.locals.len() as StackSlot;
         self.current.function.parameters = self.current.height;
         self.statements()?;
         self.expect_closing("end", "function", line)?;
@@ -382,7 +387,7 @@ impl Compiler<'_> {
         self.emit(Instruction::Closure(function)).map(drop)
     }
 
-    fn parameters(&mut self) -> Result {
+    fn parameters(&mut self) -> CompileResult {
         loop {
             if self.accept("...")? {
                 self.current.function.is_vararg = true;

@@ -1,6 +1,6 @@
 //! From text to tokens, in one pass.
 
-use crate::{CHUNK_NAME, Error, number};
+use crate::{CHUNK_NAME, ScriptError, number};
 
 const KEYWORDS: [&str; 21] = [
     "and", "break", "do", "else", "elseif", "end", "false", "for", "function", "if", "in", "local",
@@ -42,19 +42,19 @@ impl<'t> Lexer<'t> {
     }
 
     /// An error near the latest token.
-    pub fn error(&self, message: &str) -> Error {
+    pub fn error(&self, message: &str) -> ScriptError {
         let token = &self.text[self.start..self.at.min(self.start + MAX_SHOWN_BYTES)];
         let near = if token.is_empty() { "<eof>".into() } else { String::from_utf8_lossy(token) };
         let message = format!("{CHUNK_NAME}:{}: {message} near '{near}'", self.line);
-        Error::Script { message, line: None }
+        ScriptError::Script { message, line: None }
     }
 
-    fn error_at_end(&mut self, message: &str) -> Error {
+    fn error_at_end(&mut self, message: &str) -> ScriptError {
         self.start = self.at;
         self.error(message)
     }
 
-    pub fn next_token(&mut self) -> Result<Token<'t>, Error> {
+    pub fn next_token(&mut self) -> Result<Token<'t>, ScriptError> {
         loop {
             self.start = self.at;
             match self.rest() {
@@ -96,7 +96,7 @@ impl<'t> Lexer<'t> {
         self.line += 1;
     }
 
-    fn skip_comment(&mut self) -> Result<(), Error> {
+    fn skip_comment(&mut self) -> Result<(), ScriptError> {
         self.at += 2;
         if let Some(level) = self.open_long_bracket() {
             return self.long_text(level, "comment").map(drop);
@@ -112,7 +112,7 @@ impl<'t> Lexer<'t> {
         keyword.map_or(Token::Name(word), Token::Symbol)
     }
 
-    fn number(&mut self) -> Result<Token<'t>, Error> {
+    fn number(&mut self) -> Result<Token<'t>, ScriptError> {
         self.skip_while(|byte| byte.is_ascii_digit() || byte == b'.');
         if let [b'e' | b'E', b'+' | b'-', ..] = self.rest() {
             self.at += 2;
@@ -122,7 +122,7 @@ impl<'t> Lexer<'t> {
         number.map(Token::Number).ok_or_else(|| self.error("malformed number"))
     }
 
-    fn quoted(&mut self, quote: u8) -> Result<Vec<u8>, Error> {
+    fn quoted(&mut self, quote: u8) -> Result<Vec<u8>, ScriptError> {
         self.at += 1;
         let mut bytes = Vec::new();
         loop {
@@ -142,7 +142,7 @@ impl<'t> Lexer<'t> {
     }
 
     /// The byte meant by what follows a backslash.
-    fn escape(&mut self) -> Result<u8, Error> {
+    fn escape(&mut self) -> Result<u8, ScriptError> {
         match self.rest() {
             [] => Err(self.error_at_end("unfinished string")),
             [b'\n' | b'\r', ..] => {
@@ -174,7 +174,7 @@ impl<'t> Lexer<'t> {
         Some(level)
     }
 
-    fn long_text(&mut self, level: usize, what: &str) -> Result<Vec<u8>, Error> {
+    fn long_text(&mut self, level: usize, what: &str) -> Result<Vec<u8>, ScriptError> {
         if let [b'\n' | b'\r', ..] = self.rest() {
             self.end_line();
         }

@@ -11,34 +11,35 @@ use std::collections::BTreeMap;
 
 use lexer::{Lexer, Token};
 
-use crate::budget::Budget;
+use crate::budget::RunBudget;
 use crate::code::{
-    Address, Capture, ConstantId, Function, Instruction, OperandName, Script, Slot, Variable,
+    CompiledScript, ConstantId, Function, Instruction, InstructionIndex, OperandName, StackSlot,
+    UpvalueSource, Variable,
 };
 use crate::value::{LuaString, Value};
-use crate::{Error, Host};
+use crate::{ScriptError, ScriptHost};
 
 /// These four are the limits of Lua 5.1 itself.
 const MAX_NESTING: usize = 200;
 const MAX_LOCALS: usize = 200;
 const MAX_UPVALUES: usize = 60;
-const MAX_HEIGHT: Slot = 250;
+const MAX_HEIGHT: StackSlot = 250;
 
 const STEPS_PER_TOKEN: usize = 40;
 /// The name of a local that the script cannot refer to, such as the state of a loop.
 const HIDDEN: ConstantId = ConstantId::MAX;
 
-type Result<T = ()> = std::result::Result<T, Error>;
+type CompileResult<T = ()> = std::result::Result<T, ScriptError>;
 
-pub fn compile(text: &[u8], host: &mut dyn Host) -> Result<Script> {
-    let mut budget = Budget::new(host, 0);
+pub fn compile(text: &[u8], host: &mut dyn ScriptHost) -> CompileResult<CompiledScript> {
+    let mut budget = RunBudget::new(host, 0);
     budget.spend(text.len())?;
     let mut compiler = Compiler {
         lexer: Lexer::new(text),
         token: Token::End,
         previous_line: 1,
         nesting: 0,
-        current: Scope::default(),
+        current: FunctionScope::default(),
         enclosing: Vec::new(),
         functions: Vec::new(),
         constants: Vec::new(),
@@ -53,7 +54,10 @@ pub fn compile(text: &[u8], host: &mut dyn Host) -> Result<Script> {
     }
     compiler.finish_function();
     compiler.budget.settle()?;
-    Ok(Script { functions: compiler.functions.into(), constants: compiler.constants.into() })
+    Ok(CompiledScript {
+        functions: compiler.functions.into(),
+        constants: compiler.constants.into(),
+    })
 }
 
 struct Compiler<'a> {
@@ -63,41 +67,41 @@ struct Compiler<'a> {
     /// The line of the token before it, which is the line of the instructions being written.
     previous_line: u32,
     nesting: usize,
-    current: Scope,
-    enclosing: Vec<Scope>,
+    current: FunctionScope,
+    enclosing: Vec<FunctionScope>,
     functions: Vec<Function>,
     constants: Vec<Value>,
     /// Every name is a constant too, so that names are compared as numbers.
     string_ids: BTreeMap<Vec<u8>, ConstantId>,
-    budget: Budget<'a>,
+    budget: RunBudget<'a>,
 }
 
 /// A function that is being compiled.
 #[derive(Default)]
-struct Scope {
+struct FunctionScope {
     function: Function,
     /// The name of the local in each slot. Between statements the stack holds nothing else.
     locals: Vec<ConstantId>,
     /// The name of each upvalue.
     upvalues: Vec<ConstantId>,
-    height: Slot,
+    height: StackSlot,
     /// For each loop around this point, the jumps that leave it.
-    loop_exits: Vec<Vec<Address>>,
+    loop_exits: Vec<Vec<InstructionIndex>>,
 }
 
-impl Scope {
-    fn find(&self, name: ConstantId) -> Option<Capture> {
+impl FunctionScope {
+    fn find(&self, name: ConstantId) -> Option<UpvalueSource> {
         let local = self.locals.iter().rposition(|local| *local == name);
         let upvalue = || self.upvalues.iter().position(|upvalue| *upvalue == name);
         local
-            .map(|slot| Capture::Local(slot as Slot))
-            .or_else(|| upvalue().map(|index| Capture::Upvalue(index as u8)))
+            .map(|slot| UpvalueSource::Local(slot as StackSlot))
+            .or_else(|| upvalue().map(|index| UpvalueSource::Upvalue(index as u8)))
     }
 }
 
 impl<'a> Compiler<'a> {
     /// Takes the next token.
-    fn advance(&mut self) -> Result<Token<'a>> {
+    fn advance(&mut self) -> CompileResult<Token<'a>> {
         self.budget.spend(STEPS_PER_TOKEN)?;
         self.previous_line = self.lexer.line;
         Ok(std::mem::replace(&mut self.token, self.lexer.next_token()?))
@@ -107,7 +111,7 @@ impl<'a> Compiler<'a> {
         matches!(self.token, Token::Symbol(next) if next == symbol)
     }
 
-    fn accept(&mut self, symbol: &'static str) -> Result<bool> {
+    fn accept(&mut self, symbol: &'static str) -> CompileResult<bool> {
         let is_there = self.is_at(symbol);
         if is_there {
             self.advance()?;
@@ -115,30 +119,30 @@ impl<'a> Compiler<'a> {
         Ok(is_there)
     }
 
-    fn expect(&mut self, symbol: &'static str) -> Result {
+    fn expect(&mut self, symbol: &'static str) -> CompileResult {
         if self.accept(symbol)? { Ok(()) } else { self.fail(&format!("'{symbol}' expected")) }
     }
 
     /// Takes the symbol that closes what `opening` opened on `line`.
-    fn expect_closing(&mut self, symbol: &'static str, opening: &str, line: u32) -> Result {
+    fn expect_closing(&mut self, symbol: &'static str, opening: &str, line: u32) -> CompileResult {
         if self.is_at(symbol) || line == self.lexer.line {
             return self.expect(symbol);
         }
         self.fail(&format!("'{symbol}' expected (to close '{opening}' at line {line})"))
     }
 
-    fn name(&mut self) -> Result<ConstantId> {
+    fn name(&mut self) -> CompileResult<ConstantId> {
         let Token::Name(name) = self.token else { return self.fail("'<name>' expected") };
         self.advance()?;
         Ok(self.string_constant(name))
     }
 
-    fn fail<T>(&self, message: &str) -> Result<T> {
+    fn fail<T>(&self, message: &str) -> CompileResult<T> {
         Err(self.lexer.error(message))
     }
 
     /// Every cycle in the grammar passes through here, which bounds the recursion.
-    fn nested<T>(&mut self, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    fn nested<T>(&mut self, parse: impl FnOnce(&mut Self) -> CompileResult<T>) -> CompileResult<T> {
         if self.nesting == MAX_NESTING {
             return self.fail("chunk has too many syntax levels");
         }
@@ -163,7 +167,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// Gives a name to the first slot that has none.
-    fn declare_local(&mut self, name: ConstantId) -> Result {
+    fn declare_local(&mut self, name: ConstantId) -> CompileResult {
         if self.current.locals.len() == MAX_LOCALS {
             return self.fail(&format!("function has more than {MAX_LOCALS} local variables"));
         }
@@ -173,7 +177,7 @@ impl<'a> Compiler<'a> {
 
     /// Finds a local or an upvalue. One of an outer function becomes an upvalue of every function
     /// between that one and here.
-    fn resolve(&mut self, name: ConstantId) -> Result<Option<Capture>> {
+    fn resolve(&mut self, name: ConstantId) -> CompileResult<Option<UpvalueSource>> {
         let mut found = None;
         for (distance, scope) in
             [&self.current].into_iter().chain(self.enclosing.iter().rev()).enumerate()
@@ -192,18 +196,18 @@ impl<'a> Compiler<'a> {
                 return Err(self.lexer.error(&message));
             }
             scope.function.captures.push(capture);
-            capture = Capture::Upvalue(scope.upvalues.len() as u8);
+            capture = UpvalueSource::Upvalue(scope.upvalues.len() as u8);
             scope.upvalues.push(name);
         }
         Ok(Some(capture))
     }
 
-    fn next_address(&self) -> Address {
-        self.current.function.instructions.len() as Address
+    fn next_address(&self) -> InstructionIndex {
+        self.current.function.instructions.len() as InstructionIndex
     }
 
     /// Writes an instruction, and follows what it does to the height of the stack.
-    fn emit(&mut self, instruction: Instruction) -> Result<Address> {
+    fn emit(&mut self, instruction: Instruction) -> CompileResult<InstructionIndex> {
         use Instruction::*;
         let (address, height) = (self.next_address(), self.current.height);
         self.current.height = match instruction {
@@ -227,7 +231,11 @@ impl<'a> Compiler<'a> {
     }
 
     /// Writes an instruction whose errors may name its operands.
-    fn emit_with_names(&mut self, instruction: Instruction, names: &[Option<Variable>]) -> Result {
+    fn emit_with_names(
+        &mut self,
+        instruction: Instruction,
+        names: &[Option<Variable>],
+    ) -> CompileResult {
         let address = self.emit(instruction)?;
         let names = names.iter().enumerate().filter_map(|(operand, variable)| {
             Some(OperandName { address, operand: operand as u8, variable: (*variable)? })
@@ -241,7 +249,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// Makes an earlier jump lead to the next instruction to be written.
-    fn patch_jump(&mut self, jump: Address) {
+    fn patch_jump(&mut self, jump: InstructionIndex) {
         use Instruction::*;
         let here = self.next_address();
         match &mut self.current.function.instructions[jump as usize] {
@@ -255,7 +263,8 @@ impl<'a> Compiler<'a> {
     /// Ends the current function, goes back to the one around it, and returns its index.
     fn finish_function(&mut self) -> u32 {
         let outer = self.enclosing.pop().unwrap_or_default();
-        let Scope { mut function, height, .. } = std::mem::replace(&mut self.current, outer);
+        let FunctionScope { mut function, height, .. } =
+            std::mem::replace(&mut self.current, outer);
         function.instructions.push(Instruction::Return(height));
         function.lines.push(self.previous_line);
         function.instructions.shrink_to_fit();

@@ -2,15 +2,15 @@
 
 use super::expression::Expression;
 use super::lexer::Token;
-use super::{Compiler, HIDDEN, MAX_HEIGHT, Result};
-use crate::code::{Address, ConstantId, Instruction, Results, Slot, Variable};
+use super::{CompileResult, Compiler, HIDDEN, MAX_HEIGHT};
+use crate::code::{ConstantId, Instruction, InstructionIndex, ResultCount, StackSlot, Variable};
 
 /// What an assignment does to one of its targets, and what errors call the table, if it has one.
-type Store = (Instruction, Option<Variable>);
+type AssignmentTarget = (Instruction, Option<Variable>);
 
 impl Compiler<'_> {
     /// Compiles statements up to the end of their block. The locals that they declare stay.
-    pub(super) fn statements(&mut self) -> Result {
+    pub(super) fn statements(&mut self) -> CompileResult {
         self.nested(|this| {
             while !this.is_at_end_of_block() {
                 let must_be_last = this.is_at("return") || this.is_at("break");
@@ -29,14 +29,14 @@ impl Compiler<'_> {
         matches!(self.token, Token::End | Token::Symbol("else" | "elseif" | "end" | "until"))
     }
 
-    fn block(&mut self) -> Result {
+    fn block(&mut self) -> CompileResult {
         let height = self.current.height;
         self.statements()?;
         self.drop_above(height)
     }
 
     /// Drops the values and the locals above a height, if there are any.
-    fn drop_above(&mut self, height: Slot) -> Result {
+    fn drop_above(&mut self, height: StackSlot) -> CompileResult {
         self.current.locals.truncate(height.into());
         if self.current.height > height {
             self.emit(Instruction::Resize(height))?;
@@ -44,9 +44,9 @@ impl Compiler<'_> {
         Ok(())
     }
 
-    fn statement(&mut self) -> Result {
+    fn statement(&mut self) -> CompileResult {
         let line = self.lexer.line;
-        let rest: fn(&mut Self, u32) -> Result = match self.token {
+        let rest: fn(&mut Self, u32) -> CompileResult = match self.token {
             Token::Symbol("if") => Self::if_statement,
             Token::Symbol("while") => Self::while_loop,
             Token::Symbol("repeat") => Self::repeat_loop,
@@ -62,12 +62,12 @@ impl Compiler<'_> {
         rest(self, line)
     }
 
-    fn do_block(&mut self, line: u32) -> Result {
+    fn do_block(&mut self, line: u32) -> CompileResult {
         self.block()?;
         self.expect_closing("end", "do", line)
     }
 
-    fn if_statement(&mut self, line: u32) -> Result {
+    fn if_statement(&mut self, line: u32) -> CompileResult {
         let mut exits = Vec::new();
         loop {
             self.value()?;
@@ -90,13 +90,13 @@ impl Compiler<'_> {
     }
 
     /// Starts a loop, and returns the address of its top.
-    fn begin_loop(&mut self) -> Address {
+    fn begin_loop(&mut self) -> InstructionIndex {
         self.current.loop_exits.push(Vec::new());
         self.next_address()
     }
 
     /// Writes a jump out of the innermost loop.
-    fn exit_loop(&mut self, jump: Instruction) -> Result {
+    fn exit_loop(&mut self, jump: Instruction) -> CompileResult {
         let jump = self.emit(jump)?;
         match self.current.loop_exits.last_mut() {
             Some(exits) => exits.push(jump),
@@ -107,7 +107,7 @@ impl Compiler<'_> {
 
     /// Jumps back to the top. The exits come from any depth, so they meet where the stack is cut
     /// back to the height that it had before the loop.
-    fn end_loop(&mut self, top: Address, height: Slot) -> Result {
+    fn end_loop(&mut self, top: InstructionIndex, height: StackSlot) -> CompileResult {
         self.emit(Instruction::Jump(top))?;
         let exits = self.current.loop_exits.pop().expect("a loop has begun");
         exits.into_iter().for_each(|exit| self.patch_jump(exit));
@@ -115,7 +115,7 @@ impl Compiler<'_> {
         self.emit(Instruction::Resize(height)).map(drop)
     }
 
-    fn while_loop(&mut self, line: u32) -> Result {
+    fn while_loop(&mut self, line: u32) -> CompileResult {
         let (height, top) = (self.current.height, self.begin_loop());
         self.value()?;
         self.exit_loop(Instruction::JumpIfFalse(0))?;
@@ -125,7 +125,7 @@ impl Compiler<'_> {
         self.end_loop(top, height)
     }
 
-    fn repeat_loop(&mut self, line: u32) -> Result {
+    fn repeat_loop(&mut self, line: u32) -> CompileResult {
         let (height, top) = (self.current.height, self.begin_loop());
         // The condition sees the body's locals.
         self.statements()?;
@@ -138,7 +138,7 @@ impl Compiler<'_> {
     }
 
     /// Either kind of `for` keeps three hidden locals, and has fresh variables in every round.
-    fn for_loop(&mut self, line: u32) -> Result {
+    fn for_loop(&mut self, line: u32) -> CompileResult {
         let (height, names) = (self.current.height, self.name_list()?);
         let top = match self.token {
             Token::Symbol("=") if names.len() == 1 => self.numeric_for_header()?,
@@ -154,7 +154,7 @@ impl Compiler<'_> {
         self.end_loop(top, height)
     }
 
-    fn numeric_for_header(&mut self) -> Result<Address> {
+    fn numeric_for_header(&mut self) -> CompileResult<InstructionIndex> {
         self.advance()?;
         self.value()?;
         self.expect(",")?;
@@ -171,7 +171,7 @@ impl Compiler<'_> {
         Ok(top)
     }
 
-    fn generic_for_header(&mut self, variables: usize) -> Result<Address> {
+    fn generic_for_header(&mut self, variables: usize) -> CompileResult<InstructionIndex> {
         self.advance()?;
         let iterator = self.current.height;
         self.exactly(3)?;
@@ -179,7 +179,7 @@ impl Compiler<'_> {
         for slot in iterator..first {
             self.emit(Instruction::GetLocal(slot))?;
         }
-        self.emit(Instruction::Call(first, Results::All))?;
+        self.emit(Instruction::Call(first, ResultCount::All))?;
         self.resize(usize::from(first) + variables)?;
         // The first variable is the iterator's argument next time, or ends the loop if it is nil.
         self.emit(Instruction::GetLocal(first))?;
@@ -189,7 +189,7 @@ impl Compiler<'_> {
         Ok(top)
     }
 
-    fn name_list(&mut self) -> Result<Vec<ConstantId>> {
+    fn name_list(&mut self) -> CompileResult<Vec<ConstantId>> {
         let mut names = vec![self.name()?];
         while self.accept(",")? {
             names.push(self.name()?);
@@ -198,7 +198,7 @@ impl Compiler<'_> {
     }
 
     /// Compiles a list of expressions, and leaves this many values, whatever the list gives.
-    fn exactly(&mut self, count: usize) -> Result {
+    fn exactly(&mut self, count: usize) -> CompileResult {
         let wanted = usize::from(self.current.height) + count;
         let last = self.expression_list()?;
         let mut is_open = false;
@@ -213,13 +213,13 @@ impl Compiler<'_> {
         Ok(())
     }
 
-    fn resize(&mut self, height: usize) -> Result {
+    fn resize(&mut self, height: usize) -> CompileResult {
         // `emit` refuses any height over the limit.
         let height = height.min(usize::from(MAX_HEIGHT) + 1);
-        self.emit(Instruction::Resize(height as Slot)).map(drop)
+        self.emit(Instruction::Resize(height as StackSlot)).map(drop)
     }
 
-    fn local_statement(&mut self) -> Result {
+    fn local_statement(&mut self) -> CompileResult {
         if self.accept("function")? {
             // The function can refer to itself.
             let name = self.name()?;
@@ -235,7 +235,7 @@ impl Compiler<'_> {
         names.into_iter().try_for_each(|name| self.declare_local(name))
     }
 
-    fn function_statement(&mut self) -> Result {
+    fn function_statement(&mut self) -> CompileResult {
         let (height, line) = (self.current.height, self.previous_line);
         let mut target = self.variable()?;
         while self.is_at(".") {
@@ -252,7 +252,7 @@ impl Compiler<'_> {
         self.drop_above(height)
     }
 
-    fn return_statement(&mut self) -> Result {
+    fn return_statement(&mut self) -> CompileResult {
         let first = self.current.height;
         if !self.is_at_end_of_block() && !self.is_at(";") {
             match self.expression_list()? {
@@ -266,7 +266,7 @@ impl Compiler<'_> {
     }
 
     /// Every table, key and value of an assignment is evaluated before anything is stored.
-    fn call_or_assignment(&mut self) -> Result {
+    fn call_or_assignment(&mut self) -> CompileResult {
         let height = self.current.height;
         let first = self.suffixed_expression()?;
         if !matches!(first, Expression::Call) {
@@ -284,7 +284,7 @@ impl Compiler<'_> {
         self.drop_above(height)
     }
 
-    fn prepare_store(&mut self, target: Expression) -> Result<Store> {
+    fn prepare_store(&mut self, target: Expression) -> CompileResult<AssignmentTarget> {
         Ok(match target {
             Expression::Local(slot, _) => (Instruction::SetLocal(slot), None),
             Expression::Upvalue(index, _) => (Instruction::SetUpvalue(index), None),

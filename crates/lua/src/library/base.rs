@@ -1,12 +1,12 @@
 //! The global functions.
 
-use super::{Call, MAX_RESULTS, Native, native};
+use super::{MAX_RESULTS, NativeCall, NativeFunction, native};
 use crate::number;
-use crate::table::Next;
+use crate::table::NextEntry;
 use crate::value::Value;
-use crate::vm::{Result, Unwind};
+use crate::vm::{Unwind, VmResult};
 
-pub const FUNCTIONS: &[Native] = &[
+pub const FUNCTIONS: &[NativeFunction] = &[
     native("assert", assert),
     native("error", error),
     native("getmetatable", getmetatable),
@@ -26,10 +26,10 @@ pub const FUNCTIONS: &[Native] = &[
     native("xpcall", xpcall),
 ];
 
-static NEXT_ENTRY: Native = native("next", next);
-static NEXT_ITEM: Native = native("ipairs", next_item);
+static NEXT_ENTRY: NativeFunction = native("next", next);
+static NEXT_ITEM: NativeFunction = native("ipairs", next_item);
 
-fn assert(call: &mut Call) -> Result {
+fn assert(call: &mut NativeCall) -> VmResult {
     if call.any(0)?.is_true() {
         return call.give_arguments(0);
     }
@@ -40,7 +40,7 @@ fn assert(call: &mut Call) -> Result {
     call.vm.fail_at(1, &message)
 }
 
-fn error(call: &mut Call) -> Result {
+fn error(call: &mut NativeCall) -> VmResult {
     let (error, level) = (call.value(0), call.integer_or(1, 1)?);
     if !error.is_text() || level <= 0 {
         return Err(Unwind::Raised(error));
@@ -49,7 +49,7 @@ fn error(call: &mut Call) -> Result {
     call.vm.fail_at(level as usize, &message)
 }
 
-fn pcall(call: &mut Call) -> Result {
+fn pcall(call: &mut NativeCall) -> VmResult {
     call.any(0)?;
     call.give(true)?;
     let callee = call.vm.stack.len();
@@ -66,7 +66,7 @@ fn pcall(call: &mut Call) -> Result {
 }
 
 /// The handler runs after the stack has been unwound. With no `debug` library, it cannot tell.
-fn xpcall(call: &mut Call) -> Result {
+fn xpcall(call: &mut NativeCall) -> VmResult {
     let handler = call.any(1)?;
     call.give(true)?;
     let callee = call.vm.stack.len();
@@ -81,7 +81,7 @@ fn xpcall(call: &mut Call) -> Result {
     Ok(())
 }
 
-fn getmetatable(call: &mut Call) -> Result {
+fn getmetatable(call: &mut NativeCall) -> VmResult {
     let object = call.any(0)?;
     let shown = match (&object, call.vm.heap.metamethod(&object, "__metatable")?) {
         (Value::Table(table), Value::Nil) => {
@@ -94,7 +94,7 @@ fn getmetatable(call: &mut Call) -> Result {
     call.give(shown)
 }
 
-fn setmetatable(call: &mut Call) -> Result {
+fn setmetatable(call: &mut NativeCall) -> VmResult {
     let table = call.table(0)?;
     let metatable = match call.value(1) {
         Value::Table(metatable) => Some(metatable),
@@ -109,13 +109,13 @@ fn setmetatable(call: &mut Call) -> Result {
     call.give(table)
 }
 
-fn ipairs(call: &mut Call) -> Result {
+fn ipairs(call: &mut NativeCall) -> VmResult {
     let table = call.table(0)?;
     call.vm.stack.extend([Value::Native(&NEXT_ITEM), table.into(), 0.0.into()]);
     Ok(())
 }
 
-fn next_item(call: &mut Call) -> Result {
+fn next_item(call: &mut NativeCall) -> VmResult {
     let (table, key) = (call.table(0)?, Value::from(call.integer(1)? + 1));
     let item = call.vm.heap.get(table, &key)?;
     if !item.is_nil() {
@@ -124,41 +124,41 @@ fn next_item(call: &mut Call) -> Result {
     Ok(())
 }
 
-fn pairs(call: &mut Call) -> Result {
+fn pairs(call: &mut NativeCall) -> VmResult {
     let table = call.table(0)?;
     call.vm.stack.extend([Value::Native(&NEXT_ENTRY), table.into(), Value::Nil]);
     Ok(())
 }
 
-fn next(call: &mut Call) -> Result {
+fn next(call: &mut NativeCall) -> VmResult {
     let (table, key) = (call.table(0)?, call.value(1));
     let (table, budget) = call.vm.heap.read(table);
     match table.next(&key, budget)? {
-        Next::Entry(key, value) => call.give(key).and_then(|()| call.give(value)),
-        Next::End => call.give(Value::Nil),
-        Next::UnknownKey => call.vm.fail("invalid key to 'next'"),
+        NextEntry::Entry(key, value) => call.give(key).and_then(|()| call.give(value)),
+        NextEntry::End => call.give(Value::Nil),
+        NextEntry::UnknownKey => call.vm.fail("invalid key to 'next'"),
     }
 }
 
-fn rawequal(call: &mut Call) -> Result {
+fn rawequal(call: &mut NativeCall) -> VmResult {
     let (left, right) = (call.any(0)?, call.any(1)?);
     call.budget().spend_on_bytes(left.compared_bytes())?;
     call.give(left == right)
 }
 
-fn rawget(call: &mut Call) -> Result {
+fn rawget(call: &mut NativeCall) -> VmResult {
     let (table, key) = (call.table(0)?, call.any(1)?);
     let value = call.vm.heap.get(table, &key)?;
     call.give(value)
 }
 
-fn rawset(call: &mut Call) -> Result {
+fn rawset(call: &mut NativeCall) -> VmResult {
     let (table, key, value) = (call.table(0)?, call.any(1)?, call.any(2)?);
     call.vm.raw_assign(table, key, value)?;
     call.give(table)
 }
 
-fn select(call: &mut Call) -> Result {
+fn select(call: &mut NativeCall) -> VmResult {
     if matches!(call.value(0), Value::String(text) if text.starts_with(b"#")) {
         return call.give(call.count() - 1);
     }
@@ -169,7 +169,7 @@ fn select(call: &mut Call) -> Result {
     }
 }
 
-fn tonumber(call: &mut Call) -> Result {
+fn tonumber(call: &mut NativeCall) -> VmResult {
     let number = match call.integer_or(1, 10)? {
         10 => {
             let value = call.any(0)?;
@@ -185,7 +185,7 @@ fn tonumber(call: &mut Call) -> Result {
     call.give(number.map_or(Value::Nil, Value::Number))
 }
 
-fn tostring(call: &mut Call) -> Result {
+fn tostring(call: &mut NativeCall) -> VmResult {
     let value = call.any(0)?;
     let text = match call.vm.heap.metamethod(&value, "__tostring")? {
         Value::Nil => call.vm.heap.display(&value)?.into(),
@@ -194,12 +194,12 @@ fn tostring(call: &mut Call) -> Result {
     call.give(text)
 }
 
-fn type_name(call: &mut Call) -> Result {
+fn type_name(call: &mut NativeCall) -> VmResult {
     let name = call.any(0)?.type_name();
     call.give_string(name)
 }
 
-fn unpack(call: &mut Call) -> Result {
+fn unpack(call: &mut NativeCall) -> VmResult {
     let (table, length) = call.list(0)?;
     let (first, last) = (call.integer_or(1, 1)?, call.integer_or(2, length)?);
     if last - first >= MAX_RESULTS {

@@ -1,9 +1,9 @@
 //! `bit`, after LuaBitOp: operations on signed 32-bit integers.
 
-use super::{Call, Native, native};
-use crate::vm::Result;
+use super::{NativeCall, NativeFunction, native};
+use crate::vm::VmResult;
 
-pub const FUNCTIONS: &[Native] = &[
+pub const FUNCTIONS: &[NativeFunction] = &[
     native("tobit", |call| unary(call, |bits| bits)),
     native("bnot", |call| unary(call, |bits| !bits)),
     native("bswap", |call| unary(call, i32::swap_bytes)),
@@ -18,16 +18,16 @@ pub const FUNCTIONS: &[Native] = &[
     native("tohex", tohex),
 ];
 
-fn bits(call: &mut Call, index: usize) -> Result<i32> {
+fn bits(call: &mut NativeCall, index: usize) -> VmResult<i32> {
     Ok(call.number(index)?.round_ties_even() as i64 as i32)
 }
 
-fn unary(call: &mut Call, operation: fn(i32) -> i32) -> Result {
+fn unary(call: &mut NativeCall, operation: fn(i32) -> i32) -> VmResult {
     let result = operation(bits(call, 0)?);
     call.give(f64::from(result))
 }
 
-fn fold(call: &mut Call, operation: fn(i32, i32) -> i32) -> Result {
+fn fold(call: &mut NativeCall, operation: fn(i32, i32) -> i32) -> VmResult {
     let mut result = bits(call, 0)?;
     for index in 1..call.count() {
         result = operation(result, bits(call, index)?);
@@ -35,12 +35,12 @@ fn fold(call: &mut Call, operation: fn(i32, i32) -> i32) -> Result {
     call.give(f64::from(result))
 }
 
-fn shift(call: &mut Call, operation: fn(i32, u32) -> i32) -> Result {
+fn shift(call: &mut NativeCall, operation: fn(i32, u32) -> i32) -> VmResult {
     let result = operation(bits(call, 0)?, bits(call, 1)? as u32);
     call.give(f64::from(result))
 }
 
-fn tohex(call: &mut Call) -> Result {
+fn tohex(call: &mut NativeCall) -> VmResult {
     let hex = format!("{:08x}", bits(call, 0)?);
     let digits = if call.count() > 1 { bits(call, 1)? } else { 8 };
     let hex = &hex[8 - digits.unsigned_abs().min(8) as usize..];

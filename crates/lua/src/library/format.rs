@@ -1,24 +1,24 @@
 //! `string.format`, which follows C's `printf`.
 
-use super::Call;
-use crate::budget::Buffer;
+use super::NativeCall;
+use crate::budget::StringBuilder;
 use crate::number;
-use crate::vm::Result;
+use crate::vm::VmResult;
 
 const FLAGS: &[u8] = b"-+ #0";
 const STEPS_PER_CONVERSION: usize = 32;
 
 /// What stands between a `%` and its letter. Either number has at most two digits.
-struct Specification<'f> {
+struct FormatSpec<'f> {
     flags: &'f [u8],
     width: usize,
     precision: Option<usize>,
 }
 
-pub fn format(call: &mut Call) -> Result {
+pub fn format(call: &mut NativeCall) -> VmResult {
     let template = call.string(0)?;
     let (mut rest, mut argument) = (&template[..], 0);
-    let mut out = Buffer::new(call.budget())?;
+    let mut out = StringBuilder::new(call.budget())?;
     while let Some(percent) = memchr::memchr(b'%', rest) {
         out.append(&rest[..percent], call.budget())?;
         rest = &rest[percent + 1..];
@@ -32,7 +32,7 @@ pub fn format(call: &mut Call) -> Result {
             return call.refuse(argument, "no value");
         }
         call.budget().spend(STEPS_PER_CONVERSION)?;
-        let specification = Specification::parse(&mut rest).or_else(|error| call.vm.fail(error))?;
+        let specification = FormatSpec::parse(&mut rest).or_else(|error| call.vm.fail(error))?;
         let letter = rest.split_off_first().copied().unwrap_or(0);
         specification.convert(letter, call, argument, &mut out)?;
     }
@@ -52,7 +52,7 @@ fn take_number(rest: &mut &[u8]) -> std::result::Result<usize, &'static str> {
     Ok(digits.iter().fold(0, |number, digit| number * 10 + usize::from(digit - b'0')))
 }
 
-impl<'f> Specification<'f> {
+impl<'f> FormatSpec<'f> {
     fn parse(rest: &mut &'f [u8]) -> std::result::Result<Self, &'static str> {
         let flags = take(rest, FLAGS.len(), |byte| FLAGS.contains(byte))
             .ok_or("invalid format (repeated flags)")?;
@@ -68,7 +68,13 @@ impl<'f> Specification<'f> {
         self.flags.contains(&flag)
     }
 
-    fn convert(&self, letter: u8, call: &mut Call, argument: usize, out: &mut Buffer) -> Result {
+    fn convert(
+        &self,
+        letter: u8,
+        call: &mut NativeCall,
+        argument: usize,
+        out: &mut StringBuilder,
+    ) -> VmResult {
         let (prefix, digits, may_pad_with_zeros) = match letter {
             b'q' => return quote(&call.string(argument)?, call, out),
             b'c' => return self.pad("", &[call.integer(argument)? as u8], false, call, out),
@@ -120,7 +126,7 @@ impl<'f> Specification<'f> {
         (prefix, format!("{:0>least$}", if digits == "0" { "" } else { &digits }))
     }
 
-    fn fractional(&self, letter: u8, magnitude: f64, call: &mut Call) -> Result<String> {
+    fn fractional(&self, letter: u8, magnitude: f64, call: &mut NativeCall) -> VmResult<String> {
         let precision = self.precision.unwrap_or(6);
         number::pay_for_digits(magnitude, precision, call.budget())?;
         let mut digits = match letter {
@@ -140,9 +146,9 @@ impl<'f> Specification<'f> {
         prefix: &str,
         body: &[u8],
         may_use_zeros: bool,
-        call: &mut Call,
-        out: &mut Buffer,
-    ) -> Result {
+        call: &mut NativeCall,
+        out: &mut StringBuilder,
+    ) -> VmResult {
         let (prefix, missing) =
             (prefix.as_bytes(), self.width.saturating_sub(prefix.len() + body.len()));
         let (spaces, zeros) = (&[b' '; 99][..missing], &[b'0'; 99][..missing]);
@@ -156,7 +162,7 @@ impl<'f> Specification<'f> {
 }
 
 /// `%q`: a string as Lua would read it back.
-fn quote(text: &[u8], call: &mut Call, out: &mut Buffer) -> Result {
+fn quote(text: &[u8], call: &mut NativeCall, out: &mut StringBuilder) -> VmResult {
     let budget = call.budget();
     out.append("\"", budget)?;
     for &byte in text {

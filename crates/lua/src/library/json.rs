@@ -4,15 +4,15 @@ use std::fmt;
 
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 
-use super::{Call, Native, native};
-use crate::budget::{Buffer, Stop};
-use crate::heap::Heap;
+use super::{NativeCall, NativeFunction, native};
+use crate::budget::{StopReason, StringBuilder};
+use crate::heap::TableHeap;
 use crate::number;
 use crate::table::Table;
 use crate::value::{TableId, Value};
-use crate::vm::{Result, Vm};
+use crate::vm::{Vm, VmResult};
 
-pub const FUNCTIONS: &[Native] = &[native("decode", decode), native("encode", encode)];
+pub const FUNCTIONS: &[NativeFunction] = &[native("decode", decode), native("encode", encode)];
 
 /// For encoding. The parser has its own limit, of 128.
 const MAX_DEPTH: usize = 100;
@@ -20,20 +20,20 @@ const STEPS_PER_VALUE: usize = 8;
 /// Strings are scanned for bytes to escape in pieces of this length.
 const PIECE_BYTES: usize = 256;
 
-fn encode(call: &mut Call) -> Result {
+fn encode(call: &mut NativeCall) -> VmResult {
     let value = call.any(0)?;
-    let mut encoder = Encoder { out: Buffer::new(call.budget())?, vm: call.vm };
+    let mut encoder = JsonEncoder { out: StringBuilder::new(call.budget())?, vm: call.vm };
     encoder.value(&value, 0)?;
     let text = encoder.out.finish();
     call.give(text)
 }
 
-fn decode(call: &mut Call) -> Result {
+fn decode(call: &mut NativeCall) -> VmResult {
     let text = call.string(0)?;
     call.budget().spend(32 + text.len() / 2)?;
     // The parser copies a string that has escapes.
     let _scratch = call.budget().reserve(text.len())?;
-    let mut decoder = Decoder { heap: &mut call.vm.heap, stop: None };
+    let mut decoder = JsonDecoder { heap: &mut call.vm.heap, stop: None };
     let mut parser = serde_json::Deserializer::from_slice(&text);
     let decoded = decoder.deserialize(&mut parser).and_then(|value| parser.end().map(|()| value));
     match (decoder.stop, decoded) {
@@ -43,21 +43,21 @@ fn decode(call: &mut Call) -> Result {
     }
 }
 
-struct Encoder<'v, 'a> {
+struct JsonEncoder<'v, 'a> {
     vm: &'v mut Vm<'a>,
-    out: Buffer,
+    out: StringBuilder,
 }
 
-impl Encoder<'_, '_> {
-    fn write(&mut self, bytes: impl AsRef<[u8]>) -> Result {
+impl JsonEncoder<'_, '_> {
+    fn write(&mut self, bytes: impl AsRef<[u8]>) -> VmResult {
         Ok(self.out.append(bytes, &mut self.vm.heap.budget)?)
     }
 
-    fn refuse<T>(&mut self, what: &str, why: &str) -> Result<T> {
+    fn refuse<T>(&mut self, what: &str, why: &str) -> VmResult<T> {
         self.vm.fail(format!("Cannot serialise {what}: {why}"))
     }
 
-    fn value(&mut self, value: &Value, depth: usize) -> Result {
+    fn value(&mut self, value: &Value, depth: usize) -> VmResult {
         self.vm.heap.budget.spend(STEPS_PER_VALUE)?;
         match value {
             Value::Nil | Value::Null => self.write("null"),
@@ -73,14 +73,14 @@ impl Encoder<'_, '_> {
         }
     }
 
-    fn spell(&mut self, number: f64) -> Result<String> {
+    fn spell(&mut self, number: f64) -> VmResult<String> {
         if !number.is_finite() {
             return self.refuse("number", "must not be NaN or Inf");
         }
         Ok(number::spell(number, 14, &mut self.vm.heap.budget)?)
     }
 
-    fn string(&mut self, text: &[u8]) -> Result {
+    fn string(&mut self, text: &[u8]) -> VmResult {
         let needs_escape = |byte: &u8| matches!(byte, b'"' | b'\\' | b'/' | ..0x20 | 0x7f);
         self.write("\"")?;
         for piece in text.chunks(PIECE_BYTES).flat_map(|piece| piece.split_inclusive(needs_escape))
@@ -97,7 +97,7 @@ impl Encoder<'_, '_> {
         self.write("\"")
     }
 
-    fn escape(&mut self, byte: u8) -> Result {
+    fn escape(&mut self, byte: u8) -> VmResult {
         let hex = |digit: u8| b"0123456789abcdef"[usize::from(digit)];
         match byte {
             b'"' | b'\\' | b'/' => self.write([b'\\', byte]),
@@ -107,7 +107,7 @@ impl Encoder<'_, '_> {
     }
 
     /// The highest index of a table whose keys are all positive integers, and else 0.
-    fn array_length(&mut self, table: TableId) -> Result<usize> {
+    fn array_length(&mut self, table: TableId) -> VmResult<usize> {
         let (mut position, mut highest, mut items) = (0, 0, 0);
         while let Some((key, _)) = self.vm.heap.advance(table, &mut position)? {
             match key {
@@ -123,7 +123,7 @@ impl Encoder<'_, '_> {
         Ok(highest)
     }
 
-    fn array(&mut self, table: TableId, length: usize, depth: usize) -> Result {
+    fn array(&mut self, table: TableId, length: usize, depth: usize) -> VmResult {
         for index in 1..=length {
             self.write(if index == 1 { "[" } else { "," })?;
             let item = self.vm.heap.get(table, &index.into())?;
@@ -132,7 +132,7 @@ impl Encoder<'_, '_> {
         self.write("]")
     }
 
-    fn object(&mut self, table: TableId, depth: usize) -> Result {
+    fn object(&mut self, table: TableId, depth: usize) -> VmResult {
         let (mut position, mut separator) = (0, "");
         self.write("{")?;
         while let Some((key, value)) = self.vm.heap.advance(table, &mut position)? {
@@ -150,19 +150,19 @@ impl Encoder<'_, '_> {
 }
 
 /// Builds Lua values as the parser meets them.
-struct Decoder<'h, 'a> {
-    heap: &'h mut Heap<'a>,
+struct JsonDecoder<'h, 'a> {
+    heap: &'h mut TableHeap<'a>,
     /// The parser's errors cannot carry this, and it must not be taken for one that can be caught.
-    stop: Option<Stop>,
+    stop: Option<StopReason>,
 }
 
-type Parsed<T, E> = std::result::Result<T, E>;
+type ParseResult<T, E> = std::result::Result<T, E>;
 
-impl<'a> Decoder<'_, 'a> {
+impl<'a> JsonDecoder<'_, 'a> {
     fn pay<T, E: de::Error>(
         &mut self,
-        work: impl FnOnce(&mut Heap<'a>) -> Parsed<T, Stop>,
-    ) -> Parsed<T, E> {
+        work: impl FnOnce(&mut TableHeap<'a>) -> ParseResult<T, StopReason>,
+    ) -> ParseResult<T, E> {
         work(self.heap).map_err(|stop| {
             self.stop = Some(stop);
             E::custom("stopped")
@@ -170,47 +170,47 @@ impl<'a> Decoder<'_, 'a> {
     }
 }
 
-impl<'de> DeserializeSeed<'de> for &mut Decoder<'_, '_> {
+impl<'de> DeserializeSeed<'de> for &mut JsonDecoder<'_, '_> {
     type Value = Value;
 
-    fn deserialize<D: de::Deserializer<'de>>(self, parser: D) -> Parsed<Value, D::Error> {
+    fn deserialize<D: de::Deserializer<'de>>(self, parser: D) -> ParseResult<Value, D::Error> {
         self.pay(|heap| heap.budget.spend(STEPS_PER_VALUE))?;
         parser.deserialize_any(self)
     }
 }
 
-impl<'de> Visitor<'de> for &mut Decoder<'_, '_> {
+impl<'de> Visitor<'de> for &mut JsonDecoder<'_, '_> {
     type Value = Value;
 
     fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str("JSON")
     }
 
-    fn visit_unit<E>(self) -> Parsed<Value, E> {
+    fn visit_unit<E>(self) -> ParseResult<Value, E> {
         Ok(Value::Null)
     }
 
-    fn visit_bool<E>(self, truth: bool) -> Parsed<Value, E> {
+    fn visit_bool<E>(self, truth: bool) -> ParseResult<Value, E> {
         Ok(truth.into())
     }
 
-    fn visit_i64<E>(self, value: i64) -> Parsed<Value, E> {
+    fn visit_i64<E>(self, value: i64) -> ParseResult<Value, E> {
         Ok(value.into())
     }
 
-    fn visit_u64<E>(self, value: u64) -> Parsed<Value, E> {
+    fn visit_u64<E>(self, value: u64) -> ParseResult<Value, E> {
         Ok(Value::Number(value as f64))
     }
 
-    fn visit_f64<E>(self, value: f64) -> Parsed<Value, E> {
+    fn visit_f64<E>(self, value: f64) -> ParseResult<Value, E> {
         Ok(value.into())
     }
 
-    fn visit_str<E: de::Error>(self, text: &str) -> Parsed<Value, E> {
+    fn visit_str<E: de::Error>(self, text: &str) -> ParseResult<Value, E> {
         self.pay(|heap| heap.budget.string(text)).map(Value::String)
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Parsed<Value, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> ParseResult<Value, A::Error> {
         let mut table = Table::default();
         while let Some(item) = items.next_element_seed(&mut *self)? {
             self.pay(|heap| table.push(item, &mut heap.budget))?;
@@ -218,7 +218,7 @@ impl<'de> Visitor<'de> for &mut Decoder<'_, '_> {
         self.pay(|heap| heap.add_table(table)).map(Value::Table)
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Parsed<Value, A::Error> {
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> ParseResult<Value, A::Error> {
         let mut table = Table::default();
         while let Some(key) = members.next_key_seed(&mut *self)? {
             let value = members.next_value_seed(&mut *self)?;

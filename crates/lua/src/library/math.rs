@@ -1,10 +1,10 @@
 //! `math`.
 
-use super::{Call, Native, native};
+use super::{NativeCall, NativeFunction, native};
 use crate::value::Value;
-use crate::vm::Result;
+use crate::vm::VmResult;
 
-pub const FUNCTIONS: &[Native] = &[
+pub const FUNCTIONS: &[NativeFunction] = &[
     native("abs", |call| unary(call, f64::abs)),
     native("acos", |call| unary(call, f64::acos)),
     native("asin", |call| unary(call, f64::asin)),
@@ -41,9 +41,9 @@ pub fn constants() -> Vec<(&'static str, Value)> {
 }
 
 /// POSIX's `lrand48`, which Redis uses, so that the same `math.randomseed` gives the same numbers.
-pub struct Random(u64);
+pub struct Lrand48(u64);
 
-impl Random {
+impl Lrand48 {
     pub fn new(state: u64) -> Self {
         Self(state)
     }
@@ -56,18 +56,18 @@ impl Random {
     }
 }
 
-fn unary(call: &mut Call, function: fn(f64) -> f64) -> Result {
+fn unary(call: &mut NativeCall, function: fn(f64) -> f64) -> VmResult {
     let number = call.number(0)?;
     call.give(function(number))
 }
 
-fn binary(call: &mut Call, function: fn(f64, f64) -> f64) -> Result {
+fn binary(call: &mut NativeCall, function: fn(f64, f64) -> f64) -> VmResult {
     let (left, right) = (call.number(0)?, call.number(1)?);
     call.budget().spend(16)?;
     call.give(function(left, right))
 }
 
-fn extreme(call: &mut Call, beats: fn(&f64, &f64) -> bool) -> Result {
+fn extreme(call: &mut NativeCall, beats: fn(&f64, &f64) -> bool) -> VmResult {
     let mut best = call.number(0)?;
     for index in 1..call.count() {
         let number = call.number(index)?;
@@ -85,7 +85,7 @@ fn scale(number: f64, exponent: i32) -> f64 {
     number * third * third * 2_f64.powi(exponent - exponent / 3 * 2)
 }
 
-fn frexp(call: &mut Call) -> Result {
+fn frexp(call: &mut NativeCall) -> VmResult {
     let (number, mut exponent) = (call.number(0)?, 0);
     if number.is_finite() && number != 0.0 {
         // The logarithm of a number just under a power of two is rounded up.
@@ -96,13 +96,13 @@ fn frexp(call: &mut Call) -> Result {
     call.give(f64::from(exponent))
 }
 
-fn modf(call: &mut Call) -> Result {
+fn modf(call: &mut NativeCall) -> VmResult {
     let number = call.number(0)?;
     call.give(number.trunc())?;
     call.give(if number.is_infinite() { 0.0 } else { number.fract() }.copysign(number))
 }
 
-fn random(call: &mut Call) -> Result {
+fn random(call: &mut NativeCall) -> VmResult {
     let fraction = call.vm.random.next_fraction();
     let (low, high) = match call.count() {
         0 => return call.give(fraction),
@@ -116,8 +116,8 @@ fn random(call: &mut Call) -> Result {
     call.give((fraction * (high - low + 1.0)).floor() + low)
 }
 
-fn randomseed(call: &mut Call) -> Result {
+fn randomseed(call: &mut NativeCall) -> VmResult {
     let seed = call.number(0)? as i64 as u32;
-    call.vm.random = Random(u64::from(seed) << 16 | 0x330e);
+    call.vm.random = Lrand48(u64::from(seed) << 16 | 0x330e);
     Ok(())
 }

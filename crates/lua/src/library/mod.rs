@@ -13,13 +13,13 @@ mod table;
 
 use std::ops::Range;
 
-pub use math::Random;
+pub use math::Lrand48;
 
-use crate::budget::Budget;
+use crate::budget::RunBudget;
 use crate::number;
 use crate::table::Table;
 use crate::value::{LuaString, TableId, Value};
-use crate::vm::{Result, Vm};
+use crate::vm::{Vm, VmResult};
 
 /// The most values that one call of `unpack` or `string.byte` may give, as in Lua 5.1.
 const MAX_RESULTS: i64 = 8000;
@@ -32,7 +32,7 @@ pub struct Library {
 }
 
 /// A table's name, its functions and its other fields.
-type Module = (&'static str, &'static [Native], fn() -> Vec<(&'static str, Value)>);
+type Module = (&'static str, &'static [NativeFunction], fn() -> Vec<(&'static str, Value)>);
 
 /// A module's place here is its [`TableId`].
 const MODULES: [Module; 6] = [
@@ -53,7 +53,7 @@ impl Library {
 
 impl Default for Library {
     fn default() -> Self {
-        let table = |functions: &'static [Native], others: Vec<(&'static str, Value)>| {
+        let table = |functions: &'static [NativeFunction], others: Vec<(&'static str, Value)>| {
             let functions = functions.iter().map(|native| (native.name, Value::Native(native)));
             let fields = functions.chain(others);
             Table::constant(fields.map(|(name, value)| (LuaString::constant(name).into(), value)))
@@ -73,30 +73,33 @@ impl Default for Library {
 }
 
 /// A function written in Rust. Its call and its arguments are paid for. It pays for the rest.
-pub struct Native {
+pub struct NativeFunction {
     pub name: &'static str,
-    pub run: fn(&mut Call<'_, '_>) -> Result,
+    pub run: fn(&mut NativeCall<'_, '_>) -> VmResult,
 }
 
-const fn native(name: &'static str, run: fn(&mut Call<'_, '_>) -> Result) -> Native {
-    Native { name, run }
+const fn native(
+    name: &'static str,
+    run: fn(&mut NativeCall<'_, '_>) -> VmResult,
+) -> NativeFunction {
+    NativeFunction { name, run }
 }
 
-impl PartialEq for Native {
+impl PartialEq for NativeFunction {
     fn eq(&self, other: &Self) -> bool {
         std::ptr::eq(self, other)
     }
 }
 
-/// One call of a [`Native`]. Arguments are counted from zero, and results are pushed above them.
-pub struct Call<'v, 'a> {
+/// One call of a [`NativeFunction`]. Arguments are counted from zero, and results are pushed above them.
+pub struct NativeCall<'v, 'a> {
     pub vm: &'v mut Vm<'a>,
     pub arguments: Range<usize>,
     pub name: &'static str,
 }
 
-impl<'a> Call<'_, 'a> {
-    fn budget(&mut self) -> &mut Budget<'a> {
+impl<'a> NativeCall<'_, 'a> {
+    fn budget(&mut self) -> &mut RunBudget<'a> {
         &mut self.vm.heap.budget
     }
 
@@ -110,7 +113,7 @@ impl<'a> Call<'_, 'a> {
     }
 
     /// An argument of any type, which must have been given.
-    fn any(&mut self, index: usize) -> Result<Value> {
+    fn any(&mut self, index: usize) -> VmResult<Value> {
         if index < self.count() {
             Ok(self.value(index))
         } else {
@@ -118,26 +121,26 @@ impl<'a> Call<'_, 'a> {
         }
     }
 
-    fn string(&mut self, index: usize) -> Result<LuaString> {
+    fn string(&mut self, index: usize) -> VmResult<LuaString> {
         let text = self.vm.heap.coerce_to_string(&self.value(index))?;
         text.map_or_else(|| self.refuse_type(index, "string"), Ok)
     }
 
-    fn number(&mut self, index: usize) -> Result<f64> {
+    fn number(&mut self, index: usize) -> VmResult<f64> {
         let number = self.vm.heap.coerce_to_number(&self.value(index))?;
         number.map_or_else(|| self.refuse_type(index, "number"), Ok)
     }
 
     /// An index or a count. It is kept within 32 bits, so that sums of a few cannot overflow.
-    fn integer(&mut self, index: usize) -> Result<i64> {
+    fn integer(&mut self, index: usize) -> VmResult<i64> {
         Ok(number::truncate(self.number(index)?).clamp(i32::MIN.into(), i32::MAX.into()))
     }
 
-    fn integer_or(&mut self, index: usize, default: i64) -> Result<i64> {
+    fn integer_or(&mut self, index: usize, default: i64) -> VmResult<i64> {
         if self.value(index).is_nil() { Ok(default) } else { self.integer(index) }
     }
 
-    fn table(&mut self, index: usize) -> Result<TableId> {
+    fn table(&mut self, index: usize) -> VmResult<TableId> {
         match self.value(index) {
             Value::Table(table) => Ok(table),
             _ => self.refuse_type(index, "table"),
@@ -145,38 +148,38 @@ impl<'a> Call<'_, 'a> {
     }
 
     /// A table, and its length.
-    fn list(&mut self, index: usize) -> Result<(TableId, i64)> {
+    fn list(&mut self, index: usize) -> VmResult<(TableId, i64)> {
         let table = self.table(index)?;
         Ok((table, self.vm.heap.table(table).length() as i64))
     }
 
-    fn function(&mut self, index: usize) -> Result<Value> {
+    fn function(&mut self, index: usize) -> VmResult<Value> {
         let value = self.value(index);
         if value.is_function() { Ok(value) } else { self.refuse_type(index, "function") }
     }
 
-    fn refuse<T>(&mut self, index: usize, reason: &str) -> Result<T> {
+    fn refuse<T>(&mut self, index: usize, reason: &str) -> VmResult<T> {
         self.vm.fail(format!("bad argument #{} to '{}' ({reason})", index + 1, self.name))
     }
 
-    fn refuse_type<T>(&mut self, index: usize, wanted: &str) -> Result<T> {
+    fn refuse_type<T>(&mut self, index: usize, wanted: &str) -> VmResult<T> {
         let given = if index < self.count() { self.value(index).type_name() } else { "no value" };
         self.refuse(index, &format!("{wanted} expected, got {given}"))
     }
 
     /// Adds a result.
-    fn give(&mut self, value: impl Into<Value>) -> Result {
+    fn give(&mut self, value: impl Into<Value>) -> VmResult {
         self.vm.stack.push(value.into());
         Ok(self.budget().spend(1)?)
     }
 
-    fn give_string(&mut self, bytes: impl AsRef<[u8]>) -> Result {
+    fn give_string(&mut self, bytes: impl AsRef<[u8]>) -> VmResult {
         let text = self.budget().string(bytes)?;
         self.give(text)
     }
 
     /// Adds the arguments from this one on to the results.
-    fn give_arguments(&mut self, first: usize) -> Result {
+    fn give_arguments(&mut self, first: usize) -> VmResult {
         (first..self.count()).try_for_each(|index| self.give(self.value(index)))
     }
 }

@@ -3,13 +3,13 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use crate::budget::{Budget, Stop};
+use crate::budget::{RunBudget, StopReason};
 
 const MAX_DEPTH: usize = 200;
 const MAX_CAPTURES: usize = 32;
 /// Testing a byte against a set cannot be interrupted.
 const MAX_SET_BYTES: usize = 64 << 10;
-const TOO_COMPLEX: Failure = Failure::Malformed("pattern too complex");
+const TOO_COMPLEX: MatchError = MatchError::Malformed("pattern too complex");
 
 pub struct Match {
     pub span: Range<usize>,
@@ -31,8 +31,8 @@ pub enum Capture {
     Position(usize),
 }
 
-pub enum Failure {
-    Stopped(Stop),
+pub enum MatchError {
+    Stopped(StopReason),
     Malformed(&'static str),
 }
 
@@ -41,8 +41,8 @@ pub fn find(
     subject: &[u8],
     pattern: &[u8],
     starts: RangeInclusive<usize>,
-    budget: &mut Budget<'_>,
-) -> Result<Option<Match>, Failure> {
+    budget: &mut RunBudget<'_>,
+) -> Result<Option<Match>, MatchError> {
     let mut matcher = Matcher { subject, budget, captures: Vec::new() };
     matcher.spend(8)?;
     for start in starts {
@@ -54,21 +54,21 @@ pub fn find(
 }
 
 /// Where a match ends, if there is one.
-type Found = Result<Option<usize>, Failure>;
+type MatchResult = Result<Option<usize>, MatchError>;
 
 struct Matcher<'m, 'a> {
     subject: &'m [u8],
-    budget: &'m mut Budget<'a>,
+    budget: &'m mut RunBudget<'a>,
     /// An attempt that finds nothing leaves these as they were.
     captures: Vec<Capture>,
 }
 
 impl Matcher<'_, '_> {
-    fn spend(&mut self, steps: usize) -> Result<(), Failure> {
-        self.budget.spend(steps).map_err(Failure::Stopped)
+    fn spend(&mut self, steps: usize) -> Result<(), MatchError> {
+        self.budget.spend(steps).map_err(MatchError::Stopped)
     }
 
-    fn attempt(&mut self, mut at: usize, mut pattern: &[u8], depth: usize) -> Found {
+    fn attempt(&mut self, mut at: usize, mut pattern: &[u8], depth: usize) -> MatchResult {
         if depth > MAX_DEPTH {
             return Err(TOO_COMPLEX);
         }
@@ -88,9 +88,9 @@ impl Matcher<'_, '_> {
                     let inside = |at| item_matches(set, self.subject.get(at).copied().unwrap_or(0));
                     ((!inside(at.wrapping_sub(1)) && inside(at)).then_some(at), rest)
                 }
-                [b'%', b'b', ..] => return Err(Failure::Malformed("unbalanced pattern")),
+                [b'%', b'b', ..] => return Err(MatchError::Malformed("unbalanced pattern")),
                 [b'%', b'f', ..] => {
-                    return Err(Failure::Malformed("missing '[' after '%f' in pattern"));
+                    return Err(MatchError::Malformed("missing '[' after '%f' in pattern"));
                 }
                 [b'%', digit @ b'0'..=b'9', rest @ ..] => (self.repeated(at, *digit)?, rest),
                 _ => match self.split_item(pattern)? {
@@ -105,7 +105,14 @@ impl Matcher<'_, '_> {
         }
     }
 
-    fn quantified(&mut self, at: usize, item: &[u8], how: u8, rest: &[u8], depth: usize) -> Found {
+    fn quantified(
+        &mut self,
+        at: usize,
+        item: &[u8],
+        how: u8,
+        rest: &[u8],
+        depth: usize,
+    ) -> MatchResult {
         let mut end = at;
         if how == b'-' {
             loop {
@@ -126,14 +133,14 @@ impl Matcher<'_, '_> {
         Ok(None)
     }
 
-    fn takes(&mut self, at: usize, item: &[u8]) -> Result<bool, Failure> {
+    fn takes(&mut self, at: usize, item: &[u8]) -> Result<bool, MatchError> {
         self.spend(1 + item.len() / 2)?;
         Ok(self.subject.get(at).is_some_and(|byte| item_matches(item, *byte)))
     }
 
-    fn open(&mut self, capture: Capture, at: usize, rest: &[u8], depth: usize) -> Found {
+    fn open(&mut self, capture: Capture, at: usize, rest: &[u8], depth: usize) -> MatchResult {
         if self.captures.len() == MAX_CAPTURES {
-            return Err(Failure::Malformed("too many captures"));
+            return Err(MatchError::Malformed("too many captures"));
         }
         self.captures.push(capture);
         let found = self.attempt(at, rest, depth)?;
@@ -141,7 +148,7 @@ impl Matcher<'_, '_> {
         Ok(found)
     }
 
-    fn close(&mut self, at: usize, rest: &[u8], depth: usize) -> Found {
+    fn close(&mut self, at: usize, rest: &[u8], depth: usize) -> MatchResult {
         let open = |(index, capture): (usize, &Capture)| match capture {
             Capture::Open(start) => Some((index, *start)),
             _ => None,
@@ -152,7 +159,7 @@ impl Matcher<'_, '_> {
             .enumerate()
             .rev()
             .find_map(open)
-            .ok_or(Failure::Malformed("invalid pattern capture"))?;
+            .ok_or(MatchError::Malformed("invalid pattern capture"))?;
         self.captures[index] = Capture::Closed(start, at);
         let found = self.attempt(at, rest, depth)?;
         if found.is_none() {
@@ -162,9 +169,9 @@ impl Matcher<'_, '_> {
     }
 
     /// `%1` to `%9`.
-    fn repeated(&mut self, at: usize, digit: u8) -> Found {
+    fn repeated(&mut self, at: usize, digit: u8) -> MatchResult {
         match self.captures.get(usize::from(digit.wrapping_sub(b'1'))).copied() {
-            None | Some(Capture::Open(_)) => Err(Failure::Malformed("invalid capture index")),
+            None | Some(Capture::Open(_)) => Err(MatchError::Malformed("invalid capture index")),
             Some(Capture::Position(_)) => Ok(None),
             Some(Capture::Closed(start, end)) => {
                 self.spend((end - start) / 16)?;
@@ -176,7 +183,7 @@ impl Matcher<'_, '_> {
     }
 
     /// `%b()`.
-    fn balanced(&mut self, at: usize, open: u8, close: u8) -> Found {
+    fn balanced(&mut self, at: usize, open: u8, close: u8) -> MatchResult {
         if self.subject.get(at) != Some(&open) {
             return Ok(None);
         }
@@ -193,13 +200,15 @@ impl Matcher<'_, '_> {
     }
 
     /// The first item that matches one byte, and the rest of the pattern.
-    fn split_item<'p>(&mut self, pattern: &'p [u8]) -> Result<(&'p [u8], &'p [u8]), Failure> {
+    fn split_item<'p>(&mut self, pattern: &'p [u8]) -> Result<(&'p [u8], &'p [u8]), MatchError> {
         let width = |at: usize| if pattern.get(at) == Some(&b'%') { 2 } else { 1 };
         let mut end = width(0);
         if pattern[0] == b'[' {
             end += usize::from(pattern.get(1) == Some(&b'^'));
             end += width(end);
-            while *pattern.get(end).ok_or(Failure::Malformed("malformed pattern (missing ']')"))?
+            while *pattern
+                .get(end)
+                .ok_or(MatchError::Malformed("malformed pattern (missing ']')"))?
                 != b']'
             {
                 self.spend(1)?;
@@ -210,7 +219,9 @@ impl Matcher<'_, '_> {
             }
             end += 1;
         }
-        pattern.split_at_checked(end).ok_or(Failure::Malformed("malformed pattern (ends with '%')"))
+        pattern
+            .split_at_checked(end)
+            .ok_or(MatchError::Malformed("malformed pattern (ends with '%')"))
     }
 }
 

@@ -1,14 +1,14 @@
 //! `redis`.
 
-use resp::{OwnedArgs, Protocol};
+use resp::{OwnedArgs, RespVersion};
 
-use super::{Call, Native, native};
-use crate::budget::Buffer;
+use super::{NativeCall, NativeFunction, native};
+use crate::budget::StringBuilder;
 use crate::value::{LuaString, Value};
-use crate::vm::{Result, Unwind};
+use crate::vm::{Unwind, VmResult};
 use crate::{number, reply};
 
-pub const FUNCTIONS: &[Native] = &[
+pub const FUNCTIONS: &[NativeFunction] = &[
     native("call", |call| {
         command(call)?.map_or_else(|e| Err(Unwind::Raised(e)), |it| call.give(it))
     }),
@@ -38,13 +38,13 @@ pub fn constants() -> Vec<(&'static str, Value)> {
     ]
 }
 
-fn error_table(call: &mut Call, text: impl AsRef<[u8]>) -> Result<Value> {
+fn error_table(call: &mut NativeCall, text: impl AsRef<[u8]>) -> VmResult<Value> {
     let text = call.budget().string(text)?;
     Ok(call.vm.heap.single_field("err", text)?)
 }
 
 /// Runs the command that the arguments spell, and returns its reply or its error.
-fn command(call: &mut Call) -> Result<std::result::Result<Value, Value>> {
+fn command(call: &mut NativeCall) -> VmResult<std::result::Result<Value, Value>> {
     // One long string may be given many times, so its copies are paid for before they are made.
     // The vector that takes them grows by doubling.
     let words = &call.vm.stack[call.arguments.clone()];
@@ -72,7 +72,7 @@ fn command(call: &mut Call) -> Result<std::result::Result<Value, Value>> {
     Ok(if bytes.starts_with(b"-") { Err(value) } else { Ok(value) })
 }
 
-fn status_reply(call: &mut Call) -> Result {
+fn status_reply(call: &mut NativeCall) -> VmResult {
     let table = match call.value(0) {
         text @ Value::String(_) if call.count() == 1 => call.vm.heap.single_field("ok", text)?,
         _ => error_table(call, BAD_ARGUMENTS)?,
@@ -80,11 +80,11 @@ fn status_reply(call: &mut Call) -> Result {
     call.give(table)
 }
 
-fn error_reply(call: &mut Call) -> Result {
+fn error_reply(call: &mut NativeCall) -> VmResult {
     let table = match call.value(0) {
         Value::String(text) if call.count() == 1 => {
             let text = text.strip_prefix(b"-").unwrap_or(&text);
-            let mut error = Buffer::new(call.budget())?;
+            let mut error = StringBuilder::new(call.budget())?;
             if memchr::memchr(b' ', text).is_none() {
                 error.append("ERR ", call.budget())?;
             }
@@ -96,16 +96,16 @@ fn error_reply(call: &mut Call) -> Result {
     call.give(table)
 }
 
-fn setresp(call: &mut Call) -> Result {
+fn setresp(call: &mut NativeCall) -> VmResult {
     call.vm.protocol = match call.integer(0)? {
-        2 => Protocol::Resp2,
-        3 => Protocol::Resp3,
+        2 => RespVersion::Resp2,
+        3 => RespVersion::Resp3,
         _ => return Err(Unwind::Raised(error_table(call, "ERR RESP version must be 2 or 3.")?)),
     };
     Ok(())
 }
 
-fn sha1hex(call: &mut Call) -> Result {
+fn sha1hex(call: &mut NativeCall) -> VmResult {
     let (text, mut digest) = (call.string(0)?, sha1_smol::Sha1::new());
     for piece in text.chunks(DIGEST_PIECE_BYTES) {
         call.budget().spend(piece.len())?;

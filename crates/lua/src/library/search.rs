@@ -2,20 +2,20 @@
 
 use std::ops::Range;
 
-use super::pattern::{self, Capture, Failure, Match};
+use super::pattern::{self, Capture, Match, MatchError};
 use super::string::from_start;
-use super::{Call, Native, native};
-use crate::budget::{Budget, Buffer};
+use super::{NativeCall, NativeFunction, native};
+use crate::budget::{RunBudget, StringBuilder};
 use crate::table::Table;
 use crate::value::{LuaString, Value};
-use crate::vm::Result;
+use crate::vm::VmResult;
 
 const PIECE_BYTES: usize = 4 << 10;
 const HEAD_BYTES: usize = 64;
 
-static NEXT_MATCH: Native = native("gmatch", next_match);
+static NEXT_MATCH: NativeFunction = native("gmatch", next_match);
 
-pub fn find(call: &mut Call) -> Result {
+pub fn find(call: &mut NativeCall) -> VmResult {
     let (subject, pattern, start) = search_arguments(call)?;
     if call.value(3).is_true() || is_plain(&pattern, call.budget())? {
         return match find_plain(&subject[start..], &pattern, call.budget())? {
@@ -30,7 +30,7 @@ pub fn find(call: &mut Call) -> Result {
     give_captures(call, &subject, &found, found.captures.len())
 }
 
-fn is_plain(pattern: &[u8], budget: &mut Budget<'_>) -> Result<bool> {
+fn is_plain(pattern: &[u8], budget: &mut RunBudget<'_>) -> VmResult<bool> {
     for piece in pattern.chunks(PIECE_BYTES) {
         budget.spend(piece.len())?;
         if piece.iter().any(|byte| b"^$*+?.([%-".contains(byte)) {
@@ -42,7 +42,7 @@ fn is_plain(pattern: &[u8], budget: &mut Budget<'_>) -> Result<bool> {
 
 /// A search for the whole of a long text could not be interrupted. So this looks for its first
 /// bytes, in a piece of the subject at a time, and compares the rest wherever that is found.
-fn find_plain(subject: &[u8], text: &[u8], budget: &mut Budget<'_>) -> Result<Option<usize>> {
+fn find_plain(subject: &[u8], text: &[u8], budget: &mut RunBudget<'_>) -> VmResult<Option<usize>> {
     let (head, mut start) = (&text[..text.len().min(HEAD_BYTES)], 0);
     budget.spend(8 + head.len())?;
     let finder = memchr::memmem::Finder::new(head);
@@ -64,7 +64,7 @@ fn find_plain(subject: &[u8], text: &[u8], budget: &mut Budget<'_>) -> Result<Op
     Ok(None)
 }
 
-pub fn first_match(call: &mut Call) -> Result {
+pub fn first_match(call: &mut NativeCall) -> VmResult {
     let (subject, pattern, start) = search_arguments(call)?;
     match search(call, &subject, Pattern::anchorable(&pattern), start)? {
         Some(found) => give_captures(call, &subject, &found, found.captures.len().max(1)),
@@ -73,7 +73,7 @@ pub fn first_match(call: &mut Call) -> Result {
 }
 
 /// The iterator keeps the subject, the pattern and the next offset in a table of its own.
-pub fn gmatch(call: &mut Call) -> Result {
+pub fn gmatch(call: &mut NativeCall) -> VmResult {
     let mut state = Table::default();
     for item in [call.string(0)?.into(), call.string(1)?.into(), 0.0.into()] {
         state.push(item, call.budget())?;
@@ -83,7 +83,7 @@ pub fn gmatch(call: &mut Call) -> Result {
     call.give(iterator)
 }
 
-fn next_match(call: &mut Call) -> Result {
+fn next_match(call: &mut NativeCall) -> VmResult {
     let state = call.table(0)?;
     let [Value::String(subject), Value::String(pattern), Value::Number(start)] =
         [0, 1, 2].map(|index| call.vm.heap.table(state).item(index).clone())
@@ -96,7 +96,7 @@ fn next_match(call: &mut Call) -> Result {
     give_captures(call, &subject, &found, found.captures.len().max(1))
 }
 
-pub fn gsub(call: &mut Call) -> Result {
+pub fn gsub(call: &mut NativeCall) -> VmResult {
     let (subject, pattern) = (call.string(0)?, call.string(1)?);
     let replacement = match call.value(2) {
         text if text.is_text() => call.string(2)?.into(),
@@ -107,7 +107,7 @@ pub fn gsub(call: &mut Call) -> Result {
     if pattern.is_anchored {
         most = most.min(1);
     }
-    let mut out = Buffer::new(call.budget())?;
+    let mut out = StringBuilder::new(call.budget())?;
     let (mut copied, mut start, mut count) = (0, 0, 0);
     while count < most
         && let Some(found) = search(call, &subject, pattern, start)?
@@ -126,12 +126,12 @@ pub fn gsub(call: &mut Call) -> Result {
 
 /// Appends a replacement in which `%0` to `%9` stand for the match and its captures.
 fn expand(
-    call: &mut Call,
+    call: &mut NativeCall,
     mut template: &[u8],
     subject: &[u8],
     found: &Match,
-    out: &mut Buffer,
-) -> Result {
+    out: &mut StringBuilder,
+) -> VmResult {
     while let Some(percent) = memchr::memchr(b'%', template) {
         out.append(&template[..percent], call.budget())?;
         match template.get(percent + 1).copied().unwrap_or(0) {
@@ -149,12 +149,12 @@ fn expand(
 
 /// Appends what a table or a function gives for a match.
 fn substitute(
-    call: &mut Call,
+    call: &mut NativeCall,
     source: &Value,
     subject: &[u8],
     found: &Match,
-    out: &mut Buffer,
-) -> Result {
+    out: &mut StringBuilder,
+) -> VmResult {
     let value = if source.is_function() {
         let callee = call.vm.stack.len();
         call.give(source.clone())?;
@@ -185,7 +185,7 @@ impl<'p> Pattern<'p> {
 }
 
 /// The subject, the pattern, and the offset at which to start.
-fn search_arguments(call: &mut Call) -> Result<(LuaString, LuaString, usize)> {
+fn search_arguments(call: &mut NativeCall) -> VmResult<(LuaString, LuaString, usize)> {
     let (subject, pattern) = (call.string(0)?, call.string(1)?);
     let start = from_start(call.integer_or(2, 1)?, subject.len()).saturating_sub(1);
     let start = start.min(subject.len());
@@ -193,21 +193,21 @@ fn search_arguments(call: &mut Call) -> Result<(LuaString, LuaString, usize)> {
 }
 
 fn search(
-    call: &mut Call,
+    call: &mut NativeCall,
     subject: &[u8],
     pattern: Pattern,
     start: usize,
-) -> Result<Option<Match>> {
+) -> VmResult<Option<Match>> {
     let last_start = if pattern.is_anchored { start } else { subject.len() };
     match pattern::find(subject, pattern.text, start..=last_start, call.budget()) {
         Ok(found) => Ok(found),
-        Err(Failure::Stopped(stop)) => Err(stop.into()),
-        Err(Failure::Malformed(message)) => call.vm.fail(message),
+        Err(MatchError::Stopped(stop)) => Err(stop.into()),
+        Err(MatchError::Malformed(message)) => call.vm.fail(message),
     }
 }
 
 /// A capture. A pattern that has none captures the whole match.
-fn capture(call: &mut Call, subject: &[u8], found: &Match, index: usize) -> Result<Value> {
+fn capture(call: &mut NativeCall, subject: &[u8], found: &Match, index: usize) -> VmResult<Value> {
     let span = match found.captures.get(index) {
         Some(Capture::Closed(start, end)) => *start..*end,
         Some(Capture::Position(offset)) => return Ok((offset + 1).into()),
@@ -218,12 +218,12 @@ fn capture(call: &mut Call, subject: &[u8], found: &Match, index: usize) -> Resu
     Ok(call.budget().string(&subject[span])?.into())
 }
 
-fn give_captures(call: &mut Call, subject: &[u8], found: &Match, count: usize) -> Result {
+fn give_captures(call: &mut NativeCall, subject: &[u8], found: &Match, count: usize) -> VmResult {
     (0..count)
         .try_for_each(|index| capture(call, subject, found, index).and_then(|it| call.give(it)))
 }
 
-fn give_span(call: &mut Call, span: Range<usize>) -> Result {
+fn give_span(call: &mut NativeCall, span: Range<usize>) -> VmResult {
     call.give(span.start + 1)?;
     call.give(span.end)
 }

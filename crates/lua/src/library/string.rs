@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use super::{Call, MAX_RESULTS, Native, format, native, search};
-use crate::budget::Buffer;
-use crate::vm::Result;
+use super::{MAX_RESULTS, NativeCall, NativeFunction, format, native, search};
+use crate::budget::StringBuilder;
+use crate::vm::VmResult;
 
-pub const FUNCTIONS: &[Native] = &[
+pub const FUNCTIONS: &[NativeFunction] = &[
     native("byte", byte),
     native("char", char),
     native("find", search::find),
@@ -34,7 +34,7 @@ fn span(first: i64, last: i64, length: usize) -> Range<usize> {
     from_start(first, length).saturating_sub(1).min(end)..end
 }
 
-fn byte(call: &mut Call) -> Result {
+fn byte(call: &mut NativeCall) -> VmResult {
     let (text, first) = (call.string(0)?, call.integer_or(1, 1)?);
     let bytes = &text[span(first, call.integer_or(2, first)?, text.len())];
     if bytes.len() > MAX_RESULTS as usize {
@@ -43,8 +43,8 @@ fn byte(call: &mut Call) -> Result {
     bytes.iter().try_for_each(|byte| call.give(f64::from(*byte)))
 }
 
-fn char(call: &mut Call) -> Result {
-    let mut text = Buffer::with_capacity(call.count(), call.budget())?;
+fn char(call: &mut NativeCall) -> VmResult {
+    let mut text = StringBuilder::with_capacity(call.count(), call.budget())?;
     for index in 0..call.count() {
         let Ok(byte) = u8::try_from(call.integer(index)?) else {
             return call.refuse(index, "invalid value");
@@ -54,19 +54,19 @@ fn char(call: &mut Call) -> Result {
     call.give(text.finish())
 }
 
-fn transform(call: &mut Call, change: fn(&mut [u8])) -> Result {
+fn transform(call: &mut NativeCall, change: fn(&mut [u8])) -> VmResult {
     let text = call.string(0)?;
-    let mut copy = Buffer::with_capacity(text.len(), call.budget())?;
+    let mut copy = StringBuilder::with_capacity(text.len(), call.budget())?;
     copy.append(text, call.budget())?;
     change(copy.as_mut_slice());
     call.give(copy.finish())
 }
 
 /// The result doubles, so the work follows its length and not the count.
-fn rep(call: &mut Call) -> Result {
+fn rep(call: &mut NativeCall) -> VmResult {
     let (text, count) = (call.string(0)?, call.integer(1)?.max(0) as usize);
     let length = text.len().saturating_mul(count);
-    let mut repeated = Buffer::with_capacity(length, call.budget())?;
+    let mut repeated = StringBuilder::with_capacity(length, call.budget())?;
     repeated.append(&text[..text.len().min(length)], call.budget())?;
     while repeated.len() < length {
         repeated.append_prefix(repeated.len().min(length - repeated.len()), call.budget())?;
@@ -74,7 +74,7 @@ fn rep(call: &mut Call) -> Result {
     call.give(repeated.finish())
 }
 
-fn sub(call: &mut Call) -> Result {
+fn sub(call: &mut NativeCall) -> VmResult {
     let (text, first, last) = (call.string(0)?, call.integer(1)?, call.integer_or(2, -1)?);
     call.give_string(&text[span(first, last, text.len())])
 }

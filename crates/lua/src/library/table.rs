@@ -1,12 +1,12 @@
 //! `table`. Like those of Lua 5.1, these functions ignore metamethods.
 
-use super::{Call, Native, native};
-use crate::budget::Buffer;
+use super::{NativeCall, NativeFunction, native};
+use crate::budget::StringBuilder;
 use crate::code::Comparison;
 use crate::value::{LuaString, TableId, Value};
-use crate::vm::{Result, Vm};
+use crate::vm::{Vm, VmResult};
 
-pub const FUNCTIONS: &[Native] = &[
+pub const FUNCTIONS: &[NativeFunction] = &[
     native("concat", concat),
     native("foreach", foreach),
     native("foreachi", foreachi),
@@ -17,21 +17,21 @@ pub const FUNCTIONS: &[Native] = &[
     native("sort", sort),
 ];
 
-fn item(vm: &mut Vm, table: TableId, index: i64) -> Result<Value> {
+fn item(vm: &mut Vm, table: TableId, index: i64) -> VmResult<Value> {
     vm.heap.budget.spend(2)?;
     Ok(vm.heap.get(table, &index.into())?)
 }
 
-fn move_item(vm: &mut Vm, table: TableId, from: i64, to: i64) -> Result {
+fn move_item(vm: &mut Vm, table: TableId, from: i64, to: i64) -> VmResult {
     let moved = item(vm, table, from)?;
     vm.raw_assign(table, to.into(), moved)
 }
 
-fn concat(call: &mut Call) -> Result {
+fn concat(call: &mut NativeCall) -> VmResult {
     let (table, length) = call.list(0)?;
     let separator = if call.value(1).is_nil() { LuaString::constant("") } else { call.string(1)? };
     let (first, last) = (call.integer_or(2, 1)?, call.integer_or(3, length)?);
-    let mut joined = Buffer::new(call.budget())?;
+    let mut joined = StringBuilder::new(call.budget())?;
     for index in first..=last {
         let value = item(call.vm, table, index)?;
         let Some(text) = call.vm.heap.coerce_to_string(&value)? else {
@@ -48,7 +48,7 @@ fn concat(call: &mut Call) -> Result {
     call.give(joined.finish())
 }
 
-fn foreach(call: &mut Call) -> Result {
+fn foreach(call: &mut NativeCall) -> VmResult {
     let (table, visit, mut position) = (call.table(0)?, call.function(1)?, 0);
     while let Some((key, value)) = call.vm.heap.advance(table, &mut position)? {
         let result = call.vm.call(visit.clone(), [key, value])?;
@@ -59,7 +59,7 @@ fn foreach(call: &mut Call) -> Result {
     Ok(())
 }
 
-fn foreachi(call: &mut Call) -> Result {
+fn foreachi(call: &mut NativeCall) -> VmResult {
     let ((table, length), visit) = (call.list(0)?, call.function(1)?);
     for index in 1..=length {
         let value = item(call.vm, table, index)?;
@@ -71,7 +71,7 @@ fn foreachi(call: &mut Call) -> Result {
     Ok(())
 }
 
-fn insert(call: &mut Call) -> Result {
+fn insert(call: &mut NativeCall) -> VmResult {
     let (table, length) = call.list(0)?;
     let position = match call.count() {
         2 => length + 1,
@@ -88,7 +88,7 @@ fn insert(call: &mut Call) -> Result {
     call.vm.raw_assign(table, position.into(), call.value(call.count() - 1))
 }
 
-fn remove(call: &mut Call) -> Result {
+fn remove(call: &mut NativeCall) -> VmResult {
     let (table, length) = call.list(0)?;
     let position = call.integer_or(1, length)?;
     if !(1..=length).contains(&position) {
@@ -102,7 +102,7 @@ fn remove(call: &mut Call) -> Result {
     call.give(removed)
 }
 
-fn maxn(call: &mut Call) -> Result {
+fn maxn(call: &mut NativeCall) -> VmResult {
     let (table, mut position, mut highest) = (call.table(0)?, 0, 0.0);
     while let Some((key, _)) = call.vm.heap.advance(table, &mut position)? {
         if let Value::Number(key) = key {
@@ -114,7 +114,7 @@ fn maxn(call: &mut Call) -> Result {
 
 /// A merge sort of a copy. It ends after n log n comparisons, whatever the comparison answers or
 /// does to the table.
-fn sort(call: &mut Call) -> Result {
+fn sort(call: &mut NativeCall) -> VmResult {
     let (table, length) = call.list(0)?;
     let comparison = if call.value(1).is_nil() { None } else { Some(call.function(1)?) };
     let (vm, length) = (&mut *call.vm, length as usize);

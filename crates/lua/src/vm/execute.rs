@@ -1,8 +1,8 @@
 //! The loop over instructions.
 
 use super::operators::READ_ONLY;
-use super::{Frame, Result, Vm};
-use crate::code::{Address, ConstantId, Instruction, Results, Slot};
+use super::{CallFrame, Vm, VmResult};
+use crate::code::{ConstantId, Instruction, InstructionIndex, ResultCount, StackSlot};
 use crate::library::Library;
 use crate::table::Table;
 use crate::value::{TableId, Value};
@@ -10,7 +10,7 @@ use crate::value::{TableId, Value};
 impl<'a> Vm<'a> {
     /// Runs instructions until only `depth` callers are left. Each costs a step, and one that does
     /// more than a step's work pays for the rest itself.
-    pub(super) fn execute(&mut self, depth: usize) -> Result {
+    pub(super) fn execute(&mut self, depth: usize) -> VmResult {
         while self.callers.len() > depth {
             self.heap.budget.spend(1)?;
             let instruction = self.frame.instructions[self.frame.next];
@@ -21,7 +21,7 @@ impl<'a> Vm<'a> {
     }
 
     #[inline(always)]
-    fn step(&mut self, instruction: Instruction) -> Result {
+    fn step(&mut self, instruction: Instruction) -> VmResult {
         match instruction {
             Instruction::Nil => self.stack.push(Value::Nil),
             Instruction::Boolean(truth) => self.stack.push(truth.into()),
@@ -120,7 +120,7 @@ impl<'a> Vm<'a> {
     }
 
     #[inline]
-    fn place(&self, slot: Slot) -> usize {
+    fn place(&self, slot: StackSlot) -> usize {
         self.frame.base + usize::from(slot)
     }
 
@@ -130,14 +130,14 @@ impl<'a> Vm<'a> {
     }
 
     #[inline]
-    fn jump_if(&mut self, condition: bool, target: Address) {
+    fn jump_if(&mut self, condition: bool, target: InstructionIndex) {
         if condition {
             self.frame.next = target as usize;
         }
     }
 
     #[inline]
-    fn unary(&mut self, operation: impl FnOnce(&mut Self, Value) -> Result<Value>) -> Result {
+    fn unary(&mut self, operation: impl FnOnce(&mut Self, Value) -> VmResult<Value>) -> VmResult {
         let operand = self.pop();
         let result = operation(self, operand)?;
         self.stack.push(result);
@@ -147,17 +147,17 @@ impl<'a> Vm<'a> {
     #[inline]
     fn binary(
         &mut self,
-        operation: impl FnOnce(&mut Self, Value, Value) -> Result<Value>,
-    ) -> Result {
+        operation: impl FnOnce(&mut Self, Value, Value) -> VmResult<Value>,
+    ) -> VmResult {
         let right = self.pop();
         self.unary(|vm, left| operation(vm, left, right))
     }
 
-    fn push_varargs(&mut self, results: Results) -> Result {
-        let Frame { function, callee, base, .. } = self.frame;
+    fn push_varargs(&mut self, results: ResultCount) -> VmResult {
+        let CallFrame { function, callee, base, .. } = self.frame;
         let parameters = function.expect("a Lua function is running").parameters;
         let varargs = callee + 1 + usize::from(parameters)..base;
-        if results == Results::One {
+        if results == ResultCount::One {
             self.stack.push(self.stack[varargs].first().cloned().unwrap_or_default());
         } else {
             self.heap.budget.spend(varargs.len())?;
@@ -167,14 +167,14 @@ impl<'a> Vm<'a> {
     }
 
     /// The table that a constructor is filling.
-    fn table_in(&self, slot: Slot) -> TableId {
+    fn table_in(&self, slot: StackSlot) -> TableId {
         let Value::Table(table) = self.stack[self.place(slot)] else {
             unreachable!("a constructor starts with a new table");
         };
         table
     }
 
-    fn add_items(&mut self, slot: Slot, first_index: usize) -> Result {
+    fn add_items(&mut self, slot: StackSlot, first_index: usize) -> VmResult {
         let first_item = self.place(slot) + 1;
         let (table, budget) = self.heap.write(self.table_in(slot)).expect("the table is new");
         for (index, item) in (first_index..).zip(self.stack.drain(first_item..)) {
@@ -184,7 +184,7 @@ impl<'a> Vm<'a> {
         Ok(())
     }
 
-    fn prepare_for(&mut self) -> Result {
+    fn prepare_for(&mut self) -> VmResult {
         let first = self.stack.len() - 3;
         let mut numbers = [0.0; 3];
         for (index, role) in ["initial value", "limit", "step"].into_iter().enumerate() {
@@ -200,7 +200,7 @@ impl<'a> Vm<'a> {
     }
 
     #[inline]
-    fn advance_for(&mut self, exit: Address) {
+    fn advance_for(&mut self, exit: InstructionIndex) {
         let [.., Value::Number(counter), Value::Number(limit), Value::Number(step)] =
             &mut self.stack[..]
         else {

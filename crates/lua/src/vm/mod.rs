@@ -7,12 +7,12 @@ mod operators;
 
 use std::fmt::Display;
 
-use resp::Protocol;
+use resp::RespVersion;
 
-use crate::budget::{Budget, Buffer, Stop};
-use crate::code::{Capture, Function, Instruction, Results, Script};
-use crate::heap::Heap;
-use crate::library::{Call, Library, Native, Random};
+use crate::budget::{RunBudget, StopReason, StringBuilder};
+use crate::code::{CompiledScript, Function, Instruction, ResultCount, UpvalueSource};
+use crate::heap::TableHeap;
+use crate::library::{Library, Lrand48, NativeCall, NativeFunction};
 use crate::value::{ClosureId, TableId, Value};
 use crate::{CHUNK_NAME, Invocation};
 
@@ -29,27 +29,27 @@ const STEPS_PER_CALL: usize = 6;
 pub enum Unwind {
     /// An error that `pcall` may catch.
     Raised(Value),
-    Stopped(Stop),
+    Stopped(StopReason),
 }
 
-impl From<Stop> for Unwind {
-    fn from(stop: Stop) -> Self {
+impl From<StopReason> for Unwind {
+    fn from(stop: StopReason) -> Self {
         Self::Stopped(stop)
     }
 }
 
-pub type Result<T = ()> = std::result::Result<T, Unwind>;
+pub type VmResult<T = ()> = std::result::Result<T, Unwind>;
 
 pub struct Vm<'a> {
-    pub heap: Heap<'a>,
+    pub heap: TableHeap<'a>,
     pub stack: Vec<Value>,
     /// The protocol that the script speaks, which need not be its client's.
-    pub protocol: Protocol,
-    pub random: Random,
-    script: &'a Script,
-    frame: Frame<'a>,
+    pub protocol: RespVersion,
+    pub random: Lrand48,
+    script: &'a CompiledScript,
+    frame: CallFrame<'a>,
     /// An error leaves these as they were, until `pcall` or the host has seen where it came from.
-    callers: Vec<Frame<'a>>,
+    callers: Vec<CallFrame<'a>>,
     closures: Vec<Closure<'a>>,
     /// For each closure in turn, the index in `upvalues` of each variable that it has captured.
     captured: Vec<usize>,
@@ -60,7 +60,7 @@ pub struct Vm<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct Frame<'a> {
+struct CallFrame<'a> {
     /// `None` for a function of the library.
     function: Option<&'a Function>,
     instructions: &'a [Instruction],
@@ -72,7 +72,7 @@ struct Frame<'a> {
     base: usize,
     /// Where its part of [`Vm::captured`] starts.
     captured: usize,
-    results: Results,
+    results: ResultCount,
 }
 
 #[derive(Clone, Copy)]
@@ -82,7 +82,7 @@ enum Closure<'a> {
         captured: usize,
     },
     /// A function of the library, which gets this table before its arguments.
-    Bound(&'static Native, TableId),
+    Bound(&'static NativeFunction, TableId),
 }
 
 /// A local that a closure has captured.
@@ -92,8 +92,8 @@ enum Upvalue {
     Closed(Value),
 }
 
-impl Frame<'_> {
-    fn native(callee: usize, results: Results) -> Self {
+impl CallFrame<'_> {
+    fn native(callee: usize, results: ResultCount) -> Self {
         let base = callee + 1;
         Self { function: None, instructions: &[], next: 0, callee, base, captured: 0, results }
     }
@@ -105,12 +105,12 @@ impl Frame<'_> {
 
 impl<'a> Vm<'a> {
     pub fn new(
-        script: &'a Script,
+        script: &'a CompiledScript,
         library: &'a Library,
-        budget: Budget<'a>,
+        budget: RunBudget<'a>,
         invocation: Invocation<'_>,
-    ) -> std::result::Result<Self, Stop> {
-        let mut heap = Heap::new(library, budget)?;
+    ) -> std::result::Result<Self, StopReason> {
+        let mut heap = TableHeap::new(library, budget)?;
         for (index, word) in invocation.words.iter().enumerate() {
             let list = if index < invocation.keys { Library::KEYS } else { Library::ARGV };
             let (list, budget) = heap.write(list).expect("KEYS and ARGV belong to the run");
@@ -119,10 +119,10 @@ impl<'a> Vm<'a> {
         Ok(Self {
             heap,
             stack: Vec::with_capacity(32),
-            protocol: Protocol::Resp2,
-            random: Random::new(invocation.seed),
+            protocol: RespVersion::Resp2,
+            random: Lrand48::new(invocation.seed),
             script,
-            frame: Frame::native(0, Results::One),
+            frame: CallFrame::native(0, ResultCount::One),
             callers: Vec::new(),
             closures: Vec::new(),
             captured: Vec::new(),
@@ -133,7 +133,7 @@ impl<'a> Vm<'a> {
     }
 
     /// Runs the script's body, and returns its first result.
-    pub fn run_main(&mut self) -> Result<Value> {
+    pub fn run_main(&mut self) -> VmResult<Value> {
         let main = self.make_closure(self.script.functions.len() - 1)?;
         self.call(main, [])
     }
@@ -143,7 +143,7 @@ impl<'a> Vm<'a> {
         &mut self,
         function: Value,
         arguments: [Value; N],
-    ) -> Result<Value> {
+    ) -> VmResult<Value> {
         let callee = self.stack.len();
         self.stack.push(function);
         self.stack.extend(arguments);
@@ -151,17 +151,20 @@ impl<'a> Vm<'a> {
     }
 
     /// Pops the function at `callee` and the arguments above it, and returns its first result.
-    pub fn call_on_stack(&mut self, callee: usize) -> Result<Value> {
-        self.reenter(callee, Results::One)?;
+    pub fn call_on_stack(&mut self, callee: usize) -> VmResult<Value> {
+        self.reenter(callee, ResultCount::One)?;
         Ok(self.pop())
     }
 
     /// Calls the function at `callee` with the values above it, and replaces them by its results.
     /// If it raises an error, they are dropped and the error is returned. This is the only place
-    /// that recovers from an [`Unwind`], and it lets a [`Stop`] through.
-    pub fn call_protected(&mut self, callee: usize) -> std::result::Result<Option<Value>, Stop> {
+    /// that recovers from an [`Unwind`], and it lets a [`StopReason`] through.
+    pub fn call_protected(
+        &mut self,
+        callee: usize,
+    ) -> std::result::Result<Option<Value>, StopReason> {
         let (frame, depth) = (self.frame, self.callers.len());
-        match self.reenter(callee, Results::All) {
+        match self.reenter(callee, ResultCount::All) {
             Ok(()) => Ok(None),
             Err(Unwind::Stopped(stop)) => Err(stop),
             Err(Unwind::Raised(error)) => {
@@ -174,7 +177,7 @@ impl<'a> Vm<'a> {
         }
     }
 
-    fn reenter(&mut self, callee: usize, results: Results) -> Result {
+    fn reenter(&mut self, callee: usize, results: ResultCount) -> VmResult {
         if self.reentries == MAX_REENTRIES {
             return self.fail("C stack overflow");
         }
@@ -186,7 +189,7 @@ impl<'a> Vm<'a> {
     }
 
     /// Enters a Lua function, for `execute` to go on with, or runs one of the library to its end.
-    fn begin_call(&mut self, callee: usize, results: Results) -> Result {
+    fn begin_call(&mut self, callee: usize, results: ResultCount) -> VmResult {
         if self.callers.len() >= MAX_FRAMES || self.stack.len() > MAX_STACK_VALUES {
             return self.fail("stack overflow");
         }
@@ -197,7 +200,7 @@ impl<'a> Vm<'a> {
                 Closure::Lua { function, captured } => {
                     let base = self.arrange_arguments(function, callee)?;
                     let (function, instructions) = (Some(function), &*function.instructions);
-                    self.push_frame(Frame {
+                    self.push_frame(CallFrame {
                         function,
                         instructions,
                         next: 0,
@@ -226,7 +229,7 @@ impl<'a> Vm<'a> {
 
     /// Gives a function exactly its parameters, and returns where they start. Those of a function
     /// with `...` are moved above the other arguments, which then stay where they are.
-    fn arrange_arguments(&mut self, function: &Function, callee: usize) -> Result<usize> {
+    fn arrange_arguments(&mut self, function: &Function, callee: usize) -> VmResult<usize> {
         let parameters = callee + 1..callee + 1 + usize::from(function.parameters);
         self.heap.budget.spend(parameters.len())?;
         if !function.is_vararg {
@@ -239,7 +242,7 @@ impl<'a> Vm<'a> {
         Ok(base)
     }
 
-    fn push_frame(&mut self, frame: Frame<'a>) -> Result {
+    fn push_frame(&mut self, frame: CallFrame<'a>) -> VmResult {
         self.heap.budget.push(&mut self.callers, self.frame)?;
         self.frame = frame;
         Ok(())
@@ -249,18 +252,27 @@ impl<'a> Vm<'a> {
         self.frame = self.callers.pop().expect("every call has a caller");
     }
 
-    fn run_native(&mut self, native: &'static Native, callee: usize, results: Results) -> Result {
-        self.push_frame(Frame::native(callee, results))?;
+    fn run_native(
+        &mut self,
+        native: &'static NativeFunction,
+        callee: usize,
+        results: ResultCount,
+    ) -> VmResult {
+        self.push_frame(CallFrame::native(callee, results))?;
         let arguments = callee + 1..self.stack.len();
-        (native.run)(&mut Call { vm: self, arguments: arguments.clone(), name: native.name })?;
+        (native.run)(&mut NativeCall {
+            vm: self,
+            arguments: arguments.clone(),
+            name: native.name,
+        })?;
         self.finish_call(arguments.end)
     }
 
     /// Leaves the running function, whose results are everything from `first_result` up.
-    fn finish_call(&mut self, first_result: usize) -> Result {
-        let Frame { callee, results, .. } = self.frame;
+    fn finish_call(&mut self, first_result: usize) -> VmResult {
+        let CallFrame { callee, results, .. } = self.frame;
         self.close_upvalues(callee);
-        if results == Results::One {
+        if results == ResultCount::One {
             self.stack[callee] =
                 self.stack.get_mut(first_result).map(std::mem::take).unwrap_or_default();
             self.stack.truncate(callee + 1);
@@ -273,9 +285,9 @@ impl<'a> Vm<'a> {
     }
 
     /// A Lua function takes the place of its caller, so that a chain of tail calls needs no room.
-    fn tail_call(&mut self, callee: usize) -> Result {
+    fn tail_call(&mut self, callee: usize) -> VmResult {
         if !matches!(self.stack[callee], Value::Closure(_)) {
-            return self.begin_call(callee, Results::All);
+            return self.begin_call(callee, ResultCount::All);
         }
         let caller = self.frame;
         self.close_upvalues(caller.callee);
@@ -294,13 +306,15 @@ impl<'a> Vm<'a> {
         self.stack.resize_with(height, Value::default);
     }
 
-    fn make_closure(&mut self, index: usize) -> Result<Value> {
+    fn make_closure(&mut self, index: usize) -> VmResult<Value> {
         let (function, captured) = (&self.script.functions[index], self.captured.len());
         for capture in &function.captures {
             self.heap.budget.spend(4)?;
             let upvalue = match *capture {
-                Capture::Local(slot) => self.open_upvalue(self.frame.base + usize::from(slot))?,
-                Capture::Upvalue(index) => self.upvalue_index(index),
+                UpvalueSource::Local(slot) => {
+                    self.open_upvalue(self.frame.base + usize::from(slot))?
+                }
+                UpvalueSource::Upvalue(index) => self.upvalue_index(index),
             };
             self.heap.budget.push(&mut self.captured, upvalue)?;
         }
@@ -308,17 +322,17 @@ impl<'a> Vm<'a> {
     }
 
     /// A function that calls `native` with `state` before its own arguments.
-    pub fn bind(&mut self, native: &'static Native, state: TableId) -> Result<Value> {
+    pub fn bind(&mut self, native: &'static NativeFunction, state: TableId) -> VmResult<Value> {
         self.add_closure(Closure::Bound(native, state))
     }
 
-    fn add_closure(&mut self, closure: Closure<'a>) -> Result<Value> {
+    fn add_closure(&mut self, closure: Closure<'a>) -> VmResult<Value> {
         self.heap.budget.push(&mut self.closures, closure)?;
         Ok(Value::Closure(ClosureId(self.closures.len() - 1)))
     }
 
     /// The upvalue of a local, which all the closures that capture it share.
-    fn open_upvalue(&mut self, place: usize) -> Result<usize> {
+    fn open_upvalue(&mut self, place: usize) -> VmResult<usize> {
         match self.open_upvalues.binary_search_by_key(&place, |(place, _)| *place) {
             Ok(found) => Ok(self.open_upvalues[found].1),
             Err(position) => {
@@ -357,20 +371,20 @@ impl<'a> Vm<'a> {
 
     /// The line that the innermost Lua function has reached.
     pub fn current_line(&self) -> Option<u32> {
-        self.frame.line().or_else(|| self.callers.iter().rev().find_map(Frame::line))
+        self.frame.line().or_else(|| self.callers.iter().rev().find_map(CallFrame::line))
     }
 
     /// Raises `message`, after the place of the function that is `level` calls up, if that is Lua.
     #[cold]
-    pub fn fail_at<T>(&mut self, level: usize, message: &[u8]) -> Result<T> {
+    pub fn fail_at<T>(&mut self, level: usize, message: &[u8]) -> VmResult<T> {
         let frame = match level {
             0 => Some(&self.frame),
             _ => self.callers.len().checked_sub(level).map(|index| &self.callers[index]),
         };
         let budget = &mut self.heap.budget;
         budget.spend(64)?;
-        let mut text = Buffer::new(budget)?;
-        if let Some(line) = frame.and_then(Frame::line) {
+        let mut text = StringBuilder::new(budget)?;
+        if let Some(line) = frame.and_then(CallFrame::line) {
             text.append(format!("{CHUNK_NAME}:{line}: "), budget)?;
         }
         text.append(message, budget)?;
@@ -379,7 +393,7 @@ impl<'a> Vm<'a> {
 
     /// Raises an error in the running function, or in its caller if it is one of the library.
     #[cold]
-    pub fn fail<T>(&mut self, message: impl Display) -> Result<T> {
+    pub fn fail<T>(&mut self, message: impl Display) -> VmResult<T> {
         self.fail_at(self.frame.function.is_none().into(), message.to_string().as_bytes())
     }
 
@@ -390,8 +404,8 @@ impl<'a> Vm<'a> {
         action: &str,
         value: &Value,
         operand: Option<u8>,
-    ) -> Result<T> {
-        let (Frame { function, next, .. }, kind) = (self.frame, value.type_name());
+    ) -> VmResult<T> {
+        let (CallFrame { function, next, .. }, kind) = (self.frame, value.type_name());
         let variable = operand.and_then(|operand| function?.operand_name(next as u32 - 1, operand));
         let Some(variable) = variable else {
             return self.fail(format!("attempt to {action} a {kind} value"));

@@ -1,7 +1,7 @@
 //! What Lua's operators do, with their coercions and metamethods.
 
-use super::{Result, Vm};
-use crate::budget::Buffer;
+use super::{Vm, VmResult};
+use crate::budget::StringBuilder;
 use crate::code::{Arithmetic, Comparison};
 use crate::library::Library;
 use crate::value::{TableId, Value};
@@ -38,7 +38,7 @@ impl Arithmetic {
 
 impl Vm<'_> {
     /// `object[key]`.
-    pub fn index(&mut self, mut object: Value, key: &Value) -> Result<Value> {
+    pub fn index(&mut self, mut object: Value, key: &Value) -> VmResult<Value> {
         for hop in 0..MAX_CHAIN {
             let table = match object {
                 Value::Table(table) => table,
@@ -64,14 +64,14 @@ impl Vm<'_> {
     }
 
     #[cold]
-    fn fail_on_missing_global<T>(&mut self, name: &Value) -> Result<T> {
+    fn fail_on_missing_global<T>(&mut self, name: &Value) -> VmResult<T> {
         let name = self.heap.display(name)?;
         let name = String::from_utf8_lossy(&name[..name.len().min(MAX_SHOWN_NAME_BYTES)]);
         self.fail(format!("Script attempted to access nonexistent global variable '{name}'"))
     }
 
     /// `object[key] = value`.
-    pub(super) fn assign(&mut self, mut object: Value, key: Value, value: Value) -> Result {
+    pub(super) fn assign(&mut self, mut object: Value, key: Value, value: Value) -> VmResult {
         for hop in 0..MAX_CHAIN {
             let Value::Table(table) = object else {
                 return self.fail_on_operand("index", &object, (hop == 0).then_some(0));
@@ -90,7 +90,7 @@ impl Vm<'_> {
 
     /// `rawset`.
     #[inline]
-    pub fn raw_assign(&mut self, table: TableId, key: Value, value: Value) -> Result {
+    pub fn raw_assign(&mut self, table: TableId, key: Value, value: Value) -> VmResult {
         match (self.heap.write(table), &key) {
             (None, _) => self.fail(READ_ONLY),
             (_, Value::Nil) => self.fail("table index is nil"),
@@ -105,7 +105,7 @@ impl Vm<'_> {
         left: &Value,
         right: &Value,
         event: &'static str,
-    ) -> Result<Value> {
+    ) -> VmResult<Value> {
         match self.heap.metamethod(left, event)? {
             Value::Nil => Ok(self.heap.metamethod(right, event)?),
             handler => Ok(handler),
@@ -117,7 +117,7 @@ impl Vm<'_> {
         operator: Arithmetic,
         left: Value,
         right: Value,
-    ) -> Result<Value> {
+    ) -> VmResult<Value> {
         let numbers = (self.heap.coerce_to_number(&left)?, self.heap.coerce_to_number(&right)?);
         if let (Some(left), Some(right)) = numbers {
             return Ok(operator.apply(left, right).into());
@@ -131,7 +131,7 @@ impl Vm<'_> {
         }
     }
 
-    pub(super) fn negate(&mut self, value: Value) -> Result<Value> {
+    pub(super) fn negate(&mut self, value: Value) -> VmResult<Value> {
         if let Some(number) = self.heap.coerce_to_number(&value)? {
             return Ok((-number).into());
         }
@@ -141,7 +141,7 @@ impl Vm<'_> {
         }
     }
 
-    pub(super) fn length(&mut self, value: Value) -> Result<Value> {
+    pub(super) fn length(&mut self, value: Value) -> VmResult<Value> {
         match &value {
             Value::String(text) => Ok(text.len().into()),
             Value::Table(table) => Ok(self.heap.table(*table).length().into()),
@@ -150,7 +150,7 @@ impl Vm<'_> {
     }
 
     /// Replaces the top `count` values by their concatenation, working from the right.
-    pub(super) fn concatenate(&mut self, count: usize) -> Result {
+    pub(super) fn concatenate(&mut self, count: usize) -> VmResult {
         let first = self.stack.len() - count;
         while self.stack.len() > first + 1 {
             let texts = self.stack[first..].iter().rev().take_while(|it| it.is_text()).count();
@@ -173,13 +173,13 @@ impl Vm<'_> {
     }
 
     /// Pops the strings and numbers from `first` up, and joins them.
-    fn join(&mut self, first: usize) -> Result<Value> {
+    fn join(&mut self, first: usize) -> VmResult<Value> {
         let mut length = 0;
         for piece in &mut self.stack[first..] {
             *piece = self.heap.display(piece)?.into();
             length += piece.compared_bytes();
         }
-        let mut joined = Buffer::with_capacity(length, &mut self.heap.budget)?;
+        let mut joined = StringBuilder::with_capacity(length, &mut self.heap.budget)?;
         for piece in self.stack.drain(first..) {
             joined.append(self.heap.display(&piece)?, &mut self.heap.budget)?;
         }
@@ -187,7 +187,7 @@ impl Vm<'_> {
     }
 
     #[inline]
-    pub fn compare(&mut self, comparison: Comparison, left: Value, right: Value) -> Result<bool> {
+    pub fn compare(&mut self, comparison: Comparison, left: Value, right: Value) -> VmResult<bool> {
         self.heap.budget.spend_on_bytes(left.compared_bytes().min(right.compared_bytes()))?;
         match comparison {
             Comparison::Equal => self.is_equal(left, right),
@@ -200,7 +200,7 @@ impl Vm<'_> {
     }
 
     #[inline]
-    fn is_equal(&mut self, left: Value, right: Value) -> Result<bool> {
+    fn is_equal(&mut self, left: Value, right: Value) -> VmResult<bool> {
         if left == right {
             return Ok(true);
         }
@@ -209,7 +209,7 @@ impl Vm<'_> {
     }
 
     #[inline]
-    fn is_before(&mut self, left: Value, right: Value, or_equal: bool) -> Result<bool> {
+    fn is_before(&mut self, left: Value, right: Value, or_equal: bool) -> VmResult<bool> {
         let order = match (&left, &right) {
             (Value::Number(left), Value::Number(right)) => left.partial_cmp(right),
             (Value::String(left), Value::String(right)) => Some(left[..].cmp(right)),
@@ -223,7 +223,7 @@ impl Vm<'_> {
         left: &Value,
         right: &Value,
         or_equal: bool,
-    ) -> Result<bool> {
+    ) -> VmResult<bool> {
         let event = if or_equal { "__le" } else { "__lt" };
         if let Some(is_before) = self.compare_by_metamethod(left, right, event)? {
             return Ok(is_before);
@@ -245,7 +245,7 @@ impl Vm<'_> {
         left: &Value,
         right: &Value,
         event: &'static str,
-    ) -> Result<Option<bool>> {
+    ) -> VmResult<Option<bool>> {
         let handler = self.heap.metamethod(left, event)?;
         self.heap.budget.spend_on_bytes(handler.compared_bytes())?;
         if handler.is_nil() || handler != self.heap.metamethod(right, event)? {

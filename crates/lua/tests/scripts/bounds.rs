@@ -1,7 +1,7 @@
 //! No script takes time, memory or stack that has not been paid for.
 
-use resp::{OwnedArgs, Reply};
-use stripewell_lua::{Error, Stop};
+use resp::{OwnedArgs, RespReply};
+use stripewell_lua::{ScriptError, StopReason};
 
 use crate::attacks::{self, RECURSIVE};
 use crate::host::{MEMORY_BYTES, run, run_with};
@@ -17,7 +17,10 @@ fn steps_of(script: &str) -> usize {
         steps < 5_000_000
     };
     let outcome = run_with(script.as_bytes(), &OwnedArgs::default(), on_charge);
-    assert!(matches!(outcome, Ok(_) | Err(Error::Stopped(Stop::Host))), "{script:.200}");
+    assert!(
+        matches!(outcome, Ok(_) | Err(ScriptError::Stopped(StopReason::Host))),
+        "{script:.200}"
+    );
     total
 }
 
@@ -39,7 +42,10 @@ fn an_endless_script_is_stopped_within_its_memory() {
         let peak = allocation_counter::measure(|| {
             let outcome =
                 run_with(script.as_bytes(), &OwnedArgs::default(), |steps| steps < max_steps);
-            assert!(matches!(outcome, Err(Error::Stopped(_))), "{script:.200}: {outcome:.99?}");
+            assert!(
+                matches!(outcome, Err(ScriptError::Stopped(_))),
+                "{script:.200}: {outcome:.99?}"
+            );
         });
         assert!(peak.bytes_max as usize <= MEMORY_BYTES + UNCOUNTED_BYTES, "{script}: {peak:?}");
         assert_eq!(peak.bytes_current, 0, "{script:.200} leaks");
@@ -51,7 +57,7 @@ fn recursion_ends_in_an_error_on_a_quarter_of_the_smallest_stack() {
     let recurse = || {
         for script in RECURSIVE {
             let outcome = run(script);
-            assert!(matches!(outcome, Err(Error::Script { line: Some(1), .. })), "{script}");
+            assert!(matches!(outcome, Err(ScriptError::Script { line: Some(1), .. })), "{script}");
         }
         for script in attacks::hard_to_compile() {
             // Some are refused and some run. Too deep a recursion would end the process.
@@ -99,9 +105,9 @@ fn a_weak_table_keeps_its_members_and_sends_all_that_it_announces() {
     let reply = run("local t = setmetatable({}, {__mode = 'kv'}) \
                      for i = 1, 5000 do t[{}] = {('a'):rep(100)} end return {map = t}");
     let reply = reply.unwrap();
-    let (parsed, length) = Reply::parse(&reply).unwrap().unwrap();
+    let (parsed, length) = RespReply::parse(&reply).unwrap().unwrap();
     assert!(
-        length == reply.len() && matches!(parsed, Reply::Array(items) if items.len() == 10_000)
+        length == reply.len() && matches!(parsed, RespReply::Array(items) if items.len() == 10_000)
     );
 }
 

@@ -1,7 +1,7 @@
 //! A host that counts steps, and answers every command with its words.
 
-use resp::{Args, OwnedArgs, Protocol, Writer};
-use stripewell_lua::{Error, Host, Invocation, Library, Script, Stop};
+use resp::{OwnedArgs, ReplyWriter, RequestArgs, RespVersion};
+use stripewell_lua::{CompiledScript, Invocation, Library, ScriptError, ScriptHost, StopReason};
 
 pub const MEMORY_BYTES: usize = 32 << 20;
 /// More than a request's time allows on any machine.
@@ -14,23 +14,27 @@ pub struct TestHost<F> {
     reply: Vec<u8>,
 }
 
-impl<F: FnMut(usize) -> bool> Host for TestHost<F> {
-    fn charge(&mut self, steps: usize) -> Result<(), Stop> {
+impl<F: FnMut(usize) -> bool> ScriptHost for TestHost<F> {
+    fn charge(&mut self, steps: usize) -> Result<(), StopReason> {
         self.steps += steps;
-        if (self.on_charge)(self.steps) { Ok(()) } else { Err(Stop::Host) }
+        if (self.on_charge)(self.steps) { Ok(()) } else { Err(StopReason::Host) }
     }
 
     fn reserve_cleanup(&mut self, _: usize) {}
 
-    fn call(&mut self, command: Args<'_>, protocol: Protocol) -> Result<Vec<u8>, Stop> {
+    fn call(
+        &mut self,
+        command: RequestArgs<'_>,
+        protocol: RespVersion,
+    ) -> Result<Vec<u8>, StopReason> {
         let mut reply = Vec::new();
         let words: Vec<_> = command.iter().map(|word| &word[..word.len().min(100)]).collect();
-        Writer::new(&mut reply, protocol).bulks(&words);
+        ReplyWriter::new(&mut reply, protocol).bulks(&words);
         Ok(reply)
     }
 
-    fn reply(&mut self) -> Writer<'_> {
-        Writer::new(&mut self.reply, Protocol::Resp2)
+    fn reply(&mut self) -> ReplyWriter<'_> {
+        ReplyWriter::new(&mut self.reply, RespVersion::Resp2)
     }
 }
 
@@ -39,14 +43,14 @@ pub fn run_with(
     script: &[u8],
     argv: &OwnedArgs,
     on_charge: impl FnMut(usize) -> bool,
-) -> Result<Vec<u8>, Error> {
+) -> Result<Vec<u8>, ScriptError> {
     let mut host = TestHost { on_charge, steps: 0, reply: Vec::new() };
     let invocation =
         Invocation { words: argv.as_args(), keys: 0, seed: 1, memory_bytes: MEMORY_BYTES };
-    Script::compile(script, &mut host)?.run(&Library::default(), invocation, &mut host)?;
+    CompiledScript::compile(script, &mut host)?.run(&Library::default(), invocation, &mut host)?;
     Ok(host.reply)
 }
 
-pub fn run(script: impl AsRef<[u8]>) -> Result<Vec<u8>, Error> {
+pub fn run(script: impl AsRef<[u8]>) -> Result<Vec<u8>, ScriptError> {
     run_with(script.as_ref(), &OwnedArgs::default(), |steps| steps < MAX_STEPS)
 }

@@ -3,8 +3,8 @@
 //! `ROUNDS=1000000 cargo test -p stripewell-lua` searches for longer.
 
 use fastrand::Rng;
-use resp::{OwnedArgs, Reply};
-use stripewell_lua::Error;
+use resp::{OwnedArgs, RespReply};
+use stripewell_lua::ScriptError;
 
 use crate::generator;
 use crate::host::run_with;
@@ -26,7 +26,9 @@ fn compare(lua: &mlua::Lua, script: &str) {
     let theirs: mlua::LuaString = lua.load(&script).set_name("@user_script").eval().unwrap();
     let ours = run_with(script.as_bytes(), &OwnedArgs::default(), |_| true)
         .unwrap_or_else(|error| panic!("{script}\n{error:?}"));
-    let Some((Reply::Bulk(ours), _)) = Reply::parse(&ours).unwrap() else { panic!("{script}") };
+    let Some((RespReply::Bulk(ours), _)) = RespReply::parse(&ours).unwrap() else {
+        panic!("{script}")
+    };
     let [ours, theirs] = [ours, &theirs.as_bytes()].map(|text| text.escape_ascii().to_string());
     assert!(ours == theirs, "{script}\nours: {ours}\nLua:  {theirs}");
 }
@@ -62,7 +64,7 @@ fn damaged_scripts_are_refused_alike() {
         if theirs.as_ref().is_err_and(|error| error.to_string().contains("nesting of [[")) {
             continue;
         }
-        let is_refused = matches!(ours, Err(Error::Script { line: None, .. }));
+        let is_refused = matches!(ours, Err(ScriptError::Script { line: None, .. }));
         assert_eq!(is_refused, theirs.is_err(), "{statements}\nours: {ours:?}\nLua: {theirs:?}");
     }
 }

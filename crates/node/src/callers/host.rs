@@ -1,47 +1,48 @@
 //! The node as one client's request sees it: whether it runs here, waits, or is turned away.
 
-use cluster::{Instant, LaneId, Map, NodeId, Presence, Route, Vitals};
-use commands::{Host, Stop, Work};
+use cluster::{ClusterMap, LaneId, LaneRoute, MemberState, MonoTime, NodeId, NodeStats};
+use commands::{CommandHost, HostError, TxnBody};
 use rustc_hash::FxHashSet;
 
-use super::{Tally, Wait};
-use crate::control::Control;
-use crate::lanes::{Condition, Denial, Lanes, Terms};
-use crate::peers::Peers;
-use crate::{Settings, vitals};
+use super::{ClientStats, WakeCondition};
+use crate::control::ControllerConns;
+use crate::lanes::{LaneTable, ReplyGate, TxnDenial, TxnOptions};
+use crate::peers::PeerLinks;
+use crate::{NodeSettings, vitals};
 
-const NOT_FORMED: &str = "CLUSTERDOWN the cluster has not formed yet";
-const LOST: &str = "CLUSTERDOWN this key's stripe has lost more lanes than its parity covers: \
+const NOT_FORMED_ERROR: &str = "CLUSTERDOWN the cluster has not formed yet";
+const SLOT_LOST_ERROR: &str = "CLUSTERDOWN this key's stripe has lost more lanes than its parity covers: \
                     see `stripewell status`";
-const UNPROTECTED: &str = "NOREPLICAS this key's stripe is short of nodes, so a write could not \
+const UNPROTECTED_ERROR: &str = "NOREPLICAS this key's stripe is short of nodes, so a write could not \
                            be protected: see `stripewell status`";
-const UNREADABLE: &str = "TRYAGAIN the memory that holds this key is damaged, and is being checked";
-const FULL: &str = "OOM command not allowed when used memory > 'maxmemory'.";
-const TOO_SLOW: &str =
+const UNREADABLE_LANE_ERROR: &str =
+    "TRYAGAIN the memory that holds this key is damaged, and is being checked";
+const OUT_OF_MEMORY_ERROR: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+const HOLD_TIMEOUT_ERROR: &str =
     "TRYAGAIN this key's stripe is recovering from a failure; nothing was changed";
 
 /// All of the node that requests use.
-pub struct Premises<'a> {
-    pub settings: &'a Settings,
-    pub controllers: &'a Control,
-    pub map: Option<&'a Map>,
-    pub lanes: &'a mut Lanes,
-    pub peers: &'a mut Peers,
-    pub txn_options: Terms,
+pub struct NodeContext<'a> {
+    pub settings: &'a NodeSettings,
+    pub controllers: &'a ControllerConns,
+    pub map: Option<&'a ClusterMap>,
+    pub lanes: &'a mut LaneTable,
+    pub peers: &'a mut PeerLinks,
+    pub txn_options: TxnOptions,
     pub unix_us: u64,
-    pub started: Instant,
+    pub started: MonoTime,
 }
 
 /// One attempt at one request.
-pub struct Attempt<'a, 'p> {
-    pub node: &'a mut Premises<'p>,
-    pub stats: &'a mut Tally,
+pub struct RequestAttempt<'a, 'p> {
+    pub node: &'a mut NodeContext<'p>,
+    pub stats: &'a mut ClientStats,
     /// What the reply must wait for.
-    pub gates: &'a mut Vec<Condition>,
+    pub gates: &'a mut Vec<ReplyGate>,
     /// Whether the request has waited as long as it may.
     pub is_overdue: bool,
     /// A time by which the request had arrived.
-    pub arrived: Instant,
+    pub arrived: MonoTime,
     /// Whether it may be ordered before unsaved writes. Not if one of those could be its own.
     pub may_look_back: bool,
     /// The lanes that writes are queued for.
@@ -49,48 +50,58 @@ pub struct Attempt<'a, 'p> {
     /// Whether it is expected to write.
     pub is_write: bool,
     /// What it waits for, if it does.
-    pub wait: Option<Wait>,
+    pub wait: Option<WakeCondition>,
     /// Whether it ran a transaction.
     pub ran_txn: bool,
 }
 
-impl Attempt<'_, '_> {
+impl RequestAttempt<'_, '_> {
     /// Few clients retry, so a request is held for as long as it may be before it meets `otherwise`.
-    fn hold(&mut self, wait: Wait, otherwise: Stop) -> Stop {
+    fn hold(&mut self, wait: WakeCondition, otherwise: HostError) -> HostError {
         if self.is_overdue {
             return otherwise;
         }
         self.wait = Some(wait);
-        Stop::Wait
+        HostError::Wait
     }
 
-    fn deny(&mut self, lane: LaneId, denial: Denial, map: &Map) -> Stop {
+    fn deny(&mut self, lane: LaneId, denial: TxnDenial, map: &ClusterMap) -> HostError {
         let now = self.node.txn_options.now;
         let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
         match denial {
-            Denial::NotServing => self.redirect(lane, map),
-            Denial::Unreadable => Stop::Refused(UNREADABLE),
-            Denial::Full => Stop::Refused(FULL),
-            Denial::Unprotected => Stop::Refused(UNPROTECTED),
-            Denial::Pending if is_stranded() => Stop::Refused(LOST),
-            Denial::NoLease if lacks_lease_quorum(map, lane) => Stop::Refused(LOST),
-            Denial::NoLease if map.stripe(lane.stripe).halted => {
-                self.hold(Wait::after(denial, lane, now), Stop::Refused(LOST))
+            TxnDenial::NotServing => self.redirect(lane, map),
+            TxnDenial::Unreadable => HostError::Refused(UNREADABLE_LANE_ERROR),
+            TxnDenial::Full => HostError::Refused(OUT_OF_MEMORY_ERROR),
+            TxnDenial::Unprotected => HostError::Refused(UNPROTECTED_ERROR),
+            TxnDenial::Pending if is_stranded() => HostError::Refused(SLOT_LOST_ERROR),
+            TxnDenial::NoLease if lacks_lease_quorum(map, lane) => {
+                HostError::Refused(SLOT_LOST_ERROR)
             }
-            _ => self.hold(Wait::after(denial, lane, now), Stop::Refused(TOO_SLOW)),
+            TxnDenial::NoLease if map.stripe(lane.stripe).halted => self
+                .hold(WakeCondition::after(denial, lane, now), HostError::Refused(SLOT_LOST_ERROR)),
+            _ => self.hold(
+                WakeCondition::after(denial, lane, now),
+                HostError::Refused(HOLD_TIMEOUT_ERROR),
+            ),
         }
     }
 
     /// Sends the client to the lane's owner, unless that is about to change.
-    fn redirect(&mut self, lane: LaneId, map: &Map) -> Stop {
-        let Route::Owner(owner) = map.route(lane) else { return Stop::Refused(LOST) };
-        let (wait, member) = (Wait::on(lane, None), &map.members[&owner]);
-        let Premises { lanes, peers, .. } = &*self.node;
-        let moved = Stop::Moved(member.profile.client_address.clone());
+    fn redirect(&mut self, lane: LaneId, map: &ClusterMap) -> HostError {
+        let LaneRoute::Owner(owner) = map.route(lane) else {
+            return HostError::Refused(SLOT_LOST_ERROR);
+        };
+        let (wait, member) = (WakeCondition::on(lane, None), &map.members[&owner]);
+        let NodeContext { lanes, peers, .. } = &*self.node;
+        let moved = HostError::Moved(member.profile.client_address.clone());
         if owner == peers.id() {
             let halted = map.stripe(lane.stripe).halted;
-            if halted { Stop::Refused(LOST) } else { self.hold(wait, Stop::Refused(TOO_SLOW)) }
-        } else if member.state != Presence::Up
+            if halted {
+                HostError::Refused(SLOT_LOST_ERROR)
+            } else {
+                self.hold(wait, HostError::Refused(HOLD_TIMEOUT_ERROR))
+            }
+        } else if member.state != MemberState::Up
             || !peers.is_reachable(owner)
             || lanes.is_incoming(lane)
         {
@@ -102,25 +113,25 @@ impl Attempt<'_, '_> {
 }
 
 /// Whether a stripe has halted with so many holders away that the rest cannot grant a lease.
-fn lacks_lease_quorum(map: &Map, lane: LaneId) -> bool {
+fn lacks_lease_quorum(map: &ClusterMap, lane: LaneId) -> bool {
     let stripe = map.stripe(lane.stripe);
-    let up = stripe.placed().filter(|(_, it)| map.members[&it.node].state == Presence::Up);
+    let up = stripe.placed().filter(|(_, it)| map.members[&it.node].state == MemberState::Up);
     stripe.halted && up.count() < map.code.lease_quorum(stripe.placed().count())
 }
 
-impl Host for Attempt<'_, '_> {
-    fn transact(&mut self, lane: LaneId, work: Work<'_>) -> Result<(), Stop> {
-        let Premises { map, lanes, peers, txn_options, .. } = &mut *self.node;
-        let map = map.ok_or(Stop::Refused(NOT_FORMED))?;
+impl CommandHost for RequestAttempt<'_, '_> {
+    fn transact(&mut self, lane: LaneId, work: TxnBody<'_>) -> Result<(), HostError> {
+        let NodeContext { map, lanes, peers, txn_options, .. } = &mut *self.node;
+        let map = map.ok_or(HostError::Refused(NOT_FORMED_ERROR))?;
         if self.is_write && !self.is_overdue && self.backlogged.contains(&lane) {
             // If the lane has room again, its wake may be past, and nobody else may be in line.
-            let denial = lanes.backpressure(lane, peers).unwrap_or(Denial::LinksBacklogged);
+            let denial = lanes.backpressure(lane, peers).unwrap_or(TxnDenial::LinksBacklogged);
             return Err(self.deny(lane, denial, map));
         }
         match lanes.transact(
             lane,
             self.arrived,
-            Terms { may_look_back: self.may_look_back, ..*txn_options },
+            TxnOptions { may_look_back: self.may_look_back, ..*txn_options },
             peers,
             work,
         ) {
@@ -131,7 +142,7 @@ impl Host for Attempt<'_, '_> {
             }
             Err(denial) => {
                 let stop = self.deny(lane, denial, map);
-                self.stats.refusals += u64::from(matches!(stop, Stop::Refused(_)));
+                self.stats.refusals += u64::from(matches!(stop, HostError::Refused(_)));
                 Err(stop)
             }
         }
@@ -149,7 +160,7 @@ impl Host for Attempt<'_, '_> {
         self.node.lanes.generation(lane)
     }
 
-    fn map(&self) -> Option<&Map> {
+    fn map(&self) -> Option<&ClusterMap> {
         self.node.map
     }
 
@@ -157,7 +168,7 @@ impl Host for Attempt<'_, '_> {
         self.node.peers.id()
     }
 
-    fn stats(&mut self) -> Vitals {
+    fn stats(&mut self) -> NodeStats {
         vitals::gather(self.node, self.stats)
     }
 

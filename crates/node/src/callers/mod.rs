@@ -10,44 +10,44 @@ mod screening;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use cluster::{Instant, LaneId, Latencies};
-use commands::Clients;
-use probes::{Rare, reach};
+use cluster::{LaneId, LatencyHistogram, MonoTime};
+use commands::CommandEngine;
+use probes::{RarePath, reach};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::caller::Caller;
-pub use self::host::Premises;
-use crate::io::Actions;
-use crate::lanes::{Condition, Denial};
-use crate::limits::Limits;
-use crate::{Action, ConnId, Ending, Settings};
+use self::caller::ClientConn;
+pub use self::host::NodeContext;
+use crate::io::ActionQueue;
+use crate::lanes::{ReplyGate, TxnDenial};
+use crate::limits::NodeLimits;
+use crate::{CloseReason, ConnId, IoAction, NodeSettings};
 
 /// How long new requests may run in one turn, and again those that were waiting. However slow they
 /// are, acknowledgements and beats go out on time.
-const SLICE_US: u64 = 4_000;
+const REQUEST_SLICE_US: u64 = 4_000;
 /// After a slice that ran this far over, the node catches up with its peers before it runs another.
 /// So a turn has time for one request at its limit, and never meets two.
-const OVERRUN_US: u64 = 4_000;
+const SLICE_OVERRUN_US: u64 = 4_000;
 /// How soon a write tries again when the links were full.
-const BACKOFF: Duration = Duration::from_millis(2);
-const TOO_MANY: &[u8] = b"-ERR max number of clients reached\r\n";
+const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(2);
+const TOO_MANY_CLIENTS_ERROR: &[u8] = b"-ERR max number of clients reached\r\n";
 
-pub struct Callers {
-    conns: FxHashMap<ConnId, Caller>,
-    runner: Counter,
+pub struct ClientConns {
+    conns: FxHashMap<ConnId, ClientConn>,
+    runner: RequestRunner,
     max_clients: usize,
     /// Who to wake when something happens in a lane.
     lane_waiters: FxHashMap<LaneId, Vec<ConnId>>,
     /// Who to look at again, in order.
     woken: VecDeque<ConnId>,
     /// When to wake all who wait.
-    wake_all_at: Option<Instant>,
-    slice_state: Pace,
+    wake_all_at: Option<MonoTime>,
+    slice_state: SliceState,
 }
 
 /// Two slow requests in a row would keep a peer's acknowledgement back for the time of both.
 #[derive(Clone, Copy)]
-enum Pace {
+enum SliceState {
     Normal,
     /// A slice has overrun. It stays spent, so that the next turn runs no request.
     Overran,
@@ -56,11 +56,11 @@ enum Pace {
 }
 
 /// What all connections' requests go through.
-pub struct Counter {
-    engine: Clients,
-    limits: Limits,
-    stats: Tally,
-    gates: Vec<Condition>,
+pub struct RequestRunner {
+    engine: CommandEngine,
+    limits: NodeLimits,
+    stats: ClientStats,
+    gates: Vec<ReplyGate>,
     /// The lanes that writes are queued for, because too much is unsaved or unsent. A new write
     /// joins the queue without running. A lane leaves the set when a queued write finds room, and
     /// comes back if the next finds none.
@@ -72,24 +72,24 @@ pub struct Counter {
 
 /// What a request waits for: news of a lane, or else a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Wait {
+pub struct WakeCondition {
     lane: LaneId,
-    until: Option<Instant>,
+    until: Option<MonoTime>,
     /// Whether it is a write that waits because too much is unsaved or unsent.
     is_for_followers: bool,
 }
 
-impl Wait {
-    fn on(lane: LaneId, until: Option<Instant>) -> Self {
+impl WakeCondition {
+    fn on(lane: LaneId, until: Option<MonoTime>) -> Self {
         Self { lane, until, is_for_followers: false }
     }
 
-    fn after(denial: Denial, lane: LaneId, now: Instant) -> Self {
+    fn after(denial: TxnDenial, lane: LaneId, now: MonoTime) -> Self {
         match denial {
-            Denial::FormerOwnerMayRead(until) => Self::on(lane, Some(until)),
-            Denial::LaneBacklogged => Self { lane, until: None, is_for_followers: true },
-            Denial::LinksBacklogged => {
-                Self { lane, until: Some(now + BACKOFF), is_for_followers: true }
+            TxnDenial::FormerOwnerMayRead(until) => Self::on(lane, Some(until)),
+            TxnDenial::LaneBacklogged => Self { lane, until: None, is_for_followers: true },
+            TxnDenial::LinksBacklogged => {
+                Self { lane, until: Some(now + BACKPRESSURE_RETRY_DELAY), is_for_followers: true }
             }
             _ => Self::on(lane, None),
         }
@@ -98,17 +98,17 @@ impl Wait {
 
 /// The clients' part of the node's figures.
 #[derive(Default)]
-pub struct Tally {
+pub struct ClientStats {
     pub clients: usize,
     pub buffer_bytes: usize,
-    pub reads: Latencies,
-    pub writes: Latencies,
+    pub reads: LatencyHistogram,
+    pub writes: LatencyHistogram,
     pub refusals: u64,
     /// Reads of this turn that waited for nothing but its end.
     immediate_reads: u64,
 }
 
-impl Tally {
+impl ClientStats {
     fn record(&mut self, wrote: bool, took: Duration, requests: u64) {
         let latencies = if wrote { &mut self.writes } else { &mut self.reads };
         latencies.record(took.as_micros() as u64, requests);
@@ -120,16 +120,16 @@ impl Tally {
     }
 }
 
-impl Counter {
+impl RequestRunner {
     /// The first request of a slice always runs.
     #[inline]
     fn is_out_of_time(&mut self) -> bool {
         let now_us = (self.stopwatch_us)();
-        now_us > *self.slice_ends_us.get_or_insert(now_us + SLICE_US)
+        now_us > *self.slice_ends_us.get_or_insert(now_us + REQUEST_SLICE_US)
     }
 
     fn has_overrun(&self) -> bool {
-        self.slice_ends_us.is_some_and(|ends_us| (self.stopwatch_us)() > ends_us + OVERRUN_US)
+        self.slice_ends_us.is_some_and(|ends_us| (self.stopwatch_us)() > ends_us + SLICE_OVERRUN_US)
     }
 
     fn memory_is_short(&self) -> bool {
@@ -143,12 +143,12 @@ impl Counter {
     }
 }
 
-impl Callers {
-    pub fn new(settings: &Settings, limits: Limits) -> Self {
-        let runner = Counter {
-            engine: Clients::new(settings.commands.clone()),
+impl ClientConns {
+    pub fn new(settings: &NodeSettings, limits: NodeLimits) -> Self {
+        let runner = RequestRunner {
+            engine: CommandEngine::new(settings.commands.clone()),
             limits,
-            stats: Tally::default(),
+            stats: ClientStats::default(),
             gates: Vec::new(),
             backlogged: FxHashSet::default(),
             stopwatch_us: settings.commands.stopwatch_us,
@@ -161,18 +161,18 @@ impl Callers {
             lane_waiters: FxHashMap::default(),
             woken: VecDeque::new(),
             wake_all_at: None,
-            slice_state: Pace::Normal,
+            slice_state: SliceState::Normal,
         }
     }
 
-    pub fn stats(&self) -> &Tally {
+    pub fn stats(&self) -> &ClientStats {
         &self.runner.stats
     }
 
-    pub fn handle_accept(&mut self, conn: ConnId, address: &str, context: &Premises<'_>) {
-        let mut client_conn = Caller::new(self.runner.engine.open(address, context.unix_us));
+    pub fn handle_accept(&mut self, conn: ConnId, address: &str, context: &NodeContext<'_>) {
+        let mut client_conn = ClientConn::new(self.runner.engine.open(address, context.unix_us));
         if self.conns.len() >= self.max_clients {
-            client_conn.reject(TOO_MANY, context.txn_options.now);
+            client_conn.reject(TOO_MANY_CLIENTS_ERROR, context.txn_options.now);
             client_conn.wake(conn, &mut self.woken);
         }
         self.conns.insert(conn, client_conn);
@@ -183,8 +183,8 @@ impl Callers {
         &mut self,
         conn: ConnId,
         bytes: &[u8],
-        context: &mut Premises<'_>,
-        actions: &mut Actions,
+        context: &mut NodeContext<'_>,
+        actions: &mut ActionQueue,
     ) {
         if let Some(client_conn) = self.conns.get_mut(&conn) {
             client_conn.handle_bytes(bytes, &mut self.runner, context);
@@ -192,9 +192,9 @@ impl Callers {
         }
     }
 
-    pub fn handle_close(&mut self, conn: ConnId, reason: Ending, actions: &mut Actions) {
+    pub fn handle_close(&mut self, conn: ConnId, reason: CloseReason, actions: &mut ActionQueue) {
         match self.conns.get_mut(&conn) {
-            Some(client_conn) if reason == Ending::Finished => {
+            Some(client_conn) if reason == CloseReason::Finished => {
                 client_conn.input_closed = true;
                 client_conn.wake(conn, &mut self.woken);
             }
@@ -225,14 +225,14 @@ impl Callers {
     /// it has no time for a slow request.
     #[inline]
     pub fn handle_turn_time(&mut self, busy: Duration) {
-        if busy > Duration::from_micros(SLICE_US + OVERRUN_US) {
+        if busy > Duration::from_micros(REQUEST_SLICE_US + SLICE_OVERRUN_US) {
             self.runner.slice_ends_us = Some(0);
         }
     }
 
     /// Keeps requests from running until a whole turn has passed.
     pub fn skip_turn(&mut self) {
-        (self.slice_state, self.runner.slice_ends_us) = (Pace::Overran, Some(0));
+        (self.slice_state, self.runner.slice_ends_us) = (SliceState::Overran, Some(0));
     }
 
     /// Something has happened in a lane.
@@ -240,7 +240,9 @@ impl Callers {
     pub fn wake(&mut self, lane: LaneId) {
         let Some(conns) = self.lane_waiters.get_mut(&lane) else { return };
         if self.runner.backlogged.contains(&lane) {
-            conns.sort_by_cached_key(|conn| self.conns.get(conn).and_then(Caller::waiting_since));
+            conns.sort_by_cached_key(|conn| {
+                self.conns.get(conn).and_then(ClientConn::waiting_since)
+            });
         }
         for conn in conns.drain(..) {
             if let Some(client_conn) = self.conns.get_mut(&conn) {
@@ -259,7 +261,7 @@ impl Callers {
     }
 
     /// Goes on with the connections that have been woken, and tells how long that took.
-    pub fn resume(&mut self, context: &mut Premises<'_>, actions: &mut Actions) -> Duration {
+    pub fn resume(&mut self, context: &mut NodeContext<'_>, actions: &mut ActionQueue) -> Duration {
         if self.wake_all_at.take_if(|alarm| *alarm <= context.txn_options.now).is_some() {
             self.wake_all();
         }
@@ -270,19 +272,23 @@ impl Callers {
         }
         let began_us = (!self.woken.is_empty()).then(self.runner.stopwatch_us);
         self.slice_state = match self.slice_state {
-            Pace::Normal if self.runner.has_overrun() => Pace::Overran,
-            Pace::Overran => {
-                reach(Rare::SliceOverran);
-                Pace::Cooldown
+            SliceState::Normal if self.runner.has_overrun() => SliceState::Overran,
+            SliceState::Overran => {
+                reach(RarePath::SliceOverran);
+                SliceState::Cooldown
             }
-            Pace::Normal | Pace::Cooldown => self.run_woken(context, actions),
+            SliceState::Normal | SliceState::Cooldown => self.run_woken(context, actions),
         };
         Duration::from_micros(
             began_us.map_or(0, |began_us| (self.runner.stopwatch_us)() - began_us),
         )
     }
 
-    fn run_woken(&mut self, context: &mut Premises<'_>, actions: &mut Actions) -> Pace {
+    fn run_woken(
+        &mut self,
+        context: &mut NodeContext<'_>,
+        actions: &mut ActionQueue,
+    ) -> SliceState {
         self.runner.slice_ends_us = None;
         context.lanes.prefetch();
         for _ in 0..self.woken.len() {
@@ -301,10 +307,10 @@ impl Callers {
             }
         }
         if self.runner.has_overrun() {
-            return Pace::Overran;
+            return SliceState::Overran;
         }
         self.runner.slice_ends_us = None;
-        Pace::Normal
+        SliceState::Normal
     }
 
     /// Counts this turn's prompt reads as having taken all of it.
@@ -314,13 +320,13 @@ impl Callers {
         stats.record(false, took, reads);
     }
 
-    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
         let is_idle = self.woken.is_empty() && !self.runner.engine.has_closed();
         if is_idle { self.wake_all_at } else { Some(now) }
     }
 
     /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
-    pub fn shrink_buffers(&mut self, actions: &mut Actions) {
+    pub fn shrink_buffers(&mut self, actions: &mut ActionQueue) {
         self.lane_waiters.retain(|_, conns| !conns.is_empty());
         self.conns.shrink_to(2 * self.conns.len());
         for (&conn, client_conn) in &mut self.conns {
@@ -335,7 +341,7 @@ impl Callers {
         if !self.is_over_limit() {
             return;
         }
-        let size = |it: &Caller| it.counted_bytes + self.runner.engine.held_by(it.client());
+        let size = |it: &ClientConn| it.counted_bytes + self.runner.engine.held_by(it.client());
         let mut by_size: BinaryHeap<_> =
             self.conns.iter().map(|(&conn, it)| (size(it), conn)).collect();
         while self.is_over_limit()
@@ -347,13 +353,18 @@ impl Callers {
     }
 
     fn is_over_limit(&self) -> bool {
-        let Counter { engine, limits, stats, .. } = &self.runner;
+        let RequestRunner { engine, limits, stats, .. } = &self.runner;
         stats.buffer_bytes + engine.held_bytes() > 2 * limits.client_bytes
     }
 
     /// Sees to what follows from a connection's progress: output, watches, reading and closing.
     #[inline]
-    fn after_progress(&mut self, conn: ConnId, context: &Premises<'_>, actions: &mut Actions) {
+    fn after_progress(
+        &mut self,
+        conn: ConnId,
+        context: &NodeContext<'_>,
+        actions: &mut ActionQueue,
+    ) {
         let Some(client_conn) = self.conns.get_mut(&conn) else { return };
         let held_on = client_conn.replies.release(
             context.lanes,
@@ -369,11 +380,12 @@ impl Callers {
         let wait = client_conn.wait();
         let mut alarm = wait.and_then(|wait| wait.until);
         if !client_conn.replies.output().is_empty() {
-            let is_ahead =
-                |&until: &Instant| context.txn_options.now < until && !client_conn.is_output_full();
+            let is_ahead = |&until: &MonoTime| {
+                context.txn_options.now < until && !client_conn.is_output_full()
+            };
             match client_conn.replies.coalesces_until().filter(is_ahead) {
                 Some(until) => alarm = alarm.into_iter().chain([until]).min(),
-                None => actions.push(Action::Write(conn)),
+                None => actions.push(IoAction::Write(conn)),
             }
         }
         for lane in held_on.into_iter().chain(wait.map(|wait| wait.lane)) {
@@ -393,19 +405,19 @@ impl Callers {
         client_conn.counted_bytes = client_conn.buffer_bytes();
         let wants_input = client_conn.wants_input(self.runner.memory_is_short());
         if !std::mem::replace(&mut client_conn.is_reading, wants_input) && wants_input {
-            actions.push(Action::Read(conn));
+            actions.push(IoAction::Read(conn));
         }
         if self.is_over_limit() {
             self.shrink_buffers(actions);
         }
     }
 
-    fn close(&mut self, conn: ConnId, actions: &mut Actions) {
+    fn close(&mut self, conn: ConnId, actions: &mut ActionQueue) {
         if let Some(client_conn) = self.conns.remove(&conn) {
             self.runner.engine.close(client_conn.client());
             self.runner.stats.buffer_bytes -= client_conn.counted_bytes;
             self.runner.stats.clients = self.conns.len();
-            actions.push(Action::Close(conn));
+            actions.push(IoAction::Close(conn));
         }
     }
 }

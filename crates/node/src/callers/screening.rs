@@ -1,25 +1,25 @@
 //! Clients that have yet to give the password. Whatever runs the node keeps their connections.
 
-use cluster::Instant;
-use commands::Screening;
+use cluster::MonoTime;
+use commands::ScreeningResult;
 
-use super::Callers;
-use super::host::{Attempt, Premises};
+use super::ClientConns;
+use super::host::{NodeContext, RequestAttempt};
 
-impl Callers {
+impl ClientConns {
     pub fn screen(
         &mut self,
         input: &[u8],
-        node: &mut Premises<'_>,
+        node: &mut NodeContext<'_>,
         reply: &mut Vec<u8>,
-    ) -> Screening {
+    ) -> ScreeningResult {
         let runner = &mut self.runner;
-        let mut attempt = Attempt {
+        let mut attempt = RequestAttempt {
             node,
             stats: &mut runner.stats,
             gates: &mut runner.gates,
             is_overdue: false,
-            arrived: Instant(0),
+            arrived: MonoTime(0),
             may_look_back: false,
             backlogged: &runner.backlogged,
             is_write: false,

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use cluster::Instant;
-use commands::Work;
-use keyspace::{Chart, Chores, Superblock, Touch, Usage};
-use probes::{Rare, Rule, follows_rule, reach};
-use stripe::{Care, Draft, Owner, Port, Position};
+use cluster::MonoTime;
+use commands::TxnBody;
+use keyspace::{FreeMap, KeyAccess, KeyspaceUsage, MaintenanceState, Superblock};
+use probes::{RarePath, Rule, follows_rule, reach};
+use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
 
 use super::memory::LaneMemory;
-use super::port::LanePort;
+use super::port::NodeLaneIo;
 use super::unsaved::UnsavedKeys;
 
 /// Looking back undoes and redoes all that is unsaved, so a token bucket limits it to this many
@@ -22,7 +22,7 @@ const MAX_LOOK_BACK_BYTES: usize = 4 << 20;
 
 /// What the map allows a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
+pub enum LaneAccess {
     Open,
     /// A write would have less protection than promised. Only expiry goes on.
     ReadOnly,
@@ -34,7 +34,7 @@ pub enum Access {
 
 /// Why a transaction was rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Denial {
+pub enum TxnDenial {
     /// The lane is not here, or is not serving.
     NotServing,
     /// Pages or room are on their way.
@@ -42,7 +42,7 @@ pub enum Denial {
     /// The node cannot yet be sure that the lane is still its own.
     NoLease,
     /// It is a read that must look back, which the lane cannot afford until then.
-    FormerOwnerMayRead(Instant),
+    FormerOwnerMayRead(MonoTime),
     /// It is a write, and those must wait for the lane's followers.
     LaneBacklogged,
     /// It is a write, and the node's links are full.
@@ -56,7 +56,7 @@ pub enum Denial {
 
 /// What came of a transaction.
 #[derive(Clone, Copy)]
-pub struct Outcome {
+pub struct TxnOutcome {
     /// The latest write that it made or saw. Its answer waits until that is saved.
     pub position: Position,
     /// Whether it changed a key in a way that a client could tell.
@@ -65,19 +65,19 @@ pub struct Outcome {
 
 /// What a transaction runs under.
 #[derive(Clone, Copy)]
-pub struct Terms {
-    pub now: Instant,
+pub struct TxnOptions {
+    pub now: MonoTime,
     pub unix_ms: u64,
-    pub verify: Care,
+    pub verify: VerifyPages,
     /// Whether a read may show what is saved, rather than wait for a later write to be.
     pub may_look_back: bool,
 }
 
 /// Working space for transactions, shared by all lanes.
 #[derive(Default)]
-pub struct Desk {
-    pub delta: Draft,
-    pub accesses: Vec<Touch>,
+pub struct TxnBuffers {
+    pub delta: DeltaBuffers,
+    pub accesses: Vec<KeyAccess>,
 }
 
 pub struct DataLane {
@@ -85,33 +85,33 @@ pub struct DataLane {
     pub superblock: Superblock,
     /// Changes whenever answers that are waiting can no longer be given.
     pub generation: u64,
-    pub maintenance: Chores,
+    pub maintenance: MaintenanceState,
     /// Whether it is in the queue for chores.
     pub maintenance_due: bool,
     /// As last read.
-    pub usage: Usage,
+    pub usage: KeyspaceUsage,
     /// When the lane came here, or, once it is retiring, when it began to.
-    pub since: Instant,
+    pub since: MonoTime,
     /// When the looking back done so far will have been paid for.
-    look_back_paid_at: Instant,
-    access: Access,
-    free_map: Chart,
+    look_back_paid_at: MonoTime,
+    access: LaneAccess,
+    free_map: FreeMap,
     unsaved: UnsavedKeys,
 }
 
 impl DataLane {
-    pub fn new(owner: Owner, superblock: Superblock, generation: u64, now: Instant) -> Self {
+    pub fn new(owner: Owner, superblock: Superblock, generation: u64, now: MonoTime) -> Self {
         Self {
             owner,
             superblock,
             generation,
-            maintenance: Chores::default(),
+            maintenance: MaintenanceState::default(),
             maintenance_due: false,
-            usage: Usage::default(),
+            usage: KeyspaceUsage::default(),
             since: now,
             look_back_paid_at: now,
-            access: Access::Open,
-            free_map: Chart::default(),
+            access: LaneAccess::Open,
+            free_map: FreeMap::default(),
             unsaved: UnsavedKeys::default(),
         }
     }
@@ -121,29 +121,29 @@ impl DataLane {
     }
 
     pub fn is_halted(&self) -> bool {
-        matches!(self.access, Access::Halting | Access::Halted)
+        matches!(self.access, LaneAccess::Halting | LaneAccess::Halted)
     }
 
     /// Takes what the map now allows, and tells whether answers that are waiting must fail: they
     /// would be retracted, or saved by too few.
-    pub fn set_access(&mut self, access: Access, io: &mut dyn Port) -> bool {
+    pub fn set_access(&mut self, access: LaneAccess, io: &mut dyn LaneIo) -> bool {
         let before = self.access;
-        if !(access == Access::Halting && self.is_halted()) {
+        if !(access == LaneAccess::Halting && self.is_halted()) {
             self.access = access;
         }
-        let weakened = self.access != before && self.access != Access::Open;
+        let weakened = self.access != before && self.access != LaneAccess::Open;
         self.finish_halting(io) || weakened
     }
 
     /// Retracts what is unsaved, if that is due and can be done, and tells whether it did.
-    pub fn finish_halting(&mut self, io: &mut dyn Port) -> bool {
+    pub fn finish_halting(&mut self, io: &mut dyn LaneIo) -> bool {
         let done =
-            self.access == Access::Halting && self.owner.is_serving() && self.owner.retract(io);
+            self.access == LaneAccess::Halting && self.owner.is_serving() && self.owner.retract(io);
         if done {
-            self.access = Access::Halted;
+            self.access = LaneAccess::Halted;
             // It shows the room that the retracted writes took and left. [forget-free-map]
             if follows_rule(Rule::ForgetFreeMap) {
-                self.free_map = Chart::default();
+                self.free_map = FreeMap::default();
             }
             self.unsaved.record_all(self.owner.position());
         }
@@ -162,13 +162,13 @@ impl DataLane {
     #[inline]
     pub fn transact(
         &mut self,
-        options: Terms,
-        buffers: &mut Desk,
-        io: &mut LanePort<'_>,
-        work: Work<'_>,
-    ) -> Result<Outcome, Denial> {
+        options: TxnOptions,
+        buffers: &mut TxnBuffers,
+        io: &mut NodeLaneIo<'_>,
+        work: TxnBody<'_>,
+    ) -> Result<TxnOutcome, TxnDenial> {
         if !self.owner.is_serving() {
-            return Err(Denial::NotServing);
+            return Err(TxnDenial::NotServing);
         }
         let position = self.owner.position();
         let outcome = self.run(options, buffers, io, work)?;
@@ -180,42 +180,42 @@ impl DataLane {
         if let Err(later) = self.pay_for_look_back(options.now) {
             // Waiting for the write is quicker, unless it will not be saved soon.
             return if self.owner.is_stalled(io) {
-                Err(Denial::FormerOwnerMayRead(later))
+                Err(TxnDenial::FormerOwnerMayRead(later))
             } else {
                 Ok(outcome)
             };
         }
-        let mut past = Chart::default();
+        let mut past = FreeMap::default();
         let mut memory = LaneMemory::begin(&mut self.owner, &mut past, options, buffers, io);
         memory.transaction.look_back();
         let ran = memory.run(self.superblock, options, work).is_ok();
         if ran && !memory.transaction.has_changes() && only_reads(memory.accesses) {
-            reach(Rare::LookedBack);
-            return Ok(Outcome { position: Position::default(), wrote: false });
+            reach(RarePath::LookedBack);
+            return Ok(TxnOutcome { position: Position::default(), wrote: false });
         }
         drop(memory);
         self.run(options, buffers, io, work)
     }
 
     /// Why a write that ran now would have to wait for the followers, if it would.
-    pub fn backpressure(&self, io: &mut LanePort<'_>) -> Option<Denial> {
-        if self.access != Access::Open || !self.owner.is_serving() {
+    pub fn backpressure(&self, io: &mut NodeLaneIo<'_>) -> Option<TxnDenial> {
+        if self.access != LaneAccess::Open || !self.owner.is_serving() {
             None
         } else if self.owner.is_backlogged(io) {
-            Some(Denial::LaneBacklogged)
+            Some(TxnDenial::LaneBacklogged)
         } else {
-            io.peers.is_backlogged().then_some(Denial::LinksBacklogged)
+            io.peers.is_backlogged().then_some(TxnDenial::LinksBacklogged)
         }
     }
 
     /// Runs `work` and rolls it back, so that the pages that it lacks are sent for.
     pub fn dry_run(
         &mut self,
-        options: Terms,
-        buffers: &mut Desk,
-        io: &mut LanePort<'_>,
-        work: Work<'_>,
-    ) -> Result<(), Denial> {
+        options: TxnOptions,
+        buffers: &mut TxnBuffers,
+        io: &mut NodeLaneIo<'_>,
+        work: TxnBody<'_>,
+    ) -> Result<(), TxnDenial> {
         LaneMemory::begin(&mut self.owner, &mut self.free_map, options, buffers, io).run(
             self.superblock,
             options,
@@ -226,7 +226,7 @@ impl DataLane {
     /// Whether the transaction that has just run was a read that could be ordered before the
     /// unsaved writes instead. Nobody has been told of those, and under the lease no later owner
     /// can have shown them.
-    fn may_look_back(&self, options: Terms, buffers: &Desk) -> bool {
+    fn may_look_back(&self, options: TxnOptions, buffers: &TxnBuffers) -> bool {
         options.may_look_back
             && only_reads(&buffers.accesses)
             && !self.unsaved.has_barrier_above(self.owner.stable())
@@ -234,7 +234,7 @@ impl DataLane {
     }
 
     /// Charges the lane for one more look back, or tells when it can afford one.
-    fn pay_for_look_back(&mut self, now: Instant) -> Result<(), Instant> {
+    fn pay_for_look_back(&mut self, now: MonoTime) -> Result<(), MonoTime> {
         let debt = self.look_back_paid_at - now;
         if debt > LOOK_BACK_BURST {
             return Err(self.look_back_paid_at);
@@ -247,11 +247,11 @@ impl DataLane {
     #[inline]
     fn run(
         &mut self,
-        options: Terms,
-        buffers: &mut Desk,
-        io: &mut LanePort<'_>,
-        work: Work<'_>,
-    ) -> Result<Outcome, Denial> {
+        options: TxnOptions,
+        buffers: &mut TxnBuffers,
+        io: &mut NodeLaneIo<'_>,
+        work: TxnBody<'_>,
+    ) -> Result<TxnOutcome, TxnDenial> {
         let backlogged = io.peers.is_backlogged();
         let mut memory =
             LaneMemory::begin(&mut self.owner, &mut self.free_map, options, buffers, io);
@@ -259,32 +259,33 @@ impl DataLane {
         if !memory.transaction.has_changes() {
             drop(memory);
             self.free_map.commit();
-            return Ok(Outcome {
+            return Ok(TxnOutcome {
                 position: self.latest_write_seen(&buffers.accesses),
                 wrote: false,
             });
         }
 
         let LaneMemory { transaction, free_map, accesses } = memory;
-        let wrote = accesses.iter().any(|it| matches!(it, Touch::Changed(_) | Touch::ChangedAll));
+        let wrote =
+            accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
         match self.access {
-            Access::Halting | Access::Halted => return Err(Denial::Unprotected),
-            Access::ReadOnly if wrote => return Err(Denial::Unprotected),
-            _ if transaction.is_backlogged() => return Err(Denial::LaneBacklogged),
-            _ if backlogged && wrote => return Err(Denial::LinksBacklogged),
-            Access::Open | Access::ReadOnly => {}
+            LaneAccess::Halting | LaneAccess::Halted => return Err(TxnDenial::Unprotected),
+            LaneAccess::ReadOnly if wrote => return Err(TxnDenial::Unprotected),
+            _ if transaction.is_backlogged() => return Err(TxnDenial::LaneBacklogged),
+            _ if backlogged && wrote => return Err(TxnDenial::LinksBacklogged),
+            LaneAccess::Open | LaneAccess::ReadOnly => {}
         }
         free_map.commit();
         let position = transaction.commit();
         self.unsaved.record(accesses, position);
-        Ok(Outcome { position, wrote })
+        Ok(TxnOutcome { position, wrote })
     }
 
     /// A read waits for the unsaved writes that it saw. [read-waits]
     #[inline]
-    fn latest_write_seen(&self, accesses: &[Touch]) -> Position {
+    fn latest_write_seen(&self, accesses: &[KeyAccess]) -> Position {
         let shows_unsaved =
-            self.owner.stable() < self.owner.position() && self.access != Access::Halted;
+            self.owner.stable() < self.owner.position() && self.access != LaneAccess::Halted;
         if shows_unsaved && follows_rule(Rule::ReadWaits) {
             self.unsaved.seen_by(accesses)
         } else {
@@ -294,6 +295,6 @@ impl DataLane {
 }
 
 /// A write that leaves the same bytes is still a write: it breaks a watch.
-fn only_reads(accesses: &[Touch]) -> bool {
-    accesses.iter().all(|access| matches!(access, Touch::Read(_)))
+fn only_reads(accesses: &[KeyAccess]) -> bool {
+    accesses.iter().all(|access| matches!(access, KeyAccess::Read(_)))
 }

@@ -2,33 +2,33 @@
 
 use std::time::Duration;
 
-use cluster::Instant;
-use stripe::Remains;
+use cluster::MonoTime;
+use stripe::DeferredFree;
 
-use super::{Lane, Lanes, Role, Standing};
+use super::{HeldLane, LaneRole, LaneState, LaneTable};
 
 /// How long a former owner stays, for the sake of the answers that still wait on it.
-const RETIREMENT: Duration = Duration::from_secs(1);
+const RETIRED_OWNER_RETENTION: Duration = Duration::from_secs(1);
 /// A turn gives back this much, and as much again for each millisecond that it has been busy. So
 /// memory goes at least as fast as other lanes can come to fill it.
-const RELEASE_BYTES: usize = 256 << 10;
+const FREE_BYTES_PER_TURN: usize = 256 << 10;
 
-impl Lane {
-    pub(super) fn discard(self, deferred_free: &mut Remains) {
+impl HeldLane {
+    pub(super) fn discard(self, deferred_free: &mut DeferredFree) {
         match self.role {
-            Role::Data(data) => data.owner.discard(deferred_free),
-            Role::Parity(parity) => parity.discard(deferred_free),
+            LaneRole::Data(data) => data.owner.discard(deferred_free),
+            LaneRole::Parity(parity) => parity.discard(deferred_free),
         }
     }
 
-    fn has_retired(&self, now: Instant) -> bool {
-        self.state == Standing::Retiring
-            && self.data().is_some_and(|data| now - data.since > RETIREMENT)
+    fn has_retired(&self, now: MonoTime) -> bool {
+        self.state == LaneState::Retiring
+            && self.data().is_some_and(|data| now - data.since > RETIRED_OWNER_RETENTION)
     }
 }
 
-impl Lanes {
-    pub(super) fn discard_retired(&mut self, now: Instant) {
+impl LaneTable {
+    pub(super) fn discard_retired(&mut self, now: MonoTime) {
         let retired = self.table.extract_if(|_, lane| lane.has_retired(now));
         retired.for_each(|(_, lane)| lane.discard(&mut self.deferred_free));
     }
@@ -36,7 +36,7 @@ impl Lanes {
     #[inline]
     pub(super) fn free_deferred(&mut self, busy: Duration) {
         if !self.deferred_free.is_empty() {
-            self.deferred_free.release(RELEASE_BYTES * (1 + busy.as_millis() as usize));
+            self.deferred_free.release(FREE_BYTES_PER_TURN * (1 + busy.as_millis() as usize));
         }
     }
 }

@@ -1,17 +1,17 @@
 //! What the lanes tell people and checkers about themselves.
 
-use cluster::{LaneId, Version, Vitals};
-use stripe::Care;
+use cluster::{LaneId, MapVersion, NodeStats};
+use stripe::VerifyPages;
 
-use super::{Lanes, Role, Standing, Terms};
-use crate::peers::Peers;
+use super::{LaneRole, LaneState, LaneTable, TxnOptions};
+use crate::peers::PeerLinks;
 
 /// One lane's bytes, for a checker to look at.
 pub struct LaneView<'a> {
     /// The lane.
     pub lane: LaneId,
     /// Its incarnation.
-    pub incarnation: Version,
+    pub incarnation: MapVersion,
     /// Its bytes. All beyond them are zero.
     pub bytes: &'a [u8],
     /// Whether it has every page and, if it is a data lane, has been taken over.
@@ -22,24 +22,25 @@ pub struct LaneView<'a> {
 
 /// Counts that outlive the lanes that they came from.
 #[derive(Default)]
-pub struct Counts {
+pub struct RepairCounters {
     repaired_bytes: u64,
     damaged_data_pages: u64,
     damaged_parity_pages: u64,
 }
 
-impl Lanes {
+impl LaneTable {
     /// The lanes' part of the node's figures.
-    pub fn stats(&mut self, options: Terms, peers: &mut Peers) -> Vitals {
+    pub fn stats(&mut self, options: TxnOptions, peers: &mut PeerLinks) -> NodeStats {
         self.read_usage(options, peers);
-        let mut stats = Vitals { scrub_round: self.scrub.finished_round(), ..Vitals::default() };
+        let mut stats =
+            NodeStats { scrub_round: self.scrub.finished_round(), ..NodeStats::default() };
         let (memory, counts) = (&mut stats.memory, &mut self.counters);
         for (&id, lane) in &mut self.table {
             match &mut lane.role {
-                Role::Data(data) if lane.state == Standing::Retiring => {
+                LaneRole::Data(data) if lane.state == LaneState::Retiring => {
                     memory.buffers += data.owner.page_bytes();
                 }
-                Role::Data(data) => {
+                LaneRole::Data(data) => {
                     let (owner, usage) = (&mut data.owner, data.usage);
                     stats.keys += usage.keys;
                     stats.expiring_keys += usage.expiring_keys;
@@ -55,7 +56,7 @@ impl Lanes {
                     counts.repaired_bytes += owner.take_repaired_bytes();
                     counts.damaged_data_pages += owner.take_damaged_pages();
                 }
-                Role::Parity(parity) => {
+                LaneRole::Parity(parity) => {
                     memory.parity += parity.page_bytes();
                     memory.buffers += parity.buffer_bytes() as u64;
                     stats.lane_bytes.push((id, parity.length()));
@@ -67,10 +68,10 @@ impl Lanes {
         memory.room =
             self.limits.lane_bytes.map(|all| all.saturating_sub(self.resources.reserved_bytes));
         let unscrubbed = |id| match &self.table.get(&id)?.role {
-            Role::Parity(parity) => Some(parity.unscrubbed_bytes()),
-            Role::Data(_) => None,
+            LaneRole::Parity(parity) => Some(parity.unscrubbed_bytes()),
+            LaneRole::Data(_) => None,
         };
-        Vitals {
+        NodeStats {
             scrub_pending_bytes: self.scrub.pending().filter_map(unscrubbed).sum(),
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
@@ -82,11 +83,11 @@ impl Lanes {
     }
 
     pub fn views(&self) -> Vec<LaneView<'_>> {
-        let current = self.table.iter().filter(|(_, lane)| lane.state != Standing::Retiring);
+        let current = self.table.iter().filter(|(_, lane)| lane.state != LaneState::Retiring);
         let views = current.map(|(&id, lane)| {
             let (bytes, quiescent) = match &lane.role {
-                Role::Parity(parity) => (parity.bytes(), parity.is_quiescent()),
-                Role::Data(data) => (data.owner.bytes(), data.owner.is_quiescent()),
+                LaneRole::Parity(parity) => (parity.bytes(), parity.is_quiescent()),
+                LaneRole::Data(data) => (data.owner.bytes(), data.owner.is_quiescent()),
             };
             LaneView {
                 lane: id,
@@ -103,13 +104,13 @@ impl Lanes {
     pub fn flip_bit(&mut self, bit: u64, chosen: impl Fn(LaneId) -> bool) -> bool {
         let lanes = self.table.iter_mut().filter(|(id, lane)| chosen(**id) && lane.is_whole());
         lanes.into_iter().any(|(_, lane)| match &mut lane.role {
-            Role::Data(data) => data.owner.flip_bit(bit),
-            Role::Parity(parity) => parity.flip_bit(bit),
+            LaneRole::Data(data) => data.owner.flip_bit(bit),
+            LaneRole::Parity(parity) => parity.flip_bit(bit),
         })
     }
 
-    fn read_usage(&mut self, options: Terms, peers: &mut Peers) {
-        let options = Terms { verify: Care::Always, ..options };
+    fn read_usage(&mut self, options: TxnOptions, peers: &mut PeerLinks) {
+        let options = TxnOptions { verify: VerifyPages::Always, ..options };
         for id in self.table.keys().copied().collect::<Vec<_>>() {
             let mut usage = None;
             let _ = self.run_transaction(id, options, peers, &mut |keys| {

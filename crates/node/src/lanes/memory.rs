@@ -1,26 +1,26 @@
 //! Where the keyspace meets the stripe.
 
-use commands::Work;
-use keyspace::{Chart, Halt, Keyspace, Memory, Superblock, Touch, TransactionSize};
-use stripe::{Obstacle, Owner, Port, Transaction};
+use commands::TxnBody;
+use keyspace::{FreeMap, KeyAccess, Keyspace, Superblock, TransactionSize, TxnAbort, TxnMemory};
+use stripe::{LaneIo, LaneTxn, Owner, TxnError};
 
-use super::data::{Denial, Desk, Terms};
+use super::data::{TxnBuffers, TxnDenial, TxnOptions};
 
 /// A transaction on coded bytes, as the keyspace sees it.
 pub struct LaneMemory<'t> {
-    pub transaction: Transaction<'t>,
-    pub free_map: &'t mut Chart,
-    pub accesses: &'t mut Vec<Touch>,
+    pub transaction: LaneTxn<'t>,
+    pub free_map: &'t mut FreeMap,
+    pub accesses: &'t mut Vec<KeyAccess>,
 }
 
 impl<'t> LaneMemory<'t> {
     #[inline]
     pub fn begin(
         owner: &'t mut Owner,
-        free_map: &'t mut Chart,
-        options: Terms,
-        buffers: &'t mut Desk,
-        io: &'t mut dyn Port,
+        free_map: &'t mut FreeMap,
+        options: TxnOptions,
+        buffers: &'t mut TxnBuffers,
+        io: &'t mut dyn LaneIo,
     ) -> Self {
         // What an earlier transaction did not commit, it has rolled back in the bytes already.
         free_map.roll_back();
@@ -36,39 +36,39 @@ impl<'t> LaneMemory<'t> {
     pub fn run(
         &mut self,
         superblock: Superblock,
-        options: Terms,
-        work: Work<'_>,
-    ) -> Result<(), Denial> {
+        options: TxnOptions,
+        work: TxnBody<'_>,
+    ) -> Result<(), TxnDenial> {
         work(&mut Keyspace::new(self, superblock, options.unix_ms)).map_err(|abort| match abort {
-            Halt::Absent => Denial::Pending,
-            Halt::Full => Denial::Full,
-            Halt::WrongSuperblock => Denial::Unreadable,
+            TxnAbort::Absent => TxnDenial::Pending,
+            TxnAbort::Full => TxnDenial::Full,
+            TxnAbort::WrongSuperblock => TxnDenial::Unreadable,
         })
     }
 }
 
-impl Memory for LaneMemory<'_> {
+impl TxnMemory for LaneMemory<'_> {
     fn length(&self) -> u32 {
         self.transaction.length()
     }
 
-    fn read(&self, offset: u32, length: u32) -> Result<&[u8], Halt> {
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
         self.transaction.read(offset, length).map_err(to_abort)
     }
 
-    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), Halt> {
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort> {
         self.transaction.write(offset, bytes).map_err(to_abort)
     }
 
-    fn resize(&mut self, length: u32) -> Result<(), Halt> {
+    fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         self.transaction.resize(length).map_err(to_abort)
     }
 
-    fn free_map(&mut self) -> &mut Chart {
+    fn free_map(&mut self) -> &mut FreeMap {
         self.free_map
     }
 
-    fn record_access(&mut self, access: Touch) {
+    fn record_access(&mut self, access: KeyAccess) {
         self.accesses.push(access);
     }
 
@@ -81,9 +81,9 @@ impl Memory for LaneMemory<'_> {
     }
 }
 
-fn to_abort(error: Obstacle) -> Halt {
+fn to_abort(error: TxnError) -> TxnAbort {
     match error {
-        Obstacle::Pending => Halt::Absent,
-        Obstacle::Full => Halt::Full,
+        TxnError::Pending => TxnAbort::Absent,
+        TxnError::Full => TxnAbort::Full,
     }
 }

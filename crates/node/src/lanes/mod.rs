@@ -16,62 +16,62 @@ mod unsaved;
 
 use std::time::Duration;
 
-use cluster::{Instant, LaneId, NodeId, Version};
-use commands::Work;
-use lease::{LeaseMode, Leases};
+use cluster::{LaneId, MapVersion, MonoTime, NodeId};
+use commands::TxnBody;
+use lease::{LeaseMode, LeaseTable};
 use rustc_hash::FxHashMap;
-use stripe::{Message, Parity, Position, Remains};
+use stripe::{DeferredFree, LaneMessage, Parity, Position};
 
-use self::chores::ChoreQueue;
-use self::data::{DataLane, Desk, Outcome};
-pub use self::data::{Denial, Terms};
-use self::figures::Counts;
+use self::chores::MaintenanceQueue;
+use self::data::{DataLane, TxnBuffers, TxnOutcome};
+pub use self::data::{TxnDenial, TxnOptions};
 pub use self::figures::LaneView;
-use self::foresight::Foreseen;
+use self::figures::RepairCounters;
+use self::foresight::PrefetchKey;
 use self::page_check::PageCheck;
-use self::port::{Budget, LanePort};
-use self::repair::Repairs;
-use self::scrub::Scrub;
-use crate::limits::Limits;
-use crate::peers::{Envelope, Letter, Peers};
+use self::port::{LaneResources, NodeLaneIo};
+use self::repair::RepairScheduler;
+use self::scrub::ScrubScheduler;
+use crate::limits::NodeLimits;
+use crate::peers::{Envelope, PeerLinks, PeerMessage};
 
 /// How long an heir waits for the former owner to hand over.
-const HANDOVER: Duration = Duration::from_millis(500);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
-pub struct Lanes {
-    table: FxHashMap<LaneId, Box<Lane>>,
-    pub leases: Leases,
-    limits: Limits,
-    resources: Budget,
-    txn_buffers: Desk,
-    prefetch_keys: Vec<Foreseen>,
+pub struct LaneTable {
+    table: FxHashMap<LaneId, Box<HeldLane>>,
+    pub leases: LeaseTable,
+    limits: NodeLimits,
+    resources: LaneResources,
+    txn_buffers: TxnBuffers,
+    prefetch_keys: Vec<PrefetchKey>,
     /// The lanes that something has happened to in this turn.
     dirty: Vec<LaneId>,
-    repairs: Repairs,
-    maintenance: ChoreQueue,
-    scrub: Scrub,
+    repairs: RepairScheduler,
+    maintenance: MaintenanceQueue,
+    scrub: ScrubScheduler,
     page_check: PageCheck,
-    deferred_free: Remains,
-    counters: Counts,
+    deferred_free: DeferredFree,
+    counters: RepairCounters,
     last_generation: u64,
     /// Whether a lane has become whole, which the controllers should hear at once.
     heartbeat_due: bool,
 }
 
-struct Lane {
+struct HeldLane {
     /// The envelope of its messages, which names it and its stripe's epoch.
     envelope: Envelope,
-    role: Role,
+    role: LaneRole,
     /// The nodes of its stripe, which hear of the next epoch even if it ends their tenure.
     stripe_peers: Vec<NodeId>,
-    state: Standing,
+    state: LaneState,
     /// How many more lanes its stripe can lose.
     slack: u8,
     is_dirty: bool,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a lane is boxed, and never moved")]
-enum Role {
+enum LaneRole {
     Data(DataLane),
     /// A parity lane, or the copy of a data lane that is moving here.
     Parity(Parity),
@@ -79,7 +79,7 @@ enum Role {
 
 /// What the map says of a lane.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum LaneState {
     Unfinished,
     /// It is whole, and the map has yet to say so.
     Finished,
@@ -90,7 +90,7 @@ enum Standing {
 
 /// What an answer waits for before it may be shown.
 #[derive(Clone, Copy)]
-pub struct Condition {
+pub struct ReplyGate {
     pub lane: LaneId,
     generation: u64,
     /// The write that must be saved first.
@@ -100,42 +100,42 @@ pub struct Condition {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
+pub enum GateState {
     Open,
     Pending,
     Failed,
 }
 
-impl Lane {
+impl HeldLane {
     fn data(&self) -> Option<&DataLane> {
         match &self.role {
-            Role::Data(data) => Some(data),
-            Role::Parity(_) => None,
+            LaneRole::Data(data) => Some(data),
+            LaneRole::Parity(_) => None,
         }
     }
 
-    fn incarnation(&self) -> Version {
-        Version(self.envelope.from.incarnation)
+    fn incarnation(&self) -> MapVersion {
+        MapVersion(self.envelope.from.incarnation)
     }
 
     fn is_whole(&self) -> bool {
         match &self.role {
-            Role::Data(data) => data.owner.is_whole(),
-            Role::Parity(parity) => parity.is_whole(),
+            LaneRole::Data(data) => data.owner.is_whole(),
+            LaneRole::Parity(parity) => parity.is_whole(),
         }
     }
 
     fn has_background_work(&self) -> bool {
         match &self.role {
-            Role::Data(data) => data.owner.has_background_work(),
-            Role::Parity(parity) => parity.has_unsent_residuals(),
+            LaneRole::Data(data) => data.owner.has_background_work(),
+            LaneRole::Parity(parity) => parity.has_unsent_residuals(),
         }
     }
 
     fn reserved_bytes(&self) -> u64 {
         match &self.role {
-            Role::Data(data) => data.owner.reserved_bytes().into(),
-            Role::Parity(parity) => parity.reserved_bytes().into(),
+            LaneRole::Data(data) => data.owner.reserved_bytes().into(),
+            LaneRole::Parity(parity) => parity.reserved_bytes().into(),
         }
     }
 
@@ -143,10 +143,10 @@ impl Lane {
     #[inline]
     fn role_and_io<'a>(
         &mut self,
-        peers: &'a mut Peers,
-        resources: &'a mut Budget,
-    ) -> (&mut Role, LanePort<'a>) {
-        (&mut self.role, LanePort { envelope: self.envelope, peers, resources })
+        peers: &'a mut PeerLinks,
+        resources: &'a mut LaneResources,
+    ) -> (&mut LaneRole, NodeLaneIo<'a>) {
+        (&mut self.role, NodeLaneIo { envelope: self.envelope, peers, resources })
     }
 
     #[inline]
@@ -157,28 +157,28 @@ impl Lane {
     }
 }
 
-impl Lanes {
+impl LaneTable {
     pub fn new(
         node: NodeId,
         lease_mode: LeaseMode,
-        limits: Limits,
+        limits: NodeLimits,
         stopwatch_us: fn() -> u64,
-        now: Instant,
+        now: MonoTime,
     ) -> Self {
         Self {
             table: FxHashMap::default(),
-            leases: Leases::new(node, lease_mode),
+            leases: LeaseTable::new(node, lease_mode),
             limits,
-            resources: Budget::new(now),
-            txn_buffers: Desk::default(),
+            resources: LaneResources::new(now),
+            txn_buffers: TxnBuffers::default(),
             prefetch_keys: Vec::new(),
             dirty: Vec::new(),
-            repairs: Repairs::default(),
-            maintenance: ChoreQueue::new(stopwatch_us),
-            scrub: Scrub::default(),
+            repairs: RepairScheduler::default(),
+            maintenance: MaintenanceQueue::new(stopwatch_us),
+            scrub: ScrubScheduler::default(),
             page_check: PageCheck::default(),
-            deferred_free: Remains::default(),
-            counters: Counts::default(),
+            deferred_free: DeferredFree::default(),
+            counters: RepairCounters::default(),
             last_generation: 0,
             heartbeat_due: false,
         }
@@ -195,17 +195,17 @@ impl Lanes {
         &mut self,
         peer: NodeId,
         Envelope { stripe, from, to, .. }: Envelope,
-        message: Message<'_>,
-        peers: &mut Peers,
+        message: LaneMessage<'_>,
+        peers: &mut PeerLinks,
     ) {
         let id = LaneId { stripe, place: to.place };
-        let current = |lane: &&mut Box<Lane>| lane.incarnation().0 == to.incarnation;
+        let current = |lane: &&mut Box<HeldLane>| lane.incarnation().0 == to.incarnation;
         let Some(lane) = self.table.get_mut(&id).filter(current) else { return };
         match lane.role_and_io(peers, &mut self.resources) {
-            (Role::Data(data), mut io) => {
+            (LaneRole::Data(data), mut io) => {
                 data.owner.handle_message(from.on_node(peer.0), message, &mut io)
             }
-            (Role::Parity(parity), mut io) => {
+            (LaneRole::Parity(parity), mut io) => {
                 parity.handle_message(from.on_node(peer.0), message, &mut io)
             }
         }
@@ -218,16 +218,16 @@ impl Lanes {
     pub fn transact(
         &mut self,
         id: LaneId,
-        arrived: Instant,
-        options: Terms,
-        peers: &mut Peers,
-        work: Work<'_>,
-    ) -> Result<Option<Condition>, Denial> {
+        arrived: MonoTime,
+        options: TxnOptions,
+        peers: &mut PeerLinks,
+        work: TxnBody<'_>,
+    ) -> Result<Option<ReplyGate>, TxnDenial> {
         if !self.leases.covers(id, arrived, options.now) {
             return Err(if self.leases.is_established(id) {
-                Denial::NoLease
+                TxnDenial::NoLease
             } else {
-                Denial::NotServing
+                TxnDenial::NotServing
             });
         }
         self.run_transaction(id, options, peers, work)
@@ -238,25 +238,25 @@ impl Lanes {
     fn run_transaction(
         &mut self,
         id: LaneId,
-        options: Terms,
-        peers: &mut Peers,
-        work: Work<'_>,
-    ) -> Result<Option<Condition>, Denial> {
-        let lane = self.table.get_mut(&id).ok_or(Denial::NotServing)?;
-        let (Role::Data(data), mut io) = lane.role_and_io(peers, &mut self.resources) else {
-            return Err(Denial::NotServing);
+        options: TxnOptions,
+        peers: &mut PeerLinks,
+        work: TxnBody<'_>,
+    ) -> Result<Option<ReplyGate>, TxnDenial> {
+        let lane = self.table.get_mut(&id).ok_or(TxnDenial::NotServing)?;
+        let (LaneRole::Data(data), mut io) = lane.role_and_io(peers, &mut self.resources) else {
+            return Err(TxnDenial::NotServing);
         };
         let outcome = data.transact(options, &mut self.txn_buffers, &mut io, work)?;
-        let Outcome { position, wrote } = outcome;
+        let TxnOutcome { position, wrote } = outcome;
         let waits = wrote || data.owner.stable() < position;
-        Ok(waits.then_some(Condition { lane: id, generation: data.generation, position, wrote }))
+        Ok(waits.then_some(ReplyGate { lane: id, generation: data.generation, position, wrote }))
     }
 
     /// Why a write that ran now would have to wait for a lane's followers, if it would.
-    pub fn backpressure(&mut self, id: LaneId, peers: &mut Peers) -> Option<Denial> {
+    pub fn backpressure(&mut self, id: LaneId, peers: &mut PeerLinks) -> Option<TxnDenial> {
         match self.table.get_mut(&id)?.role_and_io(peers, &mut self.resources) {
-            (Role::Data(data), mut io) => data.backpressure(&mut io),
-            (Role::Parity(_), _) => None,
+            (LaneRole::Data(data), mut io) => data.backpressure(&mut io),
+            (LaneRole::Parity(_), _) => None,
         }
     }
 
@@ -264,25 +264,26 @@ impl Lanes {
     pub fn request_pages(
         &mut self,
         id: LaneId,
-        options: Terms,
-        peers: &mut Peers,
-        work: Work<'_>,
+        options: TxnOptions,
+        peers: &mut PeerLinks,
+        work: TxnBody<'_>,
     ) -> bool {
         match self.table.get_mut(&id).map(|lane| lane.role_and_io(peers, &mut self.resources)) {
-            Some((Role::Data(data), mut io)) if data.lacks_pages() => {
-                data.dry_run(options, &mut self.txn_buffers, &mut io, work) == Err(Denial::Pending)
+            Some((LaneRole::Data(data), mut io)) if data.lacks_pages() => {
+                data.dry_run(options, &mut self.txn_buffers, &mut io, work)
+                    == Err(TxnDenial::Pending)
             }
             _ => false,
         }
     }
 
     #[inline]
-    pub fn check_gate(&self, gate: &Condition) -> Verdict {
+    pub fn check_gate(&self, gate: &ReplyGate) -> GateState {
         match self.data(gate.lane) {
-            Some(data) if data.generation != gate.generation => Verdict::Failed,
-            Some(data) if gate.position <= data.owner.stable() => Verdict::Open,
-            Some(_) => Verdict::Pending,
-            None => Verdict::Failed,
+            Some(data) if data.generation != gate.generation => GateState::Failed,
+            Some(data) if gate.position <= data.owner.stable() => GateState::Open,
+            Some(_) => GateState::Pending,
+            None => GateState::Failed,
         }
     }
 
@@ -301,8 +302,8 @@ impl Lanes {
     }
 
     /// The lanes that are whole although the map does not say so.
-    pub fn newly_whole(&self) -> Vec<(LaneId, Version)> {
-        let finished = self.table.iter().filter(|(_, lane)| lane.state == Standing::Finished);
+    pub fn newly_whole(&self) -> Vec<(LaneId, MapVersion)> {
+        let finished = self.table.iter().filter(|(_, lane)| lane.state == LaneState::Finished);
         finished.map(|(&id, lane)| (id, lane.incarnation())).collect()
     }
 
@@ -311,7 +312,7 @@ impl Lanes {
     }
 
     /// Sends what the lanes have gathered, and names those that anything has happened to.
-    pub fn flush(&mut self, now: Instant, peers: &mut Peers, mut stirred: impl FnMut(LaneId)) {
+    pub fn flush(&mut self, now: MonoTime, peers: &mut PeerLinks, mut stirred: impl FnMut(LaneId)) {
         self.resources.shared_buffers.prefetch_queue.issue();
         self.flush_leases(now, peers);
         for id in self.dirty.drain(..) {
@@ -319,8 +320,8 @@ impl Lanes {
             let Some(lane) = self.table.get_mut(&id) else { continue };
             let state = lane.state;
             match lane.role_and_io(peers, &mut self.resources) {
-                (Role::Parity(parity), mut io) => parity.flush(&mut io),
-                (Role::Data(data), mut io) => {
+                (LaneRole::Parity(parity), mut io) => parity.flush(&mut io),
+                (LaneRole::Data(data), mut io) => {
                     data.owner.flush(&mut io);
                     data.forget_saved();
                     data.owner.hand_over(&mut io);
@@ -333,16 +334,16 @@ impl Lanes {
                 self.repairs.enqueue(id, lane.slack);
             }
             lane.is_dirty = false;
-            if state == Standing::Unfinished && lane.is_whole() && self.leases.is_recognized(id) {
-                (lane.state, self.heartbeat_due) = (Standing::Finished, true);
+            if state == LaneState::Unfinished && lane.is_whole() && self.leases.is_recognized(id) {
+                (lane.state, self.heartbeat_due) = (LaneState::Finished, true);
             }
         }
     }
 
-    fn flush_leases(&mut self, now: Instant, peers: &mut Peers) {
+    fn flush_leases(&mut self, now: MonoTime, peers: &mut PeerLinks) {
         self.leases.handle_turn(now);
         while let Some((to, message)) = self.leases.poll_message() {
-            peers.send(to, &Letter::Lease(message));
+            peers.send(to, &PeerMessage::Lease(message));
         }
         while let Some(id) = self.leases.poll_ready() {
             if let Some(lane) = self.table.get_mut(&id) {
@@ -352,16 +353,16 @@ impl Lanes {
     }
 
     /// Runs every lane's timers.
-    pub fn tick(&mut self, now: Instant, peers: &mut Peers) {
+    pub fn tick(&mut self, now: MonoTime, peers: &mut PeerLinks) {
         self.discard_retired(now);
         for (&id, lane) in &mut self.table {
             match lane.role_and_io(peers, &mut self.resources) {
-                (Role::Parity(parity), _) => parity.tick(),
-                (Role::Data(data), mut io) => {
+                (LaneRole::Parity(parity), _) => parity.tick(),
+                (LaneRole::Data(data), mut io) => {
                     data.owner.tick(&mut io);
                     // A node gives up a lane that it has lost, so nobody would ask for these deltas.
                     data.owner.drop_replay_log(&mut io);
-                    if now - data.since > HANDOVER {
+                    if now - data.since > HANDOVER_TIMEOUT {
                         data.owner.stop_waiting(&mut io);
                     }
                     if data.finish_halting(&mut io) {
@@ -380,7 +381,12 @@ impl Lanes {
     }
 
     /// Does a turn's share of repair, scrubbing and chores. The turn has been `busy` so far.
-    pub fn run_background_work(&mut self, options: Terms, busy: Duration, peers: &mut Peers) {
+    pub fn run_background_work(
+        &mut self,
+        options: TxnOptions,
+        busy: Duration,
+        peers: &mut PeerLinks,
+    ) {
         self.repair(options.now, peers);
         self.scrub(peers);
         self.check_pages(options.now, peers);
@@ -389,7 +395,7 @@ impl Lanes {
     }
 
     /// When there is more to do, if no message comes first.
-    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
         if !self.dirty.is_empty() || !self.deferred_free.is_empty() {
             return Some(now);
         }
@@ -403,7 +409,7 @@ impl Lanes {
         self.txn_buffers.delta.shrink_buffers();
         self.txn_buffers.accesses.shrink_to(64);
         for lane in self.table.values_mut() {
-            if let Role::Data(data) = &mut lane.role {
+            if let LaneRole::Data(data) = &mut lane.role {
                 data.shrink_buffers();
             }
         }
@@ -416,8 +422,8 @@ impl Lanes {
 
     fn data_mut(&mut self, id: LaneId) -> Option<&mut DataLane> {
         match &mut self.table.get_mut(&id)?.role {
-            Role::Data(data) => Some(data),
-            Role::Parity(_) => None,
+            LaneRole::Data(data) => Some(data),
+            LaneRole::Parity(_) => None,
         }
     }
 }

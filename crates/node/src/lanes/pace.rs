@@ -5,81 +5,82 @@
 
 use std::time::Duration;
 
-use cluster::Instant;
+use cluster::MonoTime;
 
 /// A node with no request for this long has nobody to keep waiting.
-const LULL: Duration = Duration::from_millis(20);
+const IDLE_AFTER: Duration = Duration::from_millis(20);
 /// A node whose turns take this long is flat out, and would soon be behind.
-const FLAT_OUT: Duration = Duration::from_millis(1);
-const UNATTENDED_SLICE: Duration = Duration::from_micros(400);
-const LONGEST_SLICE: Duration = Duration::from_millis(4);
+const SATURATED_TURN: Duration = Duration::from_millis(1);
+const IDLE_SLICE: Duration = Duration::from_micros(400);
+const MAX_SLICE: Duration = Duration::from_millis(4);
 /// How long chores wait for a gap. Timers have this grain too, so that much rest can be saved up.
-const LEEWAY: Duration = Duration::from_millis(1);
+const MAX_DEFERRAL: Duration = Duration::from_millis(1);
 
 /// Slices of about this length, which take one part in `share` of the time. The parities spend
 /// nearly as much again.
-struct Gait {
+struct DutyCycle {
     slice: Duration,
     share: u32,
 }
 
 /// One step at a time, spread over the tick: enough for what ordinary writes leave behind.
-const STROLL: Gait = Gait { slice: Duration::from_micros(15), share: 16 };
+const LOW_DUTY_CYCLE: DutyCycle = DutyCycle { slice: Duration::from_micros(15), share: 16 };
 /// Several steps share their packets, which otherwise cost as much as they do.
-const HURRY: Gait = Gait { slice: Duration::from_micros(250), share: 4 };
+const HIGH_DUTY_CYCLE: DutyCycle = DutyCycle { slice: Duration::from_micros(250), share: 4 };
 
 #[derive(Default)]
-pub struct Pace {
+pub struct MaintenancePacer {
     /// Whether the last tick found chores left over from the one before.
     pub is_behind: bool,
-    has_clients_until: Instant,
-    next_slice_at: Instant,
+    has_clients_until: MonoTime,
+    next_slice_at: MonoTime,
     /// How long the last turn was busy.
     busy: Duration,
     /// The less of that and the one before: a single long turn may be a stall of the machine.
     steadily_busy: Duration,
 }
 
-impl Pace {
+impl MaintenancePacer {
     #[inline]
-    pub fn handle_request(&mut self, now: Instant) {
-        self.has_clients_until = now + LULL;
+    pub fn handle_request(&mut self, now: MonoTime) {
+        self.has_clients_until = now + IDLE_AFTER;
     }
 
     /// Tells how long chores may take of a turn that has been `busy` so far, if they may run.
     #[inline]
-    pub fn begin_turn(&mut self, now: Instant, busy: Duration) -> Option<Duration> {
+    pub fn begin_turn(&mut self, now: MonoTime, busy: Duration) -> Option<Duration> {
         self.steadily_busy = busy.min(std::mem::replace(&mut self.busy, busy));
         // What a busy turn has to send would wait for the chores.
-        let due = if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + LEEWAY };
-        let Some(duty_cycle) = self.duty_cycle(now) else { return Some(UNATTENDED_SLICE) };
+        let due =
+            if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + MAX_DEFERRAL };
+        let Some(duty_cycle) = self.duty_cycle(now) else { return Some(IDLE_SLICE) };
         (due <= now).then(|| {
-            (self.steadily_busy / (duty_cycle.share - 1)).clamp(duty_cycle.slice, LONGEST_SLICE)
+            (self.steadily_busy / (duty_cycle.share - 1)).clamp(duty_cycle.slice, MAX_SLICE)
         })
     }
 
     /// Chores that began `now` took this long.
-    pub fn handle_slice(&mut self, now: Instant, took: Duration) {
+    pub fn handle_slice(&mut self, now: MonoTime, took: Duration) {
         let Some(duty_cycle) = self.duty_cycle(now) else { return };
-        let saved_us = (LEEWAY + self.steadily_busy).as_micros() as u64;
-        let since = self.next_slice_at.max(Instant(now.0.saturating_sub(saved_us)));
-        self.next_slice_at = since + took.min(LONGEST_SLICE) * duty_cycle.share;
+        let saved_us = (MAX_DEFERRAL + self.steadily_busy).as_micros() as u64;
+        let since = self.next_slice_at.max(MonoTime(now.0.saturating_sub(saved_us)));
+        self.next_slice_at = since + took.min(MAX_SLICE) * duty_cycle.share;
     }
 
-    pub fn has_clients(&self, now: Instant) -> bool {
+    pub fn has_clients(&self, now: MonoTime) -> bool {
         now < self.has_clients_until
     }
 
     /// When chores may next run.
-    pub fn deadline(&self, now: Instant) -> Instant {
+    pub fn deadline(&self, now: MonoTime) -> MonoTime {
         self.duty_cycle(now).map_or(now, |_| self.next_slice_at)
     }
 
     /// An unattended node has none, and never rests.
     #[inline]
-    fn duty_cycle(&self, now: Instant) -> Option<Gait> {
-        let hurries = self.is_behind || self.steadily_busy >= FLAT_OUT;
-        self.has_clients(now).then_some(if hurries { HURRY } else { STROLL })
+    fn duty_cycle(&self, now: MonoTime) -> Option<DutyCycle> {
+        let hurries = self.is_behind || self.steadily_busy >= SATURATED_TURN;
+        self.has_clients(now).then_some(if hurries { HIGH_DUTY_CYCLE } else { LOW_DUTY_CYCLE })
     }
 }
 
@@ -90,15 +91,19 @@ mod tests {
     const STEP: Duration = Duration::from_micros(50);
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn attended(is_behind: bool) -> Pace {
-        Pace { is_behind, has_clients_until: Instant(u64::MAX), ..Pace::default() }
+    fn attended(is_behind: bool) -> MaintenancePacer {
+        MaintenancePacer {
+            is_behind,
+            has_clients_until: MonoTime(u64::MAX),
+            ..MaintenancePacer::default()
+        }
     }
 
     /// The share of a second that endless chores get, among turns that are busy for these times.
-    fn share(mut pace: Pace, turns_us: &[u64]) -> f64 {
-        let (mut now, mut total) = (Instant(0), Duration::ZERO);
+    fn share(mut pace: MaintenancePacer, turns_us: &[u64]) -> f64 {
+        let (mut now, mut total) = (MonoTime(0), Duration::ZERO);
         let mut turns = turns_us.iter().copied().map(Duration::from_micros).cycle();
-        while now < Instant(0) + SECOND {
+        while now < MonoTime(0) + SECOND {
             let busy = turns.next().unwrap();
             now = now + busy + Duration::from_micros(5);
             if let Some(slice) = pace.begin_turn(now, busy) {
@@ -112,7 +117,7 @@ mod tests {
 
     #[test]
     fn chores_get_their_share_and_no_more_whether_or_not_there_are_gaps() {
-        for (is_behind, duty_cycle) in [(false, STROLL), (true, HURRY)] {
+        for (is_behind, duty_cycle) in [(false, LOW_DUTY_CYCLE), (true, HIGH_DUTY_CYCLE)] {
             for turns_us in [&[30, 0][..], &[30], &[700]] {
                 let share = share(attended(is_behind), turns_us) * f64::from(duty_cycle.share);
                 assert!((0.9..1.1).contains(&share), "{is_behind}, {turns_us:?}: {share}");
@@ -127,14 +132,14 @@ mod tests {
 
     #[test]
     fn a_node_with_no_clients_does_not_rest() {
-        assert!(share(Pace::default(), &[0]) > 0.9);
+        assert!(share(MaintenancePacer::default(), &[0]) > 0.9);
     }
 
     #[test]
     fn chores_wait_for_a_gap_and_one_long_turn_does_not_hurry_them() {
-        let (mut pace, now) = (attended(false), Instant(10));
+        let (mut pace, now) = (attended(false), MonoTime(10));
         assert_eq!(pace.begin_turn(now, STEP), None);
-        assert_eq!(pace.begin_turn(now, Duration::ZERO), Some(STROLL.slice));
-        assert_eq!(pace.begin_turn(now + SECOND, SECOND), Some(STROLL.slice));
+        assert_eq!(pace.begin_turn(now, Duration::ZERO), Some(LOW_DUTY_CYCLE.slice));
+        assert_eq!(pace.begin_turn(now + SECOND, SECOND), Some(LOW_DUTY_CYCLE.slice));
     }
 }

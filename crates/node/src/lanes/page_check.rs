@@ -5,15 +5,15 @@
 //! Each turn of the loop checks the pages that have fallen due since the last, so the work neither
 //! yields to load nor comes in bursts. Two checks of one page are at most two passes apart.
 //!
-//! [`Limits::page_check_pass`]: crate::limits::Limits::page_check_pass
+//! [`Limits::page_check_pass`]: crate::limits::NodeLimits::page_check_pass
 
 use std::time::Duration;
 
-use cluster::{BEAT, Instant, LaneId};
+use cluster::{HEARTBEAT_INTERVAL, LaneId, MonoTime};
 use probes::{Rule, follows_rule};
 
-use super::{Lanes, Role};
-use crate::peers::Peers;
+use super::{LaneRole, LaneTable};
+use crate::peers::PeerLinks;
 
 /// Between ticks, the check waits until this many pages are due (journal/043).
 const STEP_PAGES: f64 = 256.0;
@@ -28,36 +28,36 @@ pub struct PageCheck {
     /// It never falls during a pass, so that lanes which shrink do not hold up the others.
     pages_per_s: f64,
     due_pages: f64,
-    ran_at: Instant,
-    next_at: Instant,
+    ran_at: MonoTime,
+    next_at: MonoTime,
     pub passes: u64,
     pub checked_bytes: u64,
 }
 
 impl PageCheck {
     /// When the next step is due, if that is before the next tick.
-    pub fn deadline(&self) -> Option<Instant> {
-        (self.next_at - self.ran_at < BEAT).then_some(self.next_at)
+    pub fn deadline(&self) -> Option<MonoTime> {
+        (self.next_at - self.ran_at < HEARTBEAT_INTERVAL).then_some(self.next_at)
     }
 }
 
-impl Lanes {
+impl LaneTable {
     /// Adjusts the speed to the lanes' sizes.
-    pub(super) fn tick_page_check(&mut self, now: Instant) {
+    pub(super) fn tick_page_check(&mut self, now: MonoTime) {
         let pages_per_s = self.page_check_speed();
         let check = &mut self.page_check;
         (check.pages_per_s, check.next_at) = (check.pages_per_s.max(pages_per_s), now);
     }
 
     /// Checks the pages that are due. [check-every-page]
-    pub(super) fn check_pages(&mut self, now: Instant, peers: &mut Peers) {
+    pub(super) fn check_pages(&mut self, now: MonoTime, peers: &mut PeerLinks) {
         let check = &mut self.page_check;
         if now < check.next_at {
             return;
         }
         let elapsed = (now - std::mem::replace(&mut check.ran_at, now)).min(MAX_CATCH_UP);
         check.due_pages += check.pages_per_s * elapsed.as_secs_f64();
-        let step_s = (STEP_PAGES / check.pages_per_s).min(BEAT.as_secs_f64());
+        let step_s = (STEP_PAGES / check.pages_per_s).min(HEARTBEAT_INTERVAL.as_secs_f64());
         check.next_at = now + Duration::from_secs_f64(step_s);
 
         while self.page_check.due_pages >= 1.0 && follows_rule(Rule::CheckEveryPage) {
@@ -68,7 +68,7 @@ impl Lanes {
         }
     }
 
-    fn check_pages_of(&mut self, id: LaneId, peers: &mut Peers) {
+    fn check_pages_of(&mut self, id: LaneId, peers: &mut PeerLinks) {
         let check = &mut self.page_check;
         let wanted = check.due_pages as u32;
         let checked = match self
@@ -76,7 +76,7 @@ impl Lanes {
             .get_mut(&id)
             .map(|lane| lane.role_and_io(peers, &mut self.resources))
         {
-            Some((Role::Data(data), mut io)) => {
+            Some((LaneRole::Data(data), mut io)) => {
                 data.owner.check_pages(check.next_page, wanted, &mut io)
             }
             _ => 0,

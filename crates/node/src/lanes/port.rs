@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, LaneId, NodeId};
-use stripe::{Message, Port, Seat, Supplies};
+use cluster::{LaneId, MonoTime, NodeId};
+use stripe::{HolderId, LaneIo, LaneMessage, SharedBuffers};
 
-use crate::limits::Growth;
-use crate::peers::{Envelope, Letter, Peers, Tenure};
+use crate::limits::GrowthLimits;
+use crate::peers::{Envelope, LaneAddress, PeerLinks, PeerMessage};
 
 /// How much unused bandwidth is saved up.
-const BURST: Duration = Duration::from_millis(4);
+const TOKEN_BUCKET_BURST: Duration = Duration::from_millis(4);
 
 /// The memory and the background bandwidth that are left.
-pub struct Budget {
-    pub growth: Growth,
-    pub shared_buffers: Supplies,
+pub struct LaneResources {
+    pub growth: GrowthLimits,
+    pub shared_buffers: SharedBuffers,
     /// At least what the lanes have set aside. It is counted afresh at each tick.
     pub reserved_bytes: u64,
     /// The parity lanes' part of that.
@@ -24,16 +24,16 @@ pub struct Budget {
     bytes_per_s: u64,
     /// What may be sent in the background. It goes below zero by the last message.
     token_bytes: i64,
-    refilled_at: Instant,
+    refilled_at: MonoTime,
     /// What may still be sent in this turn, so that clients get theirs.
     turn_bytes: i64,
 }
 
-impl Budget {
-    pub fn new(now: Instant) -> Self {
+impl LaneResources {
+    pub fn new(now: MonoTime) -> Self {
         Self {
-            growth: Growth::UNBOUNDED,
-            shared_buffers: Supplies::default(),
+            growth: GrowthLimits::UNBOUNDED,
+            shared_buffers: SharedBuffers::default(),
             reserved_bytes: 0,
             reserved_parity_bytes: 0,
             limit_bytes_per_s: 1,
@@ -55,18 +55,19 @@ impl Budget {
         }
     }
 
-    pub fn begin_turn(&mut self, effort: f32, turn_bytes: usize, now: Instant) {
+    pub fn begin_turn(&mut self, effort: f32, turn_bytes: usize, now: MonoTime) {
         self.bytes_per_s = (self.limit_bytes_per_s as f64 * f64::from(effort)).ceil() as u64;
         let earned = |span: Duration| (span.as_secs_f64() * self.bytes_per_s as f64) as i64;
         if earned(now - self.refilled_at) > 0 {
             let allowance = self.token_bytes.saturating_add(earned(now - self.refilled_at));
-            (self.token_bytes, self.refilled_at) = (allowance.min(earned(BURST).max(1)), now);
+            (self.token_bytes, self.refilled_at) =
+                (allowance.min(earned(TOKEN_BUCKET_BURST).max(1)), now);
         }
         self.turn_bytes = (turn_bytes as f32 * effort) as i64;
     }
 
     /// When there will be bandwidth again, if there is none now.
-    pub fn throttled_until(&self) -> Option<Instant> {
+    pub fn throttled_until(&self) -> Option<MonoTime> {
         let debt = (1 - self.token_bytes).max(0) as f64 / self.bytes_per_s.max(1) as f64;
         let wait = Duration::from_micros((debt * 1e6).ceil() as u64);
         self.is_throttled().then(|| self.refilled_at + wait)
@@ -77,45 +78,45 @@ impl Budget {
     }
 }
 
-pub struct LanePort<'a> {
+pub struct NodeLaneIo<'a> {
     /// For every message but for its `to`.
     pub envelope: Envelope,
-    pub peers: &'a mut Peers,
-    pub resources: &'a mut Budget,
+    pub peers: &'a mut PeerLinks,
+    pub resources: &'a mut LaneResources,
 }
 
-impl LanePort<'_> {
-    fn send_message(&mut self, to: Seat, message: &Message<'_>) -> usize {
-        let envelope = Envelope { to: Tenure::of(to), ..self.envelope };
-        self.peers.send(NodeId(to.node), &Letter::Lane(envelope, message.clone()))
+impl NodeLaneIo<'_> {
+    fn send_message(&mut self, to: HolderId, message: &LaneMessage<'_>) -> usize {
+        let envelope = Envelope { to: LaneAddress::of(to), ..self.envelope };
+        self.peers.send(NodeId(to.node), &PeerMessage::Lane(envelope, message.clone()))
     }
 }
 
-impl Port for LanePort<'_> {
-    fn send(&mut self, to: Seat, message: &Message<'_>) {
+impl LaneIo for NodeLaneIo<'_> {
+    fn send(&mut self, to: HolderId, message: &LaneMessage<'_>) {
         self.send_message(to, message);
     }
 
-    fn has_bandwidth(&self, to: Seat) -> bool {
+    fn has_bandwidth(&self, to: HolderId) -> bool {
         !self.resources.is_throttled() && self.peers.has_window(NodeId(to.node))
     }
 
-    fn send_bulk(&mut self, to: Seat, message: &Message<'_>) {
+    fn send_bulk(&mut self, to: HolderId, message: &LaneMessage<'_>) {
         let bytes = self.send_message(to, message) as i64;
         self.resources.token_bytes -= bytes;
         self.resources.turn_bytes -= bytes;
     }
 
-    fn is_reachable(&self, to: Seat) -> bool {
+    fn is_reachable(&self, to: HolderId) -> bool {
         self.peers.is_reachable(NodeId(to.node))
     }
 
-    fn shared_buffers(&mut self) -> &mut Supplies {
+    fn shared_buffers(&mut self) -> &mut SharedBuffers {
         &mut self.resources.shared_buffers
     }
 
     fn reserve(&mut self, held: u32, wanted: u32) -> u32 {
-        let Budget { growth, reserved_bytes, reserved_parity_bytes, .. } = self.resources;
+        let LaneResources { growth, reserved_bytes, reserved_parity_bytes, .. } = self.resources;
         let wanted = growth.lane_bytes.min(wanted.into()).saturating_sub(held.into());
         let mut granted = growth.total_bytes.saturating_sub(*reserved_bytes).min(wanted);
         if self.envelope.from.place >= growth.first_parity {

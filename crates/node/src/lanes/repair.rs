@@ -8,41 +8,41 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, LaneId};
-use stripe::{Owner, Scope};
+use cluster::{LaneId, MonoTime};
+use stripe::{Owner, RepairScope};
 
-use super::port::LanePort;
-use super::{Lanes, Role};
-use crate::flow::Flow;
-use crate::peers::Peers;
+use super::port::NodeLaneIo;
+use super::{LaneRole, LaneTable};
+use crate::flow::BdpEstimator;
+use crate::peers::PeerLinks;
 
 /// How many background decodes a node keeps waiting in queues, beside those in transit.
 const QUEUED_DECODES: usize = 8;
 /// Each takes a scratch at a parity, which has no say in it.
-const MOST_DECODES: usize = 128;
+const MAX_DECODES: usize = 128;
 /// Other repairs wait this long after the last pages for a stripe with no slack. So one that is
 /// stuck holds up nothing.
-const RIGHT_OF_WAY: Duration = Duration::from_millis(20);
+const URGENT_REPAIR_PRIORITY_WINDOW: Duration = Duration::from_millis(20);
 /// Between these shares of a node's time at work, its clients' requests begin to queue. So repairs
 /// ease off, unless a stripe has no slack; but however busy it is, they go on.
-const AT_EASE: f32 = 0.4;
-const STRAINED: f32 = 0.7;
-const LEAST_EFFORT: f32 = 0.5;
+const LOW_LOAD: f32 = 0.4;
+const HIGH_LOAD: f32 = 0.7;
+const MIN_RATE_SHARE: f32 = 0.5;
 /// The least time over which the pace of the sweeps is taken.
-const PERIOD: Duration = Duration::from_millis(5);
+const RATE_SAMPLE_PERIOD: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
-pub struct Repairs {
+pub struct RepairScheduler {
     /// The lanes with pages to decode, fold or send, as (slack, lane): the most urgent first.
     lanes: Vec<(u8, LaneId)>,
     /// Until when only stripes with no slack are worked on.
-    yields_until: Instant,
-    decodes: Flow,
+    yields_until: MonoTime,
+    decodes: BdpEstimator,
     /// When the present period began, and how many decodes it has started.
-    period: (Instant, usize),
+    period: (MonoTime, usize),
 }
 
-impl Repairs {
+impl RepairScheduler {
     pub fn enqueue(&mut self, lane: LaneId, slack: u8) {
         if let Err(place) = self.lanes.binary_search(&(slack, lane)) {
             self.lanes.insert(place, (slack, lane));
@@ -54,31 +54,31 @@ impl Repairs {
     }
 
     /// When to go on, given when there will be `bandwidth` again.
-    pub fn deadline(&self, bandwidth: Option<Instant>, now: Instant) -> Option<Instant> {
+    pub fn deadline(&self, bandwidth: Option<MonoTime>, now: MonoTime) -> Option<MonoTime> {
         let way = Some(self.yields_until).filter(|&until| now < until);
         bandwidth.into_iter().chain(way).min().filter(|_| !self.lanes.is_empty())
     }
 
     /// How many decodes may be under way. Each takes two round trips.
-    fn window(&mut self, effort: f32, peers: &Peers, now: Instant) -> usize {
+    fn window(&mut self, effort: f32, peers: &PeerLinks, now: MonoTime) -> usize {
         let ((since, started), decode) = (self.period, 2 * peers.round_trip());
-        if now - since >= decode.max(PERIOD) {
+        if now - since >= decode.max(RATE_SAMPLE_PERIOD) {
             self.decodes.record(started, now - since, decode);
             self.period = (now, 0);
         }
-        MOST_DECODES
+        MAX_DECODES
             .min((QUEUED_DECODES as f32 * effort).ceil() as usize + self.decodes.in_transit())
     }
 }
 
 /// The share of its limits that a repair uses, on a node with clients that is this busy.
 fn rate_share_at(busy_share: f32) -> f32 {
-    let strain = (busy_share - AT_EASE) / (STRAINED - AT_EASE);
-    1.0 - (1.0 - LEAST_EFFORT) * strain.clamp(0.0, 1.0)
+    let strain = (busy_share - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD);
+    1.0 - (1.0 - MIN_RATE_SHARE) * strain.clamp(0.0, 1.0)
 }
 
-impl Lanes {
-    pub(super) fn repair(&mut self, now: Instant, peers: &mut Peers) {
+impl LaneTable {
+    pub(super) fn repair(&mut self, now: MonoTime, peers: &mut PeerLinks) {
         if self.repairs.lanes.is_empty() {
             return;
         }
@@ -90,7 +90,7 @@ impl Lanes {
         for (slack, id) in &self.repairs.lanes {
             let lane =
                 self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
-            if let Some((Role::Parity(parity), mut io)) = lane {
+            if let Some((LaneRole::Parity(parity), mut io)) = lane {
                 is_pressed |= parity.send_residuals(&mut io) && *slack == 0;
             }
         }
@@ -98,19 +98,19 @@ impl Lanes {
             is_pressed |= owner.answer_rebuild_requests(io) && slack == 0;
             under_way += owner.rebuild_decodes_in_flight();
         });
-        let mut advance = |owner: &mut Owner, scope, io: &mut LanePort<'_>| {
+        let mut advance = |owner: &mut Owner, scope, io: &mut NodeLaneIo<'_>| {
             let decodes =
                 owner.start_rebuild_decodes(scope, window.saturating_sub(under_way + started), io);
             started += decodes;
             owner.fold(scope, io) || decodes > 0
         };
         self.each_repair(peers, |owner, slack, io| {
-            is_pressed |= slack == 0 && advance(owner, Scope::NextToBeWhole, io);
+            is_pressed |= slack == 0 && advance(owner, RepairScope::NextToBeWhole, io);
         });
         if is_pressed {
-            self.repairs.yields_until = now + RIGHT_OF_WAY;
+            self.repairs.yields_until = now + URGENT_REPAIR_PRIORITY_WINDOW;
         } else if self.repairs.yields_until <= now {
-            self.each_repair(peers, |owner, _, io| _ = advance(owner, Scope::All, io));
+            self.each_repair(peers, |owner, _, io| _ = advance(owner, RepairScope::All, io));
         }
         self.each_repair(peers, |owner, _, io| owner.answer_scrub_requests(io));
 
@@ -124,13 +124,13 @@ impl Lanes {
 
     fn each_repair(
         &mut self,
-        peers: &mut Peers,
-        mut visit: impl FnMut(&mut Owner, u8, &mut LanePort<'_>),
+        peers: &mut PeerLinks,
+        mut visit: impl FnMut(&mut Owner, u8, &mut NodeLaneIo<'_>),
     ) {
         for (slack, id) in &self.repairs.lanes {
             let lane =
                 self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
-            if let Some((Role::Data(data), mut io)) = lane {
+            if let Some((LaneRole::Data(data), mut io)) = lane {
                 visit(&mut data.owner, *slack, &mut io);
             }
         }

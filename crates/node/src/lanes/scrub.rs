@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use cluster::LaneId;
 
-use super::{Lane, Lanes, Role};
-use crate::peers::Peers;
+use super::{HeldLane, LaneRole, LaneTable};
+use crate::peers::PeerLinks;
 
 /// How many lanes a round checks at once.
-const LANES_AT_ONCE: usize = 4;
+const MAX_CONCURRENT_LANES: usize = 4;
 /// The slow scrub checks one span in this many ticks.
-const TICKS_A_SPAN: u32 = 2;
+const TICKS_PER_SPAN: u32 = 2;
 /// It rests for this long after a link has stalled: it may be the network that is short of room.
-const RESPITE: Duration = Duration::from_secs(5);
+const SCRUB_BACKOFF: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Scrub {
+pub struct ScrubScheduler {
     /// The latest round that was asked for.
     round: u64,
     finished_round: u64,
@@ -25,7 +25,7 @@ pub struct Scrub {
     ticks: u32,
 }
 
-impl Scrub {
+impl ScrubScheduler {
     pub fn finished_round(&self) -> u64 {
         self.finished_round
     }
@@ -35,7 +35,7 @@ impl Scrub {
     }
 }
 
-impl Lanes {
+impl LaneTable {
     pub(super) fn begin_scrub_round(&mut self, round: u64) {
         if round <= self.scrub.round {
             return;
@@ -43,19 +43,19 @@ impl Lanes {
         self.scrub.round = round;
         self.scrub.pending.clear();
         for (&id, lane) in &mut self.table {
-            if let Role::Parity(parity) = &mut lane.role {
+            if let LaneRole::Parity(parity) = &mut lane.role {
                 parity.restart_scrub();
                 self.scrub.pending.push_back(id);
             }
         }
     }
 
-    pub(super) fn scrub(&mut self, peers: &mut Peers) {
+    pub(super) fn scrub(&mut self, peers: &mut PeerLinks) {
         let mut index = 0;
-        while index < LANES_AT_ONCE.min(self.scrub.pending.len()) {
+        while index < MAX_CONCURRENT_LANES.min(self.scrub.pending.len()) {
             let lane = self.table.get_mut(&self.scrub.pending[index]);
             match lane.map(|lane| lane.role_and_io(peers, &mut self.resources)) {
-                Some((Role::Parity(parity), mut io)) if parity.unscrubbed_bytes() > 0 => {
+                Some((LaneRole::Parity(parity), mut io)) if parity.unscrubbed_bytes() > 0 => {
                     parity.scrub(&mut io);
                     index += 1;
                 }
@@ -67,21 +67,23 @@ impl Lanes {
         }
     }
 
-    pub(super) fn tick_scrub(&mut self, peers: &mut Peers) {
+    pub(super) fn tick_scrub(&mut self, peers: &mut PeerLinks) {
         self.scrub.ticks = self.scrub.ticks.wrapping_add(1);
         // A lane whose stripe is in trouble must not keep the others from their turn.
         if let Some(lane) = self.scrub.pending.pop_front() {
             return self.scrub.pending.push_back(lane);
         }
-        if !self.scrub.ticks.is_multiple_of(TICKS_A_SPAN) || peers.time_since_stall() < RESPITE {
+        if !self.scrub.ticks.is_multiple_of(TICKS_PER_SPAN)
+            || peers.time_since_stall() < SCRUB_BACKOFF
+        {
             return;
         }
         let has_pages =
-            |lane: &Lane| matches!(&lane.role, Role::Parity(parity) if parity.length() > 0);
+            |lane: &HeldLane| matches!(&lane.role, LaneRole::Parity(parity) if parity.length() > 0);
         let count = self.table.values().filter(|lane| has_pages(lane)).count();
-        let turn = (self.scrub.ticks / TICKS_A_SPAN) as usize % count.max(1);
+        let turn = (self.scrub.ticks / TICKS_PER_SPAN) as usize % count.max(1);
         let lane = self.table.values_mut().filter(|lane| has_pages(lane)).nth(turn);
-        if let Some((Role::Parity(parity), mut io)) =
+        if let Some((LaneRole::Parity(parity), mut io)) =
             lane.map(|lane| lane.role_and_io(peers, &mut self.resources))
         {
             if parity.unscrubbed_bytes() == 0 {

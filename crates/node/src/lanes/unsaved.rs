@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use keyspace::Touch;
+use keyspace::KeyAccess;
 use rustc_hash::FxHashMap;
 use stripe::Position;
 
@@ -10,26 +10,26 @@ use stripe::Position;
 pub struct UnsavedKeys {
     /// The latest change of each key, by its hash.
     latest: FxHashMap<u64, Position>,
-    in_order: VecDeque<Change>,
+    in_order: VecDeque<UnsavedChange>,
     /// The latest change of every key at once.
     latest_clear: Position,
 }
 
-struct Change {
+struct UnsavedChange {
     position: Position,
     key: u64,
 }
 
 impl UnsavedKeys {
-    pub fn record(&mut self, accesses: &[Touch], position: Position) {
+    pub fn record(&mut self, accesses: &[KeyAccess], position: Position) {
         for access in accesses {
             match *access {
-                Touch::Changed(key) | Touch::Expired(key) => {
+                KeyAccess::Changed(key) | KeyAccess::Expired(key) => {
                     self.latest.insert(key, position);
-                    self.in_order.push_back(Change { position, key });
+                    self.in_order.push_back(UnsavedChange { position, key });
                 }
-                Touch::ChangedAll => self.record_all(position),
-                Touch::Read(_) | Touch::ReadAll => {}
+                KeyAccess::ChangedAll => self.record_all(position),
+                KeyAccess::Read(_) | KeyAccess::ReadAll => {}
             }
         }
     }
@@ -44,12 +44,12 @@ impl UnsavedKeys {
     }
 
     /// The latest change that a transaction could have seen.
-    pub fn seen_by(&self, accesses: &[Touch]) -> Position {
-        let latest = |access: &Touch| match *access {
-            Touch::Read(key) | Touch::Changed(key) | Touch::Expired(key) => {
+    pub fn seen_by(&self, accesses: &[KeyAccess]) -> Position {
+        let latest = |access: &KeyAccess| match *access {
+            KeyAccess::Read(key) | KeyAccess::Changed(key) | KeyAccess::Expired(key) => {
                 self.latest.get(&key).copied()
             }
-            Touch::ReadAll | Touch::ChangedAll => {
+            KeyAccess::ReadAll | KeyAccess::ChangedAll => {
                 self.in_order.back().map(|change| change.position)
             }
         };
@@ -57,7 +57,7 @@ impl UnsavedKeys {
     }
 
     pub fn forget_up_to(&mut self, stable: Position) {
-        while let Some(Change { position, key, .. }) =
+        while let Some(UnsavedChange { position, key, .. }) =
             self.in_order.pop_front_if(|it| it.position <= stable)
         {
             if self.latest.get(&key) == Some(&position) {

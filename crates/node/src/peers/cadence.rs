@@ -6,32 +6,32 @@
 
 use std::time::Duration;
 
-use cluster::Instant;
+use cluster::MonoTime;
 
 /// The share of its time above which a node gathers.
-const BUSY: f32 = 0.65;
-const LONGEST_GAP: Duration = Duration::from_millis(1);
+const COALESCE_ABOVE_LOAD: f32 = 0.65;
+const MAX_COALESCE_DELAY: Duration = Duration::from_millis(1);
 /// How far back the share looks.
-const MEMORY: Duration = Duration::from_millis(20);
+const LOAD_AVERAGE_WINDOW: Duration = Duration::from_millis(20);
 
-pub struct Cadence {
+pub struct SendCoalescer {
     busy_share: f32,
-    measured_at: Instant,
-    sent_at: Instant,
+    measured_at: MonoTime,
+    sent_at: MonoTime,
 }
 
-impl Cadence {
-    pub fn new(now: Instant) -> Self {
+impl SendCoalescer {
+    pub fn new(now: MonoTime) -> Self {
         Self { busy_share: 0.0, measured_at: now, sent_at: now }
     }
 
     /// The node has worked for `busy` since it last said so. A long turn counts as no more than a
     /// short one: it is more likely a stall of the machine than a load that will last.
-    pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
-        let counted = busy.min(2 * LONGEST_GAP);
+    pub fn handle_busy(&mut self, busy: Duration, now: MonoTime) {
+        let counted = busy.min(2 * MAX_COALESCE_DELAY);
         let idle = (now - std::mem::replace(&mut self.measured_at, now)).saturating_sub(busy);
-        let kept = 1.0 - (counted + idle).div_duration_f32(MEMORY).min(1.0);
-        self.busy_share = self.busy_share * kept + counted.div_duration_f32(MEMORY);
+        let kept = 1.0 - (counted + idle).div_duration_f32(LOAD_AVERAGE_WINDOW).min(1.0);
+        self.busy_share = self.busy_share * kept + counted.div_duration_f32(LOAD_AVERAGE_WINDOW);
     }
 
     pub fn busy_share(&self) -> f32 {
@@ -39,8 +39,10 @@ impl Cadence {
     }
 
     /// Whether routine letters should go at the end of this turn. If so, they are taken to.
-    pub fn is_due(&mut self, is_lull: bool, now: Instant) -> bool {
-        let is_due = is_lull || self.busy_share < BUSY || now - self.sent_at >= LONGEST_GAP;
+    pub fn is_due(&mut self, is_lull: bool, now: MonoTime) -> bool {
+        let is_due = is_lull
+            || self.busy_share < COALESCE_ABOVE_LOAD
+            || now - self.sent_at >= MAX_COALESCE_DELAY;
         if is_due {
             self.sent_at = now;
         }
@@ -55,7 +57,7 @@ mod tests {
     /// Whether a turn with input sends, just after another has. Those before it each had so many
     /// microseconds of work and then of rest.
     fn sends_after(turns: &[(usize, u64, u64)]) -> bool {
-        let (mut cadence, mut now) = (Cadence::new(Instant(0)), Instant(0));
+        let (mut cadence, mut now) = (SendCoalescer::new(MonoTime(0)), MonoTime(0));
         for &(count, busy_us, idle_us) in turns {
             for _ in 0..count {
                 now.0 += busy_us + idle_us;

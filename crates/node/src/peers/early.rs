@@ -5,28 +5,28 @@
 
 use std::collections::VecDeque;
 
-use cluster::{Map, Version};
+use cluster::{ClusterMap, MapVersion};
 
 #[derive(Default)]
-pub struct EarlyLetters {
-    queue: VecDeque<EarlyLetter>,
+pub struct DeferredMessages {
+    queue: VecDeque<DeferredMessage>,
     size_bytes: usize,
 }
 
-struct EarlyLetter {
+struct DeferredMessage {
     /// Where the frame that brought it starts in the peer's stream.
     frame_offset: u64,
-    min_map_version: Version,
+    min_map_version: MapVersion,
     bytes: Box<[u8]>,
 }
 
-impl EarlyLetter {
+impl DeferredMessage {
     fn size_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.len()
     }
 }
 
-impl EarlyLetters {
+impl DeferredMessages {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
@@ -41,14 +41,14 @@ impl EarlyLetters {
         self.queue.front().map(|message| message.frame_offset)
     }
 
-    pub fn push(&mut self, frame_offset: u64, min_map_version: Version, bytes: &[u8]) {
-        let message = EarlyLetter { frame_offset, min_map_version, bytes: bytes.into() };
+    pub fn push(&mut self, frame_offset: u64, min_map_version: MapVersion, bytes: &[u8]) {
+        let message = DeferredMessage { frame_offset, min_map_version, bytes: bytes.into() };
         self.size_bytes += message.size_bytes();
         self.queue.push_back(message);
     }
 
     /// Takes the first letter, if `map` has caught up with it.
-    pub fn pop(&mut self, map: &Map) -> Option<Box<[u8]>> {
+    pub fn pop(&mut self, map: &ClusterMap) -> Option<Box<[u8]>> {
         let message =
             self.queue.pop_front_if(|message| map.history.includes(message.min_map_version))?;
         self.size_bytes -= message.size_bytes();

@@ -9,45 +9,45 @@
 //! connection, and `received` is how much of this peer's stream it has acted on. Numbers are
 //! little-endian.
 
-use cluster::wire::Malformed;
-use cluster::{ClusterId, NodeId, Version};
+use cluster::wire::MalformedMessage;
+use cluster::{ClusterId, MapVersion, NodeId};
 use twox_hash::XxHash3_64;
 
-pub const GREETING_BYTES: usize = 32;
+pub const PREAMBLE_BYTES: usize = 32;
 pub const HEADER_BYTES: usize = 24;
 /// Room for the largest delta, with all that is unsaved before it.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Greeting {
+pub struct Preamble {
     pub cluster: ClusterId,
     pub from: NodeId,
     pub to: NodeId,
     /// A version of the map that has the sender as a member.
-    pub version: Version,
+    pub version: MapVersion,
 }
 
-impl Greeting {
+impl Preamble {
     pub fn encode(self, out: &mut Vec<u8>) {
         let words = [self.cluster.0, self.from.0, self.to.0, self.version.0];
         out.extend(words.into_iter().flat_map(u64::to_le_bytes));
     }
 
     pub fn decode(input: &[u8]) -> Option<Self> {
-        let [cluster, from, to, version] = words(input.get(..GREETING_BYTES)?);
+        let [cluster, from, to, version] = words(input.get(..PREAMBLE_BYTES)?);
         let (from, to) = (NodeId(from), NodeId(to));
-        Some(Self { cluster: ClusterId(cluster), from, to, version: Version(version) })
+        Some(Self { cluster: ClusterId(cluster), from, to, version: MapVersion(version) })
     }
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub struct Frame<'a> {
+pub struct LinkFrame<'a> {
     pub offset: u64,
     pub received: u64,
     pub messages: &'a [u8],
 }
 
-impl<'a> Frame<'a> {
+impl<'a> LinkFrame<'a> {
     /// Fills in the header at the start of `frame`.
     pub fn write_header(frame: &mut [u8], offset: u64, received: u64) {
         let length = frame.len() as u32;
@@ -59,16 +59,16 @@ impl<'a> Frame<'a> {
     }
 
     /// The first frame in `input`, if all of it is there.
-    pub fn decode(input: &'a [u8]) -> Result<Option<Self>, Malformed> {
+    pub fn decode(input: &'a [u8]) -> Result<Option<Self>, MalformedMessage> {
         let Some(header) = input.get(..HEADER_BYTES) else { return Ok(None) };
         let [first, offset, received] = words(header);
         let length = (first >> 32) as usize;
         if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&length) {
-            return Err(Malformed);
+            return Err(MalformedMessage);
         }
         let Some(frame) = input.get(..length) else { return Ok(None) };
         if checksum(frame) != first as u32 {
-            return Err(Malformed);
+            return Err(MalformedMessage);
         }
         Ok(Some(Self { offset, received, messages: &frame[HEADER_BYTES..] }))
     }

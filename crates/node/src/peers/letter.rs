@@ -1,21 +1,21 @@
 //! What one node says to another.
 
-use cluster::wire::Malformed;
-use cluster::{StripeId, Update, Version};
+use cluster::wire::MalformedMessage;
+use cluster::{MapUpdate, MapVersion, StripeId};
 use lease::LeaseMessage;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
-use stripe::{Incarnation, Message, Seat};
+use stripe::{HolderId, Incarnation, LaneMessage};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Letter<'a> {
+pub enum PeerMessage<'a> {
     /// From one of the sender's lanes to one of the receiver's.
-    Lane(Envelope, #[serde(borrow)] Message<'a>),
+    Lane(Envelope, #[serde(borrow)] LaneMessage<'a>),
     /// A stripe that we share, or shared, changed at this version.
-    EpochNotice(Version),
+    EpochNotice(MapVersion),
     /// Your letters are ahead of my map, which is at this version.
-    WantMap(Version),
-    Map(Update),
+    WantMap(MapVersion),
+    Map(MapUpdate),
     /// Acknowledge this at once.
     Ping,
     /// A long frame of yours is coming in. Its sender cannot tell, once it lies in buffers on the way.
@@ -24,18 +24,18 @@ pub enum Letter<'a> {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "Packed", into = "Packed")]
+#[serde(from = "PackedEnvelope", into = "PackedEnvelope")]
 pub struct Envelope {
     pub stripe: StripeId,
     /// The stripe's epoch at the sender.
     pub epoch: u64,
-    pub from: Tenure,
-    pub to: Tenure,
+    pub from: LaneAddress,
+    pub to: LaneAddress,
 }
 
 /// A seat, less the node, which the link tells.
 #[derive(Clone, Copy, Debug)]
-pub struct Tenure {
+pub struct LaneAddress {
     pub place: u8,
     pub incarnation: u64,
 }
@@ -45,9 +45,9 @@ pub struct Tenure {
 /// ```text
 /// | epoch: 8 | incarnation from: 8 | incarnation to: 8 | stripe: 2 | place from: 1 | place to: 1 |
 /// ```
-type Packed = serde_bytes::ByteArray<28>;
+type PackedEnvelope = serde_bytes::ByteArray<28>;
 
-impl From<Envelope> for Packed {
+impl From<Envelope> for PackedEnvelope {
     #[inline]
     fn from(Envelope { stripe, epoch, from, to }: Envelope) -> Self {
         let mut bytes = [0; 28];
@@ -59,34 +59,34 @@ impl From<Envelope> for Packed {
     }
 }
 
-impl From<Packed> for Envelope {
+impl From<PackedEnvelope> for Envelope {
     #[inline]
-    fn from(packed: Packed) -> Self {
+    fn from(packed: PackedEnvelope) -> Self {
         let [words @ .., low, high, from_place, to_place] = packed.into_array();
         let [epoch, from, to] = super::frame::words(&words);
         Self {
             stripe: StripeId(u16::from_le_bytes([low, high])),
             epoch,
-            from: Tenure { place: from_place, incarnation: from },
-            to: Tenure { place: to_place, incarnation: to },
+            from: LaneAddress { place: from_place, incarnation: from },
+            to: LaneAddress { place: to_place, incarnation: to },
         }
     }
 }
 
-impl Tenure {
-    pub fn of(holder: Seat) -> Self {
+impl LaneAddress {
+    pub fn of(holder: HolderId) -> Self {
         Self { place: holder.place, incarnation: holder.incarnation.0 }
     }
 
-    pub fn on_node(self, node: u64) -> Seat {
-        Seat { node, place: self.place, incarnation: Incarnation(self.incarnation) }
+    pub fn on_node(self, node: u64) -> HolderId {
+        HolderId { node, place: self.place, incarnation: Incarnation(self.incarnation) }
     }
 }
 
 /// Writes to the end of a vector, at less cost for each byte than `io::Write` has.
-struct Appender<'v>(&'v mut Vec<u8>);
+struct VecAppender<'v>(&'v mut Vec<u8>);
 
-impl Flavor for Appender<'_> {
+impl Flavor for VecAppender<'_> {
     type Output = ();
 
     #[inline]
@@ -106,14 +106,14 @@ impl Flavor for Appender<'_> {
     }
 }
 
-impl<'a> Letter<'a> {
+impl<'a> PeerMessage<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        postcard::serialize_with_flavor(self, Appender(out)).expect("a vector takes any letter");
+        postcard::serialize_with_flavor(self, VecAppender(out)).expect("a vector takes any letter");
     }
 
     /// Takes the first letter off `input`, and gives its bytes too.
-    pub fn decode_first(input: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
-        let (message, rest) = postcard::take_from_bytes(input).map_err(|_| Malformed)?;
+    pub fn decode_first(input: &mut &'a [u8]) -> Result<(Self, &'a [u8]), MalformedMessage> {
+        let (message, rest) = postcard::take_from_bytes(input).map_err(|_| MalformedMessage)?;
         let bytes = &input[..input.len() - rest.len()];
         *input = rest;
         Ok((message, bytes))
@@ -129,9 +129,9 @@ impl<'a> Letter<'a> {
     }
 
     /// The version that the receiver's map must include before it acts on this.
-    pub fn min_map_version(&self) -> Option<Version> {
+    pub fn min_map_version(&self) -> Option<MapVersion> {
         match self {
-            Self::Lane(envelope, _) => Some(Version(envelope.epoch)),
+            Self::Lane(envelope, _) => Some(MapVersion(envelope.epoch)),
             Self::Lease(message) => message.min_map_version(),
             Self::EpochNotice(version) => Some(*version),
             Self::WantMap(_) | Self::Map(_) | Self::Ping | Self::ReceivingLongFrame => None,

@@ -2,32 +2,32 @@
 
 use std::time::Duration;
 
-use cluster::{Instant, Sign, Version};
-use probes::{Rare, reach};
+use cluster::{MapVersion, MonoTime, PeerFailure};
+use probes::{RarePath, reach};
 
-use super::stream::Stream;
+use super::stream::ReliableStream;
 use crate::ConnId;
 
 /// Idle peers acknowledge within a tick. One that has not after this long is a suspect.
-const STALL: Duration = Duration::from_millis(250);
+const ACK_TIMEOUT: Duration = Duration::from_millis(250);
 /// A connection that has moved nothing for this long is replaced, rather than left to TCP's
 /// ever longer pauses.
-const STUCK: Duration = Duration::from_secs(1);
+const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// When many are stuck the fault is in none of them, and each new one would send its backlog again
 /// as fast as it could. So a node waits this long for each link that is stalled.
-const STUCK_PER_LINK: Duration = Duration::from_millis(250);
-const LONGEST_STUCK: Duration = Duration::from_secs(8);
-const FIRST_REDIAL: Duration = Duration::from_millis(10);
-const SLOWEST_REDIAL: Duration = Duration::from_millis(200);
+const RECONNECT_TIMEOUT_PER_STALLED_LINK: Duration = Duration::from_millis(250);
+const MAX_RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+const MIN_REDIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_REDIAL_BACKOFF: Duration = Duration::from_millis(200);
 /// Either end may dial. The one with the higher name lets the other go first.
-const COURTESY: Duration = Duration::from_millis(30);
+const DIAL_TIEBREAK_DELAY: Duration = Duration::from_millis(30);
 
-pub struct Link {
-    pub stream: Stream,
+pub struct PeerLink {
+    pub stream: ReliableStream,
     /// Where it listens, once our map says so.
     pub address: Option<String>,
     /// A version of the map that has it as a member.
-    pub member_at: Version,
+    pub member_at: MapVersion,
     /// Whether we share a stripe. If so we stay connected, and so hear at once if it dies.
     pub is_stripe_peer: bool,
     /// The connection that we send on.
@@ -47,14 +47,14 @@ pub struct Link {
     tiebreak_delay: Duration,
     redial_backoff: Duration,
     /// When the connection was made, or else when the next may be.
-    dialled: Instant,
+    dialled: MonoTime,
 }
 
-impl Link {
-    pub fn new(member_at: Version, dials_first: bool, now: Instant) -> Self {
-        let tiebreak_delay = if dials_first { Duration::ZERO } else { COURTESY };
+impl PeerLink {
+    pub fn new(member_at: MapVersion, dials_first: bool, now: MonoTime) -> Self {
+        let tiebreak_delay = if dials_first { Duration::ZERO } else { DIAL_TIEBREAK_DELAY };
         Self {
-            stream: Stream::default(),
+            stream: ReliableStream::default(),
             address: None,
             member_at,
             is_stripe_peer: false,
@@ -72,10 +72,10 @@ impl Link {
     }
 
     /// Sends on `conn` from now on, and gives up the connection that is now one too many.
-    pub fn adopt(&mut self, conn: ConnId, now: Instant) -> Option<ConnId> {
+    pub fn adopt(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
         self.stream.rewind();
         if std::mem::take(&mut self.is_crossed) {
-            reach(Rare::LinkUncrossed);
+            reach(RarePath::LinkUncrossed);
         }
         self.dialled = now;
         let surplus = self.previous_conn.take();
@@ -95,25 +95,27 @@ impl Link {
     }
 
     /// A connection has ended. Gives up the other, if that is no longer to be trusted.
-    pub fn handle_close(&mut self, conn: ConnId, now: Instant) -> Option<ConnId> {
+    pub fn handle_close(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
         if self.conn.take_if(|current| *current == conn).is_none() {
             self.previous_conn.take_if(|spare| *spare == conn);
             return None;
         }
         self.dialled = now + self.redial_backoff + self.tiebreak_delay;
-        self.redial_backoff = (self.redial_backoff * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
+        self.redial_backoff =
+            (self.redial_backoff * 2).clamp(MIN_REDIAL_BACKOFF, MAX_REDIAL_BACKOFF);
         self.previous_conn.take()
     }
 
     /// When to dial next, if at all, on a node that has this many `stalled` links.
-    pub fn dial_at(&self, stalled: usize) -> Option<Instant> {
+    pub fn dial_at(&self, stalled: usize) -> Option<MonoTime> {
         self.address.as_ref()?;
-        let timeout = (STUCK_PER_LINK * stalled as u32).clamp(STUCK, LONGEST_STUCK);
+        let timeout = (RECONNECT_TIMEOUT_PER_STALLED_LINK * stalled as u32)
+            .clamp(MIN_RECONNECT_TIMEOUT, MAX_RECONNECT_TIMEOUT);
         match (self.conn, self.stream.waiting_since()) {
             // With a connection for each direction, TCP spends a packet on every acknowledgement.
             // One end dials a third, and both take to that.
             (Some(_), _) if self.is_crossed && self.tiebreak_delay.is_zero() => {
-                Some(self.dialled + STUCK)
+                Some(self.dialled + MIN_RECONNECT_TIMEOUT)
             }
             (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + timeout),
             (None, waiting) => (self.is_stripe_peer || waiting.is_some()).then_some(self.dialled),
@@ -121,34 +123,34 @@ impl Link {
     }
 
     /// When it becomes a suspect, unless it acknowledges something first.
-    pub fn stalls_at(&self) -> Option<Instant> {
-        self.stream.waiting_since().map(|since| since + STALL)
+    pub fn stalls_at(&self) -> Option<MonoTime> {
+        self.stream.waiting_since().map(|since| since + ACK_TIMEOUT)
     }
 
-    pub fn failure(&self, now: Instant) -> Option<Sign> {
+    pub fn failure(&self, now: MonoTime) -> Option<PeerFailure> {
         if self.is_gone {
-            return Some(Sign::Gone);
+            return Some(PeerFailure::Gone);
         }
         let waited = now - self.stream.waiting_since()?;
-        (waited >= STALL).then_some(Sign::Stalled(waited))
+        (waited >= ACK_TIMEOUT).then_some(PeerFailure::Stalled(waited))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peers::Letter;
+    use crate::peers::PeerMessage;
 
-    const START: Instant = Instant(0);
+    const START: MonoTime = MonoTime(0);
 
-    fn ends() -> [Link; 2] {
-        [true, false].map(|dials_first| Link {
+    fn ends() -> [PeerLink; 2] {
+        [true, false].map(|dials_first| PeerLink {
             address: Some("host:1".to_owned()),
-            ..Link::new(Version(1), dials_first, START)
+            ..PeerLink::new(MapVersion(1), dials_first, START)
         })
     }
 
-    fn talk([first, second]: &mut [Link; 2]) {
+    fn talk([first, second]: &mut [PeerLink; 2]) {
         first.handle_frame(second.conn.unwrap());
         second.handle_frame(first.conn.unwrap());
     }
@@ -160,9 +162,12 @@ mod tests {
             conns.into_iter().for_each(|conn| _ = end.adopt(ConnId(conn), START));
         }
         talk(&mut ends);
-        assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [Some(START + STUCK), None]);
+        assert_eq!(
+            ends.each_ref().map(|end| end.dial_at(1)),
+            [Some(START + MIN_RECONNECT_TIMEOUT), None]
+        );
 
-        ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(3), START + STUCK));
+        ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(3), START + MIN_RECONNECT_TIMEOUT));
         talk(&mut ends);
         assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [None, None]);
     }
@@ -182,7 +187,7 @@ mod tests {
     fn a_stuck_connection_is_replaced_later_the_more_links_are_stalled() {
         let [mut link, _] = ends();
         link.adopt(ConnId(1), START);
-        link.stream.push(&Letter::Ping, usize::MAX);
+        link.stream.push(&PeerMessage::Ping, usize::MAX);
         link.stream.flush(START);
         let waits = [1, 4, 12, 200].map(|stalled| link.dial_at(stalled).unwrap() - START);
         assert_eq!(waits, [1, 1, 3, 8].map(Duration::from_secs));

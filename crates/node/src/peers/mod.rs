@@ -13,40 +13,40 @@ mod wires;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cluster::{Instant, Map, NodeId, Sign, Version};
-use probes::{Rare, reach};
+use cluster::{ClusterMap, MapVersion, MonoTime, NodeId, PeerFailure};
+use probes::{RarePath, reach};
 use rustc_hash::FxHashMap;
 
-use self::cadence::Cadence;
-pub use self::letter::{Envelope, Letter, Tenure};
-use self::link::Link;
-pub use self::wires::Arrival;
-use self::wires::Wire;
-use crate::io::Actions;
-use crate::limits::Limits;
-use crate::{Action, ConnId, Ending};
+use self::cadence::SendCoalescer;
+pub use self::letter::{Envelope, LaneAddress, PeerMessage};
+use self::link::PeerLink;
+use self::wires::PeerConn;
+pub use self::wires::PeerInput;
+use crate::io::ActionQueue;
+use crate::limits::NodeLimits;
+use crate::{CloseReason, ConnId, IoAction};
 
-pub struct Peers {
+pub struct PeerLinks {
     id: NodeId,
-    now: Instant,
-    limits: Limits,
-    links: FxHashMap<NodeId, Link>,
-    conns: FxHashMap<ConnId, Wire>,
+    now: MonoTime,
+    limits: NodeLimits,
+    links: FxHashMap<NodeId, PeerLink>,
+    conns: FxHashMap<ConnId, PeerConn>,
     /// Letters between two of our own lanes, which happen only with a stand-in.
     loopback: Vec<u8>,
     /// The links that have an open frame.
     unflushed: Vec<NodeId>,
-    coalescer: Cadence,
+    coalescer: SendCoalescer,
     /// At least what listening peers have yet to acknowledge.
     backlog_bytes: usize,
     /// When some link may need a dial, or become a suspect.
-    review_at: Instant,
+    review_at: MonoTime,
     stalled_count: usize,
     round_trip: Duration,
     /// Whether background pages have had to wait for their turn since the last tick.
     has_bulk: bool,
     /// When a link last stalled.
-    stalled_at: Option<Instant>,
+    stalled_at: Option<MonoTime>,
     /// The peers that are ahead of our map, and have yet to be asked for theirs.
     unasked: VecDeque<NodeId>,
     /// Whether one has been asked since the last tick.
@@ -55,8 +55,8 @@ pub struct Peers {
     heartbeat_due: bool,
 }
 
-impl Peers {
-    pub fn new(id: NodeId, limits: Limits, now: Instant) -> Self {
+impl PeerLinks {
+    pub fn new(id: NodeId, limits: NodeLimits, now: MonoTime) -> Self {
         Self {
             id,
             now,
@@ -65,7 +65,7 @@ impl Peers {
             conns: FxHashMap::default(),
             loopback: Vec::new(),
             unflushed: Vec::new(),
-            coalescer: Cadence::new(now),
+            coalescer: SendCoalescer::new(now),
             backlog_bytes: 0,
             review_at: now,
             stalled_count: 0,
@@ -84,16 +84,16 @@ impl Peers {
     }
 
     #[inline]
-    pub fn set_time(&mut self, now: Instant) {
+    pub fn set_time(&mut self, now: MonoTime) {
         self.now = now;
     }
 
     /// Forgets the peers that the map has dropped, and connects to `stripe_peers`.
     pub fn handle_map(
         &mut self,
-        map: &Map,
+        map: &ClusterMap,
         stripe_peers: &BTreeSet<NodeId>,
-        actions: &mut Actions,
+        actions: &mut ActionQueue,
     ) {
         let dropped = self.links.extract_if(|&peer, link| is_dropped(map, peer, link.member_at));
         for (_, link) in dropped.collect::<Vec<_>>() {
@@ -111,13 +111,13 @@ impl Peers {
     }
 
     /// Closes every connection, and goes on under a new name.
-    pub fn reset(&mut self, id: NodeId, actions: &mut Actions) {
-        self.conns.keys().for_each(|&conn| actions.push(Action::Close(conn)));
+    pub fn reset(&mut self, id: NodeId, actions: &mut ActionQueue) {
+        self.conns.keys().for_each(|&conn| actions.push(IoAction::Close(conn)));
         *self = Self::new(id, self.limits, self.now);
     }
 
     /// Queues a letter, and tells its size. One to a peer that the map has dropped goes nowhere.
-    pub fn send(&mut self, to: NodeId, message: &Letter<'_>) -> usize {
+    pub fn send(&mut self, to: NodeId, message: &PeerMessage<'_>) -> usize {
         if to == self.id {
             let before = self.loopback.len();
             message.encode(&mut self.loopback);
@@ -138,9 +138,9 @@ impl Peers {
     }
 
     /// Finds out whether a member is there.
-    pub fn probe(&mut self, peer: NodeId, map: &Map) {
+    pub fn probe(&mut self, peer: NodeId, map: &ClusterMap) {
         if self.link(peer, map.version(), map).is_some_and(|link| link.stalls_at().is_none()) {
-            self.send(peer, &Letter::Ping);
+            self.send(peer, &PeerMessage::Ping);
         }
     }
 
@@ -153,9 +153,9 @@ impl Peers {
     pub fn defer_if_ahead(
         &mut self,
         peer: NodeId,
-        presumes: Version,
+        presumes: MapVersion,
         bytes: &[u8],
-        map: &Map,
+        map: &ClusterMap,
     ) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return peer != self.id };
         let is_first = link.stream.deferred.is_empty();
@@ -164,25 +164,25 @@ impl Peers {
         }
         link.stream.defer(presumes, bytes);
         if is_first {
-            reach(Rare::MessageAheadOfMap);
+            reach(RarePath::MessageAheadOfMap);
             self.want_map(peer);
         }
         true
     }
 
     /// The next of a peer's early letters, if `map` has caught up with it.
-    pub fn take_deferred(&mut self, peer: NodeId, map: &Map) -> Option<Box<[u8]>> {
+    pub fn take_deferred(&mut self, peer: NodeId, map: &ClusterMap) -> Option<Box<[u8]>> {
         self.links.get_mut(&peer)?.stream.deferred.pop(map)
     }
 
     /// Those of a peer's early letters that the map allows have been acted on.
-    pub fn handle_caught_up(&mut self, peer: NodeId, actions: &mut Actions) {
+    pub fn handle_caught_up(&mut self, peer: NodeId, actions: &mut ActionQueue) {
         let Some(link) = self.open(peer, false) else { return };
         if !link.stream.deferred.is_empty() {
             self.want_map(peer);
         } else if let Some(conn) = link.conn.filter(|_| link.stream.has_gap()) {
             // The next connection starts from the first frame that we have not acknowledged.
-            self.handle_close(conn, Ending::Broken, actions);
+            self.handle_close(conn, CloseReason::Broken, actions);
         }
     }
 
@@ -203,12 +203,12 @@ impl Peers {
     }
 
     /// Asks one peer a tick. After a large change all are ahead, and each would send the whole map.
-    fn ask_for_map(&mut self, known: Version) {
+    fn ask_for_map(&mut self, known: MapVersion) {
         while !self.has_asked
             && let Some(peer) = self.unasked.pop_front()
         {
             if self.links.get(&peer).is_some_and(|link| !link.stream.deferred.is_empty()) {
-                self.send(peer, &Letter::WantMap(known));
+                self.send(peer, &PeerMessage::WantMap(known));
                 self.has_asked = true;
             }
         }
@@ -235,7 +235,7 @@ impl Peers {
 
     /// Whether background pages to a peer would hold up no write for long.
     pub fn has_window(&self, peer: NodeId) -> bool {
-        let Some(Link { stream, .. }) = self.links.get(&peer) else { return true };
+        let Some(PeerLink { stream, .. }) = self.links.get(&peer) else { return true };
         // However long the paths, they must not between them look like a backlog.
         let most_bytes = self.limits.backlog_bytes / 2 / self.links.len();
         let in_transit = stream.rtt.bytes_in_transit().min(most_bytes);
@@ -267,7 +267,7 @@ impl Peers {
         self.backlog_bytes > bytes
     }
 
-    pub fn suspects(&self) -> Vec<(NodeId, Sign)> {
+    pub fn suspects(&self) -> Vec<(NodeId, PeerFailure)> {
         self.links
             .iter()
             .filter_map(|(&peer, link)| Some((peer, link.failure(self.now)?)))
@@ -291,7 +291,7 @@ impl Peers {
     }
 
     /// Acknowledges what no letter has.
-    pub fn tick(&mut self, actions: &mut Actions) {
+    pub fn tick(&mut self, actions: &mut ActionQueue) {
         let owed = self.links.iter().filter(|(_, link)| link.stream.ack_due_bytes() > 0);
         for peer in owed.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.acknowledge(peer);
@@ -300,7 +300,7 @@ impl Peers {
             std::mem::take(&mut link.is_receiving_long_frame).then_some(peer)
         });
         for peer in arriving.collect::<Vec<_>>() {
-            self.send(peer, &Letter::ReceivingLongFrame);
+            self.send(peer, &PeerMessage::ReceivingLongFrame);
         }
         self.close_unidentified(actions);
         self.update_rtt();
@@ -313,12 +313,12 @@ impl Peers {
     }
 
     /// The node has worked for so long since it last said so.
-    pub fn handle_busy(&mut self, busy: Duration, now: Instant) {
+    pub fn handle_busy(&mut self, busy: Duration, now: MonoTime) {
         self.coalescer.handle_busy(busy, now);
     }
 
     /// Closes frames and dials, where that is due. In a lull, nothing has arrived since the last call.
-    pub fn flush(&mut self, map: &Map, is_lull: bool, actions: &mut Actions) {
+    pub fn flush(&mut self, map: &ClusterMap, is_lull: bool, actions: &mut ActionQueue) {
         self.ask_for_map(map.version());
         let is_due = !self.unflushed.is_empty() && self.coalescer.is_due(is_lull, self.now);
 
@@ -330,7 +330,7 @@ impl Peers {
             (link.is_listed, link.is_urgent) = (false, false);
             link.stream.flush(self.now);
             match link.conn {
-                Some(conn) => actions.push(Action::Write(conn)),
+                Some(conn) => actions.push(IoAction::Write(conn)),
                 None => self.review_at = self.now,
             }
             false
@@ -340,7 +340,7 @@ impl Peers {
         }
     }
 
-    pub fn deadline(&self) -> Instant {
+    pub fn deadline(&self) -> MonoTime {
         let busy = !self.loopback.is_empty() || !self.unflushed.is_empty();
         if busy { self.now } else { self.review_at }
     }
@@ -359,10 +359,10 @@ impl Peers {
         self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
     }
 
-    fn review_links(&mut self, map: &Map, actions: &mut Actions) {
+    fn review_links(&mut self, map: &ClusterMap, actions: &mut ActionQueue) {
         let now = self.now;
         let stalled_count = self.links.keys().filter(|&&peer| !self.is_reachable(peer)).count();
-        let dial_at = |link: &Link| link.dial_at(stalled_count);
+        let dial_at = |link: &PeerLink| link.dial_at(stalled_count);
         let due = self.links.iter().filter(|(_, link)| dial_at(link).is_some_and(|at| at <= now));
         for peer in due.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             self.dial(peer, map, actions);
@@ -372,11 +372,11 @@ impl Peers {
         }
         self.stalled_count = stalled_count;
         let times = self.links.values().flat_map(|link| [dial_at(link), link.stalls_at()]);
-        self.review_at = times.flatten().filter(|&at| at > now).min().unwrap_or(Instant(u64::MAX));
+        self.review_at = times.flatten().filter(|&at| at > now).min().unwrap_or(MonoTime(u64::MAX));
     }
 
     /// The link to a peer, with an open frame. If it is `pressed`, this turn will send that.
-    fn open(&mut self, peer: NodeId, pressed: bool) -> Option<&mut Link> {
+    fn open(&mut self, peer: NodeId, pressed: bool) -> Option<&mut PeerLink> {
         let link = self.links.get_mut(&peer)?;
         link.is_urgent |= pressed;
         link.stream.open();
@@ -387,12 +387,17 @@ impl Peers {
     }
 
     /// The link to a node that was a member at `member_at`, unless it has since been dropped.
-    fn link(&mut self, peer: NodeId, member_at: Version, map: &Map) -> Option<&mut Link> {
+    fn link(
+        &mut self,
+        peer: NodeId,
+        member_at: MapVersion,
+        map: &ClusterMap,
+    ) -> Option<&mut PeerLink> {
         if peer == self.id || is_dropped(map, peer, member_at) {
             return None;
         }
         Some(self.links.entry(peer).or_insert_with(|| {
-            let mut link = Link::new(member_at, self.id < peer, self.now);
+            let mut link = PeerLink::new(member_at, self.id < peer, self.now);
             link.address = map.members.get(&peer).map(|member| member.profile.peer_address.clone());
             link
         }))
@@ -400,6 +405,6 @@ impl Peers {
 }
 
 /// A peer that our map lacks may only be ahead of it. Its stream must then be kept.
-fn is_dropped(map: &Map, peer: NodeId, member_at: Version) -> bool {
+fn is_dropped(map: &ClusterMap, peer: NodeId, member_at: MapVersion) -> bool {
     map.history.includes(member_at) && !map.members.contains_key(&peer)
 }

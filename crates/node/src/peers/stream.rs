@@ -7,21 +7,21 @@
 //! The same mechanism bounds the letters that wait for a later map. A receiver that has no room for
 //! more of them skips frames, and later hangs up so that they are sent again.
 
-use cluster::wire::Malformed;
-use cluster::{Instant, Version};
-use probes::{Rare, Rule, follows_rule, reach};
+use cluster::wire::MalformedMessage;
+use cluster::{MapVersion, MonoTime};
+use probes::{RarePath, Rule, follows_rule, reach};
 
-use super::early::EarlyLetters;
-use super::frame::{Frame, HEADER_BYTES};
-use super::gauge::Gauge;
-use super::letter::Letter;
-use crate::buffer::Buffer;
+use super::early::DeferredMessages;
+use super::frame::{HEADER_BYTES, LinkFrame};
+use super::gauge::RttEstimator;
+use super::letter::PeerMessage;
+use crate::buffer::ByteQueue;
 
 /// All offsets count from the first byte ever sent in their direction.
 #[derive(Default)]
-pub struct Stream {
+pub struct ReliableStream {
     /// Our frames from `kept` on. The last may be open.
-    frames: Buffer,
+    frames: ByteQueue,
     kept: u64,
     /// The present connection has taken all before this.
     written: u64,
@@ -31,30 +31,30 @@ pub struct Stream {
     awaited: u64,
     acknowledged: u64,
     /// Since when the peer has acknowledged nothing of what it should.
-    waiting_since: Option<Instant>,
+    waiting_since: Option<MonoTime>,
     received: u64,
     /// The start of the last frame that was received.
     last_frame_offset: u64,
     /// The end of the furthest frame that was skipped.
     skipped: u64,
-    pub deferred: EarlyLetters,
+    pub deferred: DeferredMessages,
     /// Bytes of letters that we have received, and not yet acknowledged.
     ack_due_bytes: usize,
-    pub rtt: Gauge,
+    pub rtt: RttEstimator,
 }
 
 /// What became of a frame's letters.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Receipt {
+pub enum FrameReceipt {
     New,
     Repeated,
     /// They do not count as received, and will come again.
     Skipped,
 }
 
-impl Stream {
+impl ReliableStream {
     /// Adds a letter. A frame is closed once it has `full_bytes`, so that the receiver can begin.
-    pub fn push(&mut self, message: &Letter<'_>, full_bytes: usize) {
+    pub fn push(&mut self, message: &PeerMessage<'_>, full_bytes: usize) {
         self.open();
         message.encode(self.frames.tail_mut());
         self.awaited = self.end();
@@ -71,7 +71,7 @@ impl Stream {
     }
 
     /// Closes the open frame, if there is one.
-    pub fn flush(&mut self, now: Instant) {
+    pub fn flush(&mut self, now: MonoTime) {
         if self.end() > self.sealed {
             self.seal();
         }
@@ -85,12 +85,12 @@ impl Stream {
     /// acknowledgement. [deliver-once]
     pub fn receive(
         &mut self,
-        frame: &Frame<'_>,
+        frame: &LinkFrame<'_>,
         has_room: bool,
-        now: Instant,
-    ) -> Result<Receipt, Malformed> {
+        now: MonoTime,
+    ) -> Result<FrameReceipt, MalformedMessage> {
         if frame.offset > self.received.max(self.skipped) || frame.received > self.sealed {
-            return Err(Malformed);
+            return Err(MalformedMessage);
         }
         if frame.received > self.acknowledged {
             self.acknowledged = frame.received;
@@ -100,25 +100,25 @@ impl Stream {
         }
         let end = frame.offset + frame.len() as u64;
         if frame.offset > self.received || (frame.offset == self.received && !has_room) {
-            reach(Rare::FrameSkipped);
+            reach(RarePath::FrameSkipped);
             self.skipped = self.skipped.max(end);
-            return Ok(Receipt::Skipped);
+            return Ok(FrameReceipt::Skipped);
         }
         self.ack_due_bytes += frame.messages.len();
         if frame.offset < self.received {
-            reach(Rare::FrameRepeated);
+            reach(RarePath::FrameRepeated);
             return Ok(if follows_rule(Rule::DeliverOnce) {
-                Receipt::Repeated
+                FrameReceipt::Repeated
             } else {
-                Receipt::New
+                FrameReceipt::New
             });
         }
         (self.last_frame_offset, self.received) = (frame.offset, end);
-        Ok(Receipt::New)
+        Ok(FrameReceipt::New)
     }
 
     /// Sets aside a letter of the last frame that was received.
-    pub fn defer(&mut self, presumes: Version, message: &[u8]) {
+    pub fn defer(&mut self, presumes: MapVersion, message: &[u8]) {
         self.deferred.push(self.last_frame_offset, presumes, message);
     }
 
@@ -150,12 +150,12 @@ impl Stream {
         self.ack_due_bytes
     }
 
-    pub fn waiting_since(&self) -> Option<Instant> {
+    pub fn waiting_since(&self) -> Option<MonoTime> {
         self.waiting_since
     }
 
     /// The peer is not to blame for the time that has passed.
-    pub fn reset_stall_timer(&mut self, now: Instant) {
+    pub fn reset_stall_timer(&mut self, now: MonoTime) {
         self.waiting_since = self.waiting_since.map(|_| now);
     }
 
@@ -174,7 +174,7 @@ impl Stream {
     fn seal(&mut self) {
         let start = (self.sealed - self.kept) as usize;
         let acted_on = self.deferred.first_frame_offset().unwrap_or(self.received);
-        Frame::write_header(&mut self.frames.bytes_mut()[start..], self.sealed, acted_on);
+        LinkFrame::write_header(&mut self.frames.bytes_mut()[start..], self.sealed, acted_on);
         (self.sealed, self.ack_due_bytes) = (self.end(), 0);
     }
 
@@ -194,17 +194,22 @@ mod tests {
     use super::*;
 
     /// Moves up to `count` bytes from one end to the other, and collects the notices that arrive.
-    fn carry(from: &mut Stream, peer_conn: &mut Buffer, to: &mut Stream, count: usize) -> Vec<u64> {
-        from.flush(Instant(0));
+    fn carry(
+        from: &mut ReliableStream,
+        peer_conn: &mut ByteQueue,
+        to: &mut ReliableStream,
+        count: usize,
+    ) -> Vec<u64> {
+        from.flush(MonoTime(0));
         let bytes = from.output()[..count.min(from.output().len())].to_vec();
         from.handle_written(bytes.len());
         peer_conn.tail_mut().extend(bytes);
         let mut notices = Vec::new();
-        while let Some(mut frame) = Frame::decode(peer_conn.bytes()).unwrap() {
-            let (length, receipt) = (frame.len(), to.receive(&frame, true, Instant(0)).unwrap());
-            while receipt == Receipt::New && !frame.messages.is_empty() {
+        while let Some(mut frame) = LinkFrame::decode(peer_conn.bytes()).unwrap() {
+            let (length, receipt) = (frame.len(), to.receive(&frame, true, MonoTime(0)).unwrap());
+            while receipt == FrameReceipt::New && !frame.messages.is_empty() {
                 notices.extend(
-                    Letter::decode_first(&mut frame.messages)
+                    PeerMessage::decode_first(&mut frame.messages)
                         .unwrap()
                         .0
                         .min_map_version()
@@ -219,13 +224,13 @@ mod tests {
     proptest! {
         #[test]
         fn letters_arrive_once_and_in_order_however_connections_break(steps: Vec<(u8, u8)>) {
-            let (mut here, mut there) = (Stream::default(), Stream::default());
-            let (mut forth, mut back) = (Buffer::default(), Buffer::default());
+            let (mut here, mut there) = (ReliableStream::default(), ReliableStream::default());
+            let (mut forth, mut back) = (ByteQueue::default(), ByteQueue::default());
             let (mut sent, mut arrived) = (0, Vec::new());
             for (step, count) in steps {
                 match step % 4 {
                     0 => {
-                        here.push(&Letter::EpochNotice(Version(sent)), 30);
+                        here.push(&PeerMessage::EpochNotice(MapVersion(sent)), 30);
                         sent += 1;
                     }
                     1 => arrived.extend(carry(&mut here, &mut forth, &mut there, count.into())),
@@ -235,7 +240,7 @@ mod tests {
                     }
                     _ => {
                         here.rewind();
-                        forth = Buffer::default();
+                        forth = ByteQueue::default();
                     }
                 }
             }

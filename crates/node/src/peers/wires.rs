@@ -2,52 +2,52 @@
 
 use std::time::Duration;
 
-use cluster::wire::Malformed;
-use cluster::{Instant, Map, NodeId};
-use probes::{Rare, reach};
+use cluster::wire::MalformedMessage;
+use cluster::{ClusterMap, MonoTime, NodeId};
+use probes::{RarePath, reach};
 
-use super::Peers;
-use super::frame::{Frame, GREETING_BYTES, Greeting};
-use super::stream::Receipt;
-use crate::buffer::Buffer;
-use crate::io::Actions;
-use crate::{Action, ConnId, Ending, Party};
+use super::PeerLinks;
+use super::frame::{LinkFrame, PREAMBLE_BYTES, Preamble};
+use super::stream::FrameReceipt;
+use crate::buffer::ByteQueue;
+use crate::io::ActionQueue;
+use crate::{CloseReason, ConnId, ConnKind, IoAction};
 
 /// How long a connection may stay without belonging to a link.
-const STRANGER_PATIENCE: Duration = Duration::from_secs(5);
+const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub struct Wire {
-    state: State,
+pub struct PeerConn {
+    state: PeerConnState,
     /// What is left to send of our greeting.
-    preamble: Buffer,
-    pub input: Buffer,
+    preamble: ByteQueue,
+    pub input: ByteQueue,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+enum PeerConnState {
     /// It came in, and has yet to say who it is.
-    Accepted(Instant),
+    Accepted(MonoTime),
     /// It asked for another node. It has been told who we are, and will hang up.
-    Misdirected(Instant),
+    Misdirected(MonoTime),
     Dialled(NodeId),
     Open(NodeId),
 }
 
-impl Wire {
-    fn new(state: State) -> Self {
-        Self { state, preamble: Buffer::default(), input: Buffer::default() }
+impl PeerConn {
+    fn new(state: PeerConnState) -> Self {
+        Self { state, preamble: ByteQueue::default(), input: ByteQueue::default() }
     }
 
     fn peer(&self) -> Option<NodeId> {
         match self.state {
-            State::Dialled(peer) | State::Open(peer) => Some(peer),
-            State::Accepted(_) | State::Misdirected(_) => None,
+            PeerConnState::Dialled(peer) | PeerConnState::Open(peer) => Some(peer),
+            PeerConnState::Accepted(_) | PeerConnState::Misdirected(_) => None,
         }
     }
 }
 
 /// What comes next on a connection.
-pub enum Arrival<'a> {
+pub enum PeerInput<'a> {
     /// Nothing whole.
     Incomplete,
     /// This many bytes that need no more done.
@@ -58,12 +58,12 @@ pub enum Arrival<'a> {
     Skipped(usize, NodeId, &'a [u8]),
 }
 
-impl Peers {
+impl PeerLinks {
     pub fn handle_accept(&mut self, conn: ConnId) {
-        self.conns.insert(conn, Wire::new(State::Accepted(self.now)));
+        self.conns.insert(conn, PeerConn::new(PeerConnState::Accepted(self.now)));
     }
 
-    pub fn input(&mut self, conn: ConnId) -> Option<&mut Buffer> {
+    pub fn input(&mut self, conn: ConnId) -> Option<&mut ByteQueue> {
         self.conns.get_mut(&conn).map(|peer_conn| &mut peer_conn.input)
     }
 
@@ -72,30 +72,30 @@ impl Peers {
         &mut self,
         conn: ConnId,
         input: &'a [u8],
-        map: Option<&Map>,
-        actions: &mut Actions,
-    ) -> Result<Arrival<'a>, Malformed> {
-        let peer = match self.conns.get(&conn).ok_or(Malformed)?.state {
-            _ if input.is_empty() => return Ok(Arrival::Incomplete),
-            State::Open(peer) => peer,
-            State::Misdirected(_) => return Ok(Arrival::Handled(input.len())),
-            State::Accepted(_) | State::Dialled(_) => {
-                let Some(preamble) = Greeting::decode(input) else {
-                    return Ok(Arrival::Incomplete);
+        map: Option<&ClusterMap>,
+        actions: &mut ActionQueue,
+    ) -> Result<PeerInput<'a>, MalformedMessage> {
+        let peer = match self.conns.get(&conn).ok_or(MalformedMessage)?.state {
+            _ if input.is_empty() => return Ok(PeerInput::Incomplete),
+            PeerConnState::Open(peer) => peer,
+            PeerConnState::Misdirected(_) => return Ok(PeerInput::Handled(input.len())),
+            PeerConnState::Accepted(_) | PeerConnState::Dialled(_) => {
+                let Some(preamble) = Preamble::decode(input) else {
+                    return Ok(PeerInput::Incomplete);
                 };
                 self.handle_preamble(conn, preamble, map, actions)?;
-                return Ok(Arrival::Handled(GREETING_BYTES));
+                return Ok(PeerInput::Handled(PREAMBLE_BYTES));
             }
         };
         let has_room = self.has_room_for(peer);
-        let link = self.links.get_mut(&peer).ok_or(Malformed)?;
-        let Some(frame) = Frame::decode(input)? else {
+        let link = self.links.get_mut(&peer).ok_or(MalformedMessage)?;
+        let Some(frame) = LinkFrame::decode(input)? else {
             if input.len() > self.limits.window_bytes {
                 // Its acknowledgements are behind a long frame, which is on its way.
                 link.stream.reset_stall_timer(self.now);
                 link.is_receiving_long_frame = true;
             }
-            return Ok(Arrival::Incomplete);
+            return Ok(PeerInput::Incomplete);
         };
         let receipt = link.stream.receive(&frame, has_room, self.now)?;
         link.handle_frame(conn);
@@ -103,19 +103,19 @@ impl Peers {
             self.acknowledge(peer);
         }
         Ok(match receipt {
-            Receipt::New => Arrival::Messages(frame.len(), peer, frame.messages),
-            Receipt::Repeated => Arrival::Handled(frame.len()),
-            Receipt::Skipped => Arrival::Skipped(frame.len(), peer, frame.messages),
+            FrameReceipt::New => PeerInput::Messages(frame.len(), peer, frame.messages),
+            FrameReceipt::Repeated => PeerInput::Handled(frame.len()),
+            FrameReceipt::Skipped => PeerInput::Skipped(frame.len(), peer, frame.messages),
         })
     }
 
-    pub fn handle_close(&mut self, conn: ConnId, reason: Ending, actions: &mut Actions) {
+    pub fn handle_close(&mut self, conn: ConnId, reason: CloseReason, actions: &mut ActionQueue) {
         let Some(peer_conn) = self.conns.remove(&conn) else { return };
-        actions.push(Action::Close(conn));
+        actions.push(IoAction::Close(conn));
         let Some(link) = peer_conn.peer().and_then(|peer| self.links.get_mut(&peer)) else {
             return;
         };
-        if reason == Ending::Refused && !link.is_gone {
+        if reason == CloseReason::Refused && !link.is_gone {
             (link.is_gone, self.heartbeat_due) = (true, true);
         }
         let spare = link.handle_close(conn, self.now);
@@ -147,30 +147,32 @@ impl Peers {
         }
     }
 
-    pub(super) fn dial(&mut self, peer: NodeId, map: &Map, actions: &mut Actions) {
+    pub(super) fn dial(&mut self, peer: NodeId, map: &ClusterMap, actions: &mut ActionQueue) {
         let Some(address) = self.links.get(&peer).and_then(|link| link.address.as_ref()) else {
             return;
         };
-        let conn = actions.dial(Party::Peer, address);
-        self.conns.insert(conn, Wire::new(State::Dialled(peer)));
+        let conn = actions.dial(ConnKind::Peer, address);
+        self.conns.insert(conn, PeerConn::new(PeerConnState::Dialled(peer)));
         self.send_preamble(conn, peer, Some(map), actions);
         self.adopt(conn, peer, actions);
     }
 
-    pub(super) fn discard(&mut self, conn: Option<ConnId>, actions: &mut Actions) {
+    pub(super) fn discard(&mut self, conn: Option<ConnId>, actions: &mut ActionQueue) {
         if let Some(conn) = conn.filter(|conn| self.conns.remove(conn).is_some()) {
-            actions.push(Action::Close(conn));
+            actions.push(IoAction::Close(conn));
         }
     }
 
-    pub(super) fn close_unidentified(&mut self, actions: &mut Actions) {
+    pub(super) fn close_unidentified(&mut self, actions: &mut ActionQueue) {
         let now = self.now;
-        let overstays = |peer_conn: &Wire| match peer_conn.state {
-            State::Accepted(since) | State::Misdirected(since) => now - since > STRANGER_PATIENCE,
-            State::Dialled(_) | State::Open(_) => false,
+        let overstays = |peer_conn: &PeerConn| match peer_conn.state {
+            PeerConnState::Accepted(since) | PeerConnState::Misdirected(since) => {
+                now - since > PREAMBLE_TIMEOUT
+            }
+            PeerConnState::Dialled(_) | PeerConnState::Open(_) => false,
         };
         let strangers = self.conns.extract_if(|_, peer_conn| overstays(peer_conn));
-        strangers.for_each(|(conn, _)| actions.push(Action::Close(conn)));
+        strangers.for_each(|(conn, _)| actions.push(IoAction::Close(conn)));
     }
 
     /// `map` is ours, if it has us as a member. Until then we keep no links, so that there is
@@ -178,35 +180,35 @@ impl Peers {
     fn handle_preamble(
         &mut self,
         conn: ConnId,
-        preamble: Greeting,
-        map: Option<&Map>,
-        actions: &mut Actions,
-    ) -> Result<(), Malformed> {
+        preamble: Preamble,
+        map: Option<&ClusterMap>,
+        actions: &mut ActionQueue,
+    ) -> Result<(), MalformedMessage> {
         let (peer, state) = (preamble.from, self.conns[&conn].state);
         let state = match state {
-            State::Dialled(expected) if expected != peer => {
-                reach(Rare::AnotherNodeAnswered);
-                self.handle_close(conn, Ending::Refused, actions);
-                return Err(Malformed);
+            PeerConnState::Dialled(expected) if expected != peer => {
+                reach(RarePath::AnotherNodeAnswered);
+                self.handle_close(conn, CloseReason::Refused, actions);
+                return Err(MalformedMessage);
             }
-            State::Dialled(_) => State::Open(peer),
-            State::Accepted(since) if preamble.to != self.id => {
+            PeerConnState::Dialled(_) => PeerConnState::Open(peer),
+            PeerConnState::Accepted(since) if preamble.to != self.id => {
                 self.send_preamble(conn, peer, map, actions);
-                State::Misdirected(since)
+                PeerConnState::Misdirected(since)
             }
             _ => {
-                let ours = |map: &&Map| map.cluster == preamble.cluster && peer != self.id;
-                let map = map.filter(ours).ok_or(Malformed)?;
-                self.link(peer, preamble.version, map).ok_or(Malformed)?;
+                let ours = |map: &&ClusterMap| map.cluster == preamble.cluster && peer != self.id;
+                let map = map.filter(ours).ok_or(MalformedMessage)?;
+                self.link(peer, preamble.version, map).ok_or(MalformedMessage)?;
                 self.send_preamble(conn, peer, Some(map), actions);
                 self.adopt(conn, peer, actions);
-                State::Open(peer)
+                PeerConnState::Open(peer)
             }
         };
-        if let (State::Open(_), Some(link)) = (state, self.links.get_mut(&peer)) {
+        if let (PeerConnState::Open(_), Some(link)) = (state, self.links.get_mut(&peer)) {
             link.handle_preamble();
         }
-        self.conns.get_mut(&conn).ok_or(Malformed)?.state = state;
+        self.conns.get_mut(&conn).ok_or(MalformedMessage)?.state = state;
         Ok(())
     }
 
@@ -214,17 +216,17 @@ impl Peers {
         &mut self,
         conn: ConnId,
         to: NodeId,
-        map: Option<&Map>,
-        actions: &mut Actions,
+        map: Option<&ClusterMap>,
+        actions: &mut ActionQueue,
     ) {
         let Some(peer_conn) = self.conns.get_mut(&conn) else { return };
-        let nowhere = (cluster::ClusterId(0), cluster::Version(0));
+        let nowhere = (cluster::ClusterId(0), cluster::MapVersion(0));
         let (cluster, version) = map.map_or(nowhere, |map| (map.cluster, map.version()));
-        Greeting { cluster, from: self.id, to, version }.encode(peer_conn.preamble.tail_mut());
-        actions.push(Action::Write(conn));
+        Preamble { cluster, from: self.id, to, version }.encode(peer_conn.preamble.tail_mut());
+        actions.push(IoAction::Write(conn));
     }
 
-    fn adopt(&mut self, conn: ConnId, peer: NodeId, actions: &mut Actions) {
+    fn adopt(&mut self, conn: ConnId, peer: NodeId, actions: &mut ActionQueue) {
         let surplus = self.links.get_mut(&peer).and_then(|link| link.adopt(conn, self.now));
         self.discard(surplus, actions);
     }

@@ -4,14 +4,14 @@ mod early;
 mod siege;
 
 use proptest::prelude::*;
-use siege::{Disguise, Siege};
+use siege::{FuzzNode, InputFraming};
 
 proptest! {
     #[test]
     fn a_node_outlasts_any_bytes(blows: Vec<(u8, Vec<u8>)>) {
-        let mut siege = Siege::new();
+        let mut siege = FuzzNode::new();
         for (disguise, bytes) in blows {
-            siege.feed(Disguise::from(disguise), &bytes);
+            siege.feed(InputFraming::from(disguise), &bytes);
         }
         siege.assert_healthy();
     }
@@ -20,6 +20,6 @@ proptest! {
     fn a_frame_that_fails_its_checksum_closes_its_connection(checksum: u32, letters: Vec<u8>) {
         let length = 24 + letters.len() as u32;
         let frame = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &[0; 16], &letters].concat();
-        prop_assert!(Siege::new().feed(Disguise::AfterPreamble, &frame));
+        prop_assert!(FuzzNode::new().feed(InputFraming::AfterPreamble, &frame));
     }
 }

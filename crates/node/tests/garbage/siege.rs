@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use cluster::{
-    ClusterId, Code, History, Holder, Instant, LaneId, Map, Member, NodeId, Now, PodId, Presence,
-    Profile, Slot, SlotRange, Stripe, StripeId, ToNode, Update, Version, wire,
+    ClockReading, ClusterId, ClusterMap, ErasureCode, HashSlot, Holder, LaneId, MapUpdate,
+    MapVersion, Member, MemberState, MonoTime, NodeId, NodeProfile, PodId, SlotRange, Stripe,
+    StripeId, ToNode, VersionHistory, wire,
 };
-use stripewell_node::{Action, ConnId, Node, Party, Scale, Settings};
+use stripewell_node::{ConnId, ConnKind, IoAction, Node, NodeSettings, SizeProfile};
 use twox_hash::XxHash3_64;
 
 const CLUSTER: ClusterId = ClusterId(1);
-const VERSION: Version = Version(1);
+const VERSION: MapVersion = MapVersion(1);
 
 /// How far into the protocol the bytes are carried before they speak for themselves.
 #[derive(Clone, Copy, Debug)]
-pub enum Disguise {
+pub enum InputFraming {
     None,
     AfterPreamble,
     /// As the letters of a sound frame.
@@ -22,47 +23,49 @@ pub enum Disguise {
     Controller,
 }
 
-impl From<u8> for Disguise {
+impl From<u8> for InputFraming {
     fn from(byte: u8) -> Self {
         [Self::None, Self::AfterPreamble, Self::Framed, Self::Controller][usize::from(byte % 4)]
     }
 }
 
-pub struct Siege {
+pub struct FuzzNode {
     pub node: Node,
-    pub now: Now,
+    pub now: ClockReading,
     controller: Option<ConnId>,
     /// Each blow comes from a new peer, whose stream starts at 0.
     blows: u64,
 }
 
-impl Siege {
+impl FuzzNode {
     pub fn new() -> Self {
-        let now = Now { instant: Instant(1), unix_us: 1 };
+        let now = ClockReading { instant: MonoTime(1), unix_us: 1 };
         let mut target = Self { node: Node::new(settings(), now), now, controller: None, blows: 0 };
         target.turn();
         let mut update = Vec::new();
         wire::encode(
-            &ToNode::Update(Update::Snapshot(Arc::new(map(target.node.id())))),
+            &ToNode::Update(MapUpdate::Snapshot(Arc::new(map(target.node.id())))),
             &mut update,
         );
-        target.feed(Disguise::Controller, &update);
+        target.feed(InputFraming::Controller, &update);
         assert!(target.node.map().is_some());
         target
     }
 
     /// Sends bytes, and tells whether the node closed the connection.
-    pub fn feed(&mut self, framing: Disguise, bytes: &[u8]) -> bool {
+    pub fn feed(&mut self, framing: InputFraming, bytes: &[u8]) -> bool {
         self.blows += 1;
         let preamble = self.preamble();
         let (conn, bytes) = match (framing, self.controller) {
-            (Disguise::Controller, Some(conn)) => (conn, bytes.to_vec()),
-            (Disguise::Controller | Disguise::None, _) => {
-                (self.accept(Party::Peer), bytes.to_vec())
+            (InputFraming::Controller, Some(conn)) => (conn, bytes.to_vec()),
+            (InputFraming::Controller | InputFraming::None, _) => {
+                (self.accept(ConnKind::Peer), bytes.to_vec())
             }
-            (Disguise::AfterPreamble, _) => (self.accept(Party::Peer), [&preamble, bytes].concat()),
-            (Disguise::Framed, _) => {
-                (self.accept(Party::Peer), [preamble, frame(0, bytes)].concat())
+            (InputFraming::AfterPreamble, _) => {
+                (self.accept(ConnKind::Peer), [&preamble, bytes].concat())
+            }
+            (InputFraming::Framed, _) => {
+                (self.accept(ConnKind::Peer), [preamble, frame(0, bytes)].concat())
             }
         };
         self.node.handle_bytes(conn, &bytes, self.now);
@@ -71,7 +74,7 @@ impl Siege {
 
     /// Checks that clients are still answered.
     pub fn assert_healthy(&mut self) {
-        let client = self.accept(Party::Client);
+        let client = self.accept(ConnKind::Client);
         self.node.handle_bytes(client, b"PING\r\n", self.now);
         assert_eq!(self.node.output(client), b"+PONG\r\n");
     }
@@ -82,7 +85,7 @@ impl Siege {
         words.map(u64::to_le_bytes).concat()
     }
 
-    pub fn accept(&mut self, kind: Party) -> ConnId {
+    pub fn accept(&mut self, kind: ConnKind) -> ConnId {
         self.node.handle_accept(kind, "somewhere:1", self.now)
     }
 
@@ -93,10 +96,14 @@ impl Siege {
         let mut closed = Vec::new();
         while let Some(action) = self.node.poll_action() {
             match action {
-                Action::Dial { conn, kind: Party::Controller, .. } => self.controller = Some(conn),
-                Action::Write(conn) => self.node.handle_written(conn, self.node.output(conn).len()),
-                Action::Close(conn) => closed.push(conn),
-                Action::Dial { .. } | Action::Read(_) => {}
+                IoAction::Dial { conn, kind: ConnKind::Controller, .. } => {
+                    self.controller = Some(conn)
+                }
+                IoAction::Write(conn) => {
+                    self.node.handle_written(conn, self.node.output(conn).len())
+                }
+                IoAction::Close(conn) => closed.push(conn),
+                IoAction::Dial { .. } | IoAction::Read(_) => {}
             }
         }
         closed
@@ -109,9 +116,9 @@ pub fn frame(offset: u64, messages: &[u8]) -> Vec<u8> {
     [&(XxHash3_64::oneshot(&rest) as u32).to_le_bytes()[..], &rest].concat()
 }
 
-fn profile(name: u64) -> Profile {
+fn profile(name: u64) -> NodeProfile {
     let (client_address, peer_address) = (format!("host{name}:1"), format!("host{name}:2"));
-    Profile {
+    NodeProfile {
         client_address,
         peer_address,
         host: format!("host{name}"),
@@ -120,15 +127,15 @@ fn profile(name: u64) -> Profile {
     }
 }
 
-fn settings() -> Settings {
-    Settings {
+fn settings() -> NodeSettings {
+    NodeSettings {
         profile: profile(0),
         controllers: vec!["controller:1".to_owned()],
         seed: 0,
         confirm_reads: false,
         verify_reads: false,
         max_clients: 10,
-        commands: commands::Settings {
+        commands: commands::CommandSettings {
             password: None,
             cpu_time_us: || 0,
             limits: commands::RequestLimits::MAX,
@@ -138,13 +145,13 @@ fn settings() -> Settings {
             stopwatch_us: || 0,
         },
         resident_bytes: || 0,
-        scale: Scale::Miniature,
+        scale: SizeProfile::Miniature,
     }
 }
 
 /// One 2+1 stripe on three other nodes. A holder believes the others of its stripe, and stops if
 /// they break the protocol; so the besieged node holds no lane.
-fn map(besieged: NodeId) -> Map {
+fn map(besieged: NodeId) -> ClusterMap {
     let holder =
         |node| Holder { node: NodeId(node), incarnation: VERSION, whole: true, stand_in: false };
     let member = |node: NodeId| {
@@ -153,19 +160,19 @@ fn map(besieged: NodeId) -> Map {
             Member {
                 profile: profile(node.0),
                 pod: PodId(0),
-                state: Presence::Up,
+                state: MemberState::Up,
                 draining: false,
             },
         )
     };
     let places = (1..=3).map(|node| Some(holder(node))).collect();
     let lane = LaneId { stripe: StripeId(0), place: 0 };
-    Map {
+    ClusterMap {
         cluster: CLUSTER,
-        history: History::starting_at(VERSION),
-        code: Code { k: 2, m: 1 },
+        history: VersionHistory::starting_at(VERSION),
+        code: ErasureCode { k: 2, m: 1 },
         seed: 0,
-        settings: cluster::Settings { repair_bytes_per_s: 1 << 20, scrub_round: 0 },
+        settings: cluster::ClusterSettings { repair_bytes_per_s: 1 << 20, scrub_round: 0 },
         members: [NodeId(1), NodeId(2), NodeId(3), besieged].map(member).into(),
         stripes: vec![Stripe {
             epoch: VERSION,
@@ -174,6 +181,6 @@ fn map(besieged: NodeId) -> Map {
             incoming: None,
             halted: false,
         }],
-        slots: vec![SlotRange { first: Slot(0), last: Slot(Slot::COUNT - 1), lane }],
+        slots: vec![SlotRange { first: HashSlot(0), last: HashSlot(HashSlot::COUNT - 1), lane }],
     }
 }

@@ -11,7 +11,7 @@ use toml::{Table, Value};
 use super::{is_switch, setting_name};
 
 /// One setting, as it would be given on the command line.
-pub struct Setting {
+pub struct FileSetting {
     /// The flag that it stands for.
     pub id: clap::Id,
     /// The flag and its value.
@@ -19,13 +19,13 @@ pub struct Setting {
 }
 
 /// The settings in a file for the command called `name`.
-pub fn read(path: &Path, program: &Command, name: &str) -> anyhow::Result<Vec<Setting>> {
+pub fn read(path: &Path, program: &Command, name: &str) -> anyhow::Result<Vec<FileSetting>> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read the settings in {}", path.display()))?;
     select(&text, program, name).with_context(|| format!("in {}", path.display()))
 }
 
-fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<Setting>> {
+fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<FileSetting>> {
     let command = program.find_subcommand(name).expect("the command was parsed");
     let (mut shared, mut own) = (Table::new(), Table::new());
     for (key, value) in parse(text)? {
@@ -42,7 +42,7 @@ fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<Setti
     let settings = shared.iter().map(|(key, value)| {
         let arg = find(command, key).ok_or_else(|| unknown(command, key))?;
         let words = words(arg, key, value).with_context(|| format!("{key} = {}", show(value)))?;
-        Ok(Setting { id: arg.get_id().clone(), words })
+        Ok(FileSetting { id: arg.get_id().clone(), words })
     });
     settings.collect()
 }

@@ -18,7 +18,7 @@ const TOOLS: [&str; 1] = ["bench"];
 /// These settings are flags alone too: consent is given each time.
 const FLAGS_ONLY: [&str; 2] = ["yes", "json"];
 /// What the name of every environment variable starts with.
-pub const PREFIX: &str = "STRIPEWELL_";
+pub const ENV_PREFIX: &str = "STRIPEWELL_";
 
 /// The command to run. A bad flag, or a call for help, ends the process.
 pub fn parse<Cli: Parser>() -> anyhow::Result<Cli> {
@@ -58,7 +58,7 @@ fn with_other_sources(command: Command) -> Command {
 
 fn with_variable(arg: Arg) -> Arg {
     let Some(name) = setting_name(&arg) else { return arg };
-    let variable = format!("{PREFIX}{}", name.to_uppercase().replace('-', "_"));
+    let variable = format!("{ENV_PREFIX}{}", name.to_uppercase().replace('-', "_"));
     let arg = arg.env(variable).hide_env(true);
     if is_switch(&arg) { arg.value_parser(BoolishValueParser::new()) } else { arg }
 }

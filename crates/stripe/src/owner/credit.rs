@@ -1,29 +1,29 @@
 //! Room to grow. A follower cannot refuse a delta, so a lane claims room before it needs it.
 
-use probes::{Rare, reach};
+use probes::{RarePath, reach};
 
-use super::{Obstacle, Owner};
-use crate::message::Down;
-use crate::{Message, Port, Seat};
+use super::{Owner, TxnError};
+use crate::message::ToFollower;
+use crate::{HolderId, LaneIo, LaneMessage};
 
 /// The room that one follower keeps for this lane.
-pub struct Credit {
+pub struct SpaceCredit {
     granted_bytes: u32,
     /// The claim that it has yet to answer. There is one at a time, so no grant is ever stale.
     claimed_bytes: Option<u32>,
 }
 
-impl Credit {
+impl SpaceCredit {
     /// A follower must take what the lane holds already.
     pub fn for_length(length: u32) -> Self {
         Self { granted_bytes: length, claimed_bytes: None }
     }
 
-    fn claim(&mut self, follower: Seat, bytes: u32, io: &mut dyn Port) {
+    fn claim(&mut self, follower: HolderId, bytes: u32, io: &mut dyn LaneIo) {
         if self.claimed_bytes.is_none() {
             self.claimed_bytes = Some(bytes);
             self.granted_bytes = self.granted_bytes.min(bytes);
-            io.send(follower, &Message::ToFollower(Down::Claim { bytes }));
+            io.send(follower, &LaneMessage::ToFollower(ToFollower::Claim { bytes }));
         }
     }
 }
@@ -35,10 +35,14 @@ impl Owner {
     }
 
     /// Whether the lane may grow to `length`. Claims more when it comes near its limit.
-    pub(super) fn reserve_space(&mut self, length: u32, io: &mut dyn Port) -> Result<(), Obstacle> {
+    pub(super) fn reserve_space(
+        &mut self,
+        length: u32,
+        io: &mut dyn LaneIo,
+    ) -> Result<(), TxnError> {
         let (slack, wanted) = self.headroom_and_claim(length);
         if length > wanted {
-            return Err(Obstacle::Full);
+            return Err(TxnError::Full);
         }
         if self.granted_length() < length.saturating_add(slack / 2).min(wanted)
             && !self.space_refused
@@ -50,15 +54,15 @@ impl Owner {
         if length <= self.granted_length() {
             Ok(())
         } else if self.space_refused {
-            reach(Rare::SpaceRefused);
-            Err(Obstacle::Full)
+            reach(RarePath::SpaceRefused);
+            Err(TxnError::Full)
         } else {
             self.awaited_space = true;
-            Err(Obstacle::Pending)
+            Err(TxnError::Pending)
         }
     }
 
-    pub(super) fn handle_granted(&mut self, from: Seat, bytes: u32) {
+    pub(super) fn handle_granted(&mut self, from: HolderId, bytes: u32) {
         let Some(follower) = self.follower(from) else { return };
         let claimed = follower.credit.claimed_bytes.take().expect("a grant answers a claim");
         follower.credit.granted_bytes = bytes;
@@ -67,7 +71,7 @@ impl Owner {
 
     /// Gives up the room that a lane which has shrunk no longer needs, or that it cannot use since
     /// another holder has refused as much. No lane then keeps more than its stripe's parities do.
-    pub(super) fn release_space(&mut self, io: &mut dyn Port) {
+    pub(super) fn release_space(&mut self, io: &mut dyn LaneIo) {
         let was_awaited = std::mem::take(&mut self.awaited_space);
         let (slack, wanted) = match std::mem::take(&mut self.space_refused) {
             true => (0, self.granted_length()),
@@ -79,12 +83,12 @@ impl Owner {
             self.reserved_bytes = wanted;
         }
         for follower in self.followers.iter_mut().filter(|f| excessive(f.credit.granted_bytes)) {
-            reach(Rare::SpaceReleased);
+            reach(RarePath::SpaceReleased);
             follower.credit.claim(follower.id, wanted, io);
         }
     }
 
-    fn claim_space(&mut self, bytes: u32, io: &mut dyn Port) {
+    fn claim_space(&mut self, bytes: u32, io: &mut dyn LaneIo) {
         let reserved = self.reserved_bytes();
         self.reserved_bytes = io.reserve(reserved, bytes.max(reserved));
         self.space_refused = self.reserved_bytes < bytes;

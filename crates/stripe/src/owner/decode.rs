@@ -2,25 +2,25 @@
 
 use std::ops::Range;
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::solve::Residual;
-use super::{Owner, Scope};
-use crate::geometry::Span;
-use crate::message::{Down, Need};
-use crate::pages::{Image, Sheet};
-use crate::{Epoch, Geometry, Message, Port, Seat};
+use super::{Owner, RepairScope};
+use crate::geometry::PageSpan;
+use crate::message::{PagePriority, ToFollower};
+use crate::pages::{PageBuf, PageSlice};
+use crate::{Epoch, Geometry, HolderId, LaneIo, LaneMessage};
 
 /// The most decodes that clients may have under way in one lane.
-const MOST_DECODES: usize = 64;
+const MAX_URGENT_DECODES: usize = 64;
 /// The most that the sweep of one lane has under way, or is stuck on.
-const MOST_SWEEPS: usize = 32;
+const MAX_REBUILD_DECODES: usize = 32;
 /// After this many tries in a row with every parity, a page is reported as undecodable.
-const HOPELESS_TRIES: u32 = 10;
+const UNDECODABLE_AFTER_TRIES: u32 = 10;
 
 #[derive(Default)]
-pub struct Decodes {
-    pending: Vec<Decode>,
+pub struct DecodeTable {
+    pending: Vec<PendingDecode>,
     requests_made: u64,
     /// The sweep goes on from this page.
     cursor: u32,
@@ -29,23 +29,23 @@ pub struct Decodes {
 }
 
 /// One span's decode. It lasts until all that it wants is present.
-struct Decode {
+struct PendingDecode {
     request: u64,
-    span: Span,
+    span: PageSpan,
     /// Pages that have been absent ever since the request, so that no residual of them is stale.
     wanted: u64,
     urgent: bool,
     /// The parities that have been asked. With none, the decode rests until the next tick.
-    asked: Vec<Seat>,
+    asked: Vec<HolderId>,
     residuals: Vec<Residual>,
     failed_tries: u32,
 }
 
-impl Decodes {
+impl DecodeTable {
     fn awaited_rebuild_decodes(&self) -> usize {
         self.pending
             .iter()
-            .filter(|it| it.priority() == Need::Rebuild && !it.asked.is_empty())
+            .filter(|it| it.priority() == PagePriority::Rebuild && !it.asked.is_empty())
             .count()
     }
 
@@ -63,13 +63,13 @@ impl Decodes {
     }
 }
 
-impl Decode {
+impl PendingDecode {
     /// One that keeps failing is tried for ever, and must not hold up those that can succeed.
-    fn priority(&self) -> Need {
+    fn priority(&self) -> PagePriority {
         match self.failed_tries {
-            _ if self.urgent => Need::Urgent,
-            ..HOPELESS_TRIES => Need::Rebuild,
-            _ => Need::Scrub,
+            _ if self.urgent => PagePriority::Urgent,
+            ..UNDECODABLE_AFTER_TRIES => PagePriority::Rebuild,
+            _ => PagePriority::Scrub,
         }
     }
 }
@@ -77,7 +77,12 @@ impl Decode {
 impl Owner {
     /// Starts up to `most` more decodes of the background sweep, and tells how many. It starts none
     /// that would wait for a data lane that is not listening.
-    pub fn start_rebuild_decodes(&mut self, scope: Scope, most: usize, io: &mut dyn Port) -> usize {
+    pub fn start_rebuild_decodes(
+        &mut self,
+        scope: RepairScope,
+        most: usize,
+        io: &mut dyn LaneIo,
+    ) -> usize {
         let is_due = self.is_serving()
             && !self.absent.is_empty()
             && self.should_repair(scope, self.place, io);
@@ -89,10 +94,10 @@ impl Owner {
             self.decodes.cursor = 0;
         }
         let before = self.decodes.pending.len();
-        let most = most.min(MOST_SWEEPS.saturating_sub(self.decodes.count(false)));
+        let most = most.min(MAX_REBUILD_DECODES.saturating_sub(self.decodes.count(false)));
         for _ in 0..most {
             let Some(page) = self.absent.next(self.decodes.cursor) else { break };
-            let span = Span::around(page, self.pages.geometry().bulk_pages);
+            let span = PageSpan::around(page, self.pages.geometry().bulk_pages);
             self.decodes.cursor = span.end();
             self.start_decode(span, false, io);
         }
@@ -107,31 +112,31 @@ impl Owner {
 
     /// Whether some page comes out wrong whichever parities are used.
     pub fn is_undecodable(&self) -> bool {
-        self.decodes.pending.iter().any(|decode| decode.failed_tries >= HOPELESS_TRIES)
+        self.decodes.pending.iter().any(|decode| decode.failed_tries >= UNDECODABLE_AFTER_TRIES)
     }
 
     /// Sends for those of `pages` that are absent, and those just below, ahead of all background work.
-    pub(super) fn request_pages(&mut self, pages: Range<u32>, io: &mut dyn Port) {
+    pub(super) fn request_pages(&mut self, pages: Range<u32>, io: &mut dyn LaneIo) {
         let Geometry { bulk_pages, trailing_pages, .. } = *self.pages.geometry();
         let lowest = pages.start.saturating_sub(trailing_pages);
         for page in pages.rev() {
             let mut urgent = self.decodes.pending.iter().filter(|decode| decode.urgent);
             if self.absent.contains(page)
                 && !urgent.any(|decode| decode.wanted & decode.span.bit(page) != 0)
-                && self.decodes.count(true) < MOST_DECODES
+                && self.decodes.count(true) < MAX_URGENT_DECODES
             {
                 let from = lowest.max((page + 1).saturating_sub(bulk_pages));
                 let first = self.absent.next(from).unwrap_or(page);
-                self.start_decode(Span { first, count: page + 1 - first }, true, io);
+                self.start_decode(PageSpan { first, count: page + 1 - first }, true, io);
             }
         }
     }
 
     /// Between two epochs another lane may have had a new owner, and changed a page that it now
     /// lacks again. So residuals of different epochs are never combined. [one-epoch]
-    pub(super) fn restart_decodes(&mut self, io: &mut dyn Port) {
+    pub(super) fn restart_decodes(&mut self, io: &mut dyn LaneIo) {
         for index in 0..self.decodes.pending.len() {
-            reach(Rare::DecodeRestarted);
+            reach(RarePath::DecodeRestarted);
             if follows_rule(Rule::OneEpoch) {
                 self.retry_decode(index, io);
             } else {
@@ -142,7 +147,7 @@ impl Owner {
     }
 
     /// Tries again those that rest, and turns to the other parities where one has gone quiet.
-    pub(super) fn retry_stalled_decodes(&mut self, io: &mut dyn Port) {
+    pub(super) fn retry_stalled_decodes(&mut self, io: &mut dyn LaneIo) {
         let awaits = self.decodes.awaited_rebuild_decodes() > 0;
         self.decodes.ticks_without_progress =
             if awaits { self.decodes.ticks_without_progress + 1 } else { 0 };
@@ -158,12 +163,12 @@ impl Owner {
 
     pub(super) fn handle_residual(
         &mut self,
-        from: Seat,
+        from: HolderId,
         request: u64,
         epoch: Epoch,
         absent: Vec<u64>,
-        slice: Image<'_>,
-        io: &mut dyn Port,
+        slice: PageSlice<'_>,
+        io: &mut dyn LaneIo,
     ) {
         let pending = &mut self.decodes.pending;
         let Some(index) = pending.iter().position(|d| d.request == request) else { return };
@@ -173,7 +178,7 @@ impl Owner {
         );
         let decode = &mut pending[index];
         let (span, row) = (decode.span, usize::from(from.place) - self.config.k());
-        let pages = Sheet::new(*self.pages.geometry(), span, slice);
+        let pages = PageBuf::new(*self.pages.geometry(), span, slice);
         decode.residuals.retain(|residual| residual.row != row);
         decode.residuals.push(Residual { row, absent, pages });
 
@@ -186,7 +191,7 @@ impl Owner {
         }
         let decode = &mut self.decodes.pending[index];
         if decode.wanted != 0 && decode.residuals.len() >= decode.asked.len() {
-            reach(Rare::DecodeRetried);
+            reach(RarePath::DecodeRetried);
             decode.failed_tries += 1;
             decode.asked.clear();
             if decode.failed_tries <= 2 {
@@ -197,12 +202,12 @@ impl Owner {
     }
 
     /// Whether a decode would wait for another data lane that is not listening.
-    fn awaits_unreachable_parity(&self, io: &dyn Port) -> bool {
+    fn awaits_unreachable_parity(&self, io: &dyn LaneIo) -> bool {
         !self.config.owners.iter().all(|owner| io.is_reachable(owner.id))
     }
 
-    fn start_decode(&mut self, span: Span, urgent: bool, io: &mut dyn Port) {
-        self.decodes.pending.push(Decode {
+    fn start_decode(&mut self, span: PageSpan, urgent: bool, io: &mut dyn LaneIo) {
+        self.decodes.pending.push(PendingDecode {
             request: 0,
             span,
             wanted: self.absent.mask(span),
@@ -215,7 +220,7 @@ impl Owner {
     }
 
     /// Asks afresh: at first as few parities as should do, and after a failure all of them.
-    fn retry_decode(&mut self, index: usize, io: &mut dyn Port) {
+    fn retry_decode(&mut self, index: usize, io: &mut dyn LaneIo) {
         self.decodes.requests_made += 1;
         let decode = &mut self.decodes.pending[index];
         decode.request = self.decodes.requests_made;
@@ -227,16 +232,20 @@ impl Owner {
     }
 
     /// Asks up to `count` more parities, by turns, and those that are listening first.
-    fn ask_parities(&mut self, index: usize, count: usize, io: &mut dyn Port) {
+    fn ask_parities(&mut self, index: usize, count: usize, io: &mut dyn LaneIo) {
         let priority = self.decodes.pending[index].priority();
-        let Decode { request, span, ref mut asked, .. } = self.decodes.pending[index];
-        let mut parities: Vec<Seat> =
+        let PendingDecode { request, span, ref mut asked, .. } = self.decodes.pending[index];
+        let mut parities: Vec<HolderId> =
             self.config.whole_parities().filter(|parity| !asked.contains(parity)).collect();
         let turn = request as usize % parities.len().max(1);
         parities.rotate_left(turn);
         parities.sort_by_key(|&parity| !io.is_reachable(parity));
-        let decode =
-            Message::ToFollower(Down::Decode { request, epoch: self.config.epoch, span, priority });
+        let decode = LaneMessage::ToFollower(ToFollower::Decode {
+            request,
+            epoch: self.config.epoch,
+            span,
+            priority,
+        });
         for parity in parities.into_iter().take(count) {
             asked.push(parity);
             io.send(parity, &decode);

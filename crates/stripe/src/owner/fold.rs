@@ -3,15 +3,15 @@
 //! Each page is sent once, as a delta from zero: ahead of the first write that touches it, or else
 //! in the background. So a new follower holds every write that is saved after it joins.
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
-use super::{Credit, Follower, Owner, Scope};
-use crate::geometry::Span;
-use crate::message::Down;
+use super::{FollowerProgress, Owner, RepairScope, SpaceCredit};
+use crate::geometry::PageSpan;
+use crate::message::ToFollower;
 use crate::page_set::PageSet;
-use crate::{Member, Message, Port, Position};
+use crate::{HolderEntry, LaneIo, LaneMessage, Position};
 
-pub struct Folding {
+pub struct FoldProgress {
     unfolded: PageSet,
     /// The background sweep goes on from this page.
     cursor: u32,
@@ -19,7 +19,7 @@ pub struct Folding {
     last_fold: Position,
 }
 
-impl Folding {
+impl FoldProgress {
     pub fn pages_left(&self) -> u32 {
         self.unfolded.count()
     }
@@ -27,8 +27,8 @@ impl Folding {
 
 impl Owner {
     /// Makes the followers those of the roster.
-    pub(super) fn open_streams(&mut self, io: &mut dyn Port) {
-        let members: Vec<Member> = self.config.followers(self.place).collect();
+    pub(super) fn open_streams(&mut self, io: &mut dyn LaneIo) {
+        let members: Vec<HolderEntry> = self.config.followers(self.place).collect();
         self.followers.retain(|follower| members.iter().any(|m| m.id == follower.id));
         for member in members {
             // A holder that returns with its pages begins as a learner, once it has asked to.
@@ -41,19 +41,19 @@ impl Owner {
 
     /// No parity becomes whole without this lane's folds. So one that is whole and new to this
     /// owner has been there all along, and stands where the owner begins.
-    fn open_stream(&mut self, Member { id, whole }: Member, io: &mut dyn Port) {
+    fn open_stream(&mut self, HolderEntry { id, whole }: HolderEntry, io: &mut dyn LaneIo) {
         let (position, length) = (self.position(), self.length);
-        let folding = (!whole).then(|| Folding {
+        let folding = (!whole).then(|| FoldProgress {
             unfolded: PageSet::below(self.pages.geometry().page_count(length)),
             cursor: 0,
             last_fold: position,
         });
-        self.followers.push(Follower {
+        self.followers.push(FollowerProgress {
             id,
             held: self.stable(),
             // A parity that was there before this owner has yet to hear that the cut is stable.
             sent_stable_mark: Position::default(),
-            credit: Credit::for_length(length),
+            credit: SpaceCredit::for_length(length),
             folding,
         });
         if whole {
@@ -61,12 +61,12 @@ impl Owner {
         }
         let mut pages = Vec::new();
         for delta in self.unstable.above(self.stable()) {
-            reach(Rare::JoinedWithUnsavedWrites);
+            reach(RarePath::JoinedWithUnsavedWrites);
             self.list_pages(delta, &mut pages);
         }
         pages.retain(|&page| self.verify(page, io));
         self.fold_ahead(&pages, io);
-        io.send(id, &Message::ToFollower(Down::Join { position, length }));
+        io.send(id, &LaneMessage::ToFollower(ToFollower::Join { position, length }));
     }
 
     pub(super) fn is_folding(&self) -> bool {
@@ -74,25 +74,25 @@ impl Owner {
     }
 
     /// Folds pages that have just been verified into every follower that lacks them.
-    pub(super) fn fold_ahead(&mut self, pages: &[u32], io: &mut dyn Port) {
+    pub(super) fn fold_ahead(&mut self, pages: &[u32], io: &mut dyn LaneIo) {
         let position = self.position();
         for follower in &mut self.followers {
             let Some(folding) = &mut follower.folding else { continue };
             for &page in pages {
                 if folding.unfolded.contains(page) {
-                    reach(Rare::FoldedAhead);
+                    reach(RarePath::FoldedAhead);
                     folding.unfolded.remove(page);
                     folding.last_fold = position;
                     self.repaired_pages += 1;
-                    let slice = self.pages.slice(Span::page(page));
-                    io.send(follower.id, &Message::ToFollower(Down::Fold(slice)));
+                    let slice = self.pages.slice(PageSpan::page(page));
+                    io.send(follower.id, &LaneMessage::ToFollower(ToFollower::Fold(slice)));
                 }
             }
         }
     }
 
     /// Folds in the background, for as long as the port has bandwidth. Tells whether it did.
-    pub fn fold(&mut self, scope: Scope, io: &mut dyn Port) -> bool {
+    pub fn fold(&mut self, scope: RepairScope, io: &mut dyn LaneIo) -> bool {
         let before = self.repaired_pages;
         if self.is_serving() && self.is_folding() {
             for follower in 0..self.followers.len() {
@@ -108,17 +108,17 @@ impl Owner {
     }
 
     /// Folds the next run of pages, unless it has yet to be decoded.
-    fn fold_run(&mut self, follower: usize, io: &mut dyn Port) -> bool {
+    fn fold_run(&mut self, follower: usize, io: &mut dyn LaneIo) -> bool {
         let Some(mut folding) = self.followers[follower].folding.take() else { return false };
         let first = folding.unfolded.next(folding.cursor).unwrap_or(folding.cursor);
         let run = (first..first + self.pages.geometry().bulk_pages)
             .take_while(|&page| folding.unfolded.contains(page) && self.verify(page, io));
-        let span = Span { first, count: run.count() as u32 };
+        let span = PageSpan { first, count: run.count() as u32 };
         if span.count > 0 {
             span.pages().for_each(|page| folding.unfolded.remove(page));
             folding.last_fold = self.position();
             self.repaired_pages += span.count;
-            let fold = Message::ToFollower(Down::Fold(self.pages.slice(span)));
+            let fold = LaneMessage::ToFollower(ToFollower::Fold(self.pages.slice(span)));
             io.send_bulk(self.followers[follower].id, &fold);
         }
         folding.cursor = span.end();
@@ -128,15 +128,15 @@ impl Owner {
 
     /// A fold shows unsaved writes, which its receiver could not undo at a cut. So it is told that
     /// it has the lane only once those are saved. [whole-when-stable]
-    pub(super) fn finish_folds(&mut self, io: &mut dyn Port) {
+    pub(super) fn finish_folds(&mut self, io: &mut dyn LaneIo) {
         let stable = self.stable();
-        let finished = |folding: &mut Folding| {
+        let finished = |folding: &mut FoldProgress| {
             let saved = folding.last_fold <= stable || !follows_rule(Rule::WholeWhenStable);
             folding.unfolded.is_empty() && saved
         };
         for follower in &mut self.followers {
             if follower.folding.take_if(finished).is_some() {
-                io.send(follower.id, &Message::ToFollower(Down::Folded));
+                io.send(follower.id, &LaneMessage::ToFollower(ToFollower::Folded));
             }
         }
     }

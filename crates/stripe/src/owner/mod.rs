@@ -12,43 +12,44 @@ mod write;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
-use self::credit::Credit;
-use self::decode::Decodes;
-use self::fold::Folding;
+use self::credit::SpaceCredit;
+use self::decode::DecodeTable;
+use self::fold::FoldProgress;
 use self::replay::{Learner, Lineage, ReplayLog};
 use self::takeover::Takeover;
-pub use self::transaction::{Care, Draft, Obstacle, Transaction};
-use crate::delta::Tail;
-use crate::geometry::Span;
-use crate::message::{Down, Need, Up};
+pub use self::transaction::{DeltaBuffers, LaneTxn, TxnError, VerifyPages};
+use crate::delta::UnstableLog;
+use crate::geometry::PageSpan;
+use crate::message::{PagePriority, ToFollower, ToOwner};
 use crate::page_set::PageSet;
-use crate::pages::Pages;
+use crate::pages::LanePages;
 use crate::{
-    DormantLane, Geometry, Incarnation, Message, Parity, Port, Position, Prefetches, Roster, Seat,
+    DormantLane, Geometry, HolderId, Incarnation, LaneIo, LaneMessage, Parity, Position,
+    PrefetchQueue, StripeConfig,
 };
 
 /// Once followers keep this much that is saved, they are told so without waiting for a tick.
-const MARK_BYTES: usize = 8 << 10;
+const STABLE_MARK_INTERVAL_BYTES: usize = 8 << 10;
 
 /// A data lane: its bytes, and the streams that keep its followers up with them.
 pub struct Owner {
     place: u8,
-    config: Roster,
-    phase: Phase,
+    config: StripeConfig,
+    phase: OwnerPhase,
     /// Whether the former owner has said that it answers no more reads.
     handed_over: bool,
-    pages: Pages,
+    pages: LanePages,
     length: u32,
     /// Pages that have yet to be decoded. They read as zeros here, and nothing may touch them.
     absent: PageSet,
-    unstable: Tail,
+    unstable: UnstableLog,
     /// How much the followers keep that they would let go of, if they were told the stable mark.
     unmarked_bytes: usize,
     /// No delta up to here is to be retracted again.
     retracted: Position,
-    followers: Vec<Follower>,
+    followers: Vec<FollowerProgress>,
     learner: Option<Learner>,
     replay_log: Option<ReplayLog>,
     lineage: Lineage,
@@ -58,90 +59,96 @@ pub struct Owner {
     space_refused: bool,
     /// Whether a transaction has had to wait for room since the last tick, and may yet use it.
     awaited_space: bool,
-    decodes: Decodes,
+    decodes: DecodeTable,
     /// Questions that wait for the takeover to end, or for bandwidth.
-    page_requests: VecDeque<Ask>,
+    page_requests: VecDeque<PageRequest>,
     repaired_pages: u32,
     damaged_pages: u64,
 }
 
 /// Which of a stripe's unfinished lanes background work is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Scope {
+pub enum RepairScope {
     /// Just the one that can be whole soonest, which is all that it takes to win back some slack.
     NextToBeWhole,
     /// Any of them.
     All,
 }
 
-enum Phase {
+enum OwnerPhase {
     TakingOver(Takeover),
     Serving,
     /// The map has given the lane to `successor`. What is unsaved may still be saved.
     Retiring {
-        successor: Seat,
+        successor: HolderId,
     },
     Retired,
 }
 
 /// One who gets every delta: a parity, or the copy for a planned move.
-struct Follower {
-    id: Seat,
+struct FollowerProgress {
+    id: HolderId,
     held: Position,
     /// The stable mark that it was last told.
     sent_stable_mark: Position,
-    credit: Credit,
-    folding: Option<Folding>,
+    credit: SpaceCredit,
+    folding: Option<FoldProgress>,
 }
 
 /// A parity's request to be shown some pages.
-struct Ask {
-    parity: Seat,
+struct PageRequest {
+    parity: HolderId,
     scratch: u64,
-    span: Span,
-    priority: Need,
+    span: PageSpan,
+    priority: PagePriority,
 }
 
 impl Owner {
     /// An empty lane, at the start of its history.
-    pub fn empty(geometry: Geometry, place: u8, config: Roster, io: &mut dyn Port) -> Self {
-        let mut owner = Self::new(geometry, place, config, Phase::Serving);
+    pub fn empty(geometry: Geometry, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
+        let mut owner = Self::new(geometry, place, config, OwnerPhase::Serving);
         owner.open_streams(io);
         owner
     }
 
     /// A lane whose former owner is gone, and all its pages with it.
-    pub fn take_over(geometry: Geometry, place: u8, config: Roster, io: &mut dyn Port) -> Self {
-        let mut owner = Self::new(geometry, place, config, Phase::TakingOver(Takeover::new(None)));
+    pub fn take_over(
+        geometry: Geometry,
+        place: u8,
+        config: StripeConfig,
+        io: &mut dyn LaneIo,
+    ) -> Self {
+        let mut owner =
+            Self::new(geometry, place, config, OwnerPhase::TakingOver(Takeover::new(None)));
         owner.fence(io);
         owner
     }
 
     /// A lane that has moved here, into `copy`. It waits for the former owner to hand over, or
     /// for [`Self::stop_waiting`].
-    pub fn inherit(geometry: Geometry, place: u8, config: Roster, copy: Parity) -> Self {
-        Self::new(geometry, place, config, Phase::TakingOver(Takeover::new(Some(copy))))
+    pub fn inherit(geometry: Geometry, place: u8, config: StripeConfig, copy: Parity) -> Self {
+        Self::new(geometry, place, config, OwnerPhase::TakingOver(Takeover::new(Some(copy))))
     }
 
     /// A lane on the pages that it had, if no write can have been saved since without them. Its
     /// unsaved deltas are kept or undone by a cut, as at any takeover.
-    pub fn reopen(lane: DormantLane, place: u8, config: Roster, io: &mut dyn Port) -> Self {
+    pub fn reopen(lane: DormantLane, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
         let (geometry, copy) = (*lane.pages.geometry(), Parity::reopen(lane, config.clone()));
         let mut owner = Self::inherit(geometry, place, config, copy);
         owner.fence(io);
         owner
     }
 
-    fn new(geometry: Geometry, place: u8, config: Roster, phase: Phase) -> Self {
+    fn new(geometry: Geometry, place: u8, config: StripeConfig, phase: OwnerPhase) -> Self {
         Self {
             place,
             config,
             phase,
             handed_over: false,
-            pages: Pages::new(geometry),
+            pages: LanePages::new(geometry),
             length: 0,
             absent: PageSet::default(),
-            unstable: Tail::default(),
+            unstable: UnstableLog::default(),
             unmarked_bytes: 0,
             retracted: Position::default(),
             followers: Vec::new(),
@@ -151,7 +158,7 @@ impl Owner {
             reserved_bytes: 0,
             space_refused: false,
             awaited_space: false,
-            decodes: Decodes::default(),
+            decodes: DecodeTable::default(),
             page_requests: VecDeque::new(),
             repaired_pages: 0,
             damaged_pages: 0,
@@ -159,7 +166,7 @@ impl Owner {
     }
 
     /// The stripe has a new roster, in which this is still the lane's owner.
-    pub fn handle_config(&mut self, config: Roster, io: &mut dyn Port) {
+    pub fn handle_config(&mut self, config: StripeConfig, io: &mut dyn LaneIo) {
         let former = std::mem::replace(&mut self.config, config);
         self.learner.take_if(|learner| self.config.returning() != Some(learner.id()));
         for parity in former.whole_parities() {
@@ -175,39 +182,44 @@ impl Owner {
             self.handle_return(returned.place);
         }
         match self.phase {
-            Phase::TakingOver(_) => self.restart_takeover(io),
-            Phase::Serving => {
+            OwnerPhase::TakingOver(_) => self.restart_takeover(io),
+            OwnerPhase::Serving => {
                 self.open_streams(io);
                 self.restart_decodes(io);
             }
-            Phase::Retiring { .. } | Phase::Retired => {}
+            OwnerPhase::Retiring { .. } | OwnerPhase::Retired => {}
         }
     }
 
     /// Takes the next message from another holder.
-    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, io: &mut dyn Port) {
+    pub fn handle_message(
+        &mut self,
+        from: HolderId,
+        message: LaneMessage<'_>,
+        io: &mut dyn LaneIo,
+    ) {
         let message = match message {
-            Message::ToOwner(message) => message,
-            Message::ToFollower(message) => return self.handle_predecessor(from, message, io),
+            LaneMessage::ToOwner(message) => message,
+            LaneMessage::ToFollower(message) => return self.handle_predecessor(from, message, io),
         };
         match message {
-            Up::Held { position } => self.handle_held(from, position, io),
-            Up::Granted { bytes } => self.handle_granted(from, bytes),
-            Up::Fenced { epoch, stands_at } => self.handle_fenced(from, epoch, stands_at, io),
-            Up::Resume { stands_at } => self.handle_resume(from, stands_at, io),
-            Up::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, io),
-            Up::PageRequest { scratch, span, priority } => {
-                self.handle_page_request(Ask { parity: from, scratch, span, priority }, io);
+            ToOwner::Held { position } => self.handle_held(from, position, io),
+            ToOwner::Granted { bytes } => self.handle_granted(from, bytes),
+            ToOwner::Fenced { epoch, stands_at } => self.handle_fenced(from, epoch, stands_at, io),
+            ToOwner::Resume { stands_at } => self.handle_resume(from, stands_at, io),
+            ToOwner::CutDone { epoch, length } => self.handle_cut_done(from, epoch, length, io),
+            ToOwner::PageRequest { scratch, span, priority } => {
+                self.handle_page_request(PageRequest { parity: from, scratch, span, priority }, io);
             }
-            Up::Residual { request, epoch, absent, pages } => {
+            ToOwner::Residual { request, epoch, absent, pages } => {
                 self.handle_residual(from, request, epoch, absent, pages, io);
             }
         }
     }
 
     /// Sends what is best gathered over a turn of the loop.
-    pub fn flush(&mut self, io: &mut dyn Port) {
-        if self.unmarked_bytes > MARK_BYTES {
+    pub fn flush(&mut self, io: &mut dyn LaneIo) {
+        if self.unmarked_bytes > STABLE_MARK_INTERVAL_BYTES {
             self.send_stable_marks(io);
         }
         self.finish_folds(io);
@@ -218,7 +230,7 @@ impl Owner {
 
     /// Passes the stable mark on, tries again what failed, and gives memory back. Call it now
     /// and then.
-    pub fn tick(&mut self, io: &mut dyn Port) {
+    pub fn tick(&mut self, io: &mut dyn LaneIo) {
         if self.is_serving() {
             self.send_stable_marks(io);
             self.retry_stalled_decodes(io);
@@ -233,25 +245,25 @@ impl Owner {
 
     /// Shows pages for other lanes' sweeps, for as long as the port has bandwidth. Tells whether it
     /// showed any.
-    pub fn answer_rebuild_requests(&mut self, io: &mut dyn Port) -> bool {
+    pub fn answer_rebuild_requests(&mut self, io: &mut dyn LaneIo) -> bool {
         let before = self.page_requests.len();
         if self.is_serving() {
-            self.answer_page_requests(Need::Rebuild, io);
+            self.answer_page_requests(PagePriority::Rebuild, io);
         }
         self.page_requests.len() < before
     }
 
     /// Shows pages to the parities that are scrubbing. They never stop asking, so this is for the
     /// bandwidth that every lane's repairs have left over.
-    pub fn answer_scrub_requests(&mut self, io: &mut dyn Port) {
+    pub fn answer_scrub_requests(&mut self, io: &mut dyn LaneIo) {
         if self.is_serving() {
-            self.answer_page_requests(Need::Scrub, io);
+            self.answer_page_requests(PagePriority::Scrub, io);
         }
     }
 
     /// Checks up to `count` pages from `first` on against their checksums, and tells how many there
     /// were. One that fails is given up, and decoded again.
-    pub fn check_pages(&mut self, first: u32, count: u32, io: &mut dyn Port) -> u32 {
+    pub fn check_pages(&mut self, first: u32, count: u32, io: &mut dyn LaneIo) -> u32 {
         let pages = first..self.page_count().min(first.saturating_add(count));
         pages.clone().for_each(|page| _ = self.verify(page, io));
         pages.len() as u32
@@ -275,7 +287,7 @@ impl Owner {
 
     /// Whether it takes transactions.
     pub fn is_serving(&self) -> bool {
-        matches!(self.phase, Phase::Serving)
+        matches!(self.phase, OwnerPhase::Serving)
     }
 
     /// Whether its former owner has said, since the last call, that it answers no more reads.
@@ -306,13 +318,13 @@ impl Owner {
 
     /// Notes that some of its bytes will soon be read.
     #[inline]
-    pub fn prefetch_bytes(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
+    pub fn prefetch_bytes(&self, Range { start, end }: Range<u32>, prefetches: &mut PrefetchQueue) {
         prefetches.push(self.bytes().get(start as usize..end as usize).unwrap_or_default());
     }
 
     /// Notes all that it takes to check the pages that some bytes lie on.
     #[inline]
-    pub fn prefetch_pages(&self, Range { start, end }: Range<u32>, prefetches: &mut Prefetches) {
+    pub fn prefetch_pages(&self, Range { start, end }: Range<u32>, prefetches: &mut PrefetchQueue) {
         self.pages.prefetch_pages(self.pages.geometry().pages_of(start, end - start), prefetches);
     }
 
@@ -329,7 +341,7 @@ impl Owner {
     /// How much it has yet to decode and to fold.
     pub fn unrepaired_bytes(&self) -> u64 {
         let foldings = self.followers.iter().filter_map(|follower| follower.folding.as_ref());
-        let pages = self.absent.count() + foldings.map(Folding::pages_left).sum::<u32>();
+        let pages = self.absent.count() + foldings.map(FoldProgress::pages_left).sum::<u32>();
         self.pages.geometry().bytes_of(pages)
     }
 
@@ -350,36 +362,36 @@ impl Owner {
 
     /// Whether to do background work for the lane at `place`. A rebuild rests while the place's
     /// former holder is catching up, which takes a small fraction of the time.
-    fn should_repair(&self, scope: Scope, place: u8, io: &dyn Port) -> bool {
+    fn should_repair(&self, scope: RepairScope, place: u8, io: &dyn LaneIo) -> bool {
         let is_next = || self.config.next_to_be_whole().is_some_and(|it| it.place == place);
         let is_returning =
             self.config.returning().is_some_and(|it| it.place == place && io.is_reachable(it));
-        (scope == Scope::All || is_next()) && !is_returning
+        (scope == RepairScope::All || is_next()) && !is_returning
     }
 
     fn incarnation(&self) -> Incarnation {
         self.config.owners[usize::from(self.place)].id.incarnation
     }
 
-    fn follower(&mut self, holder: Seat) -> Option<&mut Follower> {
+    fn follower(&mut self, holder: HolderId) -> Option<&mut FollowerProgress> {
         self.followers.iter_mut().find(|follower| follower.id == holder)
     }
 
     /// Whether a page matches its checksum. [check-pages]
     fn checksum_matches(&self, page: u32) -> bool {
-        self.pages.checksum_matches(self.place, self.pages.slice(Span::page(page)))
+        self.pages.checksum_matches(self.place, self.pages.slice(PageSpan::page(page)))
             || !follows_rule(Rule::CheckPages)
     }
 
     /// Whether a page is present and sound. One that is not sound is given up, and decoded again.
-    fn verify(&mut self, page: u32, io: &mut dyn Port) -> bool {
+    fn verify(&mut self, page: u32, io: &mut dyn LaneIo) -> bool {
         if self.absent.contains(page) {
             return false;
         }
         if self.checksum_matches(page) {
             return true;
         }
-        reach(Rare::DataPageDamaged);
+        reach(RarePath::DataPageDamaged);
         self.damaged_pages += 1;
         self.pages.clear(page);
         if page < self.pages.geometry().page_count(self.length) {
@@ -390,27 +402,27 @@ impl Owner {
     }
 
     /// A question that cannot be answered yet is set aside: it must not hold up its link.
-    fn handle_page_request(&mut self, request: Ask, io: &mut dyn Port) {
+    fn handle_page_request(&mut self, request: PageRequest, io: &mut dyn LaneIo) {
         match self.phase {
-            Phase::Serving if request.priority == Need::Urgent => {
+            OwnerPhase::Serving if request.priority == PagePriority::Urgent => {
                 self.answer_page_request(&request, io)
             }
-            Phase::Serving => self.page_requests.push_back(request),
-            Phase::TakingOver(_) => {
-                reach(Rare::PageRequestDuringTakeover);
+            OwnerPhase::Serving => self.page_requests.push_back(request),
+            OwnerPhase::TakingOver(_) => {
+                reach(RarePath::PageRequestDuringTakeover);
                 self.page_requests.push_back(request);
             }
-            Phase::Retiring { .. } | Phase::Retired => {}
+            OwnerPhase::Retiring { .. } | OwnerPhase::Retired => {}
         }
     }
 
     /// Answers what is at least as pressing as `least`, as bandwidth allows.
-    fn answer_page_requests(&mut self, least: Need, io: &mut dyn Port) {
+    fn answer_page_requests(&mut self, least: PagePriority, io: &mut dyn LaneIo) {
         for _ in 0..self.page_requests.len() {
             let Some(request) = self.page_requests.pop_front() else { break };
             let has_turn = request.priority <= least && io.has_bandwidth(request.parity);
             if has_turn
-                || request.priority == Need::Urgent
+                || request.priority == PagePriority::Urgent
                 || self.follower(request.parity).is_none()
             {
                 self.answer_page_request(&request, io);
@@ -421,19 +433,22 @@ impl Owner {
     }
 
     /// Shows pages only to a parity that has had every delta in them. [answer-in-stream]
-    fn answer_page_request(&mut self, request: &Ask, io: &mut dyn Port) {
+    fn answer_page_request(&mut self, request: &PageRequest, io: &mut dyn LaneIo) {
         if self.follower(request.parity).is_none() && follows_rule(Rule::AnswerInStream) {
-            return reach(Rare::FormerParityIgnored);
+            return reach(RarePath::FormerParityIgnored);
         }
         let lacking = request.span.pages().filter(|&page| !self.verify(page, io));
         let absent = lacking.fold(0, |mask, page| mask | request.span.bit(page));
         // There is no need to send the zeros that absent pages at the end would show as.
         let shown =
             request.span.pages_in(!absent).last().map_or(0, |last| last + 1 - request.span.first);
-        let pages = self.pages.slice(Span { count: shown, ..request.span });
-        let answer =
-            Message::ToFollower(Down::PageReply { scratch: request.scratch, absent, pages });
-        if request.priority == Need::Urgent {
+        let pages = self.pages.slice(PageSpan { count: shown, ..request.span });
+        let answer = LaneMessage::ToFollower(ToFollower::PageReply {
+            scratch: request.scratch,
+            absent,
+            pages,
+        });
+        if request.priority == PagePriority::Urgent {
             io.send(request.parity, &answer)
         } else {
             io.send_bulk(request.parity, &answer)

@@ -10,9 +10,9 @@
 //! the present owner has used for others. So the holder also names the owner whose history it has,
 //! and is rewound to the last position that the two histories share.
 
-use super::{Credit, Follower, Owner};
-use crate::message::{Down, StreamPosition};
-use crate::{Incarnation, Message, Port, Position, Seat};
+use super::{FollowerProgress, Owner, SpaceCredit};
+use crate::message::{StreamPosition, ToFollower};
+use crate::{HolderId, Incarnation, LaneIo, LaneMessage, Position};
 
 /// What the allocator and the list take for each delta of a log, roughly.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
@@ -41,17 +41,17 @@ pub struct Lineage {
 pub enum Learner {
     /// It asked during the takeover, before the cut was known.
     Waiting {
-        id: Seat,
+        id: HolderId,
         stands_at: StreamPosition,
     },
     Replaying {
-        id: Seat,
+        id: HolderId,
         sent: Position,
     },
 }
 
 impl Learner {
-    pub fn id(&self) -> Seat {
+    pub fn id(&self) -> HolderId {
         let (Self::Waiting { id, .. } | Self::Replaying { id, .. }) = self;
         *id
     }
@@ -76,16 +76,16 @@ impl Owner {
     }
 
     /// Stops keeping deltas. A holder that comes back after this must be rebuilt.
-    pub fn drop_replay_log(&mut self, io: &mut dyn Port) {
+    pub fn drop_replay_log(&mut self, io: &mut dyn LaneIo) {
         self.replay_log = None;
         if let Some(learner) = self.learner.take() {
-            io.send(learner.id(), &Message::ToFollower(Down::CannotReplay));
+            io.send(learner.id(), &LaneMessage::ToFollower(ToFollower::CannotReplay));
         }
     }
 
     /// Sends the learner what it lacks, for as long as the port has bandwidth. Tells whether it sent
     /// anything.
-    pub fn replay(&mut self, io: &mut dyn Port) -> bool {
+    pub fn replay(&mut self, io: &mut dyn LaneIo) -> bool {
         let Some(Learner::Replaying { id, sent: before }) = self.learner else {
             return false;
         };
@@ -116,7 +116,12 @@ impl Owner {
         });
     }
 
-    pub(super) fn handle_resume(&mut self, id: Seat, stands_at: StreamPosition, io: &mut dyn Port) {
+    pub(super) fn handle_resume(
+        &mut self,
+        id: HolderId,
+        stands_at: StreamPosition,
+        io: &mut dyn LaneIo,
+    ) {
         if self.config.returning() != Some(id) {
             return;
         }
@@ -128,9 +133,9 @@ impl Owner {
         let first = self.replay_log.as_ref().map_or(self.stable(), |log| log.start);
         let Some(position) = self.last_shared(stands_at).filter(|&shared| first <= shared) else {
             self.learner = None;
-            return io.send(id, &Message::ToFollower(Down::CannotReplay));
+            return io.send(id, &LaneMessage::ToFollower(ToFollower::CannotReplay));
         };
-        io.send(id, &Message::ToFollower(Down::Rewind { position }));
+        io.send(id, &LaneMessage::ToFollower(ToFollower::Rewind { position }));
         self.learner = Some(Learner::Replaying { id, sent: position });
         if position >= self.stable() {
             self.promote(id, position, io);
@@ -149,23 +154,23 @@ impl Owner {
     }
 
     /// Sends the unsaved deltas above `sent`, and from now on has writes wait for the learner too.
-    fn promote(&mut self, id: Seat, sent: Position, io: &mut dyn Port) {
+    fn promote(&mut self, id: HolderId, sent: Position, io: &mut dyn LaneIo) {
         for position in (sent.0 + 1..=self.position().0).map(Position) {
             io.send(id, &self.delta_at(position));
         }
-        io.send(id, &Message::ToFollower(Down::Folded));
+        io.send(id, &LaneMessage::ToFollower(ToFollower::Folded));
         self.learner = None;
-        self.followers.push(Follower {
+        self.followers.push(FollowerProgress {
             id,
             held: self.stable(),
             sent_stable_mark: Position::default(),
-            credit: Credit::for_length(self.length),
+            credit: SpaceCredit::for_length(self.length),
             folding: None,
         });
     }
 
     /// The message that brings a follower to `position`, from the log or from the unsaved deltas.
-    fn delta_at(&self, position: Position) -> Message<'_> {
+    fn delta_at(&self, position: Position) -> LaneMessage<'_> {
         let entry = |position: Position| match &self.replay_log {
             Some(log) if position <= self.stable() => {
                 let (delta, length_before) = &log.deltas[(position.0 - log.start.0 - 1) as usize];
@@ -176,6 +181,6 @@ impl Owner {
         let (extents, _) = entry(position).expect("the log and the tail leave no gap");
         let length = entry(Position(position.0 + 1)).map_or(self.length, |(_, before)| before);
         let stable = self.stable().min(Position(position.0 - 1));
-        Message::ToFollower(Down::Delta { position, stable, length, extents })
+        LaneMessage::ToFollower(ToFollower::Delta { position, stable, length, extents })
     }
 }

@@ -3,17 +3,17 @@
 //! A residual is a weighted sum of just those lanes that lack a page. If that is this lane alone,
 //! one residual gives the page. If n lanes lack it, it takes n residuals of those same lanes.
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::Owner;
-use crate::geometry::Span;
-use crate::pages::{Image, Sheet};
+use crate::geometry::PageSpan;
+use crate::pages::{PageBuf, PageSlice};
 
 pub struct Residual {
     pub row: usize,
     /// For each data lane, the pages that it could not show.
     pub absent: Vec<u64>,
-    pub pages: Sheet,
+    pub pages: PageBuf,
 }
 
 impl Residual {
@@ -61,23 +61,23 @@ impl Owner {
             return 0;
         }
         if lanes.len() > 1 {
-            reach(Rare::SeveralLanesSolved);
+            reach(RarePath::SeveralLanesSolved);
         }
         let rows: Vec<usize> = residuals.iter().map(|residual| residual.row).collect();
-        let mut buf = Sheet::zeros(*self.pages.geometry(), span);
+        let mut buf = PageBuf::zeros(*self.pages.geometry(), span);
         for (residual, factor) in residuals.iter().zip(code::recovery_factors(&rows, lanes, place))
         {
             buf.add_slice(factor, residual.pages.slice(span));
         }
         self.pages.populate(span);
-        let is_installed = |&page: &u32| self.install_page(page, buf.slice(Span::page(page)));
+        let is_installed = |&page: &u32| self.install_page(page, buf.slice(PageSpan::page(page)));
         span.pages_in(pages).filter(is_installed).fold(0, |mask, page| mask | span.bit(page))
     }
 
     /// Takes a page, if it is sound. [check-pages]
-    fn install_page(&mut self, page: u32, slice: Image<'_>) -> bool {
+    fn install_page(&mut self, page: u32, slice: PageSlice<'_>) -> bool {
         if !self.pages.checksum_matches(self.place, slice) && follows_rule(Rule::CheckPages) {
-            reach(Rare::DecodedPageCorrupt);
+            reach(RarePath::DecodedPageCorrupt);
             return false;
         }
         self.pages.clear(page);

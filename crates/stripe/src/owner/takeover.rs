@@ -4,25 +4,25 @@
 //! the lowest was saved, so that is the cut: each parity undoes back to it, and then the stripe is
 //! of one piece again. A planned move is the same, with the heir's own copy as one more voice.
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
-use super::{Learner, Owner, Phase};
-use crate::delta::Tail;
-use crate::message::{Down, Need, StreamPosition};
+use super::{Learner, Owner, OwnerPhase};
+use crate::delta::UnstableLog;
+use crate::message::{PagePriority, StreamPosition, ToFollower};
 use crate::page_set::PageSet;
-use crate::parity::Stream;
-use crate::{DormantLane, Epoch, Message, Parity, Port, Position, Remains, Seat};
+use crate::parity::DeltaStream;
+use crate::{DeferredFree, DormantLane, Epoch, HolderId, LaneIo, LaneMessage, Parity, Position};
 
 pub struct Takeover {
-    step: Step,
+    step: TakeoverStep,
     /// The parities that have yet to answer this step.
-    awaited: Vec<Seat>,
+    awaited: Vec<HolderId>,
     /// The lane's pages, if it was moved here.
     copy: Option<Box<Parity>>,
 }
 
 #[derive(Clone, Copy)]
-enum Step {
+enum TakeoverStep {
     /// The copy still follows the former owner, which is saving its last writes.
     Waiting,
     Fencing {
@@ -36,11 +36,11 @@ enum Step {
 impl Takeover {
     pub fn new(copy: Option<Parity>) -> Self {
         let copy = copy.map(Box::new);
-        Self { step: Step::Waiting, awaited: Vec::new(), copy }
+        Self { step: TakeoverStep::Waiting, awaited: Vec::new(), copy }
     }
 
     /// Whether this is the answer that was awaited from `parity`.
-    fn accept_reply(&mut self, parity: Seat) -> bool {
+    fn accept_reply(&mut self, parity: HolderId) -> bool {
         let before = self.awaited.len();
         self.awaited.retain(|&holder| holder != parity);
         self.awaited.len() < before
@@ -50,77 +50,87 @@ impl Takeover {
 impl Owner {
     /// Takes no more transactions, if the lane has gone to one of its followers, and tells whether
     /// it has. What is unsaved goes on being saved until the heir fences it.
-    pub fn retire(&mut self, successor: Seat) -> bool {
+    pub fn retire(&mut self, successor: HolderId) -> bool {
         let planned = self.is_serving() && self.follower(successor).is_some();
         if planned {
-            self.phase = Phase::Retiring { successor };
+            self.phase = OwnerPhase::Retiring { successor };
             self.page_requests.clear();
         }
         planned
     }
 
     /// Stops serving, and keeps the pages if it has them all and has not given them to an heir.
-    pub fn into_dormant(self, deferred_free: &mut Remains) -> Option<DormantLane> {
+    pub fn into_dormant(self, deferred_free: &mut DeferredFree) -> Option<DormantLane> {
         if !self.is_whole() {
             self.discard(deferred_free);
             return None;
         }
-        let mut streams = Stream::all(self.place, true, &self.config);
+        let mut streams = DeltaStream::all(self.place, true, &self.config);
         streams[usize::from(self.place)].take_over_from(self.unstable, self.length);
         Some(DormantLane { pages: self.pages, streams })
     }
 
     /// Ends its life.
-    pub fn discard(self, deferred_free: &mut Remains) {
+    pub fn discard(self, deferred_free: &mut DeferredFree) {
         deferred_free.add(self.pages);
     }
 
     /// Lets the heir of a retiring lane serve at once, if all is saved.
-    pub fn hand_over(&mut self, io: &mut dyn Port) {
-        if let (Phase::Retiring { successor }, true) =
+    pub fn hand_over(&mut self, io: &mut dyn LaneIo) {
+        if let (OwnerPhase::Retiring { successor }, true) =
             (&self.phase, self.stable() == self.position())
         {
-            io.send(*successor, &Message::ToFollower(Down::Handover));
-            self.phase = Phase::Retired;
+            io.send(*successor, &LaneMessage::ToFollower(ToFollower::Handover));
+            self.phase = OwnerPhase::Retired;
         }
     }
 
     /// Takes the lane from a former owner that has not handed it over.
-    pub fn stop_waiting(&mut self, io: &mut dyn Port) {
-        if let Phase::TakingOver(Takeover { step: Step::Waiting, .. }) = self.phase {
-            reach(Rare::HandoverMissed);
+    pub fn stop_waiting(&mut self, io: &mut dyn LaneIo) {
+        if let OwnerPhase::TakingOver(Takeover { step: TakeoverStep::Waiting, .. }) = self.phase {
+            reach(RarePath::HandoverMissed);
             self.fence(io);
         }
     }
 
-    pub(super) fn handle_predecessor(&mut self, from: Seat, message: Down<'_>, io: &mut dyn Port) {
-        let Phase::TakingOver(takeover) = &mut self.phase else { return };
-        let (Step::Waiting, Some(copy)) = (takeover.step, &mut takeover.copy) else { return };
-        if let Down::Handover = message {
-            reach(Rare::HandedOver);
+    pub(super) fn handle_predecessor(
+        &mut self,
+        from: HolderId,
+        message: ToFollower<'_>,
+        io: &mut dyn LaneIo,
+    ) {
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
+        let (TakeoverStep::Waiting, Some(copy)) = (takeover.step, &mut takeover.copy) else {
+            return;
+        };
+        if let ToFollower::Handover = message {
+            reach(RarePath::HandedOver);
             self.handed_over = true;
             self.fence(io);
         } else {
-            copy.handle_message(from, Message::ToFollower(message), io);
+            copy.handle_message(from, LaneMessage::ToFollower(message), io);
             copy.flush(io);
         }
     }
 
     /// The set of whole parities may have changed, so the answers so far count for nothing.
-    pub(super) fn restart_takeover(&mut self, io: &mut dyn Port) {
-        if !matches!(self.phase, Phase::TakingOver(Takeover { step: Step::Waiting, .. })) {
-            reach(Rare::TakeoverRestarted);
+    pub(super) fn restart_takeover(&mut self, io: &mut dyn LaneIo) {
+        if !matches!(
+            self.phase,
+            OwnerPhase::TakingOver(Takeover { step: TakeoverStep::Waiting, .. })
+        ) {
+            reach(RarePath::TakeoverRestarted);
             self.fence(io);
         }
     }
 
-    pub(super) fn fence(&mut self, io: &mut dyn Port) {
-        let Phase::TakingOver(takeover) = &self.phase else { return };
+    pub(super) fn fence(&mut self, io: &mut dyn LaneIo) {
+        let OwnerPhase::TakingOver(takeover) = &self.phase else { return };
         let copy = takeover.copy.as_ref().map(|copy| copy.stands_at(self.place.into()));
         let lowest = copy.map(|copy| copy.position);
         self.lineage.ancestors = Vec::from_iter(copy.map(|copy| copy.author));
         let epoch = self.config.epoch;
-        self.begin_step(Step::Fencing { lowest }, Down::Fence { epoch }, io);
+        self.begin_step(TakeoverStep::Fencing { lowest }, ToFollower::Fence { epoch }, io);
         if let (Some(cut), 0) = (lowest, self.config.whole_parities().count()) {
             self.start_serving(cut, None, io);
         }
@@ -128,21 +138,21 @@ impl Owner {
 
     pub(super) fn handle_fenced(
         &mut self,
-        from: Seat,
+        from: HolderId,
         epoch: Epoch,
         StreamPosition { author, position, .. }: StreamPosition,
-        io: &mut dyn Port,
+        io: &mut dyn LaneIo,
     ) {
-        let Phase::TakingOver(takeover) = &mut self.phase else { return };
-        let Step::Fencing { lowest } = takeover.step else { return };
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
+        let TakeoverStep::Fencing { lowest } = takeover.step else { return };
         if epoch != self.config.epoch || !takeover.accept_reply(from) {
             return;
         }
         self.lineage.ancestors.push(author);
         let cut = lowest.map_or(position, |lowest| lowest.min(position));
-        takeover.step = Step::Fencing { lowest: Some(cut) };
+        takeover.step = TakeoverStep::Fencing { lowest: Some(cut) };
         if takeover.awaited.is_empty() {
-            self.begin_step(Step::Cutting { cut }, Down::Cut { epoch, cut }, io);
+            self.begin_step(TakeoverStep::Cutting { cut }, ToFollower::Cut { epoch, cut }, io);
         }
     }
 
@@ -150,13 +160,13 @@ impl Owner {
     /// owners at one position. [cut-confirmed]
     pub(super) fn handle_cut_done(
         &mut self,
-        from: Seat,
+        from: HolderId,
         epoch: Epoch,
         length: u32,
-        io: &mut dyn Port,
+        io: &mut dyn LaneIo,
     ) {
-        let Phase::TakingOver(takeover) = &mut self.phase else { return };
-        let Step::Cutting { cut } = takeover.step else { return };
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
+        let TakeoverStep::Cutting { cut } = takeover.step else { return };
         if epoch != self.config.epoch || !takeover.accept_reply(from) {
             return;
         }
@@ -165,17 +175,17 @@ impl Owner {
         }
     }
 
-    fn begin_step(&mut self, step: Step, message: Down<'_>, io: &mut dyn Port) {
-        let Phase::TakingOver(takeover) = &mut self.phase else { return };
+    fn begin_step(&mut self, step: TakeoverStep, message: ToFollower<'_>, io: &mut dyn LaneIo) {
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
         takeover.step = step;
         takeover.awaited = self.config.whole_parities().collect();
-        let message = Message::ToFollower(message);
+        let message = LaneMessage::ToFollower(message);
         takeover.awaited.iter().for_each(|&parity| io.send(parity, &message));
     }
 
     /// `length` is the lane's at the cut, as the parities have it.
-    fn start_serving(&mut self, cut: Position, length: Option<u32>, io: &mut dyn Port) {
-        let Phase::TakingOver(takeover) = &mut self.phase else { return };
+    fn start_serving(&mut self, cut: Position, length: Option<u32>, io: &mut dyn LaneIo) {
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
         let has_copy = takeover.copy.is_some();
         if let Some(copy) = &mut takeover.copy {
             (self.pages, self.length) = copy.take_pages(self.place.into(), cut);
@@ -187,9 +197,9 @@ impl Owner {
             self.length = length.expect("a lane with no copy is taken over from a parity");
             self.absent = PageSet::below(self.pages.geometry().page_count(self.length));
         }
-        self.phase = Phase::Serving;
+        self.phase = OwnerPhase::Serving;
         self.pages.resize_to(self.length);
-        self.unstable = Tail::starting_at(cut);
+        self.unstable = UnstableLog::starting_at(cut);
         self.lineage.cut = cut;
         if !has_copy {
             self.await_return(self.place);
@@ -198,6 +208,6 @@ impl Owner {
         if let Some(Learner::Waiting { id, stands_at }) = self.learner {
             self.handle_resume(id, stands_at, io);
         }
-        self.answer_page_requests(Need::Rebuild, io);
+        self.answer_page_requests(PagePriority::Rebuild, io);
     }
 }

@@ -7,18 +7,18 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
-use probes::{Rare, reach};
+use probes::{RarePath, reach};
 
 use super::Owner;
-use crate::delta::{Delta, Plane};
-use crate::{Port, Position};
+use crate::delta::{DeltaBuilder, Plane};
+use crate::{LaneIo, Position};
 
 /// Runs of this many bytes that a write leaves as they were stay out of the delta.
 const CHUNK_BYTES: usize = 32;
 
 /// Why a transaction cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Obstacle {
+pub enum TxnError {
     /// Pages or room have been sent for. Try again when the lane has had a message.
     Pending,
     /// There is no room, or the change is too large.
@@ -27,7 +27,7 @@ pub enum Obstacle {
 
 /// When a transaction begins to check pages against their checksums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Care {
+pub enum VerifyPages {
     /// At its first access.
     Always,
     /// At its first write, if it has one.
@@ -36,13 +36,13 @@ pub enum Care {
 
 /// A transaction's working space. One serves for all of a node's lanes.
 #[derive(Default)]
-pub struct Draft {
-    delta: Delta,
+pub struct DeltaBuffers {
+    delta: DeltaBuilder,
     written: Vec<u32>,
-    touched: RefCell<Touched>,
+    touched: RefCell<TouchedPages>,
 }
 
-impl Draft {
+impl DeltaBuffers {
     /// Gives back what a large transaction left behind.
     pub fn shrink_buffers(&mut self) {
         self.delta.bytes.shrink_to(64 << 10);
@@ -54,7 +54,7 @@ impl Draft {
 /// The pages that a transaction has touched, each once, so that reading one value many times over
 /// takes no more memory than reading it once.
 #[derive(Default)]
-struct Touched {
+struct TouchedPages {
     pages: Vec<u32>,
     /// A bit for each of them.
     seen: Vec<u64>,
@@ -63,7 +63,7 @@ struct Touched {
     checked: usize,
 }
 
-impl Touched {
+impl TouchedPages {
     #[inline]
     fn add(&mut self, pages: Range<u32>) {
         let words = (pages.end as usize).div_ceil(64);
@@ -99,21 +99,21 @@ impl Touched {
 }
 
 /// What stopped a transaction, to be put right once it is rolled back.
-enum Miss {
+enum PageMiss {
     Absent(Range<u32>),
     Corrupt(u32),
 }
 
 /// Changes are made in place, and undone unless the transaction commits.
-pub struct Transaction<'t> {
+pub struct LaneTxn<'t> {
     owner: &'t mut Owner,
-    buffers: &'t mut Draft,
-    io: &'t mut dyn Port,
-    verify: Care,
+    buffers: &'t mut DeltaBuffers,
+    io: &'t mut dyn LaneIo,
+    verify: VerifyPages,
     length: u32,
     /// The lane's length and the draft's size before this transaction's own changes.
     base: (u32, usize),
-    miss: Cell<Option<Miss>>,
+    miss: Cell<Option<PageMiss>>,
 }
 
 impl Owner {
@@ -121,17 +121,17 @@ impl Owner {
     #[inline]
     pub fn begin<'t>(
         &'t mut self,
-        verify: Care,
-        buffers: &'t mut Draft,
-        io: &'t mut dyn Port,
-    ) -> Transaction<'t> {
+        verify: VerifyPages,
+        buffers: &'t mut DeltaBuffers,
+        io: &'t mut dyn LaneIo,
+    ) -> LaneTxn<'t> {
         assert!(self.is_serving(), "only a serving owner takes transactions");
         let (length, miss) = (self.length, Cell::new(None));
-        Transaction { length, base: (length, 0), owner: self, buffers, io, verify, miss }
+        LaneTxn { length, base: (length, 0), owner: self, buffers, io, verify, miss }
     }
 }
 
-impl Transaction<'_> {
+impl LaneTxn<'_> {
     /// Shows the lane as it was at the stable mark. Such a transaction cannot commit. The unsaved
     /// deltas are undone as if by its own changes, so they come back when it is rolled back. That
     /// holds even for a page that has since been given up, which no transaction can read.
@@ -153,14 +153,14 @@ impl Transaction<'_> {
 
     /// Some of its bytes.
     #[inline]
-    pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], Obstacle> {
+    pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
         self.touch(offset, length)?;
         Ok(&self.owner.pages.bytes()[offset as usize..][..length as usize])
     }
 
     /// Replaces some of its bytes.
-    pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), Obstacle> {
-        self.verify = Care::Always;
+    pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), TxnError> {
+        self.verify = VerifyPages::Always;
         if new.len() > CHUNK_BYTES {
             let prefetches = &mut self.io.shared_buffers().prefetch_queue;
             self.owner.prefetch_pages(offset..offset + new.len() as u32, prefetches);
@@ -168,7 +168,7 @@ impl Transaction<'_> {
         }
         self.touch(offset, new.len() as u32)?;
         if self.buffers.delta.bytes.len() + new.len() > self.owner.pages.geometry().delta_bytes {
-            return Err(Obstacle::Full);
+            return Err(TxnError::Full);
         }
         let old = &mut self.owner.pages.bytes_mut()[offset as usize..][..new.len()];
         let mut done = 0;
@@ -186,7 +186,7 @@ impl Transaction<'_> {
 
     /// Grows by zeros, within the room that every follower has granted, or shrinks. What goes is
     /// zeroed first, so that the parities lose it too.
-    pub fn resize(&mut self, length: u32) -> Result<(), Obstacle> {
+    pub fn resize(&mut self, length: u32) -> Result<(), TxnError> {
         const ZEROS: [u8; 4096] = [0; 4096];
         if length > self.length {
             self.owner.reserve_space(length, self.io)?;
@@ -227,7 +227,7 @@ impl Transaction<'_> {
     /// Streams the changes as one delta, and tells its position.
     pub fn commit(self) -> Position {
         assert_eq!(self.base, (self.owner.length, 0), "the past cannot be changed");
-        let Draft { delta, written, .. } = self.buffers;
+        let DeltaBuffers { delta, written, .. } = self.buffers;
         written.clear();
         self.owner.list_pages(&delta.bytes, written);
         if self.owner.is_folding() {
@@ -244,43 +244,43 @@ impl Transaction<'_> {
     }
 
     #[inline]
-    fn touch(&self, offset: u32, length: u32) -> Result<(), Obstacle> {
+    fn touch(&self, offset: u32, length: u32) -> Result<(), TxnError> {
         let end = u64::from(offset) + u64::from(length);
         assert!(end <= u64::from(self.length), "an access lies within the lane");
         let (pages, absent) =
             (self.owner.pages.geometry().pages_of(offset, length), &self.owner.absent);
         if !absent.is_empty() && pages.clone().any(|page| absent.contains(page)) {
-            return self.abort(Miss::Absent(pages));
+            return self.abort(PageMiss::Absent(pages));
         }
         let mut touched = self.buffers.touched.borrow_mut();
         touched.add(pages);
-        if self.verify == Care::Always
+        if self.verify == VerifyPages::Always
             && let Some(page) = touched.find_corrupt(|page| self.owner.checksum_matches(page))
         {
-            return self.abort(Miss::Corrupt(page));
+            return self.abort(PageMiss::Corrupt(page));
         }
         Ok(())
     }
 
     #[cold]
-    fn abort(&self, miss: Miss) -> Result<(), Obstacle> {
+    fn abort(&self, miss: PageMiss) -> Result<(), TxnError> {
         self.miss.set(Some(miss));
-        Err(Obstacle::Pending)
+        Err(TxnError::Pending)
     }
 }
 
-impl Drop for Transaction<'_> {
+impl Drop for LaneTxn<'_> {
     #[inline]
     fn drop(&mut self) {
         self.buffers.touched.get_mut().clear();
         if !self.buffers.delta.bytes.is_empty() {
-            reach(Rare::RolledBack);
+            reach(RarePath::RolledBack);
             self.owner.pages.xor_delta(&self.buffers.delta.bytes);
             self.buffers.delta.clear();
         }
         match self.miss.take() {
-            Some(Miss::Absent(pages)) => self.owner.request_pages(pages, self.io),
-            Some(Miss::Corrupt(page)) => _ = self.owner.verify(page, self.io),
+            Some(PageMiss::Absent(pages)) => self.owner.request_pages(pages, self.io),
+            Some(PageMiss::Corrupt(page)) => _ = self.owner.verify(page, self.io),
             None => {}
         }
     }

@@ -1,11 +1,11 @@
 //! Streaming deltas, and knowing when they are saved.
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::Owner;
 use crate::delta::{self, Plane};
-use crate::message::Down;
-use crate::{Message, Port, Position, Seat};
+use crate::message::ToFollower;
+use crate::{HolderId, LaneIo, LaneMessage, Position};
 
 impl Owner {
     /// The position of the latest delta.
@@ -24,18 +24,18 @@ impl Owner {
     }
 
     /// Whether further writes should wait: too much is unsaved, or none would be saved soon.
-    pub fn is_backlogged(&self, io: &dyn Port) -> bool {
+    pub fn is_backlogged(&self, io: &dyn LaneIo) -> bool {
         self.unstable.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(io)
     }
 
     /// Whether a follower is not listening, so that nothing will be saved soon.
-    pub fn is_stalled(&self, io: &dyn Port) -> bool {
+    pub fn is_stalled(&self, io: &dyn LaneIo) -> bool {
         !self.followers.iter().all(|follower| io.is_reachable(follower.id))
     }
 
     /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
     /// Fails while one of their pages is absent.
-    pub fn retract(&mut self, io: &mut dyn Port) -> bool {
+    pub fn retract(&mut self, io: &mut dyn LaneIo) -> bool {
         let Some(length) = self.unstable.length_at(self.retracted) else { return true };
         let delta = self.unstable.above(self.retracted).collect::<Vec<_>>().concat();
         let mut pages = Vec::new();
@@ -43,7 +43,7 @@ impl Owner {
         if !pages.iter().all(|&page| self.verify(page, io)) {
             return false;
         }
-        reach(Rare::WritesRetracted);
+        reach(RarePath::WritesRetracted);
         self.fold_ahead(&pages, io);
         self.pages.grow_to(length);
         self.pages.xor_delta(&delta);
@@ -61,11 +61,12 @@ impl Owner {
     }
 
     /// Gives a delta that is done to the pages the next position, and streams it.
-    pub(super) fn publish(&mut self, extents: &[u8], length: u32, io: &mut dyn Port) -> Position {
+    pub(super) fn publish(&mut self, extents: &[u8], length: u32, io: &mut dyn LaneIo) -> Position {
         self.unstable.push(extents, self.length, &mut io.shared_buffers().pool);
         (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
-        let delta = Message::ToFollower(Down::Delta { position, stable, length, extents });
+        let delta =
+            LaneMessage::ToFollower(ToFollower::Delta { position, stable, length, extents });
         for follower in &mut self.followers {
             follower.sent_stable_mark = stable;
             io.send(follower.id, &delta);
@@ -74,7 +75,7 @@ impl Owner {
         position
     }
 
-    pub(super) fn handle_held(&mut self, from: Seat, position: Position, io: &mut dyn Port) {
+    pub(super) fn handle_held(&mut self, from: HolderId, position: Position, io: &mut dyn LaneIo) {
         let Some(follower) = self.follower(from) else { return };
         follower.held = position;
         assert!(position <= self.position(), "nobody holds what was never sent");
@@ -82,7 +83,7 @@ impl Owner {
     }
 
     /// Raises the stable mark to what every follower holds. [ack-all]
-    pub(super) fn advance_stable(&mut self, io: &mut dyn Port) {
+    pub(super) fn advance_stable(&mut self, io: &mut dyn LaneIo) {
         let held = self.followers.iter().map(|follower| follower.held);
         let stable = if follows_rule(Rule::AckAll) { held.min() } else { held.max() };
         let (stable, before) = (stable.unwrap_or(self.position()), self.unstable.size_bytes());
@@ -96,14 +97,14 @@ impl Owner {
     }
 
     /// The mark rides on deltas. This is for when the next may be long in coming.
-    pub(super) fn send_stable_marks(&mut self, io: &mut dyn Port) {
+    pub(super) fn send_stable_marks(&mut self, io: &mut dyn LaneIo) {
         let stable = self.stable();
         self.unmarked_bytes = 0;
         for follower in
             self.followers.iter_mut().filter(|follower| follower.sent_stable_mark < stable)
         {
             follower.sent_stable_mark = stable;
-            io.send(follower.id, &Message::ToFollower(Down::StableMark { stable }));
+            io.send(follower.id, &LaneMessage::ToFollower(ToFollower::StableMark { stable }));
         }
     }
 }

@@ -7,40 +7,41 @@ mod scrub;
 
 use std::collections::VecDeque;
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
-use self::scratch::{Purpose, Scratch};
-use self::scrub::Scrub;
-use crate::delta::{self, Extent, Tail};
-use crate::message::{Down, StreamPosition, Up};
-use crate::pages::Pages;
+use self::scratch::{Scratch, ScratchPurpose};
+use self::scrub::ScrubProgress;
+use crate::delta::{self, Extent, UnstableLog};
+use crate::message::{StreamPosition, ToFollower, ToOwner};
+use crate::pages::LanePages;
 use crate::{
-    DormantLane, Geometry, Incarnation, Message, Port, Position, Remains, Roster, Seat, Supplies,
+    DeferredFree, DormantLane, Geometry, HolderId, Incarnation, LaneIo, LaneMessage, Position,
+    SharedBuffers, StripeConfig,
 };
 
 /// A weighted sum of data lanes, kept up by their deltas.
 pub struct Parity {
-    config: Roster,
-    pages: Pages,
+    config: StripeConfig,
+    pages: LanePages,
     /// One for each data lane, by place.
-    streams: Vec<Stream>,
+    streams: Vec<DeltaStream>,
     scratches: Vec<Scratch>,
     /// The scratches of background decodes that every lane has answered. Their residuals wait for
     /// bandwidth. A decode is cheap for lanes that are short or empty, so nothing else limits them.
     unsent_residuals: VecDeque<Scratch>,
     scratches_made: u64,
-    scrub: Scrub,
+    scrub: ScrubProgress,
 }
 
 /// What is known of one data lane.
-pub(crate) struct Stream {
+pub(crate) struct DeltaStream {
     lane: usize,
     factor: u8,
     /// The latest owner to be heard from. All earlier ones are refused.
-    owner: Option<Seat>,
+    owner: Option<HolderId>,
     /// The latest owner that was heard from while it served. The deltas here are of its history.
     author: Incarnation,
-    unstable: Tail,
+    unstable: UnstableLog,
     /// The deltas above this have yet to be added to the pages. They wait for the next flush, so
     /// that the cache misses of all that came together overlap.
     applied: Position,
@@ -62,9 +63,9 @@ enum StreamContents {
     Current,
 }
 
-impl Stream {
+impl DeltaStream {
     /// The streams of the lane at `place`, before any delta. `whole` if the data lanes are empty too.
-    pub(crate) fn all(place: u8, whole: bool, config: &Roster) -> Vec<Self> {
+    pub(crate) fn all(place: u8, whole: bool, config: &StripeConfig) -> Vec<Self> {
         let stream = |lane: usize| {
             let factor = match usize::from(place).checked_sub(config.k()) {
                 Some(row) => code::coefficient(row, lane),
@@ -76,7 +77,7 @@ impl Stream {
                 factor,
                 owner: None,
                 author: config.owners[lane].id.incarnation,
-                unstable: Tail::default(),
+                unstable: UnstableLog::default(),
                 applied: Position::default(),
                 length: 0,
                 claimed_bytes: 0,
@@ -92,7 +93,7 @@ impl Stream {
     }
 
     /// Stands where the lane's owner stood, on that owner's own pages.
-    pub(crate) fn take_over_from(&mut self, tail: Tail, length: u32) {
+    pub(crate) fn take_over_from(&mut self, tail: UnstableLog, length: u32) {
         (self.applied, self.unstable, self.length) = (tail.position(), tail, length);
     }
 
@@ -113,14 +114,14 @@ impl Stream {
     }
 
     /// Adds a change of this lane to the sum, and to the scratches that follow this lane.
-    fn add(&self, extent: Extent<'_>, pages: &mut Pages, scratches: &mut [Scratch]) {
+    fn add(&self, extent: Extent<'_>, pages: &mut LanePages, scratches: &mut [Scratch]) {
         pages.add(self.factor, extent);
         scratches
             .iter_mut()
             .for_each(|scratch| scratch.apply_delta(self.lane, self.factor, extent));
     }
 
-    fn add_above(&self, position: Position, pages: &mut Pages, scratches: &mut [Scratch]) {
+    fn add_above(&self, position: Position, pages: &mut LanePages, scratches: &mut [Scratch]) {
         let extents = self.unstable.above(position).flat_map(delta::extents);
         extents.for_each(|extent| self.add(extent, pages, scratches));
     }
@@ -128,25 +129,25 @@ impl Stream {
 
 impl Parity {
     /// A lane of zeros. It is `whole` only if the data lanes start out empty with it.
-    pub fn new(geometry: Geometry, place: u8, whole: bool, config: Roster) -> Self {
-        let streams = Stream::all(place, whole, &config);
-        Self::reopen(DormantLane { pages: Pages::new(geometry), streams }, config)
+    pub fn new(geometry: Geometry, place: u8, whole: bool, config: StripeConfig) -> Self {
+        let streams = DeltaStream::all(place, whole, &config);
+        Self::reopen(DormantLane { pages: LanePages::new(geometry), streams }, config)
     }
 
     /// A former holder's lane, as the roster's returning copy. It asks each owner for what it lacks.
-    pub fn resume(lane: DormantLane, config: Roster, io: &mut dyn Port) -> Self {
+    pub fn resume(lane: DormantLane, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
         let mut parity = Self::reopen(lane, config);
         for stream in parity.streams.iter_mut().filter(|stream| stream.factor != 0) {
             (stream.contents, stream.ack_due) = (StreamContents::Behind, false);
-            let resume = Up::Resume { stands_at: stream.stands_at() };
-            io.send(parity.config.owners[stream.lane].id, &Message::ToOwner(resume));
+            let resume = ToOwner::Resume { stands_at: stream.stands_at() };
+            io.send(parity.config.owners[stream.lane].id, &LaneMessage::ToOwner(resume));
         }
         parity
     }
 
     /// A lane on the pages that it had. Every data lane must then be taken over, with a fence and a
     /// cut, since the deltas that were on their way here are lost.
-    pub fn reopen(DormantLane { pages, streams }: DormantLane, config: Roster) -> Self {
+    pub fn reopen(DormantLane { pages, streams }: DormantLane, config: StripeConfig) -> Self {
         Self {
             streams,
             config,
@@ -154,58 +155,68 @@ impl Parity {
             scratches: Vec::new(),
             unsent_residuals: VecDeque::new(),
             scratches_made: 0,
-            scrub: Scrub::default(),
+            scrub: ScrubProgress::default(),
         }
     }
 
     /// The stripe has a new roster. Those who wanted residuals will ask again.
-    pub fn handle_config(&mut self, config: Roster) {
+    pub fn handle_config(&mut self, config: StripeConfig) {
         self.config = config;
         self.scratches.clear();
         self.unsent_residuals.clear();
     }
 
     /// Takes the next message of an owner's stream.
-    pub fn handle_message(&mut self, from: Seat, message: Message<'_>, io: &mut dyn Port) {
-        let Message::ToFollower(message) = message else { return };
+    pub fn handle_message(
+        &mut self,
+        from: HolderId,
+        message: LaneMessage<'_>,
+        io: &mut dyn LaneIo,
+    ) {
+        let LaneMessage::ToFollower(message) = message else { return };
         if !self.accept_owner(from) {
-            return reach(Rare::FormerOwnerRefused);
+            return reach(RarePath::FormerOwnerRefused);
         }
-        if !matches!(message, Down::Delta { .. }) {
+        if !matches!(message, ToFollower::Delta { .. }) {
             self.apply_pending();
         }
         let lane = usize::from(from.place);
         let stream = &mut self.streams[lane];
         if matches!(
             message,
-            Down::Delta { .. } | Down::StableMark { .. } | Down::Join { .. } | Down::Rewind { .. }
+            ToFollower::Delta { .. }
+                | ToFollower::StableMark { .. }
+                | ToFollower::Join { .. }
+                | ToFollower::Rewind { .. }
         ) {
             stream.author = from.incarnation;
         }
-        let mut reply = |message| io.send(from, &Message::ToOwner(message));
+        let mut reply = |message| io.send(from, &LaneMessage::ToOwner(message));
         match message {
-            Down::Delta { position, stable, length, extents } => {
+            ToFollower::Delta { position, stable, length, extents } => {
                 assert_eq!(position.0, stream.unstable.position().0 + 1, "a stream has no gaps");
-                let Supplies { prefetch_queue, pool } = io.shared_buffers();
+                let SharedBuffers { prefetch_queue, pool } = io.shared_buffers();
                 delta::extents(extents)
                     .for_each(|extent| self.pages.prefetch_extent(extent, prefetch_queue));
                 stream.unstable.advance_stable(stable.min(stream.applied), pool);
                 stream.unstable.push(extents, stream.length, pool);
                 (stream.length, stream.ack_due) = (length, true);
             }
-            Down::StableMark { stable } => {
+            ToFollower::StableMark { stable } => {
                 stream.unstable.advance_stable(stable, &mut io.shared_buffers().pool)
             }
-            Down::Fence { epoch } => reply(Up::Fenced { epoch, stands_at: stream.stands_at() }),
-            Down::Cut { epoch, cut } => {
-                self.cut(lane, cut);
-                reply(Up::CutDone { epoch, length: self.streams[lane].length });
+            ToFollower::Fence { epoch } => {
+                reply(ToOwner::Fenced { epoch, stands_at: stream.stands_at() })
             }
-            Down::Join { position, length } => {
-                (stream.unstable, stream.applied) = (Tail::starting_at(position), position);
+            ToFollower::Cut { epoch, cut } => {
+                self.cut(lane, cut);
+                reply(ToOwner::CutDone { epoch, length: self.streams[lane].length });
+            }
+            ToFollower::Join { position, length } => {
+                (stream.unstable, stream.applied) = (UnstableLog::starting_at(position), position);
                 (stream.length, stream.ack_due) = (length, true);
             }
-            Down::Fold(pages) => {
+            ToFollower::Fold(pages) => {
                 self.pages.grow_to(stream.length);
                 self.pages.populate(pages.span());
                 let extents = pages.extents(self.pages.geometry());
@@ -213,22 +224,26 @@ impl Parity {
                     .into_iter()
                     .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
             }
-            Down::Folded => stream.contents = StreamContents::Current,
-            Down::Rewind { position } => self.cut(lane, position),
-            Down::CannotReplay => stream.contents = StreamContents::TooOld,
-            Down::Decode { request, epoch, span, priority } if epoch == self.config.epoch => {
-                self.start_scratch(span, Purpose::Decode { owner: from, request, priority }, io);
+            ToFollower::Folded => stream.contents = StreamContents::Current,
+            ToFollower::Rewind { position } => self.cut(lane, position),
+            ToFollower::CannotReplay => stream.contents = StreamContents::TooOld,
+            ToFollower::Decode { request, epoch, span, priority } if epoch == self.config.epoch => {
+                self.start_scratch(
+                    span,
+                    ScratchPurpose::Decode { owner: from, request, priority },
+                    io,
+                );
             }
-            Down::PageReply { scratch, absent, pages } => {
+            ToFollower::PageReply { scratch, absent, pages } => {
                 self.handle_page_reply(lane, scratch, absent, pages, io);
             }
-            Down::Claim { bytes } => self.handle_claim(from, bytes, io),
-            Down::Decode { .. } | Down::Handover => {}
+            ToFollower::Claim { bytes } => self.handle_claim(from, bytes, io),
+            ToFollower::Decode { .. } | ToFollower::Handover => {}
         }
     }
 
     /// Acknowledges all that has come since the last call, with one message for each owner.
-    pub fn flush(&mut self, io: &mut dyn Port) {
+    pub fn flush(&mut self, io: &mut dyn LaneIo) {
         self.apply_pending();
         if self.is_whole() {
             self.pages.trim(self.length());
@@ -237,7 +252,7 @@ impl Parity {
             if let (true, Some(owner)) = (std::mem::take(&mut stream.ack_due), stream.owner) {
                 io.send(
                     owner,
-                    &Message::ToOwner(Up::Held { position: stream.unstable.position() }),
+                    &LaneMessage::ToOwner(ToOwner::Held { position: stream.unstable.position() }),
                 );
             }
         }
@@ -257,9 +272,10 @@ impl Parity {
     }
 
     /// Stops following, and keeps the pages unless some have yet to be folded or are too old to use.
-    pub fn into_dormant(mut self, deferred_free: &mut Remains) -> Option<DormantLane> {
-        let is_usable =
-            |it: &Stream| matches!(it.contents, StreamContents::Behind | StreamContents::Current);
+    pub fn into_dormant(mut self, deferred_free: &mut DeferredFree) -> Option<DormantLane> {
+        let is_usable = |it: &DeltaStream| {
+            matches!(it.contents, StreamContents::Behind | StreamContents::Current)
+        };
         if !self.streams.iter().all(is_usable) {
             self.discard(deferred_free);
             return None;
@@ -274,7 +290,7 @@ impl Parity {
     }
 
     /// Ends its life.
-    pub fn discard(self, deferred_free: &mut Remains) {
+    pub fn discard(self, deferred_free: &mut DeferredFree) {
         deferred_free.add(self.pages);
     }
 
@@ -326,14 +342,14 @@ impl Parity {
     }
 
     /// Ends the life of a copy: gives up its pages, and the length of its lane.
-    pub(crate) fn take_pages(&mut self, lane: usize, cut: Position) -> (Pages, u32) {
+    pub(crate) fn take_pages(&mut self, lane: usize, cut: Position) -> (LanePages, u32) {
         self.cut(lane, cut);
-        let none = Pages::new(*self.pages.geometry());
+        let none = LanePages::new(*self.pages.geometry());
         (std::mem::replace(&mut self.pages, none), self.streams[lane].length)
     }
 
     /// Whether `owner` is its lane's latest. Hearing from one fences all before it. [fence]
-    fn accept_owner(&mut self, owner: Seat) -> bool {
+    fn accept_owner(&mut self, owner: HolderId) -> bool {
         let Some(stream) = self.streams.get_mut(usize::from(owner.place)) else { return false };
         if stream.owner.is_some_and(|latest| latest.incarnation > owner.incarnation) {
             return !follows_rule(Rule::Fence);
@@ -360,7 +376,7 @@ impl Parity {
         assert!(cut <= stream.unstable.position(), "a cut is the lowest position");
 
         let Some(length) = stream.unstable.length_at(cut) else { return };
-        reach(Rare::CutUndidDeltas);
+        reach(RarePath::CutUndidDeltas);
         stream.length = length;
         if follows_rule(Rule::Cut) {
             stream.add_above(cut, &mut self.pages, &mut self.scratches);
@@ -370,9 +386,9 @@ impl Parity {
     }
 
     /// Only the longest claim costs memory.
-    fn handle_claim(&mut self, owner: Seat, bytes: u32, io: &mut dyn Port) {
+    fn handle_claim(&mut self, owner: HolderId, bytes: u32, io: &mut dyn LaneIo) {
         let bytes = io.reserve(bytes.min(self.reserved_bytes()), bytes);
         self.streams[usize::from(owner.place)].claimed_bytes = bytes;
-        io.send(owner, &Message::ToOwner(Up::Granted { bytes }));
+        io.send(owner, &LaneMessage::ToOwner(ToOwner::Granted { bytes }));
     }
 }

@@ -3,28 +3,28 @@
 //! A lane's answer shows its pages as of one point in its stream. If the scratch has had exactly
 //! the deltas before that point, the answer cancels the lane out, with no lock and no pause.
 
-use probes::{Rare, Rule, follows_rule, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::Parity;
 use crate::delta::Extent;
-use crate::geometry::Span;
-use crate::message::{Need, Up};
-use crate::pages::{Image, Sheet};
-use crate::{Message, Port, Seat};
+use crate::geometry::PageSpan;
+use crate::message::{PagePriority, ToOwner};
+use crate::pages::{PageBuf, PageSlice};
+use crate::{HolderId, LaneIo, LaneMessage};
 
 /// What a scratch is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
+pub enum ScratchPurpose {
     /// What remains goes to an owner, which is not asked for its own pages.
-    Decode { owner: Seat, request: u64, priority: Need },
+    Decode { owner: HolderId, request: u64, priority: PagePriority },
     /// Every lane is asked, so nothing should remain.
     Scrub,
 }
 
 pub struct Scratch {
     id: u64,
-    pub purpose: Purpose,
-    pages: Sheet,
+    pub purpose: ScratchPurpose,
+    pages: PageBuf,
     /// A bit for each data lane that has yet to answer.
     awaited: u16,
     /// For each data lane, the pages that it could not show.
@@ -51,18 +51,26 @@ impl Scratch {
 }
 
 impl Parity {
-    pub(super) fn start_scratch(&mut self, span: Span, purpose: Purpose, io: &mut dyn Port) {
+    pub(super) fn start_scratch(
+        &mut self,
+        span: PageSpan,
+        purpose: ScratchPurpose,
+        io: &mut dyn LaneIo,
+    ) {
         let (requester, priority) = match purpose {
-            Purpose::Decode { owner, priority, .. } => (Some(owner.place), priority),
-            Purpose::Scrub => (None, Need::Scrub),
+            ScratchPurpose::Decode { owner, priority, .. } => (Some(owner.place), priority),
+            ScratchPurpose::Scrub => (None, PagePriority::Scrub),
         };
         self.scratches_made += 1;
         let (id, mut awaited) = (self.scratches_made, 0);
         for owner in self.config.owners.iter().filter(|o| Some(o.id.place) != requester) {
             awaited |= 1 << owner.id.place;
-            io.send(owner.id, &Message::ToOwner(Up::PageRequest { scratch: id, span, priority }));
+            io.send(
+                owner.id,
+                &LaneMessage::ToOwner(ToOwner::PageRequest { scratch: id, span, priority }),
+            );
         }
-        let pages = Sheet::new(*self.pages.geometry(), span, self.pages.slice(span));
+        let pages = PageBuf::new(*self.pages.geometry(), span, self.pages.slice(span));
         let absent = vec![0; self.config.k()];
         self.scratches.push(Scratch { id, purpose, pages, awaited, absent });
     }
@@ -72,11 +80,11 @@ impl Parity {
         lane: usize,
         id: u64,
         absent: u64,
-        slice: Image<'_>,
-        io: &mut dyn Port,
+        slice: PageSlice<'_>,
+        io: &mut dyn LaneIo,
     ) {
         let Some(index) = self.scratches.iter().position(|scratch| scratch.id == id) else {
-            return reach(Rare::PageReplyOutlivedScratch);
+            return reach(RarePath::PageReplyOutlivedScratch);
         };
         let scratch = &mut self.scratches[index];
         assert!(scratch.awaited >> lane & 1 != 0, "a lane answers once");
@@ -96,11 +104,11 @@ impl Parity {
 
     /// Sends the residuals of background decodes, for as long as the port has bandwidth. Tells
     /// whether it sent any.
-    pub fn send_residuals(&mut self, io: &mut dyn Port) -> bool {
+    pub fn send_residuals(&mut self, io: &mut dyn LaneIo) -> bool {
         let before = self.unsent_residuals.len();
         for scratch in std::mem::take(&mut self.unsent_residuals) {
             match scratch.purpose {
-                Purpose::Decode { owner, request, .. } if io.has_bandwidth(owner) => {
+                ScratchPurpose::Decode { owner, request, .. } if io.has_bandwidth(owner) => {
                     io.send_bulk(owner, &self.residual(&scratch, request));
                 }
                 _ => self.unsent_residuals.push_back(scratch),
@@ -109,18 +117,18 @@ impl Parity {
         self.unsent_residuals.len() < before
     }
 
-    fn finish_scratch(&mut self, scratch: Scratch, io: &mut dyn Port) {
+    fn finish_scratch(&mut self, scratch: Scratch, io: &mut dyn LaneIo) {
         match scratch.purpose {
-            Purpose::Scrub => {
+            ScratchPurpose::Scrub => {
                 self.correct_errors(
                     &scratch.pages,
                     scratch.absent.iter().fold(0, |any, mask| any | mask),
                 );
             }
-            Purpose::Decode { owner, request, priority: Need::Urgent } => {
+            ScratchPurpose::Decode { owner, request, priority: PagePriority::Urgent } => {
                 io.send(owner, &self.residual(&scratch, request));
             }
-            Purpose::Decode { .. } => self.unsent_residuals.push_back(scratch),
+            ScratchPurpose::Decode { .. } => self.unsent_residuals.push_back(scratch),
         }
     }
 
@@ -128,8 +136,13 @@ impl Parity {
         &self,
         Scratch { pages, absent, .. }: &'s Scratch,
         request: u64,
-    ) -> Message<'s> {
+    ) -> LaneMessage<'s> {
         let (epoch, image) = (self.config.epoch, pages.slice(pages.span()));
-        Message::ToOwner(Up::Residual { request, epoch, absent: absent.clone(), pages: image })
+        LaneMessage::ToOwner(ToOwner::Residual {
+            request,
+            epoch,
+            absent: absent.clone(),
+            pages: image,
+        })
     }
 }

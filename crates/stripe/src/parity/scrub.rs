@@ -4,15 +4,15 @@
 //! taken out of a scratch, whatever remains is this parity's own error. Deltas do not alter an
 //! error, and adding it once more removes it.
 
-use probes::{Rare, reach};
+use probes::{RarePath, reach};
 
-use super::{Parity, Purpose};
-use crate::Port;
-use crate::geometry::Span;
-use crate::pages::Sheet;
+use super::{Parity, ScratchPurpose};
+use crate::LaneIo;
+use crate::geometry::PageSpan;
+use crate::pages::PageBuf;
 
 #[derive(Default)]
-pub struct Scrub {
+pub struct ScrubProgress {
     /// All below this page has been checked in this pass.
     cursor: u32,
     /// A page was absent somewhere: try again after the next tick.
@@ -20,7 +20,7 @@ pub struct Scrub {
     corrected_pages: u64,
 }
 
-impl Scrub {
+impl ScrubProgress {
     pub fn resume(&mut self) {
         self.paused = false;
     }
@@ -29,7 +29,7 @@ impl Scrub {
 impl Parity {
     /// Begins a pass over the whole lane.
     pub fn restart_scrub(&mut self) {
-        self.scratches.retain(|scratch| scratch.purpose != Purpose::Scrub);
+        self.scratches.retain(|scratch| scratch.purpose != ScratchPurpose::Scrub);
         self.scrub.cursor = 0;
     }
 
@@ -43,12 +43,12 @@ impl Parity {
     }
 
     /// Starts checking the next span, unless one is being checked. Only for a whole parity.
-    pub fn scrub(&mut self, io: &mut dyn Port) {
-        let busy = self.scratches.iter().any(|scratch| scratch.purpose == Purpose::Scrub);
+    pub fn scrub(&mut self, io: &mut dyn LaneIo) {
+        let busy = self.scratches.iter().any(|scratch| scratch.purpose == ScratchPurpose::Scrub);
         if self.is_whole() && !busy && !self.scrub.paused && self.unscrubbed_bytes() > 0 {
             self.apply_pending();
-            let span = Span::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
-            self.start_scratch(span, Purpose::Scrub, io);
+            let span = PageSpan::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
+            self.start_scratch(span, ScratchPurpose::Scrub, io);
         }
     }
 
@@ -58,11 +58,11 @@ impl Parity {
     }
 
     /// Removes the errors that remain on `buf`, but for the pages that some lane lacked.
-    pub(super) fn correct_errors(&mut self, buf: &Sheet, absent: u64) {
+    pub(super) fn correct_errors(&mut self, buf: &PageBuf, absent: u64) {
         let span = buf.span();
-        for error in span.pages_in(!absent).map(|page| buf.slice(Span::page(page))) {
+        for error in span.pages_in(!absent).map(|page| buf.slice(PageSpan::page(page))) {
             if !error.is_zero() {
-                reach(Rare::ParityPageCorrected);
+                reach(RarePath::ParityPageCorrected);
                 self.scrub.corrected_pages += 1;
                 let extents = error.extents(self.pages.geometry());
                 extents.into_iter().for_each(|extent| self.pages.add(1, extent));

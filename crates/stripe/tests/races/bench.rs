@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stripewell_stripe::{
-    Care, DormantLane, Draft, Epoch, Geometry, Incarnation, Member, Message, Obstacle, Owner,
-    Parity, Port, Position, Remains, Roster, Scope, Seat, Supplies,
+    DeferredFree, DeltaBuffers, DormantLane, Epoch, Geometry, HolderEntry, HolderId, Incarnation,
+    LaneIo, LaneMessage, Owner, Parity, Position, RepairScope, SharedBuffers, StripeConfig,
+    TxnError, VerifyPages,
 };
 
 pub const K: u8 = 3;
@@ -16,43 +17,43 @@ const GEOMETRY: Geometry = Geometry::MINIATURE;
 /// Enough for any repair: a background question is answered in the round after it is asked.
 const ROUNDS: usize = 40;
 
-type Links = BTreeMap<(u64, u64), VecDeque<Vec<u8>>>;
+type TestLinks = BTreeMap<(u64, u64), VecDeque<Vec<u8>>>;
 
 /// Each holder has a node of its own, numbered in order of birth.
-pub struct Bench {
-    config: Roster,
-    holders: Vec<Seat>,
+pub struct TestStripe {
+    config: StripeConfig,
+    holders: Vec<HolderId>,
     owners: BTreeMap<u64, Owner>,
     parities: BTreeMap<u64, Parity>,
-    links: Links,
+    links: TestLinks,
     stalled: BTreeSet<(u64, u64)>,
 }
 
-struct Outlet<'a> {
+struct TestLaneIo<'a> {
     from: u64,
-    links: &'a mut Links,
-    supplies: Supplies,
+    links: &'a mut TestLinks,
+    supplies: SharedBuffers,
 }
 
-impl Port for Outlet<'_> {
-    fn send(&mut self, to: Seat, message: &Message<'_>) {
+impl LaneIo for TestLaneIo<'_> {
+    fn send(&mut self, to: HolderId, message: &LaneMessage<'_>) {
         let bytes = postcard::to_stdvec(message).unwrap();
         self.links.entry((self.from, to.node)).or_default().push_back(bytes);
     }
 
-    fn has_bandwidth(&self, _: Seat) -> bool {
+    fn has_bandwidth(&self, _: HolderId) -> bool {
         true
     }
 
-    fn send_bulk(&mut self, to: Seat, message: &Message<'_>) {
+    fn send_bulk(&mut self, to: HolderId, message: &LaneMessage<'_>) {
         self.send(to, message);
     }
 
-    fn is_reachable(&self, _: Seat) -> bool {
+    fn is_reachable(&self, _: HolderId) -> bool {
         true
     }
 
-    fn shared_buffers(&mut self) -> &mut Supplies {
+    fn shared_buffers(&mut self) -> &mut SharedBuffers {
         &mut self.supplies
     }
 
@@ -61,20 +62,26 @@ impl Port for Outlet<'_> {
     }
 }
 
-impl Bench {
+impl TestStripe {
     /// A 3+2 stripe whose data lane `i` is full of the byte `i + 1`.
     pub fn new() -> Self {
-        let holder = |place: u8| Seat { node: place.into(), place, incarnation: Incarnation(0) };
-        let member = |place| Member { id: holder(place), whole: true };
+        let holder =
+            |place: u8| HolderId { node: place.into(), place, incarnation: Incarnation(0) };
+        let member = |place| HolderEntry { id: holder(place), whole: true };
         let (owners, parities) = ((0..K).map(member).collect(), [P, Q].map(member).to_vec());
-        let config =
-            Roster { epoch: Epoch(0), owners, parities, incoming: None, incoming_has_pages: false };
-        let mut links = Links::new();
+        let config = StripeConfig {
+            epoch: Epoch(0),
+            owners,
+            parities,
+            incoming: None,
+            incoming_has_pages: false,
+        };
+        let mut links = TestLinks::new();
         let owner = |place: u8| {
-            let io = &mut Outlet {
+            let io = &mut TestLaneIo {
                 from: place.into(),
                 links: &mut links,
-                supplies: Supplies::default(),
+                supplies: SharedBuffers::default(),
             };
             (place.into(), Owner::empty(GEOMETRY, place, config.clone(), io))
         };
@@ -89,7 +96,7 @@ impl Bench {
         };
         for place in 0..K {
             let fill = [place + 1; LENGTH as usize];
-            assert_eq!(bench.write(place.into(), 0, &fill), Err(Obstacle::Pending), "no room yet");
+            assert_eq!(bench.write(place.into(), 0, &fill), Err(TxnError::Pending), "no room yet");
             bench.deliver();
             bench.write(place.into(), 0, &fill).unwrap();
         }
@@ -111,13 +118,17 @@ impl Bench {
         self.parities.get_mut(&node).unwrap()
     }
 
-    pub fn write(&mut self, node: u64, offset: u32, bytes: &[u8]) -> Result<Position, Obstacle> {
+    pub fn write(&mut self, node: u64, offset: u32, bytes: &[u8]) -> Result<Position, TxnError> {
         let (mut buffers, io) = (
-            Draft::default(),
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+            DeltaBuffers::default(),
+            &mut TestLaneIo {
+                from: node,
+                links: &mut self.links,
+                supplies: SharedBuffers::default(),
+            },
         );
         let owner = self.owners.get_mut(&node).unwrap();
-        let mut transaction = owner.begin(Care::OnWrite, &mut buffers, io);
+        let mut transaction = owner.begin(VerifyPages::OnWrite, &mut buffers, io);
         transaction.resize(LENGTH.max(offset + bytes.len() as u32))?;
         transaction.write(offset, bytes)?;
         Ok(transaction.commit())
@@ -125,11 +136,15 @@ impl Bench {
 
     pub fn empty(&mut self, node: u64) {
         let (mut buffers, io) = (
-            Draft::default(),
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+            DeltaBuffers::default(),
+            &mut TestLaneIo {
+                from: node,
+                links: &mut self.links,
+                supplies: SharedBuffers::default(),
+            },
         );
         let mut transaction =
-            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut buffers, io);
+            self.owners.get_mut(&node).unwrap().begin(VerifyPages::Always, &mut buffers, io);
         transaction.resize(0).unwrap();
         transaction.commit();
     }
@@ -137,21 +152,30 @@ impl Bench {
     /// Reads a byte as it was at the stable mark.
     pub fn look_back(&mut self, node: u64, offset: u32) -> u8 {
         let (mut buffers, io) = (
-            Draft::default(),
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+            DeltaBuffers::default(),
+            &mut TestLaneIo {
+                from: node,
+                links: &mut self.links,
+                supplies: SharedBuffers::default(),
+            },
         );
         let mut transaction =
-            self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut buffers, io);
+            self.owners.get_mut(&node).unwrap().begin(VerifyPages::Always, &mut buffers, io);
         transaction.look_back();
         transaction.read(offset, 1).unwrap()[0]
     }
 
-    pub fn try_read(&mut self, node: u64, offset: u32) -> Result<u8, Obstacle> {
+    pub fn try_read(&mut self, node: u64, offset: u32) -> Result<u8, TxnError> {
         let (mut buffers, io) = (
-            Draft::default(),
-            &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+            DeltaBuffers::default(),
+            &mut TestLaneIo {
+                from: node,
+                links: &mut self.links,
+                supplies: SharedBuffers::default(),
+            },
         );
-        let transaction = self.owners.get_mut(&node).unwrap().begin(Care::Always, &mut buffers, io);
+        let transaction =
+            self.owners.get_mut(&node).unwrap().begin(VerifyPages::Always, &mut buffers, io);
         transaction.read(offset, 1).map(|bytes| bytes[0])
     }
 
@@ -164,16 +188,20 @@ impl Bench {
     }
 
     pub fn retract(&mut self, node: u64) -> bool {
-        self.owners.get_mut(&node).unwrap().retract(&mut Outlet {
+        self.owners.get_mut(&node).unwrap().retract(&mut TestLaneIo {
             from: node,
             links: &mut self.links,
-            supplies: Supplies::default(),
+            supplies: SharedBuffers::default(),
         })
     }
 
     /// Has an owner tick and start one more background decode, and tells whether it did.
-    pub fn start_rebuild(&mut self, node: u64, scope: Scope) -> bool {
-        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+    pub fn start_rebuild(&mut self, node: u64, scope: RepairScope) -> bool {
+        let io = &mut TestLaneIo {
+            from: node,
+            links: &mut self.links,
+            supplies: SharedBuffers::default(),
+        };
         let owner = self.owners.get_mut(&node).unwrap();
         owner.tick(io);
         owner.start_rebuild_decodes(scope, 1, io) == 1
@@ -193,9 +221,9 @@ impl Bench {
         self.config.epoch.0 += 1;
         for &place in places {
             let (node, incarnation) = (self.holders.len() as u64, Incarnation(self.config.epoch.0));
-            let id = Seat { node, place, incarnation };
+            let id = HolderId { node, place, incarnation };
             self.holders.push(id);
-            *self.member(place) = Member { id, whole: false };
+            *self.member(place) = HolderEntry { id, whole: false };
         }
         self.announce();
     }
@@ -205,7 +233,11 @@ impl Bench {
         let lane = self.take_dormant(node);
         let holder = self.renew_seat(node);
         (self.config.incoming, self.config.incoming_has_pages) = (Some(holder), true);
-        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        let io = &mut TestLaneIo {
+            from: node,
+            links: &mut self.links,
+            supplies: SharedBuffers::default(),
+        };
         self.parities.insert(node, Parity::resume(lane, self.config.clone(), io));
         self.announce();
     }
@@ -215,14 +247,14 @@ impl Bench {
         let id = self.config.incoming.take().unwrap();
         assert!(self.parity(id.node).is_whole());
         self.config.epoch.0 += 1;
-        *self.member(id.place) = Member { id, whole: true };
+        *self.member(id.place) = HolderEntry { id, whole: true };
         if id.place < K {
             let copy = self.parities.remove(&id.node).unwrap();
             let mut owner = Owner::inherit(GEOMETRY, id.place, self.config.clone(), copy);
-            owner.stop_waiting(&mut Outlet {
+            owner.stop_waiting(&mut TestLaneIo {
                 from: id.node,
                 links: &mut self.links,
-                supplies: Supplies::default(),
+                supplies: SharedBuffers::default(),
             });
             self.owners.insert(id.node, owner);
         }
@@ -239,8 +271,11 @@ impl Bench {
         }
         for (place, node) in (0..).zip(nodes) {
             let (lane, config) = (self.take_dormant(node), self.config.clone());
-            let io =
-                &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+            let io = &mut TestLaneIo {
+                from: node,
+                links: &mut self.links,
+                supplies: SharedBuffers::default(),
+            };
             if place < K {
                 self.owners.insert(node, Owner::reopen(lane, place, config, io));
             } else {
@@ -251,24 +286,32 @@ impl Bench {
     }
 
     pub fn replay(&mut self, node: u64) {
-        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        let io = &mut TestLaneIo {
+            from: node,
+            links: &mut self.links,
+            supplies: SharedBuffers::default(),
+        };
         self.owners.get_mut(&node).unwrap().replay(io);
         self.deliver();
     }
 
     pub fn drop_replay_log(&mut self, node: u64) {
-        let io = &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() };
+        let io = &mut TestLaneIo {
+            from: node,
+            links: &mut self.links,
+            supplies: SharedBuffers::default(),
+        };
         self.owners.get_mut(&node).unwrap().drop_replay_log(io);
         self.deliver();
     }
 
-    fn member(&mut self, place: u8) -> &mut Member {
+    fn member(&mut self, place: u8) -> &mut HolderEntry {
         let mut members = self.config.owners.iter_mut().chain(&mut self.config.parities);
         members.find(|member| member.id.place == place).unwrap()
     }
 
     /// Starts an epoch, in which a node has a new incarnation of its place.
-    fn renew_seat(&mut self, node: u64) -> Seat {
+    fn renew_seat(&mut self, node: u64) -> HolderId {
         self.config.epoch.0 += 1;
         self.holders[node as usize].incarnation = Incarnation(self.config.epoch.0);
         self.holders[node as usize]
@@ -277,7 +320,7 @@ impl Bench {
     /// Stops a holder. What was on its way to or from it is for an incarnation that has ended.
     fn take_dormant(&mut self, node: u64) -> DormantLane {
         self.links.retain(|&(from, to), _| from != node && (to != node || self.stalled.is_empty()));
-        let deferred_free = &mut Remains::default();
+        let deferred_free = &mut DeferredFree::default();
         let owner = self.owners.remove(&node).and_then(|it| it.into_dormant(deferred_free));
         owner.or_else(|| self.parities.remove(&node)?.into_dormant(deferred_free)).unwrap()
     }
@@ -285,10 +328,14 @@ impl Bench {
     /// Gives the roster to its holders, and starts those that are new.
     fn announce(&mut self) {
         let members = self.config.owners.iter().chain(&self.config.parities);
-        for Seat { node, place, .. } in members.map(|member| member.id) {
+        for HolderId { node, place, .. } in members.map(|member| member.id) {
             let (config, io) = (
                 self.config.clone(),
-                &mut Outlet { from: node, links: &mut self.links, supplies: Supplies::default() },
+                &mut TestLaneIo {
+                    from: node,
+                    links: &mut self.links,
+                    supplies: SharedBuffers::default(),
+                },
             );
             match (self.owners.get_mut(&node), self.parities.get_mut(&node)) {
                 (Some(owner), _) => owner.handle_config(config, io),
@@ -309,7 +356,11 @@ impl Bench {
         };
         let (parity, io) = (
             self.parities.get_mut(&to).unwrap(),
-            &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() },
+            &mut TestLaneIo {
+                from: to,
+                links: &mut self.links,
+                supplies: SharedBuffers::default(),
+            },
         );
         parity.handle_message(
             self.holders[from as usize],
@@ -332,8 +383,11 @@ impl Bench {
             let bytes = queue.pop_front().unwrap();
             let (from, message) =
                 (self.holders[from as usize], postcard::from_bytes(&bytes).unwrap());
-            let io =
-                &mut Outlet { from: to, links: &mut self.links, supplies: Supplies::default() };
+            let io = &mut TestLaneIo {
+                from: to,
+                links: &mut self.links,
+                supplies: SharedBuffers::default(),
+            };
             if let Some(owner) = self.owners.get_mut(&to) {
                 owner.handle_message(from, message, io);
                 owner.flush(io);
@@ -349,16 +403,16 @@ impl Bench {
     pub fn repair(&mut self) {
         for _ in 0..ROUNDS {
             for node in (0..K).map(|place| self.at(place)).collect::<Vec<_>>() {
-                let io = &mut Outlet {
+                let io = &mut TestLaneIo {
                     from: node,
                     links: &mut self.links,
-                    supplies: Supplies::default(),
+                    supplies: SharedBuffers::default(),
                 };
                 let owner = self.owners.get_mut(&node).unwrap();
                 owner.tick(io);
-                owner.start_rebuild_decodes(Scope::All, 2, io);
+                owner.start_rebuild_decodes(RepairScope::All, 2, io);
                 owner.answer_rebuild_requests(io);
-                owner.fold(Scope::All, io);
+                owner.fold(RepairScope::All, io);
                 owner.answer_scrub_requests(io);
             }
             self.deliver();
@@ -372,10 +426,10 @@ impl Bench {
         while self.parity(node).unscrubbed_bytes() > 0 {
             let parity = self.parities.get_mut(&node).unwrap();
             parity.tick();
-            parity.scrub(&mut Outlet {
+            parity.scrub(&mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
-                supplies: Supplies::default(),
+                supplies: SharedBuffers::default(),
             });
             self.repair();
         }

@@ -3,15 +3,15 @@
 mod bench;
 mod returning;
 
-use bench::{Bench, P, Q};
-use stripewell_stripe::{Obstacle, Scope};
+use bench::{P, Q, TestStripe};
+use stripewell_stripe::{RepairScope, TxnError};
 
 const NODE_P: u64 = P as u64;
 const NODE_Q: u64 = Q as u64;
 
 #[test]
 fn a_write_is_saved_only_when_every_parity_holds_it() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.stall(0, NODE_Q);
     let position = stripe.write(0, 10, &[9]).unwrap();
     stripe.deliver();
@@ -24,7 +24,7 @@ fn a_write_is_saved_only_when_every_parity_holds_it() {
 
 #[test]
 fn a_delta_at_only_one_parity_does_not_spoil_another_lanes_rebuild() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.stall(0, NODE_Q);
     stripe.write(0, 10, &[9]).unwrap();
     stripe.deliver();
@@ -38,13 +38,14 @@ fn a_delta_at_only_one_parity_does_not_spoil_another_lanes_rebuild() {
 
 #[test]
 fn a_lane_that_shrinks_gives_its_pages_back_before_the_next_tick() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     while stripe.write(0, 10_000, &[9]).is_err() {
         stripe.deliver();
     }
     stripe.deliver();
-    let held =
-        |stripe: &mut Bench| [stripe.owner(0).page_bytes(), stripe.parity(NODE_P).page_bytes()];
+    let held = |stripe: &mut TestStripe| {
+        [stripe.owner(0).page_bytes(), stripe.parity(NODE_P).page_bytes()]
+    };
     assert!(held(&mut stripe).iter().all(|&bytes| bytes > 10_000));
 
     stripe.empty(0);
@@ -54,7 +55,7 @@ fn a_lane_that_shrinks_gives_its_pages_back_before_the_next_tick() {
 
 #[test]
 fn an_owner_that_was_taken_for_dead_saves_nothing() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[0]);
     let position = stripe.write(0, 10, &[9]).unwrap();
     stripe.repair();
@@ -66,13 +67,13 @@ fn an_owner_that_was_taken_for_dead_saves_nothing() {
 
 #[test]
 fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[0]);
     let successor = stripe.at(0);
     for parity in [NODE_P, NODE_Q] {
         stripe.stall(parity, 2);
     }
-    assert_eq!(stripe.try_read(successor, 10), Err(Obstacle::Pending));
+    assert_eq!(stripe.try_read(successor, 10), Err(TxnError::Pending));
     stripe.deliver();
 
     // Lane 1 has answered, and lane 2 has yet to be asked.
@@ -86,7 +87,7 @@ fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
 
 #[test]
 fn a_new_parity_is_not_whole_while_its_folds_show_an_unsaved_write() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.stall(0, NODE_P);
     stripe.write(0, 10, &[9]).unwrap();
     stripe.replace(&[Q]);
@@ -102,7 +103,7 @@ fn a_new_parity_is_not_whole_while_its_folds_show_an_unsaved_write() {
 
 #[test]
 fn a_retraction_shows_what_is_saved_and_keeps_the_stripe_whole() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.stall(0, NODE_Q);
     stripe.write(0, 10, &[9]).unwrap();
     stripe.write(0, 10, &[8]).unwrap();
@@ -116,9 +117,9 @@ fn a_retraction_shows_what_is_saved_and_keeps_the_stripe_whole() {
 
 #[test]
 fn a_write_over_a_flipped_bit_waits_for_the_page_to_be_decoded() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     assert!(stripe.owner(0).flip_bit(10 * 8));
-    assert_eq!(stripe.write(0, 10, &[9]), Err(Obstacle::Pending));
+    assert_eq!(stripe.write(0, 10, &[9]), Err(TxnError::Pending));
     stripe.deliver();
 
     stripe.write(0, 10, &[9]).unwrap();
@@ -129,7 +130,7 @@ fn a_write_over_a_flipped_bit_waits_for_the_page_to_be_decoded() {
 #[test]
 fn a_damaged_parity_page_is_passed_over_for_the_other_parity() {
     for damaged in [NODE_P, NODE_Q] {
-        let mut stripe = Bench::new();
+        let mut stripe = TestStripe::new();
         assert!(stripe.parity(damaged).flip_bit(10 * 8));
         stripe.replace(&[0]);
         assert_eq!(stripe.read(0, 10), 1);
@@ -138,20 +139,20 @@ fn a_damaged_parity_page_is_passed_over_for_the_other_parity() {
 
 #[test]
 fn a_page_that_no_parities_can_give_back_is_never_used() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     assert!(stripe.parity(NODE_P).flip_bit(10 * 8));
     stripe.replace(&[0, 1]);
     stripe.repair();
 
     let successor = stripe.at(0);
-    assert_eq!(stripe.try_read(successor, 10), Err(Obstacle::Pending));
+    assert_eq!(stripe.try_read(successor, 10), Err(TxnError::Pending));
     assert!(stripe.owner(successor).is_undecodable());
     assert_eq!(stripe.read(0, 900), 1);
 }
 
 #[test]
 fn a_scrub_repairs_a_flipped_bit_on_either_side() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     assert!(stripe.owner(1).flip_bit(700 * 8));
     assert!(stripe.parity(NODE_Q).flip_bit(10 * 8));
 
@@ -162,7 +163,7 @@ fn a_scrub_repairs_a_flipped_bit_on_either_side() {
 
 #[test]
 fn parities_let_go_of_a_former_owners_deltas_though_the_new_one_never_writes() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.write(0, 10, &[9]).unwrap();
     stripe.deliver();
 
@@ -173,7 +174,7 @@ fn parities_let_go_of_a_former_owners_deltas_though_the_new_one_never_writes() {
 
 #[test]
 fn a_new_parity_that_ticks_between_its_first_folds_keeps_them() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     let newcomer = NODE_Q + 1;
     stripe.stall(0, NODE_Q);
     stripe.write(0, 10, &[9]).unwrap();
@@ -188,7 +189,7 @@ fn a_new_parity_that_ticks_between_its_first_folds_keeps_them() {
 
 #[test]
 fn a_scrub_covers_the_pages_that_a_parity_has_yet_to_give_back() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     assert!(stripe.parity(NODE_Q).flip_bit(700 * 8));
     (0..3).for_each(|owner| stripe.empty(owner));
     stripe.deliver();
@@ -199,25 +200,29 @@ fn a_scrub_covers_the_pages_that_a_parity_has_yet_to_give_back() {
 
 #[test]
 fn of_two_lost_lanes_the_elder_heir_is_the_next_to_be_whole() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[1]);
     stripe.replace(&[0]);
     let heirs = [0, 1].map(|place| stripe.at(place));
-    assert_eq!(heirs.map(|heir| stripe.start_rebuild(heir, Scope::NextToBeWhole)), [false, true]);
-    assert!(stripe.start_rebuild(heirs[0], Scope::All));
+    assert_eq!(
+        heirs.map(|heir| stripe.start_rebuild(heir, RepairScope::NextToBeWhole)),
+        [false, true]
+    );
+    assert!(stripe.start_rebuild(heirs[0], RepairScope::All));
 }
 
 #[test]
 fn a_sweep_that_gets_no_answer_leaves_its_place_to_others() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[0]);
     let successor = stripe.at(0);
     assert!(
-        stripe.start_rebuild(successor, Scope::All) && stripe.start_rebuild(successor, Scope::All)
+        stripe.start_rebuild(successor, RepairScope::All)
+            && stripe.start_rebuild(successor, RepairScope::All)
     );
     assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 2);
 
-    assert!(!stripe.start_rebuild(successor, Scope::All));
+    assert!(!stripe.start_rebuild(successor, RepairScope::All));
     assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 0);
     stripe.repair();
     stripe.assert_coded();
@@ -225,7 +230,7 @@ fn a_sweep_that_gets_no_answer_leaves_its_place_to_others() {
 
 #[test]
 fn a_lane_that_lacks_pages_can_look_back() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[0]);
     let successor = stripe.at(0);
     stripe.read(0, 10);
@@ -239,7 +244,7 @@ fn a_lane_that_lacks_pages_can_look_back() {
 
 #[test]
 fn looking_back_shows_what_is_saved_and_changes_nothing() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.write(0, 10, &[9]).unwrap();
     stripe.empty(0);
     assert_eq!(stripe.look_back(0, 10), 1);

@@ -1,11 +1,11 @@
 //! Holders that come back with their pages.
 
-use crate::bench::{Bench, K, P, Q};
+use crate::bench::{K, P, Q, TestStripe};
 use crate::{NODE_P, NODE_Q};
 
 #[test]
 fn a_replaced_parity_is_sent_only_the_deltas_that_it_missed() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[Q]);
     stripe.write(0, 10, &[9]).unwrap();
     stripe.empty(1);
@@ -23,7 +23,7 @@ fn a_replaced_parity_is_sent_only_the_deltas_that_it_missed() {
 
 #[test]
 fn no_write_waits_for_a_learner_until_it_has_caught_up() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[Q]);
     stripe.write(0, 10, &[9]).unwrap();
     stripe.deliver();
@@ -45,7 +45,7 @@ fn no_write_waits_for_a_learner_until_it_has_caught_up() {
 
 #[test]
 fn a_replaced_owner_undoes_what_the_cut_dropped_and_takes_its_lane_back() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.write(0, 10, &[9]).unwrap();
     stripe.deliver();
     stripe.stall(0, NODE_Q);
@@ -70,7 +70,7 @@ fn a_replaced_owner_undoes_what_the_cut_dropped_and_takes_its_lane_back() {
 #[test]
 fn a_holder_is_told_when_the_deltas_that_it_missed_are_gone() {
     for drops_first in [false, true] {
-        let mut stripe = Bench::new();
+        let mut stripe = TestStripe::new();
         stripe.replace(&[Q]);
         stripe.write(0, 10, &[9]).unwrap();
         stripe.deliver();
@@ -85,7 +85,7 @@ fn a_holder_is_told_when_the_deltas_that_it_missed_are_gone() {
 
 #[test]
 fn a_parity_cannot_resume_across_deltas_that_died_with_their_owner() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.replace(&[Q]);
     stripe.write(0, 10, &[9]).unwrap();
     stripe.deliver();
@@ -97,7 +97,7 @@ fn a_parity_cannot_resume_across_deltas_that_died_with_their_owner() {
 
 #[test]
 fn a_stripe_that_is_reopened_on_its_pages_keeps_what_was_saved_and_mends_a_torn_write() {
-    let mut stripe = Bench::new();
+    let mut stripe = TestStripe::new();
     stripe.write(0, 10, &[9]).unwrap();
     stripe.deliver();
     stripe.stall(0, NODE_P);

@@ -12,31 +12,32 @@ use anyhow::Context;
 use runtime::{logging, process, settings};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use super::home::Home;
+use super::home::WorkDir;
 
 /// The variables that children inherit. Any other of ours was meant for `up` itself.
-const PASSED_ON: [&str; 4] = [auth::SECRET, auth::PASSWORD, logging::FILTER, process::PLANT];
-const LAST_WORDS_LINES: usize = 4;
+const INHERITED_VARS: [&str; 4] =
+    [auth::SECRET_VAR, auth::PASSWORD_VAR, logging::FILTER_VAR, process::PLANT_BUG_VAR];
+const LOG_TAIL_LINES: usize = 4;
 
 /// The living children, by name.
-pub struct Children<'a> {
-    work_dir: &'a Home,
+pub struct ChildProcesses<'a> {
+    work_dir: &'a WorkDir,
     program: PathBuf,
     living: Vec<(String, Child)>,
     exits: Signal,
 }
 
 /// How a child ended.
-pub struct Death {
+pub struct ChildExit {
     name: String,
     pid: u32,
     status: ExitStatus,
     log: PathBuf,
 }
 
-impl<'a> Children<'a> {
+impl<'a> ChildProcesses<'a> {
     /// None yet.
-    pub fn new(work_dir: &'a Home) -> anyhow::Result<Self> {
+    pub fn new(work_dir: &'a WorkDir) -> anyhow::Result<Self> {
         let (program, exits) = (std::env::current_exe()?, signal(SignalKind::child())?);
         Ok(Self { work_dir, program, living: Vec::new(), exits })
     }
@@ -48,11 +49,13 @@ impl<'a> Children<'a> {
         let mut command = Command::new(&self.program);
         command.args(words).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         for variable in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
-            if variable.starts_with(settings::PREFIX) && !PASSED_ON.contains(&variable.as_str()) {
+            if variable.starts_with(settings::ENV_PREFIX)
+                && !INHERITED_VARS.contains(&variable.as_str())
+            {
                 command.env_remove(variable);
             }
         }
-        command.env(process::PARENT, std::process::id().to_string());
+        command.env(process::PARENT_PID_VAR, std::process::id().to_string());
         let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
         let pid = child.id();
         self.living.push((name.to_owned(), child));
@@ -65,20 +68,20 @@ impl<'a> Children<'a> {
     }
 
     /// Waits until one ends.
-    pub async fn next_exit(&mut self) -> Death {
+    pub async fn next_exit(&mut self) -> ChildExit {
         loop {
             let mut living = self.living.iter_mut().enumerate();
             let ended = living.find_map(|(at, (_, child))| Some((at, child.try_wait().ok()??)));
             if let Some((at, status)) = ended {
                 let (name, child) = self.living.remove(at);
-                return Death { log: self.work_dir.log(&name), name, pid: child.id(), status };
+                return ChildExit { log: self.work_dir.log(&name), name, pid: child.id(), status };
             }
             self.exits.recv().await;
         }
     }
 }
 
-impl Drop for Children<'_> {
+impl Drop for ChildProcesses<'_> {
     fn drop(&mut self) {
         // Either call fails only if the child has gone already.
         self.living.iter_mut().for_each(|(_, child)| drop(child.kill()));
@@ -86,7 +89,7 @@ impl Drop for Children<'_> {
     }
 }
 
-impl Death {
+impl ChildExit {
     /// Whether it ended by itself, rather than on a signal to end.
     pub fn is_failure(&self) -> bool {
         let killed = matches!(self.status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
@@ -94,7 +97,7 @@ impl Death {
     }
 }
 
-impl fmt::Display for Death {
+impl fmt::Display for ChildExit {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { name, pid, status, log } = self;
         write!(out, "{name} (pid {pid}) ")?;
@@ -104,7 +107,7 @@ impl fmt::Display for Death {
         write!(out, "has failed ({status}). {} ends:", log.display())?;
         let text = fs::read_to_string(log).unwrap_or_default();
         let lines: Vec<_> = text.lines().collect();
-        let last = &lines[lines.len().saturating_sub(LAST_WORDS_LINES)..];
+        let last = &lines[lines.len().saturating_sub(LOG_TAIL_LINES)..];
         last.iter().try_for_each(|line| write!(out, "\n    {line}"))
     }
 }

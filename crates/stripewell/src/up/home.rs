@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 
 /// A folder that no other `up` is using.
-pub struct Home {
+pub struct WorkDir {
     path: PathBuf,
     _lock: File,
 }
 
-impl Home {
+impl WorkDir {
     /// Takes a folder, or makes one. A map that an earlier `up` left there is removed: the data
     /// that it describes ended with that cluster.
     pub fn claim(chosen: Option<&Path>) -> anyhow::Result<Self> {

@@ -4,20 +4,20 @@ use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, ensure};
-use cluster::Code;
+use cluster::ErasureCode;
 use socket2::Socket;
 
-use super::home::Home;
-use super::{Args, DEFAULT_PORT};
+use super::home::WorkDir;
+use super::{DEFAULT_PORT, UpArgs};
 
 /// The controller's port and the page's, for the cluster at the default port. Any other cluster's
 /// are left to the system, as every peer port is: no rule could keep clear of all its neighbours.
-const FRIENDLY_PORTS: [u16; 2] = [6999, 6998];
+const DEFAULT_CONTROLLER_PORTS: [u16; 2] = [6999, 6998];
 
 /// The addresses of a cluster.
-pub struct Layout<'a> {
+pub struct LocalLayout<'a> {
     /// What was asked for.
-    pub args: &'a Args,
+    pub args: &'a UpArgs,
     /// Where the controller takes nodes and operators.
     pub controller: SocketAddr,
     /// Where it serves the page.
@@ -27,16 +27,16 @@ pub struct Layout<'a> {
     client_ports: Vec<Socket>,
 }
 
-impl<'a> Layout<'a> {
+impl<'a> LocalLayout<'a> {
     /// Checks that the cluster can be formed, and reserves its ports.
-    pub fn reserve(args: &'a Args) -> anyhow::Result<Self> {
+    pub fn reserve(args: &'a UpArgs) -> anyhow::Result<Self> {
         check_domains(args)?;
         let last = u16::try_from(usize::from(args.port).saturating_add(args.nodes - 1)).ok();
         let last = last.context("the last node's port would be above 65535: lower --port")?;
         let client_ports = (args.port..=last).map(|port| auth::reserve(loopback(port), "--port"));
         let client_ports = client_ports.collect::<anyhow::Result<_>>()?;
 
-        let [controller, page] = FRIENDLY_PORTS.map(|friendly| {
+        let [controller, page] = DEFAULT_CONTROLLER_PORTS.map(|friendly| {
             let reserve = |port| auth::reserve(loopback(port), "--port");
             reserve(if args.port == DEFAULT_PORT { friendly } else { 0 }).or_else(|_| reserve(0))
         });
@@ -61,8 +61,8 @@ impl<'a> Layout<'a> {
     }
 
     /// The words that start the controller.
-    pub fn controller_args(&self, work_dir: &Home) -> Vec<OsString> {
-        let Args { code, nodes, stripes, pod_hosts, .. } = self.args;
+    pub fn controller_args(&self, work_dir: &WorkDir) -> Vec<OsString> {
+        let UpArgs { code, nodes, stripes, pod_hosts, .. } = self.args;
         let flags = [
             ("--listen", Some(self.controller.to_string())),
             ("--http", Some(self.dashboard.to_string())),
@@ -78,7 +78,7 @@ impl<'a> Layout<'a> {
 
     /// The words that start a node.
     pub fn node_args(&self, node: usize) -> Vec<OsString> {
-        let Args { nodes_per_host, racks, memory, confirm_reads, verify_reads, .. } = *self.args;
+        let UpArgs { nodes_per_host, racks, memory, confirm_reads, verify_reads, .. } = *self.args;
         let host = node / nodes_per_host;
         let flags = [
             ("--controller", Some(self.controller.to_string())),
@@ -107,8 +107,9 @@ impl<'a> Layout<'a> {
 }
 
 /// A controller would wait for more hosts or racks, but here no more are coming.
-fn check_domains(args: &Args) -> anyhow::Result<()> {
-    let (code @ Code { k, m }, hosts) = (args.code, args.nodes.div_ceil(args.nodes_per_host));
+fn check_domains(args: &UpArgs) -> anyhow::Result<()> {
+    let (code @ ErasureCode { k, m }, hosts) =
+        (args.code, args.nodes.div_ceil(args.nodes_per_host));
     let width = usize::from(k + m);
     ensure!(
         hosts >= width,
@@ -137,23 +138,23 @@ mod tests {
     use clap::Parser;
 
     use super::*;
-    use crate::{Cli, Command};
+    use crate::{Cli, CliCommand};
 
     /// The servers declare their flags in other crates, where one could be renamed unnoticed.
     #[test]
     fn the_servers_accept_every_flag_that_up_can_give_them() -> anyhow::Result<()> {
-        let ports = testkit::Port::reserve_run(3)?;
+        let ports = testkit::ReservedPort::reserve_run(3)?;
         let words = format!(
             "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
              --pod-hosts 3 --confirm-reads --verify-reads --secret-file a --password-file b \
              --tls-ca c --tls-cert d --tls-key e",
             ports[0].number()
         );
-        let Command::Up(args) = Cli::try_parse_from(words.split(' '))?.command else {
+        let CliCommand::Up(args) = Cli::try_parse_from(words.split(' '))?.command else {
             unreachable!("the command is `up`");
         };
         let dir = tempfile::tempdir()?;
-        let (layout, work_dir) = (Layout::reserve(&args)?, Home::claim(Some(dir.path()))?);
+        let (layout, work_dir) = (LocalLayout::reserve(&args)?, WorkDir::claim(Some(dir.path()))?);
         for words in [layout.controller_args(&work_dir), layout.node_args(0)] {
             Cli::try_parse_from(std::iter::once("stripewell".into()).chain(words))?;
         }

@@ -9,33 +9,33 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use auth::{self, Keys};
-use cluster::Code;
+use auth::{self, Credentials};
+use cluster::ErasureCode;
 use runtime::process;
 use runtime::settings::values;
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
-use self::children::Children;
-use self::home::Home;
-use self::layout::Layout;
+use self::children::ChildProcesses;
+use self::home::WorkDir;
+use self::layout::LocalLayout;
 use self::summary::print_line;
 
 const DEFAULT_PORT: u16 = 7000;
-const POLL: Duration = Duration::from_millis(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How often to say that the cluster is slow to start.
-const NOTICE: Duration = Duration::from_secs(20);
+const SLOW_START_NOTICE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// What cluster to run.
 #[derive(clap::Args, Debug)]
-pub struct Args {
+pub struct UpArgs {
     /// How many nodes to start
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = values::count)]
     nodes: usize,
     /// Data lanes and parity lanes in each stripe
     #[arg(long, value_name = "K+M", default_value = "4+2")]
-    code: Code,
+    code: ErasureCode,
     /// The first node's client port; the others follow
     #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
@@ -67,11 +67,11 @@ pub struct Args {
     #[arg(long)]
     no_scripts: bool,
     #[command(flatten)]
-    auth: auth::Args,
+    auth: auth::AuthArgs,
 }
 
 /// Runs a cluster until it is told to stop.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: UpArgs) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
@@ -87,13 +87,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-async fn supervise(args: &Args) -> anyhow::Result<()> {
+async fn supervise(args: &UpArgs) -> anyhow::Result<()> {
     let start = Instant::now();
     let credentials = args.auth.load()?;
-    let mut layout = Layout::reserve(args)?;
+    let mut layout = LocalLayout::reserve(args)?;
     credentials.require_secret(layout.controller)?;
-    let work_dir = Home::claim(args.dir.as_deref())?;
-    let mut children = Children::new(&work_dir)?;
+    let work_dir = WorkDir::claim(args.dir.as_deref())?;
+    let mut children = ChildProcesses::new(&work_dir)?;
 
     // On a busy machine, a thousand nodes can outvote the one process that they all wait for.
     process::raise_priority(children.start("controller", &layout.controller_args(&work_dir))?);
@@ -117,7 +117,7 @@ async fn supervise(args: &Args) -> anyhow::Result<()> {
 }
 
 async fn unless_one_fails(
-    children: &mut Children<'_>,
+    children: &mut ChildProcesses<'_>,
     progress: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let mut progress = std::pin::pin!(progress);
@@ -134,25 +134,25 @@ async fn unless_one_fails(
 }
 
 /// Tries the credentials too, so that a mistake in them is reported once, and not by every node.
-async fn wait_for_controller(address: &str, credentials: &Keys) -> anyhow::Result<()> {
+async fn wait_for_controller(address: &str, credentials: &Credentials) -> anyhow::Result<()> {
     while TcpStream::connect(address).await.is_err() {
-        sleep(POLL).await;
+        sleep(POLL_INTERVAL).await;
     }
     auth::connect(address, credentials).await.map(drop)
 }
 
 async fn wait_for_protection(
     controller: &str,
-    credentials: &Keys,
-    work_dir: &Home,
+    credentials: &Credentials,
+    work_dir: &WorkDir,
 ) -> anyhow::Result<()> {
-    let mut next_notice = Instant::now() + NOTICE;
+    let mut next_notice = Instant::now() + SLOW_START_NOTICE_INTERVAL;
     while !operator::is_protected(controller, credentials).await.unwrap_or(false) {
         if Instant::now() >= next_notice {
             print_line(&format!("Not protected yet: see {}", work_dir.log("controller").display()));
-            next_notice += NOTICE;
+            next_notice += SLOW_START_NOTICE_INTERVAL;
         }
-        sleep(POLL).await;
+        sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }

@@ -4,11 +4,11 @@ use std::io::Write;
 use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
-use auth::Keys;
+use auth::Credentials;
 
 use super::DEFAULT_PORT;
-use super::home::Home;
-use super::layout::Layout;
+use super::home::WorkDir;
+use super::layout::LocalLayout;
 
 const GOOD: Style = AnsiColor::Green.on_default().bold();
 const HEADING: Style = Style::new().bold();
@@ -23,10 +23,10 @@ pub fn print_line(text: &str) {
 
 /// The cluster that has come up, and what to try with it.
 pub fn render(
-    layout: &Layout,
+    layout: &LocalLayout,
     pids: &[u32],
-    work_dir: &Home,
-    credentials: &Keys,
+    work_dir: &WorkDir,
+    credentials: &Credentials,
     took: Duration,
 ) -> String {
     let (nodes, code, seconds) = (pids.len(), layout.args.code, took.as_secs_f64());
@@ -44,7 +44,7 @@ pub fn render(
     lines.join("\n")
 }
 
-fn node_list(layout: &Layout, pids: &[u32]) -> Vec<String> {
+fn node_list(layout: &LocalLayout, pids: &[u32]) -> Vec<String> {
     let row = |node: usize| {
         format!(
             "  {:<8}{}  {ASIDE}pid{ASIDE:#} {}",
@@ -59,7 +59,7 @@ fn node_list(layout: &Layout, pids: &[u32]) -> Vec<String> {
     vec![row(0), row(1), row(2), "  ...".into(), row(pids.len() - 1)]
 }
 
-fn suggestions(layout: &Layout, pids: &[u32], credentials: &Keys) -> Vec<String> {
+fn suggestions(layout: &LocalLayout, pids: &[u32], credentials: &Credentials) -> Vec<String> {
     let args = layout.args;
     let program = program();
     let at = match args.port {

@@ -6,37 +6,37 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
-use status::{Health, Status};
-use testkit::{Cluster, Part, Plan, Store};
+use status::{ClusterStatus, Health};
+use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
 
-use crate::ledger::Ledger;
+use crate::ledger::KeyOracle;
 use crate::program::BINARY;
 use crate::scene::{await_repair, await_response, await_status, lose, with_cluster};
 
-const ETCD: [Part; 3] = [Part::Etcd(0), Part::Etcd(1), Part::Etcd(2)];
+const ETCD: [ProcessId; 3] = [ProcessId::Etcd(0), ProcessId::Etcd(1), ProcessId::Etcd(2)];
 
 /// Room to lose three nodes, one after another.
-fn plan(store: Store) -> Plan {
-    Plan { nodes: 7, k: 2, m: 2, store, ..Plan::new(BINARY) }
+fn plan(store: StoreKind) -> ClusterPlan {
+    ClusterPlan { nodes: 7, k: 2, m: 2, store, ..ClusterPlan::new(BINARY) }
 }
 
-fn on_etcd(controllers: usize) -> Plan {
-    plan(Store::Etcd { controllers })
+fn on_etcd(controllers: usize) -> ClusterPlan {
+    plan(StoreKind::Etcd { controllers })
 }
 
 /// Waits until every node hears so many controllers.
-fn await_heard(cluster: &Cluster, controllers: usize) -> Result<()> {
+fn await_heard(cluster: &TestCluster, controllers: usize) -> Result<()> {
     let line = format!("\nstripewell_node_controllers_heard {controllers}");
-    let mut nodes = cluster.running_nodes().into_iter().map(Part::Node);
+    let mut nodes = cluster.running_nodes().into_iter().map(ProcessId::Node);
     nodes.try_for_each(|node| await_response(cluster, node, "/metrics", &line).map(drop))
 }
 
 /// Waits until the control plane is known to be out, for want of controllers or of their store.
-fn await_outage(cluster: &Cluster, parts: &[Part]) -> Result<()> {
+fn await_outage(cluster: &TestCluster, parts: &[ProcessId]) -> Result<()> {
     if parts != ETCD {
         return await_heard(cluster, 0);
     }
-    let mut controllers = (0..cluster.plan().controllers()).map(Part::Controller);
+    let mut controllers = (0..cluster.plan().controllers()).map(ProcessId::Controller);
     controllers.try_for_each(|it| {
         await_response(cluster, it, "/metrics", "\nstripewell_store_up 0").map(drop)
     })
@@ -47,9 +47,9 @@ fn any_one_of_three_controllers_repairs_alone() {
     with_cluster(on_etcd(3), |cluster, oracle| {
         oracle.during(|| {
             for survivor in 0..3 {
-                let others = [1, 2].map(|step| Part::Controller((survivor + step) % 3));
+                let others = [1, 2].map(|step| ProcessId::Controller((survivor + step) % 3));
                 cluster.kill(others[0]);
-                cluster.kill(Part::Node(survivor));
+                cluster.kill(ProcessId::Node(survivor));
                 cluster.kill(others[1]);
                 await_repair(cluster, survivor)?;
                 others.into_iter().try_for_each(|other| cluster.restart(other))?;
@@ -76,13 +76,13 @@ fn repair_goes_on_when_the_leader_of_etcd_freezes_or_dies() {
 }
 
 /// While `parts` are down no request fails, and a death is repaired once they are back.
-fn outage(cluster: &mut Cluster, oracle: &mut Ledger, parts: &[Part]) -> Result<()> {
+fn outage(cluster: &mut TestCluster, oracle: &mut KeyOracle, parts: &[ProcessId]) -> Result<()> {
     oracle.during(|| {
         parts.iter().for_each(|&part| cluster.kill(part));
         await_outage(cluster, parts)
     })?;
     ensure!(oracle.failures == 0, "{} requests failed", oracle.failures);
-    cluster.kill(Part::Node(0));
+    cluster.kill(ProcessId::Node(0));
     oracle.during(|| {
         parts.iter().try_for_each(|&part| cluster.restart(part))?;
         await_repair(cluster, 0)?;
@@ -93,7 +93,7 @@ fn outage(cluster: &mut Cluster, oracle: &mut Ledger, parts: &[Part]) -> Result<
 #[test]
 fn clients_are_served_while_every_controller_is_down() {
     with_cluster(on_etcd(2), |cluster, oracle| {
-        outage(cluster, oracle, &[0, 1].map(Part::Controller))
+        outage(cluster, oracle, &[0, 1].map(ProcessId::Controller))
     });
 }
 
@@ -104,15 +104,15 @@ fn clients_are_served_while_all_of_etcd_is_down() {
 
 #[test]
 fn clients_are_served_while_the_only_controller_is_down() {
-    with_cluster(plan(Store::File), |cluster, oracle| {
-        outage(cluster, oracle, &[Part::Controller(0)])
+    with_cluster(plan(StoreKind::File), |cluster, oracle| {
+        outage(cluster, oracle, &[ProcessId::Controller(0)])
     });
 }
 
 /// While the store is only `broken` for writes, and no failover has needed it, everything says so.
-fn unwritable_store(plan: Plan, set_broken: fn(&Cluster, bool) -> Result<()>) {
+fn unwritable_store(plan: ClusterPlan, set_broken: fn(&TestCluster, bool) -> Result<()>) {
     const COMPLAINT: &str = "the store cannot be written";
-    let controller = Part::Controller(0);
+    let controller = ProcessId::Controller(0);
     with_cluster(plan, |cluster, _| {
         await_response(cluster, controller, "/metrics", "\nstripewell_store_up 1")?;
         set_broken(cluster, true)?;
@@ -129,7 +129,7 @@ fn unwritable_store(plan: Plan, set_broken: fn(&Cluster, bool) -> Result<()>) {
 
 #[test]
 fn a_directory_that_is_gone_shows_as_down_before_a_failover_needs_it() {
-    unwritable_store(plan(Store::File), |cluster, is_broken| {
+    unwritable_store(plan(StoreKind::File), |cluster, is_broken| {
         let [here, away] = ["map", "elsewhere"].map(|name| cluster.dir().join(name));
         Ok(if is_broken { fs::rename(here, away) } else { fs::rename(away, here) }?)
     });
@@ -150,7 +150,7 @@ fn an_etcd_that_is_out_of_space_shows_as_down_before_a_failover_needs_it() {
     });
 }
 
-fn members(status: &Status) -> Vec<&str> {
+fn members(status: &ClusterStatus) -> Vec<&str> {
     status.nodes.iter().filter(|node| node.lanes() > 0).map(|node| &*node.id).collect()
 }
 
@@ -158,11 +158,11 @@ fn members(status: &Status) -> Vec<&str> {
 fn a_controller_that_wakes_from_a_pause_evicts_nobody() {
     with_cluster(on_etcd(2), |cluster, oracle| {
         oracle.during(|| {
-            cluster.pause(Part::Controller(0));
+            cluster.pause(ProcessId::Controller(0));
             let before = lose(cluster, 0)?;
-            cluster.kill(Part::Controller(1));
+            cluster.kill(ProcessId::Controller(1));
             await_heard(cluster, 0)?;
-            cluster.resume(Part::Controller(0));
+            cluster.resume(ProcessId::Controller(0));
             await_heard(cluster, 1)?;
             let after = await_repair(cluster, 0)?;
             ensure!(after.version >= before.version && members(&after) == members(&before));
@@ -173,10 +173,10 @@ fn a_controller_that_wakes_from_a_pause_evicts_nobody() {
 
 /// Stops the store, does something to each of its directories, and starts it again. With etcd, the
 /// controllers run on throughout.
-fn tamper(cluster: &mut Cluster, act: impl Fn(&Path) -> Result<()>) -> Result<()> {
-    let (parts, dirs): (&[Part], &[&str]) = match cluster.plan().store {
-        Store::File => (&[Part::Controller(0)], &["map"]),
-        Store::Etcd { .. } => (&ETCD, &["etcd0", "etcd1", "etcd2"]),
+fn tamper(cluster: &mut TestCluster, act: impl Fn(&Path) -> Result<()>) -> Result<()> {
+    let (parts, dirs): (&[ProcessId], &[&str]) = match cluster.plan().store {
+        StoreKind::File => (&[ProcessId::Controller(0)], &["map"]),
+        StoreKind::Etcd { .. } => (&ETCD, &["etcd0", "etcd1", "etcd2"]),
     };
     parts.iter().for_each(|&part| cluster.kill(part));
     dirs.iter().try_for_each(|dir| act(&cluster.dir().join(dir)))?;
@@ -199,7 +199,7 @@ fn restore(dir: &Path) -> Result<()> {
     Ok(fs::rename(dir.with_extension("old"), dir)?)
 }
 
-fn forgetful_store(plan: Plan) {
+fn forgetful_store(plan: ClusterPlan) {
     with_cluster(plan, |cluster, oracle| {
         oracle.during(|| {
             tamper(cluster, back_up)?;
@@ -219,7 +219,7 @@ fn forgetful_store(plan: Plan) {
 
 #[test]
 fn a_directory_that_is_restored_or_emptied_takes_no_node_backwards() {
-    forgetful_store(plan(Store::File));
+    forgetful_store(plan(StoreKind::File));
 }
 
 #[test]

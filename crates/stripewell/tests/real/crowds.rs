@@ -7,23 +7,23 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use testkit::program::wait_to_print;
-use testkit::raw_client::{Client, connect, read_until_closed};
-use testkit::{Cluster, PATIENCE, Part, Plan, Process, wait_for};
+use testkit::raw_client::{RawClient, connect, read_until_closed};
+use testkit::{ChildProcess, ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::program::small_plan;
 
 const MIB: usize = 1 << 20;
 
-fn node(cluster: &Cluster) -> &Process {
-    cluster.supervised(Part::Node(0)).process()
+fn node(cluster: &TestCluster) -> &ChildProcess {
+    cluster.supervised(ProcessId::Node(0)).process()
 }
 
-pub fn open_files(process: &Process) -> Result<usize> {
+pub fn open_files(process: &ChildProcess) -> Result<usize> {
     Ok(std::fs::read_dir(format!("/proc/{}/fd", process.id()))?.count())
 }
 
-fn wait_for_files(process: &Process, most: usize) -> Result<()> {
-    wait_for("connections to be closed", PATIENCE, || {
+fn wait_for_files(process: &ChildProcess, most: usize) -> Result<()> {
+    wait_for("connections to be closed", TEST_TIMEOUT, || {
         let open = open_files(process)?;
         ensure!(open <= most, "{open} files are open, not {most}");
         Ok(())
@@ -38,9 +38,9 @@ fn crowd(address: &str, size: usize) -> Result<Vec<TcpStream>> {
 
 #[test]
 fn a_client_that_has_finished_sending_still_gets_every_reply() -> Result<()> {
-    let cluster = Cluster::start(small_plan())?;
+    let cluster = TestCluster::start(small_plan())?;
     for requests in [1, 2, 3000] {
-        let mut client = Client::connect(cluster.address(0))?;
+        let mut client = RawClient::connect(cluster.address(0))?;
         let key = client.own_key()?;
         client.send(&["INCR", &key], requests)?;
         client.stream.shutdown(Shutdown::Write)?;
@@ -52,8 +52,8 @@ fn a_client_that_has_finished_sending_still_gets_every_reply() -> Result<()> {
 
 #[test]
 fn a_client_that_is_still_sending_learns_that_its_request_is_too_large() -> Result<()> {
-    let cluster = Cluster::start(small_plan())?;
-    let mut client = Client::connect(cluster.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
     client.stream.write_all(b"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$9999999999\r\n")?;
     client.stream.write_all(&vec![b'x'; 16 * MIB])?;
     assert!(client.reply()?.starts_with("-ERR"));
@@ -72,8 +72,8 @@ fn a_node_with_no_bound_on_its_memory_holds_it_back_too() -> Result<()> {
 }
 
 fn hold_back(node_flags: Vec<String>, most_growth_bytes: usize) -> Result<()> {
-    let cluster = Cluster::start(Plan { node_flags, ..small_plan() })?;
-    let [mut slow, mut brisk] = [(); 2].map(|()| Client::connect(cluster.address(0)).unwrap());
+    let cluster = TestCluster::start(ClusterPlan { node_flags, ..small_plan() })?;
+    let [mut slow, mut brisk] = [(); 2].map(|()| RawClient::connect(cluster.address(0)).unwrap());
     let (key, value) = (brisk.own_key()?, "x".repeat(MIB / 2));
     assert_eq!(brisk.call(&["SET", &key, &value])?, "OK");
     let before = node(&cluster).peak_resident_bytes()?;
@@ -96,8 +96,8 @@ fn hold_back(node_flags: Vec<String>, most_growth_bytes: usize) -> Result<()> {
 #[test]
 fn clients_beyond_the_limit_are_told_so_and_all_are_forgotten() -> Result<()> {
     let node_flags = vec!["--max-clients=200".into()];
-    let cluster = Cluster::start(Plan { node_flags, ..small_plan() })?;
-    let mut first = Client::connect(cluster.address(0))?;
+    let cluster = TestCluster::start(ClusterPlan { node_flags, ..small_plan() })?;
+    let mut first = RawClient::connect(cluster.address(0))?;
     let key = first.own_key()?;
     assert_eq!(first.call(&["INCR", &key])?, "1");
     let files = open_files(node(&cluster))?;
@@ -110,14 +110,14 @@ fn clients_beyond_the_limit_are_told_so_and_all_are_forgotten() -> Result<()> {
     drop(flood);
     // It may have met its other peers meanwhile.
     wait_for_files(node(&cluster), files + 6)?;
-    assert_eq!(Client::connect(cluster.address(0))?.call(&["INCR", &key])?, "3");
+    assert_eq!(RawClient::connect(cluster.address(0))?.call(&["INCR", &key])?, "3");
     Ok(())
 }
 
 #[test]
 fn strangers_who_say_nothing_are_bounded_and_lock_nobody_out() -> Result<()> {
-    let mut cluster = Cluster::start(small_plan())?;
-    for part in [Part::Node(0), Part::Controller(0)] {
+    let mut cluster = TestCluster::start(small_plan())?;
+    for part in [ProcessId::Node(0), ProcessId::Controller(0)] {
         let (door, process) = (&cluster.supervised(part).peer, cluster.supervised(part).process());
         let flood = crowd(&door.to_string(), 1500)?;
         let mut caller = connect(door.address())?;
@@ -134,8 +134,8 @@ fn strangers_who_say_nothing_are_bounded_and_lock_nobody_out() -> Result<()> {
 
 #[test]
 fn a_node_that_runs_out_of_files_serves_on_and_then_takes_those_who_waited() -> Result<()> {
-    let mut cluster = Cluster::start(small_plan())?;
-    let mut first = Client::connect(cluster.address(0))?;
+    let mut cluster = TestCluster::start(small_plan())?;
+    let mut first = RawClient::connect(cluster.address(0))?;
     let key = first.own_key()?;
     assert_eq!(first.call(&["INCR", &key])?, "1");
     let limit = Some(open_files(node(&cluster))? as u64 + 20);
@@ -143,7 +143,7 @@ fn a_node_that_runs_out_of_files_serves_on_and_then_takes_those_who_waited() -> 
     prlimit(pid, Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
 
     let flood = crowd(&cluster.address(0), 100)?;
-    let mut last = Client::connect(cluster.address(0))?;
+    let mut last = RawClient::connect(cluster.address(0))?;
     wait_to_print(node(&cluster), "cannot accept")?;
     assert_eq!(first.call(&["INCR", &key])?, "2");
 

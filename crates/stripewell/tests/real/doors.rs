@@ -6,9 +6,9 @@ use std::process::Command;
 
 use anyhow::Result;
 use ring::{digest, hmac};
-use testkit::program::{Run, expect_failure, wait_to_print};
-use testkit::raw_client::{Client, connect, read_until_closed};
-use testkit::{Cluster, Part, Plan, Port};
+use testkit::program::{CapturedRun, expect_failure, wait_to_print};
+use testkit::raw_client::{RawClient, connect, read_until_closed};
+use testkit::{ClusterPlan, ProcessId, ReservedPort, TestCluster};
 
 use crate::program::{small_plan, stripewell};
 
@@ -19,23 +19,24 @@ const HELLO_BYTES: usize = 45;
 /// The oldest protocol version that this release speaks.
 const VERSION: u16 = 3;
 
-fn locked_cluster() -> Result<Cluster> {
-    Cluster::start(locked_plan())
+fn locked_cluster() -> Result<TestCluster> {
+    TestCluster::start(locked_plan())
 }
 
-pub fn locked_plan() -> Plan {
+pub fn locked_plan() -> ClusterPlan {
     let env = [
         ("STRIPEWELL_SECRET", SECRET),
         ("STRIPEWELL_PASSWORD", PASSWORD),
         ("STRIPEWELL_LOG", "trace"),
     ];
     let env = env.map(|(name, value)| (name.into(), value.into())).into();
-    Plan { env, ..small_plan() }
+    ClusterPlan { env, ..small_plan() }
 }
 
 /// The ports that the cluster secret opens.
-fn internal_ports(cluster: &Cluster) -> [(Part, SocketAddr); 2] {
-    [Part::Node(0), Part::Controller(0)].map(|part| (part, cluster.supervised(part).peer.address()))
+fn internal_ports(cluster: &TestCluster) -> [(ProcessId, SocketAddr); 2] {
+    [ProcessId::Node(0), ProcessId::Controller(0)]
+        .map(|part| (part, cluster.supervised(part).peer.address()))
 }
 
 fn holding(secret: Option<&str>, words: &str) -> Command {
@@ -75,7 +76,7 @@ fn knock(door: SocketAddr, secret: &str) -> Result<u8> {
 #[test]
 fn clients_need_the_password() -> Result<()> {
     let cluster = locked_cluster()?;
-    let mut client = Client::connect(cluster.address(0))?;
+    let mut client = RawClient::connect(cluster.address(0))?;
     for wrong in ["", "guess", SECRET] {
         assert!(client.call(&["AUTH", wrong])?.starts_with("-WRONGPASS"));
         for words in [&["GET", "a"][..], &["CLUSTER", "SLOTS"], &["STRIPEWELL", "STATUS"]] {
@@ -106,10 +107,11 @@ fn only_the_secret_opens_the_inner_doors_and_no_log_holds_it() -> Result<()> {
 fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
     let mut cluster = locked_cluster()?;
     // With no controller to evict it, its peers go on dialling the dead node.
-    cluster.kill(Part::Controller(0));
-    cluster.kill(Part::Node(1));
-    let relay = TcpListener::bind(cluster.supervised(Part::Node(1)).peer.address())?;
-    let mut ends = [relay.accept()?.0, connect(cluster.supervised(Part::Node(0)).peer.address())?];
+    cluster.kill(ProcessId::Controller(0));
+    cluster.kill(ProcessId::Node(1));
+    let relay = TcpListener::bind(cluster.supervised(ProcessId::Node(1)).peer.address())?;
+    let mut ends =
+        [relay.accept()?.0, connect(cluster.supervised(ProcessId::Node(0)).peer.address())?];
     // The two hellos, and the dialer's proof.
     for _ in 0..3 {
         let mut message = [0; 256];
@@ -118,8 +120,11 @@ fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
         ends.reverse();
     }
     assert_eq!(read_until_closed(&ends[0])?, [2]);
-    wait_to_print(cluster.supervised(Part::Node(0)).process(), "the call was for another address")
-        .map(drop)
+    wait_to_print(
+        cluster.supervised(ProcessId::Node(0)).process(),
+        "the call was for another address",
+    )
+    .map(drop)
 }
 
 /// All that a relay can get from a holder of the secret is the proof.
@@ -146,9 +151,9 @@ fn a_relay_to_a_controller_reads_nothing() -> Result<()> {
     let cluster = locked_cluster()?;
     let relay = TcpListener::bind("127.0.0.1:0")?;
     let words = format!("status --json --controller {}", relay.local_addr()?);
-    let status = Run::start(holding(Some(SECRET), &words))?;
+    let status = CapturedRun::start(holding(Some(SECRET), &words))?;
     let (near, far) =
-        (relay.accept()?.0, connect(cluster.supervised(Part::Controller(0)).peer.address())?);
+        (relay.accept()?.0, connect(cluster.supervised(ProcessId::Controller(0)).peer.address())?);
     let (mut overheard, mut chunk) = (Vec::new(), [0; 4096]);
     std::thread::scope(|scope| {
         scope.spawn(|| (std::io::copy(&mut &near, &mut &far), far.shutdown(Shutdown::Both)));
@@ -165,7 +170,8 @@ fn a_relay_to_a_controller_reads_nothing() -> Result<()> {
 #[test]
 fn a_stranger_can_neither_join_nor_give_orders() -> Result<()> {
     let cluster = locked_cluster()?;
-    let (controller, node) = (&cluster.supervised(Part::Controller(0)).peer, cluster.address(0));
+    let (controller, node) =
+        (&cluster.supervised(ProcessId::Controller(0)).peer, cluster.address(0));
     for secret in WRONG_SECRETS {
         for words in [
             format!("node --listen 0 --controller {controller}"),
@@ -185,13 +191,16 @@ fn a_stranger_can_neither_join_nor_give_orders() -> Result<()> {
 #[test]
 fn a_node_that_has_joined_outlives_a_controller_with_the_wrong_secret() -> Result<()> {
     let mut cluster = locked_cluster()?;
-    cluster.kill(Part::Controller(0));
-    let (port, dir) = (&cluster.supervised(Part::Controller(0)).peer, cluster.dir().join("other"));
-    let _impostor =
-        Run::start(stripewell(&format!("controller --listen {port} --dir {}", dir.display())))?;
-    wait_to_print(cluster.supervised(Part::Node(0)).process(), "cluster secret differs")?;
+    cluster.kill(ProcessId::Controller(0));
+    let (port, dir) =
+        (&cluster.supervised(ProcessId::Controller(0)).peer, cluster.dir().join("other"));
+    let _impostor = CapturedRun::start(stripewell(&format!(
+        "controller --listen {port} --dir {}",
+        dir.display()
+    )))?;
+    wait_to_print(cluster.supervised(ProcessId::Node(0)).process(), "cluster secret differs")?;
 
-    let mut client = Client::connect(cluster.address(0))?;
+    let mut client = RawClient::connect(cluster.address(0))?;
     assert_eq!(client.call(&["AUTH", PASSWORD])?, "OK");
     let key = client.own_key()?;
     assert_eq!(client.call(&["SET", &key, "1"])?, "OK");
@@ -200,8 +209,8 @@ fn a_node_that_has_joined_outlives_a_controller_with_the_wrong_secret() -> Resul
 
 #[test]
 fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
-    let mut cluster = Cluster::start(small_plan())?;
-    let mut bystander = Client::connect(cluster.address(0))?;
+    let mut cluster = TestCluster::start(small_plan())?;
+    let mut bystander = RawClient::connect(cluster.address(0))?;
     let key = bystander.own_key()?;
     let noise: Vec<u8> = (0..100_000_u32).map(|at| (at.wrapping_mul(at) >> 7) as u8).collect();
     let after_hello = [&hello(VERSION, 1), &noise[..]].concat();
@@ -223,7 +232,7 @@ fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
 
 #[test]
 fn a_silent_caller_is_shown_out() -> Result<()> {
-    let cluster = Cluster::start(small_plan())?;
+    let cluster = TestCluster::start(small_plan())?;
     for socket in internal_ports(&cluster).map(|(_, door)| connect(door)) {
         assert_eq!(read_until_closed(socket?)?, b"");
     }
@@ -232,7 +241,7 @@ fn a_silent_caller_is_shown_out() -> Result<()> {
 
 #[test]
 fn an_incompatible_caller_is_told_the_versions_and_logged() -> Result<()> {
-    let cluster = Cluster::start(small_plan())?;
+    let cluster = TestCluster::start(small_plan())?;
     for (part, door) in internal_ports(&cluster) {
         let mut socket = connect(door)?;
         socket.write_all(&hello(999, 1))?;
@@ -245,9 +254,9 @@ fn an_incompatible_caller_is_told_the_versions_and_logged() -> Result<()> {
 
 #[test]
 fn a_node_that_is_too_old_for_its_controller_says_so_and_ends() -> Result<()> {
-    let port = Port::reserve()?;
+    let port = ReservedPort::reserve()?;
     let controller = TcpListener::bind(port.address())?;
-    let mut node = Run::start(stripewell(&format!("node --listen 0 --controller {port}")))?;
+    let mut node = CapturedRun::start(stripewell(&format!("node --listen 0 --controller {port}")))?;
     node.wait_for("node started")?;
     let (mut socket, _) = controller.accept()?;
     socket.write_all(&hello(999, 2))?;
@@ -268,6 +277,8 @@ fn listening_beyond_loopback_needs_credentials_or_a_flag() -> Result<()> {
     expect_failure(with_password(Some(PASSWORD)), "change one of them")?;
     expect_failure(with_password(Some("short")), "at least 16 characters")?;
     expect_failure(stripewell("controller --listen 0.0.0.0:0"), "give a cluster secret")?;
-    Run::start(with_password(Some(SECRET)))?.wait_for("node started")?;
-    Run::start(stripewell(&format!("{node} --insecure")))?.wait_for("node started").map(drop)
+    CapturedRun::start(with_password(Some(SECRET)))?.wait_for("node started")?;
+    CapturedRun::start(stripewell(&format!("{node} --insecure")))?
+        .wait_for("node started")
+        .map(drop)
 }

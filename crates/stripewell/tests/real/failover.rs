@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Connection, Value, cmd};
 use testkit::{
-    Client, Cluster, Lane, Miss, PATIENCE, Part, Plan, Slot, Status, Stripe, classify_reply,
-    wait_for,
+    ClusterClient, ClusterPlan, LaneJson, ProcessId, RequestError, Slot, StatusJson, StripeJson,
+    TEST_TIMEOUT, TestCluster, classify_reply, wait_for,
 };
 
 use crate::loaded::{await_writes, under_load};
@@ -17,9 +17,9 @@ const PAUSE: Duration = Duration::from_secs(5);
 
 /// A counter in a slot of our choosing.
 #[derive(Clone, Copy)]
-struct Counter(Slot);
+struct CounterKey(Slot);
 
-impl Counter {
+impl CounterKey {
     fn add(self, amount: i64) -> Cmd {
         cmd("INCRBY").arg(self.0.key("counter")).arg(amount).clone()
     }
@@ -28,45 +28,47 @@ impl Counter {
         cmd("GET").arg(self.0.key("counter")).clone()
     }
 
-    fn set(self, client: &mut Client, value: i64) -> Result<()> {
+    fn set(self, client: &mut ClusterClient, value: i64) -> Result<()> {
         let write = cmd("SET").arg(self.0.key("counter")).arg(value).clone();
-        wait_for("a write", PATIENCE, || Ok(client.ask(self.0, &write).map(drop)?))
+        wait_for("a write", TEST_TIMEOUT, || Ok(client.ask(self.0, &write).map(drop)?))
     }
 
-    fn read(self, client: &mut Client) -> Result<i64> {
-        let reply = wait_for("a read", PATIENCE, || Ok(client.ask(self.0, &self.get())?))?;
+    fn read(self, client: &mut ClusterClient) -> Result<i64> {
+        let reply = wait_for("a read", TEST_TIMEOUT, || Ok(client.ask(self.0, &self.get())?))?;
         Ok(redis::from_redis_value(reply)?)
     }
 }
 
 /// Sends a request, and returns the connection on which its reply is due.
-fn leave_waiting(cluster: &Cluster, node: usize, request: &Cmd) -> Result<Connection> {
-    let mut connection = cluster.target().connect(&cluster.address(node), PATIENCE)?;
+fn leave_waiting(cluster: &TestCluster, node: usize, request: &Cmd) -> Result<Connection> {
+    let mut connection = cluster.target().connect(&cluster.address(node), TEST_TIMEOUT)?;
     connection.send_packed_command(&request.get_packed_command())?;
     Ok(connection)
 }
 
-fn outcome(mut waiting: Connection) -> Result<Value, Miss> {
-    classify_reply(waiting.recv_response().map_err(|error| Miss::Unknown(error.to_string()))?)
+fn outcome(mut waiting: Connection) -> Result<Value, RequestError> {
+    classify_reply(
+        waiting.recv_response().map_err(|error| RequestError::Unknown(error.to_string()))?,
+    )
 }
 
 #[test]
 fn a_node_lags_on_deltas_and_then_it_and_a_second_node_are_killed() {
-    under_load(Plan::new(BINARY), |cluster, load| {
+    under_load(ClusterPlan::new(BINARY), |cluster, load| {
         let stripe = cluster.statuses()?.stripes.remove(0);
         let lanes: Vec<_> = stripe.places.into_iter().flatten().collect();
         let holder = |place: usize| cluster.node_at(&lanes[place].address).context("a stranger");
-        let (owner, laggard, counter) = (holder(0)?, holder(4)?, Counter(lanes[0].slots[0].0));
-        let mut client = Client::new(load.target(), PATIENCE);
+        let (owner, laggard, counter) = (holder(0)?, holder(4)?, CounterKey(lanes[0].slots[0].0));
+        let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
         counter.set(&mut client, 1)?;
 
-        cluster.pause(Part::Node(laggard));
+        cluster.pause(ProcessId::Node(laggard));
         let unsaved = leave_waiting(cluster, owner, &counter.add(1))?;
         // The owner has turned its loop since, so the other parity has been sent the delta.
         client.send_to(&cluster.address(owner), &[cmd("PING")])?;
         thread::sleep(Duration::from_millis(200));
-        cluster.kill(Part::Node(laggard));
-        cluster.kill(Part::Node(owner));
+        cluster.kill(ProcessId::Node(laggard));
+        cluster.kill(ProcessId::Node(owner));
 
         let least = if outcome(unsaved).is_ok() { 2 } else { 1 };
         let value = counter.read(&mut client)?;
@@ -77,21 +79,22 @@ fn a_node_lags_on_deltas_and_then_it_and_a_second_node_are_killed() {
 
 #[test]
 fn a_node_that_wakes_from_a_5_s_pause_acknowledges_nothing_for_the_lanes_that_it_lost() {
-    under_load(Plan::new(BINARY), |cluster, load| {
-        let (sleeper, mut client) = (0, Client::new(load.target(), Duration::from_secs(2)));
+    under_load(ClusterPlan::new(BINARY), |cluster, load| {
+        let (sleeper, mut client) = (0, ClusterClient::new(load.target(), Duration::from_secs(2)));
         let (address, witness) = (cluster.address(sleeper), cluster.address(1));
         let lanes = cluster.statuses()?.stripes.into_iter().flat_map(|it| it.places).flatten();
         let owned = lanes.filter(|lane| lane.address == address);
-        let counters: Vec<_> = owned.filter_map(|it| Some(Counter(it.slots.first()?.0))).collect();
+        let counters: Vec<_> =
+            owned.filter_map(|it| Some(CounterKey(it.slots.first()?.0))).collect();
         ensure!(!counters.is_empty(), "the node owns no lane");
         counters.iter().try_for_each(|counter| counter.set(&mut client, 1))?;
 
-        cluster.pause(Part::Node(sleeper));
+        cluster.pause(ProcessId::Node(sleeper));
         let (paused, mut waiting) = (Instant::now(), Vec::new());
         for counter in &counters {
             waiting.push(leave_waiting(cluster, sleeper, &counter.add(10))?);
         }
-        wait_for("its lanes to be taken over", PATIENCE, || {
+        wait_for("its lanes to be taken over", TEST_TIMEOUT, || {
             ensure!(client.routes_at(&witness)?.slots_of(&address).0.is_empty(), "it has slots");
             Ok(())
         })?;
@@ -102,7 +105,7 @@ fn a_node_that_wakes_from_a_5_s_pause_acknowledges_nothing_for_the_lanes_that_it
             waiting.push(leave_waiting(cluster, sleeper, &counter.add(100))?);
         }
         thread::sleep(PAUSE.saturating_sub(paused.elapsed()));
-        cluster.resume(Part::Node(sleeper));
+        cluster.resume(ProcessId::Node(sleeper));
 
         for request in waiting {
             let outcome = outcome(request);
@@ -116,11 +119,11 @@ fn a_node_that_wakes_from_a_5_s_pause_acknowledges_nothing_for_the_lanes_that_it
 }
 
 /// A counter in each data lane, with whether the lane has all its protection.
-fn counters_by_lane(status: &Status) -> Vec<(Counter, bool)> {
-    let of_stripe = |stripe: &Stripe| -> Vec<_> {
+fn counters_by_lane(status: &StatusJson) -> Vec<(CounterKey, bool)> {
+    let of_stripe = |stripe: &StripeJson| -> Vec<_> {
         let has_every_parity = stripe.places.iter().all(Option::is_some);
-        let counter = |lane: &Lane| {
-            Some((Counter(lane.slots.first()?.0), has_every_parity && !lane.stand_in))
+        let counter = |lane: &LaneJson| {
+            Some((CounterKey(lane.slots.first()?.0), has_every_parity && !lane.stand_in))
         };
         stripe.places.iter().flatten().filter_map(counter).collect()
     };
@@ -130,37 +133,44 @@ fn counters_by_lane(status: &Status) -> Vec<(Counter, bool)> {
 #[test]
 fn with_no_spare_node_every_key_stays_readable_and_only_protected_lanes_take_writes() {
     let controller_flags = vec!["--stripes".into(), "12".into()];
-    under_load(Plan { nodes: 6, controller_flags, ..Plan::new(BINARY) }, |cluster, load| {
-        let mut client = Client::new(load.target(), PATIENCE);
-        let counters: Vec<_> =
-            counters_by_lane(&cluster.statuses()?).iter().map(|it| it.0).collect();
-        counters.iter().try_for_each(|counter| counter.set(&mut client, 1))?;
+    under_load(
+        ClusterPlan { nodes: 6, controller_flags, ..ClusterPlan::new(BINARY) },
+        |cluster, load| {
+            let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
+            let counters: Vec<_> =
+                counters_by_lane(&cluster.statuses()?).iter().map(|it| it.0).collect();
+            counters.iter().try_for_each(|counter| counter.set(&mut client, 1))?;
 
-        for node in [0, 1] {
-            cluster.kill(Part::Node(node));
-            let status = cluster.watch("its lanes to be rebuilt", PATIENCE, |cluster| {
-                let status = cluster.check_health("degraded")?;
-                let mut lanes = status.stripes.iter().flat_map(|it| &it.places).flatten();
-                ensure!(lanes.all(|it| it.whole && it.address != cluster.address(node)), "not yet");
-                Ok(status)
-            })?;
-            load.cold_data().read_back()?;
-            let lanes = counters_by_lane(&status);
-            ensure!(lanes.iter().any(|(_, is_protected)| !is_protected), "no lane is short");
-            for (counter, is_protected) in lanes {
-                let before = counter.read(&mut client)?;
-                match client.ask(counter.0, &counter.add(1)) {
-                    Ok(_) if is_protected => {}
-                    Err(Miss::Refused(why)) if why.starts_with("NOREPLICAS") && !is_protected => {}
-                    other => bail!("a lane (protected: {is_protected}) gave a write {other:?}"),
+            for node in [0, 1] {
+                cluster.kill(ProcessId::Node(node));
+                let status = cluster.watch("its lanes to be rebuilt", TEST_TIMEOUT, |cluster| {
+                    let status = cluster.check_health("degraded")?;
+                    let mut lanes = status.stripes.iter().flat_map(|it| &it.places).flatten();
+                    ensure!(
+                        lanes.all(|it| it.whole && it.address != cluster.address(node)),
+                        "not yet"
+                    );
+                    Ok(status)
+                })?;
+                load.cold_data().read_back()?;
+                let lanes = counters_by_lane(&status);
+                ensure!(lanes.iter().any(|(_, is_protected)| !is_protected), "no lane is short");
+                for (counter, is_protected) in lanes {
+                    let before = counter.read(&mut client)?;
+                    match client.ask(counter.0, &counter.add(1)) {
+                        Ok(_) if is_protected => {}
+                        Err(RequestError::Refused(why))
+                            if why.starts_with("NOREPLICAS") && !is_protected => {}
+                        other => bail!("a lane (protected: {is_protected}) gave a write {other:?}"),
+                    }
+                    ensure!(counter.read(&mut client)? == before + i64::from(is_protected));
                 }
-                ensure!(counter.read(&mut client)? == before + i64::from(is_protected));
             }
-        }
 
-        cluster.add_node(&[])?;
-        cluster.restart(Part::Node(0))?;
-        cluster.wait_until("protected")?;
-        counters.iter().try_for_each(|counter| counter.set(&mut client, 0))
-    });
+            cluster.add_node(&[])?;
+            cluster.restart(ProcessId::Node(0))?;
+            cluster.wait_until("protected")?;
+            counters.iter().try_for_each(|counter| counter.set(&mut client, 0))
+        },
+    );
 }

@@ -1,8 +1,8 @@
 //! Requests that are legal, but as slow or as large as they may be.
 
 use anyhow::{Result, ensure};
-use testkit::raw_client::Client;
-use testkit::{Cluster, Plan};
+use testkit::raw_client::RawClient;
+use testkit::{ClusterPlan, TestCluster};
 
 use crate::program::{BINARY, small_plan};
 use crate::scene::with_cluster;
@@ -11,9 +11,9 @@ use crate::scene::with_cluster;
 const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 
 /// Has a client `hog` one node, while others write. No node may be evicted.
-fn evicts_nobody(hog: impl FnOnce(&mut Client, &str) -> Result<()>) {
+fn evicts_nobody(hog: impl FnOnce(&mut RawClient, &str) -> Result<()>) {
     // Brief silence evicts only where a stripe has slack to spare.
-    with_cluster(Plan { nodes: 5, m: 2, ..small_plan() }, |cluster, oracle| {
+    with_cluster(ClusterPlan { nodes: 5, m: 2, ..small_plan() }, |cluster, oracle| {
         let version = cluster.status()?["version"].take();
         let (mut client, key) = connect(cluster)?;
         oracle.during(|| hog(&mut client, &key))?;
@@ -22,14 +22,14 @@ fn evicts_nobody(hog: impl FnOnce(&mut Client, &str) -> Result<()>) {
     });
 }
 
-fn connect(cluster: &Cluster) -> Result<(Client, String)> {
-    let mut client = Client::connect(cluster.address(0))?;
+fn connect(cluster: &TestCluster) -> Result<(RawClient, String)> {
+    let mut client = RawClient::connect(cluster.address(0))?;
     let key = client.own_key()?;
     Ok((client, key))
 }
 
 /// Runs a transaction that writes `key` and then would take seconds. It must be rolled back.
-fn overrun(client: &mut Client, key: &str) -> Result<()> {
+fn overrun(client: &mut RawClient, key: &str) -> Result<()> {
     client.call(&["MULTI"])?;
     client.call(&["SET", key, "rolled back"])?;
     client.send(&["EVAL", SLOW_SCRIPT, "1", key], 200)?;
@@ -58,7 +58,7 @@ fn a_transaction_of_slow_scripts_is_rolled_back_and_evicts_nobody() {
 
 #[test]
 fn a_write_that_grows_its_lane_by_megabytes_succeeds() {
-    with_cluster(Plan::new(BINARY), |cluster, _| {
+    with_cluster(ClusterPlan::new(BINARY), |cluster, _| {
         let (mut client, tag) = connect(cluster)?;
         let pairs: Vec<_> =
             (0..2000).map(|n| [format!("{{{tag}}}{n}"), format!("{n:04}").repeat(1024)]).collect();

@@ -3,14 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use testkit::raw_client::Client;
-use testkit::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
+use testkit::raw_client::RawClient;
+use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::ledger::{KEYS, name};
 use crate::program::BINARY;
 use crate::scene::with_cluster;
 
-fn set_links(cluster: &Cluster, one: &[Part], other: &[Part], passage: Passage) {
+fn set_links(cluster: &TestCluster, one: &[ProcessId], other: &[ProcessId], passage: LinkMode) {
     for &one in one {
         for &other in other {
             cluster.network().set(one, other, passage);
@@ -20,7 +20,7 @@ fn set_links(cluster: &Cluster, one: &[Part], other: &[Part], passage: Passage) 
 }
 
 /// The keys of the ledger that a node serves.
-fn keys_of(client: &mut Client) -> Result<Vec<usize>> {
+fn keys_of(client: &mut RawClient) -> Result<Vec<usize>> {
     let mut keys = Vec::new();
     for key in 0..KEYS {
         keys.extend((client.call(&["EXISTS", &name(key)])? == "1").then_some(key));
@@ -30,44 +30,52 @@ fn keys_of(client: &mut Client) -> Result<Vec<usize>> {
 
 #[test]
 fn a_controller_alone_cannot_keep_an_owner_reading() {
-    with_cluster(Plan { breakable_links: true, ..Plan::new(BINARY) }, |cluster, _| {
-        let mut owner = Client::connect(cluster.address(0))?;
-        let key = owner.own_key()?;
-        // The controller goes on hearing the owner alone, and so changes nothing.
-        let others: Vec<Part> = cluster.nodes().skip(1).map(Part::Node).collect();
-        set_links(cluster, &others, &[Part::Controller(0), Part::Node(0)], Passage::Cut);
-        wait_for("the owner's lease to end", PATIENCE, || {
-            let reply = owner.call(&["EXISTS", &key])?;
-            ensure!(reply.starts_with('-'), "it still answers {reply}");
-            Ok(())
-        })
-    });
+    with_cluster(
+        ClusterPlan { breakable_links: true, ..ClusterPlan::new(BINARY) },
+        |cluster, _| {
+            let mut owner = RawClient::connect(cluster.address(0))?;
+            let key = owner.own_key()?;
+            // The controller goes on hearing the owner alone, and so changes nothing.
+            let others: Vec<ProcessId> = cluster.nodes().skip(1).map(ProcessId::Node).collect();
+            set_links(
+                cluster,
+                &others,
+                &[ProcessId::Controller(0), ProcessId::Node(0)],
+                LinkMode::Cut,
+            );
+            wait_for("the owner's lease to end", TEST_TIMEOUT, || {
+                let reply = owner.call(&["EXISTS", &key])?;
+                ensure!(reply.starts_with('-'), "it still answers {reply}");
+                Ok(())
+            })
+        },
+    );
 }
 
 #[test]
 fn the_keys_of_living_nodes_are_read_with_no_controller_and_two_nodes_dead() {
-    with_cluster(Plan::new(BINARY), |cluster, _| {
+    with_cluster(ClusterPlan::new(BINARY), |cluster, _| {
         let mut survivors = Vec::new();
         for node in cluster.nodes().skip(2) {
-            let mut client = Client::connect(cluster.address(node))?;
+            let mut client = RawClient::connect(cluster.address(node))?;
             let mut values = Vec::new();
             for key in keys_of(&mut client)?.into_iter().map(name) {
                 values.push((client.call(&["GET", &key])?, key));
             }
             survivors.push((node, client, values));
         }
-        cluster.kill(Part::Controller(0));
-        [0, 1].into_iter().for_each(|node| cluster.pause(Part::Node(node)));
+        cluster.kill(ProcessId::Controller(0));
+        [0, 1].into_iter().for_each(|node| cluster.pause(ProcessId::Node(node)));
         // These writes wait for a frozen parity, or are saved. Either way they hold up no read.
         let mut writers = Vec::new();
         for (node, _, values) in &survivors {
             for (_, key) in values.iter().take(5) {
-                writers.push(Client::connect(cluster.address(*node))?);
+                writers.push(RawClient::connect(cluster.address(*node))?);
                 writers.last_mut().unwrap().send(&["SET", key, "new"], 1)?;
             }
         }
         writers.iter_mut().try_for_each(|writer| writer.reply().map(drop))?;
-        [0, 1].into_iter().for_each(|node| cluster.kill(Part::Node(node)));
+        [0, 1].into_iter().for_each(|node| cluster.kill(ProcessId::Node(node)));
 
         for (_, client, values) in &mut survivors {
             for (old, key) in values {
@@ -81,21 +89,29 @@ fn the_keys_of_living_nodes_are_read_with_no_controller_and_two_nodes_dead() {
 
 #[test]
 fn a_node_whose_round_trips_outlast_any_lease_still_answers_a_pipeline() {
-    with_cluster(Plan { breakable_links: true, ..Plan::new(BINARY) }, |cluster, _| {
-        let mut owner = Client::connect(cluster.address(0))?;
-        let key = owner.own_key()?;
-        // With no controller, nobody is evicted for being slow.
-        cluster.kill(Part::Controller(0));
-        let others: Vec<Part> = cluster.nodes().skip(1).map(Part::Node).collect();
-        set_links(cluster, &others, &[Part::Node(0)], Passage::Lagging(Duration::from_millis(110)));
-        let began = Instant::now();
-        while began.elapsed() < Duration::from_secs(2) {
-            owner.send(&["EXISTS", &key], 100)?;
-            for _ in 0..100 {
-                let reply = owner.reply()?;
-                ensure!(reply == "0", "it answered {reply}");
+    with_cluster(
+        ClusterPlan { breakable_links: true, ..ClusterPlan::new(BINARY) },
+        |cluster, _| {
+            let mut owner = RawClient::connect(cluster.address(0))?;
+            let key = owner.own_key()?;
+            // With no controller, nobody is evicted for being slow.
+            cluster.kill(ProcessId::Controller(0));
+            let others: Vec<ProcessId> = cluster.nodes().skip(1).map(ProcessId::Node).collect();
+            set_links(
+                cluster,
+                &others,
+                &[ProcessId::Node(0)],
+                LinkMode::Lagging(Duration::from_millis(110)),
+            );
+            let began = Instant::now();
+            while began.elapsed() < Duration::from_secs(2) {
+                owner.send(&["EXISTS", &key], 100)?;
+                for _ in 0..100 {
+                    let reply = owner.reply()?;
+                    ensure!(reply == "0", "it answered {reply}");
+                }
             }
-        }
-        Ok(())
-    });
+            Ok(())
+        },
+    );
 }

@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use testkit::raw_client::Client;
-use testkit::{Cluster, PATIENCE, wait_for};
+use testkit::raw_client::RawClient;
+use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
 
 pub const KEYS: usize = 600;
 const NOT_APPLIED: [&str; 4] = ["-TRYAGAIN", "-CLUSTERDOWN", "-NOREPLICAS", "-OOM"];
 
-pub struct Ledger {
+pub struct KeyOracle {
     addresses: Vec<String>,
-    clients: HashMap<String, Client>,
+    clients: HashMap<String, RawClient>,
     /// For each key, the latest saved value.
     saved: Vec<String>,
     /// Writes whose outcome is unknown.
@@ -28,9 +28,9 @@ pub fn name(key: usize) -> String {
     format!("key:{key}")
 }
 
-impl Ledger {
+impl KeyOracle {
     /// Writes every key.
-    pub fn fill(cluster: &Cluster) -> Result<Self> {
+    pub fn fill(cluster: &TestCluster) -> Result<Self> {
         let mut oracle = Self {
             addresses: cluster.addresses(),
             clients: HashMap::new(),
@@ -82,7 +82,7 @@ impl Ledger {
 
     /// A refusal is waited out. A wrong answer is final.
     pub fn check_key(&mut self, key: usize) -> Result<()> {
-        let value = wait_for("a read", PATIENCE, || self.succeed(&["GET", &name(key)]))?;
+        let value = wait_for("a read", TEST_TIMEOUT, || self.succeed(&["GET", &name(key)]))?;
         let saved = &self.saved[key];
         let is_right = value == *saved || self.doubtful.contains(&(key, value.clone()));
         ensure!(is_right, "{} holds {value:.20}, not {saved:.20}", name(key));
@@ -90,7 +90,7 @@ impl Ledger {
     }
 
     pub fn rewrite(&mut self) -> Result<()> {
-        (0..KEYS).try_for_each(|key| wait_for("a write", PATIENCE, || self.write(key)))
+        (0..KEYS).try_for_each(|key| wait_for("a write", TEST_TIMEOUT, || self.write(key)))
     }
 
     fn write(&mut self, key: usize) -> Result<()> {
@@ -133,10 +133,10 @@ impl Ledger {
         addresses.find(|address| self.client(address).is_ok()).context("no node is up")
     }
 
-    fn client(&mut self, address: &str) -> Result<&mut Client> {
+    fn client(&mut self, address: &str) -> Result<&mut RawClient> {
         Ok(match self.clients.entry(address.to_owned()) {
             Occupied(client) => client.into_mut(),
-            Vacant(place) => place.insert(Client::connect(address)?),
+            Vacant(place) => place.insert(RawClient::connect(address)?),
         })
     }
 }

@@ -5,8 +5,10 @@ use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Value, cmd};
-use testkit::program::Run;
-use testkit::{Client, Cluster, Miss, PATIENCE, Part, Plan, Slot, wait_for};
+use testkit::program::CapturedRun;
+use testkit::{
+    ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
+};
 
 use crate::program::{BINARY, stripewell};
 
@@ -49,23 +51,23 @@ impl Batch {
     }
 
     /// Writes it, and returns whether there was room.
-    fn write(self, client: &mut Client) -> Result<bool> {
+    fn write(self, client: &mut ClusterClient) -> Result<bool> {
         let mut write = cmd("MSET");
         for (number, value) in self.numbers().zip(self.values()) {
             write.arg(self.slot.key(&number.to_string())).arg(value);
         }
-        wait_for("a write or OOM", PATIENCE, || match client.ask(self.slot, &write) {
+        wait_for("a write or OOM", TEST_TIMEOUT, || match client.ask(self.slot, &write) {
             Ok(Value::Okay) => Ok(true),
-            Err(Miss::Refused(why)) if why.starts_with("OOM") => Ok(false),
+            Err(RequestError::Refused(why)) if why.starts_with("OOM") => Ok(false),
             other => bail!("MSET gave {other:?}"),
         })
     }
 
-    fn ask(self, client: &mut Client, name: &str) -> Result<Value> {
-        wait_for(name, PATIENCE, || Ok(client.ask(self.slot, &self.on_keys(name))?))
+    fn ask(self, client: &mut ClusterClient, name: &str) -> Result<Value> {
+        wait_for(name, TEST_TIMEOUT, || Ok(client.ask(self.slot, &self.on_keys(name))?))
     }
 
-    fn check(self, client: &mut Client) -> Result<()> {
+    fn check(self, client: &mut ClusterClient) -> Result<()> {
         let values = self.values().into_iter().map(Value::BulkString).collect();
         ensure!(self.ask(client, "MGET")? == Value::Array(values), "batch {} is wrong", self.index);
         Ok(())
@@ -74,12 +76,13 @@ impl Batch {
 
 /// Writes a series of batches until no more fit, and returns those that did.
 fn fill(
-    cluster: &Cluster,
+    cluster: &TestCluster,
     series: impl Fn(u64) -> Batch + Copy + Send + Sync,
 ) -> Result<Vec<Batch>> {
     let target = cluster.target();
     let write = |writer| -> Result<_> {
-        let (mut client, mut saved, mut refusals) = (Client::new(&target, PATIENCE), Vec::new(), 0);
+        let (mut client, mut saved, mut refusals) =
+            (ClusterClient::new(&target, TEST_TIMEOUT), Vec::new(), 0);
         for batch in (0..).map(|index| series(index * WRITERS + writer)) {
             if batch.write(&mut client)? {
                 saved.push(batch);
@@ -107,14 +110,14 @@ fn raw_bytes(batches: &[Batch]) -> u64 {
     batches.len() as u64 * KEYS_PER_BATCH * VALUE_BYTES as u64
 }
 
-fn bounded_cluster(nodes: usize) -> Cluster {
+fn bounded_cluster(nodes: usize) -> TestCluster {
     let node_flags = vec!["--memory".into(), format!("{}MiB", MEMORY_BYTES >> 20)];
-    Cluster::start(Plan { nodes, node_flags, ..Plan::new(BINARY) }).unwrap()
+    TestCluster::start(ClusterPlan { nodes, node_flags, ..ClusterPlan::new(BINARY) }).unwrap()
 }
 
-fn check_memory(cluster: &Cluster) -> Result<()> {
+fn check_memory(cluster: &TestCluster) -> Result<()> {
     for node in cluster.running_nodes() {
-        let peak = cluster.supervised(Part::Node(node)).process().peak_resident_bytes()?;
+        let peak = cluster.supervised(ProcessId::Node(node)).process().peak_resident_bytes()?;
         ensure!(peak <= MEMORY_BYTES, "node{node} has had {} KiB resident", peak >> 10);
     }
     Ok(())
@@ -125,16 +128,16 @@ fn a_full_cluster_keeps_within_its_memory_serves_reads_and_deletes_and_survives_
     stay_full(&mut bounded_cluster(9)).unwrap();
 }
 
-fn stay_full(cluster: &mut Cluster) -> Result<()> {
+fn stay_full(cluster: &mut TestCluster) -> Result<()> {
     let saved = fill(cluster, Batch::spread)?;
     let raw_bytes = raw_bytes(&saved);
     println!("full at {} MiB raw", raw_bytes >> 20);
     ensure!(raw_bytes > 9 * MEMORY_BYTES / 5, "it is full at only {} MiB", raw_bytes >> 20);
-    let mut client = Client::new(&cluster.target(), PATIENCE);
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     saved.iter().try_for_each(|batch| batch.check(&mut client))?;
 
-    cluster.kill(Part::Node(0));
-    cluster.kill(Part::Node(1));
+    cluster.kill(ProcessId::Node(0));
+    cluster.kill(ProcessId::Node(1));
     cluster.wait_until("protected")?;
     saved.iter().try_for_each(|batch| batch.check(&mut client))?;
     check_memory(cluster)?;
@@ -145,7 +148,7 @@ fn stay_full(cluster: &mut Cluster) -> Result<()> {
         ensure!(batch.ask(&mut client, "EXISTS")? == Value::Int(0), "a delete did nothing");
     }
     for batch in &deleted[..100] {
-        wait_for("deletes to make room", PATIENCE, || {
+        wait_for("deletes to make room", TEST_TIMEOUT, || {
             ensure!(batch.write(&mut client)?, "OOM");
             Ok(())
         })?;
@@ -159,7 +162,7 @@ fn a_cluster_filled_through_a_few_hash_tags_survives_two_deaths() {
     lose_the_fullest(&mut bounded_cluster(8)).unwrap();
 }
 
-fn lose_the_fullest(cluster: &mut Cluster) -> Result<()> {
+fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
     let mut saved = Vec::new();
     for tag in 0..40 {
         let batches = fill(cluster, |index| Batch::tagged(tag, index))?;
@@ -168,13 +171,13 @@ fn lose_the_fullest(cluster: &mut Cluster) -> Result<()> {
         saved.extend(batches);
     }
     saved.extend(fill(cluster, Batch::spread)?);
-    let mut client = Client::new(&cluster.target(), PATIENCE);
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     for slot in [0, 1].map(|tag| Batch::tagged(tag, 0).slot) {
-        wait_for("a living owner", PATIENCE, || {
+        wait_for("a living owner", TEST_TIMEOUT, || {
             client.refresh();
             let owner = cluster.node_at(&client.route(slot));
             let living = owner.filter(|node| cluster.running_nodes().contains(node));
-            cluster.kill(Part::Node(living.context("it is dead")?));
+            cluster.kill(ProcessId::Node(living.context("it is dead")?));
             Ok(())
         })?;
     }
@@ -185,11 +188,11 @@ fn lose_the_fullest(cluster: &mut Cluster) -> Result<()> {
 
 #[test]
 fn overload_evicts_nobody() {
-    let mut cluster = Cluster::start(Plan::new(BINARY)).unwrap();
+    let mut cluster = TestCluster::start(ClusterPlan::new(BINARY)).unwrap();
     overload(&mut cluster).unwrap();
 }
 
-fn overload(cluster: &mut Cluster) -> Result<()> {
+fn overload(cluster: &mut TestCluster) -> Result<()> {
     let version = cluster.status()?["version"].take();
     let mut command =
         stripewell("bench --keys 20000 --read-share 0.2 --duration 8s --pipeline 128");
@@ -203,7 +206,7 @@ fn overload(cluster: &mut Cluster) -> Result<()> {
         "--at",
         &cluster.address(0),
     ]);
-    let mut flood = Run::start(command)?;
+    let mut flood = CapturedRun::start(command)?;
     ensure!(flood.finish()?.success(), "{}", flood.process.log());
     cluster.wait_until("protected")?;
     ensure!(cluster.status()?["version"] == version, "the map has changed");

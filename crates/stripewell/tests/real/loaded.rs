@@ -1,20 +1,23 @@
 //! A cluster under the torture load, for tests that choose their own faults.
 
 use anyhow::{Result, ensure};
-use testkit::{Cluster, PATIENCE, Plan, wait_for};
-use torture::{ExcusedDamage, Load, Record, Workload};
+use testkit::{ClusterPlan, TEST_TIMEOUT, TestCluster, wait_for};
+use torture::{ExcusedDamage, RunRecord, RunningLoad, Workload};
 
 /// Plays a scene under load. Afterwards the cluster must return to `protected`, every history must
 /// be linearizable, and a scrub must find nothing.
-pub fn under_load(plan: Plan, scene: impl FnOnce(&mut Cluster, &Load) -> Result<()>) {
-    let mut cluster = Cluster::start(plan).unwrap();
+pub fn under_load(
+    plan: ClusterPlan,
+    scene: impl FnOnce(&mut TestCluster, &RunningLoad) -> Result<()>,
+) {
+    let mut cluster = TestCluster::start(plan).unwrap();
     let workload = Workload {
         rate: 3000,
         cold_data_bytes: 16 << 20,
-        stall_limit: PATIENCE,
+        stall_limit: TEST_TIMEOUT,
         ..Workload::default()
     };
-    let mut load = Load::start(cluster.target(), workload, Record::default()).unwrap();
+    let mut load = RunningLoad::start(cluster.target(), workload, RunRecord::default()).unwrap();
     await_writes(&load).unwrap();
     scene(&mut cluster, &load).unwrap();
     cluster.wait_until("protected").unwrap();
@@ -29,10 +32,10 @@ pub fn under_load(plan: Plan, scene: impl FnOnce(&mut Cluster, &Load) -> Result<
 }
 
 /// Waits until the load has had some more writes answered.
-pub fn await_writes(load: &Load) -> Result<()> {
+pub fn await_writes(load: &RunningLoad) -> Result<()> {
     let writes = || load.record().timeline().total().writes;
     let enough = writes() + 500;
-    wait_for("writes to be answered", PATIENCE, || {
+    wait_for("writes to be answered", TEST_TIMEOUT, || {
         ensure!(writes() >= enough, "too few are");
         Ok(())
     })

@@ -6,26 +6,26 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use cluster::SlotRange;
 use serde_json::Value;
-use status::{Health, Status};
+use status::{ClusterStatus, Health};
 use testkit::program::expect_failure;
-use testkit::raw_client::Client;
-use testkit::{Cluster, PATIENCE, Part, Passage, Plan, wait_for};
+use testkit::raw_client::RawClient;
+use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
-use crate::ledger::{KEYS, Ledger, name};
+use crate::ledger::{KEYS, KeyOracle, name};
 use crate::program::{BINARY, small_plan, stripewell};
 use crate::scene::{await_status, lose, member, with_cluster};
 
 /// `stripewell WORDS --at` a running node.
-fn order(cluster: &Cluster, words: &str) -> Command {
+fn order(cluster: &TestCluster, words: &str) -> Command {
     stripewell(&format!("{words} --at {}", cluster.address(cluster.running_nodes()[0])))
 }
 
-fn has_health(cluster: &Cluster, health: Health) -> Result<Status> {
+fn has_health(cluster: &TestCluster, health: Health) -> Result<ClusterStatus> {
     await_status(cluster, &format!("it to be {health}"), |status| status.health == health)
 }
 
 /// The keys of `lost` must be refused, and all others right. Returns the former.
-fn survey(oracle: &mut Ledger, lost: &[SlotRange]) -> Result<Vec<usize>> {
+fn survey(oracle: &mut KeyOracle, lost: &[SlotRange]) -> Result<Vec<usize>> {
     let is_lost = |key: &usize| {
         let slot = commands::slot_of(name(*key).as_bytes());
         lost.iter().any(|range| (range.first..=range.last).contains(&slot))
@@ -33,14 +33,14 @@ fn survey(oracle: &mut Ledger, lost: &[SlotRange]) -> Result<Vec<usize>> {
     let (refused, kept): (Vec<_>, Vec<_>) = (0..KEYS).partition(is_lost);
     kept.into_iter().try_for_each(|key| oracle.check_key(key))?;
     for &key in refused.iter().step_by(refused.len().div_ceil(10)) {
-        let reply = wait_for("a reply", PATIENCE, || oracle.call(&["GET", &name(key)]))?;
+        let reply = wait_for("a reply", TEST_TIMEOUT, || oracle.call(&["GET", &name(key)]))?;
         ensure!(reply.starts_with("-CLUSTERDOWN"), "{} of a lost lane gave {reply:.40}", name(key));
     }
     Ok(refused)
 }
 
 /// Nothing reopens the lost slots but `accept-loss --yes`, and it empties no others.
-fn accept_loss(cluster: &Cluster, oracle: &mut Ledger, lost: &[SlotRange]) -> Result<()> {
+fn accept_loss(cluster: &TestCluster, oracle: &mut KeyOracle, lost: &[SlotRange]) -> Result<()> {
     let refused = survey(oracle, lost)?;
     let first = format!(" {}", lost[0].first);
     let report = cluster.run(&["status"])?;
@@ -68,11 +68,12 @@ fn accept_loss(cluster: &Cluster, oracle: &mut Ledger, lost: &[SlotRange]) -> Re
 
 #[test]
 fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
-    with_cluster(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, oracle| {
+    with_cluster(ClusterPlan { nodes: 9, ..ClusterPlan::new(BINARY) }, |cluster, oracle| {
         let status = has_health(cluster, Health::Protected)?;
         let holders = status.stripes[0].places.iter().flatten().take(3);
         let node = |address: &String| cluster.addresses().iter().position(|it| it == address);
-        let victims: Vec<_> = holders.filter_map(|it| node(&it.address)).map(Part::Node).collect();
+        let victims: Vec<_> =
+            holders.filter_map(|it| node(&it.address)).map(ProcessId::Node).collect();
         // Frozen first, so that none helps to rebuild another.
         victims.iter().for_each(|&victim| cluster.pause(victim));
         victims.iter().for_each(|&victim| cluster.kill(victim));
@@ -87,17 +88,17 @@ fn keys_beyond_repair_are_refused_and_named_until_the_loss_is_accepted() {
 
 #[test]
 fn a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again() {
-    with_cluster(Plan { nodes: 9, ..Plan::new(BINARY) }, |cluster, _| {
+    with_cluster(ClusterPlan { nodes: 9, ..ClusterPlan::new(BINARY) }, |cluster, _| {
         let places = cluster.statuses()?.stripes.remove(0).places;
         let holders = places.iter().flatten().filter_map(|it| cluster.node_at(&it.address));
         let sleepers: Vec<_> = holders.filter(|&node| node != 0).take(3).collect();
         // The first is replaced, but is not rebuilt while the others are there.
         cluster.run(&["set", "repair-rate", "1KiB"])?;
-        cluster.pause(Part::Node(sleepers[0]));
+        cluster.pause(ProcessId::Node(sleepers[0]));
         await_status(cluster, "a successor", |status| {
             member(status, &cluster.address(sleepers[0])).is_some_and(|node| node.lanes() == 0)
         })?;
-        sleepers[1..].iter().for_each(|&node| cluster.pause(Part::Node(node)));
+        sleepers[1..].iter().for_each(|&node| cluster.pause(ProcessId::Node(node)));
         await_status(cluster, "a loss", |status| !status.lost_slots.is_empty())?;
 
         let refusal = expect_failure(order(cluster, "accept-loss --yes"), "nothing was changed")?;
@@ -125,33 +126,38 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
 #[test]
 fn a_cut_off_owner_with_no_parities_gives_no_stale_read_once_its_loss_is_accepted() {
     let controller_flags = vec!["--stripes".into(), "1".into()];
-    let plan = Plan { nodes: 6, breakable_links: true, controller_flags, ..Plan::new(BINARY) };
+    let plan = ClusterPlan {
+        nodes: 6,
+        breakable_links: true,
+        controller_flags,
+        ..ClusterPlan::new(BINARY)
+    };
     with_cluster(plan, |cluster, oracle| {
         let places = cluster.statuses()?.stripes.remove(0).places;
         let holders: Vec<_> =
             places.iter().flatten().filter_map(|it| cluster.node_at(&it.address)).collect();
         // Not the first node, through which the operator works.
         let (owner, parities) = (holders[0].max(holders[1]), &holders[4..]);
-        let mut former = Client::connect(cluster.address(owner))?;
+        let mut former = RawClient::connect(cluster.address(owner))?;
         let key = former.own_key()?;
         ensure!(former.call(&["SET", &key, "old"])? == "OK");
 
-        parities.iter().for_each(|&node| cluster.kill(Part::Node(node)));
-        wait_for("the owner to know that it has no parity", PATIENCE, || {
+        parities.iter().for_each(|&node| cluster.kill(ProcessId::Node(node)));
+        wait_for("the owner to know that it has no parity", TEST_TIMEOUT, || {
             let is_bare = cluster.statuses()?.stripes[0].places[4..].iter().all(Option::is_none);
             ensure!(is_bare && former.call(&["DEL", &key])?.starts_with("-NOREPLICAS"));
             Ok(())
         })?;
-        let newcomer = Part::Node(cluster.nodes().end);
+        let newcomer = ProcessId::Node(cluster.nodes().end);
         for other in cluster.parts().into_iter().chain([newcomer]) {
-            cluster.network().set(Part::Node(owner), other, Passage::Cut);
-            cluster.network().set(other, Part::Node(owner), Passage::Cut);
+            cluster.network().set(ProcessId::Node(owner), other, LinkMode::Cut);
+            cluster.network().set(other, ProcessId::Node(owner), LinkMode::Cut);
         }
         has_health(cluster, Health::Unavailable)?;
-        parities.iter().try_for_each(|&node| cluster.restart(Part::Node(node)))?;
+        parities.iter().try_for_each(|&node| cluster.restart(ProcessId::Node(node)))?;
         cluster.add_node(&[])?;
         oracle.disconnect();
-        wait_for("the loss to be accepted, and a write at the heir", PATIENCE, || {
+        wait_for("the loss to be accepted, and a write at the heir", TEST_TIMEOUT, || {
             cluster.run(&["accept-loss", "--yes"])?;
             ensure!(oracle.call(&["SET", &key, "new"])? == "OK");
             Ok(())
@@ -172,7 +178,7 @@ fn accepting_a_loss_when_there_is_none_changes_nothing() {
 
 #[test]
 fn a_node_joins_and_another_is_drained_without_a_failed_request() {
-    with_cluster(Plan { nodes: 7, ..Plan::new(BINARY) }, |cluster, oracle| {
+    with_cluster(ClusterPlan { nodes: 7, ..ClusterPlan::new(BINARY) }, |cluster, oracle| {
         oracle.during(|| {
             let newcomer = cluster.add_node(&[])?;
             await_status(cluster, "the new node to have its share", |status| {
@@ -187,15 +193,15 @@ fn a_node_joins_and_another_is_drained_without_a_failed_request() {
         })?;
         ensure!(oracle.failures == 0, "{} requests failed", oracle.failures);
         // The moved lanes must be able to rebuild any two others.
-        [6, 0].into_iter().for_each(|node| cluster.kill(Part::Node(node)));
-        cluster.kill(Part::Node(1));
+        [6, 0].into_iter().for_each(|node| cluster.kill(ProcessId::Node(node)));
+        cluster.kill(ProcessId::Node(1));
         oracle.check()
     });
 }
 
 #[test]
 fn a_drain_that_cannot_finish_says_why() {
-    with_cluster(Plan { nodes: 3, ..small_plan() }, |cluster, oracle| {
+    with_cluster(ClusterPlan { nodes: 3, ..small_plan() }, |cluster, oracle| {
         expect_failure(order(cluster, "drain 127.0.0.1:1"), "127.0.0.1:1")?;
         let drain = format!("drain {} --stall-timeout 2", cluster.address(2));
         expect_failure(order(cluster, &drain), "host")?;
@@ -214,10 +220,12 @@ fn damage_found(scrub: &str, kind: &str) -> Result<u64> {
 
 #[test]
 fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
-    with_cluster(Plan::new(BINARY), |cluster, oracle| {
+    with_cluster(ClusterPlan::new(BINARY), |cluster, oracle| {
         ensure!(cluster.run(&["scrub"])?.contains("every page is sound"));
         for (kind, expected) in [("data", [1, 0]), ("parity", [1, 1])] {
-            ensure!(Client::connect(cluster.address(3))?.call(&["DEBUG", "FLIP", kind])? == "OK");
+            ensure!(
+                RawClient::connect(cluster.address(3))?.call(&["DEBUG", "FLIP", kind])? == "OK"
+            );
             let scrub = cluster.run(&["scrub", "--json"])?;
             let found = [damage_found(&scrub, "data")?, damage_found(&scrub, "parity")?];
             ensure!(found == expected, "{scrub}");
@@ -227,7 +235,7 @@ fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
             ensure!(report.contains("every page is sound"), "{report}");
             Ok(())
         })?;
-        cluster.kill(Part::Node(0));
+        cluster.kill(ProcessId::Node(0));
         lose(cluster, 1)?;
         oracle.check()
     });
@@ -236,7 +244,7 @@ fn a_scrub_finds_and_repairs_a_flipped_bit_in_data_and_in_parity() {
 #[test]
 fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
     with_cluster(small_plan(), |cluster, _| {
-        cluster.pause(Part::Controller(0));
+        cluster.pause(ProcessId::Controller(0));
         let report = cluster.run(&["status"])?;
         let report = report.split_whitespace().collect::<Vec<_>>().join(" ");
         ensure!(
@@ -244,7 +252,7 @@ fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
                 && report.contains("no controller answers"),
             "{report}"
         );
-        cluster.kill(Part::Controller(0));
+        cluster.kill(ProcessId::Controller(0));
         let json = cluster.status()?;
         ensure!(json["health"] == "protected" && json["controller"].is_null());
         expect_failure(order(cluster, "scrub"), "no controller answers")?;
@@ -255,10 +263,10 @@ fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
 #[test]
 fn the_repair_rate_is_set_live_and_outlasts_the_controller() {
     with_cluster(small_plan(), |cluster, _| {
-        let controller = cluster.supervised(Part::Controller(0)).peer.to_string();
+        let controller = cluster.supervised(ProcessId::Controller(0)).peer.to_string();
         cluster.run(&["set", "repair-rate", "3MiB", "--controller", &controller])?;
         expect_failure(order(cluster, "set repair-rate 0"), "error")?;
-        cluster.restart(Part::Controller(0))?;
+        cluster.restart(ProcessId::Controller(0))?;
         await_status(cluster, "the rate", |it| it.repair.limit_bytes_per_s == 3 << 20).map(drop)
     });
 }
@@ -267,9 +275,9 @@ fn the_repair_rate_is_set_live_and_outlasts_the_controller() {
 #[test]
 fn the_repair_rate_bounds_the_rebuild_of_keys_under_one_tag() {
     const MIB: usize = 12;
-    with_cluster(Plan::new(BINARY), |cluster, _| {
+    with_cluster(ClusterPlan::new(BINARY), |cluster, _| {
         cluster.run(&["set", "repair-rate", "2MiB"])?;
-        let mut owner = Client::connect(cluster.address(0))?;
+        let mut owner = RawClient::connect(cluster.address(0))?;
         let (tag, value) = (owner.own_key()?, "v".repeat(64 << 10));
         for key in 0..MIB * 16 {
             ensure!(owner.call(&["SET", &format!("{{{tag}}}{key}"), &value])? == "OK");

@@ -2,13 +2,13 @@
 
 use std::process::Command;
 
-use testkit::Plan;
+use testkit::ClusterPlan;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_stripewell");
 
 /// The smallest cluster that can lose a node and recover.
-pub fn small_plan() -> Plan {
-    Plan { nodes: 4, k: 2, m: 1, ..Plan::new(BINARY) }
+pub fn small_plan() -> ClusterPlan {
+    ClusterPlan { nodes: 4, k: 2, m: 1, ..ClusterPlan::new(BINARY) }
 }
 
 /// `stripewell WORDS`, which are split at spaces.

@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use testkit::program::Run;
-use testkit::raw_client::Client;
-use testkit::{Plan, Port};
+use testkit::program::CapturedRun;
+use testkit::raw_client::RawClient;
+use testkit::{ClusterPlan, ReservedPort};
 
 use crate::program::{small_plan, stripewell};
 use crate::scene::with_cluster;
@@ -18,20 +18,20 @@ fn colliding_word(number: usize) -> String {
 }
 
 /// A cluster of small nodes, in which none may end or be evicted.
-fn survives(attack: impl FnOnce(&mut Client) -> Result<()>) {
+fn survives(attack: impl FnOnce(&mut RawClient) -> Result<()>) {
     let node_flags = vec!["--memory".into(), "128MiB".into()];
     // Brief silence evicts only where a stripe has slack to spare.
-    with_cluster(Plan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, oracle| {
+    with_cluster(ClusterPlan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, oracle| {
         let version = cluster.status()?["version"].take();
-        let mut client = Client::connect(cluster.address(0))?;
+        let mut client = RawClient::connect(cluster.address(0))?;
         oracle.during(|| attack(&mut client))?;
-        ensure!(Client::connect(cluster.address(0))?.call(&["EVAL", "return 1", "0"])? == "1");
+        ensure!(RawClient::connect(cluster.address(0))?.call(&["EVAL", "return 1", "0"])? == "1");
         ensure!(cluster.status()?["version"] == version, "the map has changed");
         Ok(())
     });
 }
 
-fn eval(client: &mut Client, script: &str) -> Result<String> {
+fn eval(client: &mut RawClient, script: &str) -> Result<String> {
     client.call(&["EVAL_RO", script, "0"])
 }
 
@@ -120,11 +120,11 @@ fn a_full_cache_of_scripts_closes_no_connection() {
 
 #[test]
 fn a_node_obeys_sigterm_among_endless_scripts() -> Result<()> {
-    let port = Port::reserve()?;
+    let port = ReservedPort::reserve()?;
     let mut node =
-        Run::start(stripewell(&format!("node --listen {port} --controller 127.0.0.1:1")))?;
+        CapturedRun::start(stripewell(&format!("node --listen {port} --controller 127.0.0.1:1")))?;
     node.wait_for("node started")?;
-    let mut client = Client::connect(port.address())?;
+    let mut client = RawClient::connect(port.address())?;
     client.send(&["EVAL", "return 1", "0"], 1)?;
     ensure!(client.reply()? == "1");
     client.send(&["EVAL", ENDLESS_GSUB, "0"], 1000)?;

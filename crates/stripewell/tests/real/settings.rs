@@ -5,8 +5,8 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tempfile::{NamedTempFile, TempDir};
-use testkit::program::{Run, expect_failure};
-use testkit::{PATIENCE, Port, wait_for};
+use testkit::program::{CapturedRun, expect_failure};
+use testkit::{ReservedPort, TEST_TIMEOUT, wait_for};
 
 use crate::program::stripewell;
 
@@ -34,7 +34,7 @@ fn a_flag_overrides_the_environment_which_overrides_the_file() -> Result<()> {
     ] {
         let mut command = configured(&format!("node --listen 0 {flag}"), file);
         command.envs(variable.map(|host| ("STRIPEWELL_HOST", host)));
-        let log = Run::start(command)?.wait_for("controller at 127.0.0.1:2")?;
+        let log = CapturedRun::start(command)?.wait_for("controller at 127.0.0.1:2")?;
         assert!(log.contains(&format!("host={winner}")), "{log}");
     }
     Ok(())
@@ -49,8 +49,8 @@ fn a_switch_can_be_set_anywhere() -> Result<()> {
         command.env("STRIPEWELL_INSECURE", value);
         command
     };
-    Run::start(configured(exposed, &on))?.wait_for("node started")?;
-    Run::start(with_variable(&off, "1"))?.wait_for("node started")?;
+    CapturedRun::start(configured(exposed, &on))?.wait_for("node started")?;
+    CapturedRun::start(with_variable(&off, "1"))?.wait_for("node started")?;
     expect_failure(configured(exposed, &off), "--insecure")?;
     expect_failure(with_variable(&on, "0"), "--insecure").map(drop)
 }
@@ -78,7 +78,7 @@ fn a_mistake_in_the_file_is_named_with_its_remedy() -> Result<()> {
 
 #[test]
 fn a_mistake_in_the_flags_is_named_with_its_remedy() -> Result<()> {
-    let port = Port::reserve()?;
+    let port = ReservedPort::reserve()?;
     let node = |flags: &str| stripewell(&format!("node --controller 127.0.0.1:1 {flags}"));
     for (flags, advice) in [
         ("--controller nowhere", "write HOST:PORT"),
@@ -111,14 +111,14 @@ fn the_example_file_suits_every_command() -> Result<()> {
 
 #[test]
 fn a_node_finds_its_controller_by_name_and_stops_on_a_signal() -> Result<()> {
-    let (port, dir) = (Port::reserve()?, TempDir::new()?);
+    let (port, dir) = (ReservedPort::reserve()?, TempDir::new()?);
     let (address, dir) = (format!("localhost:{}", port.number()), dir.path().display());
     let controller = format!("controller --listen {address} --dir {dir} --code 2+1 --nodes 3");
-    let _controller = Run::start(stripewell(&controller))?;
+    let _controller = CapturedRun::start(stripewell(&controller))?;
     let controllers = format!("no-such-host.invalid:1,{address}");
     let node = |host| format!("node --listen 0 --controller {controllers} --host {host}");
-    let nodes = ["a", "b", "c"].map(|host| Run::start(stripewell(&node(host))));
-    wait_for("the cluster to form", PATIENCE, || {
+    let nodes = ["a", "b", "c"].map(|host| CapturedRun::start(stripewell(&node(host))));
+    wait_for("the cluster to form", TEST_TIMEOUT, || {
         let status = stripewell(&format!("status --json --controller {address}")).output()?;
         let status: serde_json::Value = serde_json::from_slice(&status.stdout)?;
         ensure!(status["health"] == "protected");

@@ -11,15 +11,15 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use testkit::program::Run;
-use testkit::{Cluster, PATIENCE, Part, Plan, wait_for};
+use testkit::program::CapturedRun;
+use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::program::{BINARY, small_plan};
 
 /// Enough that every node has dozens.
 const KEYS: usize = 200;
 /// Also the first seed, which many clients favour.
-const VICTIM: Part = Part::Node(0);
+const VICTIM: ProcessId = ProcessId::Node(0);
 
 macro_rules! through_failures {
     ($($client:ident),*) => {$(
@@ -28,12 +28,12 @@ macro_rules! through_failures {
 
             #[test]
             fn carries_on_when_a_node_dies() -> Result<()> {
-                carries_on(super::$client()?, Cluster::kill)
+                carries_on(super::$client()?, TestCluster::kill)
             }
 
             #[test]
             fn carries_on_when_a_node_freezes() -> Result<()> {
-                carries_on(super::$client()?, Cluster::pause)
+                carries_on(super::$client()?, TestCluster::pause)
             }
         }
     )*};
@@ -43,10 +43,10 @@ through_failures!(redis_py, go_redis, ioredis, jedis, lettuce, redis_rs);
 
 #[test]
 fn the_shop_sells_one_sword() -> Result<()> {
-    let cluster = Cluster::start(small_plan())?;
+    let cluster = TestCluster::start(small_plan())?;
     let mut command = python("examples/shop.py")?;
     command.arg(cluster.address(0));
-    let mut shop = Run::start(command)?;
+    let mut shop = CapturedRun::start(command)?;
     shop.finish()?;
     assert_eq!(
         shop.process.log(),
@@ -59,8 +59,8 @@ fn the_shop_sells_one_sword() -> Result<()> {
     Ok(())
 }
 
-fn carries_on(mut command: Command, fault: fn(&mut Cluster, Part)) -> Result<()> {
-    let mut cluster = Cluster::start(Plan::new(BINARY))?;
+fn carries_on(mut command: Command, fault: fn(&mut TestCluster, ProcessId)) -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
     let mut client = StockClient::start(command.args(cluster.addresses()))?;
     for key in 0..KEYS {
         assert_eq!(client.ask(&format!("key{key} old{key}"))?, "OK");
@@ -152,12 +152,12 @@ impl StockClient {
 
     fn ask(&mut self, line: &str) -> Result<String> {
         writeln!(self.child.stdin.as_ref().expect("it is piped"), "{line}")?;
-        self.replies.recv_timeout(PATIENCE).with_context(|| format!("no reply to `{line}`"))
+        self.replies.recv_timeout(TEST_TIMEOUT).with_context(|| format!("no reply to `{line}`"))
     }
 
     /// Asks again after an error, as an application would.
     fn insist(&mut self, line: &str) -> Result<String> {
-        wait_for(&format!("`{line}` to succeed"), PATIENCE, || {
+        wait_for(&format!("`{line}` to succeed"), TEST_TIMEOUT, || {
             let reply = self.ask(line)?;
             let failed = reply.starts_with("ERROR");
             self.errors += usize::from(failed);

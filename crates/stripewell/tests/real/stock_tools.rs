@@ -3,20 +3,20 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use testkit::program::{Run, redis_cli};
-use testkit::{Cluster, PATIENCE, Part, wait_for};
+use testkit::program::{CapturedRun, redis_cli};
+use testkit::{ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::program::{small_plan, stripewell};
 
-const VICTIM: Part = Part::Node(3);
+const VICTIM: ProcessId = ProcessId::Node(3);
 
 /// Runs `check` against node 0 of a whole cluster, and again once the cluster has lost a node.
-fn before_and_after_a_death(mut check: impl FnMut(&Cluster) -> Result<()>) -> Result<()> {
-    let mut cluster = Cluster::start(small_plan())?;
+fn before_and_after_a_death(mut check: impl FnMut(&TestCluster) -> Result<()>) -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
     check(&cluster)?;
     cluster.kill(VICTIM);
     let dead = cluster.supervised(VICTIM).client.to_string();
-    wait_for("the dead node's lanes to move", PATIENCE, || {
+    wait_for("the dead node's lanes to move", TEST_TIMEOUT, || {
         let stripes = cluster.status()?["stripes"].to_string();
         ensure!(!stripes.contains(&dead), "{stripes}");
         Ok(())
@@ -25,13 +25,13 @@ fn before_and_after_a_death(mut check: impl FnMut(&Cluster) -> Result<()>) -> Re
     check(&cluster)
 }
 
-fn port(cluster: &Cluster) -> u16 {
-    cluster.supervised(Part::Node(0)).client.number()
+fn port(cluster: &TestCluster) -> u16 {
+    cluster.supervised(ProcessId::Node(0)).client.number()
 }
 
 /// What a command prints. It must succeed.
 fn printed(command: Command) -> Result<String> {
-    let mut run = Run::start(command)?;
+    let mut run = CapturedRun::start(command)?;
     let status = run.finish()?;
     ensure!(status.success(), "it ended with {status}:\n{}", run.process.log());
     Ok(run.process.log())

@@ -10,9 +10,9 @@ use anyhow::{Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
-use testkit::program::{Run, wait_to_print};
-use testkit::raw_client::{Client, connect, read_until_closed};
-use testkit::{Cluster, PATIENCE, Part, Plan};
+use testkit::program::{CapturedRun, wait_to_print};
+use testkit::raw_client::{RawClient, connect, read_until_closed};
+use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster};
 
 use crate::crowds::open_files;
 use crate::doors::{PASSWORD, locked_plan};
@@ -20,14 +20,14 @@ use crate::flood::during_flood;
 use crate::program::{BINARY, stripewell};
 use crate::scene::fetch;
 
-const NODE: Part = Part::Node(0);
-const CONTROLLER: Part = Part::Controller(0);
+const NODE: ProcessId = ProcessId::Node(0);
+const CONTROLLER: ProcessId = ProcessId::Controller(0);
 
-fn start(node_flag: &str) -> Result<Cluster> {
-    Cluster::start(Plan { node_flags: vec![node_flag.into()], ..locked_plan() })
+fn start(node_flag: &str) -> Result<TestCluster> {
+    TestCluster::start(ClusterPlan { node_flags: vec![node_flag.into()], ..locked_plan() })
 }
 
-fn client_port(cluster: &Cluster) -> SocketAddr {
+fn client_port(cluster: &TestCluster) -> SocketAddr {
     cluster.supervised(NODE).client.address()
 }
 
@@ -36,18 +36,18 @@ fn connect_from_elsewhere(port: SocketAddr) -> Result<TcpStream> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
     socket.bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into())?;
     socket.connect(&port.into())?;
-    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_read_timeout(Some(TEST_TIMEOUT))?;
     Ok(socket.into())
 }
 
-fn log_in(socket: TcpStream) -> Result<Client> {
-    let mut client = Client::over(socket);
+fn log_in(socket: TcpStream) -> Result<RawClient> {
+    let mut client = RawClient::over(socket);
     let reply = client.call(&["AUTH", PASSWORD])?;
     ensure!(reply == "OK", "AUTH gave {reply}");
     Ok(client)
 }
 
-fn write(client: &mut Client, value_bytes: usize) -> Result<()> {
+fn write(client: &mut RawClient, value_bytes: usize) -> Result<()> {
     let key = client.own_key()?;
     let reply = client.call(&["SET", &key, &"x".repeat(value_bytes)])?;
     ensure!(reply == "OK", "SET gave {reply}");
@@ -55,7 +55,7 @@ fn write(client: &mut Client, value_bytes: usize) -> Result<()> {
 }
 
 /// Clients from before a flood, and clients that come during it, are all served.
-fn clients_outlast(cluster: &Cluster, opening: &[u8]) -> Result<()> {
+fn clients_outlast(cluster: &TestCluster, opening: &[u8]) -> Result<()> {
     let port = client_port(cluster);
     let mut early = log_in(connect(port)?)?;
     during_flood(&[port], opening, || {
@@ -100,9 +100,9 @@ fn a_slow_client_at_another_address_outlasts_a_flood() -> Result<()> {
 
 #[test]
 fn a_client_that_never_gives_the_password_is_closed() -> Result<()> {
-    let cluster = Cluster::start(locked_plan())?;
+    let cluster = TestCluster::start(locked_plan())?;
     let silent = connect(client_port(&cluster))?;
-    let mut talkative = Client::connect(client_port(&cluster))?;
+    let mut talkative = RawClient::connect(client_port(&cluster))?;
     talkative.send(&["PING"], 1000)?;
     let replies = String::from_utf8(read_until_closed(talkative.stream)?)?;
     assert_eq!(replies, "-NOAUTH Authentication required.\r\n".repeat(64));
@@ -112,14 +112,14 @@ fn a_client_that_never_gives_the_password_is_closed() -> Result<()> {
 
 #[test]
 fn requests_around_the_password_are_answered_in_order_however_they_are_split() -> Result<()> {
-    let cluster = Cluster::start(locked_plan())?;
+    let cluster = TestCluster::start(locked_plan())?;
     let long = "x".repeat(50_000);
     let mut requests = Vec::new();
     for words in [&["PING"][..], &["AUTH", "guess"], &["AUTH", PASSWORD], &["ECHO", &long]] {
         resp::encode_request(&mut requests, words);
     }
     for chunk_bytes in [1, requests.len()] {
-        let mut client = Client::connect(client_port(&cluster))?;
+        let mut client = RawClient::connect(client_port(&cluster))?;
         client.stream.set_nodelay(true)?;
         requests.chunks(chunk_bytes).try_for_each(|chunk| client.stream.write_all(chunk))?;
         client.stream.shutdown(Shutdown::Write)?;
@@ -132,9 +132,9 @@ fn requests_around_the_password_are_answered_in_order_however_they_are_split() -
 
 #[test]
 fn wrong_passwords_are_slowed_and_logged_and_lock_nobody_out() -> Result<()> {
-    let cluster = Cluster::start(locked_plan())?;
+    let cluster = TestCluster::start(locked_plan())?;
     let began = Instant::now();
-    let mut guesser = Client::connect(client_port(&cluster))?;
+    let mut guesser = RawClient::connect(client_port(&cluster))?;
     guesser.send(&["AUTH", "guess"], 100)?;
     for _ in 0..3 {
         assert!(guesser.reply()?.starts_with("-WRONGPASS"));
@@ -150,7 +150,7 @@ fn wrong_passwords_are_slowed_and_logged_and_lock_nobody_out() -> Result<()> {
 
 #[test]
 fn health_checks_are_answered_during_a_flood() -> Result<()> {
-    let cluster = Cluster::start(locked_plan())?;
+    let cluster = TestCluster::start(locked_plan())?;
     for opening in ["", "GET /healthz HTTP/1.1\r\n", "GET /metrics HTTP/1.1\r\n\r\n"] {
         for part in [NODE, CONTROLLER] {
             let port = cluster.supervised(part).http.address();
@@ -171,7 +171,7 @@ fn floods_at_every_port_leave_a_process_files_to_work_with() -> Result<()> {
     let write_script = ["-c", "printf '%s\n' \"$0\" > \"$1\" && chmod +x \"$1\"", &script];
     ensure!(std::process::Command::new("sh").args(write_script).arg(&program).status()?.success());
 
-    let cluster = Cluster::start(Plan { binary: program, ..locked_plan() })?;
+    let cluster = TestCluster::start(ClusterPlan { binary: program, ..locked_plan() })?;
     let (node, controller) = (cluster.supervised(NODE), cluster.supervised(CONTROLLER));
     for (part, ports) in [
         (NODE, vec![client_port(&cluster), node.peer.address(), node.http.address()]),
@@ -192,7 +192,7 @@ fn floods_at_every_port_leave_a_process_files_to_work_with() -> Result<()> {
 
 #[test]
 fn a_node_that_runs_out_of_files_takes_them_from_strangers() -> Result<()> {
-    let cluster = Cluster::start(locked_plan())?;
+    let cluster = TestCluster::start(locked_plan())?;
     let process = cluster.supervised(NODE).process();
     let limit = Some(open_files(process)? as u64 + 100);
     let pid = Pid::from_raw(process.id() as i32);
@@ -205,8 +205,8 @@ fn a_node_that_runs_out_of_files_takes_them_from_strangers() -> Result<()> {
 #[test]
 fn the_page_and_the_metrics_answer_only_to_their_own_names() -> Result<()> {
     let flags = vec!["--http-host=store.example".to_owned()];
-    let plan = Plan { node_flags: flags.clone(), controller_flags: flags, ..locked_plan() };
-    let cluster = Cluster::start(plan)?;
+    let plan = ClusterPlan { node_flags: flags.clone(), controller_flags: flags, ..locked_plan() };
+    let cluster = TestCluster::start(plan)?;
     for part in [NODE, CONTROLLER] {
         for (host, status) in [("store.example:80", b"200"), ("evil.example:80", b"421")] {
             let (mut socket, mut start) =
@@ -231,7 +231,7 @@ fn a_credential_that_others_can_read_or_guess_draws_a_warning() -> Result<()> {
         let mut node =
             stripewell("node --controller 127.0.0.1:1 --listen 0.0.0.0:0 --advertise a:1");
         node.arg("--secret-file").arg(&secret).arg("--password-file").arg(&password);
-        let log = Run::start(node)?.wait_for("node started")?;
+        let log = CapturedRun::start(node)?.wait_for("node started")?;
         let count = log.matches("open to every user").count() + log.matches("be guessed").count();
         assert_eq!(count, warnings, "{log}");
     }
@@ -240,7 +240,7 @@ fn a_credential_that_others_can_read_or_guess_draws_a_warning() -> Result<()> {
 
 #[test]
 fn only_its_owner_can_read_the_stored_map() -> Result<()> {
-    let cluster = Cluster::start(locked_plan())?;
+    let cluster = TestCluster::start(locked_plan())?;
     assert_eq!(cluster.dir().join("map/map").metadata()?.permissions().mode() & 0o077, 0);
     Ok(())
 }

@@ -9,20 +9,20 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tempfile::TempDir;
-use testkit::program::{Run, expect_failure, redis_cli};
-use testkit::raw_client::{Client, connect, read_until_closed};
-use testkit::{Cluster, PATIENCE, Part, Plan, Port, wait_for};
+use testkit::program::{CapturedRun, expect_failure, redis_cli};
+use testkit::raw_client::{RawClient, connect, read_until_closed};
+use testkit::{ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::flood::during_flood;
 use crate::program::{small_plan, stripewell};
 
 /// An authority, and a certificate that it has signed.
-struct Papers {
+struct TestCertificates {
     dir: TempDir,
     authority: CertificateDer<'static>,
 }
 
-impl Papers {
+impl TestCertificates {
     fn naming(host: &str) -> Result<Self> {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
@@ -46,12 +46,12 @@ impl Papers {
         ["ca", "cert", "key"].map(|file| format!("--tls-{file} {}", self.path(file))).join(" ")
     }
 
-    fn cluster(&self) -> Result<Cluster> {
+    fn cluster(&self) -> Result<TestCluster> {
         let variable = |file: &str| format!("STRIPEWELL_TLS_{}", file.to_uppercase());
         let mut env =
             Vec::from(["ca", "cert", "key"].map(|file| (variable(file), self.path(file))));
         env.push(("STRIPEWELL_SECRET".into(), "the secret of the cluster".into()));
-        Cluster::start(Plan { env, ..small_plan() })
+        TestCluster::start(ClusterPlan { env, ..small_plan() })
     }
 
     fn session(&self) -> Result<ClientConnection> {
@@ -62,23 +62,24 @@ impl Papers {
         Ok(ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?)
     }
 
-    fn client(&self, address: &str) -> Result<Client<StreamOwned<ClientConnection, TcpStream>>> {
-        Ok(Client::over(StreamOwned::new(self.session()?, connect(address)?)))
+    fn client(&self, address: &str) -> Result<RawClient<StreamOwned<ClientConnection, TcpStream>>> {
+        Ok(RawClient::over(StreamOwned::new(self.session()?, connect(address)?)))
     }
 }
 
 #[test]
 fn a_cluster_under_tls_serves_redis_cli_through_a_death() -> Result<()> {
-    let certificates = Papers::naming("127.0.0.1")?;
+    let certificates = TestCertificates::naming("127.0.0.1")?;
     let mut cluster = certificates.cluster()?;
-    let (port, ca) = (cluster.supervised(Part::Node(0)).client.number(), certificates.path("ca"));
+    let (port, ca) =
+        (cluster.supervised(ProcessId::Node(0)).client.number(), certificates.path("ca"));
     let flags = ["--tls", "--cacert", &ca];
     let incrs: Vec<_> = (0..40).map(|key| format!("INCR key:{key}")).collect();
     assert_eq!(redis_cli(port, &flags, &incrs)?, ["1"; 40]);
 
-    cluster.kill(Part::Node(1));
+    cluster.kill(ProcessId::Node(1));
     let gets: Vec<_> = (0..40).map(|key| format!("GET key:{key}")).collect();
-    wait_for("the dead node's keys", PATIENCE, || {
+    wait_for("the dead node's keys", TEST_TIMEOUT, || {
         ensure!(redis_cli(port, &flags, &gets)? == ["1"; 40]);
         Ok(())
     })?;
@@ -89,7 +90,7 @@ fn a_cluster_under_tls_serves_redis_cli_through_a_death() -> Result<()> {
 
 #[test]
 fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
-    let certificates = Papers::naming("127.0.0.1")?;
+    let certificates = TestCertificates::naming("127.0.0.1")?;
     let cluster = certificates.cluster()?;
     let mut client = certificates.client(&cluster.address(0))?;
     let value: String = (0..1 << 17).map(|number| format!("{number:08}")).collect();
@@ -109,13 +110,13 @@ fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
 
 #[test]
 fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Result<()> {
-    let certificates = Papers::naming("127.0.0.1")?;
+    let certificates = TestCertificates::naming("127.0.0.1")?;
     let mut cluster = certificates.cluster()?;
     let (node, controller) =
-        (cluster.supervised(Part::Node(0)), cluster.supervised(Part::Controller(0)));
+        (cluster.supervised(ProcessId::Node(0)), cluster.supervised(ProcessId::Controller(0)));
     let mut hello = Vec::new();
     certificates.session()?.write_tls(&mut hello)?;
-    let ports = [&node.client, &node.peer, &controller.peer].map(Port::address);
+    let ports = [&node.client, &node.peer, &controller.peer].map(ReservedPort::address);
     during_flood(&ports, &hello, || {
         let mut client = certificates.client(&cluster.address(0))?;
         let key = client.own_key()?;
@@ -129,10 +130,10 @@ fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Resul
 #[test]
 fn no_door_answers_in_the_clear() -> Result<()> {
     const ALERT: u8 = 0x15;
-    let certificates = Papers::naming("127.0.0.1")?;
+    let certificates = TestCertificates::naming("127.0.0.1")?;
     let cluster = certificates.cluster()?;
     let (node, controller) =
-        (cluster.supervised(Part::Node(0)), cluster.supervised(Part::Controller(0)));
+        (cluster.supervised(ProcessId::Node(0)), cluster.supervised(ProcessId::Controller(0)));
     for (door, opening) in
         [(&node.client, "PING\r\n"), (&node.peer, "STRIPEWL"), (&controller.peer, "STRIPEWL")]
     {
@@ -145,15 +146,16 @@ fn no_door_answers_in_the_clear() -> Result<()> {
 
 #[test]
 fn a_mismatch_is_explained() -> Result<()> {
-    let (certificates, others) = (Papers::naming("127.0.0.1")?, Papers::naming("127.0.0.1")?);
-    let (secured, plain) = (certificates.cluster()?, Cluster::start(small_plan())?);
+    let (certificates, others) =
+        (TestCertificates::naming("127.0.0.1")?, TestCertificates::naming("127.0.0.1")?);
+    let (secured, plain) = (certificates.cluster()?, TestCluster::start(small_plan())?);
     for (cluster, flags, advice) in [
         (&secured, String::new(), "it speaks TLS and this end does not"),
         (&secured, others.flags(), "check --tls-ca here"),
         (&secured, certificates.flags(), "cluster secret differs"),
         (&plain, certificates.flags(), "both ends must speak TLS"),
     ] {
-        let controller = &cluster.supervised(Part::Controller(0)).peer;
+        let controller = &cluster.supervised(ProcessId::Controller(0)).peer;
         for command in ["node --listen 0", "status"] {
             let words = format!("{command} --controller {controller} {flags}");
             expect_failure(stripewell(&words), advice)?;
@@ -164,16 +166,16 @@ fn a_mismatch_is_explained() -> Result<()> {
 
 #[test]
 fn up_passes_its_papers_on_and_checks_the_name() -> Result<()> {
-    let ports = Port::reserve_run(3)?;
-    let up = |certificates: &Papers| {
+    let ports = ReservedPort::reserve_run(3)?;
+    let up = |certificates: &TestCertificates| {
         let (port, dir, flags) = (ports[0].number(), certificates.path("up"), certificates.flags());
         stripewell(&format!("up --nodes 3 --code 2+1 --port {port} --dir {dir} {flags}"))
     };
-    let misnamed = Papers::naming("elsewhere.example")?;
+    let misnamed = TestCertificates::naming("elsewhere.example")?;
     expect_failure(up(&misnamed), "not valid for name")?;
 
-    let certificates = Papers::naming("127.0.0.1")?;
-    let run = Run::start(up(&certificates))?;
+    let certificates = TestCertificates::naming("127.0.0.1")?;
+    let run = CapturedRun::start(up(&certificates))?;
     run.wait_for("Ctrl-C")?;
     let mut client = certificates.client(&ports[2].to_string())?;
     let key = client.own_key()?;

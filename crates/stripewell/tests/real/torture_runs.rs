@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tempfile::TempDir;
-use testkit::program::Run;
-use testkit::{Cluster, Part, Plan};
+use testkit::program::CapturedRun;
+use testkit::{ClusterPlan, ProcessId, TestCluster};
 
 use crate::program::BINARY;
 
@@ -65,23 +65,24 @@ fn nodes_that_confirm_every_read_still_serve_a_stripe_whose_parities_are_dead() 
 
 #[test]
 fn a_cluster_that_it_did_not_start_is_checked_while_faults_come_from_outside() -> Result<()> {
-    let (mut cluster, out) = (Cluster::start(Plan::new(BINARY))?, TempDir::new()?);
-    let mut run = Run::start(torture(
+    let (mut cluster, out) = (TestCluster::start(ClusterPlan::new(BINARY))?, TempDir::new()?);
+    let mut run = CapturedRun::start(torture(
         &format!("--at {} --duration 5s", cluster.addresses().join(",")),
         &out,
     ))?;
     run.wait_for("faults may begin")?;
-    cluster.kill(Part::Node(0));
+    cluster.kill(ProcessId::Node(0));
     ensure!(run.finish()?.success(), "{}", run.process.log());
     Ok(())
 }
 
 #[test]
 fn data_that_vanishes_behind_its_back_fails_the_run() -> Result<()> {
-    let (cluster, out) = (Cluster::start(Plan::new(BINARY))?, TempDir::new()?);
-    let mut run = Run::start(torture(&format!("--at {} --duration 1h", cluster.address(0)), &out))?;
+    let (cluster, out) = (TestCluster::start(ClusterPlan::new(BINARY))?, TempDir::new()?);
+    let mut run =
+        CapturedRun::start(torture(&format!("--at {} --duration 1h", cluster.address(0)), &out))?;
     run.wait_for("faults may begin")?;
-    testkit::raw_client::Client::connect(cluster.address(0))?.call(&["FLUSHALL"])?;
+    testkit::raw_client::RawClient::connect(cluster.address(0))?.call(&["FLUSHALL"])?;
     ensure!(!run.finish()?.success(), "{}", run.process.log());
     let log = run.process.log();
     ensure!(log.contains("is missing") || log.contains("not linearizable"), "{log}");

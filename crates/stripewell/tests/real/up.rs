@@ -7,26 +7,26 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use testkit::program::{Run, expect_failure, redis_cli};
-use testkit::raw_client::Client;
-use testkit::{Operator, PATIENCE, Port, up, wait_for};
+use testkit::program::{CapturedRun, expect_failure, redis_cli};
+use testkit::raw_client::RawClient;
+use testkit::{OperatorCli, ReservedPort, TEST_TIMEOUT, up, wait_for};
 
 use crate::program::{BINARY, stripewell};
 
 const SMALL: &str = "--nodes 3 --code 2+1";
 
 struct Up {
-    run: Run,
+    run: CapturedRun,
     summary: String,
 }
 
 impl Up {
-    fn start(ports: &[Port], dir: &Path, flags: &str) -> Result<Self> {
-        let mut run = Run::start(Self::command(ports, dir, flags))?;
-        Ok(Self { summary: up::wait_until_protected(&mut run.process, PATIENCE)?, run })
+    fn start(ports: &[ReservedPort], dir: &Path, flags: &str) -> Result<Self> {
+        let mut run = CapturedRun::start(Self::command(ports, dir, flags))?;
+        Ok(Self { summary: up::wait_until_protected(&mut run.process, TEST_TIMEOUT)?, run })
     }
 
-    fn command(ports: &[Port], dir: &Path, flags: &str) -> Command {
+    fn command(ports: &[ReservedPort], dir: &Path, flags: &str) -> Command {
         let mut command = up::command(Command::new(BINARY), &ports[0], dir);
         command.args(flags.split_whitespace());
         command
@@ -46,15 +46,15 @@ fn state_and_parent(pid: i32) -> Option<(String, String)> {
     fields.next().zip(fields.next())
 }
 
-fn pid_of(node: &Port) -> Result<Pid> {
-    let info = Client::connect(node.address())?.call(&["INFO", "server"])?;
+fn pid_of(node: &ReservedPort) -> Result<Pid> {
+    let info = RawClient::connect(node.address())?.call(&["INFO", "server"])?;
     let pid = info.lines().find_map(|line| line.strip_prefix("process_id:"));
     Pid::from_raw(pid.context("INFO has no process_id")?.parse()?).context("a pid is above 0")
 }
 
-fn wait_for_status(at: &Port, holds: impl Fn(&serde_json::Value) -> bool) -> Result<()> {
-    let operator = Operator { binary: BINARY.into(), env: Vec::new() };
-    wait_for("the status to change", PATIENCE, || {
+fn wait_for_status(at: &ReservedPort, holds: impl Fn(&serde_json::Value) -> bool) -> Result<()> {
+    let operator = OperatorCli { binary: BINARY.into(), env: Vec::new() };
+    wait_for("the status to change", TEST_TIMEOUT, || {
         let status = operator.status(&at.to_string())?;
         ensure!(holds(&status), "it is {}: {}", status["health"], status["summary"]);
         Ok(())
@@ -63,7 +63,7 @@ fn wait_for_status(at: &Port, holds: impl Fn(&serde_json::Value) -> bool) -> Res
 
 #[test]
 fn keys_written_with_redis_cli_outlive_two_nodes() -> Result<()> {
-    let (ports, dir) = (Port::reserve_run(8)?, TempDir::new()?);
+    let (ports, dir) = (ReservedPort::reserve_run(8)?, TempDir::new()?);
     let up = Up::start(&ports, dir.path(), "")?;
     let values: Vec<_> = (0..500).map(|number| format!("{number:x}").repeat(1 + number)).collect();
     let sets = values.iter().enumerate().map(|(key, value)| format!("SET key:{key} {value}"));
@@ -86,9 +86,9 @@ fn keys_written_with_redis_cli_outlive_two_nodes() -> Result<()> {
     Ok(())
 }
 
-fn wait_to_forget(survivor: &Port, dead: [&Port; 2]) -> Result<()> {
-    wait_for("the dead nodes' slots to move", PATIENCE, || {
-        let slots = Client::connect(survivor.address())?.call(&["CLUSTER", "SLOTS"])?;
+fn wait_to_forget(survivor: &ReservedPort, dead: [&ReservedPort; 2]) -> Result<()> {
+    wait_for("the dead nodes' slots to move", TEST_TIMEOUT, || {
+        let slots = RawClient::connect(survivor.address())?.call(&["CLUSTER", "SLOTS"])?;
         ensure!(dead.iter().all(|port| !slots.contains(&format!("Integer({})", port.number()))));
         Ok(())
     })
@@ -96,13 +96,13 @@ fn wait_to_forget(survivor: &Port, dead: [&Port; 2]) -> Result<()> {
 
 #[test]
 fn scripts_are_turned_off_on_every_node_by_one_line_of_the_file() -> Result<()> {
-    let (ports, dir) = (Port::reserve_run(3)?, TempDir::new()?);
+    let (ports, dir) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, "no-scripts = true")?;
     let _up =
         Up::start(&ports, dir.path(), &format!("{SMALL} --config {}", file.path().display()))?;
     for port in &ports {
-        let reply = Client::connect(port.address())?.call(&["EVAL", "return 1", "0"])?;
+        let reply = RawClient::connect(port.address())?.call(&["EVAL", "return 1", "0"])?;
         ensure!(reply.contains("turned off"), "EVAL gave {reply}");
     }
     Ok(())
@@ -111,7 +111,7 @@ fn scripts_are_turned_off_on_every_node_by_one_line_of_the_file() -> Result<()> 
 #[test]
 fn children_end_with_up_however_it_ends() -> Result<()> {
     for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {
-        let (ports, dir) = (Port::reserve_run(3)?, TempDir::new()?);
+        let (ports, dir) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
         let mut up = Up::start(&ports, dir.path(), SMALL)?;
         let children = up.children()?;
         assert_eq!(children.len(), 4);
@@ -119,7 +119,7 @@ fn children_end_with_up_however_it_ends() -> Result<()> {
 
         up.run.process.signal(signal);
         assert_eq!(up.run.finish()?.success(), [Signal::INT, Signal::TERM].contains(&signal));
-        wait_for("the children to end", PATIENCE, || {
+        wait_for("the children to end", TEST_TIMEOUT, || {
             let lives = |&pid: &i32| state_and_parent(pid).is_some_and(|it| it.0 != "Z");
             ensure!(!children.iter().any(lives), "some outlived {signal:?}");
             Ok(())
@@ -130,7 +130,7 @@ fn children_end_with_up_however_it_ends() -> Result<()> {
 
 #[test]
 fn a_folder_serves_one_cluster_at_a_time_and_each_starts_empty() -> Result<()> {
-    let (ports, dir) = (Port::reserve_run(6)?, TempDir::new()?);
+    let (ports, dir) = (ReservedPort::reserve_run(6)?, TempDir::new()?);
     let mut first = Up::start(&ports, dir.path(), SMALL)?;
     assert_eq!(redis_cli(ports[0].number(), &[], &["SET a 1".into()])?, ["OK"]);
     expect_failure(Up::command(&ports[3..], dir.path(), SMALL), "another `up` is using it")?;
@@ -144,7 +144,7 @@ fn a_folder_serves_one_cluster_at_a_time_and_each_starts_empty() -> Result<()> {
 
 #[test]
 fn clusters_at_neighbouring_ports_keep_apart() -> Result<()> {
-    let (ports, dir) = (Port::reserve_run(6)?, TempDir::new()?);
+    let (ports, dir) = (ReservedPort::reserve_run(6)?, TempDir::new()?);
     let _low = Up::start(&ports, &dir.path().join("low"), SMALL)?;
     let _high = Up::start(&ports[3..], &dir.path().join("high"), SMALL)?;
     for first in [&ports[0], &ports[3]] {
@@ -155,17 +155,17 @@ fn clusters_at_neighbouring_ports_keep_apart() -> Result<()> {
 
 #[test]
 fn the_suggested_command_adds_a_node() -> Result<()> {
-    let (ports, dir) = (Port::reserve_run(4)?, TempDir::new()?);
+    let (ports, dir) = (ReservedPort::reserve_run(4)?, TempDir::new()?);
     let up = Up::start(&ports, dir.path(), SMALL)?;
     let (_, suggestion) = up.summary.split_once("Add a node\n").context("none is suggested")?;
     let (_program, words) = suggestion.trim().split_once(' ').context("it is a command")?;
-    let _node = Run::start(stripewell(words.lines().next().unwrap_or_default()))?;
+    let _node = CapturedRun::start(stripewell(words.lines().next().unwrap_or_default()))?;
     wait_for_status(&ports[0], |status| status["nodes"].as_array().map(Vec::len) == Some(4))
 }
 
 #[test]
 fn what_cannot_work_is_refused_at_once() -> Result<()> {
-    let (ports, dir) = (Port::reserve_run(8)?, TempDir::new()?);
+    let (ports, dir) = (ReservedPort::reserve_run(8)?, TempDir::new()?);
     let up = |flags| Up::command(&ports, dir.path(), flags);
     expect_failure(up("--nodes 5"), "raise --nodes to 6")?;
     expect_failure(up("--nodes-per-host 2"), "raise --nodes to 12")?;
@@ -178,7 +178,7 @@ fn what_cannot_work_is_refused_at_once() -> Result<()> {
 
 #[test]
 fn a_map_that_up_did_not_make_is_left_alone() -> Result<()> {
-    let (ports, dir) = (Port::reserve_run(3)?, TempDir::new()?);
+    let (ports, dir) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
     std::fs::create_dir(dir.path().join("map"))?;
     expect_failure(Up::command(&ports, dir.path(), SMALL), "choose another --dir")?;
     assert!(dir.path().join("map").exists());

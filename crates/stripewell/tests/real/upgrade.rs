@@ -2,10 +2,10 @@
 //! others by announcing their protocol versions.
 
 use anyhow::{Result, ensure};
-use status::{Health, NodeStatus, Status};
+use status::{ClusterStatus, Health, NodeStatus};
 use testkit::program::{expect_failure, wait_to_print};
-use testkit::{Cluster, Part, Plan, Store};
-use torture::Load;
+use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
+use torture::RunningLoad;
 
 use crate::loaded::{await_writes, under_load};
 use crate::program::BINARY;
@@ -16,16 +16,21 @@ const VERSIONS: &str = "STRIPEWELL_PRETEND_VERSIONS";
 #[test]
 fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away() {
     let env = vec![(VERSIONS.to_owned(), "1-1".to_owned())];
-    let plan = Plan { nodes: 7, store: Store::Etcd { controllers: 2 }, env, ..Plan::new(BINARY) };
+    let plan = ClusterPlan {
+        nodes: 7,
+        store: StoreKind::Etcd { controllers: 2 },
+        env,
+        ..ClusterPlan::new(BINARY)
+    };
     under_load(plan, |cluster, load| {
         roll_out("1-2", cluster, load)?;
         roll_out("2-3", cluster, load)?;
-        for controller in [0, 1].map(Part::Controller) {
+        for controller in [0, 1].map(ProcessId::Controller) {
             let log = cluster.supervised(controller).process().log();
             ensure!(!log.contains("rebuilding"), "protection dropped:\n{log}");
         }
 
-        let controller = cluster.supervised(Part::Controller(0));
+        let controller = cluster.supervised(ProcessId::Controller(0));
         let mut old = cluster.operator().command(&["node", "--listen", "0", "--controller"]);
         old.arg(controller.advertised().to_string()).env(VERSIONS, "1-1");
         expect_failure(old, "protocol versions 2 to 3 and this end 1 to 1: upgrade the older")?;
@@ -33,12 +38,12 @@ fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away(
     });
 }
 
-fn roll_out(versions: &str, cluster: &mut Cluster, load: &Load) -> Result<()> {
+fn roll_out(versions: &str, cluster: &mut TestCluster, load: &RunningLoad) -> Result<()> {
     cluster.set_env(VERSIONS, versions);
     for controller in 0..cluster.plan().controllers() {
-        cluster.restart(Part::Controller(controller))?;
+        cluster.restart(ProcessId::Controller(controller))?;
         wait_to_print(
-            cluster.supervised(Part::Controller(controller)).process(),
+            cluster.supervised(ProcessId::Controller(controller)).process(),
             "loaded the map",
         )?;
         await_writes(load)?;
@@ -46,7 +51,7 @@ fn roll_out(versions: &str, cluster: &mut Cluster, load: &Load) -> Result<()> {
     for node in cluster.nodes() {
         let address = cluster.address(node);
         cluster.run(&["drain", &address])?;
-        cluster.restart(Part::Node(node))?;
+        cluster.restart(ProcessId::Node(node))?;
         await_status(cluster, &format!("node{node} to have its share"), |status| {
             member(status, &address).map_or(0, NodeStatus::lanes) > 0 && is_at_rest(status)
         })?;
@@ -55,6 +60,6 @@ fn roll_out(versions: &str, cluster: &mut Cluster, load: &Load) -> Result<()> {
     Ok(())
 }
 
-fn is_at_rest(status: &Status) -> bool {
+fn is_at_rest(status: &ClusterStatus) -> bool {
     status.health == Health::Protected && status.stripes.iter().all(|stripe| !stripe.moving)
 }

@@ -1,6 +1,6 @@
 //! A table as bars from zero. Rows of one figure share a scale.
 
-use super::line::{Line, contenders};
+use super::line::{RowSummary, contenders};
 use super::svg::{AMBER, BLUE, MARGIN, Svg, WIDTH};
 use crate::experiment::Contender;
 
@@ -10,7 +10,7 @@ const BAR: f64 = 12.0;
 const PITCH: f64 = 15.0;
 const GAP: f64 = 11.0;
 
-pub fn chart(title: &str, lines: &[Line]) -> String {
+pub fn chart(title: &str, lines: &[RowSummary]) -> String {
     let mut svg = Svg::titled(title);
     svg.legend(contenders(lines).into_iter().map(|it| (it.name(), colour(it))));
     svg.text((WIDTH - MARGIN, 54.0), "aside end", "bar: median · dot: one run · dashes: goal");
@@ -35,7 +35,7 @@ pub fn chart(title: &str, lines: &[Line]) -> String {
 }
 
 /// Returns the height that it took.
-fn draw(svg: &mut Svg, line: &Line, top: f64, full: f64) -> f64 {
+fn draw(svg: &mut Svg, line: &RowSummary, top: f64, full: f64) -> f64 {
     let x = |value: f64| LEFT + (RIGHT - LEFT) * value / full;
     let height = PITCH * line.samples.len() as f64;
     svg.text((LEFT - 10.0, top + height / 2.0 + 2.5), "end", &line.row.case);
@@ -58,7 +58,7 @@ fn draw(svg: &mut Svg, line: &Line, top: f64, full: f64) -> f64 {
     height
 }
 
-fn limits(line: &Line) -> impl Iterator<Item = f64> {
+fn limits(line: &RowSummary) -> impl Iterator<Item = f64> {
     line.row.goals.iter().filter_map(|&goal| line.limit(goal))
 }
 

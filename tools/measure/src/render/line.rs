@@ -2,26 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use crate::experiment::{Bound, Contender, Goal, Row, Suite};
+use crate::experiment::{Contender, Goal, GoalBound, ResultRow, Suite};
 use crate::figure::rounded;
-use crate::results::{Record, Results};
+use crate::results::{ExperimentResults, SuiteResults};
 
-pub struct Line<'a> {
-    pub row: &'a Row,
-    pub samples: BTreeMap<Contender, Sample>,
+pub struct RowSummary<'a> {
+    pub row: &'a ResultRow,
+    pub samples: BTreeMap<Contender, RunValues>,
     /// Whether any of Stripewell's runs failed.
     failed: bool,
 }
 
 /// The values of one contender's runs: sorted, and never none.
-pub struct Sample(pub Vec<f64>);
+pub struct RunValues(pub Vec<f64>);
 
 /// The rows of the experiments that were run, grouped by figure.
-pub fn row_summaries<'a>(suite: &'a Suite, results: &Results) -> Vec<Line<'a>> {
+pub fn row_summaries<'a>(suite: &'a Suite, results: &SuiteResults) -> Vec<RowSummary<'a>> {
     let mut lines = Vec::new();
     for experiment in &suite.experiments {
         if let Some(record) = results.0.get(&experiment.name) {
-            lines.extend(experiment.rows.iter().map(|row| Line::new(row, record)));
+            lines.extend(experiment.rows.iter().map(|row| RowSummary::new(row, record)));
         }
     }
     lines.sort_by_key(|line| line.row.figure);
@@ -29,14 +29,14 @@ pub fn row_summaries<'a>(suite: &'a Suite, results: &Results) -> Vec<Line<'a>> {
 }
 
 /// Those who appear in any line.
-pub fn contenders(lines: &[Line]) -> Vec<Contender> {
+pub fn contenders(lines: &[RowSummary]) -> Vec<Contender> {
     let mut all: Vec<_> = lines.iter().flat_map(|line| line.samples.keys().copied()).collect();
     all.sort();
     all.dedup();
     all
 }
 
-impl Sample {
+impl RunValues {
     pub fn median(&self) -> f64 {
         f64::midpoint(self.0[(self.0.len() - 1) / 2], self.0[self.0.len() / 2])
     }
@@ -46,13 +46,13 @@ impl Sample {
     }
 }
 
-impl<'a> Line<'a> {
-    fn new(row: &'a Row, record: &Record) -> Self {
+impl<'a> RowSummary<'a> {
+    fn new(row: &'a ResultRow, record: &ExperimentResults) -> Self {
         let samples = record.runs.iter().filter_map(|(&contender, runs)| {
             let values = runs.iter().filter_map(|run| run.figures.get(&row.figure).copied());
             let mut values: Vec<_> = values.collect();
             values.sort_by(f64::total_cmp);
-            (!values.is_empty()).then_some((contender, Sample(values)))
+            (!values.is_empty()).then_some((contender, RunValues(values)))
         });
         let mut ours = record.runs.get(&Contender::Stripewell).into_iter().flatten();
         Self { row, samples: samples.collect(), failed: ours.any(|run| run.failure.is_some()) }
@@ -61,8 +61,8 @@ impl<'a> Line<'a> {
     /// The value of a goal's bound, if whoever sets it was measured.
     pub fn limit(&self, goal: Goal) -> Option<f64> {
         match goal.bound() {
-            Bound::Fixed(limit) => Some(limit),
-            Bound::Times(factor, other) => Some(factor * self.samples.get(&other)?.median()),
+            GoalBound::Fixed(limit) => Some(limit),
+            GoalBound::Times(factor, other) => Some(factor * self.samples.get(&other)?.median()),
         }
     }
 
@@ -74,9 +74,9 @@ impl<'a> Line<'a> {
     fn verdict(&self, goal: Goal) -> String {
         let sign = if matches!(goal, Goal::AtMost(_)) { '≤' } else { '≥' };
         let aim = match goal.bound() {
-            Bound::Fixed(0.0) => "none".to_owned(),
-            Bound::Fixed(limit) => format!("{sign} {}", self.row.figure.show(limit)),
-            Bound::Times(factor, other) => format!("{sign} {factor}x {}", other.name()),
+            GoalBound::Fixed(0.0) => "none".to_owned(),
+            GoalBound::Fixed(limit) => format!("{sign} {}", self.row.figure.show(limit)),
+            GoalBound::Times(factor, other) => format!("{sign} {factor}x {}", other.name()),
         };
         if self.failed {
             return format!("{aim}: MISSED, a run failed");
@@ -92,10 +92,10 @@ impl<'a> Line<'a> {
             _ => "met".to_owned(),
         };
         match goal.bound() {
-            Bound::Times(factor, _) => {
+            GoalBound::Times(factor, _) => {
                 format!("{aim}: {outcome} ({}x)", rounded(factor * ours.median() / limit))
             }
-            Bound::Fixed(_) => format!("{aim}: {outcome}"),
+            GoalBound::Fixed(_) => format!("{aim}: {outcome}"),
         }
     }
 }
@@ -104,24 +104,25 @@ impl<'a> Line<'a> {
 mod tests {
     use super::*;
     use crate::figure::Figure;
-    use crate::results::Run;
+    use crate::results::RunResult;
 
     fn verdict(goal: Goal, ours: &[Option<f64>]) -> String {
         let run = |value: &Option<f64>| match value {
-            Some(value) => Run::default().with(Figure::ReadP99Us, *value),
-            None => Run { failure: Some("a wrong answer".into()), ..Run::default() },
+            Some(value) => RunResult::default().with(Figure::ReadP99Us, *value),
+            None => RunResult { failure: Some("a wrong answer".into()), ..RunResult::default() },
         };
         let runs = [
             (Contender::Stripewell, ours.iter().map(run).collect()),
             (Contender::Redis, vec![run(&Some(100.0))]),
         ];
-        let row = Row { figure: Figure::ReadP99Us, case: String::new(), goals: vec![goal] };
-        Line::new(&row, &Record { setting: String::new(), runs: runs.into() }).verdict(goal)
+        let row = ResultRow { figure: Figure::ReadP99Us, case: String::new(), goals: vec![goal] };
+        RowSummary::new(&row, &ExperimentResults { setting: String::new(), runs: runs.into() })
+            .verdict(goal)
     }
 
     #[test]
     fn a_goal_is_judged_by_the_median_and_owns_up_to_worse_runs() {
-        let goal = Goal::AtMost(Bound::Times(1.25, Contender::Redis));
+        let goal = Goal::AtMost(GoalBound::Times(1.25, Contender::Redis));
         let of = |runs: [f64; 3]| verdict(goal, &runs.map(Some));
         assert_eq!(of([90.0, 120.0, 110.0]), "≤ 1.25x Redis: met (1.10x)");
         assert_eq!(of([90.0, 130.0, 110.0]), "≤ 1.25x Redis: met in 2 of 3 runs (1.10x)");

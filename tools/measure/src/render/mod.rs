@@ -13,11 +13,11 @@ pub use text::summary;
 
 use crate::experiment::{Contender, Suite};
 use crate::figure::Figure;
-use crate::results::{Results, Run};
+use crate::results::{RunResult, SuiteResults};
 
 /// Writes a suite's page and charts beside its saved results, if it has any.
 pub fn files(suite: &Suite, folder: &Path) -> anyhow::Result<()> {
-    let results = Results::load(folder, suite.name)?;
+    let results = SuiteResults::load(folder, suite.name)?;
     let lines = line::row_summaries(suite, &results);
     if lines.is_empty() {
         return Ok(());
@@ -40,6 +40,6 @@ pub fn files(suite: &Suite, folder: &Path) -> anyhow::Result<()> {
     Ok(fs::write(folder.join(format!("{}.md", suite.name)), page)?)
 }
 
-fn worst(runs: &[Run]) -> Option<&Run> {
+fn worst(runs: &[RunResult]) -> Option<&RunResult> {
     runs.iter().max_by_key(|run| run.figures.get(&Figure::WriteOutageMs).map(|&ms| ms as u64))
 }

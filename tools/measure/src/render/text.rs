@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::line::{Line, contenders, row_summaries};
+use super::line::{RowSummary, contenders, row_summaries};
 use crate::experiment::{Contender, Suite};
 use crate::figure::rounded;
-use crate::results::Results;
+use crate::results::SuiteResults;
 
-pub fn page(suite: &Suite, results: &Results, pictures: &[&str]) -> String {
+pub fn page(suite: &Suite, results: &SuiteResults, pictures: &[&str]) -> String {
     let Suite { name, title, note, .. } = suite;
     let settings: BTreeSet<_> = results.0.values().map(|record| &record.setting).collect();
     let mut blocks = vec![
@@ -24,7 +24,7 @@ pub fn page(suite: &Suite, results: &Results, pictures: &[&str]) -> String {
     blocks.join("\n\n") + "\n"
 }
 
-pub fn summary(suite: &Suite, results: &Results) -> String {
+pub fn summary(suite: &Suite, results: &SuiteResults) -> String {
     let lines = row_summaries(suite, results);
     let contenders = contenders(&lines);
     let mut out = Vec::new();
@@ -49,7 +49,7 @@ pub fn summary(suite: &Suite, results: &Results) -> String {
     out.join("\n") + "\n"
 }
 
-fn table(lines: &[Line]) -> String {
+fn table(lines: &[RowSummary]) -> String {
     let contenders = contenders(lines);
     let has_goals = lines.iter().any(|line| !line.row.goals.is_empty());
     let row = |first: &str, cells: Vec<String>, last: &str| {
@@ -72,7 +72,7 @@ fn table(lines: &[Line]) -> String {
     rows.join("\n")
 }
 
-fn cell(line: &Line, contender: Contender) -> String {
+fn cell(line: &RowSummary, contender: Contender) -> String {
     let Some(sample) = line.samples.get(&contender) else { return String::new() };
     let median = line.row.figure.show(sample.median());
     match [sample.0[0], sample.greatest()].map(rounded) {
@@ -81,7 +81,7 @@ fn cell(line: &Line, contender: Contender) -> String {
     }
 }
 
-fn failures(results: &Results) -> impl Iterator<Item = String> {
+fn failures(results: &SuiteResults) -> impl Iterator<Item = String> {
     results.failures().map(|(experiment, contender, reason)| {
         let reason = reason.lines().next().unwrap_or_default();
         format!("A run of `{experiment}` FAILED for {}: {reason}", contender.name())

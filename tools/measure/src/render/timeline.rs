@@ -1,7 +1,7 @@
 //! Latency through a fault, on a logarithmic scale.
 
 use super::svg::{AMBER, BLUE, MARGIN, Svg, WIDTH};
-use crate::results::Timeline;
+use crate::results::LatencyTimeline;
 
 const LEFT: f64 = 72.0;
 const RIGHT: f64 = WIDTH - MARGIN;
@@ -10,8 +10,8 @@ const BOTTOM: f64 = 320.0;
 /// From 10 µs up.
 const DECADES: [&str; 7] = ["10 µs", "100 µs", "1 ms", "10 ms", "100 ms", "1 s", "10 s"];
 
-pub fn chart(title: &str, timeline: &Timeline) -> String {
-    let Timeline { interval_s, read_p99_us, write_p99_us, marks } = timeline;
+pub fn chart(title: &str, timeline: &LatencyTimeline) -> String {
+    let LatencyTimeline { interval_s, read_p99_us, write_p99_us, marks } = timeline;
     let load_s = interval_s * read_p99_us.len() as f64;
     let span_s = marks.iter().map(|&(_, at)| at).fold(load_s, f64::max);
     let x = |seconds: f64| LEFT + (RIGHT - LEFT) * seconds / span_s;

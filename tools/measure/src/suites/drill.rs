@@ -4,24 +4,24 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use bench::{PhaseReport, Tally, unix_ms, until};
+use bench::{PhaseReport, RequestStats, unix_ms, until};
 use rustix::process::Signal;
 use status::Health;
-use testkit::{PATIENCE, wait_for};
+use testkit::{TEST_TIMEOUT, wait_for};
 
 use crate::figure::Figure;
-use crate::load::Load;
-use crate::results::{Run, Timeline};
-use crate::servers::Servers;
+use crate::load::RunningBench;
+use crate::results::{LatencyTimeline, RunResult};
+use crate::servers::RunningCluster;
 
 /// For the benchmark to connect, before the load and again before it counts as calm.
 const LEAD_MS: u64 = 1000;
-const REPAIR_LIMIT: Duration = Duration::from_secs(180);
-const INTO_REBUILD: Duration = Duration::from_millis(750);
-const STATUS_GAP: Duration = Duration::from_millis(50);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(180);
+const SECOND_KILL_DELAY: Duration = Duration::from_millis(750);
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
-pub enum Fault {
+pub enum NodeFault {
     Kill,
     Freeze,
     /// Of two owners in one stripe, at once.
@@ -30,8 +30,8 @@ pub enum Fault {
     KillInRebuild,
 }
 
-pub struct Drill {
-    pub fault: Fault,
+pub struct FailoverRun {
+    pub fault: NodeFault,
     /// How many keys were loaded.
     pub keys: u64,
     /// Requests a second.
@@ -41,18 +41,18 @@ pub struct Drill {
     pub aftermath: Duration,
 }
 
-pub struct Repair {
+pub struct RepairTimes {
     ended_unix_ms: u64,
     without_slack: Duration,
 }
 
-impl Drill {
-    pub fn run(&self, servers: &Servers) -> anyhow::Result<Run> {
+impl FailoverRun {
+    pub fn run(&self, servers: &RunningCluster) -> anyhow::Result<RunResult> {
         let Self { keys, rate, calm, aftermath, .. } = *self;
         let victims = servers.victims()?;
         let (start, before_ms) = (unix_ms() + LEAD_MS, LEAD_MS + calm.as_millis() as u64);
         let duration_ms = before_ms + aftermath.as_millis() as u64;
-        let load = Load::start(
+        let load = RunningBench::start(
             servers,
             &format!(
                 "--phases run,verify --loaded --keys {keys} --rate {rate} --interval 100ms \
@@ -69,7 +69,7 @@ impl Drill {
         let report = load.finish()?;
         let traffic = &report.phases[0];
         ensure!(traffic.started_unix_ms < struck, "the load started after the fault");
-        let run = Run { timeline: Some(timeline(traffic, &marks)), ..Run::default() }
+        let run = RunResult { timeline: Some(timeline(traffic, &marks)), ..RunResult::default() }
             .with(Figure::ReadOutageMs, traffic.total.read_outage_ms)
             .with(Figure::WriteOutageMs, traffic.total.write_outage_ms)
             .with(Figure::ProtectionSeconds, (repair.ended_unix_ms - struck) as f64 / 1e3)
@@ -84,18 +84,18 @@ impl Drill {
     /// Returns what was done to each victim, and when.
     fn inflict(
         &self,
-        servers: &Servers,
+        servers: &RunningCluster,
         [first, second]: &[String; 2],
     ) -> anyhow::Result<Vec<(&'static str, u64)>> {
         let strike =
             |name, victim, signal| servers.signal(victim, signal).map(|()| (name, unix_ms()));
         Ok(match self.fault {
-            Fault::Kill => vec![strike("kill", first, Signal::KILL)?],
-            Fault::Freeze => vec![strike("freeze", first, Signal::STOP)?],
-            Fault::TwoKills => {
+            NodeFault::Kill => vec![strike("kill", first, Signal::KILL)?],
+            NodeFault::Freeze => vec![strike("freeze", first, Signal::STOP)?],
+            NodeFault::TwoKills => {
                 vec![strike("kill", first, Signal::KILL)?, strike("kill", second, Signal::KILL)?]
             }
-            Fault::KillInRebuild => {
+            NodeFault::KillInRebuild => {
                 let opening = strike("kill", first, Signal::KILL)?;
                 wait_for_mid_rebuild(servers)?;
                 vec![opening, strike("second kill", second, Signal::KILL)?]
@@ -104,21 +104,21 @@ impl Drill {
     }
 }
 
-fn wait_for_mid_rebuild(servers: &Servers) -> anyhow::Result<()> {
+fn wait_for_mid_rebuild(servers: &RunningCluster) -> anyhow::Result<()> {
     let is_repairing = || {
         let health = servers.status()?.health;
         ensure!(health == Health::Repairing, "the cluster is {health}, not in mid-rebuild");
         Ok(())
     };
-    wait_for("the rebuild to start", PATIENCE, is_repairing)?;
+    wait_for("the rebuild to start", TEST_TIMEOUT, is_repairing)?;
     if !servers.trial.quick {
-        thread::sleep(INTO_REBUILD);
+        thread::sleep(SECOND_KILL_DELAY);
     }
     is_repairing()
 }
 
 /// Returns when the victims hold no lane, and the cluster is protected.
-pub fn watch_repair(servers: &Servers, victims: &[String]) -> anyhow::Result<Repair> {
+pub fn watch_repair(servers: &RunningCluster, victims: &[String]) -> anyhow::Result<RepairTimes> {
     let start = Instant::now();
     let (mut without_slack, mut sampled) = (Duration::ZERO, start);
     loop {
@@ -129,24 +129,25 @@ pub fn watch_repair(servers: &Servers, victims: &[String]) -> anyhow::Result<Rep
         }
         let mut lanes = status.stripes.iter().flat_map(|stripe| stripe.places.iter().flatten());
         if status.health == Health::Protected && !lanes.any(|it| victims.contains(&it.address)) {
-            return Ok(Repair { ended_unix_ms: unix_ms(), without_slack });
+            return Ok(RepairTimes { ended_unix_ms: unix_ms(), without_slack });
         }
-        ensure!(start.elapsed() < REPAIR_LIMIT, "the repair did not end: {}", status.summary);
-        thread::sleep(STATUS_GAP);
+        ensure!(start.elapsed() < REPAIR_TIMEOUT, "the repair did not end: {}", status.summary);
+        thread::sleep(STATUS_INTERVAL);
     }
 }
 
 /// From a second after reads are back. `None` if the rebuild was over by then.
 fn rebuild_over_calm(traffic: &PhaseReport, struck: u64, repaired: u64) -> Option<f64> {
     let taken_over = struck + traffic.between(struck - 100, repaired).read_outage_ms as u64;
-    let p99 = |stats: Tally| (stats.reads.count() > 0).then(|| stats.reads.percentiles().p99_us);
+    let p99 =
+        |stats: RequestStats| (stats.reads.count() > 0).then(|| stats.reads.percentiles().p99_us);
     let calm = p99(traffic.between(traffic.started_unix_ms + LEAD_MS, struck))?;
     Some(p99(traffic.between(taken_over + 1000, repaired))? / calm)
 }
 
-fn timeline(traffic: &PhaseReport, marks: &[(&str, u64)]) -> Timeline {
+fn timeline(traffic: &PhaseReport, marks: &[(&str, u64)]) -> LatencyTimeline {
     let seconds = |moment: u64| (moment - traffic.started_unix_ms) as f64 / 1e3;
-    Timeline {
+    LatencyTimeline {
         interval_s: traffic.interval_ms as f64 / 1e3,
         read_p99_us: traffic.timeline.iter().map(|it| it.reads.percentiles().p99_us).collect(),
         write_p99_us: traffic.timeline.iter().map(|it| it.writes.percentiles().p99_us).collect(),

@@ -4,13 +4,13 @@ use std::time::Instant;
 
 use rustix::process::Signal;
 
-use super::drill::{Drill, Fault, watch_repair};
-use crate::experiment::{Contender, Experiment, Goal, Seating, Suite};
+use super::drill::{FailoverRun, NodeFault, watch_repair};
+use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
 use crate::lab::Trial;
 use crate::load::{KEYS_PER_GB, NODE_RATE};
-use crate::results::Run;
-use crate::servers::{Servers, Shape};
+use crate::results::RunResult;
+use crate::servers::{ClusterShape, RunningCluster};
 
 pub fn suite() -> Suite {
     let failover = |name, fault, case, read_limit_ms| {
@@ -28,19 +28,19 @@ pub fn suite() -> Suite {
         note: "Eight nodes at 4+2 hold 1 GB raw each, and take 22,000 operations a second each in \
                open loop. The client refreshes its map on errors, and resends. Every key is read \
                back afterwards. The rebuild's p99 counts from 1 s after takeover.",
-        pinning: Seating::Pinned,
+        pinning: CorePinning::Pinned,
         experiments: vec![
-            failover("kill", Fault::Kill, kill, 250.0).row(
+            failover("kill", NodeFault::Kill, kill, 250.0).row(
                 Figure::RebuildP99OverCalm,
                 kill,
                 &[Goal::under(3.0)],
             ),
-            failover("freeze", Fault::Freeze, freeze, 1000.0).row(
+            failover("freeze", NodeFault::Freeze, freeze, 1000.0).row(
                 Figure::RebuildP99OverCalm,
                 freeze,
                 &[Goal::under(3.0)],
             ),
-            failover("second-death", Fault::KillInRebuild, twice, 1000.0).row(
+            failover("second-death", NodeFault::KillInRebuild, twice, 1000.0).row(
                 Figure::NoSlackSeconds,
                 twice,
                 &[],
@@ -60,22 +60,27 @@ pub fn rebuild_suite() -> Suite {
         title: "Rebuild",
         note: "One pod at 4+2 with 0.5 GB raw a node, and no other load. One node is killed, and \
                every key is read back afterwards. All nodes share one machine's cores.",
-        pinning: Seating::WholeMachine,
+        pinning: CorePinning::WholeMachine,
         experiments: [7, 12, 24, 48].map(pod).into(),
     }
 }
 
-fn fail(trial: &Trial, fault: Fault) -> anyhow::Result<Run> {
-    let nodes = Shape::USUAL.nodes;
-    let (servers, keys) =
-        (Servers::start(trial, Shape::USUAL)?, trial.keys(nodes as u64 * KEYS_PER_GB));
+fn fail(trial: &Trial, fault: NodeFault) -> anyhow::Result<RunResult> {
+    let nodes = ClusterShape::USUAL.nodes;
+    let (servers, keys) = (
+        RunningCluster::start(trial, ClusterShape::USUAL)?,
+        trial.keys(nodes as u64 * KEYS_PER_GB),
+    );
     servers.bench(&format!("--phases load --keys {keys}"))?;
     let (calm, aftermath) = (trial.seconds(3), trial.seconds(10));
-    Drill { fault, keys, rate: nodes * NODE_RATE, calm, aftermath }.run(&servers)
+    FailoverRun { fault, keys, rate: nodes * NODE_RATE, calm, aftermath }.run(&servers)
 }
 
-fn rebuild(trial: &Trial, nodes: usize) -> anyhow::Result<Run> {
-    let servers = Servers::start(trial, Shape { nodes, pod_hosts: Some(nodes), ..Shape::USUAL })?;
+fn rebuild(trial: &Trial, nodes: usize) -> anyhow::Result<RunResult> {
+    let servers = RunningCluster::start(
+        trial,
+        ClusterShape { nodes, pod_hosts: Some(nodes), ..ClusterShape::USUAL },
+    )?;
     let keys = trial.keys(nodes as u64 * KEYS_PER_GB / 2);
     servers.bench(&format!("--phases load --keys {keys}"))?;
 
@@ -83,7 +88,7 @@ fn rebuild(trial: &Trial, nodes: usize) -> anyhow::Result<Run> {
     let struck = Instant::now();
     servers.signal(&victim, Signal::KILL)?;
     watch_repair(&servers, &[victim])?;
-    let run = Run::default().with(Figure::ProtectionSeconds, struck.elapsed().as_secs_f64());
+    let run = RunResult::default().with(Figure::ProtectionSeconds, struck.elapsed().as_secs_f64());
 
     let verify = servers.bench(&format!("--phases verify --keys {keys} --loaded"))?;
     Ok(run.with(Figure::RawBytes, verify.total.found_bytes as f64))

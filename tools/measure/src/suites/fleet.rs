@@ -3,14 +3,14 @@
 use std::thread;
 use std::time::Duration;
 
-use super::drill::{Drill, Fault};
+use super::drill::{FailoverRun, NodeFault};
 use super::speed::saturate;
-use crate::experiment::{Contender, Experiment, Goal, Seating, Suite};
+use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
 use crate::lab::Trial;
 use crate::load::KEYS_PER_GB;
-use crate::results::Run;
-use crate::servers::{Servers, Shape};
+use crate::results::RunResult;
+use crate::servers::{ClusterShape, RunningCluster};
 
 const RATE: usize = 50_000;
 const OURS: &[Contender] = &[Contender::Stripewell];
@@ -33,7 +33,7 @@ pub fn suite() -> Suite {
         note: "`stripewell up` at 4+2. Idle CPU is a share of one core, the controller's included. \
                Then 1 GB is loaded, two owners in one stripe are killed at 50,000 operations a \
                second, and every key is read back.",
-        pinning: Seating::WholeMachine,
+        pinning: CorePinning::WholeMachine,
         experiments: [240, 1000].map(of).into(),
     }
 }
@@ -49,20 +49,20 @@ pub fn lanes_suite() -> Suite {
         name: "lanes",
         title: "The cost of many small lanes",
         note: "Eight nodes at 4+2 hold 2 GB raw, in more and more stripes.",
-        pinning: Seating::Pinned,
+        pinning: CorePinning::Pinned,
         experiments: [16, 64, 256, 1024].map(of).into(),
     }
 }
 
-fn fleet(trial: &Trial, nodes: usize) -> anyhow::Result<Run> {
-    let servers = Servers::start(trial, Shape { nodes, ..Shape::USUAL })?;
+fn fleet(trial: &Trial, nodes: usize) -> anyhow::Result<RunResult> {
+    let servers = RunningCluster::start(trial, ClusterShape { nodes, ..ClusterShape::USUAL })?;
     let founders = living(&servers)?;
     let idle_cores = idle_cores(&servers, trial.seconds(10));
 
     let keys = trial.keys(KEYS_PER_GB);
     servers.bench(&format!("--phases load --keys {keys}"))?;
-    let (fault, calm, aftermath) = (Fault::TwoKills, trial.seconds(3), trial.seconds(6));
-    let run = Drill { fault, keys, rate: RATE, calm, aftermath }.run(&servers)?;
+    let (fault, calm, aftermath) = (NodeFault::TwoKills, trial.seconds(3), trial.seconds(6));
+    let run = FailoverRun { fault, keys, rate: RATE, calm, aftermath }.run(&servers)?;
 
     // An evicted node comes back under a new name, so it is missing here too.
     let survivors = living(&servers)?.into_iter().filter(|id| founders.contains(id)).count();
@@ -72,18 +72,21 @@ fn fleet(trial: &Trial, nodes: usize) -> anyhow::Result<Run> {
         .with(Figure::FalseEvictions, (nodes - 2).saturating_sub(survivors) as f64))
 }
 
-fn living(servers: &Servers) -> anyhow::Result<Vec<String>> {
+fn living(servers: &RunningCluster) -> anyhow::Result<Vec<String>> {
     Ok(servers.status()?.nodes.into_iter().filter(|it| it.living).map(|it| it.id).collect())
 }
 
-fn idle_cores(servers: &Servers, span: Duration) -> f64 {
+fn idle_cores(servers: &RunningCluster, span: Duration) -> f64 {
     let before = servers.process_group.cpu_seconds();
     thread::sleep(span);
     (servers.process_group.cpu_seconds() - before) / span.as_secs_f64()
 }
 
-fn lanes(trial: &Trial, stripes: usize) -> anyhow::Result<Run> {
-    let servers = Servers::start(trial, Shape { stripes: Some(stripes), ..Shape::USUAL })?;
+fn lanes(trial: &Trial, stripes: usize) -> anyhow::Result<RunResult> {
+    let servers = RunningCluster::start(
+        trial,
+        ClusterShape { stripes: Some(stripes), ..ClusterShape::USUAL },
+    )?;
     let keys = trial.keys(2 * KEYS_PER_GB);
     servers.bench(&format!("--phases load --keys {keys}"))?;
     let resident_bytes = servers.process_group.resident_bytes() as f64;

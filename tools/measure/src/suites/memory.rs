@@ -6,18 +6,18 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use super::drill;
-use crate::experiment::{Contender, Experiment, Goal, Seating, Suite};
+use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
 use crate::lab::Trial;
-use crate::load::{KEYS_PER_GB, Load, NODE_RATE};
-use crate::results::Run;
-use crate::servers::{Servers, Shape};
+use crate::load::{KEYS_PER_GB, NODE_RATE, RunningBench};
+use crate::results::RunResult;
+use crate::servers::{ClusterShape, RunningCluster};
 
 const KEYS: u64 = 2 * KEYS_PER_GB;
-const WIDE: Shape = Shape { code: "6+2", ..Shape::USUAL };
+const WIDE: ClusterShape = ClusterShape { code: "6+2", ..ClusterShape::USUAL };
 /// Values up to this length average half the usual.
 const SHORT_VALUES: &str = "--max-bytes 1550";
-const SAMPLE_GAP: Duration = Duration::from_millis(50);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn suite() -> Suite {
     let ratio = |name, contenders, procedure: fn(&Trial) -> _, case, limit| {
@@ -32,9 +32,9 @@ pub fn suite() -> Suite {
                4 KB at 4+2 unless said. A rewrite is at a new size. \
                Every process counts. Redis does not defragment, which \
                Debian's build cannot do; one that can does better after churn.",
-        pinning: Seating::SideBySide { bytes: 20 << 30 },
+        pinning: CorePinning::SideBySide { bytes: 20 << 30 },
         experiments: vec![
-            ratio("loaded", all, |it| loaded(it, Shape::USUAL), "loaded", 1.60),
+            ratio("loaded", all, |it| loaded(it, ClusterShape::USUAL), "loaded", 1.60),
             ratio("wide", ours, |it| loaded(it, WIDE), "loaded, at 6+2", 1.45),
             ratio(
                 "steady",
@@ -54,53 +54,55 @@ pub fn suite() -> Suite {
     }
 }
 
-fn loaded(trial: &Trial, shape: Shape) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, shape)?, trial.keys(KEYS));
+fn loaded(trial: &Trial, shape: ClusterShape) -> anyhow::Result<RunResult> {
+    let (servers, keys) = (RunningCluster::start(trial, shape)?, trial.keys(KEYS));
     servers.bench(&format!("--phases load --keys {keys}"))?;
     over_raw(&servers, servers.process_group.resident_bytes(), &format!("--keys {keys} --loaded"))
 }
 
-fn small(trial: &Trial) -> anyhow::Result<Run> {
+fn small(trial: &Trial) -> anyhow::Result<RunResult> {
     let (servers, keys) =
-        (Servers::start(trial, WIDE)?, trial.keys(2_000_000_000_u64.div_ceil(124)));
+        (RunningCluster::start(trial, WIDE)?, trial.keys(2_000_000_000_u64.div_ceil(124)));
     servers.bench(&format!("--phases load --keys {keys} --max-bytes 100 --expiry 1h"))?;
     over_raw(&servers, servers.process_group.resident_bytes(), &format!("--keys {keys} --loaded"))
 }
 
-fn churn(trial: &Trial) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
+fn churn(trial: &Trial) -> anyhow::Result<RunResult> {
+    let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(KEYS));
     // Each load rewrites every key, in a new order, so all contenders suffer the same churn.
     let flags = format!("--phases load,load,load,load,load,load --keys {keys} --expiry 1h");
     peak_under(&servers, &flags, keys)
 }
 
 /// All of Kestrel's load, but nothing in it except writes, for about four to each key.
-fn steady(trial: &Trial) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
-    let (rate, duration_ms) = (NODE_RATE * Shape::USUAL.nodes, trial.seconds(40).as_millis());
+fn steady(trial: &Trial) -> anyhow::Result<RunResult> {
+    let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(KEYS));
+    let (rate, duration_ms) =
+        (NODE_RATE * ClusterShape::USUAL.nodes, trial.seconds(40).as_millis());
     let traffic = format!("--rate {rate} --duration {duration_ms}ms --read-share 0 --zipf 0");
     peak_under(&servers, &format!("--phases load,run --keys {keys} --expiry 1h {traffic}"), keys)
 }
 
-fn peak_under(servers: &Servers, flags: &str, keys: u64) -> anyhow::Result<Run> {
-    let mut load = Load::start(servers, flags)?;
+fn peak_under(servers: &RunningCluster, flags: &str, keys: u64) -> anyhow::Result<RunResult> {
+    let mut load = RunningBench::start(servers, flags)?;
     let peak = peak_until(servers, || load.has_ended());
     load.finish()?;
     over_raw(servers, peak, &format!("--keys {keys} --loaded"))
 }
 
-fn delete(trial: &Trial) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(2 * KEYS));
+fn delete(trial: &Trial) -> anyhow::Result<RunResult> {
+    let (servers, keys) =
+        (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(2 * KEYS));
     servers.bench(&format!("--phases load,delete --keys {keys}"))?;
     over_raw(&servers, settled(&servers), &format!("--keys {keys}"))
 }
 
-fn expire(trial: &Trial) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
+fn expire(trial: &Trial) -> anyhow::Result<RunResult> {
+    let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(KEYS));
     let life = trial.seconds(12);
     // Loaded together, so that the doomed lie among the others.
     let flags = format!("--phases load --keys {keys}");
-    let others = Load::start(&servers, &flags)?;
+    let others = RunningBench::start(&servers, &flags)?;
     servers.bench(&format!("{flags} --prefix doomed: --expiry {}ms", life.as_millis()))?;
     let last_expiry = Instant::now() + life;
     others.finish()?;
@@ -108,24 +110,24 @@ fn expire(trial: &Trial) -> anyhow::Result<Run> {
     over_raw(&servers, settled(&servers), &format!("--keys {keys} --loaded"))
 }
 
-fn grow(trial: &Trial) -> anyhow::Result<Run> {
+fn grow(trial: &Trial) -> anyhow::Result<RunResult> {
     drift(trial, KEYS, [SHORT_VALUES, ""])
 }
 
-fn shrink(trial: &Trial) -> anyhow::Result<Run> {
+fn shrink(trial: &Trial) -> anyhow::Result<RunResult> {
     drift(trial, 2 * KEYS, ["", SHORT_VALUES])
 }
 
-fn drift(trial: &Trial, keys: u64, sizes: [&str; 2]) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(keys));
+fn drift(trial: &Trial, keys: u64, sizes: [&str; 2]) -> anyhow::Result<RunResult> {
+    let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(keys));
     for sizes in sizes {
         servers.bench(&format!("--phases load --keys {keys} {sizes}"))?;
     }
     over_raw(&servers, settled(&servers), &format!("--keys {keys} --loaded"))
 }
 
-fn rebuild(trial: &Trial) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(KEYS));
+fn rebuild(trial: &Trial) -> anyhow::Result<RunResult> {
+    let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(KEYS));
     servers.bench(&format!("--phases load --keys {keys}"))?;
     let [victim, _] = servers.victims()?;
     servers.signal(&victim, Signal::KILL)?;
@@ -137,23 +139,27 @@ fn rebuild(trial: &Trial) -> anyhow::Result<Run> {
     over_raw(&servers, peak, &format!("--keys {keys} --loaded"))
 }
 
-fn over_raw(servers: &Servers, resident_bytes: u64, keys: &str) -> anyhow::Result<Run> {
+fn over_raw(
+    servers: &RunningCluster,
+    resident_bytes: u64,
+    keys: &str,
+) -> anyhow::Result<RunResult> {
     let raw_bytes = servers.bench(&format!("--phases verify {keys}"))?.total.found_bytes as f64;
-    let run = Run::default().with(Figure::RawBytes, raw_bytes);
+    let run = RunResult::default().with(Figure::RawBytes, raw_bytes);
     Ok(run.with(Figure::MemoryRatio, resident_bytes as f64 / raw_bytes))
 }
 
-fn peak_until(servers: &Servers, mut is_over: impl FnMut() -> bool) -> u64 {
+fn peak_until(servers: &RunningCluster, mut is_over: impl FnMut() -> bool) -> u64 {
     let mut peak = 0;
     while !is_over() {
-        thread::sleep(SAMPLE_GAP);
+        thread::sleep(SAMPLE_INTERVAL);
         peak = peak.max(servers.process_group.resident_bytes());
     }
     peak.max(servers.process_group.resident_bytes())
 }
 
 /// Resident bytes after 20 s, or sooner once they have stopped falling.
-fn settled(servers: &Servers) -> u64 {
+fn settled(servers: &RunningCluster) -> u64 {
     let (step, mut before) = (servers.trial.seconds(4), servers.process_group.resident_bytes());
     for _ in 0..5 {
         thread::sleep(step);

@@ -1,22 +1,22 @@
 //! Throughput for the CPU spent, and latency at Kestrel's load.
 
 use anyhow::ensure;
-use bench::{Latencies, Tally, unix_ms};
+use bench::{LatencyRecorder, RequestStats, unix_ms};
 
-use crate::experiment::Bound::{Fixed, Times};
 use crate::experiment::Contender::{self, Redis, RedisWait, Stripewell, StripewellTls};
 use crate::experiment::Goal::{self, AtLeast, AtMost};
-use crate::experiment::{Experiment, Seating, Suite};
+use crate::experiment::GoalBound::{Fixed, Times};
+use crate::experiment::{CorePinning, Experiment, Suite};
 use crate::figure::Figure;
 use crate::lab::Trial;
 use crate::load::{KEYS_PER_GB, NODE_RATE};
-use crate::results::Run;
-use crate::servers::{Servers, Shape};
+use crate::results::RunResult;
+use crate::servers::{ClusterShape, RunningCluster};
 
 const KEYS: u64 = 500_000;
 /// Too many for the hot ones to stay in the processor's caches, though still far short of Kestrel's.
 const MANY_KEYS: u64 = 8 * KEYS_PER_GB;
-const RATE: usize = NODE_RATE * Shape::USUAL.nodes;
+const RATE: usize = NODE_RATE * ClusterShape::USUAL.nodes;
 const AT_RATE: &str = "22,000 a second a node";
 /// Long enough to load a million keys before they expire.
 const EXPIRY_LEAD_MS: u64 = 5000;
@@ -37,7 +37,7 @@ pub fn suite() -> Suite {
                The CPU of every server \
                process counts. Latencies are in open loop, from each request's scheduled start, and \
                with each server held to one core.",
-        pinning: Seating::Pinned,
+        pinning: CorePinning::Pinned,
         experiments: vec![
             saturating("unpipelined", Contender::ALL, KEYS, 1, &as_redis),
             saturating("pipelined", Contender::ALL, KEYS, 16, &as_redis),
@@ -66,7 +66,7 @@ pub fn tls_suite() -> Suite {
         name: "tls",
         title: "The cost of TLS",
         note: "As for speed, without TLS and with it on client, peer and controller connections.",
-        pinning: Seating::Pinned,
+        pinning: CorePinning::Pinned,
         experiments: vec![
             saturating("unpipelined", both, KEYS, 1, &[]),
             saturating("pipelined", both, KEYS, 16, &[]),
@@ -99,25 +99,25 @@ fn saturating(
     )
 }
 
-pub fn saturate(servers: &Servers, keys: u64, depth: usize) -> anyhow::Result<Run> {
+pub fn saturate(servers: &RunningCluster, keys: u64, depth: usize) -> anyhow::Result<RunResult> {
     let cpu_before = servers.process_group.cpu_seconds();
     let run = servers.bench(&mix(servers.trial, keys, &format!("--loaded --pipeline {depth}")))?;
     let cpu_seconds = servers.process_group.cpu_seconds() - cpu_before;
-    Ok(Run::default()
+    Ok(RunResult::default()
         .with(Figure::OperationsPerCpuSecond, run.total.answered() as f64 / cpu_seconds)
         .with(Figure::OperationsPerSecond, run.throughput)
         .with(Figure::BusyCores, cpu_seconds / run.seconds))
 }
 
-fn latency(trial: &Trial) -> anyhow::Result<Run> {
+fn latency(trial: &Trial) -> anyhow::Result<RunResult> {
     let (servers, keys) = loaded(trial)?;
-    let Tally { reads, writes, .. } = at_rate(&servers, keys, "--loaded")?;
-    Ok(Run::default()
+    let RequestStats { reads, writes, .. } = at_rate(&servers, keys, "--loaded")?;
+    Ok(RunResult::default()
         .with(Figure::ReadP99Us, reads.percentiles().p99_us)
         .with(Figure::WriteP99Us, writes.percentiles().p99_us))
 }
 
-fn hot_key(trial: &Trial) -> anyhow::Result<Run> {
+fn hot_key(trial: &Trial) -> anyhow::Result<RunResult> {
     let (servers, keys) = loaded(trial)?;
     let calm = at_rate(&servers, keys, "--loaded")?;
     let hot = at_rate(&servers, keys, "--loaded --hot-share 0.3333")?;
@@ -127,25 +127,26 @@ fn hot_key(trial: &Trial) -> anyhow::Result<Run> {
         servers.bench(&format!("{flags} --connections {writers}")).map(|run| run.throughput)
     };
     let (alone, together) = (writes_per_s(1)?, writes_per_s(64)?);
-    Ok(Run::default()
+    Ok(RunResult::default()
         .with(Figure::P99OverCalm, p99(&hot) / p99(&calm))
         .with(Figure::HotWritesPerSecond, together)
         .with(Figure::HotWriteOverlap, together / alone))
 }
 
 /// The cluster starts empty, and most requests add a key.
-fn index_growth(trial: &Trial) -> anyhow::Result<Run> {
-    let servers = Servers::start(trial, Shape::USUAL)?;
+fn index_growth(trial: &Trial) -> anyhow::Result<RunResult> {
+    let servers = RunningCluster::start(trial, ClusterShape::USUAL)?;
     Ok(tail(&at_rate(&servers, 10_000_000, "--zipf 0 --read-share 0.23")?))
 }
 
-fn compaction(trial: &Trial) -> anyhow::Result<Run> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(2 * KEYS_PER_GB));
+fn compaction(trial: &Trial) -> anyhow::Result<RunResult> {
+    let (servers, keys) =
+        (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(2 * KEYS_PER_GB));
     servers.bench(&format!("--phases load,delete --keys {keys}"))?;
     Ok(tail(&at_rate(&servers, keys, "")?))
 }
 
-fn mass_expiry(trial: &Trial) -> anyhow::Result<Run> {
+fn mass_expiry(trial: &Trial) -> anyhow::Result<RunResult> {
     let (servers, keys) = loaded(trial)?;
     let (doomed, moment) = (trial.keys(1_000_000), unix_ms() + EXPIRY_LEAD_MS);
     servers
@@ -155,17 +156,17 @@ fn mass_expiry(trial: &Trial) -> anyhow::Result<Run> {
     Ok(tail(&at_rate(&servers, keys, &format!("--loaded --start-at {start}"))?))
 }
 
-fn loaded<'a>(trial: &'a Trial) -> anyhow::Result<(Servers<'a>, u64)> {
+fn loaded<'a>(trial: &'a Trial) -> anyhow::Result<(RunningCluster<'a>, u64)> {
     loaded_with(trial, KEYS)
 }
 
-fn loaded_with<'a>(trial: &'a Trial, keys: u64) -> anyhow::Result<(Servers<'a>, u64)> {
-    let (servers, keys) = (Servers::start(trial, Shape::USUAL)?, trial.keys(keys));
+fn loaded_with<'a>(trial: &'a Trial, keys: u64) -> anyhow::Result<(RunningCluster<'a>, u64)> {
+    let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(keys));
     servers.bench(&format!("--phases load --keys {keys}"))?;
     Ok((servers, keys))
 }
 
-fn at_rate(servers: &Servers, keys: u64, flags: &str) -> anyhow::Result<Tally> {
+fn at_rate(servers: &RunningCluster, keys: u64, flags: &str) -> anyhow::Result<RequestStats> {
     Ok(servers.bench(&mix(servers.trial, keys, &format!("--rate {RATE} {flags}")))?.total)
 }
 
@@ -173,13 +174,15 @@ fn mix(trial: &Trial, keys: u64, flags: &str) -> String {
     format!("--phases run --keys {keys} --duration {}ms {flags}", trial.seconds(4).as_millis())
 }
 
-fn tail(stats: &Tally) -> Run {
+fn tail(stats: &RequestStats) -> RunResult {
     let all = both(stats).percentiles();
-    Run::default().with(Figure::P999Ms, all.p999_us / 1e3).with(Figure::MaxMs, all.max_us / 1e3)
+    RunResult::default()
+        .with(Figure::P999Ms, all.p999_us / 1e3)
+        .with(Figure::MaxMs, all.max_us / 1e3)
 }
 
 /// Reads and writes, but for those of the hot key.
-fn both(stats: &Tally) -> Latencies {
+fn both(stats: &RequestStats) -> LatencyRecorder {
     let mut both = stats.reads.clone();
     both.add(&stats.writes);
     both

@@ -3,29 +3,29 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cluster::{Holder, LaneId, Map, NodeId, Stripe, StripeId, Version};
+use cluster::{ClusterMap, Holder, LaneId, MapVersion, NodeId, Stripe, StripeId};
 use node::Node;
 
 use super::Violation;
-use crate::fleet::Fleet;
-use crate::process::Commit;
-use crate::site::Seat;
-use crate::time::Time;
+use crate::fleet::ProcessTable;
+use crate::process::CommittedSwap;
+use crate::site::NodeAddress;
+use crate::time::TrueTime;
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct LossOracle {
     /// The last map that was written to the store, whatever became of the store since.
-    pub map: Option<Arc<Map>>,
+    pub map: Option<Arc<ClusterMap>>,
     /// Until then, no living node has been silent for long enough to cost a stripe its last slack.
-    pub slack_kept_until: Time,
+    pub slack_kept_until: TrueTime,
     /// Stripes that have truly had more than m failures at once.
     doomed: BTreeSet<StripeId>,
     /// The places that have ever had an incoming holder.
     moved: BTreeSet<LaneId>,
-    versions: BTreeMap<Seat, (NodeId, Version)>,
+    versions: BTreeMap<NodeAddress, (NodeId, MapVersion)>,
 }
 
-impl Ledger {
+impl LossOracle {
     pub fn is_unrecoverable(&self, stripe: StripeId) -> bool {
         self.doomed.contains(&stripe)
     }
@@ -35,7 +35,7 @@ impl Ledger {
     }
 
     /// Whether every stripe that can be rebuilt now could still be without the node at `node_address`.
-    pub fn can_spare(&self, node_address: Seat, processes: &Fleet) -> bool {
+    pub fn can_spare(&self, node_address: NodeAddress, processes: &ProcessTable) -> bool {
         let Some(map) = &self.map else { return false };
         let remains = |holder: &Holder| {
             processes.address_of(holder.node).is_some_and(|at| at != node_address)
@@ -48,7 +48,7 @@ impl Ledger {
 
     /// Notes the stripes that deaths have doomed. Evictions alone are no excuse: a map with under
     /// k whole lanes is the controller's doing.
-    pub fn count_deaths(&mut self, processes: &Fleet) {
+    pub fn count_deaths(&mut self, processes: &ProcessTable) {
         let Some(map) = &self.map else { return };
         let k = usize::from(map.code.k);
         for (id, stripe) in map.stripes_with_ids() {
@@ -62,9 +62,9 @@ impl Ledger {
     /// Judges a change of the map, and gives the lanes whose loss it accepted.
     pub fn record(
         &mut self,
-        commit: &Commit,
-        processes: &Fleet,
-        now: Time,
+        commit: &CommittedSwap,
+        processes: &ProcessTable,
+        now: TrueTime,
     ) -> Result<Vec<LaneId>, Violation> {
         let mut forfeits = Vec::new();
         let after = &commit.after;
@@ -78,7 +78,7 @@ impl Ledger {
         let before = self.map.replace(after.clone()).filter(|known| after.descends_from(known));
         if before.is_none() {
             // The map has forked. Stranded nodes are as good as dead, and a merge costs slack.
-            self.slack_kept_until = Time::ZERO;
+            self.slack_kept_until = TrueTime::ZERO;
         }
         for (id, old) in before.iter().flat_map(|before| before.stripes_with_ids()) {
             let emptied = self.emptied(id, old, after, processes)?;
@@ -94,7 +94,7 @@ impl Ledger {
     }
 
     /// Goes back to the `stored` map, if the store has lost later ones and nobody else has any.
-    pub fn fall_back(&mut self, stored: &Arc<Map>, processes: &Fleet) {
+    pub fn fall_back(&mut self, stored: &Arc<ClusterMap>, processes: &ProcessTable) {
         if self.map.as_ref().is_none_or(|latest| latest.version() == stored.version()) {
             return;
         }
@@ -108,7 +108,7 @@ impl Ledger {
     }
 
     /// Checks that a node's map only ever moves forward.
-    pub fn follow(&mut self, node_address: Seat, node: &Node) -> Result<(), Violation> {
+    pub fn follow(&mut self, node_address: NodeAddress, node: &Node) -> Result<(), Violation> {
         let Some(map) = node.map() else { return Ok(()) };
         match self.versions.insert(node_address, (node.id(), map.version())) {
             Some((id, last)) if id == node.id() && !map.history.includes(last) => {
@@ -120,7 +120,11 @@ impl Ledger {
 
     /// The data lanes of a cluster that a new one has replaced. That happens when the store is
     /// emptied after the nodes have died, for then nothing remembers it.
-    fn forgotten(&mut self, former: &Map, processes: &Fleet) -> Result<Vec<LaneId>, Violation> {
+    fn forgotten(
+        &mut self,
+        former: &ClusterMap,
+        processes: &ProcessTable,
+    ) -> Result<Vec<LaneId>, Violation> {
         let doomed = std::mem::take(&mut self.doomed);
         let lanes = former.slots.iter().map(|range| range.lane);
         let judge = |lane: LaneId| {
@@ -136,8 +140,8 @@ impl Ledger {
         &self,
         id: StripeId,
         old: &Stripe,
-        after: &Map,
-        processes: &Fleet,
+        after: &ClusterMap,
+        processes: &ProcessTable,
     ) -> Result<Vec<LaneId>, Violation> {
         let data = old.placed().take(after.code.k.into());
         data.map(|(place, former)| (LaneId { stripe: id, place }, former))
@@ -156,8 +160,8 @@ impl Ledger {
 fn check_slack(
     id: StripeId,
     old: &Stripe,
-    after: &Map,
-    processes: &Fleet,
+    after: &ClusterMap,
+    processes: &ProcessTable,
 ) -> Result<(), Violation> {
     let new = after.stripe(id);
     if whole(new).count() > usize::from(after.code.k) {
@@ -171,7 +175,7 @@ fn check_slack(
     }
 }
 
-fn is_intact(holder: Holder, processes: &Fleet) -> bool {
+fn is_intact(holder: Holder, processes: &ProcessTable) -> bool {
     holder.whole && processes.address_of(holder.node).is_some()
 }
 

@@ -9,60 +9,60 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::model::{Answer, Op, Record};
-use crate::time::Time;
+use super::model::{ModelAnswer, ModelRecord, Op};
+use crate::time::TrueTime;
 
 /// One request, and what came of it.
 #[derive(Clone)]
-pub struct Call {
+pub struct RecordedCall {
     pub op: Op,
     /// The calls of one connection take effect in order.
     pub connection: usize,
-    pub made: Time,
-    pub outcome: Fate,
+    pub made: TrueTime,
+    pub outcome: CallOutcome,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Fate {
+pub enum CallOutcome {
     Pending,
-    Answered(Answer, Time),
+    Answered(ModelAnswer, TrueTime),
     /// It was not applied, for this reason.
     Refused(String),
     Unknown,
 }
 
-struct Answered<'a> {
-    call: &'a Call,
-    answer: &'a Answer,
-    returned: Time,
+struct AnsweredCall<'a> {
+    call: &'a RecordedCall,
+    answer: &'a ModelAnswer,
+    returned: TrueTime,
     /// The last answered call of its connection.
     follows: Option<usize>,
 }
 
 /// A start of an order.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
-struct Prefix {
+struct OrderPrefix {
     /// The answered calls before this one are in it, but for those `skipped`.
     next: usize,
     skipped: Vec<usize>,
     /// A bit for each unknown call that is in it.
     guessed: u64,
-    record: Option<Record>,
+    record: Option<ModelRecord>,
 }
 
-struct Search<'a> {
-    answered: Vec<Answered<'a>>,
-    unknown: Vec<&'a Call>,
+struct OrderSearch<'a> {
+    answered: Vec<AnsweredCall<'a>>,
+    unknown: Vec<&'a RecordedCall>,
     /// How far any wall clock may be from the truth.
     skew: Duration,
 }
 
 /// Checks `calls`, which are in the order in which they were made. If no order explains them,
 /// gives the call that the best attempt could not get past.
-pub fn linearize(calls: &[Call], skew: Duration) -> Result<(), &Call> {
-    let search = Search::new(calls, skew);
+pub fn linearize(calls: &[RecordedCall], skew: Duration) -> Result<(), &RecordedCall> {
+    let search = OrderSearch::new(calls, skew);
     let mut tried = FxHashSet::default();
-    let mut stack = vec![Prefix::default()];
+    let mut stack = vec![OrderPrefix::default()];
     let mut furthest = 0;
     while let Some(prefix) = stack.pop() {
         let ready = search.ready(&prefix);
@@ -77,17 +77,19 @@ pub fn linearize(calls: &[Call], skew: Duration) -> Result<(), &Call> {
     Err(search.answered[furthest].call)
 }
 
-impl<'a> Search<'a> {
-    fn new(calls: &'a [Call], skew: Duration) -> Self {
-        let (mut answered, mut unknown) = (Vec::<Answered<'_>>::new(), Vec::new());
+impl<'a> OrderSearch<'a> {
+    fn new(calls: &'a [RecordedCall], skew: Duration) -> Self {
+        let (mut answered, mut unknown) = (Vec::<AnsweredCall<'_>>::new(), Vec::new());
         for call in calls {
             match &call.outcome {
-                Fate::Answered(answer, returned) => {
+                CallOutcome::Answered(answer, returned) => {
                     let follows =
                         answered.iter().rposition(|a| a.call.connection == call.connection);
-                    answered.push(Answered { call, answer, returned: *returned, follows });
+                    answered.push(AnsweredCall { call, answer, returned: *returned, follows });
                 }
-                Fate::Pending | Fate::Unknown if call.op != Op::Get => unknown.push(call),
+                CallOutcome::Pending | CallOutcome::Unknown if call.op != Op::Get => {
+                    unknown.push(call)
+                }
                 _ => {}
             }
         }
@@ -96,9 +98,9 @@ impl<'a> Search<'a> {
     }
 
     /// The calls that were made before any outside `prefix` returned, the first to return first.
-    fn ready(&self, prefix: &Prefix) -> Vec<usize> {
+    fn ready(&self, prefix: &OrderPrefix) -> Vec<usize> {
         let mut ready = Vec::new();
-        let mut horizon = Time::MAX;
+        let mut horizon = TrueTime::MAX;
         for index in prefix.skipped.iter().copied().chain(prefix.next..self.answered.len()) {
             if self.answered[index].call.made > horizon {
                 break;
@@ -111,7 +113,7 @@ impl<'a> Search<'a> {
     }
 
     /// Pushes each way to go on from `prefix`, the likeliest last.
-    fn extend(&self, prefix: &Prefix, ready: &[usize], stack: &mut Vec<Prefix>) {
+    fn extend(&self, prefix: &OrderPrefix, ready: &[usize], stack: &mut Vec<OrderPrefix>) {
         // A read that fits now can only be harder to fit later.
         let is_read = |&&i: &&usize| self.answered[i].call.op.only_read(self.answered[i].answer);
         if let Some(longer) = ready.iter().filter(is_read).find_map(|&i| self.with(prefix, i)) {
@@ -123,30 +125,39 @@ impl<'a> Search<'a> {
                 let Some((record, _)) = self.run(call, prefix) else { continue };
                 if record != prefix.record {
                     let guessed = prefix.guessed | (1 << bit);
-                    stack.push(Prefix { guessed, record, ..prefix.clone() });
+                    stack.push(OrderPrefix { guessed, record, ..prefix.clone() });
                 }
             }
         }
         if prefix.expires().is_some_and(|expires| expires <= horizon + self.skew) {
-            stack.push(Prefix { record: None, ..prefix.clone() });
+            stack.push(OrderPrefix { record: None, ..prefix.clone() });
         }
         stack.extend(ready.iter().rev().filter_map(|&index| self.with(prefix, index)));
     }
 
     /// `prefix` and then an answered call, if that would give its answer.
-    fn with(&self, prefix: &Prefix, index: usize) -> Option<Prefix> {
-        let Answered { call, answer, follows, .. } = self.answered[index];
+    fn with(&self, prefix: &OrderPrefix, index: usize) -> Option<OrderPrefix> {
+        let AnsweredCall { call, answer, follows, .. } = self.answered[index];
         if follows.is_some_and(|first| first >= prefix.next || prefix.skipped.contains(&first)) {
             return None;
         }
         let (record, _) = self.run(call, prefix).filter(|(_, given)| given == answer)?;
         let outside = prefix.skipped.iter().copied().chain(prefix.next..index);
         let skipped = outside.filter(|&other| other != index).collect();
-        Some(Prefix { next: prefix.next.max(index + 1), skipped, guessed: prefix.guessed, record })
+        Some(OrderPrefix {
+            next: prefix.next.max(index + 1),
+            skipped,
+            guessed: prefix.guessed,
+            record,
+        })
     }
 
     /// Runs `call` after `prefix`, unless the key must expire first by every clock.
-    fn run(&self, call: &Call, prefix: &Prefix) -> Option<(Option<Record>, Answer)> {
+    fn run(
+        &self,
+        call: &RecordedCall,
+        prefix: &OrderPrefix,
+    ) -> Option<(Option<ModelRecord>, ModelAnswer)> {
         if prefix.expires().is_some_and(|expires| expires + self.skew < call.made) {
             return None;
         }
@@ -156,18 +167,20 @@ impl<'a> Search<'a> {
     }
 }
 
-impl Prefix {
-    fn expires(&self) -> Option<Time> {
+impl OrderPrefix {
+    fn expires(&self) -> Option<TrueTime> {
         self.record.as_ref()?.expires
     }
 }
 
-impl fmt::Debug for Call {
+impl fmt::Debug for RecordedCall {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { op, connection, made, outcome } = self;
         write!(out, "{:10.6} #{connection} {op:?} -> ", made.as_secs_f64())?;
         match outcome {
-            Fate::Answered(answer, at) => write!(out, "{answer:?} at {:.6}", at.as_secs_f64()),
+            CallOutcome::Answered(answer, at) => {
+                write!(out, "{answer:?} at {:.6}", at.as_secs_f64())
+            }
             other => other.fmt(out),
         }
     }
@@ -177,26 +190,34 @@ impl fmt::Debug for Call {
 mod tests {
     use super::*;
     use crate::checks::model::Value;
-    use crate::dice::Dice;
+    use crate::dice::SimRng;
     use crate::time::millis;
 
     fn value(name: u8) -> Value {
         vec![name].into()
     }
 
-    fn call(op: Op, made: u64, outcome: Fate) -> Call {
-        Call { op, connection: made as usize, made: millis(made), outcome }
+    fn call(op: Op, made: u64, outcome: CallOutcome) -> RecordedCall {
+        RecordedCall { op, connection: made as usize, made: millis(made), outcome }
     }
 
-    fn set(name: u8, made: u64, returned: u64) -> Call {
-        call(Op::Set(value(name), None), made, Fate::Answered(Answer::Did(true), millis(returned)))
+    fn set(name: u8, made: u64, returned: u64) -> RecordedCall {
+        call(
+            Op::Set(value(name), None),
+            made,
+            CallOutcome::Answered(ModelAnswer::Did(true), millis(returned)),
+        )
     }
 
-    fn get(name: Option<u8>, made: u64, returned: u64) -> Call {
-        call(Op::Get, made, Fate::Answered(Answer::Value(name.map(value)), millis(returned)))
+    fn get(name: Option<u8>, made: u64, returned: u64) -> RecordedCall {
+        call(
+            Op::Get,
+            made,
+            CallOutcome::Answered(ModelAnswer::Value(name.map(value)), millis(returned)),
+        )
     }
 
-    fn holds(calls: &[Call]) -> bool {
+    fn holds(calls: &[RecordedCall]) -> bool {
         linearize(calls, millis(5)).is_ok()
     }
 
@@ -210,14 +231,14 @@ mod tests {
     #[test]
     fn an_unknown_write_lands_late_or_never_and_a_refused_one_never() {
         let write = |outcome| call(Op::Set(value(1), None), 0, outcome);
-        assert!(holds(&[write(Fate::Unknown), get(None, 1, 2), get(Some(1), 3, 4)]));
-        assert!(!holds(&[write(Fate::Unknown), get(Some(1), 1, 2), get(None, 3, 4)]));
-        assert!(!holds(&[write(Fate::Refused("OOM".into())), get(Some(1), 1, 2)]));
+        assert!(holds(&[write(CallOutcome::Unknown), get(None, 1, 2), get(Some(1), 3, 4)]));
+        assert!(!holds(&[write(CallOutcome::Unknown), get(Some(1), 1, 2), get(None, 3, 4)]));
+        assert!(!holds(&[write(CallOutcome::Refused("OOM".into())), get(Some(1), 1, 2)]));
     }
 
     #[test]
     fn a_key_expires_on_time_and_never_comes_back() {
-        let mortal = Call { op: Op::Set(value(1), Some(millis(20))), ..set(1, 0, 1) };
+        let mortal = RecordedCall { op: Op::Set(value(1), Some(millis(20))), ..set(1, 0, 1) };
         assert!(holds(&[mortal.clone(), get(Some(1), 22, 23), get(None, 24, 25)]));
         assert!(!holds(&[mortal.clone(), get(None, 17, 18), get(Some(1), 19, 20)]));
         assert!(!holds(&[mortal.clone(), get(None, 2, 3)]));
@@ -227,21 +248,21 @@ mod tests {
     #[test]
     fn the_calls_of_a_connection_keep_their_order() {
         assert!(holds(&[set(1, 0, 5), get(None, 1, 6)]));
-        assert!(!holds(&[set(1, 0, 5), Call { connection: 0, ..get(None, 1, 6) }]));
+        assert!(!holds(&[set(1, 0, 5), RecordedCall { connection: 0, ..get(None, 1, 6) }]));
     }
 
     /// Tries every order.
-    fn holds_naively(calls: &[Call], record: &Option<Record>) -> bool {
-        let returned = |call: &Call| match call.outcome {
-            Fate::Answered(_, at) => at,
-            _ => Time::MAX,
+    fn holds_naively(calls: &[RecordedCall], record: &Option<ModelRecord>) -> bool {
+        let returned = |call: &RecordedCall| match call.outcome {
+            CallOutcome::Answered(_, at) => at,
+            _ => TrueTime::MAX,
         };
-        calls.iter().all(|call| call.outcome == Fate::Unknown)
+        calls.iter().all(|call| call.outcome == CallOutcome::Unknown)
             || (0..calls.len()).any(|first| {
                 let (mut rest, mut record) = (calls.to_vec(), record.clone());
                 let call = rest.remove(first);
                 let given = call.op.apply(&mut record);
-                !matches!(&call.outcome, Fate::Answered(answer, _) if *answer != given)
+                !matches!(&call.outcome, CallOutcome::Answered(answer, _) if *answer != given)
                     && rest.iter().all(|other| returned(other) >= call.made)
                     && holds_naively(&rest, &record)
             })
@@ -249,21 +270,22 @@ mod tests {
 
     #[test]
     fn the_search_agrees_with_trying_every_order() {
-        let mut rng = Dice::new(1);
+        let mut rng = SimRng::new(1);
         let mut verdicts = [0; 2];
         for _ in 0..5000 {
             let random_call = |made| {
                 let (name, returned) = (rng.pick(&[1, 2]), made + rng.pick(&[0, 1, 4]));
-                let did = Fate::Answered(Answer::Did(rng.chance(0.5)), millis(returned));
+                let did =
+                    CallOutcome::Answered(ModelAnswer::Did(rng.chance(0.5)), millis(returned));
                 match rng.between(0, 5) {
                     0 => set(name, made, returned),
-                    1 => call(Op::Set(value(name), None), made, Fate::Unknown),
+                    1 => call(Op::Set(value(name), None), made, CallOutcome::Unknown),
                     2 => call(Op::Delete, made, did),
                     3 => call(Op::SetIf(Some(value(name)), value(3 - name)), made, did),
                     _ => get(rng.pick(&[None, Some(name)]), made, returned),
                 }
             };
-            let calls: Vec<Call> = (0..6).map(random_call).collect();
+            let calls: Vec<RecordedCall> = (0..6).map(random_call).collect();
             assert_eq!(holds(&calls), holds_naively(&calls, &None), "{calls:#?}");
             verdicts[usize::from(holds(&calls))] += 1;
         }

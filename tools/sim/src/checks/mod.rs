@@ -7,13 +7,13 @@ mod placement;
 mod rest;
 
 use cluster::{LaneId, StripeId};
-pub use ledger::Ledger;
-pub use linearizable::{Call, Fate, linearize};
-pub use model::{Answer, ITEM_BYTES, Op, Purse, Value, initial_items, traded};
+pub use ledger::LossOracle;
+pub use linearizable::{CallOutcome, RecordedCall, linearize};
+pub use model::{ITEM_BYTES, ModelAnswer, Op, Value, VaultSide, initial_items, traded};
 pub use placement::check_spread;
 pub use rest::{check_parity, check_status, is_short, quiescent_lanes, recovered};
 
-use crate::site::Seat;
+use crate::site::NodeAddress;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +23,7 @@ pub enum Violation {
     NotLinearizable(String),
     /// A reply that its request could never get. This covers torn transactions and lost items.
     #[error("senseless reply: {0:?} said {1}")]
-    MalformedReply(Seat, String),
+    MalformedReply(NodeAddress, String),
     /// At rest, a parity lane is not the code of the data lanes.
     #[error("torn stripe: lane {0} is wrong at byte {1}")]
     Torn(LaneId, usize),
@@ -32,7 +32,7 @@ pub enum Violation {
     Damaged(String),
     /// A node that was only briefly silent was evicted from a stripe that could not spare it.
     #[error("last slack spent: {0:?} was evicted from stripe {1}")]
-    SlackSpent(Seat, StripeId),
+    SlackSpent(NodeAddress, StripeId),
     /// A stripe has too many lanes in one failure domain.
     #[error("crowded: stripe {0} has too many lanes on or beside {1}")]
     BadPlacement(StripeId, String),
@@ -41,7 +41,7 @@ pub enum Violation {
     GivenUp(LaneId),
     /// A node took a map that does not descend from its last.
     #[error("map went backwards: at {0:?}")]
-    WentBackwards(Seat),
+    WentBackwards(NodeAddress),
     /// With every fault over, something still did not happen.
     #[error("stuck: {0}")]
     Stuck(String),

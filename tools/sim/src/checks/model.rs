@@ -3,7 +3,7 @@
 use std::fmt;
 use std::rc::Rc;
 
-use crate::time::Time;
+use crate::time::TrueTime;
 
 /// Parts the two purses of a vault, whose value is both at once.
 pub const DIVIDER: u8 = b'|';
@@ -15,15 +15,15 @@ pub struct Value(pub Rc<[u8]>);
 
 /// A value, and when a perfect clock would expire it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Record {
+pub struct ModelRecord {
     pub value: Value,
-    pub expires: Option<Time>,
+    pub expires: Option<TrueTime>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Op {
     Get,
-    Set(Value, Option<Time>),
+    Set(Value, Option<TrueTime>),
     /// Sets, and gives the former value.
     Swap(Value),
     /// Sets, and tells whether the key is new.
@@ -33,20 +33,20 @@ pub enum Op {
     Delete,
     Append(Value),
     Add(i64),
-    ExpireAt(Time),
+    ExpireAt(TrueTime),
     Persist,
     /// Moves the first item of one purse of a vault to the end of the other, and gives both.
-    Trade(Purse),
+    Trade(VaultSide),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Purse {
+pub enum VaultSide {
     Left,
     Right,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Answer {
+pub enum ModelAnswer {
     Value(Option<Value>),
     Number(i64),
     /// Whether it did what it might not have.
@@ -55,50 +55,54 @@ pub enum Answer {
 
 impl Op {
     /// Runs it on `record`.
-    pub fn apply(&self, record: &mut Option<Record>) -> Answer {
+    pub fn apply(&self, record: &mut Option<ModelRecord>) -> ModelAnswer {
         let former = record.as_ref().map(|record| record.value.clone());
         let expires = record.as_ref().and_then(|record| record.expires);
         let mut store = |value: &Value, expires| {
-            *record = Some(Record { value: value.clone(), expires });
+            *record = Some(ModelRecord { value: value.clone(), expires });
             true
         };
         match self {
-            Self::Get => Answer::Value(former),
-            Self::Set(value, expires) => Answer::Did(store(value, *expires)),
+            Self::Get => ModelAnswer::Value(former),
+            Self::Set(value, expires) => ModelAnswer::Did(store(value, *expires)),
             Self::Swap(value) => {
                 store(value, None);
-                Answer::Value(former)
+                ModelAnswer::Value(former)
             }
-            Self::Put(value) => Answer::Did(store(value, None) && former.is_none()),
-            Self::SetIf(expected, value) => Answer::Did(*expected == former && store(value, None)),
-            Self::Delete => Answer::Did(record.take().is_some()),
+            Self::Put(value) => ModelAnswer::Did(store(value, None) && former.is_none()),
+            Self::SetIf(expected, value) => {
+                ModelAnswer::Did(*expected == former && store(value, None))
+            }
+            Self::Delete => ModelAnswer::Did(record.take().is_some()),
             Self::Append(suffix) => {
                 let value =
                     Value::from([former.as_ref().map_or(&[][..], |v| &v.0), &suffix.0].concat());
                 store(&value, expires);
-                Answer::Number(value.0.len() as i64)
+                ModelAnswer::Number(value.0.len() as i64)
             }
             Self::Add(amount) => {
                 let sum = former.map_or(0, |value| value.number()) + amount;
                 store(&sum.to_string().into_bytes().into(), expires);
-                Answer::Number(sum)
+                ModelAnswer::Number(sum)
             }
-            Self::ExpireAt(time) => Answer::Did(former.is_some_and(|v| store(&v, Some(*time)))),
-            Self::Persist => Answer::Did(expires.and(former).is_some_and(|v| store(&v, None))),
+            Self::ExpireAt(time) => {
+                ModelAnswer::Did(former.is_some_and(|v| store(&v, Some(*time))))
+            }
+            Self::Persist => ModelAnswer::Did(expires.and(former).is_some_and(|v| store(&v, None))),
             Self::Trade(from) => {
                 let value = traded(former.as_ref(), *from);
                 store(&value, None);
-                Answer::Value(Some(value))
+                ModelAnswer::Value(Some(value))
             }
         }
     }
 
     /// Whether giving `answer` shows that it changed nothing.
-    pub fn only_read(&self, answer: &Answer) -> bool {
+    pub fn only_read(&self, answer: &ModelAnswer) -> bool {
         match self {
             Self::Get => true,
             Self::Put(_) => false,
-            _ => *answer == Answer::Did(false),
+            _ => *answer == ModelAnswer::Did(false),
         }
     }
 }
@@ -109,14 +113,14 @@ pub fn initial_items() -> Vec<u8> {
 }
 
 /// A vault after an item has left the purse `from`, if it had one.
-pub fn traded(vault: Option<&Value>, from: Purse) -> Value {
+pub fn traded(vault: Option<&Value>, from: VaultSide) -> Value {
     let (mut left, mut right) = vault.map_or((initial_items(), Vec::new()), |vault| {
         let (left, right) = vault.sides();
         (left.to_vec(), right.to_vec())
     });
     let (source, target) = match from {
-        Purse::Left => (&mut left, &mut right),
-        Purse::Right => (&mut right, &mut left),
+        VaultSide::Left => (&mut left, &mut right),
+        VaultSide::Right => (&mut right, &mut left),
     };
     target.extend(source.drain(..ITEM_BYTES.min(source.len())));
     Value::vault(&left, &right)

@@ -1,15 +1,16 @@
 //! What no version of the map may do, whatever has failed.
 
-use cluster::{Map, Profile};
+use cluster::{ClusterMap, NodeProfile};
 
 use super::Violation;
 
 /// Checks that the loss of a host would cost a stripe one lane at most, and that of a rack m.
 /// Stand-ins are the exception, which is why they take no writes.
-pub fn check_spread(map: &Map) -> Result<(), Violation> {
+pub fn check_spread(map: &ClusterMap) -> Result<(), Violation> {
     for (id, stripe) in map.stripes_with_ids() {
         let proper = stripe.placed().filter(|(_, holder)| !holder.stand_in);
-        let homes: Vec<&Profile> = proper.map(|(_, it)| &map.members[&it.node].profile).collect();
+        let homes: Vec<&NodeProfile> =
+            proper.map(|(_, it)| &map.members[&it.node].profile).collect();
         for home in &homes {
             let on_host = homes.iter().filter(|other| other.host == home.host).count();
             let in_rack =

@@ -2,25 +2,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{LaneId, Map, Member, NodeId, Presence, Stripe, StripeId};
+use cluster::{ClusterMap, LaneId, Member, MemberState, NodeId, Stripe, StripeId};
 use status::Health;
 
-use super::{Ledger, Violation};
-use crate::fleet::Fleet;
-use crate::site::Seat;
+use super::{LossOracle, Violation};
+use crate::fleet::ProcessTable;
+use crate::site::NodeAddress;
 
 /// Whether repair has gone as far as it can. If not, says what is left.
-pub fn recovered(map: &Map, processes: &Fleet, oracle: &Ledger) -> Result<(), String> {
+pub fn recovered(
+    map: &ClusterMap,
+    processes: &ProcessTable,
+    oracle: &LossOracle,
+) -> Result<(), String> {
     for (node_address, node) in processes.living() {
-        if node.map().map(Map::version) != Some(map.version()) {
+        if node.map().map(ClusterMap::version) != Some(map.version()) {
             return Err(format!("{node_address:?} lacks the map"));
         }
-        if map.members.get(&node.id()).is_none_or(|member| member.state != Presence::Up) {
+        if map.members.get(&node.id()).is_none_or(|member| member.state != MemberState::Up) {
             return Err(format!("{node_address:?} lives, but is not up in the map"));
         }
     }
     for (id, member) in &map.members {
-        if member.state == Presence::Up && processes.address_of(*id).is_none() {
+        if member.state == MemberState::Up && processes.address_of(*id).is_none() {
             return Err(format!("{} is dead, but up in the map", member.profile.client_address));
         }
     }
@@ -33,9 +37,9 @@ pub fn recovered(map: &Map, processes: &Fleet, oracle: &Ledger) -> Result<(), St
 fn stripe_flaw(
     id: StripeId,
     stripe: &Stripe,
-    map: &Map,
-    processes: &Fleet,
-    oracle: &Ledger,
+    map: &ClusterMap,
+    processes: &ProcessTable,
+    oracle: &LossOracle,
 ) -> Option<&'static str> {
     let any = |test: &dyn Fn(cluster::Holder) -> bool| stripe.placed().any(|(_, h)| test(h));
     let draining = any(&|holder| map.members[&holder.node].draining);
@@ -59,21 +63,21 @@ fn stripe_flaw(
 }
 
 /// Whether a node could take a lane of `stripe` under the strictest rules of placement.
-fn is_spare(candidate: &Member, stripe: &Stripe, map: &Map) -> bool {
+fn is_spare(candidate: &Member, stripe: &Stripe, map: &ClusterMap) -> bool {
     let apart = |other: &Member| {
         other.pod == candidate.pod
             && other.profile.host != candidate.profile.host
             && (other.profile.rack.is_none() || other.profile.rack != candidate.profile.rack)
     };
     let mut proper = stripe.placed().filter(|(_, holder)| !holder.stand_in);
-    candidate.state == Presence::Up
+    candidate.state == MemberState::Up
         && !candidate.draining
         && proper.all(|(_, holder)| apart(&map.members[&holder.node]))
 }
 
 /// Whether so few hosts are missing that the others must have kept room for their lanes.
-fn is_owed_room(map: &Map, processes: &Fleet) -> bool {
-    let serves = |node_address: Seat| {
+fn is_owed_room(map: &ClusterMap, processes: &ProcessTable) -> bool {
+    let serves = |node_address: NodeAddress| {
         let member =
             processes.nodes.get(&node_address).and_then(|it| map.members.get(&it.node.id()));
         member.is_some_and(|member| !member.draining)
@@ -87,7 +91,7 @@ fn is_owed_room(map: &Map, processes: &Fleet) -> bool {
 }
 
 /// Whether a node's memory has room for one more lane of a stripe.
-fn has_room(node: NodeId, member: &Member, stripe: StripeId, processes: &Fleet) -> bool {
+fn has_room(node: NodeId, member: &Member, stripe: StripeId, processes: &ProcessTable) -> bool {
     /// More than a miniature lane claims ahead of its length.
     const CLAIM_BYTES: usize = 1024;
     let Some(bound) = member.profile.memory_bytes else { return true };
@@ -102,7 +106,7 @@ fn has_room(node: NodeId, member: &Member, stripe: StripeId, processes: &Fleet) 
 }
 
 /// Whether every controller tells operators the truth of a cluster that has mended.
-pub fn check_status(map: &Map, processes: &Fleet) -> Result<(), String> {
+pub fn check_status(map: &ClusterMap, processes: &ProcessTable) -> Result<(), String> {
     let truth = if map.stripes.iter().any(|stripe| stripe.halted) {
         Health::Degraded..=Health::Unavailable
     } else if map.stripes.iter().any(is_short) {
@@ -124,8 +128,8 @@ pub fn is_short(stripe: &Stripe) -> bool {
 
 /// The bytes of every lane of the stripes that are not halted, if nothing is on its way to any.
 pub fn quiescent_lanes<'a>(
-    map: &Map,
-    processes: &'a Fleet,
+    map: &ClusterMap,
+    processes: &'a ProcessTable,
 ) -> Result<BTreeMap<LaneId, &'a [u8]>, String> {
     let views = processes.living().flat_map(|(_, node)| node.lanes());
     let views: BTreeMap<_, _> = views.map(|view| ((view.lane, view.incarnation), view)).collect();
@@ -141,7 +145,7 @@ pub fn quiescent_lanes<'a>(
 }
 
 /// Checks that each parity lane is the code of its stripe's data lanes.
-pub fn check_parity(map: &Map, lanes: &BTreeMap<LaneId, &[u8]>) -> Result<(), Violation> {
+pub fn check_parity(map: &ClusterMap, lanes: &BTreeMap<LaneId, &[u8]>) -> Result<(), Violation> {
     let k = map.code.k;
     for (&lane, parity) in lanes.iter().filter(|(lane, _)| lane.place >= k) {
         let mut sum = parity.to_vec();

@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cluster::{Map, Presence, Route, Slot};
-use resp::Reply;
+use cluster::{ClusterMap, HashSlot, LaneRoute, MemberState};
+use resp::RespReply;
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
-use super::dialect::{self, Commands};
-use super::key::{KeyId, Kind};
+use super::dialect::{self, CommandWriter};
+use super::key::{KeyId, KeyKind};
 use super::workload::Workload;
-use crate::checks::{Answer, Fate, Op, Purse, Violation, traded};
-use crate::dice::Dice;
-use crate::network::Network;
-use crate::site::{Port, Seat, Site};
-use crate::stream::Stream;
-use crate::time::{Time, millis};
+use crate::checks::{CallOutcome, ModelAnswer, Op, VaultSide, Violation, traded};
+use crate::dice::SimRng;
+use crate::network::SimNetwork;
+use crate::site::{ActorId, NodeAddress, PortKind};
+use crate::stream::BufferedSocket;
+use crate::time::{TrueTime, millis};
 
 /// The most requests that wait on one connection.
 const PIPELINE: usize = 6;
@@ -25,8 +25,8 @@ const READS_PER_SWEEP: usize = 64;
 
 /// How a client behaves.
 #[derive(Clone, Copy, Debug)]
-pub struct Temper {
-    routing: Routing,
+pub struct ClientBehaviour {
+    routing: RoutingPolicy,
     writes: f64,
     /// The most requests that it sends at once.
     burst: usize,
@@ -35,7 +35,7 @@ pub struct Temper {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Routing {
+enum RoutingPolicy {
     /// Knows the map as soon as the store does.
     KnowsMap,
     /// Follows `MOVED`, and tries any node when one fails it.
@@ -46,61 +46,64 @@ enum Routing {
     FormerOwners,
 }
 
-impl Temper {
+impl ClientBehaviour {
     /// Sends only what it is told to.
     pub const AUDITOR: Self =
-        Self { routing: Routing::KnowsMap, writes: 0.0, burst: 0, timeout: None };
+        Self { routing: RoutingPolicy::KnowsMap, writes: 0.0, burst: 0, timeout: None };
 
     /// The first two are the pair that shows a stale read: one writes to a new owner at once, and
     /// one reads from the old, and hangs up rather than wait behind a read that is held.
-    pub fn new(index: usize, rng: &mut Dice) -> Self {
-        let any_routing =
-            rng.pick(&[Routing::KnowsMap, Routing::FollowsRedirects, Routing::Sticky]);
+    pub fn new(index: usize, rng: &mut SimRng) -> Self {
+        let any_routing = rng.pick(&[
+            RoutingPolicy::KnowsMap,
+            RoutingPolicy::FollowsRedirects,
+            RoutingPolicy::Sticky,
+        ]);
         let any_patience = rng.chance(0.5).then(|| rng.millis(200, 3000));
         let (routing, writes, timeout) = match index {
-            0 => (Routing::KnowsMap, 0.7, None),
-            1 => (Routing::FormerOwners, 0.0, Some(rng.millis(20, 60))),
+            0 => (RoutingPolicy::KnowsMap, 0.7, None),
+            1 => (RoutingPolicy::FormerOwners, 0.0, Some(rng.millis(20, 60))),
             _ => (any_routing, rng.pick(&[0.0, 0.3, 0.6, 0.9]), any_patience),
         };
         Self { routing, writes, burst: rng.pick(&[1, 2, 4]), timeout }
     }
 }
 
-pub struct Client {
-    actor: Site,
-    behaviour: Temper,
-    rng: Dice,
-    conns: BTreeMap<Seat, Line>,
-    routes: FxHashMap<Slot, Seat>,
-    next_burst: Time,
+pub struct SimClient {
+    actor: ActorId,
+    behaviour: ClientBehaviour,
+    rng: SimRng,
+    conns: BTreeMap<NodeAddress, NodeConn>,
+    routes: FxHashMap<HashSlot, NodeAddress>,
+    next_burst: TrueTime,
 }
 
 /// A connection to one node.
-struct Line {
-    stream: Stream,
-    waiting: VecDeque<Request>,
+struct NodeConn {
+    stream: BufferedSocket,
+    waiting: VecDeque<PendingRequest>,
 }
 
-struct Request {
+struct PendingRequest {
     key: KeyId,
     call: usize,
-    sent: Time,
+    sent: TrueTime,
     replies_to_come: usize,
-    watch: Watch,
+    watch: WatchState,
 }
 
 /// A request's part in a transaction. A connection has one under way at most.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Watch {
+enum WatchState {
     None,
     /// It watches a vault and reads it. A trade follows.
     Reading,
 }
 
-impl Client {
-    pub fn new(actor: Site, behaviour: Temper, rng: Dice) -> Self {
+impl SimClient {
+    pub fn new(actor: ActorId, behaviour: ClientBehaviour, rng: SimRng) -> Self {
         let (conns, routes) = Default::default();
-        Self { actor, behaviour, rng, conns, routes, next_burst: Time::ZERO }
+        Self { actor, behaviour, rng, conns, routes, next_burst: TrueTime::ZERO }
     }
 
     /// Whether it waits for no answer.
@@ -109,16 +112,16 @@ impl Client {
     }
 
     /// The pace has changed: stop waiting.
-    pub fn wake(&mut self, network: &mut Network) {
+    pub fn wake(&mut self, network: &mut SimNetwork) {
         self.next_burst = network.now;
         network.wake(self.actor, network.now);
     }
 
     pub fn turn(
         &mut self,
-        network: &mut Network,
+        network: &mut SimNetwork,
         workload: &mut Workload,
-        map: &Map,
+        map: &ClusterMap,
     ) -> Result<(), Violation> {
         network.poll(self.actor);
         for node_address in self.conns.keys().copied().collect::<Vec<_>>() {
@@ -143,53 +146,57 @@ impl Client {
         &mut self,
         key: KeyId,
         op: Op,
-        network: &mut Network,
+        network: &mut SimNetwork,
         workload: &mut Workload,
-        map: &Map,
+        map: &ClusterMap,
     ) -> usize {
         let node_address = self.route(key, workload, map);
         network.wake(self.actor, network.now);
-        self.conn(node_address, network).send(key, op, Watch::None, workload, network.now)
+        self.conn(node_address, network).send(key, op, WatchState::None, workload, network.now)
     }
 
-    fn improvise(&mut self, network: &mut Network, workload: &mut Workload, map: &Map) {
+    fn improvise(&mut self, network: &mut SimNetwork, workload: &mut Workload, map: &ClusterMap) {
         let key = workload.pick_key();
         let node_address = self.route(key, workload, map);
         let writes = self.rng.chance(self.behaviour.writes) && workload.takes_writes(key);
-        let transacts = workload.keys[key.0].kind == Kind::Vault && self.rng.chance(0.7);
+        let transacts = workload.keys[key.0].kind == KeyKind::Vault && self.rng.chance(0.7);
         let line = self.conn(node_address, network);
         if line.waiting.len() >= PIPELINE {
             return;
         }
-        let watching = line.waiting.iter().any(|request| request.watch == Watch::Reading);
+        let watching = line.waiting.iter().any(|request| request.watch == WatchState::Reading);
         let (op, watch) = match writes {
-            true if transacts && !watching => (Op::Get, Watch::Reading),
-            true => (workload.pick_write(key, network.now), Watch::None),
-            false => (Op::Get, Watch::None),
+            true if transacts && !watching => (Op::Get, WatchState::Reading),
+            true => (workload.pick_write(key, network.now), WatchState::None),
+            false => (Op::Get, WatchState::None),
         };
         line.send(key, op, watch, workload, network.now);
     }
 
-    fn route(&mut self, key: KeyId, workload: &Workload, map: &Map) -> Seat {
+    fn route(&mut self, key: KeyId, workload: &Workload, map: &ClusterMap) -> NodeAddress {
         let slot = workload.keys[key.0].slot;
         let former =
             workload.former_owners.get(&map.lane_of(slot)).filter(|_| self.rng.chance(0.5));
         let lane = map.lane_of(slot);
-        let owner = || Seat::of(map.owner(lane).node, map);
-        let up = map.members.iter().filter(|(_, member)| member.state == Presence::Up);
-        let anyone = || self.rng.any(up).map_or_else(owner, |(id, _)| Seat::of(*id, map));
+        let owner = || NodeAddress::of(map.owner(lane).node, map);
+        let up = map.members.iter().filter(|(_, member)| member.state == MemberState::Up);
+        let anyone = || self.rng.any(up).map_or_else(owner, |(id, _)| NodeAddress::of(*id, map));
         match self.behaviour.routing {
-            Routing::KnowsMap if map.route(lane) == Route::Lost => anyone(),
-            Routing::KnowsMap => owner(),
-            Routing::FormerOwners => former.copied().unwrap_or_else(owner),
-            Routing::FollowsRedirects => *self.routes.entry(slot).or_insert_with(anyone),
-            Routing::Sticky => *self.routes.entry(slot).or_insert_with(owner),
+            RoutingPolicy::KnowsMap if map.route(lane) == LaneRoute::Lost => anyone(),
+            RoutingPolicy::KnowsMap => owner(),
+            RoutingPolicy::FormerOwners => former.copied().unwrap_or_else(owner),
+            RoutingPolicy::FollowsRedirects => *self.routes.entry(slot).or_insert_with(anyone),
+            RoutingPolicy::Sticky => *self.routes.entry(slot).or_insert_with(owner),
         }
     }
 
-    fn conn(&mut self, node_address: Seat, network: &mut Network) -> &mut Line {
-        self.conns.entry(node_address).or_insert_with(|| Line {
-            stream: Stream::new(network.dial(self.actor, Site::Node(node_address), Port::Client)),
+    fn conn(&mut self, node_address: NodeAddress, network: &mut SimNetwork) -> &mut NodeConn {
+        self.conns.entry(node_address).or_insert_with(|| NodeConn {
+            stream: BufferedSocket::new(network.dial(
+                self.actor,
+                ActorId::Node(node_address),
+                PortKind::Client,
+            )),
             waiting: VecDeque::new(),
         })
     }
@@ -197,8 +204,8 @@ impl Client {
     /// Takes in a node's replies, and hangs up if there will be no more.
     fn listen(
         &mut self,
-        node_address: Seat,
-        network: &mut Network,
+        node_address: NodeAddress,
+        network: &mut SimNetwork,
         workload: &mut Workload,
     ) -> Result<(), Violation> {
         let line = self.conns.get_mut(&node_address).expect("only this hangs up");
@@ -222,43 +229,53 @@ impl Client {
 
     fn conclude(
         &mut self,
-        node_address: Seat,
-        request: &Request,
-        outcome: Fate,
+        node_address: NodeAddress,
+        request: &PendingRequest,
+        outcome: CallOutcome,
         workload: &mut Workload,
-        now: Time,
+        now: TrueTime,
     ) {
         let key = &mut workload.keys[request.key.0];
         key.end(request.call, outcome.clone());
         debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         let slot = key.slot;
         match outcome {
-            Fate::Answered(Answer::Value(vault), _)
-                if request.watch == Watch::Reading && workload.takes_writes(request.key) =>
+            CallOutcome::Answered(ModelAnswer::Value(vault), _)
+                if request.watch == WatchState::Reading && workload.takes_writes(request.key) =>
             {
-                let after = traded(vault.as_ref(), self.rng.pick(&[Purse::Left, Purse::Right]));
+                let after =
+                    traded(vault.as_ref(), self.rng.pick(&[VaultSide::Left, VaultSide::Right]));
                 let line = self.conns.get_mut(&node_address).expect("it has just answered");
-                line.send(request.key, Op::SetIf(vault, after), Watch::None, workload, now);
+                line.send(request.key, Op::SetIf(vault, after), WatchState::None, workload, now);
             }
-            Fate::Refused(_)
-                if self.behaviour.routing == Routing::Sticky && self.rng.chance(0.7) => {}
-            Fate::Refused(error) if error.starts_with("MOVED") => {
-                self.routes.insert(slot, Seat::at(error.rsplit(' ').next().unwrap_or_default()));
+            CallOutcome::Refused(_)
+                if self.behaviour.routing == RoutingPolicy::Sticky && self.rng.chance(0.7) => {}
+            CallOutcome::Refused(error) if error.starts_with("MOVED") => {
+                self.routes
+                    .insert(slot, NodeAddress::at(error.rsplit(' ').next().unwrap_or_default()));
             }
-            Fate::Refused(error) if error.starts_with("CLUSTERDOWN") => {
+            CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN") => {
                 self.routes.remove(&slot);
             }
             _ => {}
         }
     }
 
-    fn hang_up(&mut self, node_address: Seat, network: &mut Network, workload: &mut Workload) {
+    fn hang_up(
+        &mut self,
+        node_address: NodeAddress,
+        network: &mut SimNetwork,
+        workload: &mut Workload,
+    ) {
         let Some(line) = self.conns.remove(&node_address) else { return };
         for request in line.waiting {
             let key = &mut workload.keys[request.key.0];
             let unsent = network.was_refused(line.stream.socket);
-            let outcome =
-                if unsent { Fate::Refused("no connection".into()) } else { Fate::Unknown };
+            let outcome = if unsent {
+                CallOutcome::Refused("no connection".into())
+            } else {
+                CallOutcome::Unknown
+            };
             key.end(request.call, outcome);
             debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         }
@@ -267,21 +284,21 @@ impl Client {
     }
 }
 
-impl Line {
+impl NodeConn {
     fn send(
         &mut self,
         id: KeyId,
         op: Op,
-        watch: Watch,
+        watch: WatchState,
         workload: &mut Workload,
-        now: Time,
+        now: TrueTime,
     ) -> usize {
         let key = &mut workload.keys[id.0];
-        let mut commands = Commands { output: &mut self.stream.output, count: 0 };
-        if watch == Watch::Reading {
+        let mut commands = CommandWriter { output: &mut self.stream.output, count: 0 };
+        if watch == WatchState::Reading {
             commands.watch(key);
         }
-        if watch == Watch::None
+        if watch == WatchState::None
             && key.calls.len() % READS_PER_SWEEP == READS_PER_SWEEP - 1
             && op == Op::Get
         {
@@ -289,7 +306,7 @@ impl Line {
         }
         commands.op(key, &op);
         let (replies_to_come, call) = (commands.count, key.begin(op, self.stream.socket.0, now));
-        self.waiting.push_back(Request { key: id, call, sent: now, replies_to_come, watch });
+        self.waiting.push_back(PendingRequest { key: id, call, sent: now, replies_to_come, watch });
         call
     }
 
@@ -297,12 +314,12 @@ impl Line {
     fn next_outcome(
         &mut self,
         workload: &Workload,
-        now: Time,
-    ) -> Result<Option<(Request, Fate)>, String> {
+        now: TrueTime,
+    ) -> Result<Option<(PendingRequest, CallOutcome)>, String> {
         loop {
             let input = &self.stream.input;
             let quote = || input.escape_ascii().to_string();
-            let Some((reply, length)) = Reply::parse(input).map_err(|_| quote())? else {
+            let Some((reply, length)) = RespReply::parse(input).map_err(|_| quote())? else {
                 return Ok(None);
             };
             let request = self.waiting.front_mut().ok_or_else(quote)?;
@@ -315,8 +332,8 @@ impl Line {
                 self.stream.input.drain(..length);
                 return Ok(self.waiting.pop_front().map(|request| (request, outcome)));
             }
-            if matches!(reply, Reply::Error(_)) {
-                request.watch = Watch::None;
+            if matches!(reply, RespReply::Error(_)) {
+                request.watch = WatchState::None;
             }
             self.stream.input.drain(..length);
         }

@@ -1,10 +1,10 @@
 //! Operations as Redis commands, and replies as fates.
 
-use resp::{Reply, encode_request};
+use resp::{RespReply, encode_request};
 
-use super::key::{Key, Kind};
-use crate::checks::{Answer, Fate, ITEM_BYTES, Op, Purse, Value, initial_items};
-use crate::time::{Time, unix_ms};
+use super::key::{KeyKind, KeyUnderTest};
+use crate::checks::{CallOutcome, ITEM_BYTES, ModelAnswer, Op, Value, VaultSide, initial_items};
+use crate::time::{TrueTime, unix_ms};
 
 /// The errors that promise that nothing was done.
 const REFUSALS: [&str; 6] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "EXECABORT"];
@@ -17,19 +17,19 @@ const TRADE: &str = "\
     return redis.call('MGET', KEYS[1], KEYS[2])";
 
 /// Writes commands, and counts them.
-pub struct Commands<'a> {
+pub struct CommandWriter<'a> {
     pub output: &'a mut Vec<u8>,
     pub count: usize,
 }
 
-impl Commands<'_> {
+impl CommandWriter<'_> {
     fn say(&mut self, words: &[&[u8]]) {
         encode_request(self.output, words);
         self.count += 1;
     }
 
     /// Forgets any earlier watch, and watches a vault.
-    pub fn watch(&mut self, vault: &Key) {
+    pub fn watch(&mut self, vault: &KeyUnderTest) {
         let [left, right] = halves(vault);
         self.say(&[b"UNWATCH"]);
         self.say(&[b"WATCH", &left, &right]);
@@ -40,16 +40,18 @@ impl Commands<'_> {
         self.say(&[b"KEYS", b"*:*"]);
     }
 
-    pub fn op(&mut self, key: &Key, op: &Op) {
+    pub fn op(&mut self, key: &KeyUnderTest, op: &Op) {
         match key.kind {
-            Kind::Plain | Kind::Session | Kind::Counter => self.on_string(key.name.as_bytes(), op),
-            Kind::Field => self.on_field(key.tag.as_bytes(), key.name.as_bytes(), op),
-            Kind::Twins | Kind::Vault => self.on_halves(&halves(key), op),
+            KeyKind::Plain | KeyKind::Session | KeyKind::Counter => {
+                self.on_string(key.name.as_bytes(), op)
+            }
+            KeyKind::Field => self.on_field(key.tag.as_bytes(), key.name.as_bytes(), op),
+            KeyKind::Twins | KeyKind::Vault => self.on_halves(&halves(key), op),
         }
     }
 
     fn on_string(&mut self, key: &[u8], op: &Op) {
-        let stamp = |time: &Time| unix_ms(*time).to_string().into_bytes();
+        let stamp = |time: &TrueTime| unix_ms(*time).to_string().into_bytes();
         match op {
             Op::Get => self.say(&[b"GET", key]),
             Op::Set(value, None) => self.say(&[b"SET", key, &value.0]),
@@ -89,7 +91,7 @@ impl Commands<'_> {
                 self.say(&[b"EXEC"]);
             }
             Op::Trade(from) => {
-                let from = if *from == Purse::Left { b"1" } else { b"2" };
+                let from = if *from == VaultSide::Left { b"1" } else { b"2" };
                 let (script, size) = (TRADE.as_bytes(), ITEM_BYTES.to_string());
                 self.say(&[
                     b"EVAL",
@@ -107,61 +109,66 @@ impl Commands<'_> {
     }
 }
 
-fn halves(key: &Key) -> [Vec<u8>; 2] {
+fn halves(key: &KeyUnderTest) -> [Vec<u8>; 2] {
     ["left", "right"].map(|side| format!("{}:{side}", key.name).into_bytes())
 }
 
 /// What the last reply to an operation says of it, if it is a reply that it could get.
-pub fn outcome(kind: Kind, op: &Op, reply: &Reply<'_>, now: Time) -> Option<Fate> {
+pub fn outcome(
+    kind: KeyKind,
+    op: &Op,
+    reply: &RespReply<'_>,
+    now: TrueTime,
+) -> Option<CallOutcome> {
     let answer = match (op, reply) {
-        (_, Reply::Error(error)) => return failure(&String::from_utf8_lossy(error)),
-        (Op::Get | Op::Swap(_) | Op::Trade(_), _) => Answer::Value(value(kind, reply)?),
-        (Op::Append(_) | Op::Add(_), Reply::Integer(number)) => Answer::Number(*number),
+        (_, RespReply::Error(error)) => return failure(&String::from_utf8_lossy(error)),
+        (Op::Get | Op::Swap(_) | Op::Trade(_), _) => ModelAnswer::Value(value(kind, reply)?),
+        (Op::Append(_) | Op::Add(_), RespReply::Integer(number)) => ModelAnswer::Number(*number),
         // A watch may go off for no reason, so this shows nothing of the vault.
-        (Op::SetIf(..), Reply::Null) if kind == Kind::Vault => {
-            return Some(Fate::Refused("the watch went off".into()));
+        (Op::SetIf(..), RespReply::Null) if kind == KeyKind::Vault => {
+            return Some(CallOutcome::Refused("the watch went off".into()));
         }
-        (Op::SetIf(..), Reply::Array(replies))
-            if *replies == [const { Reply::Simple(b"OK") }; 2] =>
+        (Op::SetIf(..), RespReply::Array(replies))
+            if *replies == [const { RespReply::Simple(b"OK") }; 2] =>
         {
-            Answer::Did(true)
+            ModelAnswer::Did(true)
         }
-        (Op::Set(..) | Op::SetIf(..), Reply::Simple(b"OK")) => Answer::Did(true),
-        (Op::SetIf(..), Reply::Null) | (_, Reply::Integer(0)) => Answer::Did(false),
-        (_, Reply::Integer(count)) if *count == if kind == Kind::Twins { 2 } else { 1 } => {
-            Answer::Did(true)
+        (Op::Set(..) | Op::SetIf(..), RespReply::Simple(b"OK")) => ModelAnswer::Did(true),
+        (Op::SetIf(..), RespReply::Null) | (_, RespReply::Integer(0)) => ModelAnswer::Did(false),
+        (_, RespReply::Integer(count)) if *count == if kind == KeyKind::Twins { 2 } else { 1 } => {
+            ModelAnswer::Did(true)
         }
         _ => return None,
     };
-    Some(Fate::Answered(answer, now))
+    Some(CallOutcome::Answered(answer, now))
 }
 
-fn failure(error: &str) -> Option<Fate> {
+fn failure(error: &str) -> Option<CallOutcome> {
     match error.split(' ').next()? {
-        "UNCERTAIN" => Some(Fate::Unknown),
+        "UNCERTAIN" => Some(CallOutcome::Unknown),
         "ERR" if error.ends_with("of CPU time, and was rolled back") => {
-            Some(Fate::Refused(error.into()))
+            Some(CallOutcome::Refused(error.into()))
         }
-        code => REFUSALS.contains(&code).then(|| Fate::Refused(error.into())),
+        code => REFUSALS.contains(&code).then(|| CallOutcome::Refused(error.into())),
     }
 }
 
 /// The value in a reply. Twins must be alike, and a vault must have each item once.
-fn value(kind: Kind, reply: &Reply<'_>) -> Option<Option<Value>> {
+fn value(kind: KeyKind, reply: &RespReply<'_>) -> Option<Option<Value>> {
     let halves = reply.as_array().unwrap_or_default();
     match (kind, reply, halves) {
-        (Kind::Twins | Kind::Vault, _, [Reply::Null, Reply::Null]) => Some(None),
-        (Kind::Twins, _, [Reply::Bulk(left), Reply::Bulk(right)]) if left == right => {
+        (KeyKind::Twins | KeyKind::Vault, _, [RespReply::Null, RespReply::Null]) => Some(None),
+        (KeyKind::Twins, _, [RespReply::Bulk(left), RespReply::Bulk(right)]) if left == right => {
             Some(Some(left.to_vec().into()))
         }
-        (Kind::Vault, _, [Reply::Bulk(left), Reply::Bulk(right)]) => {
+        (KeyKind::Vault, _, [RespReply::Bulk(left), RespReply::Bulk(right)]) => {
             let mut items = [*left, *right].concat();
             items.sort_unstable();
             (items == initial_items()).then(|| Some(Value::vault(left, right)))
         }
-        (Kind::Twins | Kind::Vault, ..) => None,
-        (_, Reply::Bulk(bytes), _) => Some(Some(bytes.to_vec().into())),
-        (_, Reply::Null, _) => Some(None),
+        (KeyKind::Twins | KeyKind::Vault, ..) => None,
+        (_, RespReply::Bulk(bytes), _) => Some(Some(bytes.to_vec().into())),
+        (_, RespReply::Null, _) => Some(None),
         _ => None,
     }
 }

@@ -1,16 +1,16 @@
 //! One thing that must be linearizable, and its history.
 
-use cluster::Slot;
+use cluster::HashSlot;
 
-use crate::checks::{Answer, Call, Fate, Op, Value};
-use crate::time::Time;
+use crate::checks::{CallOutcome, ModelAnswer, Op, RecordedCall, Value};
+use crate::time::TrueTime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyId(pub usize);
 
 /// What stands for a key in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum KeyKind {
     /// A string.
     Plain,
     /// A string that is given an expiry.
@@ -25,21 +25,21 @@ pub enum Kind {
     Vault,
 }
 
-pub struct Key {
-    pub kind: Kind,
+pub struct KeyUnderTest {
+    pub kind: KeyKind,
     /// Its hash tag, with the braces.
     pub tag: String,
     pub name: String,
-    pub slot: Slot,
-    pub calls: Vec<Call>,
+    pub slot: HashSlot,
+    pub calls: Vec<RecordedCall>,
     /// The last value that any client saw or set.
     pub last_known: Option<Value>,
     pub pending_writes: usize,
     pub unknown_writes: usize,
 }
 
-impl Key {
-    pub fn new(id: KeyId, kind: Kind, tag: String) -> Self {
+impl KeyUnderTest {
+    pub fn new(id: KeyId, kind: KeyKind, tag: String) -> Self {
         Self {
             kind,
             name: format!("{tag}{kind:?}{}", id.0),
@@ -53,23 +53,25 @@ impl Key {
     }
 
     /// Records a request, and gives its place in the history.
-    pub fn begin(&mut self, op: Op, connection: usize, now: Time) -> usize {
+    pub fn begin(&mut self, op: Op, connection: usize, now: TrueTime) -> usize {
         self.pending_writes += usize::from(op != Op::Get);
-        self.calls.push(Call { op, connection, made: now, outcome: Fate::Pending });
+        self.calls.push(RecordedCall { op, connection, made: now, outcome: CallOutcome::Pending });
         self.calls.len() - 1
     }
 
-    pub fn end(&mut self, call: usize, outcome: Fate) {
+    pub fn end(&mut self, call: usize, outcome: CallOutcome) {
         let call = &mut self.calls[call];
         if call.op != Op::Get {
             self.pending_writes -= 1;
-            self.unknown_writes += usize::from(outcome == Fate::Unknown);
+            self.unknown_writes += usize::from(outcome == CallOutcome::Unknown);
         }
-        if let Fate::Answered(answer, _) = &outcome {
+        if let CallOutcome::Answered(answer, _) = &outcome {
             match (&call.op, answer) {
                 (Op::Set(value, _) | Op::Swap(value), _)
-                | (Op::SetIf(_, value), Answer::Did(true)) => self.last_known = Some(value.clone()),
-                (_, Answer::Value(value)) => self.last_known.clone_from(value),
+                | (Op::SetIf(_, value), ModelAnswer::Did(true)) => {
+                    self.last_known = Some(value.clone())
+                }
+                (_, ModelAnswer::Value(value)) => self.last_known.clone_from(value),
                 _ => {}
             }
         }
@@ -77,8 +79,8 @@ impl Key {
     }
 
     /// An operator has given up its lane, so it may vanish, once.
-    pub fn forfeit(&mut self, now: Time) {
+    pub fn forfeit(&mut self, now: TrueTime) {
         let call = self.begin(Op::Delete, usize::MAX, now);
-        self.end(call, Fate::Unknown);
+        self.end(call, CallOutcome::Unknown);
     }
 }

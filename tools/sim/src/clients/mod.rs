@@ -5,6 +5,6 @@ mod dialect;
 mod key;
 mod workload;
 
-pub use client::{Client, Temper};
-pub use key::{Key, KeyId, Kind};
-pub use workload::{Pace, Workload};
+pub use client::{ClientBehaviour, SimClient};
+pub use key::{KeyId, KeyKind, KeyUnderTest};
+pub use workload::{LoadLevel, Workload};

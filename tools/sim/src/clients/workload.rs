@@ -3,49 +3,49 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::{LaneId, Map};
+use cluster::{ClusterMap, LaneId};
 
-use super::key::{Key, KeyId, Kind};
-use crate::checks::{Op, Purse, Value};
-use crate::dice::Dice;
+use super::key::{KeyId, KeyKind, KeyUnderTest};
+use crate::checks::{Op, Value, VaultSide};
+use crate::dice::SimRng;
 use crate::scenario::Scenario;
-use crate::site::Seat;
-use crate::time::{Time, millis};
+use crate::site::NodeAddress;
+use crate::time::{TrueTime, millis};
 
 /// The search for an order grows exponentially with the writes that may or may not have happened.
 /// So a key with this many gets no more for now,
-const MOST_OPEN_WRITES: usize = 9;
+const MAX_OPEN_WRITES: usize = 9;
 /// and one with this many that will never be settled is only read from then on.
-const MOST_UNKNOWN_WRITES: usize = 5;
+const MAX_UNKNOWN_WRITES: usize = 5;
 
-const KINDS: &[Kind] = &[
-    Kind::Plain,
-    Kind::Plain,
-    Kind::Plain,
-    Kind::Session,
-    Kind::Session,
-    Kind::Counter,
-    Kind::Field,
-    Kind::Field,
-    Kind::Twins,
-    Kind::Vault,
+const KINDS: &[KeyKind] = &[
+    KeyKind::Plain,
+    KeyKind::Plain,
+    KeyKind::Plain,
+    KeyKind::Session,
+    KeyKind::Session,
+    KeyKind::Counter,
+    KeyKind::Field,
+    KeyKind::Field,
+    KeyKind::Twins,
+    KeyKind::Vault,
 ];
 
 /// How busy the clients are, outside a rush.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pace {
+pub enum LoadLevel {
     Idle,
     Trickle,
     Steady,
 }
 
 pub struct Workload {
-    pub keys: Vec<Key>,
-    pub load_level: Pace,
+    pub keys: Vec<KeyUnderTest>,
+    pub load_level: LoadLevel,
     /// Until then, clients send as fast as the network carries, so that faults find work under way.
-    pub burst_until: Time,
+    pub burst_until: TrueTime,
     /// Where each lane was before its last change of owner.
-    pub former_owners: BTreeMap<LaneId, Seat>,
+    pub former_owners: BTreeMap<LaneId, NodeAddress>,
     /// The keys that are still written, the hottest first.
     current: Vec<KeyId>,
     /// The places in `current` of a few keys that get most requests for now.
@@ -54,22 +54,22 @@ pub struct Workload {
     largest_value: usize,
     /// In an ebb, values are small and deletions common, so that lanes shrink.
     ebb: bool,
-    rng: Dice,
+    rng: SimRng,
 }
 
 impl Workload {
-    pub fn new(scenario: &Scenario, mut rng: Dice) -> Self {
+    pub fn new(scenario: &Scenario, mut rng: SimRng) -> Self {
         let tags = (0..scenario.keys).map(|_| format!("{{{}}}", rng.between(0, 9999)));
         let tags: Vec<String> = tags.collect();
         let new_key = |id| {
             let kind = rng.pick(KINDS);
-            let sharers = if kind == Kind::Field { tags.len().div_ceil(8) } else { tags.len() };
-            Key::new(KeyId(id), kind, tags[id % sharers].clone())
+            let sharers = if kind == KeyKind::Field { tags.len().div_ceil(8) } else { tags.len() };
+            KeyUnderTest::new(KeyId(id), kind, tags[id % sharers].clone())
         };
         Self {
             keys: (0..scenario.keys).map(new_key).collect(),
-            load_level: Pace::Idle,
-            burst_until: Time::ZERO,
+            load_level: LoadLevel::Idle,
+            burst_until: TrueTime::ZERO,
             current: (0..scenario.keys).map(KeyId).collect(),
             spotlit: Vec::new(),
             former_owners: BTreeMap::new(),
@@ -81,12 +81,12 @@ impl Workload {
     }
 
     /// How long a client waits before its next requests, if there will be any.
-    pub fn pause(&mut self, now: Time) -> Option<Duration> {
+    pub fn pause(&mut self, now: TrueTime) -> Option<Duration> {
         let longest = match self.load_level {
-            Pace::Idle => return None,
+            LoadLevel::Idle => return None,
             _ if now < self.burst_until => self.latency * 3,
-            Pace::Steady => millis(100),
-            Pace::Trickle => millis(800),
+            LoadLevel::Steady => millis(100),
+            LoadLevel::Trickle => millis(800),
         };
         Some(self.rng.within(longest))
     }
@@ -96,7 +96,7 @@ impl Workload {
     }
 
     /// A stale read shows only if the same key is written at one owner and then read at another.
-    pub fn focus_on(&mut self, lane: LaneId, map: &Map) {
+    pub fn focus_on(&mut self, lane: LaneId, map: &ClusterMap) {
         let in_lane = |rank: &usize| map.lane_of(self.keys[self.current[*rank].0].slot) == lane;
         self.spotlit = (0..self.current.len()).filter(in_lane).collect();
         self.rng.shuffle(&mut self.spotlit);
@@ -114,19 +114,19 @@ impl Workload {
             _ => self.rng.between(0, count - 1),
         };
         let worn = &self.keys[self.current[rank].0];
-        if worn.unknown_writes >= MOST_UNKNOWN_WRITES {
+        if worn.unknown_writes >= MAX_UNKNOWN_WRITES {
             self.current[rank] = KeyId(self.keys.len());
-            self.keys.push(Key::new(self.current[rank], worn.kind, worn.tag.clone()));
+            self.keys.push(KeyUnderTest::new(self.current[rank], worn.kind, worn.tag.clone()));
         }
         self.current[rank]
     }
 
     pub fn takes_writes(&self, id: KeyId) -> bool {
         let key = &self.keys[id.0];
-        key.pending_writes + key.unknown_writes < MOST_OPEN_WRITES
+        key.pending_writes + key.unknown_writes < MAX_OPEN_WRITES
     }
 
-    pub fn pick_write(&mut self, id: KeyId, now: Time) -> Op {
+    pub fn pick_write(&mut self, id: KeyId, now: TrueTime) -> Op {
         let key = &self.keys[id.0];
         let (kind, known) = (key.kind, key.last_known.clone());
         // Each order of some appends gives another value, which the search would have to try.
@@ -134,20 +134,20 @@ impl Workload {
         let expiry = millis((now + self.rng.millis(5, 2000)).as_millis() as u64);
         let delete = self.rng.chance(if self.ebb { 0.4 } else { 0.05 });
         match (kind, self.rng.between(1, 8)) {
-            (Kind::Counter, _) => Op::Add(self.rng.magnitude(1, 1000) as i64),
-            (Kind::Vault, _) => Op::Trade(self.rng.pick(&[Purse::Left, Purse::Right])),
+            (KeyKind::Counter, _) => Op::Add(self.rng.magnitude(1, 1000) as i64),
+            (KeyKind::Vault, _) => Op::Trade(self.rng.pick(&[VaultSide::Left, VaultSide::Right])),
             _ if delete => Op::Delete,
-            (Kind::Field, 1) => Op::SetIf(None, self.value()),
-            (Kind::Field, _) => Op::Put(self.value()),
-            (Kind::Plain, 1 | 2) | (Kind::Session, 1) => Op::SetIf(known, self.value()),
-            (Kind::Plain, 3) => Op::Swap(self.value()),
-            (Kind::Plain | Kind::Session, 4) if may_append => {
+            (KeyKind::Field, 1) => Op::SetIf(None, self.value()),
+            (KeyKind::Field, _) => Op::Put(self.value()),
+            (KeyKind::Plain, 1 | 2) | (KeyKind::Session, 1) => Op::SetIf(known, self.value()),
+            (KeyKind::Plain, 3) => Op::Swap(self.value()),
+            (KeyKind::Plain | KeyKind::Session, 4) if may_append => {
                 Op::Append(self.rng.letters(9).into())
             }
-            (Kind::Session, 2) => Op::Persist,
-            (Kind::Session, 3) => Op::ExpireAt(expiry),
-            (Kind::Session, _) => Op::Set(self.value(), Some(expiry)),
-            (Kind::Plain | Kind::Twins, _) => Op::Set(self.value(), None),
+            (KeyKind::Session, 2) => Op::Persist,
+            (KeyKind::Session, 3) => Op::ExpireAt(expiry),
+            (KeyKind::Session, _) => Op::Set(self.value(), Some(expiry)),
+            (KeyKind::Plain | KeyKind::Twins, _) => Op::Set(self.value(), None),
         }
     }
 

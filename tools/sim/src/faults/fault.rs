@@ -2,33 +2,33 @@
 
 use std::time::Duration;
 
-use cluster::{LaneId, Version};
-use controller::Order;
+use cluster::{LaneId, MapVersion};
+use controller::AdminRequest;
 use tracing::info;
 
-use crate::network::Power;
-use crate::site::Site;
+use crate::network::MachineState;
+use crate::site::ActorId;
 use crate::world::World;
 
 #[derive(Clone, Debug)]
 pub enum Fault {
     /// Ends a process, and leaves its machine stopped or dark.
-    End(Site, Power),
-    Start(Site),
-    Pause(Vec<Site>, Duration),
+    End(ActorId, MachineState),
+    Start(ActorId),
+    Pause(Vec<ActorId>, Duration),
     /// Holds back all that any of the first send to any of the second.
-    Stall(Vec<Site>, Vec<Site>, Duration),
-    Reset(Site, Site),
-    StepClock(Site),
+    Stall(Vec<ActorId>, Vec<ActorId>, Duration),
+    Reset(ActorId, ActorId),
+    StepClock(ActorId),
     FlakyStore(Duration),
     /// The store answers reads, and fails every swap.
     FreezeStore(Duration),
     /// Puts back this version of the map, or any earlier one.
-    RestoreStore(Option<Version>),
+    RestoreStore(Option<MapVersion>),
     EmptyStore,
     /// Flips a bit somewhere in a lane.
     Flip(LaneId),
-    AdminRequest(Order),
+    AdminRequest(AdminRequest),
     /// Has the clients send all they can, so that the next fault finds work under way.
     LoadBurst(Duration),
     /// Draws the clients to a few keys of this lane.
@@ -77,8 +77,8 @@ impl World {
 
     fn is_spared(&self, fault: &Fault) -> bool {
         match *fault {
-            Fault::Start(actor) => self.network.machine_state(actor) == Power::Running,
-            Fault::End(Site::Node(node_address), _) => {
+            Fault::Start(actor) => self.network.machine_state(actor) == MachineState::Running,
+            Fault::End(ActorId::Node(node_address), _) => {
                 !self.scenario.merciless
                     && !self.loss_oracle.can_spare(node_address, &self.processes)
             }

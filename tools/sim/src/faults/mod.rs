@@ -8,5 +8,5 @@ mod trouble;
 
 pub use fault::Fault;
 pub use nemesis::Nemesis;
-pub use plot::Plot;
-pub use trouble::Trouble;
+pub use plot::ScriptedScenario;
+pub use trouble::FaultPattern;

@@ -6,84 +6,84 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cluster::{LaneId, Map, Stripe};
+use cluster::{ClusterMap, LaneId, Stripe};
 use lease::MIN_LEASE;
-use probes::Rare;
+use probes::RarePath;
 
-use super::plot::Cast;
-use super::script::Script;
-use super::trouble::Strike;
-use super::{Fault, Trouble};
-use crate::dice::Dice;
-use crate::network::Power;
-use crate::scenario::{Scenario, Storm};
-use crate::site::{Seat, Site};
-use crate::time::{Agenda, Time, millis};
+use super::plot::ScenarioRoles;
+use super::script::FaultScript;
+use super::trouble::PatternWriter;
+use super::{Fault, FaultPattern};
+use crate::dice::SimRng;
+use crate::network::MachineState;
+use crate::scenario::{FaultPhase, Scenario};
+use crate::site::{ActorId, NodeAddress};
+use crate::time::{EventQueue, TrueTime, millis};
 
 /// The most aimed strikes in a storm. Each may cause the change that draws the next.
-const MOST_STRIKES: usize = 10;
+const MAX_TARGETED_FAULTS: usize = 10;
 
 pub struct Nemesis {
     scenario: Rc<Scenario>,
-    rng: Dice,
-    agenda: Agenda<Plan>,
-    storm: Storm,
+    rng: SimRng,
+    agenda: EventQueue<PlannedFault>,
+    storm: FaultPhase,
     /// No trouble starts after this,
-    storm_ends: Time,
+    storm_ends: TrueTime,
     /// and all of it is over by this.
-    all_clear: Time,
+    all_clear: TrueTime,
     strikes_left: usize,
     /// Of the plot whose second act is yet to come.
-    cast: Option<Cast>,
+    cast: Option<ScenarioRoles>,
 }
 
-enum Plan {
+enum PlannedFault {
     /// The victim is any holder, if none is named.
-    Pattern(Trouble, Option<Seat>),
+    Pattern(FaultPattern, Option<NodeAddress>),
     Fault(Fault),
 }
 
 impl Nemesis {
-    pub fn new(scenario: Rc<Scenario>, rng: Dice) -> Self {
+    pub fn new(scenario: Rc<Scenario>, rng: SimRng) -> Self {
         Self {
             scenario,
             rng,
-            agenda: Agenda::default(),
-            storm: Storm::Decay,
-            storm_ends: Time::ZERO,
-            all_clear: Time::MAX,
+            agenda: EventQueue::default(),
+            storm: FaultPhase::Decay,
+            storm_ends: TrueTime::ZERO,
+            all_clear: TrueTime::MAX,
             strikes_left: 0,
             cast: None,
         }
     }
 
-    pub fn storm_ends(&self) -> Time {
+    pub fn storm_ends(&self) -> TrueTime {
         self.storm_ends
     }
 
-    pub fn all_clear(&self) -> Time {
+    pub fn all_clear(&self) -> TrueTime {
         self.all_clear
     }
 
-    pub fn deadline(&self) -> Option<Time> {
+    pub fn deadline(&self) -> Option<TrueTime> {
         self.agenda.next_due()
     }
 
     /// Starts a storm. A plot turns on `busy_lane`.
-    pub fn begin(&mut self, storm: Storm, busy_lane: LaneId, map: &Map, now: Time) {
+    pub fn begin(&mut self, storm: FaultPhase, busy_lane: LaneId, map: &ClusterMap, now: TrueTime) {
         let (length, longest) = match storm {
-            Storm::Brief(length) => (length, length + self.rng.millis(200, 2000)),
-            Storm::Long => (millis(4000), millis(14_000)),
-            Storm::Decay => (millis(1000), millis(1100)),
-            Storm::Scripted(scripted) => scripted.lengths(),
+            FaultPhase::Brief(length) => (length, length + self.rng.millis(200, 2000)),
+            FaultPhase::Long => (millis(4000), millis(14_000)),
+            FaultPhase::Decay => (millis(1000), millis(1100)),
+            FaultPhase::Scripted(scripted) => scripted.lengths(),
         };
         (self.storm, self.storm_ends, self.all_clear) = (storm, now + length, now + longest);
         (self.strikes_left, self.cast) = (0, None);
         match storm {
-            Storm::Brief(_) | Storm::Long => self.plan_patterns(now),
-            Storm::Decay => self.plan_decay(map, now),
-            Storm::Scripted(scripted) => {
-                let roles = Cast::new(busy_lane, map, &mut self.rng);
+            FaultPhase::Brief(_) | FaultPhase::Long => self.plan_patterns(now),
+            FaultPhase::Decay => self.plan_decay(map, now),
+            FaultPhase::Scripted(scripted) => {
+                let roles = ScenarioRoles::new(busy_lane, map, &mut self.rng);
                 self.stage(map, now, |script| scripted.first_stage(&roles, script));
                 self.cast = Some(roles);
                 if self.rng.chance(0.2) {
@@ -94,19 +94,19 @@ impl Nemesis {
     }
 
     /// The next fault that is due.
-    pub fn poll_fault(&mut self, map: &Map, now: Time) -> Option<Fault> {
+    pub fn poll_fault(&mut self, map: &ClusterMap, now: TrueTime) -> Option<Fault> {
         loop {
             match self.agenda.take_due(now)?.1 {
-                Plan::Fault(fault) => return Some(fault),
-                Plan::Pattern(pattern, victim) => self.unfold(pattern, victim, map, now),
+                PlannedFault::Fault(fault) => return Some(fault),
+                PlannedFault::Pattern(pattern, victim) => self.unfold(pattern, victim, map, now),
             }
         }
     }
 
     /// Sees a change of the map, before any node does.
-    pub fn handle_change(&mut self, before: &Map, after: &Map, now: Time) {
+    pub fn handle_change(&mut self, before: &ClusterMap, after: &ClusterMap, now: TrueTime) {
         let has_heir = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
-        if let Storm::Scripted(scripted) = self.storm {
+        if let FaultPhase::Scripted(scripted) = self.storm {
             if let Some(roles) = self.cast.take_if(|roles| has_heir(roles.lane)) {
                 self.stage(after, now, |script| scripted.next_stage(&roles, script));
             }
@@ -114,7 +114,7 @@ impl Nemesis {
         }
         let lanes = after.slots.iter().map(|range| range.lane);
         if let Some(lane) = self.rng.any(lanes.filter(|lane| has_heir(*lane))) {
-            self.agenda.add(now, Plan::Fault(Fault::FocusLoad(lane)));
+            self.agenda.add(now, PlannedFault::Fault(Fault::FocusLoad(lane)));
         }
         for (old, new) in before.stripes.iter().zip(&after.stripes) {
             if old != new && self.takes_aim(self.scenario.targeting, now) {
@@ -124,22 +124,27 @@ impl Nemesis {
     }
 
     /// Sees a node take a rare path.
-    pub fn handle_rare(&mut self, path: Rare, node_address: Seat, now: Time) {
+    pub fn handle_rare(&mut self, path: RarePath, node_address: NodeAddress, now: TrueTime) {
         if self.scenario.triggers.contains(&path) && self.takes_aim(0.3, now) {
-            let (delay, pattern) = (self.trips(2), self.rng.pick(Trouble::TARGETED));
+            let (delay, pattern) = (self.trips(2), self.rng.pick(FaultPattern::TARGETED));
             self.plan(now + delay, pattern, Some(node_address));
         }
     }
 
-    fn takes_aim(&mut self, probability: f64, now: Time) -> bool {
+    fn takes_aim(&mut self, probability: f64, now: TrueTime) -> bool {
         let aims = self.strikes_left > 0 && now < self.storm_ends && self.rng.chance(probability);
         self.strikes_left -= usize::from(aims);
         aims
     }
 
-    fn strike_stripe(&mut self, old: (&Stripe, &Map), new: (&Stripe, &Map), now: Time) {
+    fn strike_stripe(
+        &mut self,
+        old: (&Stripe, &ClusterMap),
+        new: (&Stripe, &ClusterMap),
+        now: TrueTime,
+    ) {
         let [old, new] = [old, new].map(|(stripe, map)| -> Vec<_> {
-            stripe.holders().map(|(_, h)| (Seat::of(h.node, map), h.incarnation)).collect()
+            stripe.holders().map(|(_, h)| (NodeAddress::of(h.node, map), h.incarnation)).collect()
         });
         let leavers = old.iter().filter(|tenure| !new.contains(tenure));
         for &(node_address, _) in self.rng.some(leavers, 0.6) {
@@ -155,19 +160,22 @@ impl Nemesis {
                 3 => self.first_writes(),
                 _ => self.rng.millis(1, 600),
             };
-            let pattern = self.rng.pick(Trouble::TARGETED);
+            let pattern = self.rng.pick(FaultPattern::TARGETED);
             self.plan(now + delay, pattern, Some(node_address));
         }
     }
 
     /// Keeps a replaced holder from learning of it, while clients try both it and its heir.
-    fn deceive(&mut self, node_address: Seat, now: Time) {
-        let controllers = (0..self.scenario.controllers).map(Site::Controller);
-        let peers = self.rng.some(self.scenario.layout.node_addresses().map(Site::Node), 0.9);
+    fn deceive(&mut self, node_address: NodeAddress, now: TrueTime) {
+        let controllers = (0..self.scenario.controllers).map(ActorId::Controller);
+        let peers = self.rng.some(self.scenario.layout.node_addresses().map(ActorId::Node), 0.9);
         let span = self.rng.millis(100, 1500);
-        let stall =
-            Fault::Stall(controllers.chain(peers).collect(), vec![Site::Node(node_address)], span);
-        self.agenda.add(now, Plan::Fault(stall));
+        let stall = Fault::Stall(
+            controllers.chain(peers).collect(),
+            vec![ActorId::Node(node_address)],
+            span,
+        );
+        self.agenda.add(now, PlannedFault::Fault(stall));
         let takeover = now + self.scenario.store_latency + self.trips(6);
         self.rush(takeover);
     }
@@ -179,39 +187,45 @@ impl Nemesis {
         wait.mul_f64(drift) + self.rng.within(self.scenario.store_latency) + self.trips(10)
     }
 
-    fn plan(&mut self, due: Time, pattern: Trouble, victim: Option<Seat>) {
+    fn plan(&mut self, due: TrueTime, pattern: FaultPattern, victim: Option<NodeAddress>) {
         if self.rng.chance(0.6) {
             let lead = self.trips(4);
             self.rush(due.saturating_sub(lead));
         }
-        self.agenda.add(due, Plan::Pattern(pattern, victim));
+        self.agenda.add(due, PlannedFault::Pattern(pattern, victim));
     }
 
-    fn rush(&mut self, due: Time) {
+    fn rush(&mut self, due: TrueTime) {
         let span = self.scenario.network.latency * 5 + self.trips(15);
-        self.agenda.add(due, Plan::Fault(Fault::LoadBurst(span)));
+        self.agenda.add(due, PlannedFault::Fault(Fault::LoadBurst(span)));
     }
 
-    fn unfold(&mut self, pattern: Trouble, victim: Option<Seat>, map: &Map, now: Time) {
+    fn unfold(
+        &mut self,
+        pattern: FaultPattern,
+        victim: Option<NodeAddress>,
+        map: &ClusterMap,
+        now: TrueTime,
+    ) {
         if now > self.storm_ends {
             return;
         }
         let victim = victim.unwrap_or_else(|| self.any_holder(map));
-        let long = self.storm == Storm::Long;
-        self.stage(map, now, |script| Strike { script, victim, long }.write(pattern));
+        let long = self.storm == FaultPhase::Long;
+        self.stage(map, now, |script| PatternWriter { script, victim, long }.write(pattern));
     }
 
-    fn stage(&mut self, map: &Map, now: Time, write: impl FnOnce(&mut Script<'_>)) {
+    fn stage(&mut self, map: &ClusterMap, now: TrueTime, write: impl FnOnce(&mut FaultScript<'_>)) {
         let (scenario, rng) = (&*self.scenario, &mut self.rng);
-        let mut script = Script { scenario, map, rng, faults: Vec::new() };
+        let mut script = FaultScript { scenario, map, rng, faults: Vec::new() };
         write(&mut script);
         for (delay, fault) in script.faults {
-            self.agenda.add((now + delay).min(self.all_clear), Plan::Fault(fault));
+            self.agenda.add((now + delay).min(self.all_clear), PlannedFault::Fault(fault));
         }
     }
 
-    fn plan_patterns(&mut self, now: Time) {
-        self.strikes_left = MOST_STRIKES;
+    fn plan_patterns(&mut self, now: TrueTime) {
+        self.strikes_left = MAX_TARGETED_FAULTS;
         let mut due = now;
         while due < self.storm_ends {
             let pattern = self.rng.pick(&self.scenario.fault_patterns);
@@ -221,25 +235,25 @@ impl Nemesis {
     }
 
     /// A damaged lane is one failure, which leaves room for m - 1 more.
-    fn plan_decay(&mut self, map: &Map, now: Time) {
+    fn plan_decay(&mut self, map: &ClusterMap, now: TrueTime) {
         let mut faults = Vec::new();
         for (stripe, _) in map.stripes_with_ids() {
             let place = self.rng.between(0, map.code.width() - 1) as u8;
             faults.extend(vec![Fault::Flip(LaneId { stripe, place }); self.rng.between(1, 6)]);
         }
         for _ in 0..self.rng.between(0, usize::from(map.code.m) - 1) {
-            faults.push(Fault::End(Site::Node(self.any_holder(map)), Power::Stopped));
+            faults.push(Fault::End(ActorId::Node(self.any_holder(map)), MachineState::Stopped));
         }
         let spread = self.rng.millis(10, 1000);
         for fault in faults {
-            self.agenda.add(now + self.rng.within(spread), Plan::Fault(fault));
+            self.agenda.add(now + self.rng.within(spread), PlannedFault::Fault(fault));
         }
     }
 
-    fn any_holder(&mut self, map: &Map) -> Seat {
+    fn any_holder(&mut self, map: &ClusterMap) -> NodeAddress {
         let holders = map.stripes.iter().flat_map(Stripe::holders);
         let (_, holder) = self.rng.any(holders).expect("data places are never vacant");
-        Seat::of(holder.node, map)
+        NodeAddress::of(holder.node, map)
     }
 
     /// The time of up to `count` trips across the network.

@@ -5,18 +5,18 @@
 
 use std::time::Duration;
 
-use cluster::{LaneId, Map};
-use controller::Order;
+use cluster::{ClusterMap, LaneId};
+use controller::AdminRequest;
 
 use super::Fault;
-use super::script::Script;
-use crate::dice::Dice;
-use crate::network::Power;
-use crate::site::{Port, Seat, Site};
+use super::script::FaultScript;
+use crate::dice::SimRng;
+use crate::network::MachineState;
+use crate::site::{ActorId, NodeAddress, PortKind};
 use crate::time::millis;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Plot {
+pub enum ScriptedScenario {
     /// An owner that its peers cannot reach is replaced, with its lease freshly renewed.
     EvictLeasedOwner,
     /// The grants that an owner asked for reach it only after it has been replaced.
@@ -47,20 +47,20 @@ pub enum Plot {
 
 /// Who plays which part.
 #[derive(Clone)]
-pub struct Cast {
+pub struct ScenarioRoles {
     /// The lane that the plot is about.
     pub lane: LaneId,
     /// Another data lane of its stripe.
     sibling: LaneId,
-    owner: Site,
+    owner: ActorId,
     /// The other owners, the sibling's first.
-    others: Vec<Site>,
-    parities: Vec<Site>,
+    others: Vec<ActorId>,
+    parities: Vec<ActorId>,
 }
 
-impl Cast {
+impl ScenarioRoles {
     /// The stripe must have no vacant place.
-    pub fn new(lane: LaneId, map: &Map, rng: &mut Dice) -> Self {
+    pub fn new(lane: LaneId, map: &ClusterMap, rng: &mut SimRng) -> Self {
         let holders = map.stripe(lane.stripe).placed().filter(|(place, _)| *place != lane.place);
         let mut holders: Vec<_> = holders.collect();
         rng.shuffle(&mut holders);
@@ -68,13 +68,16 @@ impl Cast {
             holders.into_iter().partition(|(place, _)| *place < map.code.k);
         let sibling = LaneId { place: others[0].0, ..lane };
         let [others, parities] = [others, parities].map(|holders| {
-            holders.iter().map(|(_, holder)| Site::Node(Seat::of(holder.node, map))).collect()
+            holders
+                .iter()
+                .map(|(_, holder)| ActorId::Node(NodeAddress::of(holder.node, map)))
+                .collect()
         });
         Self { lane, sibling, owner: owner_of(lane, map), others, parities }
     }
 }
 
-impl Plot {
+impl ScriptedScenario {
     /// Some are listed twice, because they succeed less often.
     pub const ALL: &[Self] = &[
         Self::EvictLeasedOwner,
@@ -104,7 +107,7 @@ impl Plot {
     }
 
     /// The first act.
-    pub fn first_stage(self, roles: &Cast, script: &mut Script<'_>) {
+    pub fn first_stage(self, roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         script.now(Fault::FocusLoad(roles.lane));
         let (owner, whole_run) = (roles.owner, self.lengths().1);
         match self {
@@ -119,9 +122,10 @@ impl Plot {
             }
             Self::LookBackPastCut => blame_late(owner, script),
             Self::LeaseWithoutStore => {
-                let rest = [script.nodes(), script.controllers()[1..].to_vec(), vec![Site::Store]];
+                let rest =
+                    [script.nodes(), script.controllers()[1..].to_vec(), vec![ActorId::Store]];
                 let rest = rest.concat().into_iter().filter(|actor| *actor != owner).collect();
-                script.partition(vec![owner, Site::Controller(0)], rest, whole_run);
+                script.partition(vec![owner, ActorId::Controller(0)], rest, whole_run);
             }
             Self::StoreForgetsEviction => restore(owner, whole_run, script),
             Self::ForkedMap => fork(roles, script),
@@ -130,14 +134,14 @@ impl Plot {
                 script.load_burst(Duration::ZERO, 10);
                 script.now(Fault::Stall(vec![owner], vec![roles.parities[0]], millis(500)));
                 let death = script.trips(3, 8);
-                script.at(death, Fault::End(owner, Power::Stopped));
+                script.at(death, Fault::End(owner, MachineState::Stopped));
             }
             Self::StaleResidual => {
                 // So slow that an owner answers one parity's question, and then none for a second.
-                script.now(Fault::AdminRequest(Order::SetRepairRate { bytes_per_s: 200 }));
+                script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s: 200 }));
                 let lead = script.trips(0, 3);
-                script.at(millis(100), Fault::End(roles.others[0], Power::Stopped));
-                script.at(millis(100) + lead, Fault::End(owner, Power::Stopped));
+                script.at(millis(100), Fault::End(roles.others[0], MachineState::Stopped));
+                script.at(millis(100) + lead, Fault::End(owner, MachineState::Stopped));
             }
             Self::EvictedParityAsks => {
                 // Its questions arrive after its eviction, and the answers ahead of the news.
@@ -157,7 +161,7 @@ impl Plot {
     }
 
     /// The second act, at the moment when the store gives the lane a new owner.
-    pub fn next_stage(self, roles: &Cast, script: &mut Script<'_>) {
+    pub fn next_stage(self, roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         let heir = owner_of(roles.lane, script.map);
         match self {
             Self::EvictLeasedOwner | Self::EvictAfterHalt => {
@@ -181,7 +185,7 @@ impl Plot {
             }
             Self::StaleResidual => {
                 // Clients would have the sibling's pages decoded at once.
-                let clients = (0..script.scenario.clients).map(Site::Client).collect();
+                let clients = (0..script.scenario.clients).map(ActorId::Client).collect();
                 let sibling = owner_of(roles.sibling, script.map);
                 script.now(Fault::Stall(clients, vec![sibling], millis(800)));
                 die_after_first_writes(heir, script);
@@ -197,18 +201,18 @@ impl Plot {
 }
 
 /// The store takes no swap until the owner is back, and its peers' word of that is held up.
-fn blame_late(owner: Site, script: &mut Script<'_>) {
+fn blame_late(owner: ActorId, script: &mut FaultScript<'_>) {
     let back = millis(800) + script.rng.within(millis(100));
-    let peers: Vec<Site> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
+    let peers: Vec<ActorId> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
     script.partition(vec![owner], peers.clone(), back);
     script.now(Fault::FreezeStore(back + millis(20)));
     script.at(back, Fault::Stall(peers, script.controllers(), millis(250)));
     script.load_burst(back, 60);
 }
 
-fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
+fn restore(owner: ActorId, whole_run: Duration, script: &mut FaultScript<'_>) {
     let (amnesia, controllers) = (millis(1700), script.controllers());
-    let others: Vec<Site> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
+    let others: Vec<ActorId> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
     script.partition(vec![owner], others.clone(), whole_run);
     script.partition(vec![owner], controllers.clone(), amnesia);
     script.at(amnesia, Fault::Stall(others, controllers.clone(), millis(1500)));
@@ -218,7 +222,7 @@ fn restore(owner: Site, whole_run: Duration, script: &mut Script<'_>) {
     forget(amnesia, script);
 }
 
-fn fork(roles: &Cast, script: &mut Script<'_>) {
+fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
     let (mut many, controllers) = (script.nodes(), script.controllers());
     script.rng.shuffle(&mut many);
     let few = many.split_off(many.len() - script.rng.between(1, 3));
@@ -226,11 +230,11 @@ fn fork(roles: &Cast, script: &mut Script<'_>) {
     script.now(Fault::Stall(controllers.clone(), many.clone(), amnesia));
     script.partition(few.clone(), many.clone(), apart);
     let victim = script.rng.pick(&[roles.owner, roles.parities[0]]);
-    let drain = Order::Drain { address: victim.address(Port::Client) };
+    let drain = AdminRequest::Drain { address: victim.address(PortKind::Client) };
     let causes = [
-        Fault::End(victim, Power::Stopped),
+        Fault::End(victim, MachineState::Stopped),
         Fault::AdminRequest(drain),
-        Fault::AdminRequest(Order::Scrub),
+        Fault::AdminRequest(AdminRequest::Scrub),
     ];
     for delay in [Duration::ZERO, amnesia + millis(20)] {
         let cause = causes[script.rng.between(0, causes.len() - 1)].clone();
@@ -241,15 +245,15 @@ fn fork(roles: &Cast, script: &mut Script<'_>) {
 }
 
 /// Restores the store to its present map after `delay`, and has new controllers find it so.
-fn forget(delay: Duration, script: &mut Script<'_>) {
+fn forget(delay: Duration, script: &mut FaultScript<'_>) {
     script.at(delay, Fault::RestoreStore(Some(script.map.version())));
     for controller in script.controllers() {
-        script.at(delay, Fault::End(controller, Power::Stopped));
+        script.at(delay, Fault::End(controller, MachineState::Stopped));
         script.at(delay + millis(10), Fault::Start(controller));
     }
 }
 
-fn halt(roles: &Cast, whole_run: Duration, script: &mut Script<'_>) {
+fn halt(roles: &ScenarioRoles, whole_run: Duration, script: &mut FaultScript<'_>) {
     let (cut_off, wake) = (script.trips(5, 10), millis(1500));
     script.load_burst(Duration::ZERO, 10);
     script.now(Fault::Stall(script.nodes(), vec![roles.owner], whole_run));
@@ -260,12 +264,12 @@ fn halt(roles: &Cast, whole_run: Duration, script: &mut Script<'_>) {
     script.at(wake, Fault::FreezeStore(frozen));
 }
 
-fn die_after_first_writes(heir: Site, script: &mut Script<'_>) {
+fn die_after_first_writes(heir: ActorId, script: &mut FaultScript<'_>) {
     script.load_burst(millis(320), 40);
     let death = millis(390) + script.rng.within(millis(100));
-    script.at(death, Fault::End(heir, Power::Stopped));
+    script.at(death, Fault::End(heir, MachineState::Stopped));
 }
 
-fn owner_of(lane: LaneId, map: &Map) -> Site {
-    Site::Node(Seat::of(map.owner(lane).node, map))
+fn owner_of(lane: LaneId, map: &ClusterMap) -> ActorId {
+    ActorId::Node(NodeAddress::of(map.owner(lane).node, map))
 }

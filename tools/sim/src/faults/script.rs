@@ -2,21 +2,21 @@
 
 use std::time::Duration;
 
-use cluster::Map;
+use cluster::ClusterMap;
 
 use super::Fault;
-use crate::dice::Dice;
+use crate::dice::SimRng;
 use crate::scenario::Scenario;
-use crate::site::Site;
+use crate::site::ActorId;
 
-pub struct Script<'a> {
+pub struct FaultScript<'a> {
     pub scenario: &'a Scenario,
-    pub map: &'a Map,
-    pub rng: &'a mut Dice,
+    pub map: &'a ClusterMap,
+    pub rng: &'a mut SimRng,
     pub faults: Vec<(Duration, Fault)>,
 }
 
-impl Script<'_> {
+impl FaultScript<'_> {
     pub fn now(&mut self, fault: Fault) {
         self.at(Duration::ZERO, fault);
     }
@@ -31,7 +31,7 @@ impl Script<'_> {
     }
 
     /// Cuts two sides off from each other.
-    pub fn partition(&mut self, one: Vec<Site>, other: Vec<Site>, span: Duration) {
+    pub fn partition(&mut self, one: Vec<ActorId>, other: Vec<ActorId>, span: Duration) {
         self.now(Fault::Stall(one.clone(), other.clone(), span));
         self.now(Fault::Stall(other, one, span));
     }
@@ -42,11 +42,11 @@ impl Script<'_> {
         trip * fewest + self.rng.within(trip * (most - fewest))
     }
 
-    pub fn nodes(&self) -> Vec<Site> {
-        self.scenario.layout.node_addresses().map(Site::Node).collect()
+    pub fn nodes(&self) -> Vec<ActorId> {
+        self.scenario.layout.node_addresses().map(ActorId::Node).collect()
     }
 
-    pub fn controllers(&self) -> Vec<Site> {
-        (0..self.scenario.controllers).map(Site::Controller).collect()
+    pub fn controllers(&self) -> Vec<ActorId> {
+        (0..self.scenario.controllers).map(ActorId::Controller).collect()
     }
 }

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use controller::Order;
+use controller::AdminRequest;
 
 use super::Fault;
-use super::script::Script;
-use crate::network::Power;
-use crate::site::{Port, Seat, Site};
+use super::script::FaultScript;
+use crate::network::MachineState;
+use crate::site::{ActorId, NodeAddress, PortKind};
 use crate::time::millis;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trouble {
+pub enum FaultPattern {
     /// The process dies, and may start again.
     Crash,
     /// The machine goes dark, and may come back.
@@ -48,7 +48,7 @@ pub enum Trouble {
     Scrub,
 }
 
-impl Trouble {
+impl FaultPattern {
     pub const ALL: &[Self] = &[
         Self::Crash,
         Self::PowerCut,
@@ -91,60 +91,61 @@ impl Trouble {
 }
 
 /// Writes the faults of one trouble.
-pub struct Strike<'a, 's> {
-    pub script: &'a mut Script<'s>,
-    pub victim: Seat,
+pub struct PatternWriter<'a, 's> {
+    pub script: &'a mut FaultScript<'s>,
+    pub victim: NodeAddress,
     /// Whether a fault may outlast the controller's longest patience.
     pub long: bool,
 }
 
-impl Strike<'_, '_> {
-    pub fn write(&mut self, pattern: Trouble) {
-        let node = Site::Node(self.victim);
+impl PatternWriter<'_, '_> {
+    pub fn write(&mut self, pattern: FaultPattern) {
+        let node = ActorId::Node(self.victim);
         let controller =
-            Site::Controller(self.script.rng.between(0, self.script.scenario.controllers - 1));
+            ActorId::Controller(self.script.rng.between(0, self.script.scenario.controllers - 1));
         let span = self.span();
         match pattern {
-            Trouble::Crash => self.crash(node, Power::Stopped, Duration::ZERO),
-            Trouble::PowerCut => self.crash(node, Power::PoweredOff, Duration::ZERO),
-            Trouble::Tear => self.tear(span),
-            Trouble::Pause => self.script.now(Fault::Pause(vec![node], span)),
-            Trouble::Isolation => self.isolate(span),
-            Trouble::Outage => self.outage(span),
-            Trouble::Blackout => self.blackout(span),
-            Trouble::Split => self.split(span),
-            Trouble::Lag => (0..self.script.rng.between(1, 4)).for_each(|_| self.lag()),
-            Trouble::Congestion => self.congest(span),
-            Trouble::Resets => (0..self.script.rng.between(1, 6)).for_each(|_| self.reset()),
-            Trouble::LateMap => {
+            FaultPattern::Crash => self.crash(node, MachineState::Stopped, Duration::ZERO),
+            FaultPattern::PowerCut => self.crash(node, MachineState::PoweredOff, Duration::ZERO),
+            FaultPattern::Tear => self.tear(span),
+            FaultPattern::Pause => self.script.now(Fault::Pause(vec![node], span)),
+            FaultPattern::Isolation => self.isolate(span),
+            FaultPattern::Outage => self.outage(span),
+            FaultPattern::Blackout => self.blackout(span),
+            FaultPattern::Split => self.split(span),
+            FaultPattern::Lag => (0..self.script.rng.between(1, 4)).for_each(|_| self.lag()),
+            FaultPattern::Congestion => self.congest(span),
+            FaultPattern::Resets => (0..self.script.rng.between(1, 6)).for_each(|_| self.reset()),
+            FaultPattern::LateMap => {
                 let controllers = self.script.controllers();
                 self.script.now(Fault::Stall(controllers, vec![node], span));
             }
-            Trouble::ClockStep => {
+            FaultPattern::ClockStep => {
                 let actor = self.script.rng.pick(&[node, node, controller]);
                 self.script.now(Fault::StepClock(actor));
             }
-            Trouble::ControllerCrash => {
-                let power = self.script.rng.pick(&[Power::Stopped, Power::PoweredOff]);
+            FaultPattern::ControllerCrash => {
+                let power =
+                    self.script.rng.pick(&[MachineState::Stopped, MachineState::PoweredOff]);
                 self.script.now(Fault::End(controller, power));
                 self.script.at(span, Fault::Start(controller));
             }
-            Trouble::ControllerPause => self.script.now(Fault::Pause(vec![controller], span)),
-            Trouble::StoreOutage => self.store_outage(controller, span),
-            Trouble::StoreDataLoss if self.script.rng.chance(0.7) => {
+            FaultPattern::ControllerPause => self.script.now(Fault::Pause(vec![controller], span)),
+            FaultPattern::StoreOutage => self.store_outage(controller, span),
+            FaultPattern::StoreDataLoss if self.script.rng.chance(0.7) => {
                 self.script.now(Fault::RestoreStore(None))
             }
-            Trouble::StoreDataLoss => self.script.now(Fault::EmptyStore),
-            Trouble::Join => {
+            FaultPattern::StoreDataLoss => self.script.now(Fault::EmptyStore),
+            FaultPattern::Join => {
                 let node_addresses = self.script.rng.some(self.script.nodes(), 0.5);
                 node_addresses.into_iter().for_each(|actor| self.script.now(Fault::Start(actor)));
             }
-            Trouble::Drain => self.drain(span),
-            Trouble::SlowRepair => {
+            FaultPattern::Drain => self.drain(span),
+            FaultPattern::SlowRepair => {
                 let bytes_per_s = self.script.rng.magnitude(1 << 8, 1 << 16) as u64;
-                self.script.now(Fault::AdminRequest(Order::SetRepairRate { bytes_per_s }));
+                self.script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s }));
             }
-            Trouble::Scrub => self.script.now(Fault::AdminRequest(Order::Scrub)),
+            FaultPattern::Scrub => self.script.now(Fault::AdminRequest(AdminRequest::Scrub)),
         }
     }
 
@@ -160,7 +161,7 @@ impl Strike<'_, '_> {
         }
     }
 
-    fn crash(&mut self, actor: Site, power: Power, delay: Duration) {
+    fn crash(&mut self, actor: ActorId, power: MachineState, delay: Duration) {
         self.script.at(delay, Fault::End(actor, power));
         if self.script.rng.chance(0.8) {
             let downtime = self.script.rng.millis(1, 2500);
@@ -169,11 +170,11 @@ impl Strike<'_, '_> {
     }
 
     fn tear(&mut self, span: Duration) {
-        let (node, laggard) = (Site::Node(self.victim), self.partner());
+        let (node, laggard) = (ActorId::Node(self.victim), self.partner());
         let delay = self.script.trips(0, 8);
         self.script.now(Fault::Stall(vec![node], vec![laggard], span));
         if self.script.rng.chance(0.75) {
-            self.crash(node, Power::Stopped, delay);
+            self.crash(node, MachineState::Stopped, delay);
         } else {
             self.script.at(delay, Fault::Pause(vec![node], span));
         }
@@ -188,11 +189,11 @@ impl Strike<'_, '_> {
             }
             _ => [self.script.nodes(), self.script.controllers()].concat(),
         };
-        self.part(vec![Site::Node(self.victim)], others, span);
+        self.part(vec![ActorId::Node(self.victim)], others, span);
     }
 
     /// Cuts two sides off from each other, both ways or one.
-    fn part(&mut self, one: Vec<Site>, other: Vec<Site>, span: Duration) {
+    fn part(&mut self, one: Vec<ActorId>, other: Vec<ActorId>, span: Duration) {
         let (out, back) =
             self.script.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         if out {
@@ -206,22 +207,23 @@ impl Strike<'_, '_> {
     fn outage(&mut self, span: Duration) {
         let layout = self.script.scenario.layout;
         let reach = self.script.rng.between(1, 4);
-        let domain = |node_address: Seat| match reach {
+        let domain = |node_address: NodeAddress| match reach {
             1 | 2 => layout.rack(node_address).unwrap_or(layout.host(node_address)),
             3 if layout.pods > 1 => self.pod(node_address),
             _ => layout.host(node_address),
         };
-        let (struck, rest): (Vec<Seat>, Vec<Seat>) = layout
+        let (struck, rest): (Vec<NodeAddress>, Vec<NodeAddress>) = layout
             .node_addresses()
             .partition(|&node_address| domain(node_address) == domain(self.victim));
-        let [struck, rest] = [struck, rest]
-            .map(|node_addresses| node_addresses.into_iter().map(Site::Node).collect::<Vec<_>>());
+        let [struck, rest] = [struck, rest].map(|node_addresses| {
+            node_addresses.into_iter().map(ActorId::Node).collect::<Vec<_>>()
+        });
         match self.script.rng.between(1, 3) {
             1 => self.part(struck, [rest, self.script.controllers()].concat(), span),
             2 => self.silence(struck, span),
             _ => struck
                 .into_iter()
-                .for_each(|actor| self.crash(actor, Power::PoweredOff, Duration::ZERO)),
+                .for_each(|actor| self.crash(actor, MachineState::PoweredOff, Duration::ZERO)),
         }
     }
 
@@ -229,14 +231,16 @@ impl Strike<'_, '_> {
         let share = self.script.rng.pick(&[0.5, 1.0]);
         let nodes = self.script.rng.some(self.script.nodes(), share);
         if self.script.scenario.merciless && self.script.rng.chance(0.4) {
-            nodes.into_iter().for_each(|actor| self.crash(actor, Power::Stopped, Duration::ZERO));
+            nodes
+                .into_iter()
+                .for_each(|actor| self.crash(actor, MachineState::Stopped, Duration::ZERO));
         } else {
             self.silence(nodes, span);
         }
     }
 
     /// Pauses nodes together. They wake one by one, which tempts a controller to evict the last.
-    fn silence(&mut self, actors: Vec<Site>, span: Duration) {
+    fn silence(&mut self, actors: Vec<ActorId>, span: Duration) {
         let spread = self.script.rng.millis(1, 800);
         for actor in actors {
             let span = span + self.script.rng.within(spread);
@@ -245,16 +249,17 @@ impl Strike<'_, '_> {
     }
 
     fn split(&mut self, span: Duration) {
-        let clients = (0..self.script.scenario.clients).map(Site::Client).collect();
+        let clients = (0..self.script.scenario.clients).map(ActorId::Client).collect();
         let everyone =
-            [self.script.nodes(), self.script.controllers(), clients, vec![Site::Store]].concat();
+            [self.script.nodes(), self.script.controllers(), clients, vec![ActorId::Store]]
+                .concat();
         let share = self.script.rng.pick(&[0.25, 0.5]);
         let (one, other) = everyone.into_iter().partition(|_| self.script.rng.chance(share));
         self.part(one, other, span);
     }
 
     fn lag(&mut self) {
-        let mut ends = [Site::Node(self.victim), self.partner()];
+        let mut ends = [ActorId::Node(self.victim), self.partner()];
         if self.script.rng.chance(0.3) {
             ends[0] = self.partner();
         }
@@ -275,39 +280,39 @@ impl Strike<'_, '_> {
 
     fn reset(&mut self) {
         let controller = self.script.rng.pick(&self.script.controllers());
-        let client = Site::Client(self.script.rng.between(0, self.script.scenario.clients - 1));
+        let client = ActorId::Client(self.script.rng.between(0, self.script.scenario.clients - 1));
         let others = [self.partner(), self.partner(), self.partner(), controller, client];
         let (delay, other) = (self.script.trips(0, 8), self.script.rng.pick(&others));
-        self.script.at(delay, Fault::Reset(Site::Node(self.victim), other));
+        self.script.at(delay, Fault::Reset(ActorId::Node(self.victim), other));
     }
 
-    fn store_outage(&mut self, controller: Site, span: Duration) {
+    fn store_outage(&mut self, controller: ActorId, span: Duration) {
         match self.script.rng.between(1, 4) {
             1 => self.script.now(Fault::FlakyStore(span)),
             2 => self.script.now(Fault::FreezeStore(span)),
-            3 => self.part(vec![controller], vec![Site::Store], span),
-            _ => self.part(self.script.controllers(), vec![Site::Store], span),
+            3 => self.part(vec![controller], vec![ActorId::Store], span),
+            _ => self.part(self.script.controllers(), vec![ActorId::Store], span),
         }
     }
 
     fn drain(&mut self, span: Duration) {
-        let node = Site::Node(self.victim);
-        let address = node.address(Port::Client);
-        self.script.now(Fault::AdminRequest(Order::Drain { address: address.clone() }));
+        let node = ActorId::Node(self.victim);
+        let address = node.address(PortKind::Client);
+        self.script.now(Fault::AdminRequest(AdminRequest::Drain { address: address.clone() }));
         match self.script.rng.between(1, 3) {
-            1 => self.script.at(span, Fault::AdminRequest(Order::CancelDrain { address })),
-            2 => self.crash(node, Power::Stopped, span),
+            1 => self.script.at(span, Fault::AdminRequest(AdminRequest::CancelDrain { address })),
+            2 => self.crash(node, MachineState::Stopped, span),
             _ => {}
         }
     }
 
     /// A node that shares a stripe with the victim, if there is one; more often a parity.
-    fn partner(&mut self) -> Site {
+    fn partner(&mut self) -> ActorId {
         let mut partners = Vec::new();
         for stripe in &self.script.map.stripes {
-            let node_addresses: Vec<(u8, Seat)> = stripe
+            let node_addresses: Vec<(u8, NodeAddress)> = stripe
                 .holders()
-                .map(|(place, h)| (place, Seat::of(h.node, self.script.map)))
+                .map(|(place, h)| (place, NodeAddress::of(h.node, self.script.map)))
                 .collect();
             if node_addresses.iter().any(|(_, node_address)| *node_address == self.victim) {
                 for (place, node_address) in node_addresses
@@ -315,17 +320,17 @@ impl Strike<'_, '_> {
                     .filter(|(_, node_address)| *node_address != self.victim)
                 {
                     let weight = if place < self.script.map.code.k { 1 } else { 3 };
-                    partners.extend(std::iter::repeat_n(Site::Node(node_address), weight));
+                    partners.extend(std::iter::repeat_n(ActorId::Node(node_address), weight));
                 }
             }
         }
         self.script.rng.any(partners).unwrap_or_else(|| self.script.rng.pick(&self.script.nodes()))
     }
 
-    fn pod(&self, node_address: Seat) -> usize {
+    fn pod(&self, node_address: NodeAddress) -> usize {
         let mut members = self.script.map.members.values();
         let member =
-            members.find(|member| Seat::at(&member.profile.client_address) == node_address);
+            members.find(|member| NodeAddress::at(&member.profile.client_address) == node_address);
         member.map_or(usize::MAX, |member| member.pod.0.into())
     }
 }

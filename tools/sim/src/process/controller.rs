@@ -2,34 +2,36 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{FromNode, Now, wire};
-use controller::{Controller, Founding, Order, Output, Reply, Session};
+use cluster::{ClockReading, FromNode, wire};
+use controller::{
+    AdminReply, AdminRequest, BootstrapConfig, Controller, ControllerOutput, SessionId,
+};
 
-use super::store::{Store, Ticket};
-use crate::network::{Network, Readiness, Socket};
-use crate::site::Site;
-use crate::stream::Stream;
-use crate::time::Clock;
+use super::store::{SimStore, StoreRequestId};
+use crate::network::{Readiness, SimNetwork, SocketId};
+use crate::site::ActorId;
+use crate::stream::BufferedSocket;
+use crate::time::MachineClock;
 
 pub struct ControllerProcess {
     pub controller: Controller,
-    pub clock: Clock,
-    actor: Site,
-    streams: BTreeMap<Session, Stream>,
-    asked: Option<Ticket>,
-    admin_requests: Vec<(controller::Ticket, Order)>,
+    pub clock: MachineClock,
+    actor: ActorId,
+    streams: BTreeMap<SessionId, BufferedSocket>,
+    asked: Option<StoreRequestId>,
+    admin_requests: Vec<(controller::AdminRequestId, AdminRequest)>,
     /// What it has answered operators.
-    pub replies: BTreeMap<controller::Ticket, Reply>,
+    pub replies: BTreeMap<controller::AdminRequestId, AdminReply>,
     request_ids: u64,
 }
 
 impl ControllerProcess {
     pub fn new(
-        actor: Site,
-        bootstrap: Founding,
+        actor: ActorId,
+        bootstrap: BootstrapConfig,
         seed: u64,
-        clock: Clock,
-        network: &Network,
+        clock: MachineClock,
+        network: &SimNetwork,
     ) -> Self {
         Self {
             controller: Controller::new(bootstrap, seed, clock.read(network.now)),
@@ -44,19 +46,23 @@ impl ControllerProcess {
     }
 
     /// Gives it an operator's order, to read in its next turn.
-    pub fn admin_request(&mut self, order: Order, network: &mut Network) -> controller::Ticket {
+    pub fn admin_request(
+        &mut self,
+        order: AdminRequest,
+        network: &mut SimNetwork,
+    ) -> controller::AdminRequestId {
         self.request_ids += 1;
-        self.admin_requests.push((controller::Ticket(self.request_ids), order));
+        self.admin_requests.push((controller::AdminRequestId(self.request_ids), order));
         network.wake(self.actor, network.now);
-        controller::Ticket(self.request_ids)
+        controller::AdminRequestId(self.request_ids)
     }
 
-    pub fn turn(&mut self, network: &mut Network, store: &mut Store) {
+    pub fn turn(&mut self, network: &mut SimNetwork, store: &mut SimStore) {
         let now = self.clock.read(network.now);
         for readiness in network.poll(self.actor) {
             let (Readiness::Accepted(socket, _) | Readiness::Ready(socket)) = readiness;
             if matches!(readiness, Readiness::Accepted(..)) {
-                self.streams.insert(session_of(socket), Stream::new(socket));
+                self.streams.insert(session_of(socket), BufferedSocket::new(socket));
             }
             self.serve(session_of(socket), network, now);
         }
@@ -75,7 +81,7 @@ impl ControllerProcess {
         network.wake(self.actor, self.clock.reaches(self.controller.deadline()));
     }
 
-    fn serve(&mut self, session: Session, network: &mut Network, now: Now) {
+    fn serve(&mut self, session: SessionId, network: &mut SimNetwork, now: ClockReading) {
         let Some(stream) = self.streams.get_mut(&session) else { return };
         let open = stream.fill(network);
         while let Some((message, length)) =
@@ -90,23 +96,23 @@ impl ControllerProcess {
         }
     }
 
-    fn act(&mut self, output: Output, network: &mut Network, store: &mut Store) {
+    fn act(&mut self, output: ControllerOutput, network: &mut SimNetwork, store: &mut SimStore) {
         match output {
-            Output::Send(session, message) => {
+            ControllerOutput::Send(session, message) => {
                 if let Some(stream) = self.streams.get_mut(&session) {
                     wire::encode(&message, &mut stream.output);
                 }
             }
-            Output::Close(session) => self.close(session, network),
-            Output::Reply(id, reply) => drop(self.replies.insert(id, reply)),
-            Output::Store(request) => {
+            ControllerOutput::Close(session) => self.close(session, network),
+            ControllerOutput::Reply(id, reply) => drop(self.replies.insert(id, reply)),
+            ControllerOutput::Store(request) => {
                 assert!(self.asked.is_none(), "a controller asks the store one thing at a time");
                 self.asked = Some(store.ask(self.actor, request, network));
             }
         }
     }
 
-    fn close(&mut self, session: Session, network: &mut Network) {
+    fn close(&mut self, session: SessionId, network: &mut SimNetwork) {
         if let Some(mut stream) = self.streams.remove(&session) {
             stream.flush(network);
             network.close(stream.socket);
@@ -114,6 +120,6 @@ impl ControllerProcess {
     }
 }
 
-fn session_of(socket: Socket) -> Session {
-    Session(socket.0 as u64)
+fn session_of(socket: SocketId) -> SessionId {
+    SessionId(socket.0 as u64)
 }

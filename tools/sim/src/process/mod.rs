@@ -7,4 +7,4 @@ mod store;
 
 pub use controller::ControllerProcess;
 pub use node::NodeProcess;
-pub use store::{Commit, Store};
+pub use store::{CommittedSwap, SimStore};

@@ -1,26 +1,26 @@
 //! A node, joined to the simulated network.
 
-use cluster::{Instant, Now};
-use node::{Action, ConnId, Ending, Node, Party, Settings};
+use cluster::{ClockReading, MonoTime};
+use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings};
 use rustc_hash::FxHashMap;
 
 use super::stopwatch::Stopwatch;
-use crate::network::{Network, Readiness, Socket};
-use crate::site::{Port, Site};
-use crate::time::Clock;
+use crate::network::{Readiness, SimNetwork, SocketId};
+use crate::site::{ActorId, PortKind};
+use crate::time::MachineClock;
 
 pub struct NodeProcess {
     pub node: Node,
-    pub clock: Clock,
+    pub clock: MachineClock,
     /// Absent during a turn, when the node has it.
     stopwatch: Option<Stopwatch>,
-    actor: Site,
+    actor: ActorId,
     /// When its last turn was, if it is one of those that claim to have no time to spare.
-    busy_since: Option<Instant>,
-    conns: FxHashMap<Socket, Conn>,
-    sockets: FxHashMap<ConnId, Socket>,
+    busy_since: Option<MonoTime>,
+    conns: FxHashMap<SocketId, Conn>,
+    sockets: FxHashMap<ConnId, SocketId>,
     /// Sockets to look at in the next turn, though nothing new may have happened to them.
-    backlog: Vec<Socket>,
+    backlog: Vec<SocketId>,
     input: Vec<u8>,
 }
 
@@ -31,7 +31,12 @@ struct Conn {
 }
 
 impl NodeProcess {
-    pub fn new(actor: Site, settings: Settings, clock: Clock, network: &Network) -> Self {
+    pub fn new(
+        actor: ActorId,
+        settings: NodeSettings,
+        clock: MachineClock,
+        network: &SimNetwork,
+    ) -> Self {
         Self {
             busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
             stopwatch: Some(Stopwatch::new(settings.seed)),
@@ -45,12 +50,12 @@ impl NodeProcess {
         }
     }
 
-    pub fn turn(&mut self, network: &mut Network) {
+    pub fn turn(&mut self, network: &mut SimNetwork) {
         let stopwatch = self.stopwatch.take().expect("turns do not nest");
         self.stopwatch = Some(stopwatch.during(|| self.take_turn(network)));
     }
 
-    fn take_turn(&mut self, network: &mut Network) {
+    fn take_turn(&mut self, network: &mut SimNetwork) {
         let now = self.clock.read(network.now);
         for socket in std::mem::take(&mut self.backlog) {
             self.serve(socket, network, now);
@@ -58,7 +63,8 @@ impl NodeProcess {
         for readiness in network.poll(self.actor) {
             match readiness {
                 Readiness::Accepted(socket, port) => {
-                    let party = if port == Port::Client { Party::Client } else { Party::Peer };
+                    let party =
+                        if port == PortKind::Client { ConnKind::Client } else { ConnKind::Peer };
                     let address = network.remote(socket).address(port);
                     let conn = self.node.handle_accept(party, &address, now);
                     self.adopt(conn, socket);
@@ -79,12 +85,12 @@ impl NodeProcess {
         network.wake(self.actor, next);
     }
 
-    fn adopt(&mut self, id: ConnId, socket: Socket) {
+    fn adopt(&mut self, id: ConnId, socket: SocketId) {
         self.conns.insert(socket, Conn { id, told_finished: false });
         self.sockets.insert(id, socket);
     }
 
-    fn serve(&mut self, socket: Socket, network: &mut Network, now: Now) {
+    fn serve(&mut self, socket: SocketId, network: &mut SimNetwork, now: ClockReading) {
         let Some(&conn) = self.conns.get(&socket) else { return };
         self.flush(conn.id, socket, network);
         // As with epoll, a broken connection is noticed even while its input is unwanted.
@@ -98,10 +104,10 @@ impl NodeProcess {
         }
         match ending {
             None => {}
-            Some(Ending::Finished) if conn.told_finished => {}
-            Some(Ending::Finished) => {
+            Some(CloseReason::Finished) if conn.told_finished => {}
+            Some(CloseReason::Finished) => {
                 self.conns.insert(socket, Conn { told_finished: true, ..conn });
-                self.node.handle_close(conn.id, Ending::Finished, now);
+                self.node.handle_close(conn.id, CloseReason::Finished, now);
             }
             Some(ending) => {
                 self.node.handle_close(conn.id, ending, now);
@@ -110,23 +116,23 @@ impl NodeProcess {
         }
     }
 
-    fn act(&mut self, action: Action, network: &mut Network) {
+    fn act(&mut self, action: IoAction, network: &mut SimNetwork) {
         match action {
-            Action::Dial { conn, address, .. } => {
-                let (to, port) = Site::at(&address);
+            IoAction::Dial { conn, address, .. } => {
+                let (to, port) = ActorId::at(&address);
                 self.adopt(conn, network.dial(self.actor, to, port));
             }
-            Action::Write(conn) => {
+            IoAction::Write(conn) => {
                 if let Some(&socket) = self.sockets.get(&conn) {
                     self.flush(conn, socket, network);
                 }
             }
-            Action::Read(conn) => self.backlog.extend(self.sockets.get(&conn)),
-            Action::Close(conn) => self.close(conn, network),
+            IoAction::Read(conn) => self.backlog.extend(self.sockets.get(&conn)),
+            IoAction::Close(conn) => self.close(conn, network),
         }
     }
 
-    fn flush(&mut self, conn: ConnId, socket: Socket, network: &mut Network) {
+    fn flush(&mut self, conn: ConnId, socket: SocketId, network: &mut SimNetwork) {
         loop {
             match network.write(socket, self.node.output(conn)) {
                 0 => return,
@@ -135,7 +141,7 @@ impl NodeProcess {
         }
     }
 
-    fn close(&mut self, conn: ConnId, network: &mut Network) {
+    fn close(&mut self, conn: ConnId, network: &mut SimNetwork) {
         if let Some(socket) = self.sockets.remove(&conn) {
             self.conns.remove(&socket);
             network.close(socket);

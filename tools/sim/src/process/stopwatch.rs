@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use crate::dice::Dice;
+use crate::dice::SimRng;
 
 thread_local! {
     /// The clocks of the node that is taking its turn.
@@ -19,12 +19,12 @@ pub struct Stopwatch {
     gap_chance: f64,
     /// For how many more readings the node is slow at every step.
     slow_readings: usize,
-    rng: Dice,
+    rng: SimRng,
 }
 
 impl Stopwatch {
     pub fn new(seed: u64) -> Self {
-        let mut rng = Dice::new(seed);
+        let mut rng = SimRng::new(seed);
         let gap_chance = rng.pick(&[0.0, 0.0, 0.001, 0.01]);
         Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng }
     }

@@ -1,14 +1,14 @@
 //! More failures than m: the keys of lost lanes are refused, and all others stay readable.
 
 use anyhow::{Context, Result, bail, ensure};
-use testkit::{Client, Miss, Part, Slots};
+use testkit::{ClusterClient, ProcessId, RequestError, SlotSet};
 
-use super::stage::Stage;
-use crate::{Ballast, Batch};
+use super::stage::FaultInjector;
+use crate::{ColdBatch, ColdData};
 
 const SAMPLED_BATCHES: usize = 200;
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// m+1 nodes of a stripe freeze or are cut off. All their data must return with them.
     pub fn too_many_away(&mut self) -> Result<()> {
         let victims = self.stripe_peers(self.m() + 1);
@@ -38,22 +38,26 @@ impl Stage<'_> {
     }
 
     /// Strikes, and sees that only the victims' slots are lost. Returns those that they owned.
-    fn beyond_repair(&mut self, victims: &[Part], strike: fn(&mut Self, &[Part])) -> Result<Slots> {
+    fn beyond_repair(
+        &mut self,
+        victims: &[ProcessId],
+        strike: fn(&mut Self, &[ProcessId]),
+    ) -> Result<SlotSet> {
         // A planned move may bring them a lane at any moment, so ask both before and after.
         let before = self.slots_of(victims)?;
         strike(self, victims);
-        let theirs = Slots([before.0, self.slots_of(victims)?.0].concat());
+        let theirs = SlotSet([before.0, self.slots_of(victims)?.0].concat());
         self.await_refusals(&theirs)?;
         Ok(theirs)
     }
 
-    fn slots_of(&mut self, victims: &[Part]) -> Result<Slots> {
+    fn slots_of(&mut self, victims: &[ProcessId]) -> Result<SlotSet> {
         let addresses: Vec<_> = victims.iter().map(|&victim| self.address(victim)).collect();
         let routes = self.routes_at(self.witness(victims)?)?;
-        Ok(Slots(addresses.iter().flat_map(|address| routes.slots_of(address).0).collect()))
+        Ok(SlotSet(addresses.iter().flat_map(|address| routes.slots_of(address).0).collect()))
     }
 
-    fn witness(&self, victims: &[Part]) -> Result<Part> {
+    fn witness(&self, victims: &[ProcessId]) -> Result<ProcessId> {
         self.running()
             .into_iter()
             .find(|process| !victims.contains(process))
@@ -61,7 +65,7 @@ impl Stage<'_> {
     }
 
     /// Waits until the slots that `status` names are refused, and a sample of the rest are read.
-    fn await_refusals(&mut self, theirs: &Slots) -> Result<Slots> {
+    fn await_refusals(&mut self, theirs: &SlotSet) -> Result<SlotSet> {
         let cold_data = self.load.cold_data();
         let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
         let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
@@ -83,10 +87,15 @@ impl Stage<'_> {
     }
 }
 
-fn sample(cold_data: Ballast<'_>, client: &mut Client, batch: Batch, is_lost: bool) -> Result<()> {
+fn sample(
+    cold_data: ColdData<'_>,
+    client: &mut ClusterClient,
+    batch: ColdBatch,
+    is_lost: bool,
+) -> Result<()> {
     match cold_data.inspect(client, batch) {
         Ok(()) if !is_lost => Ok(()),
-        Err(Miss::Refused(why)) if is_lost && !why.starts_with("MOVED") => Ok(()),
+        Err(RequestError::Refused(why)) if is_lost && !why.starts_with("MOVED") => Ok(()),
         outcome => {
             client.refresh();
             bail!("slot {} (lost: {is_lost}) gives {outcome:?}", batch.slot().0)

@@ -1,11 +1,11 @@
 //! Faults of the control plane, alone and in the middle of a failover.
 
 use anyhow::{Context, Result};
-use testkit::Part;
+use testkit::ProcessId;
 
-use super::stage::Stage;
+use super::stage::FaultInjector;
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// A controller dies or freezes, perhaps just as it is replacing a node.
     pub fn controller_loss(&mut self) -> Result<()> {
         let controller = self.rng.choice(self.controllers()).context("there is a controller")?;
@@ -26,15 +26,18 @@ impl Stage<'_> {
                 cluster.etcd_leader().context("it has none")
             })?;
         let all = self.rng.u8(..4) == 0;
-        let members =
-            self.cluster.parts().into_iter().filter(|process| matches!(process, Part::Etcd(_)));
+        let members = self
+            .cluster
+            .parts()
+            .into_iter()
+            .filter(|process| matches!(process, ProcessId::Etcd(_)));
         self.amid_a_failover(
             &members.filter(|&member| all || member == leader).collect::<Vec<_>>(),
         );
         Ok(())
     }
 
-    fn amid_a_failover(&mut self, processes: &[Part]) {
+    fn amid_a_failover(&mut self, processes: &[ProcessId]) {
         let (node, order) = (self.victim(), self.rng.u8(..3));
         if order == 0 {
             self.fail_somehow(node);

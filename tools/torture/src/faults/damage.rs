@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use testkit::{Cluster, Status};
+use testkit::{StatusJson, TestCluster};
 
 /// How many damaged pages each member may have found, by its id.
 #[derive(Debug, Default)]
@@ -12,12 +12,12 @@ pub struct ExcusedDamage(BTreeMap<String, u64>);
 
 impl ExcusedDamage {
     /// Excuses all that has been found so far.
-    pub fn excuse(&mut self, status: &Status) {
+    pub fn excuse(&mut self, status: &StatusJson) {
         self.0 = status.nodes.iter().map(|it| (it.id.clone(), it.damaged_pages())).collect();
     }
 
     /// Fails if any more has been found.
-    pub fn check(&self, status: &Status) -> Result<()> {
+    pub fn check(&self, status: &StatusJson) -> Result<()> {
         for member in &status.nodes {
             let (found, excused) =
                 (member.damaged_pages(), self.0.get(&member.id).copied().unwrap_or(0));
@@ -31,7 +31,7 @@ impl ExcusedDamage {
     }
 
     /// Scrubs the cluster, which must find nothing more.
-    pub fn scrub(&self, cluster: &Cluster) -> Result<()> {
+    pub fn scrub(&self, cluster: &TestCluster) -> Result<()> {
         cluster.run(&["scrub"])?;
         self.check(&cluster.statuses()?)
     }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use testkit::Passage;
+use testkit::LinkMode;
 
-use super::stage::Stage;
+use super::stage::FaultInjector;
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// Up to m nodes are cut off, and go on taking requests.
     pub fn partition(&mut self) -> Result<()> {
         let count = self.rng.usize(1..=self.m());
@@ -30,9 +30,9 @@ impl Stage<'_> {
             _ => [peers, controllers].concat(),
         };
         if self.rng.bool() {
-            self.set_links(&victim, &others, Passage::Cut);
+            self.set_links(&victim, &others, LinkMode::Cut);
         } else {
-            self.set_links(&others, &victim, Passage::Cut);
+            self.set_links(&others, &victim, LinkMode::Cut);
         }
         self.let_run(200..1500);
         Ok(())
@@ -42,7 +42,7 @@ impl Stage<'_> {
     pub fn partial_partition(&mut self) -> Result<()> {
         for _ in 0..self.rng.usize(1..=3) {
             let pair = self.stripe_peers(2);
-            self.set_links(&pair[..1], &pair[1..], Passage::Cut);
+            self.set_links(&pair[..1], &pair[1..], LinkMode::Cut);
             self.let_run(0..200);
         }
         self.let_run(200..1300);
@@ -55,9 +55,9 @@ impl Stage<'_> {
         let (slow, others) =
             (&victims[..1], [self.nodes_but(&victims[..1]), self.controllers()].concat());
         if self.rng.bool() {
-            self.set_links(slow, &others, Passage::Lagging(lag));
+            self.set_links(slow, &others, LinkMode::Lagging(lag));
         } else {
-            self.set_links(&others, slow, Passage::Lagging(lag));
+            self.set_links(&others, slow, LinkMode::Lagging(lag));
         }
         self.let_run(100..600);
         if self.m() > 1 && self.rng.bool() {
@@ -71,7 +71,7 @@ impl Stage<'_> {
     pub fn flapping(&mut self) -> Result<()> {
         let victim = [self.victim()];
         let others = [self.nodes_but(&victim), self.controllers()].concat();
-        let lag = Passage::Lagging(Duration::from_millis(20));
+        let lag = LinkMode::Lagging(Duration::from_millis(20));
         if self.rng.bool() {
             self.set_links(&victim, &others, lag);
         } else {

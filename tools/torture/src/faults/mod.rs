@@ -16,11 +16,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use testkit::{Client, Cluster, PATIENCE, Plan, Store};
+use testkit::{ClusterClient, ClusterPlan, StoreKind, TEST_TIMEOUT, TestCluster};
 
-use crate::Load;
+use crate::RunningLoad;
 pub use damage::ExcusedDamage;
-use stage::{PROBE_WAIT, Stage};
+use stage::{FaultInjector, PROBE_TIMEOUT};
 
 /// One kind of episode.
 #[derive(Clone, Copy, Debug)]
@@ -29,14 +29,14 @@ pub struct Episode {
     pub name: &'static str,
     /// How many times it comes up in one pass through the deck.
     cards: usize,
-    suits: fn(&Plan) -> bool,
-    play: fn(&mut Stage<'_>) -> Result<()>,
+    suits: fn(&ClusterPlan) -> bool,
+    play: fn(&mut FaultInjector<'_>) -> Result<()>,
 }
 
-const ANY: fn(&Plan) -> bool = |_| true;
-const TWO_PARITIES: fn(&Plan) -> bool = |plan| plan.m >= 2;
-const ETCD: fn(&Plan) -> bool = |plan| plan.store != Store::File;
-const RACKS: fn(&Plan) -> bool = |plan| plan.racks.is_some();
+const ANY: fn(&ClusterPlan) -> bool = |_| true;
+const TWO_PARITIES: fn(&ClusterPlan) -> bool = |plan| plan.m >= 2;
+const ETCD: fn(&ClusterPlan) -> bool = |plan| plan.store != StoreKind::File;
+const RACKS: fn(&ClusterPlan) -> bool = |plan| plan.racks.is_some();
 
 /// Every kind of episode.
 #[rustfmt::skip]
@@ -70,35 +70,39 @@ pub const EPISODES: &[Episode] = &[
 const fn episode(
     name: &'static str,
     cards: usize,
-    suits: fn(&Plan) -> bool,
-    play: fn(&mut Stage<'_>) -> Result<()>,
+    suits: fn(&ClusterPlan) -> bool,
+    play: fn(&mut FaultInjector<'_>) -> Result<()>,
 ) -> Episode {
     Episode { name, cards, suits, play }
 }
 
 /// Deals episodes from a shuffled deck, so that even a short run sees every kind.
-pub struct Director<'a> {
-    stage: Stage<'a>,
+pub struct Nemesis<'a> {
+    stage: FaultInjector<'a>,
     repertoire: Vec<Episode>,
     deck: Vec<Episode>,
     /// Deals the deck, and seeds each episode: so a seed gives the same episodes whatever the timing.
     rng: Rng,
 }
 
-impl<'a> Director<'a> {
+impl<'a> Nemesis<'a> {
     /// Takes those of `episodes` that suit the cluster.
-    pub fn new(cluster: &'a mut Cluster, load: &'a Load, episodes: &[Episode]) -> Result<Self> {
+    pub fn new(
+        cluster: &'a mut TestCluster,
+        load: &'a RunningLoad,
+        episodes: &[Episode],
+    ) -> Result<Self> {
         let repertoire: Vec<_> =
             episodes.iter().filter(|it| (it.suits)(cluster.plan())).copied().collect();
         ensure!(!repertoire.is_empty(), "none of those faults suits this cluster");
         let mut rng = Rng::with_seed(!load.workload().seed);
-        let injector = Stage {
+        let injector = FaultInjector {
             healthy_status: cluster.watch(
                 "full protection",
-                PATIENCE,
+                TEST_TIMEOUT,
                 recovery::fully_protected,
             )?,
-            client: Client::new(load.target(), PROBE_WAIT),
+            client: ClusterClient::new(load.target(), PROBE_TIMEOUT),
             rng: rng.fork(),
             spare: None,
             usual_repair_rate: None,
@@ -114,7 +118,7 @@ impl<'a> Director<'a> {
         let Episode { name, play, .. } = self.deal();
         self.stage.rng = self.rng.fork();
         // Its connections may be to processes that have since been killed.
-        self.stage.client = Client::new(self.stage.load.target(), PROBE_WAIT);
+        self.stage.client = ClusterClient::new(self.stage.load.target(), PROBE_TIMEOUT);
         let recovery = play(&mut self.stage).and_then(|()| self.stage.recover());
         self.stage.end_marks();
         Ok((name, recovery.with_context(|| format!("in {name}"))?))

@@ -4,15 +4,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use testkit::{Part, Passage};
+use testkit::{LinkMode, ProcessId};
 
-use super::stage::Stage;
+use super::stage::FaultInjector;
 
 /// In milliseconds, on both sides of each timeout: a stalled stream at 250, a lease at 60 to 200,
 /// silence at 500, and a held request at 1,500.
 const PAUSES: [u64; 10] = [60, 200, 270, 330, 420, 550, 750, 1350, 1650, 2200];
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// Up to m nodes die at once.
     pub fn crash(&mut self) -> Result<()> {
         self.perhaps_slow_repair()?;
@@ -57,7 +57,7 @@ impl Stage<'_> {
         let mut peers = self.nodes_but(&[owner]);
         self.rng.shuffle(&mut peers);
         peers.truncate(peers.len() / 2);
-        self.set_links(&[owner], &peers, Passage::Cut);
+        self.set_links(&[owner], &peers, LinkMode::Cut);
         self.let_run(60..220);
         self.kill(&[owner]);
         if self.rng.bool() {
@@ -78,7 +78,7 @@ impl Stage<'_> {
             self.kill(&[owner, laggard]);
         } else {
             // Too brief for anyone to be blamed: an eviction would be a third failure.
-            self.set_links(&[owner], &[laggard], Passage::Lagging(Duration::from_millis(60)));
+            self.set_links(&[owner], &[laggard], LinkMode::Lagging(Duration::from_millis(60)));
             self.let_run(60..150);
             let leader = holders[k..].iter().find(|&&parity| parity != laggard);
             self.kill(&[owner, *leader.context("a stripe has two parities")?]);
@@ -126,7 +126,7 @@ impl Stage<'_> {
             cluster.node_at(owner).context("a stranger owns the slot")
         })?;
         self.let_run(0..60);
-        self.fail_somehow(Part::Node(heir));
+        self.fail_somehow(ProcessId::Node(heir));
         self.let_run(200..1000);
         Ok(())
     }
@@ -137,7 +137,7 @@ impl Stage<'_> {
         let rack = Some(self.rng.usize(..plan.racks.context("the plan has no racks")?));
         let inside =
             self.cluster.running_nodes().into_iter().filter(|&node| plan.rack_of(node) == rack);
-        let victims: Vec<_> = inside.map(Part::Node).collect();
+        let victims: Vec<_> = inside.map(ProcessId::Node).collect();
         if self.rng.bool() {
             self.kill(&victims);
         } else {
@@ -148,7 +148,7 @@ impl Stage<'_> {
     }
 
     /// Kills a node, freezes it or cuts it off.
-    pub fn fail_somehow(&mut self, victim: Part) {
+    pub fn fail_somehow(&mut self, victim: ProcessId) {
         match self.rng.u8(..4) {
             0 => self.pause(&[victim]),
             1 => self.isolate(&[victim]),

@@ -5,18 +5,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use redis::{Value, cmd};
-use testkit::{Client, Cluster, Slot, Status};
+use testkit::{ClusterClient, Slot, StatusJson, TestCluster};
 
-use super::stage::{PROBE_WAIT, Stage};
+use super::stage::{FaultInjector, PROBE_TIMEOUT};
 
 /// How long the cluster must stay protected before the next episode. An eviction that the last
 /// one caused may still be on its way, and would count as a failure.
-const CALM: Duration = Duration::from_millis(250);
+const STABLE_PERIOD: Duration = Duration::from_millis(250);
 const SLOW_REPAIR_BYTES_PER_S: u64 = 2 << 20;
 const PROBED_SLOTS: u16 = 128;
 const SLOTS_PER_PROBER: usize = 16;
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// Half the time, slows repair for this episode, so that later blows and much of the load
     /// meet lanes that are still being rebuilt.
     pub fn perhaps_slow_repair(&mut self) -> Result<()> {
@@ -42,7 +42,7 @@ impl Stage<'_> {
         loop {
             self.cluster.watch("full protection", left(), fully_protected)?;
             let took = healed.elapsed();
-            thread::sleep(CALM);
+            thread::sleep(STABLE_PERIOD);
             match fully_protected(self.cluster) {
                 Ok(status) => self.healthy_status = status,
                 Err(relapse) if left().is_zero() => {
@@ -57,7 +57,9 @@ impl Stage<'_> {
     /// Waits until slots all over the map have each served `command`.
     fn await_service(&mut self, command: &str, limit: Duration) -> Result<()> {
         let slots: Vec<_> = Slot::spread(PROBED_SLOTS).collect();
-        let prober = |slots: &[Slot]| (Client::new(self.load.target(), PROBE_WAIT), slots.to_vec());
+        let prober = |slots: &[Slot]| {
+            (ClusterClient::new(self.load.target(), PROBE_TIMEOUT), slots.to_vec())
+        };
         let mut probers: Vec<_> = slots.chunks(SLOTS_PER_PROBER).map(prober).collect();
         self.cluster.watch(&format!("every slot to serve {command}"), limit, |_| {
             thread::scope(|scope| {
@@ -71,7 +73,7 @@ impl Stage<'_> {
 }
 
 /// Strikes off each slot that serves `command`, up to the first that does not.
-fn probe(client: &mut Client, command: &str, slots: &mut Vec<Slot>) -> Result<()> {
+fn probe(client: &mut ClusterClient, command: &str, slots: &mut Vec<Slot>) -> Result<()> {
     while let Some(&slot) = slots.last() {
         let reply = client.ask(slot, cmd(command).arg(slot.key("torture:probe")));
         let is_served = matches!(reply, Ok(Value::Int(_) | Value::BulkString(_) | Value::Nil));
@@ -82,7 +84,7 @@ fn probe(client: &mut Client, command: &str, slots: &mut Vec<Slot>) -> Result<()
 }
 
 /// The status, if the cluster is protected and a controller hears every running node.
-pub fn fully_protected(cluster: &Cluster) -> Result<Status> {
+pub fn fully_protected(cluster: &TestCluster) -> Result<StatusJson> {
     let status = cluster.check_health("protected")?;
     ensure!(status.controller.is_some(), "no controller answers");
     for node in cluster.running_nodes() {

@@ -7,24 +7,26 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use testkit::{Client, Cluster, Part, Passage, Routes, State, Status};
+use testkit::{
+    ClusterClient, LinkMode, ProcessId, ProcessState, SlotRoutes, StatusJson, TestCluster,
+};
 
 use super::ExcusedDamage;
-use crate::Load;
+use crate::RunningLoad;
 use crate::history::NEVER;
-use crate::timeline::{Family, Mark};
+use crate::timeline::{FaultCategory, FaultMark};
 
 /// How long the stage's own requests wait.
-pub const PROBE_WAIT: Duration = Duration::from_millis(500);
+pub const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A cluster under load, and the means to hurt it.
-pub struct Stage<'a> {
-    pub cluster: &'a mut Cluster,
-    pub load: &'a Load,
+pub struct FaultInjector<'a> {
+    pub cluster: &'a mut TestCluster,
+    pub load: &'a RunningLoad,
     pub rng: Rng,
-    pub client: Client,
+    pub client: ClusterClient,
     /// The status from just before this episode: protected, with every node living.
-    pub healthy_status: Status,
+    pub healthy_status: StatusJson,
     /// The node that has been drained and stopped, and is the next to join.
     pub spare: Option<usize>,
     /// The rate of repair to go back to, while repair is slowed.
@@ -32,7 +34,7 @@ pub struct Stage<'a> {
     pub excused_damage: ExcusedDamage,
 }
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// How many failures a stripe survives.
     pub fn m(&self) -> usize {
         self.cluster.plan().m
@@ -42,35 +44,35 @@ impl Stage<'_> {
         self.load.workload().stall_limit
     }
 
-    pub fn running(&self) -> Vec<Part> {
-        self.cluster.running_nodes().into_iter().map(Part::Node).collect()
+    pub fn running(&self) -> Vec<ProcessId> {
+        self.cluster.running_nodes().into_iter().map(ProcessId::Node).collect()
     }
 
     /// `count` running nodes, as far as possible owners of data lanes.
-    pub fn victims(&mut self, count: usize) -> Vec<Part> {
+    pub fn victims(&mut self, count: usize) -> Vec<ProcessId> {
         let mut nodes = self.cluster.running_nodes();
         self.rng.shuffle(&mut nodes);
         let data_lanes = |node| {
             self.healthy_status.living_at(&self.cluster.address(node)).map_or(0, |it| it.data_lanes)
         };
         nodes.sort_by_key(|&node| data_lanes(node) == 0);
-        nodes.into_iter().take(count).map(Part::Node).collect()
+        nodes.into_iter().take(count).map(ProcessId::Node).collect()
     }
 
-    pub fn victim(&mut self) -> Part {
+    pub fn victim(&mut self) -> ProcessId {
         self.victims(1)[0]
     }
 
     /// The holders of any one stripe: k owners, then m parities.
-    pub fn any_stripe(&mut self) -> Vec<Part> {
+    pub fn any_stripe(&mut self) -> Vec<ProcessId> {
         let stripe = self.rng.choice(&self.healthy_status.stripes).expect("a cluster has stripes");
         let holders =
             stripe.places.iter().flatten().filter_map(|lane| self.cluster.node_at(&lane.address));
-        holders.map(Part::Node).collect()
+        holders.map(ProcessId::Node).collect()
     }
 
     /// `count` holders of one stripe.
-    pub fn stripe_peers(&mut self, count: usize) -> Vec<Part> {
+    pub fn stripe_peers(&mut self, count: usize) -> Vec<ProcessId> {
         let holders = self.any_stripe();
         let mut stripe_peers = self.rng.choose_multiple(holders, count);
         self.rng.shuffle(&mut stripe_peers);
@@ -78,20 +80,24 @@ impl Stage<'_> {
     }
 
     /// The nodes, but for `these`.
-    pub fn nodes_but(&self, these: &[Part]) -> Vec<Part> {
-        self.cluster.nodes().map(Part::Node).filter(|process| !these.contains(process)).collect()
+    pub fn nodes_but(&self, these: &[ProcessId]) -> Vec<ProcessId> {
+        self.cluster
+            .nodes()
+            .map(ProcessId::Node)
+            .filter(|process| !these.contains(process))
+            .collect()
     }
 
-    pub fn controllers(&self) -> Vec<Part> {
-        (0..self.cluster.plan().controllers()).map(Part::Controller).collect()
+    pub fn controllers(&self) -> Vec<ProcessId> {
+        (0..self.cluster.plan().controllers()).map(ProcessId::Controller).collect()
     }
 
-    pub fn address(&self, process: Part) -> String {
+    pub fn address(&self, process: ProcessId) -> String {
         self.cluster.supervised(process).client.to_string()
     }
 
     /// Who owns each slot, as `witness` has it.
-    pub fn routes_at(&mut self, witness: Part) -> Result<Routes> {
+    pub fn routes_at(&mut self, witness: ProcessId) -> Result<SlotRoutes> {
         let (address, what) = (self.address(witness), format!("{witness} to tell its routes"));
         self.cluster.watch(&what, self.stall_limit(), |_| self.client.routes_at(&address))
     }
@@ -101,46 +107,55 @@ impl Stage<'_> {
         thread::sleep(Duration::from_millis(self.rng.u64(millis)));
     }
 
-    pub fn kill(&mut self, processes: &[Part]) {
+    pub fn kill(&mut self, processes: &[ProcessId]) {
         // Frozen first, so that they fail at one moment.
         processes.iter().for_each(|&process| self.cluster.pause(process));
-        self.mark(self.family_of(processes, Family::Kill), format!("kill {}", list(processes)));
+        self.mark(
+            self.family_of(processes, FaultCategory::Kill),
+            format!("kill {}", list(processes)),
+        );
         processes.iter().for_each(|&process| self.cluster.kill(process));
     }
 
-    pub fn pause(&mut self, processes: &[Part]) {
+    pub fn pause(&mut self, processes: &[ProcessId]) {
         processes.iter().for_each(|&process| self.cluster.pause(process));
-        self.mark(self.family_of(processes, Family::Pause), format!("pause {}", list(processes)));
+        self.mark(
+            self.family_of(processes, FaultCategory::Pause),
+            format!("pause {}", list(processes)),
+        );
     }
 
     /// Disturbs all that `senders` send to `receivers`.
-    pub fn set_links(&mut self, senders: &[Part], receivers: &[Part], mode: Passage) {
+    pub fn set_links(&mut self, senders: &[ProcessId], receivers: &[ProcessId], mode: LinkMode) {
         for (from, to) in pairs(senders, receivers) {
             self.cluster.network().set(from, to, mode);
         }
-        self.mark(Family::Link, format!("{mode:?} from {} to {}", list(senders), list(receivers)));
+        self.mark(
+            FaultCategory::Link,
+            format!("{mode:?} from {} to {}", list(senders), list(receivers)),
+        );
     }
 
     /// Cuts every link between two sides, both ways.
-    pub fn cut_between(&mut self, these: &[Part], those: &[Part]) {
+    pub fn cut_between(&mut self, these: &[ProcessId], those: &[ProcessId]) {
         for (from, to) in pairs(these, those).chain(pairs(those, these)) {
-            self.cluster.network().set(from, to, Passage::Cut);
+            self.cluster.network().set(from, to, LinkMode::Cut);
         }
         self.mark(
-            self.family_of(these, Family::Link),
+            self.family_of(these, FaultCategory::Link),
             format!("part {} from {}", list(these), list(those)),
         );
     }
 
     /// Cuts `these` off from all but the clients.
-    pub fn isolate(&mut self, these: &[Part]) {
+    pub fn isolate(&mut self, these: &[ProcessId]) {
         self.cut_between(these, &[self.nodes_but(these), self.controllers()].concat());
     }
 
     /// Breaks the connections between two sides.
-    pub fn reset(&mut self, these: &[Part], those: &[Part]) {
+    pub fn reset(&mut self, these: &[ProcessId], those: &[ProcessId]) {
         pairs(these, those).for_each(|(one, other)| self.cluster.network().reset(one, other));
-        self.mark(Family::Link, format!("reset {} to {}", list(these), list(those)));
+        self.mark(FaultCategory::Link, format!("reset {} to {}", list(these), list(those)));
     }
 
     /// Undoes every fault: links clear, the frozen run, and the killed start again, empty.
@@ -148,20 +163,20 @@ impl Stage<'_> {
         self.cluster.network().heal();
         for process in self.cluster.parts() {
             match self.cluster.supervised(process).state() {
-                State::Paused => self.cluster.resume(process),
-                State::Killed if Some(process) != self.spare.map(Part::Node) => {
+                ProcessState::Paused => self.cluster.resume(process),
+                ProcessState::Killed if Some(process) != self.spare.map(ProcessId::Node) => {
                     self.cluster.restart(process)?
                 }
-                State::Killed | State::Running => {}
+                ProcessState::Killed | ProcessState::Running => {}
             }
         }
         self.end_marks();
         Ok(())
     }
 
-    pub fn mark(&self, category: Family, label: String) {
+    pub fn mark(&self, category: FaultCategory, label: String) {
         let record = self.load.record();
-        record.timeline().marks.push(Mark { span: record.now()..NEVER, category, label });
+        record.timeline().marks.push(FaultMark { span: record.now()..NEVER, category, label });
     }
 
     pub fn end_marks(&self) {
@@ -170,22 +185,27 @@ impl Stage<'_> {
         open.for_each(|mark| mark.span.end = now);
     }
 
-    fn family_of(&self, processes: &[Part], usual: Family) -> Family {
+    fn family_of(&self, processes: &[ProcessId], usual: FaultCategory) -> FaultCategory {
         let racks =
             || processes.iter().filter_map(|process| self.cluster.plan().rack_of(process.node()?));
         let is_one_rack = racks().min().is_some() && racks().min() == racks().max();
         match processes[0] {
-            Part::Node(_) if processes.len() > self.m() && !is_one_rack => Family::BeyondParity,
-            Part::Node(_) => usual,
-            Part::Controller(_) | Part::Etcd(_) => Family::Control,
+            ProcessId::Node(_) if processes.len() > self.m() && !is_one_rack => {
+                FaultCategory::BeyondParity
+            }
+            ProcessId::Node(_) => usual,
+            ProcessId::Controller(_) | ProcessId::Etcd(_) => FaultCategory::Control,
         }
     }
 }
 
-fn pairs<'a>(these: &'a [Part], those: &'a [Part]) -> impl Iterator<Item = (Part, Part)> + 'a {
+fn pairs<'a>(
+    these: &'a [ProcessId],
+    those: &'a [ProcessId],
+) -> impl Iterator<Item = (ProcessId, ProcessId)> + 'a {
     these.iter().flat_map(|&one| those.iter().map(move |&other| (one, other)))
 }
 
-fn list(processes: &[Part]) -> String {
-    processes.iter().map(Part::to_string).collect::<Vec<_>>().join(",")
+fn list(processes: &[ProcessId]) -> String {
+    processes.iter().map(ProcessId::to_string).collect::<Vec<_>>().join(",")
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use testkit::{Part, Passage};
+use testkit::{LinkMode, ProcessId};
 
-use super::stage::Stage;
+use super::stage::FaultInjector;
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// Any number of nodes freeze and lose links, and one may die. No data may be lost however
     /// these fall, since mere suspicion never spends a stripe's last slack.
     pub fn storm(&mut self) -> Result<()> {
@@ -35,17 +35,17 @@ impl Stage<'_> {
         let mut others = [self.nodes_but(&victims), self.controllers()].concat();
         self.rng.shuffle(&mut others);
         others.truncate(self.rng.usize(1..=others.len()));
-        let lag = Passage::Lagging(Duration::from_millis(self.rng.u64(5..300)));
+        let lag = LinkMode::Lagging(Duration::from_millis(self.rng.u64(5..300)));
         match self.rng.u8(..8) {
             0 | 1 => self.pause(&victims),
             2 => self.isolate(&victims),
-            3 => self.set_links(&victims, &others, Passage::Cut),
-            4 => self.set_links(&others, &victims, Passage::Cut),
+            3 => self.set_links(&victims, &others, LinkMode::Cut),
+            4 => self.set_links(&others, &victims, LinkMode::Cut),
             5 => self.set_links(&victims, &others, lag),
             6 => self.reset(&victims, &others),
             _ => {
                 let controller = self.rng.usize(..self.cluster.plan().controllers());
-                self.pause(&[Part::Controller(controller)]);
+                self.pause(&[ProcessId::Controller(controller)]);
             }
         }
     }

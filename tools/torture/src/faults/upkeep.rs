@@ -4,12 +4,12 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use redis::{Value, cmd};
-use testkit::{Member, Part};
+use testkit::{NodeJson, ProcessId};
 
-use super::stage::Stage;
-use crate::timeline::Family;
+use super::stage::FaultInjector;
+use crate::timeline::FaultCategory;
 
-impl Stage<'_> {
+impl FaultInjector<'_> {
     /// A node joins, and one of its rack is drained and stopped. Either may die in mid-move.
     pub fn replace_node(&mut self) -> Result<()> {
         let newcomer = self.join()?;
@@ -20,7 +20,7 @@ impl Stage<'_> {
         let (leaver, witness) = (others[0], others[1]);
         let (leaving, at) = (self.cluster.address(leaver), self.cluster.address(witness));
 
-        self.mark(Family::Membership, format!("drain node{leaver}"));
+        self.mark(FaultCategory::Membership, format!("drain node{leaver}"));
         let operator = self.cluster.operator();
         thread::scope(|scope| {
             let drain = scope.spawn(|| operator.run(&["drain", &leaving], &at));
@@ -28,9 +28,9 @@ impl Stage<'_> {
             drain.join().expect("the drain panicked")
         })?;
 
-        let left = self.cluster.statuses()?.living_at(&leaving).map_or(0, Member::lanes);
+        let left = self.cluster.statuses()?.living_at(&leaving).map_or(0, NodeJson::lanes);
         ensure!(left == 0, "node{leaver} was drained, and still has {left} lanes");
-        self.cluster.kill(Part::Node(leaver));
+        self.cluster.kill(ProcessId::Node(leaver));
         self.spare = Some(leaver);
         Ok(())
     }
@@ -44,10 +44,10 @@ impl Stage<'_> {
         })?;
         self.let_run(0..200);
         match self.rng.u8(..3) {
-            0 => self.kill(&[Part::Node(leaver)]),
+            0 => self.kill(&[ProcessId::Node(leaver)]),
             1 => {
-                self.kill(&[Part::Node(newcomer)]);
-                self.cluster.restart(Part::Node(newcomer))?;
+                self.kill(&[ProcessId::Node(newcomer)]);
+                self.cluster.restart(ProcessId::Node(newcomer))?;
             }
             _ => {}
         }
@@ -56,14 +56,14 @@ impl Stage<'_> {
 
     fn join(&mut self) -> Result<usize> {
         let newcomer = match self.spare.take() {
-            Some(node) => self.cluster.restart(Part::Node(node)).map(|()| node)?,
+            Some(node) => self.cluster.restart(ProcessId::Node(node)).map(|()| node)?,
             None => self.cluster.add_node(&[])?,
         };
-        self.mark(Family::Membership, format!("join node{newcomer}"));
+        self.mark(FaultCategory::Membership, format!("join node{newcomer}"));
         let what = format!("node{newcomer} to take a lane");
         self.cluster.watch(&what, self.stall_limit(), |cluster| {
             let lanes =
-                cluster.statuses()?.living_at(&cluster.address(newcomer)).map(Member::lanes);
+                cluster.statuses()?.living_at(&cluster.address(newcomer)).map(NodeJson::lanes);
             ensure!(lanes > Some(0), "it has none");
             Ok(newcomer)
         })
@@ -86,7 +86,7 @@ impl Stage<'_> {
         if let Ok(Value::ServerError(_)) = self.client.send_to(&self.address(victim), &[flip]) {
             return Ok(());
         }
-        self.mark(Family::Flip, format!("flip a {lane} bit of {victim}"));
+        self.mark(FaultCategory::Flip, format!("flip a {lane} bit of {victim}"));
         self.let_run(0..300);
         self.cluster.run(&["scrub"])?;
         self.excused_damage.excuse(&self.cluster.statuses()?);

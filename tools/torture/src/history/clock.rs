@@ -7,36 +7,36 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::model::{Answer, Op, Stamp, State};
+use super::model::{KeyState, ModelAnswer, Op, WriteStamp};
 
 /// When the life that one `LogIn` or `Renew` gave may run out.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Expiry {
-    pub stamp: Stamp,
+pub struct ExpiryWindow {
+    pub stamp: WriteStamp,
     pub window: Range<Duration>,
 }
 
 /// One step of a history.
 #[derive(Clone, Debug)]
-pub enum Event {
+pub enum HistoryEvent {
     /// This time has come.
     Tick(Duration),
     /// Without an answer, any will do.
-    Request { op: Op, answer: Option<Answer>, expiry: Option<Expiry> },
+    Request { op: Op, answer: Option<ModelAnswer>, expiry: Option<ExpiryWindow> },
 }
 
 /// A key at some time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Moment {
-    key: State,
+pub struct TimedState {
+    key: KeyState,
     now: Duration,
     /// The last that was set.
-    expiry: Option<Expiry>,
+    expiry: Option<ExpiryWindow>,
 }
 
-impl Moment {
+impl TimedState {
     /// The key once it has expired, if the time has reached that `edge` of its window.
-    fn expired(&self, edge: fn(&Range<Duration>) -> Duration) -> Option<State> {
+    fn expired(&self, edge: fn(&Range<Duration>) -> Duration) -> Option<KeyState> {
         let due = self.expiry.as_ref().filter(|expiry| edge(&expiry.window) <= self.now)?;
         Some(self.key.apply(Op::Expire(due.stamp)).1)
     }
@@ -48,31 +48,36 @@ impl Moment {
 
     /// The key is taken to have expired only if nothing else explains the answer. An open write is
     /// made to take effect if it can, since the search also tries it last, where it has none.
-    fn serve(&self, op: Op, answer: Option<&Answer>, expiry: Option<&Expiry>) -> Option<Self> {
+    fn serve(
+        &self,
+        op: Op,
+        answer: Option<&ModelAnswer>,
+        expiry: Option<&ExpiryWindow>,
+    ) -> Option<Self> {
         let keys = [Some(self.key), self.expired(|window| window.start)];
         let mut outcomes = keys.into_iter().flatten().map(|key| key.apply(op));
         let (due, key) = match answer {
             Some(answer) => outcomes.find(|(due, _)| due == answer)?,
-            None => outcomes.min_by_key(|(due, _)| *due == Answer::Done(false))?,
+            None => outcomes.min_by_key(|(due, _)| *due == ModelAnswer::Done(false))?,
         };
-        let expiry = expiry.filter(|_| due == Answer::Done(true)).or(self.expiry.as_ref());
+        let expiry = expiry.filter(|_| due == ModelAnswer::Done(true)).or(self.expiry.as_ref());
         Some(Self { key, now: self.now, expiry: expiry.cloned() })
     }
 }
 
-impl porcupine_rs::Model for Moment {
+impl porcupine_rs::Model for TimedState {
     type State = Self;
-    type Op = Event;
+    type Op = HistoryEvent;
     type Metadata = ();
 
     fn init() -> Self {
         Self::default()
     }
 
-    fn step(moment: &Self, event: &Event) -> (bool, Self) {
+    fn step(moment: &Self, event: &HistoryEvent) -> (bool, Self) {
         let next = match event {
-            Event::Tick(now) => Some(moment.tick(*now)),
-            Event::Request { op, answer, expiry } => {
+            HistoryEvent::Tick(now) => Some(moment.tick(*now)),
+            HistoryEvent::Request { op, answer, expiry } => {
                 moment.serve(*op, answer.as_ref(), expiry.as_ref())
             }
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Names a value, or an expiry. Each write has its own, so a read shows which write it saw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Stamp(pub u64);
+pub struct WriteStamp(pub u64);
 
 /// One of the eight items that move between two bags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +22,7 @@ impl Item {
 
 /// How an item is moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Means {
+pub enum MoveMethod {
     /// `EVAL`.
     Script,
     /// `WATCH`, `MULTI` and `EXEC`.
@@ -33,21 +33,21 @@ pub enum Means {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Op {
     Get,
-    Set(Stamp),
+    Set(WriteStamp),
     /// `SET GET`.
-    Swap(Stamp),
-    SetIfAbsent(Stamp),
+    Swap(WriteStamp),
+    SetIfAbsent(WriteStamp),
     SetIfEqual {
-        expected: Stamp,
-        value: Stamp,
+        expected: WriteStamp,
+        value: WriteStamp,
     },
     Delete,
-    DeleteIfEqual(Stamp),
+    DeleteIfEqual(WriteStamp),
 
     /// `SET NX PX`.
-    LogIn(Stamp, Duration),
+    LogIn(WriteStamp, Duration),
     /// `PEXPIRE`.
-    Renew(Stamp, Duration),
+    Renew(WriteStamp, Duration),
     Persist,
 
     Add(i64),
@@ -60,13 +60,13 @@ pub enum Op {
     Move {
         item: Item,
         from: usize,
-        by: Means,
+        by: MoveMethod,
     },
     /// Reads both bags at once.
     Look,
 
     /// The time that this `LogIn` or `Renew` gave has run out.
-    Expire(Stamp),
+    Expire(WriteStamp),
     /// The operator has accepted the loss of the key's slot.
     Wipe,
 }
@@ -80,10 +80,10 @@ impl Op {
 
 /// What a reply means.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Answer {
+pub enum ModelAnswer {
     /// Whether its condition held.
     Done(bool),
-    Value(Option<Stamp>),
+    Value(Option<WriteStamp>),
     Number(i64),
     /// The items in each bag, as bits.
     Bags([u8; 2]),
@@ -95,24 +95,24 @@ pub enum Answer {
 
 /// All that a key can hold. Each kind of key uses its own fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct State {
-    value: Option<Stamp>,
-    expiry: Option<Stamp>,
+pub struct KeyState {
+    value: Option<WriteStamp>,
+    expiry: Option<WriteStamp>,
     count: i64,
     bags: [u8; 2],
 }
 
-impl State {
+impl KeyState {
     /// The answer that `op` gets here, and the state that it leaves.
-    pub fn apply(self, op: Op) -> (Answer, Self) {
+    pub fn apply(self, op: Op) -> (ModelAnswer, Self) {
         let holding = |value| Self { value: Some(value), ..Self::default() };
         let only_if =
-            |condition, next| (Answer::Done(condition), if condition { next } else { self });
+            |condition, next| (ModelAnswer::Done(condition), if condition { next } else { self });
         let (present, empty) = (self.value.is_some(), Self::default());
         match op {
-            Op::Get => (Answer::Value(self.value), self),
+            Op::Get => (ModelAnswer::Value(self.value), self),
             Op::Set(value) => only_if(true, holding(value)),
-            Op::Swap(value) => (Answer::Value(self.value), holding(value)),
+            Op::Swap(value) => (ModelAnswer::Value(self.value), holding(value)),
             Op::SetIfAbsent(value) => only_if(!present, holding(value)),
             Op::SetIfEqual { expected, value } => {
                 only_if(self.value == Some(expected), holding(value))
@@ -124,17 +124,18 @@ impl State {
             }
             Op::Renew(stamp, _) => only_if(present, Self { expiry: Some(stamp), ..self }),
             Op::Persist => only_if(self.expiry.is_some(), Self { expiry: None, ..self }),
-            Op::Add(amount) => {
-                (Answer::Number(self.count + amount), Self { count: self.count + amount, ..self })
-            }
-            Op::Count => (Answer::Number(self.count), self),
+            Op::Add(amount) => (
+                ModelAnswer::Number(self.count + amount),
+                Self { count: self.count + amount, ..self },
+            ),
+            Op::Count => (ModelAnswer::Number(self.count), self),
             Op::Mint(item) => {
                 only_if(!self.has(0, item) && !self.has(1, item), self.toggle(0, item))
             }
             Op::Move { item, from, .. } => {
                 only_if(self.has(from, item), self.toggle(0, item).toggle(1, item))
             }
-            Op::Look => (Answer::Bags(self.bags), self),
+            Op::Look => (ModelAnswer::Bags(self.bags), self),
             Op::Expire(stamp) => only_if(self.expiry == Some(stamp), empty),
             Op::Wipe => only_if(true, empty),
         }

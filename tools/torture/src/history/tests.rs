@@ -1,25 +1,25 @@
-use super::Verdict::{Linearizable, Wrong};
-use super::model::State;
+use super::HistoryVerdict::{Linearizable, Wrong};
+use super::model::KeyState;
 use super::*;
 
-const A: Stamp = Stamp(1);
-const B: Stamp = Stamp(2);
-const DONE: Result<Answer, Miss> = Ok(Answer::Done(true));
+const A: WriteStamp = WriteStamp(1);
+const B: WriteStamp = WriteStamp(2);
+const DONE: Result<ModelAnswer, RequestError> = Ok(ModelAnswer::Done(true));
 
 fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-fn entry(span: Range<u64>, op: Op, outcome: Result<Answer, Miss>) -> Entry {
-    Entry { span: ms(span.start)..ms(span.end), node: String::new(), op, outcome }
+fn entry(span: Range<u64>, op: Op, outcome: Result<ModelAnswer, RequestError>) -> HistoryEntry {
+    HistoryEntry { span: ms(span.start)..ms(span.end), node: String::new(), op, outcome }
 }
 
-fn saw(at: u64, value: Option<Stamp>) -> Entry {
-    entry(at..at + 1, Op::Get, Ok(Answer::Value(value)))
+fn saw(at: u64, value: Option<WriteStamp>) -> HistoryEntry {
+    entry(at..at + 1, Op::Get, Ok(ModelAnswer::Value(value)))
 }
 
-fn check(entries: &[Entry]) -> Verdict {
-    History { entries: entries.to_vec(), ..History::default() }.check()
+fn check(entries: &[HistoryEntry]) -> HistoryVerdict {
+    KeyHistory { entries: entries.to_vec(), ..KeyHistory::default() }.check()
 }
 
 #[test]
@@ -30,7 +30,7 @@ fn a_stale_read_is_wrong_and_is_named() {
 
 #[test]
 fn an_open_write_may_land_late_or_never_but_not_flicker() {
-    let open = || entry(0..1, Op::Set(A), Err(Miss::TimedOut));
+    let open = || entry(0..1, Op::Set(A), Err(RequestError::TimedOut));
     assert_eq!(check(&[open(), saw(2, None)]), Linearizable);
     assert_eq!(check(&[open(), saw(2, None), saw(4, Some(A))]), Linearizable);
     assert_eq!(check(&[open(), saw(2, Some(A)), saw(4, None)]), Wrong(2));
@@ -38,7 +38,7 @@ fn an_open_write_may_land_late_or_never_but_not_flicker() {
 
 #[test]
 fn a_refused_write_must_never_show() {
-    let refused = entry(0..1, Op::Set(A), Err(Miss::Refused("TRYAGAIN".into())));
+    let refused = entry(0..1, Op::Set(A), Err(RequestError::Refused("TRYAGAIN".into())));
     assert_eq!(check(&[refused, saw(2, Some(A))]), Wrong(1));
 }
 
@@ -53,11 +53,11 @@ fn a_key_expires_on_time_and_stays_gone() {
 
 #[test]
 fn clocks_that_are_far_apart_neither_excuse_a_key_nor_stall_the_search() {
-    let renewal = |n: u64| entry(2 * n..2 * n + 1, Op::Renew(Stamp(n + 1), ms(50)), DONE);
+    let renewal = |n: u64| entry(2 * n..2 * n + 1, Op::Renew(WriteStamp(n + 1), ms(50)), DONE);
     let seen_at = |at| {
         let mut entries = vec![entry(0..1, Op::LogIn(A, ms(50)), DONE)];
         entries.extend((1..100).map(renewal).chain([saw(at, Some(A))]));
-        History { entries, clock_error: ms(2500), ..History::default() }.check()
+        KeyHistory { entries, clock_error: ms(2500), ..KeyHistory::default() }.check()
     };
     assert_eq!([2700, 2800].map(seen_at), [Linearizable, Wrong(100)]);
 }
@@ -65,11 +65,11 @@ fn clocks_that_are_far_apart_neither_excuse_a_key_nor_stall_the_search() {
 #[test]
 fn an_item_is_never_in_both_bags_or_in_neither() {
     let after_open_move = |bags| {
-        let moving = Op::Move { item: Item(0), from: 0, by: Means::Script };
+        let moving = Op::Move { item: Item(0), from: 0, by: MoveMethod::Script };
         check(&[
             entry(0..1, Op::Mint(Item(0)), DONE),
-            entry(2..3, moving, Err(Miss::TimedOut)),
-            entry(4..5, Op::Look, Ok(Answer::Bags(bags))),
+            entry(2..3, moving, Err(RequestError::TimedOut)),
+            entry(4..5, Op::Look, Ok(ModelAnswer::Bags(bags))),
         ])
     };
     assert_eq!([[1, 0], [0, 1]].map(after_open_move), [Linearizable; 2]);
@@ -80,13 +80,13 @@ fn an_item_is_never_in_both_bags_or_in_neither() {
 fn a_key_may_vanish_only_once_its_loss_is_accepted() {
     let vanishing = |at| {
         let entries = vec![entry(0..1, Op::Set(A), DONE), saw(at, None)];
-        History { entries, wipes: vec![ms(10)..ms(20)], ..History::default() }.check()
+        KeyHistory { entries, wipes: vec![ms(10)..ms(20)], ..KeyHistory::default() }.check()
     };
     assert_eq!([5, 15].map(vanishing), [Wrong(1), Linearizable]);
 }
 
 /// Whether some order of `left` respects real time and explains every answer.
-fn has_an_order(state: State, left: &[&Entry]) -> bool {
+fn has_an_order(state: KeyState, left: &[&HistoryEntry]) -> bool {
     let goes_next = |index: usize| {
         let (mut rest, (due, next)) = (left.to_vec(), state.apply(left[index].op));
         let first = rest.remove(index);
@@ -103,19 +103,19 @@ fn porcupine_agrees_with_trying_every_order() {
     let mut legal = 0;
     for _ in 0..5000 {
         let random_entry = |_| {
-            let (start, stamp) = (rng.u64(..12), Stamp(rng.u64(..2)));
-            let seen = Ok(Answer::Value(rng.bool().then(|| Stamp(rng.u64(..2)))));
+            let (start, stamp) = (rng.u64(..12), WriteStamp(rng.u64(..2)));
+            let seen = Ok(ModelAnswer::Value(rng.bool().then(|| WriteStamp(rng.u64(..2)))));
             let (op, outcome) = match rng.u8(..5) {
                 0 => (Op::Set(stamp), DONE),
-                1 => (Op::Set(stamp), Err(Miss::TimedOut)),
-                2 => (Op::Delete, Ok(Answer::Done(rng.bool()))),
+                1 => (Op::Set(stamp), Err(RequestError::TimedOut)),
+                2 => (Op::Delete, Ok(ModelAnswer::Done(rng.bool()))),
                 3 => (Op::Swap(stamp), seen),
                 _ => (Op::Get, seen),
             };
             entry(start..start + rng.u64(1..6), op, outcome)
         };
         let entries: Vec<_> = (0..6).map(random_entry).collect();
-        let expected = has_an_order(State::default(), &Vec::from_iter(&entries));
+        let expected = has_an_order(KeyState::default(), &Vec::from_iter(&entries));
         assert_eq!(check(&entries) == Linearizable, expected, "{entries:#?}");
         legal += usize::from(expected);
     }
@@ -129,29 +129,32 @@ fn ticks_agree_with_trying_every_moment_for_each_expiry() {
     for _ in 0..5000 {
         let random_entry = |n| {
             let (start, life) = (rng.u64(..24), ms(rng.u64(6..12)));
-            let done = if rng.u8(..4) == 0 { Err(Miss::TimedOut) } else { Ok(rng.u8(..3) > 0) };
-            let done = done.map(Answer::Done);
+            let done =
+                if rng.u8(..4) == 0 { Err(RequestError::TimedOut) } else { Ok(rng.u8(..3) > 0) };
+            let done = done.map(ModelAnswer::Done);
             let (op, outcome) = match rng.u8(..6) {
-                0..3 => (Op::LogIn(Stamp(n), life), done),
-                3 => (Op::Renew(Stamp(n), life), done),
+                0..3 => (Op::LogIn(WriteStamp(n), life), done),
+                3 => (Op::Renew(WriteStamp(n), life), done),
                 4 => (Op::Persist, done),
-                _ => (Op::Get, Ok(Answer::Value(rng.bool().then(|| Stamp(rng.u64(..4)))))),
+                _ => {
+                    (Op::Get, Ok(ModelAnswer::Value(rng.bool().then(|| WriteStamp(rng.u64(..4))))))
+                }
             };
             entry(start..start + rng.u64(1..6), op, outcome)
         };
         let entries: Vec<_> = (0..4).map(random_entry).collect();
         let expiries: Vec<_> = entries.iter().filter_map(expiry_of).collect();
         let all: Vec<_> = entries.iter().chain(&expiries).collect();
-        let expected = has_an_order(State::default(), &all);
+        let expected = has_an_order(KeyState::default(), &all);
         assert_eq!(check(&entries) == Linearizable, expected, "{entries:#?}");
         legal += usize::from(expected);
     }
     assert!((500..4500).contains(&legal), "both verdicts must be common: {legal}");
 }
 
-fn expiry_of(write: &Entry) -> Option<Entry> {
+fn expiry_of(write: &HistoryEntry) -> Option<HistoryEntry> {
     let (Op::LogIn(stamp, life) | Op::Renew(stamp, life)) = write.op else { return None };
     let end = if write.is_open() { NEVER } else { write.span.end + life };
     let span = write.span.start + life..end;
-    Some(Entry { span, node: String::new(), op: Op::Expire(stamp), outcome: DONE })
+    Some(HistoryEntry { span, node: String::new(), op: Op::Expire(stamp), outcome: DONE })
 }

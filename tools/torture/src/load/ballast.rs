@@ -7,44 +7,44 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use redis::{Cmd, Value, cmd};
-use testkit::{Client, Miss, Slot, Slots, wait_for};
+use testkit::{ClusterClient, RequestError, Slot, SlotSet, wait_for};
 
-use super::Scene;
-use super::crew::SHORT_WAIT;
+use super::LoadContext;
+use super::crew::SHORT_TIMEOUT;
 use super::value::{encode, ordinary};
-use crate::history::Stamp;
+use crate::history::WriteStamp;
 
 const KEYS_PER_BATCH: u64 = 16;
 const MEAN_BATCH_BYTES: u64 = KEYS_PER_BATCH * 1100;
 /// Shares no factor with the number of slots, so that batches spread evenly.
 const SLOT_STRIDE: u64 = 10_125;
 const THREADS: usize = 8;
-const BULK_WAIT: Duration = Duration::from_secs(2);
-const PATROL_PAUSE: Duration = Duration::from_millis(10);
+const BULK_TIMEOUT: Duration = Duration::from_secs(2);
+const SPOT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Some keys of the ballast, in one slot.
 #[derive(Clone, Copy, Debug)]
-pub struct Batch(u64);
+pub struct ColdBatch(u64);
 
-impl Batch {
+impl ColdBatch {
     /// The slot of its keys.
     pub fn slot(self) -> Slot {
         Slot((self.0 * SLOT_STRIDE % u64::from(Slot::COUNT)) as u16)
     }
 
-    fn stamps(self) -> impl Iterator<Item = Stamp> {
+    fn stamps(self) -> impl Iterator<Item = WriteStamp> {
         (self.0 * KEYS_PER_BATCH..).take(KEYS_PER_BATCH as usize).map(ordinary)
     }
 }
 
 /// The cold data of a load.
 #[derive(Clone, Copy)]
-pub struct Ballast<'a>(pub(super) &'a Scene);
+pub struct ColdData<'a>(pub(super) &'a LoadContext);
 
-impl Ballast<'_> {
+impl ColdData<'_> {
     /// All of it. Any run of batches is spread over the slots.
-    pub fn batches(self) -> impl Iterator<Item = Batch> {
-        (0..self.batch_count()).map(Batch)
+    pub fn batches(self) -> impl Iterator<Item = ColdBatch> {
+        (0..self.batch_count()).map(ColdBatch)
     }
 
     fn batch_count(self) -> u64 {
@@ -52,7 +52,7 @@ impl Ballast<'_> {
     }
 
     /// Writes what belongs in `slots`. Writing it twice does no harm, so this alone resends.
-    pub fn fill(self, slots: &Slots) -> Result<()> {
+    pub fn fill(self, slots: &SlotSet) -> Result<()> {
         let batches: Vec<_> = self.batches().filter(|batch| slots.contains(batch.slot())).collect();
         self.for_each("the ballast to be written", &batches, |client, batch| {
             let mut write = cmd("MSET");
@@ -83,15 +83,15 @@ impl Ballast<'_> {
 
     /// Reads here and there until the load stops. In a rebuild, these reads are degraded.
     pub(super) fn patrol(self, mut rng: Rng) {
-        let mut client = Client::new(&self.0.target, SHORT_WAIT);
+        let mut client = ClusterClient::new(&self.0.target, SHORT_TIMEOUT);
         while self.0.is_running() {
-            self.inspect(&mut client, Batch(rng.u64(..self.batch_count()))).ok();
-            thread::sleep(PATROL_PAUSE);
+            self.inspect(&mut client, ColdBatch(rng.u64(..self.batch_count()))).ok();
+            thread::sleep(SPOT_CHECK_INTERVAL);
         }
     }
 
     /// Reads a batch. A wrong answer fails the run; only the lack of one is an error.
-    pub fn inspect(self, client: &mut Client, batch: Batch) -> Result<(), Miss> {
+    pub fn inspect(self, client: &mut ClusterClient, batch: ColdBatch) -> Result<(), RequestError> {
         let (record, slot) = (&self.0.record, batch.slot());
         let (node, start) = (client.route(slot), record.now());
         let reply = client.ask(slot, &self.on_keys("MGET", batch))?;
@@ -112,11 +112,11 @@ impl Ballast<'_> {
         Ok(())
     }
 
-    fn key(self, batch: Batch, stamp: Stamp) -> String {
+    fn key(self, batch: ColdBatch, stamp: WriteStamp) -> String {
         batch.slot().key(&format!("{}:ballast:{}", self.0.prefix, stamp.0))
     }
 
-    fn on_keys(self, name: &str, batch: Batch) -> Cmd {
+    fn on_keys(self, name: &str, batch: ColdBatch) -> Cmd {
         let keys: Vec<_> = batch.stamps().map(|stamp| self.key(batch, stamp)).collect();
         cmd(name).arg(keys).clone()
     }
@@ -125,12 +125,12 @@ impl Ballast<'_> {
     fn for_each(
         self,
         what: &str,
-        batches: &[Batch],
-        act: impl Fn(&mut Client, Batch) -> Result<()> + Sync,
+        batches: &[ColdBatch],
+        act: impl Fn(&mut ClusterClient, ColdBatch) -> Result<()> + Sync,
     ) -> Result<()> {
         let next = AtomicUsize::new(0);
         let work = || {
-            let mut client = Client::new(&self.0.target, BULK_WAIT);
+            let mut client = ClusterClient::new(&self.0.target, BULK_TIMEOUT);
             while let Some(&batch) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
                 wait_for(what, self.0.workload.stall_limit, || act(&mut client, batch))?;
             }

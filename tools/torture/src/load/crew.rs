@@ -8,24 +8,24 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use testkit::{Client, Miss, Slot};
+use testkit::{ClusterClient, RequestError, Slot};
 
 use super::request::{self, Key};
-use super::{Kind, Scene};
-use crate::history::{Answer, Entry, Op, Stamp};
+use super::{KeyKind, LoadContext};
+use crate::history::{HistoryEntry, ModelAnswer, Op, WriteStamp};
 
-const MOST_ENTRIES: usize = 400;
+const MAX_ENTRIES: usize = 400;
 /// Each write of unknown outcome can double the search.
-const MOST_OPEN_WRITES: usize = 4;
+const MAX_OPEN_WRITES: usize = 4;
 /// How long most clients wait for a reply.
-pub const SHORT_WAIT: Duration = Duration::from_millis(400);
+pub const SHORT_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a patient one does.
-pub const LONG_WAIT: Duration = Duration::from_secs(20);
-const BACK_OFF: Duration = Duration::from_millis(15);
+pub const LONG_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(15);
 
 /// How a client behaves when its node fails it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Temper {
+pub enum RetryPolicy {
     /// Soon gives up and asks for new routes: the first to reach a new owner.
     ShortTimeout,
     /// Keeps its request waiting: a former owner that wakes finds a write that it must not save.
@@ -35,44 +35,49 @@ pub enum Temper {
     Sticky,
 }
 
-impl Temper {
+impl RetryPolicy {
     /// The members of a crew.
     pub const GROUP: [Self; 4] =
         [Self::ShortTimeout, Self::ShortTimeout, Self::LongTimeout, Self::Sticky];
 }
 
 /// A key, and its history so far.
-pub struct Subject {
+pub struct KeyUnderTest {
     pub key: Key,
-    pub kind: Kind,
-    pub entries: Mutex<Vec<Entry>>,
+    pub kind: KeyKind,
+    pub entries: Mutex<Vec<HistoryEntry>>,
 }
 
-impl Subject {
-    fn new(context: &Scene, rng: &mut Rng, slot: Slot) -> Arc<Self> {
+impl KeyUnderTest {
+    fn new(context: &LoadContext, rng: &mut Rng, slot: Slot) -> Arc<Self> {
         let kind = *rng.choice(&context.workload.kinds).expect("a workload has a kind of key");
         let name = slot.key(&format!("{}:{kind:?}:{}", context.prefix, context.stamp().0));
         Arc::new(Self { key: Key { slot, name }, kind, entries: Mutex::default() })
     }
 
     /// Performs `op`, and records what came of it.
-    pub fn perform(&self, context: &Scene, client: &mut Client, op: Op) -> Entry {
+    pub fn perform(
+        &self,
+        context: &LoadContext,
+        client: &mut ClusterClient,
+        op: Op,
+    ) -> HistoryEntry {
         let node = client.route(self.key.slot);
         let start = context.record.now();
         let outcome = request::perform(client, &node, &self.key, op);
         let mut entries = self.entries.lock().unwrap();
-        let entry = Entry { span: start..context.record.now(), node, op, outcome };
+        let entry = HistoryEntry { span: start..context.record.now(), node, op, outcome };
         entries.push(entry.clone());
         drop(entries);
         context.record.timeline().add_request(&entry);
         entry
     }
 
-    fn latest_value(&self) -> Option<Stamp> {
+    fn latest_value(&self) -> Option<WriteStamp> {
         self.entries.lock().unwrap().iter().rev().find_map(|entry| {
             match (entry.op, &entry.outcome) {
-                (_, Ok(Answer::Value(value))) => Some(*value),
-                (Op::SetIfEqual { value, .. }, Ok(Answer::Done(true))) => Some(Some(value)),
+                (_, Ok(ModelAnswer::Value(value))) => Some(*value),
+                (Op::SetIfEqual { value, .. }, Ok(ModelAnswer::Done(true))) => Some(Some(value)),
                 _ => None,
             }
         })?
@@ -81,47 +86,49 @@ impl Subject {
     /// Where the crew goes next, if this key is spent. It stays in a slot that is in trouble.
     fn next_slot(&self, rng: &mut Rng) -> Option<Slot> {
         let entries = self.entries.lock().unwrap();
-        if entries.iter().filter(|entry| entry.is_open()).count() >= MOST_OPEN_WRITES {
+        if entries.iter().filter(|entry| entry.is_open()).count() >= MAX_OPEN_WRITES {
             return Some(self.key.slot);
         }
-        (entries.len() >= MOST_ENTRIES).then(|| Slot(rng.u16(..Slot::COUNT)))
+        (entries.len() >= MAX_ENTRIES).then(|| Slot(rng.u16(..Slot::COUNT)))
     }
 }
 
 /// The key that a crew is working on.
-pub struct Crew(Mutex<Arc<Subject>>);
+pub struct ClientGroup(Mutex<Arc<KeyUnderTest>>);
 
-impl Crew {
-    pub fn new(context: &Scene, rng: &mut Rng) -> Self {
+impl ClientGroup {
+    pub fn new(context: &LoadContext, rng: &mut Rng) -> Self {
         let slot = Slot(rng.u16(..Slot::COUNT));
-        Self(Mutex::new(Subject::new(context, rng, slot)))
+        Self(Mutex::new(KeyUnderTest::new(context, rng, slot)))
     }
 
     /// Plays one member until the load stops.
-    pub fn work(&self, context: &Scene, policy: Temper, mut rng: Rng) {
-        let wait = if policy == Temper::LongTimeout { LONG_WAIT } else { SHORT_WAIT };
-        let mut client = Client::new(&context.target, wait);
+    pub fn work(&self, context: &LoadContext, policy: RetryPolicy, mut rng: Rng) {
+        let wait = if policy == RetryPolicy::LongTimeout { LONG_TIMEOUT } else { SHORT_TIMEOUT };
+        let mut client = ClusterClient::new(&context.target, wait);
         while context.is_running() {
             thread::sleep(context.workload.mean_pause().mul_f64(2.0 * rng.f64()));
             let Some(key_under_test) = self.subject(context, &mut rng) else { continue };
-            let op = if policy == Temper::Sticky || rng.u8(..4) == 0 {
+            let op = if policy == RetryPolicy::Sticky || rng.u8(..4) == 0 {
                 key_under_test.kind.read()
             } else {
                 key_under_test.kind.write(&mut rng, context.stamp(), key_under_test.latest_value())
             };
             let entry = key_under_test.perform(context, &mut client, op);
             match (&entry.outcome, policy) {
-                (Ok(_), _) | (Err(Miss::TimedOut), Temper::Sticky) => {}
-                (Err(Miss::Refused(why)), _) if why.starts_with("MOVED") => {}
-                (Err(Miss::TimedOut), Temper::LongTimeout) => context.record.add_hang(entry),
+                (Ok(_), _) | (Err(RequestError::TimedOut), RetryPolicy::Sticky) => {}
+                (Err(RequestError::Refused(why)), _) if why.starts_with("MOVED") => {}
+                (Err(RequestError::TimedOut), RetryPolicy::LongTimeout) => {
+                    context.record.add_hang(entry)
+                }
                 (
-                    Err(Miss::Refused(_) | Miss::Unknown(_)),
-                    Temper::LongTimeout | Temper::Sticky,
+                    Err(RequestError::Refused(_) | RequestError::Unknown(_)),
+                    RetryPolicy::LongTimeout | RetryPolicy::Sticky,
                 ) => {
-                    thread::sleep(BACK_OFF);
+                    thread::sleep(RETRY_DELAY);
                 }
                 (Err(_), _) => {
-                    thread::sleep(BACK_OFF);
+                    thread::sleep(RETRY_DELAY);
                     client.refresh();
                 }
             }
@@ -129,20 +136,20 @@ impl Crew {
     }
 
     /// The key to work on, or none while too many keys wait to be checked.
-    fn subject(&self, context: &Scene, rng: &mut Rng) -> Option<Arc<Subject>> {
+    fn subject(&self, context: &LoadContext, rng: &mut Rng) -> Option<Arc<KeyUnderTest>> {
         let mut current = self.0.lock().unwrap();
         if let Some(slot) = current.next_slot(rng) {
             if context.retired.is_full() {
                 return None;
             }
-            let spent = std::mem::replace(&mut *current, Subject::new(context, rng, slot));
+            let spent = std::mem::replace(&mut *current, KeyUnderTest::new(context, rng, slot));
             context.retired.push(spent, context.record.now());
         }
         Some(current.clone())
     }
 
     /// Retires its last key.
-    pub fn finish(&self, context: &Scene) {
+    pub fn finish(&self, context: &LoadContext) {
         context.retired.push(self.0.lock().unwrap().clone(), context.record.now());
     }
 }

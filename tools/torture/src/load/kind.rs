@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::history::{Item, Means, Op, Stamp};
+use crate::history::{Item, MoveMethod, Op, WriteStamp};
 
 /// What a key is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Kind {
+pub enum KeyKind {
     /// A value that is set, swapped and deleted.
     Value,
     /// A value that changes by compare-and-set, which Redis 7 lacks.
@@ -21,7 +21,7 @@ pub enum Kind {
     Inventory,
 }
 
-impl Kind {
+impl KeyKind {
     /// The request that shows all of such a key.
     pub(super) fn read(self) -> Op {
         match self {
@@ -32,7 +32,7 @@ impl Kind {
     }
 
     /// Any write. `stamp` is fresh, and `latest` is the value that the key was last seen to have.
-    pub(super) fn write(self, rng: &mut Rng, stamp: Stamp, latest: Option<Stamp>) -> Op {
+    pub(super) fn write(self, rng: &mut Rng, stamp: WriteStamp, latest: Option<WriteStamp>) -> Op {
         let life = Duration::from_millis(rng.u64(10..200));
         let (item, from) = (Item(rng.u8(..Item::COUNT)), rng.usize(..2));
         match (self, rng.u8(..10), latest) {
@@ -47,8 +47,8 @@ impl Kind {
             (Self::Session, 8, _) if rng.bool() => Op::Persist,
             (Self::Session, ..) => Op::Renew(stamp, life),
             (Self::Inventory, 0..2, _) => Op::Mint(item),
-            (Self::Inventory, 2..6, _) => Op::Move { item, from, by: Means::Script },
-            (Self::Inventory, ..) => Op::Move { item, from, by: Means::Transaction },
+            (Self::Inventory, 2..6, _) => Op::Move { item, from, by: MoveMethod::Script },
+            (Self::Inventory, ..) => Op::Move { item, from, by: MoveMethod::Transaction },
         }
     }
 }

@@ -16,16 +16,16 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use fastrand::Rng;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use testkit::{Slots, Target};
+use testkit::{ClusterTarget, SlotSet};
 
-use crate::Record;
-use crate::history::Stamp;
-pub use ballast::{Ballast, Batch};
-use crew::{Crew, Temper};
-pub use kind::Kind;
-use retired::Retired;
+use crate::RunRecord;
+use crate::history::WriteStamp;
+pub use ballast::{ColdBatch, ColdData};
+use crew::{ClientGroup, RetryPolicy};
+pub use kind::KeyKind;
+use retired::RetiredKeys;
 
-const PATROLS: usize = 2;
+const SPOT_CHECKERS: usize = 2;
 
 /// How much load, and of what.
 #[derive(Clone, Debug)]
@@ -37,7 +37,7 @@ pub struct Workload {
     /// About how many requests all clients send in a second, if none has to wait.
     pub rate: u32,
     /// The kinds of key.
-    pub kinds: Vec<Kind>,
+    pub kinds: Vec<KeyKind>,
     /// How much cold data lies beside them.
     pub cold_data_bytes: u64,
     /// How far the nodes' clocks may be from each other, for judging expiry.
@@ -52,7 +52,7 @@ impl Default for Workload {
             seed: fastrand::u64(..),
             client_groups: 24,
             rate: 5000,
-            kinds: Kind::value_variants().to_vec(),
+            kinds: KeyKind::value_variants().to_vec(),
             cold_data_bytes: 32 << 20,
             clock_error: Duration::from_millis(5),
             stall_limit: Duration::from_secs(30),
@@ -62,25 +62,25 @@ impl Default for Workload {
 
 impl Workload {
     fn mean_pause(&self) -> Duration {
-        Duration::from_secs((self.client_groups * Temper::GROUP.len()) as u64) / self.rate
+        Duration::from_secs((self.client_groups * RetryPolicy::GROUP.len()) as u64) / self.rate
     }
 }
 
 /// What all the threads of a load share.
-struct Scene {
-    target: Target,
+struct LoadContext {
+    target: ClusterTarget,
     workload: Workload,
-    record: Record,
+    record: RunRecord,
     /// Keeps this run's keys apart from any other's.
     prefix: String,
     stamps: AtomicU64,
-    retired: Retired,
+    retired: RetiredKeys,
     running: AtomicBool,
 }
 
-impl Scene {
-    fn stamp(&self) -> Stamp {
-        Stamp(self.stamps.fetch_add(1, Ordering::Relaxed))
+impl LoadContext {
+    fn stamp(&self) -> WriteStamp {
+        WriteStamp(self.stamps.fetch_add(1, Ordering::Relaxed))
     }
 
     fn is_running(&self) -> bool {
@@ -89,47 +89,47 @@ impl Scene {
 }
 
 /// Clients at work on a cluster.
-pub struct Load {
-    scene: Arc<Scene>,
-    client_groups: Vec<Arc<Crew>>,
+pub struct RunningLoad {
+    scene: Arc<LoadContext>,
+    client_groups: Vec<Arc<ClientGroup>>,
     threads: Vec<JoinHandle<()>>,
 }
 
-impl Load {
+impl RunningLoad {
     /// Writes the ballast, and sets the clients going.
-    pub fn start(target: Target, workload: Workload, record: Record) -> Result<Self> {
+    pub fn start(target: ClusterTarget, workload: Workload, record: RunRecord) -> Result<Self> {
         allow_many_connections()?;
         let mut rng = Rng::with_seed(workload.seed);
         let (stamps, retired) = Default::default();
         let prefix = format!("torture:{:08x}", fastrand::u32(..));
         let context =
-            Scene { target, workload, record, prefix, stamps, retired, running: true.into() };
+            LoadContext { target, workload, record, prefix, stamps, retired, running: true.into() };
         let mut load =
             Self { scene: Arc::new(context), client_groups: Vec::new(), threads: Vec::new() };
-        load.cold_data().fill(&Slots::all())?;
+        load.cold_data().fill(&SlotSet::all())?;
 
         for _ in 0..load.workload().client_groups {
-            let group = Arc::new(Crew::new(&load.scene, &mut rng));
-            for policy in Temper::GROUP {
+            let group = Arc::new(ClientGroup::new(&load.scene, &mut rng));
+            for policy in RetryPolicy::GROUP {
                 let (group, rng) = (group.clone(), rng.fork());
                 load.spawn(move |context| group.work(context, policy, rng));
             }
             load.client_groups.push(group);
         }
-        for rng in [(); PATROLS].map(|()| rng.fork()) {
-            load.spawn(|context| Ballast(context).patrol(rng));
+        for rng in [(); SPOT_CHECKERS].map(|()| rng.fork()) {
+            load.spawn(|context| ColdData(context).patrol(rng));
         }
         load.spawn(|context| context.retired.check_as_due(context));
         Ok(load)
     }
 
-    fn spawn(&mut self, work: impl FnOnce(&Scene) + Send + 'static) {
+    fn spawn(&mut self, work: impl FnOnce(&LoadContext) + Send + 'static) {
         let context = self.scene.clone();
         self.threads.push(thread::spawn(move || work(&context)));
     }
 
     /// The cluster that it loads.
-    pub fn target(&self) -> &Target {
+    pub fn target(&self) -> &ClusterTarget {
         &self.scene.target
     }
 
@@ -139,13 +139,13 @@ impl Load {
     }
 
     /// What has happened so far.
-    pub fn record(&self) -> &Record {
+    pub fn record(&self) -> &RunRecord {
         &self.scene.record
     }
 
     /// Its cold data.
-    pub fn cold_data(&self) -> Ballast<'_> {
-        Ballast(&self.scene)
+    pub fn cold_data(&self) -> ColdData<'_> {
+        ColdData(&self.scene)
     }
 
     /// Stops the clients, reads every key back and checks what is left. The record has the verdict.
@@ -160,7 +160,7 @@ impl Load {
     }
 }
 
-impl Drop for Load {
+impl Drop for RunningLoad {
     fn drop(&mut self) {
         self.scene.running.store(false, Ordering::Relaxed);
     }

@@ -1,10 +1,10 @@
 //! Turns an operation into commands, and their replies into an answer.
 
 use redis::{Cmd, Value, cmd};
-use testkit::{Client, Miss, Slot};
+use testkit::{ClusterClient, RequestError, Slot};
 
 use super::value::{decode, encode, ordinary};
-use crate::history::{Answer, Item, Means, Op};
+use crate::history::{Item, ModelAnswer, MoveMethod, Op};
 
 const MINT: &str = "\
     if redis.call('HEXISTS', KEYS[2], ARGV[1]) == 1 then return 0 end
@@ -34,8 +34,13 @@ impl Key {
 }
 
 /// Performs `op` at `node`, once.
-pub fn perform(client: &mut Client, node: &str, key: &Key, op: Op) -> Result<Answer, Miss> {
-    if let Op::Move { item, from, by: Means::Transaction } = op {
+pub fn perform(
+    client: &mut ClusterClient,
+    node: &str,
+    key: &Key,
+    op: Op,
+) -> Result<ModelAnswer, RequestError> {
+    if let Op::Move { item, from, by: MoveMethod::Transaction } = op {
         return trade(client, node, key, item, from).inspect_err(|_| client.disconnect(node));
     }
     let reply = client.send_to(node, &commands(key, op))?;
@@ -72,32 +77,32 @@ fn commands(key: &Key, op: Op) -> Vec<Cmd> {
 
 /// Moves an item as a careful application would. Only `WATCH` keeps it from being duplicated.
 fn trade(
-    client: &mut Client,
+    client: &mut ClusterClient,
     node: &str,
     key: &Key,
     item: Item,
     from: usize,
-) -> Result<Answer, Miss> {
+) -> Result<ModelAnswer, RequestError> {
     let (source, sink) = (key.bag(from), key.bag(1 - from));
     let mut prepare = |command: &mut Cmd| {
         client.send_to(node, std::slice::from_ref(command)).map_err(|miss| match miss {
-            Miss::Refused(_) => miss,
-            _ => Miss::Unsent(format!("before EXEC, {miss}")),
+            RequestError::Refused(_) => miss,
+            _ => RequestError::Unsent(format!("before EXEC, {miss}")),
         })
     };
     match (prepare(cmd("WATCH").arg(&source))?, prepare(cmd("HEXISTS").arg(&source).arg(item.0))?) {
         (Value::Okay, Value::Int(1)) => {}
         (Value::Okay, Value::Int(0)) => {
-            return prepare(&mut cmd("UNWATCH")).map(|_| Answer::Done(false));
+            return prepare(&mut cmd("UNWATCH")).map(|_| ModelAnswer::Done(false));
         }
         (watch, exists) => return Ok(nonsense(&Value::Array(vec![watch, exists]))),
     }
     let take = cmd("HDEL").arg(&source).arg(item.0).clone();
     let give = cmd("HSET").arg(&sink).arg(item.0).arg(body(item)).clone();
     match client.send_to(node, &[cmd("MULTI"), take, give, cmd("EXEC")])? {
-        Value::Nil => Ok(Answer::Interrupted),
+        Value::Nil => Ok(ModelAnswer::Interrupted),
         Value::Array(replies) if replies == [Value::Int(1), Value::Int(1)] => {
-            Ok(Answer::Done(true))
+            Ok(ModelAnswer::Done(true))
         }
         reply => Ok(nonsense(&reply)),
     }
@@ -107,18 +112,20 @@ fn body(item: Item) -> Vec<u8> {
     encode(ordinary(item.0.into()))
 }
 
-fn understand(op: Op, reply: &Value) -> Option<Answer> {
+fn understand(op: Op, reply: &Value) -> Option<ModelAnswer> {
     Some(match (op, reply) {
-        (Op::Get | Op::Swap(_), Value::Nil) => Answer::Value(None),
-        (Op::Get | Op::Swap(_), Value::BulkString(bytes)) => Answer::Value(Some(decode(bytes)?)),
-        (Op::Count, Value::Nil) => Answer::Number(0),
-        (Op::Count, Value::BulkString(digits)) => Answer::Number(number(digits)?),
-        (Op::Add(_), Value::Int(count)) => Answer::Number(*count),
-        (Op::Look, Value::Array(bags)) => {
-            Answer::Bags([items(bags.first()?)?, items(bags.get(1)?)?])
+        (Op::Get | Op::Swap(_), Value::Nil) => ModelAnswer::Value(None),
+        (Op::Get | Op::Swap(_), Value::BulkString(bytes)) => {
+            ModelAnswer::Value(Some(decode(bytes)?))
         }
-        (_, Value::Okay | Value::Int(1)) => Answer::Done(true),
-        (_, Value::Nil | Value::Int(0)) => Answer::Done(false),
+        (Op::Count, Value::Nil) => ModelAnswer::Number(0),
+        (Op::Count, Value::BulkString(digits)) => ModelAnswer::Number(number(digits)?),
+        (Op::Add(_), Value::Int(count)) => ModelAnswer::Number(*count),
+        (Op::Look, Value::Array(bags)) => {
+            ModelAnswer::Bags([items(bags.first()?)?, items(bags.get(1)?)?])
+        }
+        (_, Value::Okay | Value::Int(1)) => ModelAnswer::Done(true),
+        (_, Value::Nil | Value::Int(0)) => ModelAnswer::Done(false),
         _ => return None,
     })
 }
@@ -136,6 +143,6 @@ fn number<N: std::str::FromStr>(digits: &[u8]) -> Option<N> {
     str::from_utf8(digits).ok()?.parse().ok()
 }
 
-fn nonsense(reply: &Value) -> Answer {
-    Answer::Malformed(format!("{reply:?}").chars().take(200).collect())
+fn nonsense(reply: &Value) -> ModelAnswer {
+    ModelAnswer::Malformed(format!("{reply:?}").chars().take(200).collect())
 }

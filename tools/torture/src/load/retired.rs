@@ -7,50 +7,50 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use testkit::Client;
+use testkit::ClusterClient;
 
-use super::Scene;
-use super::crew::{SHORT_WAIT, Subject};
-use crate::history::{History, Verdict};
+use super::LoadContext;
+use super::crew::{KeyUnderTest, SHORT_TIMEOUT};
+use crate::history::{HistoryVerdict, KeyHistory};
 
-const REST: Duration = Duration::from_secs(6);
-const MOST_WAITING: usize = 8192;
-const NAP: Duration = Duration::from_millis(5);
+const FINAL_READ_DELAY: Duration = Duration::from_secs(6);
+const MAX_WAITING: usize = 8192;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const ENTRIES_SHOWN: usize = 24;
 
 /// The keys that have yet to be checked, with when they retired, oldest first.
 #[derive(Default)]
-pub struct Retired(Mutex<VecDeque<(Arc<Subject>, Duration)>>);
+pub struct RetiredKeys(Mutex<VecDeque<(Arc<KeyUnderTest>, Duration)>>);
 
-impl Retired {
-    pub fn push(&self, key_under_test: Arc<Subject>, since: Duration) {
+impl RetiredKeys {
+    pub fn push(&self, key_under_test: Arc<KeyUnderTest>, since: Duration) {
         self.0.lock().unwrap().push_back((key_under_test, since));
     }
 
     pub fn is_full(&self) -> bool {
-        self.0.lock().unwrap().len() >= MOST_WAITING
+        self.0.lock().unwrap().len() >= MAX_WAITING
     }
 
     /// Checks keys as they come due, until the load stops.
-    pub fn check_as_due(&self, context: &Scene) {
-        let mut client = Client::new(&context.target, SHORT_WAIT);
+    pub fn check_as_due(&self, context: &LoadContext) {
+        let mut client = ClusterClient::new(&context.target, SHORT_TIMEOUT);
         while context.is_running() {
             let due = self
                 .0
                 .lock()
                 .unwrap()
-                .pop_front_if(|(_, since)| *since + REST <= context.record.now());
+                .pop_front_if(|(_, since)| *since + FINAL_READ_DELAY <= context.record.now());
             match due {
                 Some((key_under_test, _)) if close(context, &mut client, &key_under_test) => {}
                 Some((key_under_test, _)) => self.push(key_under_test, context.record.now()),
-                None => thread::sleep(NAP),
+                None => thread::sleep(POLL_INTERVAL),
             }
         }
     }
 
     /// Checks all that are left. Those that stay unreadable fail, and are checked as they are.
-    pub fn check_the_rest(&self, context: &Scene) {
-        let mut client = Client::new(&context.target, SHORT_WAIT);
+    pub fn check_the_rest(&self, context: &LoadContext) {
+        let mut client = ClusterClient::new(&context.target, SHORT_TIMEOUT);
         let mut left = std::mem::take(&mut *self.0.lock().unwrap());
         let mut progressed = context.record.now();
         while let Some((key_under_test, since)) = left.pop_front() {
@@ -60,7 +60,7 @@ impl Retired {
                 progressed = context.record.now();
             } else if context.record.now() < progressed + context.workload.stall_limit {
                 left.push_back((key_under_test, since));
-                thread::sleep(NAP);
+                thread::sleep(POLL_INTERVAL);
             } else {
                 let details = tell(&key_under_test.entries.lock().unwrap());
                 context.record.fail_with_story(
@@ -73,7 +73,11 @@ impl Retired {
 }
 
 /// Reads a key, checks its history and deletes it. Returns false if that must wait.
-fn close(context: &Scene, client: &mut Client, key_under_test: &Arc<Subject>) -> bool {
+fn close(
+    context: &LoadContext,
+    client: &mut ClusterClient,
+    key_under_test: &Arc<KeyUnderTest>,
+) -> bool {
     let has_a_request_out = Arc::strong_count(key_under_test) > 1;
     if has_a_request_out {
         return false;
@@ -91,20 +95,20 @@ fn close(context: &Scene, client: &mut Client, key_under_test: &Arc<Subject>) ->
     true
 }
 
-fn check(context: &Scene, key_under_test: &Subject) -> bool {
-    let history = History {
+fn check(context: &LoadContext, key_under_test: &KeyUnderTest) -> bool {
+    let history = KeyHistory {
         entries: std::mem::take(&mut key_under_test.entries.lock().unwrap()),
         wipes: context.record.losses_of(key_under_test.key.slot),
         clock_error: context.workload.clock_error,
     };
     let name = format!("{} (slot {})", key_under_test.key.name, key_under_test.key.slot.0);
     let headline = match history.check() {
-        Verdict::Linearizable => {
+        HistoryVerdict::Linearizable => {
             context.record.count_checked_key();
             return true;
         }
-        Verdict::Undecided => format!("undecided: the search of {name} ran out of time"),
-        Verdict::Wrong(last) => {
+        HistoryVerdict::Undecided => format!("undecided: the search of {name} ran out of time"),
+        HistoryVerdict::Wrong(last) => {
             let shown = tell(&history.entries[last.saturating_sub(ENTRIES_SHOWN)..=last]);
             format!("not linearizable: no order explains the last answer here, of {name}\n{shown}")
         }
@@ -113,7 +117,7 @@ fn check(context: &Scene, key_under_test: &Subject) -> bool {
     false
 }
 
-fn tell(entries: &[crate::history::Entry]) -> String {
+fn tell(entries: &[crate::history::HistoryEntry]) -> String {
     entries.iter().fold(String::new(), |mut details, entry| {
         writeln!(details, "{entry}").expect("a string takes any text");
         details

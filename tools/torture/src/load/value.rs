@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::history::Stamp;
+use crate::history::WriteStamp;
 
 const SMALLEST_BYTES: f64 = 100.0;
 const LARGEST_BYTES: f64 = 4096.0;
@@ -11,12 +11,12 @@ const GIANT_RARITY: u64 = 32;
 const GIANT_BYTES: Range<usize> = 64 << 10..160 << 10;
 
 /// The `index`th of some stamps whose values are all of the usual sizes.
-pub fn ordinary(index: u64) -> Stamp {
-    Stamp(index * GIANT_RARITY)
+pub fn ordinary(index: u64) -> WriteStamp {
+    WriteStamp(index * GIANT_RARITY)
 }
 
 /// The stamp, then noise whose length and bytes follow from it.
-pub fn encode(stamp: Stamp) -> Vec<u8> {
+pub fn encode(stamp: WriteStamp) -> Vec<u8> {
     let mut noise = fastrand::Rng::with_seed(stamp.0);
     let length = match stamp.0 % GIANT_RARITY {
         1 => noise.usize(GIANT_BYTES),
@@ -29,7 +29,7 @@ pub fn encode(stamp: Stamp) -> Vec<u8> {
 }
 
 /// The stamp of a value, unless it is corrupt.
-pub fn decode(bytes: &[u8]) -> Option<Stamp> {
-    let stamp = Stamp(u64::from_le_bytes(*bytes.first_chunk()?));
+pub fn decode(bytes: &[u8]) -> Option<WriteStamp> {
+    let stamp = WriteStamp(u64::from_le_bytes(*bytes.first_chunk()?));
     (encode(stamp) == bytes).then_some(stamp)
 }

@@ -5,17 +5,17 @@ mod picture;
 use std::ops::{AddAssign, Range};
 use std::time::Duration;
 
-use crate::history::Entry;
+use crate::history::HistoryEntry;
 
 /// When a run outgrows this many columns, neighbours merge.
-const MOST_COLUMNS: usize = 1200;
+const MAX_COLUMNS: usize = 1200;
 const FIRST_COLUMN_SPAN: Duration = Duration::from_millis(100);
 const BUCKETS_PER_DOUBLING: f64 = 4.0;
 const BUCKETS: usize = 104;
 
 /// A family of faults: one row of the picture.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Family {
+pub enum FaultCategory {
     /// A node is killed.
     Kill,
     /// A node is frozen.
@@ -32,7 +32,7 @@ pub enum Family {
     Flip,
 }
 
-impl Family {
+impl FaultCategory {
     /// Every one.
     pub const ALL: [Self; 7] = [
         Self::Kill,
@@ -60,18 +60,18 @@ impl Family {
 
 /// One fault.
 #[derive(Clone, Debug)]
-pub struct Mark {
+pub struct FaultMark {
     /// From when it struck until it was healed.
     pub span: Range<Duration>,
     /// Its family.
-    pub category: Family,
+    pub category: FaultCategory,
     /// What was done to whom.
     pub label: String,
 }
 
 /// What came of some requests.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
+pub struct RequestCounts {
     /// Reads that were answered.
     pub reads: u64,
     /// Writes that were answered.
@@ -82,7 +82,7 @@ pub struct Tally {
     pub unknown: u64,
 }
 
-impl AddAssign for Tally {
+impl AddAssign for RequestCounts {
     fn add_assign(&mut self, other: Self) {
         self.reads += other.reads;
         self.writes += other.writes;
@@ -93,15 +93,15 @@ impl AddAssign for Tally {
 
 /// The requests that began in one stretch of time.
 #[derive(Clone)]
-struct Column {
-    counts: Tally,
+struct TimelineColumn {
+    counts: RequestCounts,
     /// Answered requests, by the logarithm of their microseconds.
     latencies: [u32; BUCKETS],
 }
 
-impl Column {
+impl TimelineColumn {
     const EMPTY: Self = Self {
-        counts: Tally { reads: 0, writes: 0, refused: 0, unknown: 0 },
+        counts: RequestCounts { reads: 0, writes: 0, refused: 0, unknown: 0 },
         latencies: [0; BUCKETS],
     };
 
@@ -128,9 +128,9 @@ impl Column {
 /// Requests and faults over time.
 pub struct Timeline {
     column_span: Duration,
-    columns: Vec<Column>,
+    columns: Vec<TimelineColumn>,
     /// The faults, in order.
-    pub marks: Vec<Mark>,
+    pub marks: Vec<FaultMark>,
 }
 
 impl Default for Timeline {
@@ -140,7 +140,7 @@ impl Default for Timeline {
 }
 
 impl Timeline {
-    pub(crate) fn add_request(&mut self, entry: &Entry) {
+    pub(crate) fn add_request(&mut self, entry: &HistoryEntry) {
         let column = self.column_at(entry.span.start);
         match &entry.outcome {
             Ok(_) if entry.op.is_read() => column.counts.reads += 1,
@@ -155,19 +155,19 @@ impl Timeline {
         }
     }
 
-    fn column_at(&mut self, time: Duration) -> &mut Column {
-        while time >= self.column_span * MOST_COLUMNS as u32 {
-            self.columns = self.columns.chunks(2).map(Column::merge).collect();
+    fn column_at(&mut self, time: Duration) -> &mut TimelineColumn {
+        while time >= self.column_span * MAX_COLUMNS as u32 {
+            self.columns = self.columns.chunks(2).map(TimelineColumn::merge).collect();
             self.column_span *= 2;
         }
         let index = (time.as_nanos() / self.column_span.as_nanos()) as usize;
-        self.columns.resize(self.columns.len().max(index + 1), Column::EMPTY);
+        self.columns.resize(self.columns.len().max(index + 1), TimelineColumn::EMPTY);
         &mut self.columns[index]
     }
 
     /// What came of all requests so far.
-    pub fn total(&self) -> Tally {
-        self.columns.iter().fold(Tally::default(), |mut sum, column| {
+    pub fn total(&self) -> RequestCounts {
+        self.columns.iter().fold(RequestCounts::default(), |mut sum, column| {
             sum += column.counts;
             sum
         })

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use super::{Column, Family, Tally, Timeline};
+use super::{FaultCategory, RequestCounts, Timeline, TimelineColumn};
 
 const WIDTH: f64 = 1400.0;
 const HEIGHT: f64 = 720.0;
-const ACROSS: Range<f64> = 110.0..1380.0;
+const X_RANGE: Range<f64> = 110.0..1380.0;
 const FAULTS_TOP: f64 = 62.0;
 const FAULT_ROW: f64 = 16.0;
 const LATENCY: Range<f64> = 210.0..500.0;
@@ -18,9 +18,9 @@ const INK: &str = "#24292f";
 const GRID: &str = "#e4e7eb";
 const QUANTILES: [(&str, f64, &str); 3] =
     [("slowest", 1.0, "#e8a15a"), ("p99", 0.99, "#8250df"), ("median", 0.5, "#0969da")];
-type Count = fn(&Tally) -> u64;
+type CountFn = fn(&RequestCounts) -> u64;
 /// Each layer is drawn over the one before.
-const LAYERS: [(&str, Count, &str); 3] = [
+const LAYERS: [(&str, CountFn, &str); 3] = [
     ("answered", |it| it.unknown + it.refused + it.reads + it.writes, "#9fd3ae"),
     ("refused or redirected", |it| it.unknown + it.refused, "#d4a72c"),
     ("outcome unknown", |it| it.unknown, "#cf222e"),
@@ -31,8 +31,8 @@ impl Timeline {
     pub fn picture(&self, title: &str, detail: &str) -> String {
         let seconds = (self.column_span.as_secs_f64() * self.columns.len() as f64).max(1.0);
         let mut canvas = Canvas { timeline: self, seconds, shapes: Vec::new() };
-        canvas.text(ACROSS.start, 24.0, r#"font-size="17" font-weight="600""#, title);
-        canvas.text(ACROSS.start, 44.0, "", detail);
+        canvas.text(X_RANGE.start, 24.0, r#"font-size="17" font-weight="600""#, title);
+        canvas.text(X_RANGE.start, 44.0, "", detail);
         canvas.time_axis();
         canvas.faults();
         canvas.latency();
@@ -66,9 +66,9 @@ impl Canvas<'_> {
     }
 
     fn faults(&mut self) {
-        for category in Family::ALL {
+        for category in FaultCategory::ALL {
             let top = FAULTS_TOP + FAULT_ROW * f64::from(category as u8);
-            self.text(ACROSS.start - 8.0, top + 10.0, r#"text-anchor="end""#, category.name());
+            self.text(X_RANGE.start - 8.0, top + 10.0, r#"text-anchor="end""#, category.name());
             for mark in self.timeline.marks.iter().filter(|mark| mark.category == category) {
                 let x = self.x(mark.span.start.as_secs_f64());
                 let width = (self.x(mark.span.end.as_secs_f64()) - x).max(1.0);
@@ -116,18 +116,19 @@ impl Canvas<'_> {
             self.level(y(rate), &format!("{rate:.0}"));
         }
         for (line, colour) in layers {
-            let outline = format!("M{} {}{line}V{}Z", ACROSS.start, THROUGHPUT.end, THROUGHPUT.end);
+            let outline =
+                format!("M{} {}{line}V{}Z", X_RANGE.start, THROUGHPUT.end, THROUGHPUT.end);
             self.path(&outline, "none", colour);
         }
         self.legend(THROUGHPUT.start, "Requests a second", &LAYERS.map(|it| (it.0, it.2)));
     }
 
     fn x(&self, second: f64) -> f64 {
-        ACROSS.start + (second / self.seconds).min(1.0) * (ACROSS.end - ACROSS.start)
+        X_RANGE.start + (second / self.seconds).min(1.0) * (X_RANGE.end - X_RANGE.start)
     }
 
     /// A line through the columns, broken at those that have no height. `pen` begins it.
-    fn line(&self, mut pen: char, height: impl Fn(&Column) -> Option<f64>) -> String {
+    fn line(&self, mut pen: char, height: impl Fn(&TimelineColumn) -> Option<f64>) -> String {
         let span = self.timeline.column_span.as_secs_f64();
         let step = |(index, column)| {
             let (x, y) = (self.x((index as f64 + 0.5) * span), height(column));
@@ -138,14 +139,14 @@ impl Canvas<'_> {
     }
 
     fn level(&mut self, y: f64, label: &str) {
-        self.path(&format!("M{} {y:.1}H{}", ACROSS.start, ACROSS.end), GRID, "none");
-        self.text(ACROSS.start - 8.0, y + 4.0, r#"text-anchor="end""#, label);
+        self.path(&format!("M{} {y:.1}H{}", X_RANGE.start, X_RANGE.end), GRID, "none");
+        self.text(X_RANGE.start - 8.0, y + 4.0, r#"text-anchor="end""#, label);
     }
 
     fn legend(&mut self, top: f64, heading: &str, keys: &[(&str, &str)]) {
-        self.text(ACROSS.start, top - 10.0, r#"font-weight="600""#, heading);
+        self.text(X_RANGE.start, top - 10.0, r#"font-weight="600""#, heading);
         for (index, (name, colour)) in (0..).zip(keys) {
-            let x = ACROSS.start + 240.0 + 170.0 * f64::from(index);
+            let x = X_RANGE.start + 240.0 + 170.0 * f64::from(index);
             self.path(&format!("M{x} {}h10v10h-10Z", top - 19.0), "none", colour);
             self.text(x + 15.0, top - 10.0, "", name);
         }
@@ -160,15 +161,15 @@ impl Canvas<'_> {
     }
 }
 
-fn colour(category: Family) -> &'static str {
+fn colour(category: FaultCategory) -> &'static str {
     match category {
-        Family::Kill => "#cf222e",
-        Family::Pause => "#bc4c00",
-        Family::Link => "#0969da",
-        Family::Control => "#8250df",
-        Family::BeyondParity => INK,
-        Family::Membership => "#1a7f37",
-        Family::Flip => "#bf3989",
+        FaultCategory::Kill => "#cf222e",
+        FaultCategory::Pause => "#bc4c00",
+        FaultCategory::Link => "#0969da",
+        FaultCategory::Control => "#8250df",
+        FaultCategory::BeyondParity => INK,
+        FaultCategory::Membership => "#1a7f37",
+        FaultCategory::Flip => "#bf3989",
     }
 }
 

@@ -13,18 +13,18 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 /// How long a read waits for the favourite before the others are asked too.
-const HEDGE: Duration = Duration::from_millis(40);
+const HEDGE_DELAY: Duration = Duration::from_millis(40);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// Logging in takes a password hash, which is slow by design.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
-pub struct Members {
-    members: Vec<Arc<Member>>,
+pub struct EtcdClient {
+    members: Vec<Arc<EtcdMember>>,
     preferred: usize,
 }
 
-struct Member {
+struct EtcdMember {
     url: String,
     options: ConnectOptions,
     link: Mutex<Option<KvClient>>,
@@ -32,9 +32,9 @@ struct Member {
     dialling: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl Members {
+impl EtcdClient {
     pub fn new(urls: &[String], options: ConnectOptions) -> Self {
-        let member = |url: &String| Member {
+        let member = |url: &String| EtcdMember {
             url: url.clone(),
             options: options.clone(),
             link: Mutex::default(),
@@ -50,7 +50,7 @@ impl Members {
             let (member, key, waits) = (member.clone(), key.clone(), index != self.preferred);
             attempts.spawn(async move {
                 if waits {
-                    sleep(HEDGE).await;
+                    sleep(HEDGE_DELAY).await;
                 }
                 let get = |mut kv: KvClient| async move { kv.get(key, None).await };
                 member.call(READ_TIMEOUT, get).await.map(|found| (index, found))
@@ -90,7 +90,7 @@ impl Members {
     }
 }
 
-impl Member {
+impl EtcdMember {
     fn link(&self) -> MutexGuard<'_, Option<KvClient>> {
         self.link.lock().expect("nothing panics under this lock")
     }

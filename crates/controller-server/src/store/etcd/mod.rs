@@ -17,37 +17,37 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 pub use args::EtcdArgs;
-use cluster::{Change, Map, MapLog, Update, Version};
+use cluster::{ClusterMap, MapChange, MapLog, MapUpdate, MapVersion};
 use etcd_client::{
     Compare, CompareOp, DeleteOptions, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnOpResponse,
 };
-use members::Members;
+use members::EtcdClient;
 
-use super::{Store, record};
+use super::{MapStore, record};
 
 /// Reads wait behind a swap, so one that takes longer is left to finish unobserved.
 const SWAP_TIMEOUT: Duration = Duration::from_millis(500);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A snapshot replaces the changes once they are this many, or this large.
-const MAX_BACKLOG: Backlog = Backlog { changes: 256, bytes: 512 << 10 };
+const MAX_BACKLOG: ChangeBacklog = ChangeBacklog { changes: 256, bytes: 512 << 10 };
 
 pub struct EtcdStore {
-    client: Members,
+    client: EtcdClient,
     prefix: String,
     compacts: bool,
     /// The map that etcd held when last seen.
-    seen: Option<Arc<Map>>,
-    backlog: Backlog,
+    seen: Option<Arc<ClusterMap>>,
+    backlog: ChangeBacklog,
 }
 
 /// The changes that lie on top of the snapshot, or more if another controller has replaced it.
 #[derive(Clone, Copy, Default)]
-struct Backlog {
+struct ChangeBacklog {
     changes: usize,
     bytes: usize,
 }
 
-impl Backlog {
+impl ChangeBacklog {
     fn with(self, record: &[u8]) -> Self {
         Self { changes: self.changes + 1, bytes: self.bytes + record.len() }
     }
@@ -61,11 +61,11 @@ impl EtcdStore {
     /// Checks the settings. etcd need not be up yet.
     pub fn open(args: &EtcdArgs) -> anyhow::Result<Self> {
         Ok(Self {
-            client: Members::new(&args.etcd, args.connect_options()?),
+            client: EtcdClient::new(&args.etcd, args.connect_options()?),
             prefix: args.etcd_prefix.trim_end_matches('/').to_owned(),
             compacts: !args.etcd_keep_history,
             seen: None,
-            backlog: Backlog::default(),
+            backlog: ChangeBacklog::default(),
         })
     }
 
@@ -74,12 +74,12 @@ impl EtcdStore {
     }
 
     /// Padded, so that the keys sort as the versions do.
-    fn change_key(&self, from: Version) -> String {
+    fn change_key(&self, from: MapVersion) -> String {
         self.key(&format!("changes/{:020}", from.0))
     }
 
-    fn get_changes(&self, from: Version) -> TxnOp {
-        let range = GetOptions::new().with_range(self.change_key(Version(u64::MAX)));
+    fn get_changes(&self, from: MapVersion) -> TxnOp {
+        let range = GetOptions::new().with_range(self.change_key(MapVersion(u64::MAX)));
         TxnOp::get(self.change_key(from), Some(range))
     }
 
@@ -105,14 +105,14 @@ impl EtcdStore {
     async fn load(&mut self) -> anyhow::Result<()> {
         let [version, snapshot] = ["version", "snapshot"].map(|at| TxnOp::get(self.key(at), None));
         let [version, snapshot, changes] =
-            self.get([version, snapshot, self.get_changes(Version(0))]).await?;
+            self.get([version, snapshot, self.get_changes(MapVersion(0))]).await?;
         let Some(version) = version_in(&version)? else {
             self.seen = None;
             return Ok(());
         };
         (snapshot.kvs().first().context("its snapshot is missing"))
             .and_then(|snapshot| record::unpack(snapshot.value()))
-            .and_then(|map| self.replay(map, Backlog::default(), changes.kvs(), version))
+            .and_then(|map| self.replay(map, ChangeBacklog::default(), changes.kvs(), version))
             .with_context(|| {
                 let key = self.key("version");
                 format!("cannot read the map (delete {key}, and running nodes will supply theirs)")
@@ -121,25 +121,25 @@ impl EtcdStore {
 
     fn replay(
         &mut self,
-        base: Arc<Map>,
-        backlog: Backlog,
+        base: Arc<ClusterMap>,
+        backlog: ChangeBacklog,
         records: &[KeyValue],
-        goal: Version,
+        goal: MapVersion,
     ) -> anyhow::Result<()> {
         let records = records.iter().map(KeyValue::value);
         let changes = records.clone().map(record::unpack).collect::<Result<_, _>>()?;
         let mut log = MapLog::default();
-        log.apply(Update::Snapshot(base))?;
-        log.apply(Update::Changes(changes))?;
+        log.apply(MapUpdate::Snapshot(base))?;
+        log.apply(MapUpdate::Changes(changes))?;
         let map = log.map().expect("the log was given a map");
         ensure!(map.version() == goal, "its changes end at {}, not at {goal}", map.version());
-        self.backlog = records.fold(backlog, Backlog::with);
+        self.backlog = records.fold(backlog, ChangeBacklog::with);
         self.seen = Some(map.clone());
         Ok(())
     }
 
     /// The write of one step, unless a snapshot is due.
-    fn put_change(&self, change: &Change) -> Option<(Vec<TxnOp>, Backlog)> {
+    fn put_change(&self, change: &MapChange) -> Option<(Vec<TxnOp>, ChangeBacklog)> {
         self.seen.as_ref().filter(|seen| seen.version() == change.from)?;
         let record = record::pack(change);
         let backlog = Some(self.backlog.with(&record)).filter(|backlog| backlog.is_short())?;
@@ -147,17 +147,20 @@ impl EtcdStore {
     }
 
     /// The writes of a whole map, after a look at the age of the snapshot that it replaces.
-    async fn put_snapshot(&self, map: Arc<Map>) -> anyhow::Result<(Vec<TxnOp>, Backlog)> {
+    async fn put_snapshot(
+        &self,
+        map: Arc<ClusterMap>,
+    ) -> anyhow::Result<(Vec<TxnOp>, ChangeBacklog)> {
         let record = tokio::task::spawn_blocking(move || record::pack(&map)).await?;
         let operations = vec![
             TxnOp::get(self.key("snapshot"), Some(GetOptions::new().with_keys_only())),
             TxnOp::put(self.key("snapshot"), record, None),
             TxnOp::delete(self.key("changes/"), Some(DeleteOptions::new().with_prefix())),
         ];
-        Ok((operations, Backlog::default()))
+        Ok((operations, ChangeBacklog::default()))
     }
 
-    fn holds(&self, version: Option<Version>) -> Compare {
+    fn holds(&self, version: Option<MapVersion>) -> Compare {
         let key = self.key("version");
         match version {
             Some(version) => Compare::value(key, CompareOp::Equal, version.to_string()),
@@ -166,10 +169,10 @@ impl EtcdStore {
     }
 }
 
-impl Store for EtcdStore {
-    async fn read(&mut self) -> anyhow::Result<Option<Arc<Map>>> {
+impl MapStore for EtcdStore {
+    async fn read(&mut self) -> anyhow::Result<Option<Arc<ClusterMap>>> {
         let version = version_in(&self.client.get(self.key("version")).await?)?;
-        if version != self.seen.as_deref().map(Map::version) && !self.follow().await? {
+        if version != self.seen.as_deref().map(ClusterMap::version) && !self.follow().await? {
             self.load().await?;
         }
         Ok(self.seen.clone())
@@ -177,9 +180,9 @@ impl Store for EtcdStore {
 
     async fn swap(
         &mut self,
-        expected: Option<Version>,
-        map: Arc<Map>,
-        change: Option<Change>,
+        expected: Option<MapVersion>,
+        map: Arc<ClusterMap>,
+        change: Option<MapChange>,
     ) -> anyhow::Result<bool> {
         let (mut operations, backlog) = match change.and_then(|change| self.put_change(&change)) {
             Some(step) => step,
@@ -212,8 +215,8 @@ impl Store for EtcdStore {
     }
 }
 
-fn version_in(found: &GetResponse) -> anyhow::Result<Option<Version>> {
+fn version_in(found: &GetResponse) -> anyhow::Result<Option<MapVersion>> {
     let Some(entry) = found.kvs().first() else { return Ok(None) };
     let version = entry.value_str()?.parse().context("something else uses this --etcd-prefix")?;
-    Ok(Some(Version(version)))
+    Ok(Some(MapVersion(version)))
 }

@@ -3,32 +3,32 @@ use std::process::Command;
 
 use clap::Parser;
 use etcd_client::{Client, DeleteOptions, GetOptions};
-use testkit::{self, Cluster, Part, Plan, Port, Process};
+use testkit::{self, ChildProcess, ClusterPlan, ProcessId, ReservedPort, TestCluster};
 
 use super::*;
 
 /// Three members, and nothing else.
-pub fn etcd() -> Cluster {
-    let store = testkit::Store::Etcd { controllers: 0 };
-    Cluster::launch(Plan { nodes: 0, store, ..Plan::new("") }).unwrap()
+pub fn etcd() -> TestCluster {
+    let store = testkit::StoreKind::Etcd { controllers: 0 };
+    TestCluster::launch(ClusterPlan { nodes: 0, store, ..ClusterPlan::new("") }).unwrap()
 }
 
 pub fn open_with(flags: &str) -> EtcdStore {
     #[derive(Parser)]
-    struct Line {
+    struct EtcdProxy {
         #[command(flatten)]
         etcd: EtcdArgs,
     }
-    EtcdStore::open(&Line::parse_from(["controller"].into_iter().chain(flags.split(' '))).etcd)
+    EtcdStore::open(&EtcdProxy::parse_from(["controller"].into_iter().chain(flags.split(' '))).etcd)
         .unwrap()
 }
 
-pub fn open(etcd: &Cluster) -> EtcdStore {
+pub fn open(etcd: &TestCluster) -> EtcdStore {
     open_with(&format!("--etcd {}", etcd.etcd_urls()))
 }
 
-async fn raw(etcd: &Cluster) -> Client {
-    Client::connect([etcd.supervised(Part::Etcd(0)).client.to_string()], None).await.unwrap()
+async fn raw(etcd: &TestCluster) -> Client {
+    Client::connect([etcd.supervised(ProcessId::Etcd(0)).client.to_string()], None).await.unwrap()
 }
 
 #[tokio::test]
@@ -46,7 +46,7 @@ async fn racing_controllers_lose_no_change_while_each_member_is_frozen_in_turn()
     let mut stores = [open(&etcd), open(&etcd)];
     found(&mut stores[0]).await;
     let mut confirmed = Vec::new();
-    for member in (0..3).map(Part::Etcd) {
+    for member in (0..3).map(ProcessId::Etcd) {
         etcd.pause(member);
         let goal = confirmed.len() + 30;
         while confirmed.len() < goal {
@@ -60,7 +60,7 @@ async fn racing_controllers_lose_no_change_while_each_member_is_frozen_in_turn()
     assert!(confirmed.iter().all(|&version| last.history.includes(version)));
 }
 
-async fn try_step(store: &mut EtcdStore, mark: u64) -> Option<Version> {
+async fn try_step(store: &mut EtcdStore, mark: u64) -> Option<MapVersion> {
     let map = read(store).await.unwrap();
     let (next, change) = samples::step(&map, mark);
     let swapped = store.swap(Some(map.version()), next.clone(), Some(change)).await;
@@ -124,14 +124,14 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
         fs::write(path(name), text).unwrap();
     }
     let (cert, key) = (path("cert"), path("key"));
-    let (clients, peers) = (Port::reserve().unwrap(), Port::reserve().unwrap());
+    let (clients, peers) = (ReservedPort::reserve().unwrap(), ReservedPort::reserve().unwrap());
     let url = format!("https://{clients}");
     let mut etcd = Command::new("etcd");
     etcd.args(["--data-dir", &path("data"), "--listen-peer-urls", &format!("http://{peers}")]);
     etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
     etcd.args(["--cert-file", &cert, "--key-file", &key, "--trusted-ca-file", &cert]);
     etcd.args(["--bcrypt-cost", "4"]);
-    let _etcd = Process::spawn(etcd, path("log").as_ref()).unwrap();
+    let _etcd = ChildProcess::spawn(etcd, path("log").as_ref()).unwrap();
 
     let tls = format!("--etcd {url} --etcd-cert {cert} --etcd-key {key} --etcd-ca");
     read(&mut open_with(&format!("{tls} {cert}"))).await;

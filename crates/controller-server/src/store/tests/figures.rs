@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use etcd_client::{Client, ConnectOptions};
-use testkit::Part;
+use testkit::ProcessId;
 
 use super::etcd::{etcd, open, open_with};
 use super::*;
@@ -23,7 +23,7 @@ async fn time(what: &str, mut attempt: impl AsyncFnMut() -> bool) {
     );
 }
 
-async fn time_swaps(what: &str, store: &mut impl Store, as_changes: bool) {
+async fn time_swaps(what: &str, store: &mut impl MapStore, as_changes: bool) {
     let mut map = Arc::new(samples::map(1000, 4096));
     let old = read(store).await;
     swap(store, old.as_deref(), &map, None).await;
@@ -60,7 +60,7 @@ async fn reads_with_a_frozen_member() {
     let mut etcd = etcd();
     found(&mut open(&etcd)).await;
     let leader = etcd.etcd_leader();
-    let follower = (0..3).map(Part::Etcd).find(|&member| Some(member) != leader).unwrap();
+    let follower = (0..3).map(ProcessId::Etcd).find(|&member| Some(member) != leader).unwrap();
     let mut store =
         open_with(&format!("--etcd {},{}", etcd.supervised(follower).client, etcd.etcd_urls()));
     let options = ConnectOptions::new().with_timeout(Duration::from_millis(100));

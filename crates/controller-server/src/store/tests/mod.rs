@@ -11,12 +11,12 @@ use testkit::samples;
 use super::*;
 
 /// Reads until the store answers, as a controller does.
-async fn read(store: &mut impl Store) -> Option<Arc<Map>> {
+async fn read(store: &mut impl MapStore) -> Option<Arc<ClusterMap>> {
     let start = std::time::Instant::now();
     loop {
         match store.read().await {
             Ok(map) => return map,
-            Err(error) => assert!(start.elapsed() < testkit::PATIENCE, "{error:#}"),
+            Err(error) => assert!(start.elapsed() < testkit::TEST_TIMEOUT, "{error:#}"),
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
@@ -24,12 +24,12 @@ async fn read(store: &mut impl Store) -> Option<Arc<Map>> {
 
 /// Swaps until the outcome is known, which holds only while nobody else writes.
 async fn swap(
-    store: &mut impl Store,
-    expected: Option<&Map>,
-    map: &Arc<Map>,
-    change: Option<Change>,
+    store: &mut impl MapStore,
+    expected: Option<&ClusterMap>,
+    map: &Arc<ClusterMap>,
+    change: Option<MapChange>,
 ) -> bool {
-    let (expected, mut failures) = (expected.map(Map::version), 0);
+    let (expected, mut failures) = (expected.map(ClusterMap::version), 0);
     loop {
         match store.swap(expected, map.clone(), change.clone()).await {
             Ok(false) if failures > 0 => return read(store).await.as_ref() == Some(map),
@@ -41,14 +41,18 @@ async fn swap(
     }
 }
 
-async fn found(store: &mut impl Store) -> Arc<Map> {
+async fn found(store: &mut impl MapStore) -> Arc<ClusterMap> {
     let map = Arc::new(samples::map(8, 16));
     assert_eq!(read(store).await, None);
     assert!(swap(store, None, &map, None).await);
     map
 }
 
-async fn advance(store: &mut impl Store, mut map: Arc<Map>, steps: u64) -> Arc<Map> {
+async fn advance(
+    store: &mut impl MapStore,
+    mut map: Arc<ClusterMap>,
+    steps: u64,
+) -> Arc<ClusterMap> {
     for mark in 0..steps {
         let (next, change) = samples::step(&map, mark);
         assert!(swap(store, Some(&map), &next, Some(change)).await);
@@ -58,7 +62,7 @@ async fn advance(store: &mut impl Store, mut map: Arc<Map>, steps: u64) -> Arc<M
 }
 
 /// `open` gives a new process's view of the same store, which starts empty.
-async fn keeps_the_contract<S: Store>(open: impl Fn() -> S) {
+async fn keeps_the_contract<S: MapStore>(open: impl Fn() -> S) {
     let mut store = open();
     let stray = Arc::new(samples::map(8, 16));
     assert!(!swap(&mut store, Some(&stray), &stray, None).await, "an empty store has no version");
@@ -68,7 +72,7 @@ async fn keeps_the_contract<S: Store>(open: impl Fn() -> S) {
 
     let latest = advance(&mut store, first.clone(), 20).await;
     assert!(!swap(&mut store, Some(&first), &rival, Some(change)).await, "a stale swap fails");
-    let ask = |known: &Map| StoreRequest::Read { known: Some(known.version()) };
+    let ask = |known: &ClusterMap| StoreRequest::Read { known: Some(known.version()) };
     assert!(matches!(execute(&mut store, ask(&latest)).await, Ok(StoreReply::Unchanged)));
     assert!(matches!(execute(&mut store, ask(&rival)).await, Ok(StoreReply::Found(_))));
 

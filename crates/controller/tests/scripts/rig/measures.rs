@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{Change, Holder, Map, Stripe};
-use status::{NodeStatus, Status};
+use cluster::{ClusterMap, Holder, MapChange, Stripe};
+use status::{ClusterStatus, NodeStatus};
 
-pub fn holders_where(map: &Map, is_counted: impl Fn(Holder) -> bool) -> usize {
+pub fn holders_where(map: &ClusterMap, is_counted: impl Fn(Holder) -> bool) -> usize {
     map.stripes.iter().flat_map(Stripe::holders).filter(|&(_, holder)| is_counted(holder)).count()
 }
 
 /// The most lanes that any stripe has in one rack.
-pub fn lanes_in_one_rack(map: &Map) -> usize {
+pub fn lanes_in_one_rack(map: &ClusterMap) -> usize {
     let most = |stripe: &Stripe| {
         let mut racks = BTreeMap::new();
         for (_, holder) in stripe.placed().filter(|(_, holder)| !holder.stand_in) {
@@ -23,7 +23,7 @@ pub fn lanes_in_one_rack(map: &Map) -> usize {
 }
 
 /// Checks what every step must keep to.
-pub fn check_step(old: &Map, change: &Change, new: &Map) {
+pub fn check_step(old: &ClusterMap, change: &MapChange, new: &ClusterMap) {
     let mut stepped = old.clone();
     stepped.apply(change).expect("the change applies");
     assert_eq!(&stepped, new);
@@ -39,7 +39,7 @@ pub fn check_step(old: &Map, change: &Change, new: &Map) {
 
 /// Checks that every stripe is within one pod, with at most `per_rack` lanes in a rack.
 #[track_caller]
-pub fn assert_spread(map: &Map, per_rack: usize) {
+pub fn assert_spread(map: &ClusterMap, per_rack: usize) {
     assert!(lanes_in_one_rack(map) <= per_rack);
     for stripe in &map.stripes {
         assert!(stripe.holders().all(|(_, it)| map.members[&it.node].pod == stripe.pod));
@@ -48,14 +48,14 @@ pub fn assert_spread(map: &Map, per_rack: usize) {
 
 /// How far the worst node is from the mean, as a share of it.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Unevenness {
+pub struct Imbalance {
     pub slots: f64,
     /// With every slot as full as any other, and a parity as long as its longest data lane.
     pub memory: f64,
 }
 
-impl Unevenness {
-    pub fn of(map: &Map) -> Self {
+impl Imbalance {
+    pub fn of(map: &ClusterMap) -> Self {
         let willing = map.members.iter().filter(|(_, member)| member.accepts_lanes());
         let mut loads: BTreeMap<_, _> = willing.map(|(&node, _)| (node, [0, 0])).collect();
         let mut longest = vec![0; map.stripes.len()];
@@ -79,8 +79,8 @@ impl Unevenness {
 
 /// Checks that each node is within 10% of even, or within one lane where that is more.
 #[track_caller]
-pub fn assert_even(map: &Map) {
-    let mut nodes = Status::of_map(map).nodes;
+pub fn assert_even(map: &ClusterMap) {
+    let mut nodes = ClusterStatus::of_map(map).nodes;
     nodes.retain(|node| node.living && !node.draining);
     let slots_per_lane = map.slots.iter().map(|range| range.count()).max().unwrap();
     let check = |what: &str, grain: usize, measure: fn(&NodeStatus) -> usize| {
@@ -101,8 +101,8 @@ pub fn assert_even(map: &Map) {
 
 /// Checks that each node's slots and memory are within 10% of even, however few its lanes.
 #[track_caller]
-pub fn assert_within_a_tenth(map: &Map) {
-    let unevenness = Unevenness::of(map);
+pub fn assert_within_a_tenth(map: &ClusterMap) {
+    let unevenness = Imbalance::of(map);
     let nodes = map.members.len();
     assert!(unevenness.slots.max(unevenness.memory) <= 0.1, "{unevenness:?} at {nodes} nodes");
 }

@@ -12,21 +12,21 @@ use status::*;
 use stripewell_controller::*;
 
 pub use measures::{
-    Unevenness, assert_even, assert_spread, assert_within_a_tenth, check_step, holders_where,
+    Imbalance, assert_even, assert_spread, assert_within_a_tenth, check_step, holders_where,
 };
-use node::Echo;
-pub use node::{Node, State};
+use node::SendOutcome;
+pub use node::{FakeNode, ProcessState};
 
 const STEP: Duration = Duration::from_millis(5);
-pub const FOUR_TWO: Code = Code { k: 4, m: 2 };
+pub const FOUR_TWO: ErasureCode = ErasureCode { k: 4, m: 2 };
 
 pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
 /// Node `n` of a fleet with this many nodes to a host, whose hosts are dealt out over `racks`.
-pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> Profile {
-    Profile {
+pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> NodeProfile {
+    NodeProfile {
         client_address: format!("n{n}:7000"),
         peer_address: format!("n{n}:17000"),
         host: format!("h{}", n / per_host),
@@ -35,11 +35,11 @@ pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> Profile {
     }
 }
 
-pub fn bootstrap_config(code: Code, nodes: usize) -> Founding {
-    Founding { code, nodes, stripes: None, pod_hosts: 24, hash_key: 1 }
+pub fn bootstrap_config(code: ErasureCode, nodes: usize) -> BootstrapConfig {
+    BootstrapConfig { code, nodes, stripes: None, pod_hosts: 24, hash_key: 1 }
 }
 
-pub struct Seat {
+pub struct TestController {
     pub controller: Controller,
     pub paused: bool,
     /// The nodes that cannot reach it.
@@ -48,31 +48,31 @@ pub struct Seat {
     request: Option<StoreRequest>,
 }
 
-pub struct Rig {
-    pub now: Now,
-    pub nodes: Vec<Node>,
-    pub controllers: Vec<Seat>,
-    pub store: Option<Arc<Map>>,
+pub struct TestCluster {
+    pub now: ClockReading,
+    pub nodes: Vec<FakeNode>,
+    pub controllers: Vec<TestController>,
+    pub store: Option<Arc<ClusterMap>>,
     pub store_is_down: bool,
     /// Swaps take place, but are answered as failed.
     pub store_is_slow: bool,
     /// Every version that was stored, and when.
-    pub stored: Vec<(Instant, Arc<Map>)>,
+    pub stored: Vec<(MonoTime, Arc<ClusterMap>)>,
     pub conflicts: usize,
     /// The most real time that a controller has taken over one step.
     pub longest_turn: Duration,
-    bootstrap_config: Founding,
+    bootstrap_config: BootstrapConfig,
     cuts: BTreeSet<(usize, usize)>,
-    replies: Vec<Reply>,
+    replies: Vec<AdminReply>,
 }
 
-impl Rig {
+impl TestCluster {
     /// A settled 4+2 cluster, each node its own host.
     pub fn of(nodes: usize) -> Self {
         Self::formed(FOUR_TWO, (0..nodes).map(|n| profile(n, 1, None)))
     }
 
-    pub fn formed(code: Code, profiles: impl ExactSizeIterator<Item = Profile>) -> Self {
+    pub fn formed(code: ErasureCode, profiles: impl ExactSizeIterator<Item = NodeProfile>) -> Self {
         let mut cluster = Self::new(bootstrap_config(code, profiles.len()));
         profiles.for_each(|profile| cluster.start(profile));
         cluster.settle();
@@ -80,9 +80,9 @@ impl Rig {
         cluster
     }
 
-    pub fn new(bootstrap_config: Founding) -> Self {
+    pub fn new(bootstrap_config: BootstrapConfig) -> Self {
         let mut cluster = Self {
-            now: Now { instant: Instant(1_000_000), unix_us: 1_800_000_000_000_000 },
+            now: ClockReading { instant: MonoTime(1_000_000), unix_us: 1_800_000_000_000_000 },
             nodes: Vec::new(),
             controllers: Vec::new(),
             store: None,
@@ -103,7 +103,13 @@ impl Rig {
         let seed = self.now.unix_us + self.controllers.len() as u64;
         let controller = Controller::new(self.bootstrap_config.clone(), seed, self.now);
         let (deaf_to, greeted) = Default::default();
-        self.controllers.push(Seat { controller, paused: false, deaf_to, greeted, request: None });
+        self.controllers.push(TestController {
+            controller,
+            paused: false,
+            deaf_to,
+            greeted,
+            request: None,
+        });
     }
 
     pub fn restart_controllers(&mut self) {
@@ -111,8 +117,8 @@ impl Rig {
         self.add_controller();
     }
 
-    pub fn start(&mut self, profile: Profile) {
-        let mut node = Node::new(NodeId(self.nodes.len() as u64), profile);
+    pub fn start(&mut self, profile: NodeProfile) {
+        let mut node = FakeNode::new(NodeId(self.nodes.len() as u64), profile);
         node.heartbeat_at = self.now.instant + STEP * (self.nodes.len() % 20) as u32;
         self.nodes.push(node);
     }
@@ -127,7 +133,7 @@ impl Rig {
         self.start(self.nodes[node].profile.clone());
     }
 
-    pub fn set(&mut self, nodes: impl IntoIterator<Item = usize>, state: State) {
+    pub fn set(&mut self, nodes: impl IntoIterator<Item = usize>, state: ProcessState) {
         nodes.into_iter().for_each(|node| self.nodes[node].state = state);
     }
 
@@ -151,11 +157,11 @@ impl Rig {
         self.nodes.iter_mut().for_each(|node| node.rebuilds = !held);
     }
 
-    pub fn map(&self) -> Arc<Map> {
+    pub fn map(&self) -> Arc<ClusterMap> {
         self.store.clone().expect("the cluster has formed")
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> ClusterStatus {
         self.controllers[0].controller.status()
     }
 
@@ -163,7 +169,7 @@ impl Rig {
         holders_where(&self.map(), |holder| holder.node == self.nodes[node].id)
     }
 
-    pub fn member_state(&self, node: usize) -> Option<Presence> {
+    pub fn member_state(&self, node: usize) -> Option<MemberState> {
         self.map().members.get(&self.nodes[node].id).map(|member| member.state)
     }
 
@@ -172,8 +178,8 @@ impl Rig {
         self.nodes[node].log.map() == Some(&self.map()) && self.status().suspended_reason.is_none()
     }
 
-    pub fn admin_request(&mut self, request: Order) -> Reply {
-        self.controllers[0].controller.handle_admin_request(Ticket(0), request, self.now);
+    pub fn admin_request(&mut self, request: AdminRequest) -> AdminReply {
+        self.controllers[0].controller.handle_admin_request(AdminRequestId(0), request, self.now);
         self.until("the order is answered", |cluster| !cluster.replies.is_empty());
         self.replies.remove(0)
     }
@@ -230,38 +236,39 @@ impl Rig {
         }
     }
 
-    fn heartbeats(&mut self) -> BTreeMap<usize, Beat> {
+    fn heartbeats(&mut self) -> BTreeMap<usize, Heartbeat> {
         let (now, states) =
             (self.now.instant, self.nodes.iter().map(|it| it.state).collect::<Vec<_>>());
         let due = self
             .nodes
             .iter_mut()
             .enumerate()
-            .filter(|(_, it)| it.state == State::Running && it.heartbeat_at <= now);
+            .filter(|(_, it)| it.state == ProcessState::Running && it.heartbeat_at <= now);
         due.map(|(from, node)| {
             let echo = |NodeId(to)| match states[to as usize] {
-                _ if self.cuts.contains(&(from, to as usize)) => Echo::Nothing,
-                State::Running => Echo::Answer,
-                State::Paused => Echo::Nothing,
-                State::Killed => Echo::Refusal,
+                _ if self.cuts.contains(&(from, to as usize)) => SendOutcome::Nothing,
+                ProcessState::Running => SendOutcome::Answer,
+                ProcessState::Paused => SendOutcome::Nothing,
+                ProcessState::Killed => SendOutcome::Refusal,
             };
-            node.heartbeat_at = now + BEAT;
+            node.heartbeat_at = now + HEARTBEAT_INTERVAL;
             (from, node.heartbeat(echo, now))
         })
         .collect()
     }
 
-    fn deliver(&mut self, seat: usize, heartbeats: &BTreeMap<usize, Beat>) {
-        let Seat { controller, deaf_to, greeted, .. } = &mut self.controllers[seat];
+    fn deliver(&mut self, seat: usize, heartbeats: &BTreeMap<usize, Heartbeat>) {
+        let TestController { controller, deaf_to, greeted, .. } = &mut self.controllers[seat];
         let is_lost = |&n: &usize| match self.nodes[n].state {
-            State::Killed => true,
+            ProcessState::Killed => true,
             _ => deaf_to.contains(&n),
         };
         for n in greeted.extract_if(.., is_lost) {
-            controller.handle_close(Session(n as u64), self.now);
+            controller.handle_close(SessionId(n as u64), self.now);
         }
         for (&n, heartbeat) in heartbeats.iter().filter(|(n, _)| !deaf_to.contains(n)) {
-            let mut say = |message| controller.handle_message(Session(n as u64), message, self.now);
+            let mut say =
+                |message| controller.handle_message(SessionId(n as u64), message, self.now);
             let node = &self.nodes[n];
             if greeted.insert(n) {
                 say(FromNode::Hello { node: node.id, profile: node.profile.clone() });
@@ -296,13 +303,15 @@ impl Rig {
         })
     }
 
-    fn carry_out(&mut self, seat: usize, output: Output) {
-        let Seat { controller, request, greeted, .. } = &mut self.controllers[seat];
+    fn carry_out(&mut self, seat: usize, output: ControllerOutput) {
+        let TestController { controller, request, greeted, .. } = &mut self.controllers[seat];
         match output {
-            Output::Store(next) => assert!(request.replace(next).is_none(), "one at a time"),
-            Output::Reply(_, reply) => self.replies.push(reply),
-            Output::Close(Session(n)) => drop(greeted.remove(&(n as usize))),
-            Output::Send(session, message) => {
+            ControllerOutput::Store(next) => {
+                assert!(request.replace(next).is_none(), "one at a time")
+            }
+            ControllerOutput::Reply(_, reply) => self.replies.push(reply),
+            ControllerOutput::Close(SessionId(n)) => drop(greeted.remove(&(n as usize))),
+            ControllerOutput::Send(session, message) => {
                 let node = &mut self.nodes[session.0 as usize];
                 if let (ToNode::RequestMap, Some(map)) = (&message, node.log.map()) {
                     controller.handle_message(session, FromNode::Map(map.clone()), self.now);

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cluster::{
-    Beat, Instant, LaneId, MapLog, NodeId, Profile, Sign, ToNode, Update, Version, Vitals,
+    Heartbeat, LaneId, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile, NodeStats,
+    PeerFailure, ToNode,
 };
 
 /// How long a peer leaves something unanswered before it is a suspect.
-const STALL: Duration = Duration::from_millis(250);
+const ACK_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
+pub enum ProcessState {
     Running,
     Paused,
     Killed,
@@ -19,53 +20,53 @@ pub enum State {
 
 /// What comes of sending a peer something.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Echo {
+pub enum SendOutcome {
     Answer,
     Nothing,
     Refusal,
 }
 
-pub struct Node {
+pub struct FakeNode {
     pub id: NodeId,
-    pub profile: Profile,
-    pub state: State,
+    pub profile: NodeProfile,
+    pub state: ProcessState,
     pub log: MapLog,
-    pub stats: Vitals,
+    pub stats: NodeStats,
     /// Whether it finishes its rebuilds.
     pub rebuilds: bool,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
-    pub heartbeat_at: Instant,
-    unfinished: Vec<(LaneId, Version)>,
+    pub heartbeat_at: MonoTime,
+    unfinished: Vec<(LaneId, MapVersion)>,
     /// The peers that it has sent something, and when.
-    awaited: BTreeMap<NodeId, Instant>,
+    awaited: BTreeMap<NodeId, MonoTime>,
 }
 
-impl Node {
-    pub fn new(id: NodeId, profile: Profile) -> Self {
+impl FakeNode {
+    pub fn new(id: NodeId, profile: NodeProfile) -> Self {
         Self {
             id,
             profile,
-            state: State::Running,
+            state: ProcessState::Running,
             log: MapLog::default(),
-            stats: Vitals::default(),
+            stats: NodeStats::default(),
             rebuilds: true,
             rejection: None,
             whole_maps_received: 0,
-            heartbeat_at: Instant::default(),
+            heartbeat_at: MonoTime::default(),
             unfinished: Vec::new(),
             awaited: BTreeMap::new(),
         }
     }
 
-    pub fn version(&self) -> Option<Version> {
+    pub fn version(&self) -> Option<MapVersion> {
         self.log.map().map(|map| map.version())
     }
 
-    pub fn receive(&mut self, message: ToNode, now: Instant) {
+    pub fn receive(&mut self, message: ToNode, now: MonoTime) {
         match message {
             ToNode::Update(update) => {
-                self.whole_maps_received += usize::from(matches!(update, Update::Snapshot(_)));
+                self.whole_maps_received += usize::from(matches!(update, MapUpdate::Snapshot(_)));
                 if self.log.apply(update) == Ok(true) {
                     self.find_unfinished();
                 }
@@ -76,19 +77,21 @@ impl Node {
         }
     }
 
-    pub fn send_to(&mut self, peer: NodeId, now: Instant) {
+    pub fn send_to(&mut self, peer: NodeId, now: MonoTime) {
         self.awaited.entry(peer).or_insert(now);
         // A refusal is news, and is reported at once.
         self.heartbeat_at = now;
     }
 
-    pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> Echo, now: Instant) -> Beat {
-        self.awaited.retain(|&peer, _| echo(peer) != Echo::Answer);
+    pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> SendOutcome, now: MonoTime) -> Heartbeat {
+        self.awaited.retain(|&peer, _| echo(peer) != SendOutcome::Answer);
         let suspect = |(&peer, &sent_at)| match echo(peer) {
-            Echo::Refusal => Some((peer, Sign::Gone)),
-            _ => (now - sent_at >= STALL).then(|| (peer, Sign::Stalled(now - sent_at))),
+            SendOutcome::Refusal => Some((peer, PeerFailure::Gone)),
+            _ => {
+                (now - sent_at >= ACK_TIMEOUT).then(|| (peer, PeerFailure::Stalled(now - sent_at)))
+            }
         };
-        Beat {
+        Heartbeat {
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             suspects: self.awaited.iter().filter_map(suspect).collect(),
