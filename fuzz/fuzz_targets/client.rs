@@ -4,8 +4,8 @@
 extern crate commands as stripewell_commands;
 extern crate stripewell_keyspace as keyspace;
 
-#[path = "../../crates/commands/tests/clients/abuse.rs"]
-mod abuse;
+#[path = "../../crates/commands/tests/clients/arbitrary_input.rs"]
+mod arbitrary_input;
 #[allow(dead_code, reason = "the other tests use more of it")]
 #[path = "../../crates/commands/tests/clients/clocks.rs"]
 mod clocks;
@@ -13,4 +13,4 @@ mod clocks;
 #[path = "../../crates/commands/tests/clients/host.rs"]
 mod host;
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| abuse::check_input(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| arbitrary_input::check_input(bytes));

@@ -1,7 +1,9 @@
 //! Scripts of operations, halts and rollbacks, against a plain map.
 #![no_main]
 
-#[path = "../../crates/keyspace/tests/model/twin.rs"]
-mod twin;
+#[path = "../../crates/keyspace/tests/model/differential.rs"]
+mod differential;
 
-libfuzzer_sys::fuzz_target!(|input: (u64, Vec<twin::ScriptedTxn>)| twin::run(input.0, &input.1));
+libfuzzer_sys::fuzz_target!(|input: (u64, Vec<differential::ScriptedTxn>)| differential::run(
+    input.0, &input.1
+));

@@ -1,4 +1,4 @@
-//! The doors: who may connect, and how they prove it. The passive crates see only what got through.
+//! The doors: who may connect, and how they prove it. The sans-IO crates see only what got through.
 //!
 //! | door | opens to | with |
 //! |---|---|---|
@@ -11,8 +11,8 @@
 //! [`PendingConnections`], where it can take nothing from those that are.
 
 mod acceptor;
+mod credentials;
 mod handshake;
-mod keys;
 mod limits;
 mod pending;
 mod session_tls;
@@ -27,8 +27,8 @@ use anyhow::anyhow;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 pub use acceptor::accept_all;
+pub use credentials::{AuthArgs, Credentials, PASSWORD_VAR, SECRET_VAR, warn_if_public};
 pub use handshake::{Handshake, HandshakeError, ProcessRole};
-pub use keys::{AuthArgs, Credentials, PASSWORD_VAR, SECRET_VAR, warn_if_public};
 pub use limits::{HANDSHAKE_TIMEOUT, MAX_UNAUTHENTICATED_BYTES, PortLimits};
 pub use pending::PendingConnections;
 pub use session_tls::SessionKey;

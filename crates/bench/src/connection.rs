@@ -9,7 +9,7 @@ use mio::{Interest, Registry, Token};
 use resp::RespReply;
 
 use crate::dial::{BenchStream, Dialer, NodeAddress};
-use crate::examiner::{BenchRequest, ReplyVerifier, SentRequest};
+use crate::verifier::{BenchRequest, ReplyVerifier, SentRequest};
 
 const READ_BUFFER_BYTES: usize = 8 << 10;
 

@@ -1,8 +1,8 @@
 //! A load generator for any Redis Cluster. It knows a cluster only from outside, and checks every
 //! answer.
 //!
-//! Each thread is a `worker`: it draws requests from a `source`, has its `examiner` word them and
-//! judge the replies against the shared `ledger`, and reaches each node through a `pool` that its
+//! Each thread is a `worker`: it draws requests from a `source`, has its `verifier` word them and
+//! judge the replies against the shared `version_oracle`, and reaches each node through a `pool` that its
 //! `router` picks. A request that fails is sent again until it is answered, and is timed throughout,
 //! so the longest wait is the outage that a patient client would see.
 
@@ -11,9 +11,7 @@ mod connection;
 mod dataset;
 mod dial;
 mod driver;
-mod examiner;
 mod latencies;
-mod ledger;
 mod map;
 mod plan;
 mod pool;
@@ -21,6 +19,8 @@ mod report;
 mod router;
 mod source;
 mod table;
+mod verifier;
+mod version_oracle;
 mod worker;
 mod workload;
 

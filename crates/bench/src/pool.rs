@@ -7,8 +7,8 @@ use mio::{Registry, Token};
 
 use crate::connection::BenchConn;
 use crate::dial::NodeAddress;
-use crate::examiner::{BenchRequest, ReplyVerifier};
 use crate::plan::PhasePlan;
+use crate::verifier::{BenchRequest, ReplyVerifier};
 
 /// A node that owes answers and gives none for this long may be dead or frozen.
 const STALL_THRESHOLD: Duration = Duration::from_millis(100);

@@ -7,10 +7,10 @@ use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 
 use crate::dial::NodeAddress;
-use crate::examiner::{BenchRequest, Operation, ReplyVerifier};
 use crate::map::{Slot, SlotMap};
 use crate::plan::PhasePlan;
 use crate::pool::ConnPool;
+use crate::verifier::{BenchRequest, Operation, ReplyVerifier};
 
 /// The place of a node's first pool. If writes go apart from reads, theirs is the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,8 +9,8 @@ use rand_distr::{Exp1, Zipf};
 
 use crate::args::{BenchArgs, BenchPhase};
 use crate::dataset::KeyRank;
-use crate::examiner::Operation;
 use crate::plan::{LoadMode, PhasePlan};
+use crate::verifier::Operation;
 use crate::workload::Workload;
 
 /// One thread's share of a phase.

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 
-use crate::examiner::{BenchRequest, ReplyVerifier, RetryRequest};
 use crate::map::SlotMapWatcher;
 use crate::plan::{LoadMode, PhasePlan};
 use crate::report::RequestStats;
 use crate::router::RequestRouter;
 use crate::source::{NextRequest, RequestSource};
+use crate::verifier::{BenchRequest, ReplyVerifier, RetryRequest};
 use crate::workload::Workload;
 
 const TICK: Duration = Duration::from_millis(5);

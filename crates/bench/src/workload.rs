@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::args::BenchArgs;
 use crate::dataset::{Dataset, KeyRank};
-use crate::ledger::{Millis, VersionOracle};
+use crate::version_oracle::{Millis, VersionOracle};
 
 /// How far a server's clock may run ahead of ours before an early expiry counts as a lost key.
 const MAX_CLOCK_SKEW: Duration = Duration::from_millis(250);

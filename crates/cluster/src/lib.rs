@@ -7,8 +7,8 @@ mod history;
 mod ids;
 mod log;
 mod map;
+mod stats;
 mod time;
-mod vitals;
 pub mod wire;
 
 pub use change::{MapChange, UpdateError};
@@ -22,5 +22,5 @@ pub use map::{
     ClusterMap, ClusterSettings, Holder, LaneRoute, Member, MemberState, NodeProfile, PlannedMove,
     SlotRange, Stripe,
 };
+pub use stats::{LatencyHistogram, MemoryUsage, NodeStats};
 pub use time::{ClockReading, HEARTBEAT_INTERVAL, MonoTime};
-pub use vitals::{LatencyHistogram, MemoryUsage, NodeStats};

@@ -1,4 +1,4 @@
-//! Time, as the passive crates are told it.
+//! Time, as the sans-IO crates are told it.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;

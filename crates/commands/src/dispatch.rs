@@ -2,11 +2,11 @@
 
 use resp::{ParseLimits, ReplyWriter, RequestArgs};
 
+use crate::arg::ArgExt;
 use crate::context::RequestContext;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::table::{self, CommandFlag, CommandHandler, CommandSpec};
-use crate::word::ArgExt;
-use crate::{ClientId, CommandEngine, CommandHost, StepResult, family};
+use crate::{ClientId, CommandEngine, CommandHost, StepResult, groups};
 
 /// The longest request. It is far above the longest value, so that a client that sends too large
 /// a value gets an error and keeps its connection.
@@ -52,7 +52,7 @@ pub fn step(
     let mut context = RequestContext { shared, meter, host, client, reply, now_us, closing: false };
     let outcome = match command {
         Ok(command) if queueing && !command.has_flag(CommandFlag::Unqueued) => {
-            family::enqueue(&mut context, command, args)
+            groups::enqueue(&mut context, command, args)
         }
         Ok(command) if command.has_flag(CommandFlag::Fast) => run(&mut context, command, args),
         Ok(command) => run_timed(&mut context, command, args),
@@ -109,7 +109,7 @@ fn reject(
 ) -> CommandResult {
     // A web page can make a browser send HTTP to loopback, with commands in its body.
     context.closing = args[0].is_keyword("post") || args[0].is_keyword("host:");
-    family::mark_dirty(context);
+    groups::mark_dirty(context);
     match failure {
         CommandFailure::Reply(error) if args[0].is_keyword("exec") => {
             context.shared.end_transaction(context.client);

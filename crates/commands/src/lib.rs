@@ -1,21 +1,22 @@
 //! The Redis commands that Stripewell speaks.
 //!
-//! Each is declared once, beside its code in `family`. `table` gathers them, and `dispatch` runs
+//! Each is declared once, beside its code in `groups`. `table` gathers them, and `dispatch` runs
 //! them. A *data* command sees only a `CommandTxn` on one slot's keys, so that it runs the same alone, in
 //! `EXEC` and in a script. A *node* command sees the `RequestContext`: the session, the map, the host.
 
+mod arg;
 mod context;
 mod dispatch;
+mod dry_run;
 mod failure;
-mod family;
 mod fields;
 mod glob;
+mod groups;
 mod host;
 mod long_double;
 mod lua;
 mod meter;
 mod random;
-mod rehearsal;
 mod screening;
 mod session;
 mod slot;
@@ -24,12 +25,11 @@ mod table;
 mod topology;
 mod txn;
 mod watch;
-mod word;
 
 pub use dispatch::MAX_REQUEST_BYTES;
+pub use dry_run::DryRunFn;
 pub use host::{CommandHost, HostError, TxnBody};
 pub use meter::RequestLimits;
-pub use rehearsal::DryRunFn;
 pub use screening::ScreeningResult;
 pub use slot::slot_of;
 pub use table::manual;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
-use crate::family::ScanProgress;
+use crate::groups::ScanProgress;
 use crate::table::CommandSpec;
 use crate::watch::SessionWatches;
 

@@ -1,8 +1,8 @@
-//! A controller's process: sockets, a store and a page around the passive [`Controller`].
+//! A controller's process: sockets, a store and a page around the sans-IO [`Controller`].
 
-mod hub;
+mod dashboard;
+mod event_loop;
 pub mod metrics;
-mod page;
 mod session;
 mod store;
 #[cfg(test)]
@@ -14,9 +14,9 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use cluster::ErasureCode;
 use controller::{BootstrapConfig, Controller};
-use hub::ControllerLoop;
+use dashboard::DashboardServer;
+use event_loop::ControllerLoop;
 use monitoring::http::AllowedHosts;
-use page::DashboardServer;
 use runtime::settings::values;
 use runtime::{clock, process};
 use store::{EtcdArgs, EtcdStore, FileStore, StoreHandle};
@@ -88,8 +88,8 @@ impl BootstrapArgs {
 /// turns would leave beats unread, and silent-looking nodes would make the turns slower still.
 fn runtime() -> std::io::Result<Runtime> {
     Builder::new_current_thread()
-        .event_interval(hub::MAX_EVENTS as u32)
-        .max_io_events_per_tick(hub::MAX_EVENTS)
+        .event_interval(event_loop::MAX_EVENTS as u32)
+        .max_io_events_per_tick(event_loop::MAX_EVENTS)
         .enable_all()
         .build()
 }

@@ -8,7 +8,7 @@ use cluster::{NodeId, NodeProfile};
 
 use crate::Controller;
 use crate::plan::Liveness;
-use crate::roster::{MapRelation, NodeRecord};
+use crate::sessions::{MapRelation, NodeRecord};
 
 /// A node that has just called has this long to show what it is. Two that beat from one address for
 /// this long are not one node restarting.

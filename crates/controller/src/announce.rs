@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cluster::{MapUpdate, NodeId, ToNode};
 
-use crate::roster::MapRelation;
+use crate::sessions::MapRelation;
 use crate::{Controller, ControllerOutput};
 
 /// A node that hears nothing for several times this long hangs up, and calls again.

@@ -10,7 +10,7 @@ use tracing::error;
 use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
 use crate::plan::{self, Liveness, MapBuilder, MemberReport, PlanInput, stable_hash};
-use crate::roster::{NodeRecord, NodeSessions};
+use crate::sessions::{NodeRecord, NodeSessions};
 use crate::{AdminReply, Controller, ControllerOutput, MapQuorum};
 
 /// The map is looked over this often even if nothing seems to call for it: room may have come free.

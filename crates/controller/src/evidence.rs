@@ -8,7 +8,7 @@ use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
 use rustc_hash::FxHashMap;
 
 use crate::blame;
-use crate::roster::{HEARTBEAT_TIMEOUT, MapRelation, NodeRecord, NodeSessions};
+use crate::sessions::{HEARTBEAT_TIMEOUT, MapRelation, NodeRecord, NodeSessions};
 
 /// A node that has just woken finds every peer stalled, so its word counts only after this long.
 const POST_PAUSE_DISTRUST: Duration = Duration::from_millis(200);

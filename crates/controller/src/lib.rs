@@ -1,31 +1,33 @@
 //! The controller, as a sans-IO state machine. It knows nothing of keys or pages.
 //!
-//! Beats fill the `roster`. The `detector` weighs their `evidence`, allowing for
-//! `congestion`, and `inquiry` asks for more. `decide` has a plan made and the `ledger`
+//! Beats fill the `sessions`. The `detector` weighs their `evidence`, allowing for
+//! `congestion`, and `prober` asks for more. `decide` has a plan made and the `store_sync`
 //! store it, once the `timeline` is sure that the map is the latest. `announce` passes maps
 //! to the nodes.
 
+mod admin;
 mod admission;
 mod announce;
 mod blame;
+mod change_logger;
 mod congestion;
 mod decide;
 mod detector;
 mod evidence;
-mod inquiry;
-mod ledger;
 mod messages;
-mod orders;
 mod plan;
+mod prober;
 mod report;
-mod roster;
-mod story;
+mod sessions;
+mod store_sync;
 mod timeline;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use admin::AdminQueue;
+use change_logger::ChangeLogger;
 use cluster::{
     ClockReading, ClusterMap, FromNode, Heartbeat, MapVersion, MonoTime, NodeId, NodeProfile,
     ToNode,
@@ -33,12 +35,10 @@ use cluster::{
 use decide::PlanTimer;
 use detector::{FailureDetector, Severity};
 use evidence::Evidence;
-use inquiry::{IndirectProbe, ProbeScheduler};
-use ledger::{StoreSync, SyncOutcome};
-use orders::AdminQueue;
+use prober::{IndirectProbe, ProbeScheduler};
 use probes::RarePath;
-use roster::{HEARTBEAT_TIMEOUT, MapRelation, NodeSessions, PeerSuspicion};
-use story::ChangeLogger;
+use sessions::{HEARTBEAT_TIMEOUT, MapRelation, NodeSessions, PeerSuspicion};
+use store_sync::{StoreSync, SyncOutcome};
 use timeline::ForkResolver;
 use tracing::warn;
 
@@ -339,7 +339,7 @@ impl Controller {
         self.change_logger.begin(map, is_own, self.now);
         self.timers = EvictionTimers::new(map);
         self.last_drop = map.version();
-        self.nodes.records.values_mut().for_each(roster::NodeRecord::forget_timeline);
+        self.nodes.records.values_mut().for_each(sessions::NodeRecord::forget_timeline);
         if is_own {
             self.map_quorum = MapQuorum::Confirmed;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cluster::{ClusterMap, MonoTime};
 use status::{ClusterStatus, Health, MemberObservation, pluralize};
 
-use crate::roster::MapRelation;
+use crate::sessions::MapRelation;
 use crate::{Controller, MapQuorum};
 
 /// A controller that has been listening for less than this has not heard from everyone yet.

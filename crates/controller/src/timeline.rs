@@ -10,9 +10,9 @@ use cluster::{ClusterMap, MapVersion, MemberState, MonoTime, NodeId};
 use probes::RarePath;
 use tracing::warn;
 
-use crate::ledger::StoreRound;
 use crate::plan::TimelineMerge;
-use crate::roster::{MapRelation, NodeRecord, NodeSessions};
+use crate::sessions::{MapRelation, NodeRecord, NodeSessions};
+use crate::store_sync::StoreRound;
 
 /// How long a node has to show its map before another is asked.
 const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);

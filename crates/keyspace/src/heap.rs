@@ -1,7 +1,7 @@
 //! A best-fit heap. Its blocks are in the memory that it divides, and its holes on the chart.
 
 use crate::block::{ByteRange, HeapBlock, HeapRecord, TRAILER_BYTES};
-use crate::chart::{FreeMap, MIN_LISTED_BYTES};
+use crate::free_map::{FreeMap, MIN_LISTED_BYTES};
 use crate::header::{HEAP_START, KeyspaceHeader};
 use crate::{Superblock, TxnAbort, TxnMemory};
 

@@ -2,28 +2,28 @@
 //!
 //! Nothing that is needed to serve is kept anywhere else, so whoever has the bytes has the table.
 //! From the bottom up: `superblock`, `header` and `block` are the layout, `heap` divides the bytes and notes the
-//! free ones on a `chart`, `index` finds keys, `table` keeps heap and index in step, and `tend` wins
+//! free ones on a `free_map`, `index` finds keys, `table` keeps heap and index in step, and `maintenance` wins
 //! back what is no longer used.
 
 mod block;
-mod chart;
 mod check;
+mod free_map;
 mod header;
 mod heap;
 mod index;
+mod maintenance;
 mod memory;
 mod plain;
 mod scan;
 mod superblock;
 mod table;
-mod tend;
 
-pub use chart::FreeMap;
+pub use free_map::FreeMap;
 pub use index::PrefetchProbe;
+pub use maintenance::{MaintenanceBacklog, MaintenanceState};
 pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 pub use plain::{PlainMemory, TxnCost};
 pub use superblock::{FormatError, LANE_FORMAT, Superblock};
-pub use tend::{MaintenanceBacklog, MaintenanceState};
 
 use crate::block::RecordMeta;
 use crate::index::KeyLocation;

@@ -12,8 +12,8 @@ use node::{ConnId, ConnKind};
 use rustls::{ClientConnection, ServerConnection};
 
 use crate::channel::{ConnError, ReadBuffer, SocketChannel};
-use crate::lobby::PendingKey;
 use crate::login::ClientLogin;
+use crate::pending_conns::PendingKey;
 
 /// The most that is read from a client in one turn.
 const CLIENT_READ_BYTES: usize = 64 << 10;

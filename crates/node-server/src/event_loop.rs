@@ -16,8 +16,8 @@ use runtime::{clock, process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
-use crate::complaints::ConnErrorLog;
-use crate::entrance::Acceptor;
+use crate::acceptor::Acceptor;
+use crate::conn_errors::ConnErrorLog;
 use crate::metrics::NodeMetricsServer;
 use crate::resolver::DnsResolver;
 use crate::sockets::SocketTable;

@@ -1,17 +1,17 @@
 //! `stripewell node`: one [`Node`] on real sockets, in one thread.
 
+mod acceptor;
 mod channel;
-mod complaints;
+mod conn_errors;
 mod connection;
-mod entrance;
 mod event_loop;
-mod lobby;
+mod exit_helpers;
 mod login;
 pub mod metrics;
-mod pallbearers;
+mod pending_conns;
 mod resolver;
 mod sockets;
-mod strangers;
+mod unauthenticated;
 
 use std::net::SocketAddr;
 
@@ -99,7 +99,7 @@ pub fn run(args: NodeArgs) -> anyhow::Result<()> {
         host = %profile.host,
         "node started"
     );
-    pallbearers::spawn();
+    exit_helpers::spawn();
     let node = Node::new(args.settings(profile.clone(), &credentials), clock::now());
     EventLoop::new(node, clients, peers, credentials, &profile, &args.controller, metrics)?.run()
 }

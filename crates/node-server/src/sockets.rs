@@ -15,12 +15,12 @@ use runtime::clock;
 use rustc_hash::FxHashMap;
 
 use crate::channel::{ConnError, ReadBuffer};
-use crate::complaints::ConnErrorLog;
+use crate::conn_errors::ConnErrorLog;
 use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
-use crate::lobby::{PendingClass, PendingConns};
 use crate::login::LoginOutcome;
+use crate::pending_conns::{PendingClass, PendingConns};
 use crate::resolver::DnsResolver;
-use crate::strangers::UnauthenticatedConns;
+use crate::unauthenticated::UnauthenticatedConns;
 
 /// Tokens below this are the loop's own.
 const FIRST_TOKEN: Token = Token(8);

@@ -9,18 +9,18 @@
 //!
 //! A connection that the node has forgotten may still be named: nothing comes of it.
 
+mod bdp;
 mod buffer;
-mod callers;
+mod clients;
 mod control;
-mod flow;
 mod io;
 mod lanes;
 mod limits;
-mod mail;
 mod membership;
+mod peer_dispatch;
 mod peers;
 mod settings;
-mod vitals;
+mod stats;
 
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ use lease::LeaseMode;
 use probes::{RarePath, reach};
 use stripe::VerifyPages;
 
-use self::callers::{ClientConns, NodeContext};
+use self::clients::{ClientConns, NodeContext};
 use self::control::ControllerConns;
 use self::io::ActionQueue;
 pub use self::io::{CloseReason, ConnId, ConnKind, IoAction};
@@ -238,7 +238,7 @@ impl Node {
     /// Its figures.
     pub fn stats(&mut self) -> NodeStats {
         let (clients, mut context, _) = self.split_borrows();
-        vitals::gather(&mut context, clients.stats())
+        stats::gather(&mut context, clients.stats())
     }
 
     /// The lanes that it holds.

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use anyhow::{anyhow, ensure};
 use controller::{AdminReply, AdminRequest};
 use runtime::settings::values;
-use status::{ClusterStatus, Health, words};
+use status::{ClusterStatus, Health, format};
 
-use crate::switchboard::unexpected;
-use crate::vigil::{self, WaitArgs, WorkProgress};
+use crate::controller_client::unexpected;
+use crate::progress::{self, WaitArgs, WorkProgress};
 use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
@@ -49,12 +49,15 @@ pub async fn run(
         }
     };
     let work = (&*format!("Draining {address}"), "{pos}/{len} lanes");
-    vigil::wait(&mut client, wait, work, judge).await.map_err(|error| {
+    progress::wait(&mut client, wait, work, judge).await.map_err(|error| {
         anyhow!(
             "{address} is not drained: {error:#}\nTo call it off, run this again with --cancel."
         )
     })?;
-    print_line(format!("{address} gave away {}, and can be stopped.", words::count(lanes, "lane")));
+    print_line(format!(
+        "{address} gave away {}, and can be stopped.",
+        format::count(lanes, "lane")
+    ));
     Ok(ExitCode::SUCCESS)
 }
 

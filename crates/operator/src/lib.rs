@@ -1,22 +1,22 @@
 //! The operator's commands. Each finds a controller by way of any node, and gives it orders.
 
+mod controller_client;
 mod drain;
-mod inquiry;
 mod loss;
+mod node_client;
+mod progress;
 mod report;
 mod scrub;
 mod set;
 mod status;
-mod switchboard;
-mod vigil;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use ::status::Health;
 use auth::{self, Credentials};
+use controller_client::ControllerClient;
 use runtime::settings::values;
-use switchboard::ControllerClient;
 
 /// What an operator can ask of a running cluster.
 #[derive(clap::Subcommand)]

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use anyhow::bail;
 use cluster::{MemberState, SlotRange};
 use controller::{AdminReply, AdminRequest};
-use status::{ClusterStatus, StripeStatus, words};
+use status::{ClusterStatus, StripeStatus, format};
 
-use crate::switchboard::unexpected;
+use crate::controller_client::unexpected;
 use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
@@ -81,5 +81,5 @@ fn nodes_that_may_still_serve(status: &ClusterStatus) -> BTreeSet<&str> {
 
 fn describe(slots: &[SlotRange]) -> String {
     let total = slots.iter().map(SlotRange::count).sum();
-    format!("{}:\n  {}", words::count(total, "slot"), words::slots(slots, usize::MAX))
+    format!("{}:\n  {}", format::count(total, "slot"), format::slots(slots, usize::MAX))
 }

@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use cluster::SlotRange;
 use console::{Alignment, Style, measure_text_width, pad_str, style};
 use indicatif::HumanCount;
-use status::words::{self, NodeCondition, amount, bytes, count, micros};
+use status::format::{self, NodeCondition, amount, bytes, count, micros};
 use status::{ClusterStatus, Health, LatencyPercentiles, NodeStatus};
 
 /// A cluster of more nodes than this lists only those that need attention, and not all of those.
@@ -47,14 +47,14 @@ impl StatusReport<'_> {
         let (colour, verdict) = if self.from_node && status.health == Health::Protected {
             (Style::new().yellow(), "Your data was safe when a controller last looked.")
         } else {
-            (colour(status.health), words::headline(status))
+            (colour(status.health), format::headline(status))
         };
         writeln!(out, "{} {}\n", colour.reverse().bold().apply_to(badge), style(verdict).bold())?;
         wrap_paragraph(out, " ", &status.summary)?;
         if !status.lost_slots.is_empty() {
             let total = count(status.lost_slots.iter().map(SlotRange::count).sum(), "slot");
             let most = if self.all { usize::MAX } else { MAX_SLOT_RANGES };
-            let slots = words::slots(&status.lost_slots, most);
+            let slots = format::slots(&status.lost_slots, most);
             writeln!(out)?;
             wrap_paragraph(out, style("✗").red().bold(), &format!("{total} refused: {slots}"))?;
         }
@@ -108,7 +108,7 @@ impl StatusReport<'_> {
         let filled = (repair.done_bytes * BAR_CELLS / total) as usize;
         let done = style("━".repeat(filled)).cyan();
         let rest = style("─".repeat(BAR_CELLS as usize - filled)).dim();
-        let left = repair.seconds_left.map(|it| format!(", about {} left", words::seconds(it)));
+        let left = repair.seconds_left.map(|it| format!(", about {} left", format::seconds(it)));
         let percent = repair.done_bytes * 100 / total;
         row(out, label, format!("{done}{rest} {percent}%{}", left.unwrap_or_default()))?;
         let [pending, pace, limit] =

@@ -8,10 +8,10 @@ use anyhow::{Context, ensure};
 use cluster::NodeStats;
 use controller::{AdminReply, AdminRequest};
 use serde::Serialize;
-use status::{ClusterStatus, Health, words};
+use status::{ClusterStatus, Health, format};
 
-use crate::switchboard::unexpected;
-use crate::vigil::{self, WaitArgs, WorkProgress};
+use crate::controller_client::unexpected;
+use crate::progress::{self, WaitArgs, WorkProgress};
 use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
@@ -57,7 +57,7 @@ pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
     };
     let judge = |status: &ClusterStatus| can_finish(status).map(|()| progress(status, round));
     let work = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
-    let after = vigil::wait(&mut client, args.wait, work, judge).await;
+    let after = progress::wait(&mut client, args.wait, work, judge).await;
     let findings =
         ScrubFindings::between(&before, &after.context("the scrub did not finish")?, start);
     print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });
@@ -131,18 +131,18 @@ impl DamageCounts {
 
 impl fmt::Display for DamageCounts {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let data = words::count(self.damaged_data_pages as usize, "data page");
+        let data = format::count(self.damaged_data_pages as usize, "data page");
         write!(
             out,
             "{data} and {}",
-            words::count(self.damaged_parity_pages as usize, "parity page")
+            format::count(self.damaged_parity_pages as usize, "parity page")
         )
     }
 }
 
 impl fmt::Display for ScrubFindings {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "Checked {} in {:.1} s", words::count(self.stripes, "stripe"), self.seconds)?;
+        write!(out, "Checked {} in {:.1} s", format::count(self.stripes, "stripe"), self.seconds)?;
         let (found, nodes) = (self.found, self.nodes.join(", "));
         match (found.is_any(), self.undecodable_lanes.is_empty()) {
             (false, true) => write!(out, ": every page is sound.")?,

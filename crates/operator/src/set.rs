@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use controller::AdminRequest;
 use runtime::settings::values;
-use status::words;
+use status::format;
 
 use crate::{TargetArgs, print_line};
 
@@ -34,7 +34,7 @@ pub async fn run(
         .await?;
     print_line(format!(
         "Each node now sends up to {}/s for rebuilds, moves and scrubs.",
-        words::bytes(value)
+        format::bytes(value)
     ));
     Ok(ExitCode::SUCCESS)
 }

@@ -6,7 +6,7 @@ use serde::Serialize;
 use status::ClusterStatus;
 
 use crate::report::StatusReport;
-use crate::{TargetArgs, inquiry, print_line};
+use crate::{TargetArgs, node_client, print_line};
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -53,7 +53,7 @@ async fn ask(target: &TargetArgs) -> anyhow::Result<StatusReply> {
         Err(error) => format!("{error:#}"),
     };
     let Some(at) = target.node() else { return answer };
-    match inquiry::status(at, client.credentials()).await {
+    match node_client::status(at, client.credentials()).await {
         Ok(mut status) if status.version.is_some() => {
             status.warnings.push(format!(
                 "This is only what the map of the node at {at} tells, because {trouble}. Without a \

@@ -74,7 +74,7 @@ pub fn random<const N: usize>() -> [u8; N] {
     bytes
 }
 
-/// A seed for a passive crate.
+/// A seed for a sans-IO crate.
 pub fn seed() -> u64 {
     u64::from_le_bytes(random())
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use cluster::{ErasureCode, MemoryUsage, SlotRange};
 
-use crate::figures::is_ratio_meaningful;
+use crate::stats::is_ratio_meaningful;
 use crate::{ClusterStatus, Health, MemoryStatus};
 
 /// The promised bound on memory over raw data.

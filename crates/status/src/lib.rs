@@ -4,18 +4,18 @@
 //! its map alone, for when no controller answers. No decision and no stored key depends on it.
 
 mod advice;
-mod figures;
+pub mod format;
+mod stats;
 mod stripes;
-pub mod words;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 pub use advice::{memory_warning, pluralize};
-pub use figures::{
+use serde::{Deserialize, Serialize};
+pub use stats::{
     LatencyPercentiles, MemoryStatus, RepairStatus, ScrubStatus, StatsSample, TrafficStatus,
 };
-use serde::{Deserialize, Serialize};
 pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
 
 use cluster::{

@@ -5,28 +5,28 @@
 //! through a [`LaneIo`], which must deliver all that one holder sends another once, and in order.
 //! `docs/design.md` tells the protocol as a whole; the names in brackets are its rules.
 
+mod buffer_pool;
+mod config;
+mod deferred_free;
 mod delta;
 mod dormant;
 mod geometry;
+mod io;
 mod message;
 mod owner;
 mod page_set;
 mod pages;
 mod parity;
-mod port;
 mod prefetch;
 mod region;
-mod remains;
-mod roster;
-mod spares;
 
+pub use buffer_pool::BufferPool;
+pub use config::{Epoch, HolderEntry, HolderId, Incarnation, StripeConfig};
+pub use deferred_free::DeferredFree;
 pub use dormant::DormantLane;
 pub use geometry::Geometry;
+pub use io::{LaneIo, SharedBuffers};
 pub use message::{LaneMessage, Position};
 pub use owner::{DeltaBuffers, LaneTxn, Owner, RepairScope, TxnError, VerifyPages};
 pub use parity::Parity;
-pub use port::{LaneIo, SharedBuffers};
 pub use prefetch::PrefetchQueue;
-pub use remains::DeferredFree;
-pub use roster::{Epoch, HolderEntry, HolderId, Incarnation, StripeConfig};
-pub use spares::BufferPool;

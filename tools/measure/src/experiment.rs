@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::environment::Trial;
 use crate::figure::Figure;
-use crate::lab::Trial;
 use crate::results::RunResult;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

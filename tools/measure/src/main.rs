@@ -4,9 +4,9 @@
 //! each *contender*, in turn and on a fresh cluster, and yields *figures*. Every run is kept.
 
 mod binaries;
+mod environment;
 mod experiment;
 mod figure;
-mod lab;
 mod load;
 mod machine;
 mod redis_cluster;
@@ -22,8 +22,8 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use clap::Parser;
 
+use crate::environment::TestEnvironment;
 use crate::experiment::Contender;
-use crate::lab::TestEnvironment;
 use crate::results::SuiteResults;
 
 /// Measures Stripewell beside Redis, saves every run, and draws tables and charts.

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use testkit::raw_client::RawClient;
 use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
-use crate::lab::Trial;
+use crate::environment::Trial;
 
 const SLOTS: usize = 16384;
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::Instant;
 
+use crate::environment::TestEnvironment;
 use crate::experiment::{Contender, CorePinning, Experiment, Suite};
-use crate::lab::TestEnvironment;
 use crate::machine;
 use crate::results::{ExperimentResults, RunResult, SuiteResults};
 

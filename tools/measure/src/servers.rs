@@ -11,8 +11,8 @@ use status::ClusterStatus;
 use tempfile::TempDir;
 use testkit::{ChildProcess, OperatorCli, ReservedPort, up, wait_for};
 
+use crate::environment::Trial;
 use crate::experiment::{Contender, CorePinning};
-use crate::lab::Trial;
 use crate::machine::ProcessGroup;
 use crate::redis_cluster;
 

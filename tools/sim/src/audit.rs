@@ -8,7 +8,7 @@ use crate::checks::{
     CallOutcome, Op, Violation, check_parity, check_status, linearize, quiescent_lanes, recovered,
 };
 use crate::clients::{KeyId, KeyKind, KeyUnderTest, LoadLevel, SimClient};
-use crate::story::RECOVERY_TIMEOUT;
+use crate::phases::RECOVERY_TIMEOUT;
 use crate::time::millis;
 use crate::world::World;
 

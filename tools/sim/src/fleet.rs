@@ -6,11 +6,11 @@ use std::rc::Rc;
 use cluster::NodeId;
 use node::{Node, SizeProfile};
 
-use crate::dice::SimRng;
+use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::network::{MachineState, SimNetwork};
 use crate::process::{ControllerProcess, NodeProcess, stopwatch};
+use crate::rng::SimRng;
 use crate::scenario::Scenario;
-use crate::site::{ActorId, NodeAddress, PortKind};
 use crate::time::MachineClock;
 
 pub struct ProcessTable {

@@ -11,9 +11,9 @@ use std::time::Duration;
 use node::CloseReason;
 use rustc_hash::{FxHashMap, FxHasher};
 
-use crate::dice::SimRng;
+use crate::actor::{ActorId, PortKind};
+use crate::rng::SimRng;
 use crate::scheduler::Scheduler;
-use crate::site::{ActorId, PortKind};
 use crate::time::{EventQueue, TrueTime, millis};
 
 const DIAL_TIMEOUT: Duration = millis(5000);

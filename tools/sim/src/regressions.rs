@@ -4,13 +4,13 @@
 use cluster::{ErasureCode, LaneId, StripeId};
 use controller::AdminRequest;
 
+use crate::actor::{ActorId, NodeAddress};
 use crate::checks::{CallOutcome, Op};
 use crate::clients::{KeyKind, KeyUnderTest, LoadLevel};
-use crate::dice::SimRng;
 use crate::faults::Fault;
 use crate::network::MachineState;
+use crate::rng::SimRng;
 use crate::scenario::{ClusterLayout, Scenario};
-use crate::site::{ActorId, NodeAddress};
 use crate::time::millis;
 use crate::world::World;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use probes::{RarePath, Rule};
 
 use crate::checks::{CallOutcome, Violation};
-use crate::dice::SimRng;
+use crate::rng::SimRng;
 use crate::scenario::Scenario;
 use crate::world::World;
 

@@ -9,10 +9,10 @@ use cluster::{ErasureCode, NodeProfile};
 use controller::BootstrapConfig;
 use probes::RarePath;
 
-use crate::dice::SimRng;
+use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::faults::{FaultPattern, ScriptedScenario};
 use crate::network::NetworkProfile;
-use crate::site::{ActorId, NodeAddress, PortKind};
+use crate::rng::SimRng;
 use crate::time::millis;
 
 #[derive(Clone, Debug)]

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::site::ActorId;
+use crate::actor::ActorId;
 use crate::time::{EventQueue, TrueTime};
 
 /// When each site runs next. A site that wants a later turn asks for it in each turn.

@@ -7,8 +7,8 @@ use cluster::{ClusterMap, Holder, Stripe};
 use tracing::{Level, info};
 use tracing_subscriber::fmt::format::Writer;
 
+use crate::actor::{ActorId, NodeAddress};
 use crate::process::CommittedSwap;
-use crate::site::{ActorId, NodeAddress};
 use crate::time::TrueTime;
 
 thread_local! {

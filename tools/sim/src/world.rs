@@ -8,15 +8,15 @@ use cluster::ClusterMap;
 use controller::{AdminRequest, AdminRequestId};
 use probes::RarePath;
 
+use crate::actor::{ActorId, NodeAddress};
 use crate::checks::{LossOracle, Violation, check_spread};
 use crate::clients::{ClientBehaviour, LoadLevel, SimClient, Workload};
-use crate::dice::SimRng;
 use crate::faults::Nemesis;
 use crate::fleet::ProcessTable;
 use crate::network::{MachineState, SimNetwork};
 use crate::process::{CommittedSwap, SimStore};
+use crate::rng::SimRng;
 use crate::scenario::Scenario;
-use crate::site::{ActorId, NodeAddress};
 use crate::time::{TrueTime, millis};
 use crate::trace;
 

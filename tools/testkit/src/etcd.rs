@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::seat::SupervisedProcess;
+use crate::supervised::SupervisedProcess;
 
 /// How many members it has.
 pub const MEMBERS: usize = 3;

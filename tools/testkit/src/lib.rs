@@ -5,15 +5,15 @@
 //! processes, which can be broken on request:
 //!
 //! ```no_run
-//! use stripewell_testkit::{Cluster, Part, Plan};
+//! use stripewell_testkit::{ClusterPlan, ProcessId, TestCluster};
 //!
-//! let mut cluster = Cluster::start(Plan { nodes: 9, ..Plan::new("stripewell") })?;
-//! cluster.kill(Part::Node(3));
+//! let plan = ClusterPlan { nodes: 9, ..ClusterPlan::new("stripewell") };
+//! let mut cluster = TestCluster::start(plan)?;
+//! cluster.kill(ProcessId::Node(3));
 //! cluster.wait_until("protected")?;
 //! # anyhow::Ok(())
 //! ```
 
-mod caller;
 mod client;
 mod cluster;
 mod etcd;
@@ -27,9 +27,10 @@ pub mod program;
 pub mod raw_client;
 pub mod redis_server;
 pub mod samples;
-mod seat;
 mod slot;
+mod socket_owner;
 mod status;
+mod supervised;
 pub mod up;
 
 use std::thread;
@@ -44,9 +45,9 @@ pub use operator::OperatorCli;
 pub use plan::{ClusterPlan, StoreKind};
 pub use port::ReservedPort;
 pub use process::ChildProcess;
-pub use seat::{ProcessId, ProcessState, SupervisedProcess};
 pub use slot::{Slot, SlotSet};
 pub use status::{LaneJson, NodeJson, StatusJson, StripeJson};
+pub use supervised::{ProcessId, ProcessState, SupervisedProcess};
 
 /// How long to wait for what should take moments, on a machine that may be very busy.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -20,7 +20,7 @@ use tokio::task::{self, JoinHandle};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ProcessId;
-use crate::caller::SocketInode;
+use crate::socket_owner::SocketInode;
 
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 256;

@@ -1,9 +1,9 @@
 //! A script's text, and its name.
 
 use super::{NO_SCRIPT, ScriptAccess};
+use crate::arg::ArgExt;
 use crate::failure::{CommandResult, fail};
 use crate::meter::RequestMeter;
-use crate::word::ArgExt;
 
 /// A script of this length compiles within a request's time, and fits in the cache.
 const MAX_SCRIPT_BYTES: usize = 64 << 10;

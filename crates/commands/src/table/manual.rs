@@ -1,8 +1,8 @@
 //! `docs/commands.md`.
 
-use super::absent::UNSUPPORTED;
+use super::unsupported::UNSUPPORTED;
 use super::{CommandFlag, CommandHandler, CommandSpec};
-use crate::family::GROUPS;
+use crate::groups::GROUPS;
 
 /// The manual of commands, in Markdown.
 pub fn manual() -> String {

@@ -1,8 +1,8 @@
 //! Every command, and how a request finds its own.
 
-mod absent;
 mod command;
 mod manual;
+mod unsupported;
 
 use std::sync::LazyLock;
 
@@ -13,9 +13,9 @@ pub use manual::manual;
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
+use crate::arg::ArgExt;
 use crate::failure::{CommandResult, fail, wrong_arity};
-use crate::family::GROUPS;
-use crate::word::ArgExt;
+use crate::groups::GROUPS;
 
 /// Commands that belong together.
 pub struct CommandGroup {
@@ -78,7 +78,7 @@ pub fn resolve(args: RequestArgs<'_>) -> CommandResult<&'static CommandSpec> {
 #[cold]
 fn unknown<T>(args: RequestArgs<'_>) -> CommandResult<T> {
     let name = args[0].excerpt();
-    if let Some(what) = absent::feature_of(&args[0]) {
+    if let Some(what) = unsupported::feature_of(&args[0]) {
         return fail(format!("ERR unknown command '{name}': Stripewell has no {what}"));
     }
     let mut quoted = String::new();

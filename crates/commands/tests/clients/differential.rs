@@ -9,7 +9,7 @@ use resp::{RespReply, encode_request};
 use testkit::raw_client::RawClient;
 use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
-use crate::desk::TestClients;
+use crate::fixture::TestClients;
 use crate::host::HostFault;
 use crate::requests::{RequestGenerator, Words};
 

@@ -5,8 +5,8 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use resp::encode_request;
 
-use crate::abuse::check_input;
-use crate::desk::TestClients;
+use crate::arbitrary_input::check_input;
+use crate::fixture::TestClients;
 
 const WORDS: &str = "k|{k}2||0|1|-1|2|9223372036854775807|-9223372036854775808|1e308|*|[|nx|get|ex|count|match\
     |type|id|idx|db|auth|setname|filterby|pattern|withvalues|get k|return KEYS|#!lua\n|\r\n|\u{0}|é";

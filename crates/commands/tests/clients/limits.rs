@@ -3,7 +3,7 @@
 use keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use stripewell_commands::{CommandSettings, RequestLimits};
 
-use crate::desk::{TestClients, format_reply};
+use crate::fixture::{TestClients, format_reply};
 use crate::host::SETTINGS;
 
 #[test]

@@ -1,14 +1,14 @@
 //! The commands as clients see them, on a host whose lanes are plain vectors.
 
-mod abuse;
+mod arbitrary_input;
 mod clocks;
-mod desk;
 mod differential;
+mod dry_runs;
+mod fixture;
 mod garbage;
 mod host;
 mod limits;
 mod meter;
-mod rehearsals;
 mod requests;
 mod scripts;
 mod sessions;

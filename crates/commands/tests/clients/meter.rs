@@ -9,7 +9,7 @@ use resp::{RespReply, encode_request};
 use stripewell_commands::{CommandSettings, RequestLimits, StepResult};
 
 use crate::clocks;
-use crate::desk::{TestClients, format_reply};
+use crate::fixture::{TestClients, format_reply};
 use crate::host::{HostFault, SETTINGS};
 
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";

@@ -3,7 +3,7 @@
 use stripewell_commands::{CommandSettings, RequestLimits};
 
 use crate::clocks;
-use crate::desk::{TestClients, format_reply};
+use crate::fixture::{TestClients, format_reply};
 use crate::host::{HostFault, SETTINGS};
 
 fn eval(clients: &mut TestClients, script: &str) -> String {

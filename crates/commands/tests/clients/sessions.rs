@@ -2,7 +2,7 @@
 
 use stripewell_commands::{CommandSettings, ScreeningResult, StepResult};
 
-use crate::desk::{TestClients, format_reply};
+use crate::fixture::{TestClients, format_reply};
 use crate::host::SETTINGS;
 
 fn locked() -> TestClients {

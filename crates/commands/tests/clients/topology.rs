@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cluster::{ClusterMap, MapVersion, MemberState, NodeId, VersionHistory};
 
-use crate::desk::{TestClients, format_reply};
+use crate::fixture::{TestClients, format_reply};
 use crate::host::HostFault;
 
 fn change_map(clients: &mut TestClients, change: impl FnOnce(&mut ClusterMap)) {

@@ -2,7 +2,7 @@
 
 use cluster::NodeId;
 
-use crate::desk::{TestClients, format_reply};
+use crate::fixture::{TestClients, format_reply};
 use crate::host::HostFault;
 use crate::topology::give_away;
 

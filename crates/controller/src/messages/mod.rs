@@ -1,8 +1,8 @@
 //! What a controller exchanges with operators and with the map's store. Its messages to and from
 //! nodes are in `cluster`, since nodes must know them too.
 
-mod order;
+mod admin;
 mod store;
 
-pub use order::{AdminReply, AdminRequest, AdminRequestId};
+pub use admin::{AdminReply, AdminRequest, AdminRequestId};
 pub use store::{StoreReply, StoreRequest};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cluster::{ClusterMap, MemberState, PodId, Stripe, StripeId};
 
-use super::layout::stripe_weights;
+use super::placement::stripe_weights;
 use super::pods::{holds_stripes, staying_members};
 use super::{MapBuilder, PlanInput, moves};
 

@@ -3,29 +3,29 @@
 //! Every decision here follows from the map and an [`PlanInput`], so that controllers which see
 //! alike decide alike, and any of them can carry on where another stopped.
 
+mod bootstrap;
+mod builder;
 mod domains;
-mod draft;
-mod founding;
-mod layout;
 mod loss;
 mod members;
 mod merge;
 mod migration;
 mod moves;
+mod placement;
 mod pods;
 mod repair;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use draft::MapBuilder;
-pub use founding::{BootstrapConfig, BootstrapError};
-pub(crate) use layout::{Placement, stable_hash};
+pub use bootstrap::{BootstrapConfig, BootstrapError};
+pub(crate) use builder::MapBuilder;
 pub(crate) use loss::accept_loss;
 pub(crate) use members::{admit, drop_departed, update_member_states};
 pub(crate) use merge::TimelineMerge;
 pub(crate) use migration::migrate;
 pub(crate) use moves::{check_drains, start_moves};
+pub(crate) use placement::{Placement, stable_hash};
 pub(crate) use pods::regroup;
 pub(crate) use repair::repair;
 pub(crate) use timers::{EVICTION_TIMEOUT, EvictionTimers};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use cluster::{Holder, LaneId, NodeId, PlannedMove, PodId, Stripe};
 
-use super::layout::{LaneKind, NodeLoad};
+use super::placement::{LaneKind, NodeLoad};
 use super::{MapBuilder, Placement, PlanInput};
 
 /// The most moves that a node takes part in at once. Each costs a copy of a lane.

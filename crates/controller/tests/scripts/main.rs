@@ -3,7 +3,6 @@
 mod announcements;
 mod congestion;
 mod detection;
-mod figures;
 mod growth;
 mod log;
 mod loss;
@@ -12,3 +11,4 @@ mod rig;
 mod soak;
 mod status;
 mod stores;
+mod timings;

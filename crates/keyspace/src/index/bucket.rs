@@ -7,7 +7,7 @@
 //!
 //! The slots in use come first, and no overflow piece is empty.
 
-use super::pieces::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel};
+use super::directory::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel};
 use crate::TxnAbort;
 use crate::heap::Heap;
 

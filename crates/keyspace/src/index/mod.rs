@@ -1,13 +1,13 @@
 //! From keys to records, by linear hashing: the index grows and shrinks one bucket at a time.
 
 mod bucket;
-mod pieces;
-mod trail;
+mod directory;
+mod prefetch;
 
 pub use bucket::{BucketContents, EntryOffset, IndexEntry, overflows_for};
-pub use pieces::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel, MAX_BUCKETS, ROOT_COUNT};
+pub use directory::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel, MAX_BUCKETS, ROOT_COUNT};
+pub use prefetch::PrefetchProbe;
 use siphasher::sip::SipHasher13;
-pub use trail::PrefetchProbe;
 
 use crate::TxnAbort;
 use crate::block::{HeapBlock, HeapRecord, TRAILER_BYTES};

@@ -1,7 +1,7 @@
 //! How long a lane is, and what it costs to keep it short.
 
 mod costs;
-mod tending;
+mod maintenance;
 mod workload;
 
 use workload::{HOUR_MS, MIX, TestLane};

@@ -1,10 +1,10 @@
 //! Random scripts, with halts and rollbacks, against a plain map.
 
-mod twin;
+mod differential;
 
+use differential::{Expiry, InjectedFault, KeyRun, Operation, ScriptedTxn, ValueSize};
 use proptest::collection::vec;
 use proptest::prelude::*;
-use twin::{Expiry, InjectedFault, KeyRun, Operation, ScriptedTxn, ValueSize};
 
 fn keys() -> impl Strategy<Value = KeyRun> {
     (prop_oneof![0..8u16, 0..2048u16], prop_oneof![0..4u8, any::<u8>()], 0..4u8)
@@ -61,6 +61,6 @@ fn transaction() -> impl Strategy<Value = ScriptedTxn> {
 proptest! {
     #[test]
     fn a_keyspace_behaves_as_a_plain_map(seed: u64, script in vec(transaction(), 1..120)) {
-        twin::run(seed, &script);
+        differential::run(seed, &script);
     }
 }

@@ -8,8 +8,8 @@ use keyspace::{FreeMap, KeyAccess, KeyspaceUsage, MaintenanceState, Superblock};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
 
+use super::io::NodeLaneIo;
 use super::memory::LaneMemory;
-use super::port::NodeLaneIo;
 use super::unsaved::UnsavedKeys;
 
 /// Looking back undoes and redoes all that is unsaved, so a token bucket limits it to this many

@@ -1,17 +1,17 @@
 //! The lanes that a node holds.
 
-mod chores;
 mod data;
 mod discard;
-mod figures;
-mod foresight;
+mod duty_cycle;
+mod io;
+mod maintenance;
 mod memory;
-mod pace;
 mod page_check;
-mod port;
+mod prefetch;
 mod reconcile;
 mod repair;
 mod scrub;
+mod stats;
 mod unsaved;
 
 use std::time::Duration;
@@ -22,16 +22,16 @@ use lease::{LeaseMode, LeaseTable};
 use rustc_hash::FxHashMap;
 use stripe::{DeferredFree, LaneMessage, Parity, Position};
 
-use self::chores::MaintenanceQueue;
 use self::data::{DataLane, TxnBuffers, TxnOutcome};
 pub use self::data::{TxnDenial, TxnOptions};
-pub use self::figures::LaneView;
-use self::figures::RepairCounters;
-use self::foresight::PrefetchKey;
+use self::io::{LaneResources, NodeLaneIo};
+use self::maintenance::MaintenanceQueue;
 use self::page_check::PageCheck;
-use self::port::{LaneResources, NodeLaneIo};
+use self::prefetch::PrefetchKey;
 use self::repair::RepairScheduler;
 use self::scrub::ScrubScheduler;
+pub use self::stats::LaneView;
+use self::stats::RepairCounters;
 use crate::limits::NodeLimits;
 use crate::peers::{Envelope, PeerLinks, PeerMessage};
 

@@ -5,7 +5,7 @@ use keyspace::Superblock;
 use stripe::{Epoch, HolderEntry, HolderId, Incarnation, Owner, Parity, StripeConfig};
 
 use super::data::{DataLane, LaneAccess};
-use super::port::NodeLaneIo;
+use super::io::NodeLaneIo;
 use super::{HeldLane, LaneRole, LaneState, LaneTable};
 use crate::peers::{Envelope, LaneAddress, PeerLinks, PeerMessage};
 

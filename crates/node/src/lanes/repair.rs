@@ -11,9 +11,9 @@ use std::time::Duration;
 use cluster::{LaneId, MonoTime};
 use stripe::{Owner, RepairScope};
 
-use super::port::NodeLaneIo;
+use super::io::NodeLaneIo;
 use super::{LaneRole, LaneTable};
-use crate::flow::BdpEstimator;
+use crate::bdp::BdpEstimator;
 use crate::peers::PeerLinks;
 
 /// How many background decodes a node keeps waiting in queues, beside those in transit.

@@ -1,14 +1,14 @@
 //! A node's links to other nodes. All that its lanes send one peer goes in one stream, and all of
 //! a turn, or of several, in one write.
 
-mod cadence;
-mod early;
+mod coalescer;
+mod conn;
+mod deferred;
 mod frame;
-mod gauge;
-mod letter;
 mod link;
+mod message;
+mod rtt;
 mod stream;
-mod wires;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,11 +17,11 @@ use cluster::{ClusterMap, MapVersion, MonoTime, NodeId, PeerFailure};
 use probes::{RarePath, reach};
 use rustc_hash::FxHashMap;
 
-use self::cadence::SendCoalescer;
-pub use self::letter::{Envelope, LaneAddress, PeerMessage};
+use self::coalescer::SendCoalescer;
+use self::conn::PeerConn;
+pub use self::conn::PeerInput;
 use self::link::PeerLink;
-use self::wires::PeerConn;
-pub use self::wires::PeerInput;
+pub use self::message::{Envelope, LaneAddress, PeerMessage};
 use crate::io::ActionQueue;
 use crate::limits::NodeLimits;
 use crate::{CloseReason, ConnId, IoAction};

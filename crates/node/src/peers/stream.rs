@@ -11,10 +11,10 @@ use cluster::wire::MalformedMessage;
 use cluster::{MapVersion, MonoTime};
 use probes::{RarePath, Rule, follows_rule, reach};
 
-use super::early::DeferredMessages;
+use super::deferred::DeferredMessages;
 use super::frame::{HEADER_BYTES, LinkFrame};
-use super::gauge::RttEstimator;
-use super::letter::PeerMessage;
+use super::message::PeerMessage;
+use super::rtt::RttEstimator;
 use crate::buffer::ByteQueue;
 
 /// All offsets count from the first byte ever sent in their direction.

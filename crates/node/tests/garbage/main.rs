@@ -1,10 +1,10 @@
 //! Garbage from a peer or a controller closes that connection, and nothing else.
 
-mod early;
-mod siege;
+mod deferred;
+mod fuzz_node;
 
+use fuzz_node::{FuzzNode, InputFraming};
 use proptest::prelude::*;
-use siege::{FuzzNode, InputFraming};
 
 proptest! {
     #[test]

@@ -1,9 +1,9 @@
 //! The protocol's races, each as a short script. The simulator looks for the ones not thought of.
 
-mod bench;
+mod fixture;
 mod returning;
 
-use bench::{P, Q, TestStripe};
+use fixture::{P, Q, TestStripe};
 use stripewell_stripe::{RepairScope, TxnError};
 
 const NODE_P: u64 = P as u64;

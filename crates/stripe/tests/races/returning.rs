@@ -1,6 +1,6 @@
 //! Holders that come back with their pages.
 
-use crate::bench::{K, P, Q, TestStripe};
+use crate::fixture::{K, P, Q, TestStripe};
 use crate::{NODE_P, NODE_Q};
 
 #[test]

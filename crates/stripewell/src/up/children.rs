@@ -12,7 +12,7 @@ use anyhow::Context;
 use runtime::{logging, process, settings};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use super::home::WorkDir;
+use super::work_dir::WorkDir;
 
 /// The variables that children inherit. Any other of ours was meant for `up` itself.
 const INHERITED_VARS: [&str; 4] =

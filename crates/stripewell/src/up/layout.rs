@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use cluster::ErasureCode;
 use socket2::Socket;
 
-use super::home::WorkDir;
+use super::work_dir::WorkDir;
 use super::{DEFAULT_PORT, UpArgs};
 
 /// The controller's port and the page's, for the cluster at the default port. Any other cluster's

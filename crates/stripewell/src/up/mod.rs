@@ -1,9 +1,9 @@
 //! `stripewell up`: a whole cluster on loopback, as the children of one foreground process.
 
 mod children;
-mod home;
 mod layout;
 mod summary;
+mod work_dir;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -18,9 +18,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 use self::children::ChildProcesses;
-use self::home::WorkDir;
 use self::layout::LocalLayout;
 use self::summary::print_line;
+use self::work_dir::WorkDir;
 
 const DEFAULT_PORT: u16 = 7000;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);

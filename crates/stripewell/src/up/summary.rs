@@ -7,8 +7,8 @@ use anstyle::{AnsiColor, Style};
 use auth::Credentials;
 
 use super::DEFAULT_PORT;
-use super::home::WorkDir;
 use super::layout::LocalLayout;
+use super::work_dir::WorkDir;
 
 const GOOD: Style = AnsiColor::Green.on_default().bold();
 const HEADING: Style = Style::new().bold();

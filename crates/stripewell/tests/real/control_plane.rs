@@ -9,9 +9,9 @@ use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use status::{ClusterStatus, Health};
 use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
 
-use crate::ledger::KeyOracle;
+use crate::fixture::{await_repair, await_response, await_status, lose, with_cluster};
+use crate::key_oracle::KeyOracle;
 use crate::program::BINARY;
-use crate::scene::{await_repair, await_response, await_status, lose, with_cluster};
 
 const ETCD: [ProcessId; 3] = [ProcessId::Etcd(0), ProcessId::Etcd(1), ProcessId::Etcd(2)];
 

@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
-use crate::ledger::{KEYS, name};
+use crate::fixture::with_cluster;
+use crate::key_oracle::{KEYS, name};
 use crate::program::BINARY;
-use crate::scene::with_cluster;
 
 fn set_links(cluster: &TestCluster, one: &[ProcessId], other: &[ProcessId], passage: LinkMode) {
     for &one in one {

@@ -1,25 +1,25 @@
 //! Tests of real processes on real sockets. They share one binary, which is linked once.
 
+mod authentication;
 mod control_plane;
-mod crowds;
-mod doors;
 mod failover;
+mod fixture;
 mod flood;
-mod hogs;
+mod key_oracle;
 mod leases;
-mod ledger;
 mod limits;
 mod loaded;
-mod observing;
+mod many_clients;
+mod monitoring;
 mod operator;
 mod program;
-mod scene;
 mod scripts;
 mod settings;
+mod slow_requests;
 mod stock_clients;
 mod stock_tools;
-mod strangers;
 mod tls;
 mod torture_runs;
+mod unauthenticated;
 mod up;
 mod upgrade;

@@ -11,9 +11,9 @@ use testkit::program::expect_failure;
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
-use crate::ledger::{KEYS, KeyOracle, name};
+use crate::fixture::{await_status, lose, member, with_cluster};
+use crate::key_oracle::{KEYS, KeyOracle, name};
 use crate::program::{BINARY, small_plan, stripewell};
-use crate::scene::{await_status, lose, member, with_cluster};
 
 /// `stripewell WORDS --at` a running node.
 fn order(cluster: &TestCluster, words: &str) -> Command {

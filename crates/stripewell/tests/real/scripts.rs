@@ -6,8 +6,8 @@ use testkit::program::CapturedRun;
 use testkit::raw_client::RawClient;
 use testkit::{ClusterPlan, ReservedPort};
 
+use crate::fixture::with_cluster;
 use crate::program::{small_plan, stripewell};
-use crate::scene::with_cluster;
 
 const ENDLESS_GSUB: &str = "return ('a'):rep(1e6):gsub('', ('%0'):rep(1e6))";
 

@@ -7,9 +7,9 @@ use testkit::program::{expect_failure, wait_to_print};
 use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
 use torture::RunningLoad;
 
+use crate::fixture::{await_status, member};
 use crate::loaded::{await_writes, under_load};
 use crate::program::BINARY;
-use crate::scene::{await_status, member};
 
 const VERSIONS: &str = "STRIPEWELL_PRETEND_VERSIONS";
 

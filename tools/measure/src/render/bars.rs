@@ -1,6 +1,6 @@
 //! A table as bars from zero. Rows of one figure share a scale.
 
-use super::line::{RowSummary, contenders};
+use super::row::{RowSummary, contenders};
 use super::svg::{AMBER, BLUE, MARGIN, Svg, WIDTH};
 use crate::experiment::Contender;
 

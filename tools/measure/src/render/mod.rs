@@ -1,7 +1,7 @@
 //! Tables and charts, from saved results alone.
 
 mod bars;
-mod line;
+mod row;
 mod svg;
 mod text;
 mod timeline;
@@ -18,7 +18,7 @@ use crate::results::{RunResult, SuiteResults};
 /// Writes a suite's page and charts beside its saved results, if it has any.
 pub fn files(suite: &Suite, folder: &Path) -> anyhow::Result<()> {
     let results = SuiteResults::load(folder, suite.name)?;
-    let lines = line::row_summaries(suite, &results);
+    let lines = row::row_summaries(suite, &results);
     if lines.is_empty() {
         return Ok(());
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::line::{RowSummary, contenders, row_summaries};
+use super::row::{RowSummary, contenders, row_summaries};
 use crate::experiment::{Contender, Suite};
 use crate::figure::rounded;
 use crate::results::SuiteResults;

@@ -4,10 +4,10 @@ use std::time::Instant;
 
 use rustix::process::Signal;
 
-use super::drill::{FailoverRun, NodeFault, watch_repair};
+use super::failover_run::{FailoverRun, NodeFault, watch_repair};
+use crate::environment::Trial;
 use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
-use crate::lab::Trial;
 use crate::load::{KEYS_PER_GB, NODE_RATE};
 use crate::results::RunResult;
 use crate::servers::{ClusterShape, RunningCluster};

@@ -3,11 +3,11 @@
 use std::thread;
 use std::time::Duration;
 
-use super::drill::{FailoverRun, NodeFault};
+use super::failover_run::{FailoverRun, NodeFault};
 use super::speed::saturate;
+use crate::environment::Trial;
 use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
-use crate::lab::Trial;
 use crate::load::KEYS_PER_GB;
 use crate::results::RunResult;
 use crate::servers::{ClusterShape, RunningCluster};

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use super::drill;
+use super::failover_run;
+use crate::environment::Trial;
 use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
-use crate::lab::Trial;
 use crate::load::{KEYS_PER_GB, NODE_RATE, RunningBench};
 use crate::results::RunResult;
 use crate::servers::{ClusterShape, RunningCluster};
@@ -132,7 +132,7 @@ fn rebuild(trial: &Trial) -> anyhow::Result<RunResult> {
     let [victim, _] = servers.victims()?;
     servers.signal(&victim, Signal::KILL)?;
     let peak = thread::scope(|scope| {
-        let repair = scope.spawn(|| drill::watch_repair(&servers, &[victim]));
+        let repair = scope.spawn(|| failover_run::watch_repair(&servers, &[victim]));
         let peak = peak_until(&servers, || repair.is_finished());
         repair.join().expect("the watcher panicked").map(|_| peak)
     })?;

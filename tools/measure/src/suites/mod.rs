@@ -1,7 +1,7 @@
 //! Every experiment, with its goals.
 
-mod drill;
 mod failover;
+mod failover_run;
 mod fleet;
 mod memory;
 mod speed;

@@ -3,12 +3,12 @@
 use anyhow::ensure;
 use bench::{LatencyRecorder, RequestStats, unix_ms};
 
+use crate::environment::Trial;
 use crate::experiment::Contender::{self, Redis, RedisWait, Stripewell, StripewellTls};
 use crate::experiment::Goal::{self, AtLeast, AtMost};
 use crate::experiment::GoalBound::{Fixed, Times};
 use crate::experiment::{CorePinning, Experiment, Suite};
 use crate::figure::Figure;
-use crate::lab::Trial;
 use crate::load::{KEYS_PER_GB, NODE_RATE};
 use crate::results::RunResult;
 use crate::servers::{ClusterShape, RunningCluster};

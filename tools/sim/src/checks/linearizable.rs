@@ -190,7 +190,7 @@ impl fmt::Debug for RecordedCall {
 mod tests {
     use super::*;
     use crate::checks::model::Value;
-    use crate::dice::SimRng;
+    use crate::rng::SimRng;
     use crate::time::millis;
 
     fn value(name: u8) -> Value {

@@ -1,19 +1,19 @@
 //! What must hold, and how it is judged.
 
-mod ledger;
 mod linearizable;
+mod loss_oracle;
 mod model;
 mod placement;
-mod rest;
+mod quiescence;
 
 use cluster::{LaneId, StripeId};
-pub use ledger::LossOracle;
 pub use linearizable::{CallOutcome, RecordedCall, linearize};
+pub use loss_oracle::LossOracle;
 pub use model::{ITEM_BYTES, ModelAnswer, Op, Value, VaultSide, initial_items, traded};
 pub use placement::check_spread;
-pub use rest::{check_parity, check_status, is_short, quiescent_lanes, recovered};
+pub use quiescence::{check_parity, check_status, is_short, quiescent_lanes, recovered};
 
-use crate::site::NodeAddress;
+use crate::actor::NodeAddress;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -8,13 +8,13 @@ use resp::RespReply;
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
-use super::dialect::{self, CommandWriter};
 use super::key::{KeyId, KeyKind};
+use super::resp_codec::{self, CommandWriter};
 use super::workload::Workload;
+use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::checks::{CallOutcome, ModelAnswer, Op, VaultSide, Violation, traded};
-use crate::dice::SimRng;
 use crate::network::SimNetwork;
-use crate::site::{ActorId, NodeAddress, PortKind};
+use crate::rng::SimRng;
 use crate::stream::BufferedSocket;
 use crate::time::{TrueTime, millis};
 
@@ -327,7 +327,7 @@ impl NodeConn {
             if request.replies_to_come == 0 {
                 let key = &workload.keys[request.key.0];
                 let op = &key.calls[request.call].op;
-                let outcome = dialect::outcome(key.kind, op, &reply, now)
+                let outcome = resp_codec::outcome(key.kind, op, &reply, now)
                     .ok_or_else(|| format!("{} to {op:?} on {}", quote(), key.name))?;
                 self.stream.input.drain(..length);
                 return Ok(self.waiting.pop_front().map(|request| (request, outcome)));

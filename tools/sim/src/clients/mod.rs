@@ -1,8 +1,8 @@
 //! Redis clients, what they ask for, and the record of what they were told.
 
 mod client;
-mod dialect;
 mod key;
+mod resp_codec;
 mod workload;
 
 pub use client::{ClientBehaviour, SimClient};

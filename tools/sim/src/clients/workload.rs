@@ -6,10 +6,10 @@ use std::time::Duration;
 use cluster::{ClusterMap, LaneId};
 
 use super::key::{KeyId, KeyKind, KeyUnderTest};
+use crate::actor::NodeAddress;
 use crate::checks::{Op, Value, VaultSide};
-use crate::dice::SimRng;
+use crate::rng::SimRng;
 use crate::scenario::Scenario;
-use crate::site::NodeAddress;
 use crate::time::{TrueTime, millis};
 
 /// The search for an order grows exponentially with the writes that may or may not have happened.

@@ -6,8 +6,8 @@ use cluster::{LaneId, MapVersion};
 use controller::AdminRequest;
 use tracing::info;
 
+use crate::actor::ActorId;
 use crate::network::MachineState;
-use crate::site::ActorId;
 use crate::world::World;
 
 #[derive(Clone, Debug)]

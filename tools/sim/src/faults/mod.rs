@@ -2,11 +2,11 @@
 
 mod fault;
 mod nemesis;
-mod plot;
+mod pattern;
 mod script;
-mod trouble;
+mod scripted;
 
 pub use fault::Fault;
 pub use nemesis::Nemesis;
-pub use plot::ScriptedScenario;
-pub use trouble::FaultPattern;
+pub use pattern::FaultPattern;
+pub use scripted::ScriptedScenario;

@@ -10,14 +10,14 @@ use cluster::{ClusterMap, LaneId, Stripe};
 use lease::MIN_LEASE;
 use probes::RarePath;
 
-use super::plot::ScenarioRoles;
+use super::pattern::PatternWriter;
 use super::script::FaultScript;
-use super::trouble::PatternWriter;
+use super::scripted::ScenarioRoles;
 use super::{Fault, FaultPattern};
-use crate::dice::SimRng;
+use crate::actor::{ActorId, NodeAddress};
 use crate::network::MachineState;
+use crate::rng::SimRng;
 use crate::scenario::{FaultPhase, Scenario};
-use crate::site::{ActorId, NodeAddress};
 use crate::time::{EventQueue, TrueTime, millis};
 
 /// The most aimed strikes in a storm. Each may cause the change that draws the next.

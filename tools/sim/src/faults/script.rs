@@ -5,9 +5,9 @@ use std::time::Duration;
 use cluster::ClusterMap;
 
 use super::Fault;
-use crate::dice::SimRng;
+use crate::actor::ActorId;
+use crate::rng::SimRng;
 use crate::scenario::Scenario;
-use crate::site::ActorId;
 
 pub struct FaultScript<'a> {
     pub scenario: &'a Scenario,

@@ -8,8 +8,8 @@ use controller::{
 };
 
 use super::store::{SimStore, StoreRequestId};
+use crate::actor::ActorId;
 use crate::network::{Readiness, SimNetwork, SocketId};
-use crate::site::ActorId;
 use crate::stream::BufferedSocket;
 use crate::time::MachineClock;
 

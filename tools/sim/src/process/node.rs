@@ -5,8 +5,8 @@ use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings};
 use rustc_hash::FxHashMap;
 
 use super::stopwatch::Stopwatch;
+use crate::actor::{ActorId, PortKind};
 use crate::network::{Readiness, SimNetwork, SocketId};
-use crate::site::{ActorId, PortKind};
 use crate::time::MachineClock;
 
 pub struct NodeProcess {

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use crate::dice::SimRng;
+use crate::rng::SimRng;
 
 thread_local! {
     /// The clocks of the node that is taking its turn.

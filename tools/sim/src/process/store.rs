@@ -8,9 +8,9 @@ use cluster::{ClusterMap, MapVersion};
 use controller::{StoreReply, StoreRequest};
 use rustc_hash::FxHashMap;
 
-use crate::dice::SimRng;
+use crate::actor::ActorId;
 use crate::network::SimNetwork;
-use crate::site::ActorId;
+use crate::rng::SimRng;
 use crate::time::{EventQueue, TrueTime, millis};
 
 /// How long a controller's shell waits for the store.

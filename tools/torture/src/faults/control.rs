@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use testkit::ProcessId;
 
-use super::stage::FaultInjector;
+use super::injector::FaultInjector;
 
 impl FaultInjector<'_> {
     /// A controller dies or freezes, perhaps just as it is replacing a node.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use testkit::LinkMode;
 
-use super::stage::FaultInjector;
+use super::injector::FaultInjector;
 
 impl FaultInjector<'_> {
     /// Up to m nodes are cut off, and go on taking requests.

@@ -2,15 +2,15 @@
 //! heals, and waits for protection again. So a failure counts until its lane is rebuilt, and an
 //! episode knows whether it stays within m.
 
-mod beyond;
+mod beyond_parity;
 mod control;
 mod damage;
+mod injector;
 mod links;
 mod nodes;
+mod operations;
 mod recovery;
-mod stage;
 mod storm;
-mod upkeep;
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use testkit::{ClusterClient, ClusterPlan, StoreKind, TEST_TIMEOUT, TestCluster};
 
 use crate::RunningLoad;
 pub use damage::ExcusedDamage;
-use stage::{FaultInjector, PROBE_TIMEOUT};
+use injector::{FaultInjector, PROBE_TIMEOUT};
 
 /// One kind of episode.
 #[derive(Clone, Copy, Debug)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use testkit::{LinkMode, ProcessId};
 
-use super::stage::FaultInjector;
+use super::injector::FaultInjector;
 
 /// In milliseconds, on both sides of each timeout: a stalled stream at 250, a lease at 60 to 200,
 /// silence at 500, and a held request at 1,500.

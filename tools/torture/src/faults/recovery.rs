@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use redis::{Value, cmd};
 use testkit::{ClusterClient, Slot, StatusJson, TestCluster};
 
-use super::stage::{FaultInjector, PROBE_TIMEOUT};
+use super::injector::{FaultInjector, PROBE_TIMEOUT};
 
 /// How long the cluster must stay protected before the next episode. An eviction that the last
 /// one caused may still be on its way, and would count as a failure.

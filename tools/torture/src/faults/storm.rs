@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use testkit::{LinkMode, ProcessId};
 
-use super::stage::FaultInjector;
+use super::injector::FaultInjector;
 
 impl FaultInjector<'_> {
     /// Any number of nodes freeze and lose links, and one may die. No data may be lost however

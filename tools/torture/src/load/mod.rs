@@ -1,7 +1,7 @@
 //! The load: clients whose every request is recorded, and checked while the run goes on.
 
-mod ballast;
-mod crew;
+mod client_group;
+mod cold_data;
 mod kind;
 mod request;
 mod retired;
@@ -20,8 +20,8 @@ use testkit::{ClusterTarget, SlotSet};
 
 use crate::RunRecord;
 use crate::history::WriteStamp;
-pub use ballast::{ColdBatch, ColdData};
-use crew::{ClientGroup, RetryPolicy};
+use client_group::{ClientGroup, RetryPolicy};
+pub use cold_data::{ColdBatch, ColdData};
 pub use kind::KeyKind;
 use retired::RetiredKeys;
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use testkit::ClusterClient;
 
 use super::LoadContext;
-use super::crew::{KeyUnderTest, SHORT_TIMEOUT};
+use super::client_group::{KeyUnderTest, SHORT_TIMEOUT};
 use crate::history::{HistoryVerdict, KeyHistory};
 
 const FINAL_READ_DELAY: Duration = Duration::from_secs(6);

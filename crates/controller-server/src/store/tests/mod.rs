@@ -1,8 +1,8 @@
 //! What every store must do. Each runs this contract, and has its own ways to fail.
 
 mod etcd;
-mod figures;
 mod file;
+mod timings;
 
 use std::time::Duration;
 

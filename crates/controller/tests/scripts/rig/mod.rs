@@ -1,6 +1,6 @@
 //! Real controllers, a store and pretend nodes, on a clock that the test winds.
 
-mod measures;
+mod invariants;
 mod node;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use cluster::*;
 use status::*;
 use stripewell_controller::*;
 
-pub use measures::{
+pub use invariants::{
     Imbalance, assert_even, assert_spread, assert_within_a_tenth, check_step, holders_where,
 };
 use node::SendOutcome;

@@ -1,0 +1,219 @@
+//! Words each request, judges its answer, and keeps the tally. Knows nothing of sockets.
+
+use std::time::{Duration, Instant};
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use resp::{RespReply, encode_request};
+
+use crate::dataset::KeyRank;
+use crate::dial::NodeAddress;
+use crate::map::Slot;
+use crate::report::RequestStats;
+use crate::version_oracle::{Millis, MinVersion, PendingWrite, WriteOutcome, WrongAnswer};
+use crate::workload::Workload;
+
+/// The errors that mean *not applied*. After any other, a write may yet land.
+const REFUSALS: [&str; 6] = ["MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Get,
+    Set,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BenchRequest {
+    pub operation: Operation,
+    pub key: KeyRank,
+    pub slot: Slot,
+    /// When it should have been sent. Its latency runs from here.
+    pub due: Instant,
+    pub failures: u32,
+}
+
+/// A request on the wire.
+pub(crate) enum SentRequest {
+    Read(BenchRequest, MinVersion),
+    Write(BenchRequest, PendingWrite),
+}
+
+/// A request that needs another attempt.
+pub(crate) struct RetryRequest {
+    pub request: BenchRequest,
+    pub moved_to: Option<NodeAddress>,
+}
+
+pub(crate) struct ReplyVerifier<'a> {
+    pub workload: &'a Workload,
+    pub stats: RequestStats,
+    pub retries: Vec<RetryRequest>,
+    /// Requests that are neither answered nor given up.
+    pub open: usize,
+    pub has_given_up: bool,
+    rng: SmallRng,
+    name: Vec<u8>,
+    value: Vec<u8>,
+}
+
+impl<'a> ReplyVerifier<'a> {
+    pub fn new(workload: &'a Workload) -> Self {
+        Self {
+            workload,
+            stats: RequestStats::default(),
+            retries: Vec::new(),
+            open: 0,
+            has_given_up: false,
+            rng: SmallRng::from_os_rng(),
+            name: Vec::new(),
+            value: Vec::new(),
+        }
+    }
+
+    pub fn open(&mut self, operation: Operation, key: KeyRank, due: Instant) -> BenchRequest {
+        self.open += 1;
+        let slot = Slot::of(self.workload.dataset.name(key, &mut self.name));
+        BenchRequest { operation, key, slot, due, failures: 0 }
+    }
+
+    pub fn encode(
+        &mut self,
+        request: BenchRequest,
+        now: Instant,
+        out: &mut Vec<u8>,
+    ) -> SentRequest {
+        let Workload { dataset, oracle, expiry, .. } = self.workload;
+        let key = request.key;
+        let name = dataset.name(key, &mut self.name);
+        match request.operation {
+            Operation::Get => {
+                encode_request(out, &[b"GET", name]);
+                SentRequest::Read(request, oracle.min_version(key))
+            }
+            Operation::Set => {
+                let write = oracle.begin(key, self.workload.present_until(now));
+                let value = dataset.value(key, write.version, &mut self.rng, &mut self.value);
+                match expiry.words() {
+                    None => encode_request(out, &[b"SET", name, value]),
+                    Some([unit, time]) => encode_request(out, &[b"SET", name, value, unit, time]),
+                }
+                SentRequest::Write(request, write)
+            }
+            Operation::Delete => {
+                encode_request(out, &[b"DEL", name]);
+                SentRequest::Write(request, oracle.begin(key, Millis::START))
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, attempt: SentRequest, reply: &RespReply, now: Instant) {
+        if let RespReply::Error(error) = reply {
+            return self.handle_error(attempt, &String::from_utf8_lossy(error));
+        }
+        let (request, verdict) = match attempt {
+            SentRequest::Read(request, min_version) => {
+                (request, self.judge(request.key, min_version, reply, now))
+            }
+            SentRequest::Write(request, write) => {
+                self.workload.oracle.settle(request.key, write, WriteOutcome::Saved);
+                let sound = matches!(
+                    (request.operation, reply),
+                    (Operation::Set, RespReply::Simple(b"OK"))
+                        | (Operation::Delete, RespReply::Integer(0 | 1))
+                );
+                (request, if sound { Ok(()) } else { Err(WrongAnswer::Corrupt) })
+            }
+        };
+        if let Err(wrong) = verdict {
+            let name = self.workload.dataset.name(request.key, &mut self.name);
+            self.stats.count_wrong(format!("{}: {wrong}", String::from_utf8_lossy(name)));
+        }
+        let waited = self.close(request, now);
+        self.record(request, waited);
+    }
+
+    /// No answer will come, so a write may or may not have been applied.
+    pub fn handle_timeout(&mut self, attempt: SentRequest, cause: &str) {
+        self.retry(attempt, WriteOutcome::Unknown, cause, None);
+    }
+
+    pub fn give_up(&mut self, request: BenchRequest, now: Instant) {
+        self.stats.unanswered += 1;
+        self.has_given_up = true;
+        self.close(request, now);
+    }
+
+    /// Drops a request that was never sent.
+    pub fn skip(&mut self) {
+        self.stats.count_errors("skipped", 1);
+        self.open -= 1;
+    }
+
+    fn handle_error(&mut self, attempt: SentRequest, error: &str) {
+        let mut words = error.split(' ');
+        let kind = words.next().unwrap_or_default();
+        let outcome =
+            if REFUSALS.contains(&kind) { WriteOutcome::Refused } else { WriteOutcome::Unknown };
+        let moved_to =
+            words.nth(1).filter(|_| kind == "MOVED").map(|to| NodeAddress(to.to_owned()));
+        self.retry(attempt, outcome, kind, moved_to.filter(|to| !to.host().is_empty()));
+    }
+
+    fn retry(
+        &mut self,
+        attempt: SentRequest,
+        outcome: WriteOutcome,
+        kind: &str,
+        moved_to: Option<NodeAddress>,
+    ) {
+        let (SentRequest::Read(mut request, _) | SentRequest::Write(mut request, _)) = attempt;
+        if let SentRequest::Write(_, write) = attempt {
+            self.workload.oracle.settle(request.key, write, outcome);
+        }
+        self.stats.count_errors(kind, 1);
+        request.failures += 1;
+        self.retries.push(RetryRequest { request, moved_to });
+    }
+
+    fn judge(
+        &mut self,
+        key: KeyRank,
+        min_version: MinVersion,
+        reply: &RespReply,
+        now: Instant,
+    ) -> Result<(), WrongAnswer> {
+        let Workload { dataset, oracle, .. } = self.workload;
+        let found = match reply {
+            RespReply::Null => None,
+            RespReply::Bulk(value) => {
+                self.stats.found += 1;
+                self.stats.found_bytes += (dataset.key_bytes() + value.len()) as u64;
+                Some(dataset.version_of(key, value).ok_or(WrongAnswer::Corrupt)?)
+            }
+            _ => return Err(WrongAnswer::Corrupt),
+        };
+        oracle.check(key, min_version, found, self.workload.millis(now))
+    }
+
+    fn close(&mut self, request: BenchRequest, now: Instant) -> Duration {
+        self.open -= 1;
+        let waited = now - request.due;
+        let outage_ms = match request.operation {
+            Operation::Get => &mut self.stats.read_outage_ms,
+            Operation::Set | Operation::Delete => &mut self.stats.write_outage_ms,
+        };
+        *outage_ms = outage_ms.max(waited.as_micros() as f64 / 1e3);
+        waited
+    }
+
+    fn record(&mut self, request: BenchRequest, waited: Duration) {
+        let hot = self.workload.hot_key == Some(request.key);
+        match (request.operation, hot) {
+            (Operation::Get, false) => self.stats.reads.record(waited),
+            (Operation::Get, true) => self.stats.hot_reads.record(waited),
+            (_, false) => self.stats.writes.record(waited),
+            (_, true) => self.stats.hot_writes.record(waited),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! `CLIENT`: who is connected.
+
+use std::collections::BTreeSet;
+
+use resp::{RequestArgs, parse_integer};
+
+use super::introspection::help;
+use crate::ClientId;
+use crate::arg::ArgExt;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::session::ClientSession;
+use crate::table::{CommandSpec, container, node};
+
+pub const COMMANDS: &[CommandSpec] = &[container("client", SUBCOMMANDS, "Describes connections.")];
+
+const NO_BUFFERS: &str = "Lacks the fields on buffers, descriptors and subscriptions.";
+
+const SUBCOMMANDS: &[CommandSpec] = &[
+    node("client|id", 2, &[], id, "Returns the connection's number."),
+    node("client|setname", 3, &[], setname, "Names the connection.")
+        .with_difference("A name may take 256 bytes."),
+    node("client|getname", 2, &[], getname, "Returns the connection's name."),
+    node("client|setinfo", 4, &[], setinfo, "Notes the client's library.")
+        .with_difference("From Redis 7.2."),
+    node("client|info", 2, &[], info, "Describes the connection.").with_difference(NO_BUFFERS),
+    node("client|list", -2, &[], list, "Describes this node's connections.")
+        .with_difference(NO_BUFFERS),
+    node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted."),
+    node("client|help", 2, &[], help, "Lists the subcommands."),
+];
+
+const MAX_LABEL_BYTES: usize = 256;
+
+pub fn parse_name(word: &[u8]) -> CommandResult<String> {
+    parse_label(word, "Client names")
+}
+
+fn parse_label(word: &[u8], what: &str) -> CommandResult<String> {
+    if !word.iter().all(u8::is_ascii_graphic) {
+        return fail(format!("ERR {what} cannot contain spaces, newlines or special characters."));
+    }
+    if word.len() > MAX_LABEL_BYTES {
+        return fail(format!("ERR {what} may take at most {MAX_LABEL_BYTES} bytes"));
+    }
+    Ok(String::from_utf8_lossy(word).into_owned())
+}
+
+fn id(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    context.reply.integer(context.client.0 as i64);
+    Ok(())
+}
+
+fn setname(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    context.session().name = parse_name(&args[2])?;
+    context.reply.ok();
+    Ok(())
+}
+
+fn getname(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    let name = &context.shared.sessions[&context.client].name;
+    context.reply.optional_bulk(Some(name).filter(|name| !name.is_empty()));
+    Ok(())
+}
+
+fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let (session, attribute) = (context.session(), args[2].excerpt());
+    let label = match &*attribute.to_lowercase() {
+        "lib-name" => &mut session.library,
+        "lib-ver" => &mut session.library_version,
+        _ => return fail(format!("ERR Unrecognized option '{attribute}'")),
+    };
+    *label = parse_label(&args[3], &attribute)?;
+    context.reply.ok();
+    Ok(())
+}
+
+fn no_evict(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    context.reply.ok();
+    if args[2].is_keyword("on") || args[2].is_keyword("off") { Ok(()) } else { fail(SYNTAX) }
+}
+
+fn info(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    write_lines(context, [context.client].into())
+}
+
+fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let everyone = context.shared.sessions.keys().copied();
+    let clients = match args.len() {
+        2 => everyone.collect(),
+        4 if args[2].is_keyword("type") => match &*args[3].excerpt().to_lowercase() {
+            "normal" => everyone.collect(),
+            "master" | "replica" | "slave" | "pubsub" => BTreeSet::new(),
+            _ => return fail(format!("ERR Unknown client type '{}'", args[3].excerpt())),
+        },
+        4.. if args[2].is_keyword("id") => {
+            let ids = args.skip(3).iter().map(|id| Some(ClientId(parse_integer(id)? as u64)));
+            ids.collect::<Option<_>>().ok_or("ERR Invalid client ID")?
+        }
+        _ => return fail(SYNTAX),
+    };
+    write_lines(context, clients)
+}
+
+fn write_lines(context: &mut RequestContext, clients: BTreeSet<ClientId>) -> CommandResult {
+    let mut lines = String::new();
+    for client in clients {
+        let Some(session) = context.shared.sessions.get(&client) else { continue };
+        let line = line(client, session, context.now_us);
+        context.meter.charge_bytes(line.len())?;
+        lines += &line;
+    }
+    context.reply.verbatim(&lines);
+    Ok(())
+}
+
+fn line(client: ClientId, session: &ClientSession, now_us: u64) -> String {
+    let ClientSession { address, name, latest_command, library, library_version, .. } = session;
+    let [age, idle] =
+        [session.opened_us, session.latest_us].map(|then| now_us.saturating_sub(then) / 1_000_000);
+    let (flags, queued) =
+        session.queue.as_ref().map_or(('N', -1), |queue| ('x', queue.len() as i64));
+    format!(
+        "id={} addr={address} name={name} age={age} idle={idle} flags={flags} db=0 multi={queued} \
+         cmd={latest_command} user=default resp={} lib-name={library} lib-ver={library_version}\n",
+        client.0, session.protocol as u8,
+    )
+}

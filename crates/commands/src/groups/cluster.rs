@@ -1,0 +1,135 @@
+//! `CLUSTER`, and what else a Redis Cluster client sends.
+
+use cluster::{ClusterMap, HashSlot, LaneRoute};
+use resp::{RequestArgs, parse_integer};
+
+use super::introspection::help;
+use super::scan::{count_keys_in_slot, list_keys_in_slot};
+use crate::arg::ArgExt;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, fail};
+use crate::slot_of;
+use crate::table::CommandFlag::{Fast, NoMulti};
+use crate::table::{CommandSpec, container, node};
+use crate::topology::{TopologyReply, masters, node_name};
+
+pub const COMMANDS: &[CommandSpec] = &[
+    container("cluster", SUBCOMMANDS, "Describes the cluster."),
+    node("readonly", 1, &[Fast], accept, "Does nothing: there are no replicas."),
+    node("readwrite", 1, &[Fast], accept, "Does nothing: there are no replicas."),
+    node("asking", 1, &[Fast], accept, "Does nothing: a slot moves all at once."),
+    node("wait", 3, &[], wait, "Returns the number of parities.")
+        .with_difference("Never waits: every parity holds a write before it is acknowledged."),
+];
+
+const LOST_SLOTS: &str =
+    "Slots that are out of reach are shown at a living node, which refuses their keys.";
+const SCANS_LANE: &str = "Goes through the slot's whole lane, while other clients are served.";
+
+const SUBCOMMANDS: &[CommandSpec] = &[
+    node("cluster|slots", 2, &[], slots, "Returns each range of slots and its node.")
+        .with_difference(LOST_SLOTS),
+    node("cluster|shards", 2, &[], shards, "Returns each node and its slots.")
+        .with_difference(LOST_SLOTS),
+    node("cluster|nodes", 2, &[], nodes, "Returns the same, as text.").with_difference(LOST_SLOTS),
+    node("cluster|info", 2, &[], info, "Sums the cluster up.").with_difference(
+        "The state is `ok` once the cluster has formed. See `cluster_slots_fail`.",
+    ),
+    node("cluster|myid", 2, &[], myid, "Returns this node's name."),
+    node("cluster|keyslot", 3, &[], keyslot, "Returns a key's slot."),
+    node("cluster|countkeysinslot", 3, &[NoMulti], countkeysinslot, "Counts a slot's keys.")
+        .with_difference(SCANS_LANE),
+    node("cluster|getkeysinslot", 4, &[NoMulti], getkeysinslot, "Returns a slot's keys.")
+        .with_difference(SCANS_LANE),
+    node("cluster|replicas", 3, &[], replicas, "Returns an empty list."),
+    node("cluster|slaves", 3, &[], replicas, "The old name of `CLUSTER REPLICAS`."),
+    node("cluster|help", 2, &[], help, "Lists the subcommands."),
+];
+
+fn accept(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    context.reply.ok();
+    Ok(())
+}
+
+fn wait(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    args[1].integer()?;
+    if parse_integer(&args[2]).ok_or("ERR timeout is not an integer or out of range")? < 0 {
+        return fail("ERR timeout is negative");
+    }
+    context.reply.integer(context.host.map().map_or(0, |map| map.code.m.into()));
+    Ok(())
+}
+
+fn slots(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    show(context, TopologyReply::Slots)
+}
+
+fn shards(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    show(context, TopologyReply::Shards)
+}
+
+fn nodes(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    show(context, TopologyReply::Nodes)
+}
+
+fn show(
+    RequestContext { shared, host, reply, .. }: &mut RequestContext,
+    view: TopologyReply,
+) -> CommandResult {
+    shared.topology.write(view, host.map(), host.id(), reply);
+    Ok(())
+}
+
+fn info(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    let map = context.host.map();
+    let (state, assigned) = if map.is_some() { ("ok", HashSlot::COUNT) } else { ("fail", 0) };
+    let (lost, epoch) = map.map_or((0, 0), |map| (lost_slots(map), map.version().0));
+    let masters = map.map(masters).unwrap_or_default();
+    let serving = masters.iter().filter(|master| !master.ranges.is_empty()).count();
+    context.reply.verbatim(&format!(
+        "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:{lost}\r\ncluster_known_nodes:{}\r\n\
+         cluster_size:{serving}\r\ncluster_current_epoch:{epoch}\r\ncluster_my_epoch:{epoch}\r\n",
+        assigned - lost,
+        masters.len().max(1),
+    ));
+    Ok(())
+}
+
+fn lost_slots(map: &ClusterMap) -> u16 {
+    let lost = map.slots.iter().filter(|range| map.route(range.lane) == LaneRoute::Lost);
+    lost.map(|range| range.last.0 - range.first.0 + 1).sum()
+}
+
+fn myid(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    context.reply.bulk(node_name(context.host.id()));
+    Ok(())
+}
+
+fn keyslot(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    context.reply.integer(slot_of(&args[2]).0.into());
+    Ok(())
+}
+
+fn countkeysinslot(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    count_keys_in_slot(context, to_slot(args[2].integer()?).ok_or("ERR Invalid slot")?)
+}
+
+fn getkeysinslot(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let (slot, most) = (to_slot(args[2].integer()?), usize::try_from(args[3].integer()?).ok());
+    let (slot, most) = slot.zip(most).ok_or("ERR Invalid slot or number of keys")?;
+    list_keys_in_slot(context, slot, most)
+}
+
+fn to_slot(number: i64) -> Option<HashSlot> {
+    u16::try_from(number).ok().filter(|number| *number < HashSlot::COUNT).map(HashSlot)
+}
+
+fn replicas(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let mut members = context.host.map().into_iter().flat_map(|map| map.members.keys());
+    if !members.any(|node| args[2].is_keyword(&node_name(*node))) {
+        return fail(format!("ERR Unknown node {}", args[2].excerpt()));
+    }
+    context.reply.array(0);
+    Ok(())
+}

@@ -1,0 +1,152 @@
+//! Opening, proving and closing a connection.
+
+use resp::{RequestArgs, RespVersion, parse_integer};
+use subtle::ConstantTimeEq;
+
+use super::REDIS_VERSION;
+use super::client::parse_name;
+use crate::arg::ArgExt;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, SYNTAX, fail, wrong_arity};
+use crate::table::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
+use crate::table::{CommandSpec, data, node};
+use crate::txn::CommandTxn;
+
+// AUTH and HELLO carry the password. Being fast keeps them out of the slow log.
+pub const COMMANDS: &[CommandSpec] = &[
+    node("auth", -2, &[Fast, NoAuth], auth, "Gives the password.")
+        .with_difference("The only user is `default`."),
+    node(
+        "hello",
+        -1,
+        &[Fast, NoAuth, NoMulti],
+        hello,
+        "Chooses the protocol, and may give the password.",
+    ),
+    data("ping", -1, &[Fast], ping, "Returns `PONG`, or its argument.")
+        .keyless()
+        .tips(&["request_policy:all_shards", "response_policy:all_succeeded"]),
+    data("echo", 2, &[Fast], echo, "Returns its argument.").keyless(),
+    data("select", 2, &[Fast], select, "Accepts database 0.").keyless(),
+    node("reset", 1, &[Fast, NoAuth, Unqueued], reset, "Makes the connection as new."),
+    node("quit", -1, &[Fast, NoAuth, Unqueued], quit, "Closes the connection."),
+];
+
+fn auth(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    match args.len() {
+        2 if context.shared.settings.password.is_none() => fail(
+            "ERR AUTH <password> called without any password configured for the default user. \
+             Are you sure your configuration is correct?",
+        ),
+        2 => log_in(context, b"default", &args[1]),
+        3 => log_in(context, &args[1], &args[2]),
+        _ => fail(SYNTAX),
+    }?;
+    context.reply.ok();
+    Ok(())
+}
+
+fn log_in(context: &mut RequestContext, user: &[u8], given: &[u8]) -> CommandResult {
+    let password = context.shared.settings.password.as_ref();
+    if user != b"default"
+        || password.is_some_and(|password| password.as_bytes().ct_ne(given).into())
+    {
+        context.session().gave_wrong_password = true;
+        return fail("WRONGPASS invalid username-password pair or user is disabled.");
+    }
+    context.session().authenticated = true;
+    Ok(())
+}
+
+fn hello(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let protocol = args.get(1).map_or(Ok(context.reply.protocol), parse_protocol)?;
+    let (mut credentials, mut name) = (None, None);
+    let mut words = args.skip(2).iter();
+    while let Some(word) = words.next() {
+        if word.is_keyword("auth") && words.len() >= 2 {
+            credentials = words.next().zip(words.next());
+        } else if word.is_keyword("setname") && words.len() >= 1 {
+            name = words.next().map(parse_name).transpose()?;
+        } else {
+            return fail(format!("ERR Syntax error in HELLO option '{}'", word.excerpt()));
+        }
+    }
+    if let Some((user, password)) = credentials {
+        log_in(context, user, password)?;
+    }
+    let session = context.session();
+    if !session.authenticated {
+        return fail(
+            "NOAUTH HELLO must be called with the client already authenticated, otherwise the \
+             HELLO AUTH <user> <pass> option can be used to authenticate the client and select \
+             the RESP protocol version at the same time",
+        );
+    }
+    if let Some(name) = name {
+        session.name = name;
+    }
+    session.protocol = protocol;
+    write_hello(context, protocol);
+    Ok(())
+}
+
+fn parse_protocol(word: &[u8]) -> CommandResult<RespVersion> {
+    match parse_integer(word) {
+        Some(2) => Ok(RespVersion::Resp2),
+        Some(3) => Ok(RespVersion::Resp3),
+        Some(_) => fail("NOPROTO unsupported protocol version"),
+        None => fail("ERR Protocol version is not an integer or out of range"),
+    }
+}
+
+fn write_hello(context: &mut RequestContext, protocol: RespVersion) {
+    let reply = &mut context.reply;
+    reply.protocol = protocol;
+    reply.map(7);
+    reply.key("server").bulk("redis");
+    reply.key("version").bulk(REDIS_VERSION);
+    reply.key("proto").integer(protocol as i64);
+    reply.key("id").integer(context.client.0 as i64);
+    reply.key("mode").bulk("cluster");
+    reply.key("role").bulk("master");
+    reply.key("modules").array(0);
+}
+
+fn ping(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    match args.len() {
+        1 => txn.reply.simple("PONG"),
+        2 => txn.reply.bulk(&args[1]),
+        _ => return wrong_arity("ping"),
+    }
+    Ok(())
+}
+
+fn echo(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    txn.reply.bulk(&args[1]);
+    Ok(())
+}
+
+fn select(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    if args[1].integer()? != 0 {
+        return fail("ERR SELECT is not allowed in cluster mode");
+    }
+    txn.reply.ok();
+    Ok(())
+}
+
+fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    context.shared.end_transaction(context.client);
+    let open_to_all = context.shared.settings.password.is_none();
+    let session = context.session();
+    session.authenticated = open_to_all;
+    session.protocol = RespVersion::Resp2;
+    session.name.clear();
+    context.reply.simple("RESET");
+    Ok(())
+}
+
+fn quit(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    context.closing = true;
+    context.reply.ok();
+    Ok(())
+}

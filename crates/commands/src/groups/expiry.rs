@@ -1,0 +1,183 @@
+//! When keys expire.
+
+use resp::RequestArgs;
+
+use crate::arg::ArgExt;
+use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::table::CommandFlag::{Fast, Read, Write};
+use crate::table::{CommandSpec, data};
+use crate::txn::CommandTxn;
+
+pub const COMMANDS: &[CommandSpec] = &[
+    data(
+        "expire",
+        -3,
+        &[Write, Fast],
+        |txn, args| expire(txn, args, TimeFormat::SECONDS),
+        "Sets an expiry, in seconds from now.",
+    ),
+    data(
+        "pexpire",
+        -3,
+        &[Write, Fast],
+        |txn, args| expire(txn, args, TimeFormat::MILLISECONDS),
+        "Sets an expiry, in milliseconds from now.",
+    ),
+    data(
+        "expireat",
+        -3,
+        &[Write, Fast],
+        |txn, args| expire(txn, args, TimeFormat::UNIX_SECONDS),
+        "Sets an expiry, in Unix seconds.",
+    ),
+    data(
+        "pexpireat",
+        -3,
+        &[Write, Fast],
+        |txn, args| expire(txn, args, TimeFormat::UNIX_MILLISECONDS),
+        "Sets an expiry, in Unix milliseconds.",
+    ),
+    data(
+        "ttl",
+        2,
+        &[Read, Fast],
+        |txn, args| write_expiry(txn, args, TimeFormat::SECONDS),
+        "Returns the seconds that a key has left.",
+    ),
+    data(
+        "pttl",
+        2,
+        &[Read, Fast],
+        |txn, args| write_expiry(txn, args, TimeFormat::MILLISECONDS),
+        "Returns the milliseconds that a key has left.",
+    ),
+    data(
+        "expiretime",
+        2,
+        &[Read, Fast],
+        |txn, args| write_expiry(txn, args, TimeFormat::UNIX_SECONDS),
+        "Returns an expiry, in Unix seconds.",
+    ),
+    data(
+        "pexpiretime",
+        2,
+        &[Read, Fast],
+        |txn, args| write_expiry(txn, args, TimeFormat::UNIX_MILLISECONDS),
+        "Returns an expiry, in Unix milliseconds.",
+    ),
+    data("persist", 2, &[Write, Fast], persist, "Removes an expiry."),
+];
+
+/// A way to spell a time.
+#[derive(Clone, Copy, PartialEq)]
+pub struct TimeFormat {
+    unit_ms: i64,
+    from_now: bool,
+}
+
+impl TimeFormat {
+    pub const SECONDS: Self = Self { unit_ms: 1000, from_now: true };
+    pub const MILLISECONDS: Self = Self { unit_ms: 1, from_now: true };
+    const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
+    const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
+
+    /// The clock that an option of `SET` names.
+    pub fn of_option(word: &[u8]) -> Option<Self> {
+        let options = [
+            ("ex", Self::SECONDS),
+            ("px", Self::MILLISECONDS),
+            ("exat", Self::UNIX_SECONDS),
+            ("pxat", Self::UNIX_MILLISECONDS),
+        ];
+        options.into_iter().find(|(name, _)| word.is_keyword(name)).map(|(_, clock)| clock)
+    }
+
+    /// The Unix millisecond that `time` means, for the commands that want it above zero.
+    pub fn positive_deadline(self, time: &[u8], now_ms: i64, command: &str) -> CommandResult<u64> {
+        let time = time.integer()?;
+        let deadline = self.deadline(time, now_ms).filter(|_| time > 0);
+        Ok(deadline.ok_or_else(|| invalid_time(command))? as u64)
+    }
+
+    fn deadline(self, time: i64, now_ms: i64) -> Option<i64> {
+        time.checked_mul(self.unit_ms)?.checked_add(self.origin_ms(now_ms))
+    }
+
+    fn origin_ms(self, now_ms: i64) -> i64 {
+        if self.from_now { now_ms } else { 0 }
+    }
+}
+
+fn invalid_time(command: &str) -> CommandFailure {
+    format!("ERR invalid expire time in '{command}' command").into()
+}
+
+/// The options NX, XX, GT and LT.
+#[derive(Default)]
+struct ExpireConditions {
+    without: bool,
+    with: bool,
+    later: bool,
+    sooner: bool,
+}
+
+impl ExpireConditions {
+    fn parse(args: RequestArgs) -> CommandResult<Self> {
+        let mut only = Self::default();
+        for word in args.iter() {
+            match &word.to_ascii_lowercase()[..] {
+                b"nx" => only.without = true,
+                b"xx" => only.with = true,
+                b"gt" => only.later = true,
+                b"lt" => only.sooner = true,
+                _ => return fail(format!("ERR Unsupported option {}", word.excerpt())),
+            }
+        }
+        if only.without && (only.with || only.later || only.sooner) {
+            return fail("ERR NX and XX, GT or LT options at the same time are not compatible");
+        }
+        if only.later && only.sooner {
+            return fail("ERR GT and LT options at the same time are not compatible");
+        }
+        Ok(only)
+    }
+
+    fn allow(&self, old: Option<u64>, new: i64) -> bool {
+        match old.map(|old| old as i64) {
+            None => !self.with && !self.later,
+            Some(old) => !self.without && (!self.later || new > old) && (!self.sooner || new < old),
+        }
+    }
+}
+
+fn expire(txn: &mut CommandTxn, args: RequestArgs, clock: TimeFormat) -> CommandResult {
+    let (key, conditions) = (&args[1], ExpireConditions::parse(args.skip(3))?);
+    let deadline = clock.deadline(args[2].integer()?, txn.now_ms());
+    let deadline = deadline.ok_or_else(|| invalid_time(&args[0].excerpt().to_lowercase()))?;
+    let allowed = txn.keys.expiry(key)?.is_some_and(|old| conditions.allow(old, deadline));
+    txn.reply.integer(allowed.into());
+    match allowed {
+        false => Ok(()),
+        true if deadline <= txn.now_ms() => txn.keys.remove(key).map(drop),
+        true => txn.keys.set_expiry(key, Some(deadline as u64)),
+    }
+}
+
+fn write_expiry(txn: &mut CommandTxn, args: RequestArgs, clock: TimeFormat) -> CommandResult {
+    let time = match txn.keys.expiry(&args[1])? {
+        None => -2,
+        Some(None) => -1,
+        Some(Some(deadline)) => {
+            let ms = (deadline as i64 - clock.origin_ms(txn.now_ms())).max(0);
+            ms.saturating_add(clock.unit_ms / 2) / clock.unit_ms
+        }
+    };
+    txn.reply.integer(time);
+    Ok(())
+}
+
+fn persist(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let expiring = txn.keys.expiry(&args[1])?.flatten().is_some();
+    txn.reply.integer(expiring.into());
+    if expiring { txn.keys.set_expiry(&args[1], None) } else { Ok(()) }
+}

@@ -1,0 +1,155 @@
+//! `INFO`.
+
+use std::fmt::{Display, Write};
+
+use cluster::NodeStats;
+use resp::RequestArgs;
+
+use super::REDIS_VERSION;
+use super::server::max_memory;
+use crate::arg::ArgExt;
+use crate::context::RequestContext;
+use crate::failure::CommandResult;
+use crate::table::{CommandSpec, node};
+use crate::topology::{node_name, split_address};
+
+pub const COMMANDS: &[CommandSpec] = &[node("info", -1, &[], info, "Describes the node.")
+    .tips(&["request_policy:all_shards", "response_policy:special"])
+    .with_difference("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
+
+type SectionFn = fn(&mut InfoWriter, &RequestContext, &NodeStats);
+
+const SECTIONS: &[(&str, SectionFn)] = &[
+    ("Server", server),
+    ("Clients", clients),
+    ("Memory", memory),
+    ("Persistence", persistence),
+    ("Stats", stats),
+    ("Replication", replication),
+    ("Cluster", cluster),
+    ("Keyspace", keyspace),
+];
+
+#[derive(Default)]
+struct InfoWriter(String);
+
+impl InfoWriter {
+    fn heading(&mut self, title: &str) {
+        let gap = if self.0.is_empty() { "" } else { "\r\n" };
+        let _ = write!(self.0, "{gap}# {title}\r\n");
+    }
+
+    fn field(&mut self, name: &str, value: impl Display) {
+        let _ = write!(self.0, "{name}:{value}\r\n");
+    }
+}
+
+fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let asked = |name: &str| args.skip(1).iter().any(|word| word.is_keyword(name));
+    let everything = args.len() == 1 || asked("all") || asked("default") || asked("everything");
+    let (stats, mut report) = (context.host.stats(), InfoWriter::default());
+    for (title, fill) in SECTIONS.iter().filter(|(title, _)| everything || asked(title)) {
+        report.heading(title);
+        fill(&mut report, context, &stats);
+    }
+    context.reply.verbatim(&report.0);
+    Ok(())
+}
+
+fn server(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
+    report.field("redis_version", REDIS_VERSION);
+    report.field("stripewell_version", env!("CARGO_PKG_VERSION"));
+    report.field("redis_mode", "cluster");
+    report.field("arch_bits", usize::BITS);
+    report.field("process_id", context.shared.settings.process_id);
+    report.field("run_id", node_name(context.host.id()));
+    if let Some(member) = context.host.map().and_then(|map| map.members.get(&context.host.id())) {
+        report.field("tcp_port", split_address(&member.profile.client_address).1);
+    }
+    report.field("server_time_usec", context.now_us);
+    report.field("uptime_in_seconds", stats.uptime_s);
+    report.field("uptime_in_days", stats.uptime_s / 86_400);
+}
+
+fn clients(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
+    report.field("connected_clients", context.shared.sessions.len());
+    report.field("blocked_clients", 0);
+}
+
+fn memory(
+    report: &mut InfoWriter,
+    context: &RequestContext,
+    NodeStats { memory, lane_bytes, .. }: &NodeStats,
+) {
+    let used = memory.records + memory.index + memory.holes + memory.parity + memory.buffers;
+    report.field("used_memory", used);
+    report.field("used_memory_human", format_args!("{:.2}M", used as f64 / f64::from(1 << 20)));
+    report.field("used_memory_rss", memory.resident);
+    report.field("maxmemory", max_memory(context));
+    report.field("maxmemory_policy", "noeviction");
+    report.field("mem_raw", memory.raw);
+    report.field("mem_records", memory.records);
+    report.field("mem_index", memory.index);
+    report.field("mem_holes", memory.holes);
+    report.field("mem_parity", memory.parity);
+    report.field("mem_buffers", memory.buffers);
+    if let Some(room) = memory.room {
+        report.field("mem_room", room);
+    }
+    if memory.raw > 0 {
+        report.field(
+            "mem_rss_over_raw",
+            format_args!("{:.3}", memory.resident as f64 / memory.raw as f64),
+        );
+    }
+    let Some(code) = context.host.map().map(|map| map.code) else { return };
+    let data_lanes = lane_bytes.iter().filter(|(lane, _)| lane.place < code.k).count();
+    if let Some(warning) = status::memory_warning(memory, code, data_lanes as u64) {
+        report.field("mem_warning", warning);
+    }
+}
+
+fn persistence(report: &mut InfoWriter, _: &RequestContext, _: &NodeStats) {
+    report.field("loading", 0);
+    report.field("aof_enabled", 0);
+}
+
+fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
+    report.field("total_connections_received", context.shared.connections);
+    report.field("total_commands_processed", context.shared.requests);
+    report.field("total_error_replies", context.shared.errors);
+    report.field("evicted_keys", 0);
+    report.field("key_reads", stats.reads.count());
+    report.field("key_writes", stats.writes.count());
+    report.field("key_refusals", stats.refusals);
+    report.field("repair_pending_bytes", stats.repair_pending_bytes);
+    report.field("repair_done_bytes", stats.repair_done_bytes);
+    report.field("damaged_data_pages", stats.damaged_data_pages);
+    report.field("damaged_parity_pages", stats.damaged_parity_pages);
+}
+
+fn replication(report: &mut InfoWriter, _: &RequestContext, _: &NodeStats) {
+    report.field("role", "master");
+    report.field("connected_slaves", 0);
+    report.field("master_repl_offset", 0);
+}
+
+fn cluster(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
+    report.field("cluster_enabled", 1);
+    if let Some(map) = context.host.map() {
+        report.field("code", format_args!("{}+{}", map.code.k, map.code.m));
+        report.field("map_version", map.version());
+    }
+    report.field("lanes", stats.lane_bytes.len());
+    report.field("controllers_heard", stats.controllers_heard);
+}
+
+fn keyspace(
+    report: &mut InfoWriter,
+    _: &RequestContext,
+    NodeStats { keys, expiring_keys, .. }: &NodeStats,
+) {
+    if *keys > 0 {
+        report.field("db0", format_args!("keys={keys},expires={expiring_keys},avg_ttl=0"));
+    }
+}

@@ -1,0 +1,222 @@
+//! `COMMAND`: the table, as clients read it to learn where keys are.
+
+use resp::{ReplyWriter, RequestArgs};
+
+use super::GROUPS;
+use crate::arg::ArgExt;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::glob::GlobPattern;
+use crate::table::{self, CommandFlag, CommandSpec, KeySpec, node};
+
+pub const COMMANDS: &[CommandSpec] =
+    &[node("command", -1, &[], info, "Describes every command.").subcommands(SUBCOMMANDS)];
+
+const SUBCOMMANDS: &[CommandSpec] = &[
+    node("command|info", -2, &[], info, "Describes some commands.")
+        .with_difference("Flags, categories and tips are fewer, and describe Stripewell."),
+    node("command|count", 2, &[], count, "Counts the commands."),
+    node("command|list", -2, &[], list, "Names the commands."),
+    node("command|docs", -2, &[], docs, "Returns their summaries.")
+        .with_difference("Does not describe arguments."),
+    node("command|getkeys", -4, &[], getkeys, "Picks the keys out of a request."),
+    node("command|help", 2, &[], help, "Lists the subcommands."),
+];
+
+const FLAG_NAMES: &[(CommandFlag, &str)] = &[
+    (CommandFlag::Write, "write"),
+    (CommandFlag::Read, "readonly"),
+    (CommandFlag::Grows, "denyoom"),
+    (CommandFlag::NoScript, "noscript"),
+    (CommandFlag::Fast, "fast"),
+    (CommandFlag::NoAuth, "no_auth"),
+    (CommandFlag::NoMulti, "no_multi"),
+];
+
+/// The `HELP` of any container.
+pub fn help(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let container = table::find(&args[0]).expect("its subcommand is running");
+    context.reply.array(1 + 2 * container.subcommands.len());
+    let name = container.name.to_uppercase();
+    context
+        .reply
+        .simple(format!("{name} <subcommand> [<arg> [value] [opt] ...]. Subcommands are:"));
+    for command in container.subcommands {
+        context.reply.simple(command.name[name.len() + 1..].to_uppercase());
+        context.reply.simple(format!("    {}", command.summary));
+    }
+    Ok(())
+}
+
+fn count(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    context.reply.count(table::all().count());
+    Ok(())
+}
+
+fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let mut commands: Vec<_> =
+        table::all().flat_map(|top| top.subcommands.iter().chain([top])).collect();
+    if args.len() > 2 {
+        if args.len() != 5 || !args[2].is_keyword("filterby") {
+            return fail(SYNTAX);
+        }
+        let wanted = args[4].to_ascii_lowercase();
+        let pattern = GlobPattern::new(&wanted)?;
+        match &args[3].to_ascii_lowercase()[..] {
+            b"pattern" => {
+                for command in std::mem::take(&mut commands) {
+                    let matches = pattern.matches(command.name.as_bytes(), context.meter)?;
+                    commands.extend(matches.then_some(command));
+                }
+            }
+            b"aclcat" => commands.retain(|command| {
+                categories(command).iter().any(|name| wanted.is_keyword(&name[1..]))
+            }),
+            b"module" => commands.clear(),
+            _ => return fail(SYNTAX),
+        }
+    }
+    context.reply.bulks(&commands.iter().map(|command| command.name).collect::<Vec<_>>());
+    Ok(())
+}
+
+fn getkeys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let request = args.skip(2);
+    table::find(&request[0]).ok_or("ERR Invalid command specified")?;
+    let command = table::resolve(request)
+        .or(fail("ERR Invalid number of arguments specified for command"))?;
+    if command.keys == KeySpec::None {
+        return fail("ERR The command has no key arguments");
+    }
+    context.reply.bulks(&command.keys_in(request).collect::<Vec<_>>());
+    Ok(())
+}
+
+/// The commands that `names` asks for, or all of them.
+fn named(names: RequestArgs) -> Vec<Option<&'static CommandSpec>> {
+    let find = |name: &[u8]| match name.iter().position(|byte| *byte == b'|') {
+        Some(bar) => table::find_subcommand(table::find(&name[..bar])?, &name[bar + 1..]),
+        None => table::find(name),
+    };
+    if names.is_empty() {
+        table::all().map(Some).collect()
+    } else {
+        names.iter().map(find).collect()
+    }
+}
+
+fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let commands = named(args.skip(2));
+    context.reply.array(commands.len());
+    for command in commands {
+        match command {
+            Some(command) => write_info(command, &mut context.reply),
+            None => context.reply.null(),
+        }
+        context.meter.charge_reply_item(&context.reply)?;
+    }
+    Ok(())
+}
+
+fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
+    reply.array(10);
+    reply.bulk(command.name);
+    reply.integer(command.arity.into());
+    let flags =
+        FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
+    let movable = (command.keys == KeySpec::Counted).then_some("movablekeys");
+    write_statuses(&flags.chain(movable).collect::<Vec<_>>(), reply);
+    key_range(command.keys).into_iter().for_each(|number| reply.integer(number));
+    write_statuses(&categories(command), reply);
+    reply.set(command.tips.len());
+    command.tips.iter().for_each(|tip| reply.bulk(tip));
+    write_key_specs(command, reply);
+    reply.array(command.subcommands.len());
+    command.subcommands.iter().for_each(|subcommand| write_info(subcommand, reply));
+}
+
+fn write_statuses(names: &[&str], reply: &mut ReplyWriter) {
+    reply.set(names.len());
+    names.iter().for_each(|name| reply.simple(name));
+}
+
+fn categories(command: &CommandSpec) -> Vec<&'static str> {
+    let fast = command.has_flag(CommandFlag::Fast);
+    let all = [
+        (command.has_flag(CommandFlag::Read), "@read"),
+        (command.has_flag(CommandFlag::Write), "@write"),
+        (fast, "@fast"),
+        (!fast, "@slow"),
+    ];
+    all.into_iter().filter_map(|(applies, name)| applies.then_some(name)).collect()
+}
+
+/// The first key, the last, and the step between them.
+fn key_range(keys: KeySpec) -> [i64; 3] {
+    match keys {
+        KeySpec::None | KeySpec::Counted => [0, 0, 0],
+        KeySpec::At(index) => [index.into(), index.into(), 1],
+        KeySpec::Two => [1, 2, 1],
+        KeySpec::Every(step) => [1, -1, step.into()],
+    }
+}
+
+fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
+    if command.keys == KeySpec::None {
+        return reply.set(0);
+    }
+    reply.set(1);
+    reply.map(3);
+    let access: &[_] = if command.has_flag(CommandFlag::Read) {
+        &["RO", "access"]
+    } else {
+        &["RW", "access", "update"]
+    };
+    write_statuses(access, reply.key("flags"));
+    if command.keys == KeySpec::Counted {
+        write_search(reply.key("begin_search"), "index", &[("index", 2)]);
+        write_search(
+            reply.key("find_keys"),
+            "keynum",
+            &[("keynumidx", 0), ("firstkey", 1), ("keystep", 1)],
+        );
+    } else {
+        let [first, last, step] = key_range(command.keys);
+        let last = if last < 0 { last } else { last - first };
+        write_search(reply.key("begin_search"), "index", &[("index", first)]);
+        write_search(
+            reply.key("find_keys"),
+            "range",
+            &[("lastkey", last), ("keystep", step), ("limit", 0)],
+        );
+    }
+}
+
+fn write_search(reply: &mut ReplyWriter, kind: &str, spec: &[(&str, i64)]) {
+    reply.map(2);
+    reply.key("type").bulk(kind);
+    reply.key("spec").map(spec.len());
+    spec.iter().for_each(|(name, value)| reply.key(name).integer(*value));
+}
+
+fn docs(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let commands: Vec<_> = named(args.skip(2)).into_iter().flatten().collect();
+    context.reply.map(commands.len());
+    for command in commands {
+        write_docs(command, &mut context.reply);
+        context.meter.charge_reply_item(&context.reply)?;
+    }
+    Ok(())
+}
+
+fn write_docs(command: &CommandSpec, reply: &mut ReplyWriter) {
+    let top = command.name.split('|').next();
+    let group = GROUPS.iter().find(|group| group.commands().any(|known| Some(known.name) == top));
+    reply.key(command.name).map(if command.subcommands.is_empty() { 2 } else { 3 });
+    reply.key("summary").bulk(command.summary);
+    reply.key("group").bulk(group.expect("every command has a family").group);
+    if !command.subcommands.is_empty() {
+        reply.key("subcommands").map(command.subcommands.len());
+        command.subcommands.iter().for_each(|subcommand| write_docs(subcommand, reply));
+    }
+}

@@ -1,0 +1,137 @@
+//! Commands on keys of any kind.
+
+use keyspace::{KeyEntry, ValueKind};
+use resp::RequestArgs;
+
+use crate::arg::ArgExt;
+use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::table::CommandFlag::{Fast, Grows, Read, Write};
+use crate::table::{CommandSpec, KeySpec, data};
+use crate::txn::{CommandTxn, TypedKeyspace};
+
+const SUM_REPLIES_TIPS: &[&str] = &["request_policy:multi_shard", "response_policy:agg_sum"];
+
+pub const COMMANDS: &[CommandSpec] = &[
+    data("del", -2, &[Write, Fast], del, "Deletes keys.")
+        .keys(KeySpec::Every(1))
+        .tips(SUM_REPLIES_TIPS),
+    data("unlink", -2, &[Write, Fast], del, "The same as `DEL`.")
+        .keys(KeySpec::Every(1))
+        .tips(SUM_REPLIES_TIPS),
+    data("exists", -2, &[Read, Fast], exists, "Counts the keys that exist.")
+        .keys(KeySpec::Every(1))
+        .tips(SUM_REPLIES_TIPS),
+    data("touch", -2, &[Read, Fast], exists, "The same as `EXISTS`.")
+        .keys(KeySpec::Every(1))
+        .tips(SUM_REPLIES_TIPS),
+    data("type", 2, &[Read, Fast], kind, "Returns `string`, `hash` or `none`."),
+    data("rename", 3, &[Write], rename, "Renames a key.").keys(KeySpec::Two),
+    data("renamenx", 3, &[Write], renamenx, "Renames a key, if the new name is free.")
+        .keys(KeySpec::Two),
+    data("copy", -3, &[Write, Grows], copy, "Copies a key.").keys(KeySpec::Two),
+];
+
+const NO_SUCH_KEY: &str = "ERR no such key";
+
+pub fn kind_name(kind: ValueKind) -> &'static str {
+    match kind {
+        ValueKind::String => "string",
+        ValueKind::Hash => "hash",
+    }
+}
+
+fn del(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let removed = args.skip(1).iter().map(|key| txn.keys.remove(key).map(usize::from));
+    txn.reply.count(removed.sum::<CommandResult<_>>()?);
+    Ok(())
+}
+
+fn exists(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let found = args.skip(1).iter().map(|key| txn.keys.exists(key).map(usize::from));
+    txn.reply.count(found.sum::<CommandResult<_>>()?);
+    Ok(())
+}
+
+fn kind(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    txn.reply.simple(txn.keys.get(&args[1])?.map_or("none", |entry| kind_name(entry.kind)));
+    Ok(())
+}
+
+fn rename(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let (from, to) = (&args[1], &args[2]);
+    let held = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
+    txn.reply.ok();
+    if from == to { Ok(()) } else { held.relocate(&mut txn.keys, from, to) }
+}
+
+fn renamenx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let (from, to) = (&args[1], &args[2]);
+    let held = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
+    let free = !txn.keys.exists(to)?;
+    txn.reply.integer(free.into());
+    if free { held.relocate(&mut txn.keys, from, to) } else { Ok(()) }
+}
+
+fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let (from, to, replaces) = (&args[1], &args[2], parse_copy_options(args.skip(3))?);
+    if from == to {
+        return fail("ERR source and destination objects are the same");
+    }
+    let allowed = replaces || !txn.keys.exists(to)?;
+    let held = OwnedEntry::read(&mut txn.keys, from)?.filter(|_| allowed);
+    txn.reply.integer(held.is_some().into());
+    held.map_or(Ok(()), |held| held.put(&mut txn.keys, to))
+}
+
+/// Tells whether `REPLACE` was given.
+fn parse_copy_options(args: RequestArgs) -> CommandResult<bool> {
+    let (mut replaces, mut database) = (false, 0);
+    let mut words = args.iter();
+    while let Some(word) = words.next() {
+        if word.is_keyword("replace") {
+            replaces = true;
+        } else if word.is_keyword("db") {
+            database = words.next().ok_or(SYNTAX)?.integer()?;
+        } else {
+            return fail(SYNTAX);
+        }
+        if !(0..16).contains(&database) {
+            return fail("ERR DB index is out of range");
+        }
+    }
+    if database != 0 {
+        return fail("ERR Copying to another database is not allowed in cluster mode");
+    }
+    Ok(replaces)
+}
+
+/// An entry copied out of the lane, since writing may move its record.
+struct OwnedEntry {
+    kind: ValueKind,
+    expires_at_ms: Option<u64>,
+    value: Vec<u8>,
+}
+
+impl OwnedEntry {
+    fn read(keys: &mut TypedKeyspace, key: &[u8]) -> CommandResult<Option<Self>> {
+        let hold = |KeyEntry { kind, expires_at_ms, value }| Self {
+            kind,
+            expires_at_ms,
+            value: value.into(),
+        };
+        Ok(keys.get(key)?.map(hold))
+    }
+
+    fn put(&self, keys: &mut TypedKeyspace, key: &[u8]) -> CommandResult {
+        keys.put(
+            key,
+            KeyEntry { kind: self.kind, expires_at_ms: self.expires_at_ms, value: &self.value },
+        )
+    }
+
+    /// The old record goes first, so that the new one can take its room.
+    fn relocate(&self, keys: &mut TypedKeyspace, from: &[u8], to: &[u8]) -> CommandResult {
+        keys.remove(from)?;
+        self.put(keys, to)
+    }
+}

@@ -1,0 +1,55 @@
+//! The commands, each declared beside its code.
+
+mod client;
+mod cluster;
+mod connection;
+mod counters;
+mod expiry;
+mod hashes;
+mod info;
+mod introspection;
+mod keys;
+mod lcs;
+mod scan;
+mod scripting;
+mod server;
+mod set;
+mod strings;
+mod stripewell;
+mod transactions;
+
+pub use scan::ScanProgress;
+pub use transactions::{enqueue, mark_dirty};
+
+use crate::table::CommandGroup;
+
+/// The version of Redis whose replies these are.
+const REDIS_VERSION: &str = "7.0.15";
+
+pub static GROUPS: &[CommandGroup] = &[
+    CommandGroup {
+        title: "Strings",
+        group: "string",
+        parts: &[strings::COMMANDS, set::COMMANDS, counters::COMMANDS, lcs::COMMANDS],
+    },
+    CommandGroup { title: "Hashes", group: "hash", parts: &[hashes::COMMANDS] },
+    CommandGroup { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
+    CommandGroup { title: "Keys", group: "generic", parts: &[keys::COMMANDS, scan::COMMANDS] },
+    CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
+    CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
+    CommandGroup {
+        title: "Connections",
+        group: "connection",
+        parts: &[connection::COMMANDS, client::COMMANDS],
+    },
+    CommandGroup {
+        title: "The cluster",
+        group: "cluster",
+        parts: &[cluster::COMMANDS, stripewell::COMMANDS],
+    },
+    CommandGroup {
+        title: "The node",
+        group: "server",
+        parts: &[server::COMMANDS, info::COMMANDS, introspection::COMMANDS],
+    },
+];

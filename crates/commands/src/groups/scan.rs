@@ -1,0 +1,395 @@
+//! Commands that go over many keys: those of this node's data lanes, or of one slot.
+//!
+//! They take one short transaction after another, and keep their progress in the session. So they
+//! can wait for a page, or yield to other clients, and go on where they were. They are not atomic,
+//! and so not allowed in `MULTI` or in scripts.
+
+use cluster::{HashSlot, LaneId, LaneRoute, StripeId};
+use keyspace::{Keyspace, TxnAbort};
+use resp::{OwnedArgs, ReplyWriter, RequestArgs};
+
+use super::keys::kind_name;
+use crate::arg::ArgExt;
+use crate::context::RequestContext;
+use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, fail};
+use crate::glob::GlobPattern;
+use crate::table::CommandFlag::{Fast, NoMulti, Read, Write};
+use crate::table::{CommandSpec, node};
+use crate::{HostError, slot_of};
+
+const FLUSH_NOTE: &str = "Empties this node's lanes one by one. If it fails midway, it says `UNCERTAIN`. A lane that moves away first is not emptied.";
+const ALL_NODES_TIPS: &[&str] = &["request_policy:all_shards", "response_policy:all_succeeded"];
+
+pub const COMMANDS: &[CommandSpec] = &[
+    node("dbsize", 1, &[Read, Fast, NoMulti], dbsize, "Counts this node's keys.")
+        .tips(&["request_policy:all_shards", "response_policy:agg_sum"]),
+    node("keys", 2, &[Read, NoMulti], keys, "Returns this node's keys that match a pattern.")
+        .tips(&["request_policy:all_shards"])
+        .with_difference("Other clients are served meanwhile, so it is no snapshot."),
+    node("scan", -2, &[Read, NoMulti], scan, "Goes over this node's keys, a few at a time.")
+        .tips(&["request_policy:special"])
+        .with_difference("`COUNT` is capped at 10,000. A lane that moves to another node in mid-scan takes its keys along."),
+    node("randomkey", 1, &[Read, NoMulti], randomkey, "Returns one of this node's keys.")
+        .tips(&["request_policy:all_shards"]),
+    node("flushall", -1, &[Write, NoMulti], flush, "Deletes this node's keys.").tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
+    node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
+];
+
+const MAX_SCAN_COUNT: usize = 10_000;
+/// `SCAN` returns early once it has found this much, which is within any node's limit on a reply.
+const MAX_SCAN_BYTES: usize = 1 << 20;
+const KEYS_PER_TRANSACTION: usize = 256;
+const LANE_MOVED: &str = "TRYAGAIN A lane is moving to another node";
+
+/// How far a request has got, and what it has gathered.
+#[derive(Default)]
+pub struct ScanProgress {
+    cursor: ScanCursor,
+    /// The keys of the latest transaction. One key can take milliseconds to match with a pattern,
+    /// so that is done afterwards, when the request can yield between any two.
+    batch: OwnedArgs,
+    /// How many of those have been matched.
+    matched: usize,
+    visited: usize,
+    /// The keys that were found, or whatever else the command counts.
+    count: usize,
+    /// The reply so far, without its header.
+    found: Vec<u8>,
+    /// The random number of `RANDOMKEY`.
+    draw: Option<u64>,
+}
+
+impl ScanProgress {
+    pub fn held_bytes(&self) -> usize {
+        self.batch.held_bytes() + self.found.capacity()
+    }
+
+    fn write_found(&mut self, reply: &mut ReplyWriter) {
+        reply.array(self.count);
+        reply.adopt(std::mem::take(&mut self.found));
+    }
+}
+
+/// A place among the keys of all lanes. It names its lane, so it stays good as lanes come and go.
+/// As a number it fits in 53 bits, for clients that keep it in a float.
+#[derive(Clone, Copy)]
+struct ScanCursor {
+    lane: LaneId,
+    within: u32,
+}
+
+impl Default for ScanCursor {
+    fn default() -> Self {
+        Self::from_number(0)
+    }
+}
+
+impl ScanCursor {
+    fn from_number(number: u64) -> Self {
+        let lane =
+            LaneId { stripe: StripeId((number >> 37) as u16), place: (number >> 32) as u8 & 31 };
+        Self { lane, within: number as u32 }
+    }
+
+    fn number(self) -> u64 {
+        u64::from(self.lane.stripe.0) << 37
+            | u64::from(self.lane.place) << 32
+            | u64::from(self.within)
+    }
+
+    /// The first place at or after this that is in one of `lanes`, which are in order.
+    fn next_in_lanes(self, lanes: &[LaneId]) -> Option<Self> {
+        let lane = *lanes.get(lanes.partition_point(|lane| *lane < self.lane))?;
+        Some(if lane == self.lane { self } else { Self { lane, within: 0 } })
+    }
+
+    /// Moves to `within` in the same lane, where 0 means its end.
+    fn advance(self, within: u32) -> Self {
+        let place = self.lane.place + u8::from(within == 0);
+        Self { lane: LaneId { place, ..self.lane }, within }
+    }
+}
+
+/// The data lanes that this node serves, in order.
+fn own_lanes(context: &RequestContext) -> CommandResult<Vec<LaneId>> {
+    let (map, here) = (context.host.map().ok_or(NOT_FORMED)?, LaneRoute::Owner(context.host.id()));
+    let stripes = (0..map.stripes.len()).map(|index| StripeId(index as u16));
+    let lanes =
+        stripes.flat_map(|stripe| (0..map.code.k).map(move |place| LaneId { stripe, place }));
+    Ok(lanes.filter(|lane| map.route(*lane) == here).collect())
+}
+
+/// What one transaction found.
+fn on_lane<T>(
+    context: &mut RequestContext,
+    lane: LaneId,
+    mut work: impl FnMut(&mut Keyspace) -> Result<T, TxnAbort>,
+) -> CommandResult<T> {
+    let mut found = None;
+    match context.host.transact(lane, &mut |space| work(space).map(|value| found = Some(value))) {
+        Ok(()) => Ok(found.expect("the work ran to its end")),
+        Err(HostError::Wait) => Err(CommandFailure::Wait),
+        Err(HostError::Moved(_)) => fail(LANE_MOVED),
+        Err(HostError::Refused(error)) => fail(error),
+    }
+}
+
+/// Runs `body` on the request's progress, which is kept if the request is to be offered again.
+fn resume(
+    context: &mut RequestContext,
+    start: ScanCursor,
+    body: impl FnOnce(&mut RequestContext, &mut ScanProgress) -> CommandResult,
+) -> CommandResult {
+    let kept = context.session().scan.take();
+    context.shared.session_bytes -= kept.as_ref().map_or(0, |scan| scan.held_bytes());
+    let mut scan =
+        kept.unwrap_or_else(|| Box::new(ScanProgress { cursor: start, ..ScanProgress::default() }));
+    let outcome = body(context, &mut scan);
+    if let Err(CommandFailure::Wait | CommandFailure::Yield) = outcome {
+        context.shared.session_bytes += scan.held_bytes();
+        context.session().scan = Some(scan);
+    }
+    outcome
+}
+
+/// Takes one `step` for each of this node's lanes that the sweep has yet to pass.
+fn each_lane(
+    context: &mut RequestContext,
+    scan: &mut ScanProgress,
+    mut step: impl FnMut(&mut RequestContext, &mut ScanProgress, LaneId) -> CommandResult,
+) -> CommandResult {
+    let lanes = own_lanes(context)?;
+    while let Some(cursor) = scan.cursor.next_in_lanes(&lanes) {
+        step(context, scan, cursor.lane)?;
+        scan.cursor = cursor.advance(0);
+        context.meter.yield_if_due()?;
+    }
+    Ok(())
+}
+
+/// Which keys a sweep looks for, and when it has seen enough.
+#[derive(Clone, Copy)]
+struct ScanQuery<'a> {
+    pattern: GlobPattern<'a>,
+    kind: Option<&'a [u8]>,
+    slot: Option<HashSlot>,
+    counts_only: bool,
+    max_found: usize,
+    /// Only `SCAN` has this. It may also stop short, since its client goes on from its cursor.
+    max_visited: Option<usize>,
+}
+
+impl ScanQuery<'_> {
+    const ALL: Self = Self {
+        pattern: GlobPattern::ALL,
+        kind: None,
+        slot: None,
+        counts_only: false,
+        max_found: usize::MAX,
+        max_visited: None,
+    };
+
+    /// Goes through `lanes` from the sweep's cursor.
+    fn run(
+        self,
+        context: &mut RequestContext,
+        scan: &mut ScanProgress,
+        lanes: &[LaneId],
+    ) -> CommandResult {
+        loop {
+            self.match_batch(context, scan)?;
+            let is_enough = |most| scan.visited >= most || scan.found.len() >= MAX_SCAN_BYTES;
+            if scan.count == self.max_found || self.max_visited.is_some_and(is_enough) {
+                return Ok(());
+            }
+            let is_partial = self.max_visited.is_some();
+            if !is_partial && scan.cursor.within != 0 && !lanes.contains(&scan.cursor.lane) {
+                return fail(LANE_MOVED);
+            }
+            let Some(cursor) = scan.cursor.next_in_lanes(lanes) else { return Ok(()) };
+            match self.read_batch(context, scan, cursor) {
+                Err(CommandFailure::Wait) if is_partial && scan.visited > 0 => return Ok(()),
+                outcome => outcome?,
+            }
+            context.meter.yield_if_due()?;
+        }
+    }
+
+    fn read_batch(
+        self,
+        context: &mut RequestContext,
+        scan: &mut ScanProgress,
+        at: ScanCursor,
+    ) -> CommandResult {
+        let count = self.max_visited.map_or(usize::MAX, |most| most - scan.visited);
+        let (batch, visited, next) = on_lane(context, at.lane, |space| {
+            let (mut batch, mut visited) = (OwnedArgs::default(), 0);
+            let next =
+                space.scan(at.within, count.min(KEYS_PER_TRANSACTION), &mut |key, kind| {
+                    visited += 1;
+                    if self.kind.is_none_or(|name| name.is_keyword(kind_name(kind)))
+                        && self.slot.is_none_or(|slot| slot_of(key) == slot)
+                    {
+                        batch.push(key);
+                    }
+                })?;
+            Ok((batch, visited, next))
+        })?;
+        (scan.batch, scan.matched, scan.cursor) = (batch, 0, at.advance(next));
+        scan.visited += usize::max(visited, 1);
+        Ok(())
+    }
+
+    fn match_batch(self, context: &RequestContext, scan: &mut ScanProgress) -> CommandResult {
+        while scan.count < self.max_found
+            && let Some(key) = scan.batch.as_args().get(scan.matched)
+        {
+            if self.pattern.matches(key, context.meter)? {
+                scan.count += 1;
+                if !self.counts_only {
+                    ReplyWriter::new(&mut scan.found, context.reply.protocol).bulk(key);
+                    context.meter.check_size(scan.found.len())?;
+                }
+            }
+            scan.matched += 1;
+            context.meter.yield_if_due()?;
+        }
+        Ok(())
+    }
+}
+
+/// The lane of `slot`, if it is this node's.
+fn own_lane_of(context: &RequestContext, slot: HashSlot) -> CommandResult<Vec<LaneId>> {
+    let (lane, mut lanes) = (context.lane_of(slot)?, own_lanes(context)?);
+    lanes.retain(|own| *own == lane);
+    Ok(lanes)
+}
+
+pub fn count_keys_in_slot(context: &mut RequestContext, slot: HashSlot) -> CommandResult {
+    let search = ScanQuery { slot: Some(slot), counts_only: true, ..ScanQuery::ALL };
+    resume(context, ScanCursor::default(), |context, scan| {
+        search.run(context, scan, &own_lane_of(context, slot)?)?;
+        context.reply.count(scan.count);
+        Ok(())
+    })
+}
+
+pub fn list_keys_in_slot(
+    context: &mut RequestContext,
+    slot: HashSlot,
+    max_found: usize,
+) -> CommandResult {
+    let search = ScanQuery { slot: Some(slot), max_found, ..ScanQuery::ALL };
+    resume(context, ScanCursor::default(), |context, scan| {
+        search.run(context, scan, &own_lane_of(context, slot)?)?;
+        scan.write_found(&mut context.reply);
+        Ok(())
+    })
+}
+
+fn keys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let search = ScanQuery { pattern: GlobPattern::new(&args[1])?, ..ScanQuery::ALL };
+    resume(context, ScanCursor::default(), |context, scan| {
+        search.run(context, scan, &own_lanes(context)?)?;
+        scan.write_found(&mut context.reply);
+        Ok(())
+    })
+}
+
+fn scan(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let start = ScanCursor::from_number(parse_cursor(&args[1])?);
+    let ScanOptions { pattern, kind, count } = ScanOptions::parse(args.skip(2))?;
+    let search = ScanQuery { pattern, kind, max_visited: Some(count), ..ScanQuery::ALL };
+    resume(context, start, |context, scan| {
+        let lanes = own_lanes(context)?;
+        search.run(context, scan, &lanes)?;
+        context.reply.array(2);
+        context
+            .reply
+            .bulk(scan.cursor.next_in_lanes(&lanes).map_or(0, ScanCursor::number).to_string());
+        scan.write_found(&mut context.reply);
+        Ok(())
+    })
+}
+
+fn dbsize(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    resume(context, ScanCursor::default(), |context, scan| {
+        each_lane(context, scan, |context, scan, lane| {
+            scan.count += on_lane(context, lane, |space| space.usage())?.keys as usize;
+            Ok(())
+        })?;
+        context.reply.count(scan.count);
+        Ok(())
+    })
+}
+
+fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    if args.len() > 2
+        || args.get(1).is_some_and(|mode| !mode.is_keyword("sync") && !mode.is_keyword("async"))
+    {
+        return fail(SYNTAX);
+    }
+    resume(context, ScanCursor::default(), |context, scan| {
+        let outcome = each_lane(context, scan, |context, scan, lane| {
+            on_lane(context, lane, |space| space.clear())?;
+            scan.count += 1;
+            Ok(())
+        });
+        match outcome {
+            // The usual errors promise that nothing was applied.
+            Err(CommandFailure::Reply(error)) if scan.count > 0 => {
+                fail(format!("UNCERTAIN Only some keys were deleted: {error}"))
+            }
+            outcome => outcome.map(|()| context.reply.ok()),
+        }
+    })
+}
+
+fn randomkey(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    resume(context, ScanCursor::default(), |context, scan| {
+        each_lane(context, scan, |context, scan, lane| {
+            // A fresh draw at each offer could need a fresh page each time, and never finish.
+            let random = *scan.draw.get_or_insert_with(|| context.shared.random.next());
+            if let Some(key) = on_lane(context, lane, |space| space.random_key(random))? {
+                scan.batch.push(&key);
+            }
+            Ok(())
+        })?;
+        let keys = scan.batch.as_args();
+        context.reply.optional_bulk(keys.get(context.shared.random.below(keys.len())));
+        Ok(())
+    })
+}
+
+/// Redis takes whatever C's `strtoul` does.
+pub fn parse_cursor(word: &[u8]) -> CommandResult<u64> {
+    let cursor = match str::from_utf8(word).unwrap_or("?") {
+        "" => Some(0),
+        negative if negative.starts_with('-') => negative.parse().ok().map(i64::cast_unsigned),
+        digits => digits.parse().ok(),
+    };
+    Ok(cursor.ok_or("ERR invalid cursor")?)
+}
+
+pub struct ScanOptions<'a> {
+    pub pattern: GlobPattern<'a>,
+    pub kind: Option<&'a [u8]>,
+    count: usize,
+}
+
+impl<'a> ScanOptions<'a> {
+    pub fn parse(args: RequestArgs<'a>) -> CommandResult<Self> {
+        let mut options = Self { pattern: GlobPattern::ALL, kind: None, count: 10 };
+        for (name, value) in args.pairs() {
+            match &name.to_ascii_lowercase()[..] {
+                b"match" => options.pattern = GlobPattern::new(value)?,
+                b"type" => options.kind = Some(value),
+                b"count" if let count @ 1.. = value.integer()? => {
+                    options.count = MAX_SCAN_COUNT.min(count as usize)
+                }
+                _ => return fail(SYNTAX),
+            }
+        }
+        if args.len().is_multiple_of(2) { Ok(options) } else { fail(SYNTAX) }
+    }
+}

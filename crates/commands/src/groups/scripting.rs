@@ -1,0 +1,117 @@
+//! `EVAL` and `SCRIPT`. The scripts are kept and run by [`crate::lua`].
+
+use resp::RequestArgs;
+
+use super::introspection::help;
+use crate::arg::ArgExt;
+use crate::context::RequestContext;
+use crate::failure::{CommandResult, fail};
+use crate::lua::{ScriptAccess, ScriptCall, ScriptDigest};
+use crate::table::CommandFlag::{NoMulti, NoScript, Read};
+use crate::table::{CommandSpec, KeySpec, container, data, node};
+use crate::txn::CommandTxn;
+
+pub const COMMANDS: &[CommandSpec] = &[
+    data(
+        "eval",
+        -3,
+        &[NoScript],
+        |txn, args| eval(txn, args, ScriptAccess::Write),
+        "Runs a script, all or nothing.",
+    )
+    .keys(KeySpec::Counted),
+    data(
+        "eval_ro",
+        -3,
+        &[NoScript, Read],
+        |txn, args| eval(txn, args, ScriptAccess::Read),
+        "Runs a script that may not write.",
+    )
+    .keys(KeySpec::Counted),
+    data(
+        "evalsha",
+        -3,
+        &[NoScript],
+        |txn, args| evalsha(txn, args, ScriptAccess::Write),
+        "`EVAL`, by a script's SHA-1.",
+    )
+    .keys(KeySpec::Counted),
+    data(
+        "evalsha_ro",
+        -3,
+        &[NoScript, Read],
+        |txn, args| evalsha(txn, args, ScriptAccess::Read),
+        "`EVAL_RO`, by a script's SHA-1.",
+    )
+    .keys(KeySpec::Counted),
+    container("script", SUBCOMMANDS, "Manages this node's scripts."),
+];
+
+const ALL_NODES_TIPS: &[&str] = &["request_policy:all_nodes", "response_policy:all_succeeded"];
+
+const SUBCOMMANDS: &[CommandSpec] = &[
+    data("script|load", 3, &[NoScript], load, "Keeps a script, and returns its SHA-1.")
+        .keyless()
+        .tips(ALL_NODES_TIPS),
+    data("script|exists", -3, &[NoScript], exists, "Tells which scripts this node has.")
+        .keyless()
+        .tips(&["request_policy:all_shards", "response_policy:agg_logical_and"]),
+    node("script|flush", -2, &[NoMulti], flush, "Forgets every script.").tips(ALL_NODES_TIPS),
+    node(
+        "script|kill",
+        2,
+        &[],
+        |_, _| fail("NOTBUSY No scripts in execution right now."),
+        "Always says `NOTBUSY`.",
+    ),
+    node("script|help", 2, &[], help, "Lists the subcommands."),
+];
+
+fn eval(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
+    let call = parse_call(args, access)?;
+    let mut scripts = txn.scripts.borrow_mut();
+    let digest = scripts.load(&args[1], txn)?;
+    scripts.run(digest, call, txn)
+}
+
+fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
+    let digest = ScriptDigest::parse(&args[1])?;
+    txn.scripts.borrow_mut().run(digest, parse_call(args, access)?, txn)
+}
+
+fn parse_call(args: RequestArgs<'_>, access: ScriptAccess) -> CommandResult<ScriptCall<'_>> {
+    let words = args.skip(3);
+    match usize::try_from(args[2].integer()?) {
+        Err(_) => fail("ERR Number of keys can't be negative"),
+        Ok(keys) if keys > words.len() => {
+            fail("ERR Number of keys can't be greater than number of args")
+        }
+        Ok(keys) => Ok(ScriptCall { words, keys, access }),
+    }
+}
+
+fn load(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let digest = txn.scripts.borrow_mut().load(&args[2], txn)?;
+    txn.reply.bulk(digest.as_str());
+    Ok(())
+}
+
+fn exists(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let scripts = txn.scripts.borrow();
+    txn.reply.array(args.len() - 2);
+    for word in args.skip(2).iter() {
+        txn.reply.integer(ScriptDigest::parse(word).is_ok_and(|digest| scripts.has(digest)).into());
+    }
+    Ok(())
+}
+
+fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    if args.len() > 3
+        || args.get(2).is_some_and(|mode| !mode.is_keyword("sync") && !mode.is_keyword("async"))
+    {
+        return fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
+    }
+    context.shared.scripts.get_mut().flush();
+    context.reply.ok();
+    Ok(())
+}

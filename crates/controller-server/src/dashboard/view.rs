@@ -1,0 +1,75 @@
+//! What the page's script is given each second: a [`ClusterStatus`] cut down, and its recent past.
+
+use std::collections::VecDeque;
+
+use cluster::ClockReading;
+use serde::Serialize;
+use serde_json::{Value, json};
+use status::format::{self, NodeCondition};
+use status::{ClusterStatus, Health, NodeStatus};
+
+/// One point of the charts.
+#[derive(Clone, Copy, Serialize)]
+pub struct TrendSample {
+    unix_s: u64,
+    health: Health,
+    reads_per_s: u64,
+    writes_per_s: u64,
+    refusals_per_s: u64,
+    read_p99_us: Option<u64>,
+    write_p99_us: Option<u64>,
+    repair_bytes_per_s: u64,
+}
+
+impl TrendSample {
+    pub fn of(
+        ClusterStatus { health, traffic, repair, .. }: &ClusterStatus,
+        now: ClockReading,
+    ) -> Self {
+        Self {
+            unix_s: now.unix_us / 1_000_000,
+            health: *health,
+            reads_per_s: traffic.reads_per_s,
+            writes_per_s: traffic.writes_per_s,
+            refusals_per_s: traffic.refusals_per_s,
+            read_p99_us: traffic.read_latency.map(|it| it.p99_us),
+            write_p99_us: traffic.write_latency.map(|it| it.p99_us),
+            repair_bytes_per_s: repair.bytes_per_s,
+        }
+    }
+}
+
+pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
+    let lost = (!status.lost_slots.is_empty())
+        .then(|| format!("Refused slots: {}", format::slots(&status.lost_slots, 24)));
+    let view = json!({
+        "health": status.health,
+        "verdict": format::headline(status),
+        "summary": status.summary,
+        "warnings": lost.iter().chain(&status.suspended_reason).chain(&status.warnings).collect::<Vec<_>>(),
+        "cluster": status.cluster,
+        "code": status.code,
+        "slack": status.slack,
+        "nodes": status.nodes.iter().map(tile).collect::<Vec<_>>(),
+        "stripes": status.stripes.iter().map(|it| (it.health, it.slack, it.moving)).collect::<Vec<_>>(),
+        "repair": status.repair,
+        "memory": status.memory,
+        "traffic": status.traffic,
+        "trend": trend,
+    });
+    view.to_string()
+}
+
+fn tile(node: &NodeStatus) -> Value {
+    json!({
+        "address": node.address,
+        "host": node.host,
+        "rack": node.rack,
+        "pod": node.pod,
+        "condition": NodeCondition::of(node).name(),
+        "lanes": node.lanes(),
+        "unfinished_lanes": node.unfinished_lanes,
+        "resident": node.stats.as_ref().filter(|_| node.living).map(|it| it.memory.resident),
+        "requests_per_s": node.traffic.reads_per_s + node.traffic.writes_per_s,
+    })
+}

@@ -1,0 +1,161 @@
+//! The controller's loop: gather events, take one turn, carry out what it decided.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use auth::{self, AuthenticatedConn, ProcessRole};
+use cluster::{ClockReading, MapUpdate, MonoTime, ToNode};
+use controller::{AdminReply, AdminRequestId, Controller, ControllerOutput, SessionId};
+use runtime::clock;
+use runtime::frames::{self, EncodedFrame};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+use tracing::warn;
+
+use crate::dashboard::DashboardServer;
+use crate::session::{self, SessionEvent, SessionHandle};
+use crate::store::StoreHandle;
+
+/// Beyond this many waiting events, connections are no longer read.
+pub const MAX_EVENTS: usize = 4096;
+const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct ControllerLoop {
+    controller: Controller,
+    store: StoreHandle,
+    dashboard: Option<DashboardServer>,
+    publish_at: MonoTime,
+    sessions: HashMap<SessionId, SessionHandle>,
+    admin_requests: HashMap<AdminRequestId, oneshot::Sender<AdminReply>>,
+    /// Numbers sessions and tickets.
+    next_id: u64,
+    /// An update goes to every node, so it is encoded once and its bytes are shared.
+    last_update: Option<(ToNode, EncodedFrame)>,
+}
+
+impl ControllerLoop {
+    pub fn new(
+        controller: Controller,
+        store: StoreHandle,
+        dashboard: Option<DashboardServer>,
+    ) -> Self {
+        Self {
+            controller,
+            store,
+            dashboard,
+            publish_at: MonoTime::default(),
+            sessions: HashMap::new(),
+            admin_requests: HashMap::new(),
+            next_id: 0,
+            last_update: None,
+        }
+    }
+
+    pub async fn run(mut self, listener: auth::AuthListener) -> anyhow::Result<()> {
+        let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
+        tokio::spawn(session::accept_loop(listener, events));
+        loop {
+            self.turn();
+            let idle = (self.controller.deadline() - clock::instant()).min(PUBLISH_INTERVAL);
+            tokio::select! {
+                reply = self.store.reply() => self.controller.handle_store(reply, clock::now()),
+                Some(event) = inbox.recv() => self.handle(event, clock::now()),
+                () = sleep(idle) => {}
+            }
+            while let Ok(event) = inbox.try_recv() {
+                self.handle(event, clock::now());
+            }
+        }
+    }
+
+    fn admit(
+        &mut self,
+        AuthenticatedConn { role, address, stream }: AuthenticatedConn,
+        events: mpsc::Sender<SessionEvent>,
+    ) {
+        if role == ProcessRole::Operator {
+            tokio::spawn(session::serve_operator(stream, events));
+        } else {
+            self.next_id += 1;
+            let session = SessionId(self.next_id);
+            self.sessions.insert(session, SessionHandle::open(session, address, stream, events));
+        }
+    }
+
+    fn handle(&mut self, event: SessionEvent, now: ClockReading) {
+        match event {
+            SessionEvent::Admitted(admitted, events) => self.admit(admitted, events),
+            SessionEvent::Message(session, message) if self.sessions.contains_key(&session) => {
+                self.controller.handle_message(session, message, now);
+            }
+            SessionEvent::Message(..) => {}
+            SessionEvent::Closed(session) => {
+                self.sessions.remove(&session);
+                self.controller.handle_close(session, now);
+            }
+            SessionEvent::AdminRequest(request, reply) => {
+                self.next_id += 1;
+                self.admin_requests.insert(AdminRequestId(self.next_id), reply);
+                self.controller.handle_admin_request(AdminRequestId(self.next_id), request, now);
+            }
+        }
+    }
+
+    fn turn(&mut self) {
+        let now = clock::now();
+        self.controller.set_store_writable(self.store.is_writable(now.instant));
+        self.controller.handle_turn(now);
+        while let Some(output) = self.controller.poll_output() {
+            match output {
+                ControllerOutput::Send(session, message) => self.send(session, message),
+                ControllerOutput::Close(session) => drop(self.sessions.remove(&session)),
+                ControllerOutput::Store(request) => self.store.submit(request),
+                ControllerOutput::Reply(ticket, reply) => {
+                    // The operator may have stopped waiting.
+                    let _ =
+                        self.admin_requests.remove(&ticket).map(|operator| operator.send(reply));
+                }
+            }
+        }
+        self.last_update = None;
+        if let Some(page) = self.dashboard.as_ref().filter(|_| now.instant >= self.publish_at) {
+            self.publish_at = now.instant + PUBLISH_INTERVAL;
+            page.publish(self.controller.status(), self.store.stats(now.instant), now);
+        }
+    }
+
+    fn send(&mut self, session: SessionId, message: ToNode) {
+        let frame = self.encode(message);
+        if self.sessions.get(&session).is_some_and(|line| !line.try_send(frame)) {
+            let line = self.sessions.remove(&session).expect("it was just there");
+            warn!("hanging up on the node at {}, which has stopped reading", line.abort());
+            self.controller.handle_close(session, clock::now());
+        }
+    }
+
+    fn encode(&mut self, message: ToNode) -> EncodedFrame {
+        if let Some((last, frame)) = &self.last_update
+            && is_same(last, &message)
+        {
+            return frame.clone();
+        }
+        let frame = frames::encode(&message);
+        if matches!(message, ToNode::Update(_)) {
+            self.last_update = Some((message, frame.clone()));
+        }
+        frame
+    }
+}
+
+fn is_same(one: &ToNode, other: &ToNode) -> bool {
+    match (one, other) {
+        (ToNode::Update(MapUpdate::Snapshot(one)), ToNode::Update(MapUpdate::Snapshot(other))) => {
+            Arc::ptr_eq(one, other)
+        }
+        (ToNode::Update(MapUpdate::Changes(one)), ToNode::Update(MapUpdate::Changes(other))) => {
+            one.iter().map(Arc::as_ptr).eq(other.iter().map(Arc::as_ptr))
+        }
+        _ => false,
+    }
+}

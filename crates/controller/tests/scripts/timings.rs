@@ -1,0 +1,104 @@
+//! How long the controller's turns take, and how even it keeps the nodes, for `journal/031`:
+//! `cargo test --release -p stripewell-controller timings -- --ignored --nocapture --test-threads 1`.
+
+use cluster::*;
+
+use crate::rig::ProcessState::{Killed, Paused, Running};
+use crate::rig::*;
+
+const SIX_TWO: ErasureCode = ErasureCode { k: 6, m: 2 };
+const RACKS: usize = 12;
+
+#[test]
+#[ignore = "a measurement"]
+fn longest_turns() {
+    for (nodes, per_host) in [(240, 1), (240, 20), (1000, 1), (1000, 20)] {
+        let at = |n| profile(n, per_host, Some(RACKS));
+        let in_rack = |rack| (0..nodes).filter(move |n| n / per_host % RACKS == rack);
+        let mut cluster = TestCluster::formed(SIX_TWO, (0..nodes).map(at));
+        print!("{nodes} nodes, {per_host} a host: formed {:.0?}", cluster.longest_turn);
+        let mut time = |what: &str, event: &dyn Fn(&mut TestCluster)| {
+            (cluster.longest_turn, cluster.stored) =
+                (ms(0), cluster.stored.split_off(cluster.stored.len() - 1));
+            event(&mut cluster);
+            cluster.settle();
+            print!(", {what} {:.0?} in {} changes", cluster.longest_turn, cluster.stored.len() - 1);
+        };
+        time("calm", &|_| {});
+        time("a rack dies", &|cluster| cluster.set(in_rack(0), Killed));
+        time("comes back", &|cluster| in_rack(0).for_each(|n| cluster.restart(n)));
+        time("a rack pauses", &|cluster| {
+            cluster.set(in_rack(1), Paused);
+            cluster.run(ms(2000));
+            cluster.set(in_rack(1), Running);
+        });
+        time("every link stalls", &|cluster| {
+            let map = cluster.map();
+            for &node in map.members.keys() {
+                map.stripe_peers(node)
+                    .iter()
+                    .for_each(|mate| cluster.cut(node.0 as usize, mate.0 as usize));
+            }
+            cluster.run(ms(2000));
+            cluster.heal();
+        });
+        println!();
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn unevenness_on_the_way_to_eightfold() {
+    for (code, founders, racks) in [
+        (FOUR_TWO, 6, None),
+        (FOUR_TWO, 8, None),
+        (FOUR_TWO, 12, None),
+        (SIX_TWO, 12, None),
+        (SIX_TWO, 12, Some(6)),
+        (SIX_TWO, 24, Some(12)),
+    ] {
+        let mut cluster = TestCluster::formed(code, (0..founders).map(|n| profile(n, 1, racks)));
+        let mut seen = Vec::new();
+        for n in founders..8 * founders {
+            cluster.start(profile(n, 1, racks));
+            cluster.settle();
+            seen.push(Imbalance::of(&cluster.map()));
+        }
+        for n in 0..founders / 2 {
+            cluster.set([n], Killed);
+            cluster.settle();
+            seen.push(Imbalance::of(&cluster.map()));
+        }
+        report(&format!("{code} from {founders} nodes, in {racks:?} racks"), &seen);
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn unevenness_with_no_host_to_spare() {
+    for code in [FOUR_TWO, SIX_TWO] {
+        for (how, gap) in [("at once", ms(0)), ("in turn", ms(3000))] {
+            let nodes = code.width() + 2;
+            let pairs = (0..nodes).flat_map(|a| (0..a).map(move |b| (a, b)));
+            let lose = |(a, b)| {
+                let mut cluster =
+                    TestCluster::formed(code, (0..nodes).map(|n| profile(n, 1, None)));
+                cluster.set([a], Killed);
+                cluster.run(gap);
+                cluster.set([b], Killed);
+                cluster.settle();
+                Imbalance::of(&cluster.map())
+            };
+            report(&format!("{code}, any two lost {how}"), &pairs.map(lose).collect::<Vec<_>>());
+        }
+    }
+}
+
+fn report(what: &str, seen: &[Imbalance]) {
+    let worst = |of: fn(&Imbalance) -> f64| {
+        let over = seen.iter().filter(|it| of(it) > 0.1).count();
+        let worst = 100.0 * seen.iter().map(of).fold(0.0, f64::max);
+        format!("{worst:.1}% ({over} of {} over 10%)", seen.len())
+    };
+    println!("{what}: slots {}, memory {}", worst(|it| it.slots), worst(|it| it.memory));
+}

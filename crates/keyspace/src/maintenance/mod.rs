@@ -1,0 +1,94 @@
+//! Background work, in steps short enough to go between two requests.
+
+mod compact;
+mod expire;
+mod rebuild_free_map;
+
+use crate::TxnAbort;
+use crate::table::HashTable;
+
+/// The most that one step takes off the length.
+const SHRINK_BYTES: u32 = 8 * 1024;
+
+/// Where background work had got to. Losing it costs only time.
+#[derive(Clone, Debug, Default)]
+pub struct MaintenanceState {
+    /// So many free bytes are not worth winning back, however small the lane.
+    pub tolerated_bytes: u32,
+    expiry: expire::ExpiryScan,
+    /// Where the survey goes on in the index.
+    rebuild_cursor: u32,
+    /// Where compaction next looks for a hole to widen, going down.
+    compaction_cursor: u32,
+}
+
+/// How soon [`Keyspace::maintain`](crate::Keyspace::maintain) should be called again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MaintenanceBacklog {
+    /// In a tenth of a second or so.
+    Clear,
+    /// As soon as other work allows.
+    Urgent,
+}
+
+/// What is left of a step, in bytes written or their equal in time.
+struct StepBudget(u32);
+
+impl StepBudget {
+    const FULL: Self = Self(6 * 1024);
+    /// Reading a block that is not in the cache.
+    const READ_COST: u32 = 64;
+    /// The handful of small writes that free a block or find it a place.
+    const CHANGE_COST: u32 = 512;
+
+    fn spend(&mut self, cost: u32) {
+        self.0 = self.0.saturating_sub(cost);
+    }
+
+    fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl HashTable<'_> {
+    /// Expiry goes first and the index next, so that nothing is moved that is about to go. The
+    /// survey leaves no budget until it is over, so compaction knows every hole.
+    pub fn maintain(
+        &mut self,
+        maintenance: &mut MaintenanceState,
+    ) -> Result<MaintenanceBacklog, TxnAbort> {
+        let mut budget = StepBudget::FULL;
+        self.expire(&mut maintenance.expiry, &mut budget)?;
+        self.rebuild_free_map(&mut maintenance.rebuild_cursor, &mut budget)?;
+        while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
+            budget.spend(2 * StepBudget::CHANGE_COST);
+        }
+        let is_untidy =
+            self.heap.header.keys == 0 || self.heap.free_bytes() > maintenance.tolerated_bytes;
+        while is_untidy
+            && !budget.is_spent()
+            && self.compact(&mut maintenance.compaction_cursor, &mut budget)?
+        {}
+        self.heap.close()?;
+
+        let has_slack = is_untidy && self.shrink()?;
+        Ok(if budget.is_spent() || has_slack {
+            MaintenanceBacklog::Urgent
+        } else {
+            MaintenanceBacklog::Clear
+        })
+    }
+
+    /// Gives back some of the bytes above the top, and tells whether more remain.
+    fn shrink(&mut self) -> Result<bool, TxnAbort> {
+        let (top, length) = (self.heap.free_map().top(), self.heap.memory.length());
+        let mut shorter = length.saturating_sub(SHRINK_BYTES).max(top);
+        if self.heap.header.keys == 0 && shorter == top {
+            shorter = 0;
+        }
+        if shorter < length {
+            self.heap.memory.resize(shorter)?;
+        }
+        Ok(shorter > top)
+    }
+}

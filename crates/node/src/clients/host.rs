@@ -1,0 +1,187 @@
+//! The node as one client's request sees it: whether it runs here, waits, or is turned away.
+
+use cluster::{ClusterMap, LaneId, LaneRoute, MemberState, MonoTime, NodeId, NodeStats};
+use commands::{CommandHost, HostError, TxnBody};
+use rustc_hash::FxHashSet;
+
+use super::{ClientStats, WakeCondition};
+use crate::control::ControllerConns;
+use crate::lanes::{LaneTable, ReplyGate, TxnDenial, TxnOptions};
+use crate::peers::PeerLinks;
+use crate::{NodeSettings, stats};
+
+const NOT_FORMED_ERROR: &str = "CLUSTERDOWN the cluster has not formed yet";
+const SLOT_LOST_ERROR: &str = "CLUSTERDOWN this key's stripe has lost more lanes than its parity covers: \
+                    see `stripewell status`";
+const UNPROTECTED_ERROR: &str = "NOREPLICAS this key's stripe is short of nodes, so a write could not \
+                           be protected: see `stripewell status`";
+const UNREADABLE_LANE_ERROR: &str =
+    "TRYAGAIN the memory that holds this key is damaged, and is being checked";
+const OUT_OF_MEMORY_ERROR: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+const HOLD_TIMEOUT_ERROR: &str =
+    "TRYAGAIN this key's stripe is recovering from a failure; nothing was changed";
+
+/// All of the node that requests use.
+pub struct NodeContext<'a> {
+    pub settings: &'a NodeSettings,
+    pub controllers: &'a ControllerConns,
+    pub map: Option<&'a ClusterMap>,
+    pub lanes: &'a mut LaneTable,
+    pub peers: &'a mut PeerLinks,
+    pub txn_options: TxnOptions,
+    pub unix_us: u64,
+    pub started: MonoTime,
+}
+
+/// One attempt at one request.
+pub struct RequestAttempt<'a, 'p> {
+    pub node: &'a mut NodeContext<'p>,
+    pub stats: &'a mut ClientStats,
+    /// What the reply must wait for.
+    pub gates: &'a mut Vec<ReplyGate>,
+    /// Whether the request has waited as long as it may.
+    pub is_overdue: bool,
+    /// A time by which the request had arrived.
+    pub arrived: MonoTime,
+    /// Whether it may be ordered before unsaved writes. Not if one of those could be its own.
+    pub may_look_back: bool,
+    /// The lanes that writes are queued for.
+    pub backlogged: &'a FxHashSet<LaneId>,
+    /// Whether it is expected to write.
+    pub is_write: bool,
+    /// What it waits for, if it does.
+    pub wait: Option<WakeCondition>,
+    /// Whether it ran a transaction.
+    pub ran_txn: bool,
+}
+
+impl RequestAttempt<'_, '_> {
+    /// Few clients retry, so a request is held for as long as it may be before it meets `otherwise`.
+    fn hold(&mut self, wait: WakeCondition, otherwise: HostError) -> HostError {
+        if self.is_overdue {
+            return otherwise;
+        }
+        self.wait = Some(wait);
+        HostError::Wait
+    }
+
+    fn deny(&mut self, lane: LaneId, denial: TxnDenial, map: &ClusterMap) -> HostError {
+        let now = self.node.txn_options.now;
+        let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
+        match denial {
+            TxnDenial::NotServing => self.redirect(lane, map),
+            TxnDenial::Unreadable => HostError::Refused(UNREADABLE_LANE_ERROR),
+            TxnDenial::Full => HostError::Refused(OUT_OF_MEMORY_ERROR),
+            TxnDenial::Unprotected => HostError::Refused(UNPROTECTED_ERROR),
+            TxnDenial::Pending if is_stranded() => HostError::Refused(SLOT_LOST_ERROR),
+            TxnDenial::NoLease if lacks_lease_quorum(map, lane) => {
+                HostError::Refused(SLOT_LOST_ERROR)
+            }
+            TxnDenial::NoLease if map.stripe(lane.stripe).halted => self
+                .hold(WakeCondition::after(denial, lane, now), HostError::Refused(SLOT_LOST_ERROR)),
+            _ => self.hold(
+                WakeCondition::after(denial, lane, now),
+                HostError::Refused(HOLD_TIMEOUT_ERROR),
+            ),
+        }
+    }
+
+    /// Sends the client to the lane's owner, unless that is about to change.
+    fn redirect(&mut self, lane: LaneId, map: &ClusterMap) -> HostError {
+        let LaneRoute::Owner(owner) = map.route(lane) else {
+            return HostError::Refused(SLOT_LOST_ERROR);
+        };
+        let (wait, member) = (WakeCondition::on(lane, None), &map.members[&owner]);
+        let NodeContext { lanes, peers, .. } = &*self.node;
+        let moved = HostError::Moved(member.profile.client_address.clone());
+        if owner == peers.id() {
+            let halted = map.stripe(lane.stripe).halted;
+            if halted {
+                HostError::Refused(SLOT_LOST_ERROR)
+            } else {
+                self.hold(wait, HostError::Refused(HOLD_TIMEOUT_ERROR))
+            }
+        } else if member.state != MemberState::Up
+            || !peers.is_reachable(owner)
+            || lanes.is_incoming(lane)
+        {
+            self.hold(wait, moved)
+        } else {
+            moved
+        }
+    }
+}
+
+/// Whether a stripe has halted with so many holders away that the rest cannot grant a lease.
+fn lacks_lease_quorum(map: &ClusterMap, lane: LaneId) -> bool {
+    let stripe = map.stripe(lane.stripe);
+    let up = stripe.placed().filter(|(_, it)| map.members[&it.node].state == MemberState::Up);
+    stripe.halted && up.count() < map.code.lease_quorum(stripe.placed().count())
+}
+
+impl CommandHost for RequestAttempt<'_, '_> {
+    fn transact(&mut self, lane: LaneId, work: TxnBody<'_>) -> Result<(), HostError> {
+        let NodeContext { map, lanes, peers, txn_options, .. } = &mut *self.node;
+        let map = map.ok_or(HostError::Refused(NOT_FORMED_ERROR))?;
+        if self.is_write && !self.is_overdue && self.backlogged.contains(&lane) {
+            // If the lane has room again, its wake may be past, and nobody else may be in line.
+            let denial = lanes.backpressure(lane, peers).unwrap_or(TxnDenial::LinksBacklogged);
+            return Err(self.deny(lane, denial, map));
+        }
+        match lanes.transact(
+            lane,
+            self.arrived,
+            TxnOptions { may_look_back: self.may_look_back, ..*txn_options },
+            peers,
+            work,
+        ) {
+            Ok(gate) => {
+                self.ran_txn = true;
+                self.gates.extend(gate);
+                Ok(())
+            }
+            Err(denial) => {
+                let stop = self.deny(lane, denial, map);
+                self.stats.refusals += u64::from(matches!(stop, HostError::Refused(_)));
+                Err(stop)
+            }
+        }
+    }
+
+    fn forbid_look_back(&mut self) {
+        self.may_look_back = false;
+    }
+
+    fn expect_write(&mut self) {
+        self.is_write = true;
+    }
+
+    fn lane_generation(&self, lane: LaneId) -> Option<u64> {
+        self.node.lanes.generation(lane)
+    }
+
+    fn map(&self) -> Option<&ClusterMap> {
+        self.node.map
+    }
+
+    fn id(&self) -> NodeId {
+        self.node.peers.id()
+    }
+
+    fn stats(&mut self) -> NodeStats {
+        stats::gather(self.node, self.stats)
+    }
+
+    fn controllers(&self) -> &[String] {
+        &self.node.settings.controllers
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.node.unix_us
+    }
+
+    fn flip_bit(&mut self, parity: bool) -> bool {
+        let Some(k) = self.node.map.map(|map| map.code.k) else { return false };
+        self.node.lanes.flip_bit(self.node.unix_us, |lane| (lane.place >= k) == parity)
+    }
+}

@@ -1,0 +1,423 @@
+//! A node's clients: running their requests, waking those that wait, and bounding their buffers.
+
+mod conn;
+mod dry_run;
+mod host;
+mod prefetch;
+mod replies;
+mod screening;
+
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use cluster::{LaneId, LatencyHistogram, MonoTime};
+use commands::CommandEngine;
+use probes::{RarePath, reach};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::conn::ClientConn;
+pub use self::host::NodeContext;
+use crate::io::ActionQueue;
+use crate::lanes::{ReplyGate, TxnDenial};
+use crate::limits::NodeLimits;
+use crate::{CloseReason, ConnId, IoAction, NodeSettings};
+
+/// How long new requests may run in one turn, and again those that were waiting. However slow they
+/// are, acknowledgements and beats go out on time.
+const REQUEST_SLICE_US: u64 = 4_000;
+/// After a slice that ran this far over, the node catches up with its peers before it runs another.
+/// So a turn has time for one request at its limit, and never meets two.
+const SLICE_OVERRUN_US: u64 = 4_000;
+/// How soon a write tries again when the links were full.
+const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(2);
+const TOO_MANY_CLIENTS_ERROR: &[u8] = b"-ERR max number of clients reached\r\n";
+
+pub struct ClientConns {
+    conns: FxHashMap<ConnId, ClientConn>,
+    runner: RequestRunner,
+    max_clients: usize,
+    /// Who to wake when something happens in a lane.
+    lane_waiters: FxHashMap<LaneId, Vec<ConnId>>,
+    /// Who to look at again, in order.
+    woken: VecDeque<ConnId>,
+    /// When to wake all who wait.
+    wake_all_at: Option<MonoTime>,
+    slice_state: SliceState,
+}
+
+/// Two slow requests in a row would keep a peer's acknowledgement back for the time of both.
+#[derive(Clone, Copy)]
+enum SliceState {
+    Normal,
+    /// A slice has overrun. It stays spent, so that the next turn runs no request.
+    Overran,
+    /// That turn is over. In the next, new requests get in line behind those that waited.
+    Cooldown,
+}
+
+/// What all connections' requests go through.
+pub struct RequestRunner {
+    engine: CommandEngine,
+    limits: NodeLimits,
+    stats: ClientStats,
+    gates: Vec<ReplyGate>,
+    /// The lanes that writes are queued for, because too much is unsaved or unsent. A new write
+    /// joins the queue without running. A lane leaves the set when a queued write finds room, and
+    /// comes back if the next finds none.
+    backlogged: FxHashSet<LaneId>,
+    stopwatch_us: fn() -> u64,
+    /// When the present slice ends, by the stopwatch.
+    slice_ends_us: Option<u64>,
+}
+
+/// What a request waits for: news of a lane, or else a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct WakeCondition {
+    lane: LaneId,
+    until: Option<MonoTime>,
+    /// Whether it is a write that waits because too much is unsaved or unsent.
+    is_for_followers: bool,
+}
+
+impl WakeCondition {
+    fn on(lane: LaneId, until: Option<MonoTime>) -> Self {
+        Self { lane, until, is_for_followers: false }
+    }
+
+    fn after(denial: TxnDenial, lane: LaneId, now: MonoTime) -> Self {
+        match denial {
+            TxnDenial::FormerOwnerMayRead(until) => Self::on(lane, Some(until)),
+            TxnDenial::LaneBacklogged => Self { lane, until: None, is_for_followers: true },
+            TxnDenial::LinksBacklogged => {
+                Self { lane, until: Some(now + BACKPRESSURE_RETRY_DELAY), is_for_followers: true }
+            }
+            _ => Self::on(lane, None),
+        }
+    }
+}
+
+/// The clients' part of the node's figures.
+#[derive(Default)]
+pub struct ClientStats {
+    pub clients: usize,
+    pub buffer_bytes: usize,
+    pub reads: LatencyHistogram,
+    pub writes: LatencyHistogram,
+    pub refusals: u64,
+    /// Reads of this turn that waited for nothing but its end.
+    immediate_reads: u64,
+}
+
+impl ClientStats {
+    fn record(&mut self, wrote: bool, took: Duration, requests: u64) {
+        let latencies = if wrote { &mut self.writes } else { &mut self.reads };
+        latencies.record(took.as_micros() as u64, requests);
+    }
+
+    #[inline]
+    fn record_immediate_read(&mut self, waited: Duration) {
+        if waited.is_zero() { self.immediate_reads += 1 } else { self.record(false, waited, 1) }
+    }
+}
+
+impl RequestRunner {
+    /// The first request of a slice always runs.
+    #[inline]
+    fn is_out_of_time(&mut self) -> bool {
+        let now_us = (self.stopwatch_us)();
+        now_us > *self.slice_ends_us.get_or_insert(now_us + REQUEST_SLICE_US)
+    }
+
+    fn has_overrun(&self) -> bool {
+        self.slice_ends_us.is_some_and(|ends_us| (self.stopwatch_us)() > ends_us + SLICE_OVERRUN_US)
+    }
+
+    fn memory_is_short(&self) -> bool {
+        self.stats.buffer_bytes > self.limits.client_bytes
+    }
+
+    /// How much a connection may have unsent before its next request waits.
+    #[inline]
+    fn reply_bytes(&self) -> usize {
+        if self.memory_is_short() { 0 } else { self.limits.reply_bytes }
+    }
+}
+
+impl ClientConns {
+    pub fn new(settings: &NodeSettings, limits: NodeLimits) -> Self {
+        let runner = RequestRunner {
+            engine: CommandEngine::new(settings.commands.clone()),
+            limits,
+            stats: ClientStats::default(),
+            gates: Vec::new(),
+            backlogged: FxHashSet::default(),
+            stopwatch_us: settings.commands.stopwatch_us,
+            slice_ends_us: None,
+        };
+        Self {
+            conns: FxHashMap::default(),
+            runner,
+            max_clients: settings.max_clients,
+            lane_waiters: FxHashMap::default(),
+            woken: VecDeque::new(),
+            wake_all_at: None,
+            slice_state: SliceState::Normal,
+        }
+    }
+
+    pub fn stats(&self) -> &ClientStats {
+        &self.runner.stats
+    }
+
+    pub fn handle_accept(&mut self, conn: ConnId, address: &str, context: &NodeContext<'_>) {
+        let mut client_conn = ClientConn::new(self.runner.engine.open(address, context.unix_us));
+        if self.conns.len() >= self.max_clients {
+            client_conn.reject(TOO_MANY_CLIENTS_ERROR, context.txn_options.now);
+            client_conn.wake(conn, &mut self.woken);
+        }
+        self.conns.insert(conn, client_conn);
+        self.runner.stats.clients = self.conns.len();
+    }
+
+    pub fn handle_bytes(
+        &mut self,
+        conn: ConnId,
+        bytes: &[u8],
+        context: &mut NodeContext<'_>,
+        actions: &mut ActionQueue,
+    ) {
+        if let Some(client_conn) = self.conns.get_mut(&conn) {
+            client_conn.handle_bytes(bytes, &mut self.runner, context);
+            self.after_progress(conn, context, actions);
+        }
+    }
+
+    pub fn handle_close(&mut self, conn: ConnId, reason: CloseReason, actions: &mut ActionQueue) {
+        match self.conns.get_mut(&conn) {
+            Some(client_conn) if reason == CloseReason::Finished => {
+                client_conn.input_closed = true;
+                client_conn.wake(conn, &mut self.woken);
+            }
+            _ => self.close(conn, actions),
+        }
+    }
+
+    #[inline]
+    pub fn output(&self, conn: ConnId) -> &[u8] {
+        self.conns.get(&conn).map_or(&[], |client_conn| client_conn.replies.output())
+    }
+
+    #[inline]
+    pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
+        let Some(client_conn) = self.conns.get_mut(&conn) else { return };
+        client_conn.replies.handle_written(bytes);
+        if client_conn.is_output_full() || client_conn.is_done() || self.runner.memory_is_short() {
+            client_conn.wake(conn, &mut self.woken);
+        }
+    }
+
+    #[inline]
+    pub fn wants_input(&self, conn: ConnId) -> bool {
+        self.conns.get(&conn).is_some_and(|client_conn| client_conn.is_reading)
+    }
+
+    /// This turn has taken so long already, on whatever. If that is as long as an overrun slice,
+    /// it has no time for a slow request.
+    #[inline]
+    pub fn handle_turn_time(&mut self, busy: Duration) {
+        if busy > Duration::from_micros(REQUEST_SLICE_US + SLICE_OVERRUN_US) {
+            self.runner.slice_ends_us = Some(0);
+        }
+    }
+
+    /// Keeps requests from running until a whole turn has passed.
+    pub fn skip_turn(&mut self) {
+        (self.slice_state, self.runner.slice_ends_us) = (SliceState::Overran, Some(0));
+    }
+
+    /// Something has happened in a lane.
+    #[inline]
+    pub fn wake(&mut self, lane: LaneId) {
+        let Some(conns) = self.lane_waiters.get_mut(&lane) else { return };
+        if self.runner.backlogged.contains(&lane) {
+            conns.sort_by_cached_key(|conn| {
+                self.conns.get(conn).and_then(ClientConn::waiting_since)
+            });
+        }
+        for conn in conns.drain(..) {
+            if let Some(client_conn) = self.conns.get_mut(&conn) {
+                client_conn.awaited_lanes.retain(|&watched| watched != lane);
+                client_conn.wake(conn, &mut self.woken);
+            }
+        }
+    }
+
+    pub fn wake_all(&mut self) {
+        for &conn in self.lane_waiters.values().flatten() {
+            if let Some(client_conn) = self.conns.get_mut(&conn) {
+                client_conn.wake(conn, &mut self.woken);
+            }
+        }
+    }
+
+    /// Goes on with the connections that have been woken, and tells how long that took.
+    pub fn resume(&mut self, context: &mut NodeContext<'_>, actions: &mut ActionQueue) -> Duration {
+        if self.wake_all_at.take_if(|alarm| *alarm <= context.txn_options.now).is_some() {
+            self.wake_all();
+        }
+        // What closed clients held is no longer counted, so nothing may be added until it is gone.
+        self.runner.engine.release_closed();
+        if self.runner.engine.has_closed() {
+            self.skip_turn();
+        }
+        let began_us = (!self.woken.is_empty()).then(self.runner.stopwatch_us);
+        self.slice_state = match self.slice_state {
+            SliceState::Normal if self.runner.has_overrun() => SliceState::Overran,
+            SliceState::Overran => {
+                reach(RarePath::SliceOverran);
+                SliceState::Cooldown
+            }
+            SliceState::Normal | SliceState::Cooldown => self.run_woken(context, actions),
+        };
+        Duration::from_micros(
+            began_us.map_or(0, |began_us| (self.runner.stopwatch_us)() - began_us),
+        )
+    }
+
+    fn run_woken(
+        &mut self,
+        context: &mut NodeContext<'_>,
+        actions: &mut ActionQueue,
+    ) -> SliceState {
+        self.runner.slice_ends_us = None;
+        context.lanes.prefetch();
+        for _ in 0..self.woken.len() {
+            let Some(conn) = self.woken.pop_front() else { break };
+            let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
+            client_conn.is_woken = false;
+            client_conn.replies.release(
+                context.lanes,
+                context.txn_options.now,
+                &mut self.runner.stats,
+            );
+            client_conn.resume(&mut self.runner, context);
+            self.after_progress(conn, context, actions);
+            if self.runner.is_out_of_time() {
+                break;
+            }
+        }
+        if self.runner.has_overrun() {
+            return SliceState::Overran;
+        }
+        self.runner.slice_ends_us = None;
+        SliceState::Normal
+    }
+
+    /// Counts this turn's prompt reads as having taken all of it.
+    pub fn end_turn(&mut self, took: Duration) {
+        let stats = &mut self.runner.stats;
+        let reads = std::mem::take(&mut stats.immediate_reads);
+        stats.record(false, took, reads);
+    }
+
+    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
+        let is_idle = self.woken.is_empty() && !self.runner.engine.has_closed();
+        if is_idle { self.wake_all_at } else { Some(now) }
+    }
+
+    /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
+    pub fn shrink_buffers(&mut self, actions: &mut ActionQueue) {
+        self.lane_waiters.retain(|_, conns| !conns.is_empty());
+        self.conns.shrink_to(2 * self.conns.len());
+        for (&conn, client_conn) in &mut self.conns {
+            client_conn.shrink_buffers();
+            client_conn.counted_bytes = client_conn.buffer_bytes();
+            if !client_conn.is_reading {
+                client_conn.wake(conn, &mut self.woken);
+            }
+        }
+        self.runner.stats.buffer_bytes =
+            self.conns.values().map(|client_conn| client_conn.counted_bytes).sum();
+        if !self.is_over_limit() {
+            return;
+        }
+        let size = |it: &ClientConn| it.counted_bytes + self.runner.engine.held_by(it.client());
+        let mut by_size: BinaryHeap<_> =
+            self.conns.iter().map(|(&conn, it)| (size(it), conn)).collect();
+        while self.is_over_limit()
+            && let Some((_, conn)) = by_size.pop()
+        {
+            tracing::warn!("closed the client with the largest buffers, to stay within memory");
+            self.close(conn, actions);
+        }
+    }
+
+    fn is_over_limit(&self) -> bool {
+        let RequestRunner { engine, limits, stats, .. } = &self.runner;
+        stats.buffer_bytes + engine.held_bytes() > 2 * limits.client_bytes
+    }
+
+    /// Sees to what follows from a connection's progress: output, watches, reading and closing.
+    #[inline]
+    fn after_progress(
+        &mut self,
+        conn: ConnId,
+        context: &NodeContext<'_>,
+        actions: &mut ActionQueue,
+    ) {
+        let Some(client_conn) = self.conns.get_mut(&conn) else { return };
+        let held_on = client_conn.replies.release(
+            context.lanes,
+            context.txn_options.now,
+            &mut self.runner.stats,
+        );
+        if client_conn.is_done() {
+            return self.close(conn, actions);
+        }
+        if client_conn.has_yielded() {
+            client_conn.wake(conn, &mut self.woken);
+        }
+        let wait = client_conn.wait();
+        let mut alarm = wait.and_then(|wait| wait.until);
+        if !client_conn.replies.output().is_empty() {
+            let is_ahead = |&until: &MonoTime| {
+                context.txn_options.now < until && !client_conn.is_output_full()
+            };
+            match client_conn.replies.coalesces_until().filter(is_ahead) {
+                Some(until) => alarm = alarm.into_iter().chain([until]).min(),
+                None => actions.push(IoAction::Write(conn)),
+            }
+        }
+        for lane in held_on.into_iter().chain(wait.map(|wait| wait.lane)) {
+            if !client_conn.awaited_lanes.contains(&lane) {
+                client_conn.awaited_lanes.push(lane);
+                self.lane_waiters.entry(lane).or_default().push(conn);
+            }
+        }
+        self.wake_all_at = self.wake_all_at.into_iter().chain(alarm).min();
+
+        if self.runner.memory_is_short() {
+            client_conn.shrink_buffers();
+        }
+        let stats = &mut self.runner.stats;
+        stats.buffer_bytes =
+            stats.buffer_bytes - client_conn.counted_bytes + client_conn.buffer_bytes();
+        client_conn.counted_bytes = client_conn.buffer_bytes();
+        let wants_input = client_conn.wants_input(self.runner.memory_is_short());
+        if !std::mem::replace(&mut client_conn.is_reading, wants_input) && wants_input {
+            actions.push(IoAction::Read(conn));
+        }
+        if self.is_over_limit() {
+            self.shrink_buffers(actions);
+        }
+    }
+
+    fn close(&mut self, conn: ConnId, actions: &mut ActionQueue) {
+        if let Some(client_conn) = self.conns.remove(&conn) {
+            self.runner.engine.close(client_conn.client());
+            self.runner.stats.buffer_bytes -= client_conn.counted_bytes;
+            self.runner.stats.clients = self.conns.len();
+            actions.push(IoAction::Close(conn));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! A peer that is ahead of a node's map, and floods it.
+
+use std::sync::Arc;
+
+use cluster::{MapUpdate, MapVersion, NodeId, VersionHistory};
+use stripewell_node::{ConnId, ConnKind, IoAction};
+
+use crate::fuzz_node::{FuzzNode, frame};
+
+/// A letter that presumes version 2 of the map.
+const NOTICE: [u8; 2] = [1, 2];
+const MAP_TAG: u8 = 3;
+const GREETING_BYTES: usize = 32;
+
+/// Many frames of letters from the future, and then one with the map that they presume.
+fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
+    let mut map = target.node.map().unwrap().clone();
+    map.history = VersionHistory::try_from(vec![(MapVersion(1), MapVersion(2))]).unwrap();
+    let peer = NodeId(u64::from_le_bytes(target.preamble()[8..16].try_into().unwrap()));
+    map.members.insert(peer, map.members[&NodeId(1)].clone());
+    let update = postcard::to_stdvec(&MapUpdate::Snapshot(Arc::new(map))).unwrap();
+
+    let mut notices = Vec::new();
+    for _ in 0..10_000 {
+        notices.extend(frame(notices.len() as u64, &NOTICE.repeat(10)));
+    }
+    let map = frame(notices.len() as u64, &[&[MAP_TAG], &update[..]].concat());
+    (notices, map)
+}
+
+fn connect(target: &mut FuzzNode) -> ConnId {
+    let (conn, preamble) = (target.accept(ConnKind::Peer), target.preamble());
+    target.node.handle_bytes(conn, &preamble, target.now);
+    target.node.handle_written(conn, GREETING_BYTES);
+    conn
+}
+
+/// Sends frames, and tells how much of the stream the node then acknowledges, if it is connected.
+fn send(target: &mut FuzzNode, conn: ConnId, frames: &[u8]) -> Option<u64> {
+    target.node.handle_bytes(conn, frames, target.now);
+    target.now.instant.0 += 100_000;
+    target.node.handle_turn(target.now);
+    if std::iter::from_fn(|| target.node.poll_action()).any(|it| it == IoAction::Close(conn)) {
+        return None;
+    }
+    let (mut output, mut acknowledged) = (target.node.output(conn), 0);
+    while let Some(header) = output.first_chunk::<24>() {
+        acknowledged = u64::from_le_bytes(header[16..].try_into().unwrap());
+        output = &output[u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize..];
+    }
+    Some(acknowledged)
+}
+
+#[test]
+fn letters_ahead_of_the_map_are_counted_bounded_and_not_acknowledged_until_it_comes() {
+    let mut target = FuzzNode::new();
+    let (notices, map) = flood(&target);
+    let conn = connect(&mut target);
+    let before = target.node.stats().memory.buffers;
+
+    assert_eq!(send(&mut target, conn, &notices), Some(0));
+    let held = target.node.stats().memory.buffers - before;
+    assert!((1 << 10..4 << 10).contains(&held), "{held} bytes, where the bound is 1 KiB");
+
+    assert_eq!(send(&mut target, conn, &map), None, "it hangs up, to be sent the rest again");
+    assert_eq!(target.node.map().unwrap().version(), MapVersion(2));
+
+    let (conn, all) = (connect(&mut target), [notices, map].concat());
+    assert_eq!(send(&mut target, conn, &all), Some(all.len() as u64));
+}

@@ -1,0 +1,155 @@
+//! Keeps a line to the best controller that answers.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use auth::{self, BoxedStream, Credentials};
+use controller::{AdminReply, AdminRequest};
+use runtime::frames::FramedStream;
+use status::ClusterStatus;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::{TargetArgs, node_client};
+
+const DEFAULT_NODE: &str = "127.0.0.1:7000";
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than a controller takes to give up on its store.
+const ADMIN_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct ControllerClient {
+    controllers: Vec<String>,
+    credentials: Credentials,
+    conn: Option<AdminConn>,
+}
+
+struct AdminConn {
+    address: String,
+    frames: FramedStream<BoxedStream>,
+}
+
+impl TargetArgs {
+    /// The node to ask, unless only controllers were named.
+    pub(crate) fn node(&self) -> Option<&str> {
+        self.at.as_deref().or(self.controller.is_empty().then_some(DEFAULT_NODE))
+    }
+
+    pub(crate) async fn controller_client(&self) -> anyhow::Result<ControllerClient> {
+        let credentials = self.auth.load()?;
+        let controllers = match self.node().filter(|_| self.controller.is_empty()) {
+            Some(at) => node_client::controllers(at, &credentials).await.map_err(|error| {
+                anyhow!(
+                    "{error:#}\nName a running node with --at, or a controller with --controller."
+                )
+            })?,
+            None => self.controller.clone(),
+        };
+        Ok(ControllerClient::new(controllers, credentials))
+    }
+}
+
+impl ControllerClient {
+    pub fn new(controllers: Vec<String>, credentials: Credentials) -> Self {
+        Self { controllers, credentials, conn: None }
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// The controller that last answered.
+    pub fn controller(&self) -> Option<&str> {
+        self.conn.as_ref().map(|line| &*line.address)
+    }
+
+    pub async fn status(&mut self) -> anyhow::Result<ClusterStatus> {
+        if let Some(line) = &mut self.conn
+            && let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, line.status()).await
+            && has_full_view(&status)
+        {
+            return Ok(status);
+        }
+        self.conn = None;
+        let (line, status) = self.connect_to_best().await?;
+        self.conn = Some(line);
+        Ok(status)
+    }
+
+    /// Gives an order. A refusal is an error.
+    pub async fn request(&mut self, request: AdminRequest) -> anyhow::Result<AdminReply> {
+        if self.conn.is_none() {
+            self.status().await?;
+        }
+        let mut line = self.conn.take().expect("a controller has just answered");
+        let reply = timeout(ADMIN_REPLY_TIMEOUT, line.request(&request)).await;
+        let reply = reply.map_err(Into::into).flatten().with_context(|| {
+            format!("the controller at {} did not reply; it is safe to try again", line.address)
+        })?;
+        self.conn = Some(line);
+        match reply {
+            AdminReply::Refused(reason) => bail!(reason),
+            reply => Ok(reply),
+        }
+    }
+
+    /// Calls every controller at once, so that one which is frozen costs no time.
+    async fn connect_to_best(&self) -> anyhow::Result<(AdminConn, ClusterStatus)> {
+        let calls = self
+            .controllers
+            .iter()
+            .map(|it| AdminConn::connect(it.clone(), self.credentials.clone()));
+        let mut calls: JoinSet<_> = calls.collect();
+        let (mut doubtful, mut failures) = (Vec::new(), Vec::new());
+        while let Some(call) = calls.join_next().await {
+            match call? {
+                Ok((line, status)) if has_full_view(&status) => return Ok((line, status)),
+                Ok(answer) => doubtful.push(answer),
+                Err(error) => failures.push(format!("{error:#}")),
+            }
+        }
+        (doubtful.into_iter().max_by_key(|(_, status)| (status.version, living(status))))
+            .with_context(|| format!("no controller answers ({})", failures.join("; ")))
+    }
+}
+
+/// A controller that has no map, has its brake on or misses nodes may itself be the one cut off.
+fn has_full_view(status: &ClusterStatus) -> bool {
+    let up = status.nodes.iter().filter(|node| node.state == cluster::MemberState::Up).count();
+    status.version.is_some() && status.suspended_reason.is_none() && living(status) == up
+}
+
+fn living(status: &ClusterStatus) -> usize {
+    status.nodes.iter().filter(|node| node.living).count()
+}
+
+impl AdminConn {
+    async fn connect(
+        address: String,
+        credentials: Credentials,
+    ) -> anyhow::Result<(Self, ClusterStatus)> {
+        let late = format!("the controller at {address} gave no answer in {STATUS_TIMEOUT:?}");
+        let call = async {
+            let frames = FramedStream::new(auth::connect(&address, &credentials).await?);
+            let mut line = Self { address, frames };
+            let status = line.status().await?;
+            Ok((line, status))
+        };
+        timeout(STATUS_TIMEOUT, call).await.ok().context(late)?
+    }
+
+    async fn status(&mut self) -> anyhow::Result<ClusterStatus> {
+        match self.request(&AdminRequest::Status).await? {
+            AdminReply::Status(status) => Ok(*status),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    async fn request(&mut self, request: &AdminRequest) -> anyhow::Result<AdminReply> {
+        self.frames.send(request).await?;
+        Ok(self.frames.receive().await?)
+    }
+}
+
+pub fn unexpected(reply: &AdminReply) -> anyhow::Error {
+    anyhow!("the controller replied out of turn: {reply:?}")
+}

@@ -1,0 +1,83 @@
+//! Waiting on the cluster behind a progress bar, for as long as the work moves.
+
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use status::{ClusterStatus, NodeStatus};
+use tokio::time::sleep;
+
+use crate::controller_client::ControllerClient;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Nodes send their vitals every second.
+const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct WaitArgs {
+    /// Fail after this long without progress
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    stall_timeout: u64,
+}
+
+pub enum WorkProgress {
+    Finished,
+    /// This much is left, in the units of the bar.
+    Left(u64),
+}
+
+/// Asks `judge` about each new status until the work is finished, and returns a status whose
+/// figures all date from after that. `units` is the part of the bar's template that counts.
+pub async fn wait(
+    client: &mut ControllerClient,
+    WaitArgs { stall_timeout }: WaitArgs,
+    (work, units): (&str, &str),
+    mut judge: impl FnMut(&ClusterStatus) -> anyhow::Result<WorkProgress>,
+) -> anyhow::Result<ClusterStatus> {
+    let template = format!("{work} {{wide_bar:.cyan/dim}} {units}, {{eta}} left");
+    let style = ProgressStyle::with_template(&template)?.progress_chars("━╸─");
+    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    let (mut last_left, mut moved_at) = (None, Instant::now());
+    loop {
+        let obstacle = match client.status().await {
+            Ok(status) => {
+                let WorkProgress::Left(left) = judge(&status)? else {
+                    return Ok(refreshed(client, status).await);
+                };
+                // The work may be waiting its turn behind a rebuild.
+                if last_left.replace(left) != Some(left) || status.repair.bytes_per_s > 0 {
+                    moved_at = Instant::now();
+                }
+                let total = bar.length().unwrap_or(0).max(left);
+                bar.set_length(total);
+                bar.set_position(total - left);
+                describe(&status)
+            }
+            Err(error) => format!("{error:#}"),
+        };
+        if moved_at.elapsed() > Duration::from_secs(stall_timeout) {
+            bail!("no progress in {stall_timeout} s, though the order still stands: {obstacle}");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe(status: &ClusterStatus) -> String {
+    let remarks =
+        [&status.summary].into_iter().chain(&status.suspended_reason).chain(&status.warnings);
+    let start = format!("the cluster is {}.", status.health);
+    remarks.fold(start, |text, remark| format!("{text} {remark}"))
+}
+
+async fn refreshed(client: &mut ControllerClient, mut status: ClusterStatus) -> ClusterStatus {
+    let stamp = |node: &NodeStatus| Some((node.id.clone(), node.stats.as_ref()?.uptime_s));
+    let stale: std::collections::HashSet<_> = status.nodes.iter().filter_map(stamp).collect();
+    let is_stale =
+        |node: &NodeStatus| node.living && stamp(node).is_some_and(|it| stale.contains(&it));
+    let start = Instant::now();
+    while status.nodes.iter().any(is_stale) && start.elapsed() < FRESHNESS_TIMEOUT {
+        sleep(POLL_INTERVAL).await;
+        status = client.status().await.unwrap_or(status);
+    }
+    status
+}

@@ -1,0 +1,43 @@
+//! Metrics, health checks and the page's figures, from running processes.
+
+use anyhow::ensure;
+use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
+
+use crate::fixture::{await_response, fetch, with_cluster};
+use crate::key_oracle::KEYS;
+use crate::program::small_plan;
+
+const CONTROLLER: ProcessId = ProcessId::Controller(0);
+
+#[test]
+fn metrics_and_the_page_follow_the_cluster() {
+    with_cluster(ClusterPlan { nodes: 3, ..small_plan() }, |cluster, _| {
+        await_response(cluster, CONTROLLER, "/metrics", &format!("\nstripewell_keys {KEYS}.0\n"))?;
+        let node =
+            await_response(cluster, ProcessId::Node(0), "/metrics", "stripewell_node_ready 1")?;
+        ensure!(!node.contains("stripewell_node_write_seconds_count 0\n"), "{node}");
+        ensure!(fetch(cluster, CONTROLLER, "/")?.contains("Content-Security-Policy"));
+
+        cluster.kill(ProcessId::Node(0));
+        await_response(cluster, CONTROLLER, "/metrics", r#"health{health="degraded"} 1"#)?;
+        await_response(cluster, CONTROLLER, "/view.json", r#""health":"degraded""#).map(drop)
+    });
+}
+
+#[test]
+fn a_process_is_healthy_while_it_runs_and_ready_once_it_can_serve() {
+    let store = StoreKind::Etcd { controllers: 1 };
+    let mut cluster = TestCluster::start(ClusterPlan { store, ..small_plan() }).unwrap();
+    let parts = [CONTROLLER, ProcessId::Node(0)];
+    for part in parts {
+        await_response(&cluster, part, "/readyz", "200 OK").unwrap();
+    }
+    (0..3).for_each(|member| cluster.kill(ProcessId::Etcd(member)));
+    await_response(&cluster, CONTROLLER, "/readyz", "503").unwrap();
+    cluster.restart(CONTROLLER).unwrap();
+    cluster.restart(ProcessId::Node(0)).unwrap();
+    for part in parts {
+        await_response(&cluster, part, "/healthz", "200 OK").unwrap();
+        await_response(&cluster, part, "/readyz", "503").unwrap();
+    }
+}

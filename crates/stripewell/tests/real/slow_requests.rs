@@ -1,0 +1,74 @@
+//! Requests that are legal, but as slow or as large as they may be.
+
+use anyhow::{Result, ensure};
+use testkit::raw_client::RawClient;
+use testkit::{ClusterPlan, TestCluster};
+
+use crate::fixture::with_cluster;
+use crate::program::{BINARY, small_plan};
+
+/// Tens of milliseconds, and well within a script's budget.
+const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
+
+/// Has a client `hog` one node, while others write. No node may be evicted.
+fn evicts_nobody(hog: impl FnOnce(&mut RawClient, &str) -> Result<()>) {
+    // Brief silence evicts only where a stripe has slack to spare.
+    with_cluster(ClusterPlan { nodes: 5, m: 2, ..small_plan() }, |cluster, oracle| {
+        let version = cluster.status()?["version"].take();
+        let (mut client, key) = connect(cluster)?;
+        oracle.during(|| hog(&mut client, &key))?;
+        ensure!(cluster.status()?["version"] == version, "the map has changed");
+        Ok(())
+    });
+}
+
+fn connect(cluster: &TestCluster) -> Result<(RawClient, String)> {
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    Ok((client, key))
+}
+
+/// Runs a transaction that writes `key` and then would take seconds. It must be rolled back.
+fn overrun(client: &mut RawClient, key: &str) -> Result<()> {
+    client.call(&["MULTI"])?;
+    client.call(&["SET", key, "rolled back"])?;
+    client.send(&["EVAL", SLOW_SCRIPT, "1", key], 200)?;
+    (0..200).try_for_each(|_| client.reply().map(drop))?;
+    let reply = client.call(&["EXEC"])?;
+    ensure!(reply.starts_with("-ERR") && reply.contains("rolled back"), "EXEC gave {reply:.80}");
+    Ok(())
+}
+
+#[test]
+fn a_pipeline_of_slow_scripts_evicts_nobody() {
+    evicts_nobody(|client, key| {
+        client.send(&["EVAL", SLOW_SCRIPT, "1", key], 150)?;
+        (0..150).try_for_each(|_| client.reply().map(drop))
+    });
+}
+
+#[test]
+fn a_transaction_of_slow_scripts_is_rolled_back_and_evicts_nobody() {
+    evicts_nobody(|client, key| {
+        overrun(client, key)?;
+        ensure!(client.call(&["EXISTS", key])? == "0", "its write was kept");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_grows_its_lane_by_megabytes_succeeds() {
+    with_cluster(ClusterPlan::new(BINARY), |cluster, _| {
+        let (mut client, tag) = connect(cluster)?;
+        let pairs: Vec<_> =
+            (0..2000).map(|n| [format!("{{{tag}}}{n}"), format!("{n:04}").repeat(1024)]).collect();
+        let words = pairs.iter().flatten().map(String::as_str);
+        let mset: Vec<_> = ["MSET"].into_iter().chain(words).collect();
+        let reply = client.call(&mset)?;
+        ensure!(reply == "OK", "MSET gave {reply}");
+        for [key, value] in &pairs {
+            ensure!(client.call(&["GET", key])? == *value, "{key} is wrong");
+        }
+        Ok(())
+    });
+}

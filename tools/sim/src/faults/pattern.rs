@@ -1,0 +1,336 @@
+//! Kinds of trouble, each a little script of faults around a victim.
+
+use std::time::Duration;
+
+use controller::AdminRequest;
+
+use super::Fault;
+use super::script::FaultScript;
+use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::network::MachineState;
+use crate::time::millis;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultPattern {
+    /// The process dies, and may start again.
+    Crash,
+    /// The machine goes dark, and may come back.
+    PowerCut,
+    /// The node dies or is cut off while one peer lags behind what it has sent the others.
+    Tear,
+    Pause,
+    /// It is cut off from its peers, or the controllers, or both; perhaps in one direction.
+    Isolation,
+    /// Its host, its rack or its pod dies, or falls silent.
+    Outage,
+    /// Every node is paused, or if the seed is merciless, may be restarted.
+    Blackout,
+    /// Nodes, controllers, clients and the store fall into two sides.
+    Split,
+    /// Some paths around it stall.
+    Lag,
+    /// Paths all over the cluster stall for a moment, again and again.
+    Congestion,
+    /// Its connections break.
+    Resets,
+    /// It does not hear from the controllers.
+    LateMap,
+    ClockStep,
+    ControllerCrash,
+    ControllerPause,
+    StoreOutage,
+    /// The store is restored from an old copy, or emptied.
+    StoreDataLoss,
+    Join,
+    Drain,
+    /// Rebuilds and moves take long enough for other things to happen in them.
+    SlowRepair,
+    Scrub,
+}
+
+impl FaultPattern {
+    pub const ALL: &[Self] = &[
+        Self::Crash,
+        Self::PowerCut,
+        Self::Tear,
+        Self::Pause,
+        Self::Isolation,
+        Self::Outage,
+        Self::Blackout,
+        Self::Split,
+        Self::Lag,
+        Self::Congestion,
+        Self::Resets,
+        Self::LateMap,
+        Self::ClockStep,
+        Self::ControllerCrash,
+        Self::ControllerPause,
+        Self::StoreOutage,
+        Self::StoreDataLoss,
+        Self::Join,
+        Self::Drain,
+        Self::SlowRepair,
+        Self::Scrub,
+    ];
+
+    /// Every seed has one of these, so that lanes change hands.
+    pub const EVICTING: &[Self] = &[Self::Crash, Self::Tear, Self::Tear, Self::Isolation];
+
+    /// What strikes a stripe at a delicate moment.
+    pub const TARGETED: &[Self] = &[
+        Self::Crash,
+        Self::Tear,
+        Self::Tear,
+        Self::Pause,
+        Self::Isolation,
+        Self::Lag,
+        Self::Lag,
+        Self::Resets,
+        Self::LateMap,
+    ];
+}
+
+/// Writes the faults of one trouble.
+pub struct PatternWriter<'a, 's> {
+    pub script: &'a mut FaultScript<'s>,
+    pub victim: NodeAddress,
+    /// Whether a fault may outlast the controller's longest patience.
+    pub long: bool,
+}
+
+impl PatternWriter<'_, '_> {
+    pub fn write(&mut self, pattern: FaultPattern) {
+        let node = ActorId::Node(self.victim);
+        let controller =
+            ActorId::Controller(self.script.rng.between(0, self.script.scenario.controllers - 1));
+        let span = self.span();
+        match pattern {
+            FaultPattern::Crash => self.crash(node, MachineState::Stopped, Duration::ZERO),
+            FaultPattern::PowerCut => self.crash(node, MachineState::PoweredOff, Duration::ZERO),
+            FaultPattern::Tear => self.tear(span),
+            FaultPattern::Pause => self.script.now(Fault::Pause(vec![node], span)),
+            FaultPattern::Isolation => self.isolate(span),
+            FaultPattern::Outage => self.outage(span),
+            FaultPattern::Blackout => self.blackout(span),
+            FaultPattern::Split => self.split(span),
+            FaultPattern::Lag => (0..self.script.rng.between(1, 4)).for_each(|_| self.lag()),
+            FaultPattern::Congestion => self.congest(span),
+            FaultPattern::Resets => (0..self.script.rng.between(1, 6)).for_each(|_| self.reset()),
+            FaultPattern::LateMap => {
+                let controllers = self.script.controllers();
+                self.script.now(Fault::Stall(controllers, vec![node], span));
+            }
+            FaultPattern::ClockStep => {
+                let actor = self.script.rng.pick(&[node, node, controller]);
+                self.script.now(Fault::StepClock(actor));
+            }
+            FaultPattern::ControllerCrash => {
+                let power =
+                    self.script.rng.pick(&[MachineState::Stopped, MachineState::PoweredOff]);
+                self.script.now(Fault::End(controller, power));
+                self.script.at(span, Fault::Start(controller));
+            }
+            FaultPattern::ControllerPause => self.script.now(Fault::Pause(vec![controller], span)),
+            FaultPattern::StoreOutage => self.store_outage(controller, span),
+            FaultPattern::StoreDataLoss if self.script.rng.chance(0.7) => {
+                self.script.now(Fault::RestoreStore(None))
+            }
+            FaultPattern::StoreDataLoss => self.script.now(Fault::EmptyStore),
+            FaultPattern::Join => {
+                let node_addresses = self.script.rng.some(self.script.nodes(), 0.5);
+                node_addresses.into_iter().for_each(|actor| self.script.now(Fault::Start(actor)));
+            }
+            FaultPattern::Drain => self.drain(span),
+            FaultPattern::SlowRepair => {
+                let bytes_per_s = self.script.rng.magnitude(1 << 8, 1 << 16) as u64;
+                self.script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s }));
+            }
+            FaultPattern::Scrub => self.script.now(Fault::AdminRequest(AdminRequest::Scrub)),
+        }
+    }
+
+    /// How long a fault lasts: often just either side of some timeout.
+    fn span(&mut self) -> Duration {
+        if self.long && self.script.rng.chance(0.3) {
+            millis(9000) + self.script.rng.within(millis(3000))
+        } else if self.script.rng.chance(0.5) {
+            let timeout = millis(self.script.rng.pick(&[250, 300, 350, 500, 600, 750, 1000, 1500]));
+            timeout * 4 / 5 + self.script.rng.within(timeout * 2 / 5)
+        } else {
+            self.script.rng.millis(20, 5000)
+        }
+    }
+
+    fn crash(&mut self, actor: ActorId, power: MachineState, delay: Duration) {
+        self.script.at(delay, Fault::End(actor, power));
+        if self.script.rng.chance(0.8) {
+            let downtime = self.script.rng.millis(1, 2500);
+            self.script.at(delay + downtime, Fault::Start(actor));
+        }
+    }
+
+    fn tear(&mut self, span: Duration) {
+        let (node, laggard) = (ActorId::Node(self.victim), self.partner());
+        let delay = self.script.trips(0, 8);
+        self.script.now(Fault::Stall(vec![node], vec![laggard], span));
+        if self.script.rng.chance(0.75) {
+            self.crash(node, MachineState::Stopped, delay);
+        } else {
+            self.script.at(delay, Fault::Pause(vec![node], span));
+        }
+    }
+
+    fn isolate(&mut self, span: Duration) {
+        let others = match self.script.rng.between(1, 5) {
+            1 => self.script.controllers(),
+            2 => self.script.nodes(),
+            3 => {
+                self.script.rng.some([self.script.nodes(), self.script.controllers()].concat(), 0.6)
+            }
+            _ => [self.script.nodes(), self.script.controllers()].concat(),
+        };
+        self.part(vec![ActorId::Node(self.victim)], others, span);
+    }
+
+    /// Cuts two sides off from each other, both ways or one.
+    fn part(&mut self, one: Vec<ActorId>, other: Vec<ActorId>, span: Duration) {
+        let (out, back) =
+            self.script.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        if out {
+            self.script.now(Fault::Stall(one.clone(), other.clone(), span));
+        }
+        if back {
+            self.script.now(Fault::Stall(other, one, span));
+        }
+    }
+
+    fn outage(&mut self, span: Duration) {
+        let layout = self.script.scenario.layout;
+        let reach = self.script.rng.between(1, 4);
+        let domain = |node_address: NodeAddress| match reach {
+            1 | 2 => layout.rack(node_address).unwrap_or(layout.host(node_address)),
+            3 if layout.pods > 1 => self.pod(node_address),
+            _ => layout.host(node_address),
+        };
+        let (struck, rest): (Vec<NodeAddress>, Vec<NodeAddress>) = layout
+            .node_addresses()
+            .partition(|&node_address| domain(node_address) == domain(self.victim));
+        let [struck, rest] = [struck, rest].map(|node_addresses| {
+            node_addresses.into_iter().map(ActorId::Node).collect::<Vec<_>>()
+        });
+        match self.script.rng.between(1, 3) {
+            1 => self.part(struck, [rest, self.script.controllers()].concat(), span),
+            2 => self.silence(struck, span),
+            _ => struck
+                .into_iter()
+                .for_each(|actor| self.crash(actor, MachineState::PoweredOff, Duration::ZERO)),
+        }
+    }
+
+    fn blackout(&mut self, span: Duration) {
+        let share = self.script.rng.pick(&[0.5, 1.0]);
+        let nodes = self.script.rng.some(self.script.nodes(), share);
+        if self.script.scenario.merciless && self.script.rng.chance(0.4) {
+            nodes
+                .into_iter()
+                .for_each(|actor| self.crash(actor, MachineState::Stopped, Duration::ZERO));
+        } else {
+            self.silence(nodes, span);
+        }
+    }
+
+    /// Pauses nodes together. They wake one by one, which tempts a controller to evict the last.
+    fn silence(&mut self, actors: Vec<ActorId>, span: Duration) {
+        let spread = self.script.rng.millis(1, 800);
+        for actor in actors {
+            let span = span + self.script.rng.within(spread);
+            self.script.now(Fault::Pause(vec![actor], span));
+        }
+    }
+
+    fn split(&mut self, span: Duration) {
+        let clients = (0..self.script.scenario.clients).map(ActorId::Client).collect();
+        let everyone =
+            [self.script.nodes(), self.script.controllers(), clients, vec![ActorId::Store]]
+                .concat();
+        let share = self.script.rng.pick(&[0.25, 0.5]);
+        let (one, other) = everyone.into_iter().partition(|_| self.script.rng.chance(share));
+        self.part(one, other, span);
+    }
+
+    fn lag(&mut self) {
+        let mut ends = [ActorId::Node(self.victim), self.partner()];
+        if self.script.rng.chance(0.3) {
+            ends[0] = self.partner();
+        }
+        self.script.rng.shuffle(&mut ends);
+        let span =
+            if self.script.rng.chance(0.7) { self.script.rng.millis(5, 500) } else { self.span() };
+        self.script.now(Fault::Stall(vec![ends[0]], vec![ends[1]], span));
+    }
+
+    fn congest(&mut self, span: Duration) {
+        let nodes = self.script.nodes();
+        for _ in 0..4 * nodes.len() {
+            let [from, to] = [(); 2].map(|()| vec![self.script.rng.pick(&nodes)]);
+            let (delay, stall) = (self.script.rng.within(span), self.script.rng.millis(200, 1500));
+            self.script.at(delay, Fault::Stall(from, to, stall));
+        }
+    }
+
+    fn reset(&mut self) {
+        let controller = self.script.rng.pick(&self.script.controllers());
+        let client = ActorId::Client(self.script.rng.between(0, self.script.scenario.clients - 1));
+        let others = [self.partner(), self.partner(), self.partner(), controller, client];
+        let (delay, other) = (self.script.trips(0, 8), self.script.rng.pick(&others));
+        self.script.at(delay, Fault::Reset(ActorId::Node(self.victim), other));
+    }
+
+    fn store_outage(&mut self, controller: ActorId, span: Duration) {
+        match self.script.rng.between(1, 4) {
+            1 => self.script.now(Fault::FlakyStore(span)),
+            2 => self.script.now(Fault::FreezeStore(span)),
+            3 => self.part(vec![controller], vec![ActorId::Store], span),
+            _ => self.part(self.script.controllers(), vec![ActorId::Store], span),
+        }
+    }
+
+    fn drain(&mut self, span: Duration) {
+        let node = ActorId::Node(self.victim);
+        let address = node.address(PortKind::Client);
+        self.script.now(Fault::AdminRequest(AdminRequest::Drain { address: address.clone() }));
+        match self.script.rng.between(1, 3) {
+            1 => self.script.at(span, Fault::AdminRequest(AdminRequest::CancelDrain { address })),
+            2 => self.crash(node, MachineState::Stopped, span),
+            _ => {}
+        }
+    }
+
+    /// A node that shares a stripe with the victim, if there is one; more often a parity.
+    fn partner(&mut self) -> ActorId {
+        let mut partners = Vec::new();
+        for stripe in &self.script.map.stripes {
+            let node_addresses: Vec<(u8, NodeAddress)> = stripe
+                .holders()
+                .map(|(place, h)| (place, NodeAddress::of(h.node, self.script.map)))
+                .collect();
+            if node_addresses.iter().any(|(_, node_address)| *node_address == self.victim) {
+                for (place, node_address) in node_addresses
+                    .into_iter()
+                    .filter(|(_, node_address)| *node_address != self.victim)
+                {
+                    let weight = if place < self.script.map.code.k { 1 } else { 3 };
+                    partners.extend(std::iter::repeat_n(ActorId::Node(node_address), weight));
+                }
+            }
+        }
+        self.script.rng.any(partners).unwrap_or_else(|| self.script.rng.pick(&self.script.nodes()))
+    }
+
+    fn pod(&self, node_address: NodeAddress) -> usize {
+        let mut members = self.script.map.members.values();
+        let member =
+            members.find(|member| NodeAddress::at(&member.profile.client_address) == node_address);
+        member.map_or(usize::MAX, |member| member.pod.0.into())
+    }
+}

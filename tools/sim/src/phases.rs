@@ -1,0 +1,211 @@
+//! The course of every run: a cluster forms, and storms and calms follow each other.
+//!
+//! In a storm only safety is asked for. In a calm the cluster must mend, answer and add up.
+
+use std::time::Duration;
+
+use cluster::{ClusterMap, MemberState};
+use controller::{AdminReply, AdminRequest};
+use node::Node;
+use tracing::info;
+
+use crate::actor::ActorId;
+use crate::checks::{Violation, is_short, recovered};
+use crate::clients::LoadLevel;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::scenario::FaultPhase;
+use crate::time::{TrueTime, millis};
+use crate::world::World;
+
+/// Several times the longest wait in the design, which is 10 s of silence.
+pub const RECOVERY_TIMEOUT: Duration = millis(40_000);
+/// A little under those 10 s, as the fastest clock counts them.
+const TOLERATED_SILENCE: Duration = millis(8500);
+/// Two passes of a miniature node's check of its pages, and the same margin as a real node has.
+const TIME_TO_NOTICE_DAMAGE: Duration = millis(2500);
+
+impl World {
+    pub fn run_phases(&mut self) -> Result<(), Violation> {
+        info!("{:#?}", self.scenario);
+        self.bootstrap()?;
+        for storm in self.scenario.storms.clone() {
+            self.weather(storm)?;
+            self.calm(storm)?;
+        }
+        if self.is_degraded() {
+            self.start_nodes(1.0);
+            self.await_recovery()?;
+            self.audit()?;
+        }
+        self.workload.keys.iter().try_for_each(|key| self.check_history(key))
+    }
+
+    pub fn bootstrap(&mut self) -> Result<(), Violation> {
+        self.start_controllers();
+        for node_address in self.scenario.layout.initial_nodes() {
+            self.processes.start(ActorId::Node(node_address), &mut self.network);
+        }
+        let formed =
+            |world: &mut Self| world.loss_oracle.map.clone().ok_or("no cluster forms".into());
+        self.run_to(RECOVERY_TIMEOUT, formed)?;
+        self.set_load_level(LoadLevel::Steady);
+        // Gives the map time to reach every node.
+        self.run_until(self.network.now + millis(270))?;
+        self.inject(Fault::LoadBurst(self.scenario.network.latency * 30));
+        let warm_up = self.scenario.network.latency * 30 + self.rng.millis(10, 400);
+        self.run_until(self.network.now + warm_up)
+    }
+
+    fn weather(&mut self, storm: FaultPhase) -> Result<(), Violation> {
+        if storm == FaultPhase::Decay && self.is_degraded() {
+            // A flipped bit would be one failure too many.
+            return Ok(());
+        }
+        info!("a storm begins: {storm:?}");
+        let now = self.network.now;
+        let (map, key) = (self.map(), self.workload.pick_key());
+        self.nemesis.begin(storm, map.lane_of(self.workload.keys[key.0].slot), &map, now);
+        let is_long = self.nemesis.all_clear() > now + TOLERATED_SILENCE;
+        self.loss_oracle.slack_kept_until =
+            if is_long { now + TOLERATED_SILENCE } else { TrueTime::MAX };
+        self.set_load_level(LoadLevel::Steady);
+        self.run_until(self.nemesis.storm_ends() + millis(500))?;
+        self.set_load_level(LoadLevel::Trickle);
+        self.run_until(self.nemesis.all_clear())
+    }
+
+    fn calm(&mut self, storm: FaultPhase) -> Result<(), Violation> {
+        info!("the storm is over");
+        if storm == FaultPhase::Decay {
+            self.await_page_checks()?;
+        }
+        self.start_controllers();
+        let share = self.rng.pick(&[0.0, 0.5, 1.0, 1.0]);
+        self.start_nodes(if self.has_quorum() { share } else { 1.0 });
+        self.await_recovery()?;
+        if self.map().stripes.iter().any(|stripe| stripe.halted) {
+            self.audit()?;
+            self.start_nodes(1.0);
+            self.await_recovery()?;
+            self.insist(&AdminRequest::AcceptLoss)?;
+            self.await_recovery()?;
+        }
+        if storm == FaultPhase::Decay || self.rng.chance(0.1) {
+            self.scrub()?;
+        }
+        self.audit()
+    }
+
+    fn await_page_checks(&mut self) -> Result<(), Violation> {
+        self.run_to(TIME_TO_NOTICE_DAMAGE, |world| {
+            match world.processes.living().find(|(_, node)| node.has_unnoticed_damage()) {
+                Some((node_address, _)) => {
+                    Err(format!("{node_address:?} still serves a flipped bit"))
+                }
+                None => Ok(()),
+            }
+        })
+    }
+
+    fn start_controllers(&mut self) {
+        for index in 0..self.scenario.controllers {
+            self.processes.start(ActorId::Controller(index), &mut self.network);
+        }
+    }
+
+    /// A controller that hears no majority cannot tell that it is not the one who is cut off. It
+    /// waits, by design, until the machines are back or an operator gives them up.
+    fn has_quorum(&self) -> bool {
+        let map = self.map();
+        let expected = map.members.iter().filter(|(_, member)| member.state != MemberState::Dead);
+        let (heard, unheard): (Vec<_>, Vec<_>) =
+            expected.partition(|(id, _)| self.processes.address_of(**id).is_some());
+        let dead = if map.code.bears_forks() {
+            0
+        } else {
+            map.members.len() - heard.len() - unheard.len()
+        };
+        heard.len() > unheard.len() + dead
+    }
+
+    /// Starts about this share of the nodes that have run and are down.
+    fn start_nodes(&mut self, share: f64) {
+        for node_address in self.rng.some(self.processes.used_addresses.clone(), share) {
+            self.inject(Fault::Start(ActorId::Node(node_address)));
+        }
+    }
+
+    fn is_degraded(&self) -> bool {
+        self.map().stripes.iter().any(is_short)
+    }
+
+    pub fn await_recovery(&mut self) -> Result<(), Violation> {
+        let overdue = self.network.now + RECOVERY_TIMEOUT / 2;
+        self.run_to(RECOVERY_TIMEOUT, |world| {
+            let map = world.store.map().ok_or("the store stays empty")?.clone();
+            if world.network.now > overdue {
+                world.restart_strays(&map);
+            }
+            world.hurry();
+            world.loss_oracle.fall_back(&map, &world.processes);
+            if map.version() != world.map().version() {
+                return Err("the store keeps an old map".into());
+            }
+            recovered(&map, &world.processes, &world.loss_oracle)
+        })
+    }
+
+    /// An operator who had slowed repair down now wants it done.
+    fn hurry(&mut self) {
+        let bytes_per_s = 1 << 20;
+        if self.map().settings.repair_bytes_per_s < bytes_per_s {
+            self.admin_request(AdminRequest::SetRepairRate { bytes_per_s });
+        }
+    }
+
+    /// A store that forgets can leave a few nodes with a map that nobody else will ever take. The
+    /// status tells the operator to restart them, which must cost no stripe that is still there.
+    fn restart_strays(&mut self, map: &ClusterMap) {
+        let has_forked = |own: &ClusterMap| !map.descends_from(own) && !own.descends_from(map);
+        let is_stray = |node: &Node| node.map().is_some_and(has_forked);
+        let strays =
+            self.processes.living().filter(|(_, node)| self.store.has_forgotten && is_stray(node));
+        for node_address in strays.map(|(node_address, _)| node_address).collect::<Vec<_>>() {
+            if self.loss_oracle.can_spare(node_address, &self.processes) {
+                self.inject(Fault::End(ActorId::Node(node_address), MachineState::Stopped));
+                self.inject(Fault::Start(ActorId::Node(node_address)));
+            }
+        }
+    }
+
+    /// Repeats an order until it is carried out.
+    fn insist(&mut self, order: &AdminRequest) -> Result<AdminReply, Violation> {
+        info!("{order:?}");
+        let mut given = None;
+        self.run_to(RECOVERY_TIMEOUT, |world| {
+            given = given.or_else(|| world.admin_request(order.clone()));
+            let (index, id) = given.expect("controllers run in a calm");
+            match world.processes.controllers[&index].replies.get(&id) {
+                None => Err(format!("{order:?} is not answered")),
+                Some(AdminReply::Refused(reason)) => {
+                    given = None;
+                    Err(format!("{order:?} is refused: {reason}"))
+                }
+                Some(reply) => Ok(reply.clone()),
+            }
+        })
+    }
+
+    pub fn scrub(&mut self) -> Result<(), Violation> {
+        let AdminReply::Scrubbing { round } = self.insist(&AdminRequest::Scrub)? else {
+            return Err(Violation::Stuck("the scrub does not begin".into()));
+        };
+        self.run_to(RECOVERY_TIMEOUT, |world| {
+            world.hurry();
+            let status = world.processes.controllers[&0].controller.status();
+            let over = status.scrub.finished_round >= round;
+            over.then_some(()).ok_or_else(|| format!("the scrub does not end: {:?}", status.scrub))
+        })
+    }
+}

@@ -1,0 +1,104 @@
+//! More failures than m: the keys of lost lanes are refused, and all others stay readable.
+
+use anyhow::{Context, Result, bail, ensure};
+use testkit::{ClusterClient, ProcessId, RequestError, SlotSet};
+
+use super::injector::FaultInjector;
+use crate::{ColdBatch, ColdData};
+
+const SAMPLED_BATCHES: usize = 200;
+
+impl FaultInjector<'_> {
+    /// m+1 nodes of a stripe freeze or are cut off. All their data must return with them.
+    pub fn too_many_away(&mut self) -> Result<()> {
+        let victims = self.stripe_peers(self.m() + 1);
+        let strike = if self.rng.bool() { Self::pause } else { Self::isolate };
+        self.beyond_repair(&victims, strike).map(drop)
+    }
+
+    /// Every node freezes.
+    pub fn all_away(&mut self) -> Result<()> {
+        self.pause(&self.running());
+        self.let_run(300..2500);
+        Ok(())
+    }
+
+    /// m+1 nodes of a stripe die. Their slots stay shut, even when empty nodes take their
+    /// addresses, until the operator accepts the loss.
+    pub fn too_many_dead(&mut self) -> Result<()> {
+        let victims = self.stripe_peers(self.m() + 1);
+        let theirs = self.beyond_repair(&victims, Self::kill)?;
+        self.heal()?;
+        self.let_run(200..500);
+        let lost = self.await_refusals(&theirs)?;
+        self.load.record().excuse_loss(&lost, || {
+            self.cluster.run(&["accept-loss", "--yes"])?;
+            self.load.cold_data().fill(&lost).context("stall")
+        })
+    }
+
+    /// Strikes, and sees that only the victims' slots are lost. Returns those that they owned.
+    fn beyond_repair(
+        &mut self,
+        victims: &[ProcessId],
+        strike: fn(&mut Self, &[ProcessId]),
+    ) -> Result<SlotSet> {
+        // A planned move may bring them a lane at any moment, so ask both before and after.
+        let before = self.slots_of(victims)?;
+        strike(self, victims);
+        let theirs = SlotSet([before.0, self.slots_of(victims)?.0].concat());
+        self.await_refusals(&theirs)?;
+        Ok(theirs)
+    }
+
+    fn slots_of(&mut self, victims: &[ProcessId]) -> Result<SlotSet> {
+        let addresses: Vec<_> = victims.iter().map(|&victim| self.address(victim)).collect();
+        let routes = self.routes_at(self.witness(victims)?)?;
+        Ok(SlotSet(addresses.iter().flat_map(|address| routes.slots_of(address).0).collect()))
+    }
+
+    fn witness(&self, victims: &[ProcessId]) -> Result<ProcessId> {
+        self.running()
+            .into_iter()
+            .find(|process| !victims.contains(process))
+            .context("no node is left")
+    }
+
+    /// Waits until the slots that `status` names are refused, and a sample of the rest are read.
+    fn await_refusals(&mut self, theirs: &SlotSet) -> Result<SlotSet> {
+        let cold_data = self.load.cold_data();
+        let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
+        let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
+            let status = cluster.statuses()?;
+            let lost = status.lost_slots();
+            // A planned move may have taken a lane from a victim just before the blow.
+            let is_decided = !lost.0.is_empty() || status.health == "protected";
+            ensure!(is_decided, "it is {}. {}", status.health, status.summary);
+            while let Some(&batch) = unread.last() {
+                sample(cold_data, &mut self.client, batch, lost.contains(batch.slot()))?;
+                unread.pop();
+            }
+            Ok(lost)
+        })?;
+        if let Some(slot) = lost.iter().find(|&slot| !theirs.contains(slot)) {
+            bail!("slot {} is lost, although its owner did not fail", slot.0);
+        }
+        Ok(lost)
+    }
+}
+
+fn sample(
+    cold_data: ColdData<'_>,
+    client: &mut ClusterClient,
+    batch: ColdBatch,
+    is_lost: bool,
+) -> Result<()> {
+    match cold_data.inspect(client, batch) {
+        Ok(()) if !is_lost => Ok(()),
+        Err(RequestError::Refused(why)) if is_lost && !why.starts_with("MOVED") => Ok(()),
+        outcome => {
+            client.refresh();
+            bail!("slot {} (lost: {is_lost}) gives {outcome:?}", batch.slot().0)
+        }
+    }
+}
