@@ -51,6 +51,7 @@ partition, and restart two nodes so that the controller finds a majority on the 
 - At 4+2, a move that had switched on one fork and was cancelled on the other put one place into both quorums, by two nodes. 22 to 30 of 144 keys read stale, even with
   `--confirm-reads`. Keeping the move in a halted stripe was not enough: the mirror case remained, and heirs named on a lost fork could make up a quorum in the same way. The class is
   *an owner trusting an epoch that few others have*. So a lease now also needs a quorum of the last epoch that k whole holders confirmed. The model now forks, and catches that rule's absence.
+  One run in two still lost one key. A write that was already waiting for a cut-off parity was acknowledged the moment that the lost fork dropped that parity. So acknowledgements wait for the confirmation too.
 - At 2+2, both sides rebuilt the same stripes and acknowledged writes. No rule among the holders can stop that: a code that survives m failures with k at most m must go on with half of them.
   So `hear-majority` *was* needed for such codes, and was too weak, since the dead did not count against it. Now they do, for any code with k under m+2. The promise says what is left.
 - `accept-loss` counted only the present holders among the silent, while one that had been replaced unawares could complete their quorum.

@@ -102,6 +102,11 @@ impl LaneLease {
         self.ownership.as_ref().is_some_and(|ownership| ownership.is_established)
     }
 
+    pub fn is_epoch_confirmed(&self) -> bool {
+        let confirmed = self.ownership.as_ref().and_then(|ownership| ownership.confirmed.as_ref());
+        confirmed.is_some_and(|confirmed| confirmed.epoch == self.stripe.epoch)
+    }
+
     pub fn is_recognized(&self) -> bool {
         self.recognized_by.count_ones() == self.code.k.into()
             || !follows_rule(Rule::WholeWhenRecognized)

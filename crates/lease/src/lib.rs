@@ -39,7 +39,7 @@
 //! that the other has never heard of. So an owner relies on a new epoch only once k whole holders have
 //! told it that they are in that epoch too. Those can never follow the other future, and if k is at
 //! least m+2 they leave it too few to establish an owner. Until then, a lease also needs a quorum of
-//! the last epoch that was confirmed. [lease-confirmed-epoch]
+//! the last epoch that was confirmed, and the node acknowledges no write. [lease-confirmed-epoch]
 //!
 //! # Cost
 //!
@@ -130,6 +130,12 @@ impl LeaseTable {
         self.lanes.get(&lane).is_some_and(LaneLease::is_established)
     }
 
+    /// Whether this node owns the lane, and knows that k whole holders are in its present epoch.
+    #[inline]
+    pub fn is_epoch_confirmed(&self, lane: LaneId) -> bool {
+        self.lanes.get(&lane).is_some_and(|held| held.is_epoch_confirmed())
+    }
+
     /// Whether every owner of its stripe has recognized a new holder, so that it may be whole.
     pub fn is_recognized(&self, lane: LaneId) -> bool {
         self.lanes.get(&lane).is_some_and(LaneLease::is_recognized)
@@ -201,7 +207,7 @@ impl LeaseTable {
                 if let Some(held) = self.lanes.get_mut(&lane).filter(|it| it.stripe.epoch == epoch)
                 {
                     held.handle_revoked(by_place, MonoTime(now.0.saturating_add(remaining_us)));
-                    self.wake_lanes_with_longer_leases();
+                    self.ready_lanes.extend(held.is_epoch_confirmed().then_some(lane));
                 }
             }
             LeaseMessage::Recognized { lane, incarnation, by_place, .. } => {

@@ -179,3 +179,39 @@ fn a_cut_off_owner_gives_no_stale_read_after_the_store_is_restored() {
 fn a_cut_off_owner_that_confirms_reads_gives_no_stale_one_after_the_store_is_restored() {
     assert_no_stale_read_after_a_restore(true);
 }
+
+/// A parity is cut off with writes on their way to it. Only the first owner, the other parity and the
+/// spares hear that it has been replaced. They all die, and the store forgets the change.
+#[test]
+fn a_write_is_not_acknowledged_on_the_strength_of_an_epoch_that_few_holders_know() {
+    let mut world = cluster(7, |it| (it.controllers, it.layout.code.k) = (1, 4));
+    let (backup, controller) = (world.map().version(), ActorId::Controller(0));
+    let (cut_off, uninformed) = (world.holder(4), [1, 2, 3, 4].map(|it| world.holder(it)).to_vec());
+    let nodes: Vec<ActorId> = world.scenario.layout.initial_nodes().map(ActorId::Node).collect();
+    let informed: Vec<ActorId> =
+        nodes.iter().copied().filter(|it| !uninformed.contains(it)).collect();
+    let everyone = [nodes, vec![controller]].concat();
+    world.inject(Fault::FocusLoad(LaneId { stripe: StripeId(0), place: 0 }));
+    world.set_load_level(LoadLevel::Steady);
+    world.inject(Fault::LoadBurst(millis(200)));
+    world.inject(Fault::Stall(vec![cut_off], everyone.clone(), millis(1000)));
+    world.inject(Fault::Stall(everyone, vec![cut_off], millis(1000)));
+    world.wait(400);
+    world.inject(Fault::Stall(
+        [informed.clone(), vec![controller]].concat(),
+        uninformed.clone(),
+        millis(600),
+    ));
+    world.wait(400);
+    assert_ne!(world.holder(4), cut_off);
+
+    for &actor in informed.iter().chain([&controller]) {
+        uninformed.iter().for_each(|&other| world.inject(Fault::Reset(actor, other)));
+        world.inject(Fault::End(actor, MachineState::Stopped));
+    }
+    world.inject(Fault::RestoreStore(Some(backup)));
+    informed.iter().chain([&controller]).for_each(|&actor| world.inject(Fault::Start(actor)));
+    world.await_recovery().unwrap();
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}

@@ -83,6 +83,10 @@ pub struct TxnBuffers {
 pub struct DataLane {
     pub owner: Owner,
     pub superblock: Superblock,
+    /// Whether k holders are known to be in the stripe's present epoch. Until they are, no write is
+    /// acknowledged: the epoch may have dropped a parity that lacks the write, and a store that is
+    /// restored could forget the epoch and rebuild the lane from that parity.
+    pub is_epoch_confirmed: bool,
     /// Changes whenever answers that are waiting can no longer be given.
     pub generation: u64,
     pub maintenance: MaintenanceState,
@@ -104,6 +108,7 @@ impl DataLane {
         Self {
             owner,
             superblock,
+            is_epoch_confirmed: false,
             generation,
             maintenance: MaintenanceState::default(),
             maintenance_due: false,

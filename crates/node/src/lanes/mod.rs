@@ -281,7 +281,9 @@ impl LaneTable {
     pub fn check_gate(&self, gate: &ReplyGate) -> GateState {
         match self.data(gate.lane) {
             Some(data) if data.generation != gate.generation => GateState::Failed,
-            Some(data) if gate.position <= data.owner.stable() => GateState::Open,
+            Some(data) if gate.position <= data.owner.stable() && data.is_epoch_confirmed => {
+                GateState::Open
+            }
             Some(_) => GateState::Pending,
             None => GateState::Failed,
         }
@@ -324,6 +326,8 @@ impl LaneTable {
                 (LaneRole::Data(data), mut io) => {
                     data.owner.flush(&mut io);
                     data.forget_saved();
+                    data.is_epoch_confirmed =
+                        data.is_epoch_confirmed || self.leases.is_epoch_confirmed(id);
                     data.owner.hand_over(&mut io);
                     if data.owner.take_handover() {
                         self.leases.handle_handover(id, now);

@@ -83,10 +83,11 @@ impl LaneTable {
                 LaneRole::Data(data)
             }
         };
-        if let LaneRole::Data(data) = &mut role
-            && data.set_access(view.access(holder), &mut io)
-        {
-            data.generation = generation();
+        if let LaneRole::Data(data) = &mut role {
+            data.is_epoch_confirmed = false;
+            if data.set_access(view.access(holder), &mut io) {
+                data.generation = generation();
+            }
         }
         let state = if holder.whole { LaneState::Whole } else { LaneState::Unfinished };
         let lane =
@@ -170,6 +171,8 @@ impl StripeView<'_> {
                 return false;
             }
             (lane.state, data.since) = (LaneState::Retiring, now);
+            // The move could finish only because all k owners knew of these followers.
+            data.is_epoch_confirmed = true;
             lane.envelope.epoch = self.stripe.epoch.0;
         }
         true
