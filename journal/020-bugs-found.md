@@ -94,7 +94,7 @@ Test: `a_cluster_filled_through_a_few_hash_tags_survives_two_deaths`, which now 
 
 **A stripe that was stuck kept others from being rebuilt** (simulator, four seeds in 20,000, before the change landed). Once a
 node's sweeps shared one window, the decodes of a halted stripe could fill it for good. A sweep that has had no answer for a tick now
-gives up its places. Test: `a_sweep_that_gets_no_answer_leaves_its_place_to_others`.
+gives up its places. Test: `a_stalled_rebuild_does_not_use_up_the_nodes_limit_on_decodes`.
 
 **One long `MSET` could still get a healthy node evicted** (the independent check, through a slow relay with deep buffers). A sender
 counted only its own writes to the socket as progress, so the end of a long frame, still draining through the buffers, looked like a

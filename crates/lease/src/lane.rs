@@ -1,4 +1,4 @@
-//! One lane's part in its stripe's leases: counting the two quorums, and telling the other holders.
+//! The lease state of one lane: it counts the two quorums, and sends revocations and recognitions.
 
 use std::cmp::Reverse;
 
@@ -9,33 +9,34 @@ use crate::LeaseMessage;
 
 const FOREVER: MonoTime = MonoTime(u64::MAX);
 
-/// A lane that this node holds, of data or of parity, in one epoch of its stripe.
+/// The lease state of one data or parity lane that this node holds, in one epoch of its stripe.
 pub struct LaneLease {
     id: LaneId,
     pub holder: Holder,
     pub stripe: Stripe,
     code: ErasureCode,
-    /// Until when an owner that has since been replaced may be using a grant of this node.
+    /// The latest time until which a replaced owner may still be using a grant from this node.
     replaced_owners_granted_until: MonoTime,
     /// A bit for each data place whose owner has recognized this holder.
     recognized_by: u16,
     pub ownership: Option<OwnershipState>,
 }
 
-/// What the owner of a data lane knows of its right to run requests.
+/// The state that decides whether the owner of a data lane may run requests.
 #[derive(Default)]
 pub struct OwnershipState {
     /// Whether no earlier owner can answer a read any more.
     pub is_established: bool,
-    /// When that will be so, once it is known.
+    /// When the predecessors' last leases end, once k holders have reported that.
     established_at: Option<MonoTime>,
-    /// The stripe in the last epoch that k whole holders were known to be in.
+    /// The stripe as of the last epoch that k whole holders were known to have entered.
     confirmed: Option<Stripe>,
-    /// For each place that has revoked in this epoch, when its last grant to a predecessor ends.
+    /// For each place that has revoked in this epoch, the time at which its last grant to a
+    /// predecessor ends.
     revocations: Vec<(u8, MonoTime)>,
     /// The end of the lease, as last counted in this epoch.
     pub lease_ends: MonoTime,
-    /// Requests run until then without the grants being counted again.
+    /// The fast path: until this time, requests run without the grants being counted again.
     pub review_at: MonoTime,
 }
 
@@ -50,8 +51,9 @@ impl OwnershipState {
 }
 
 impl LaneLease {
-    /// The lane in its stripe's new epoch. `former` is what this node held at the same place before,
-    /// and `granted_until` tells until when a peer may be using a grant of this node.
+    /// The lane's state in a new epoch of its stripe. `former` is this node's state for the same
+    /// place in the previous epoch. `granted_until` returns how long a peer may still use this
+    /// node's grant.
     pub fn new(
         id: LaneId,
         holder: Holder,
@@ -62,7 +64,7 @@ impl LaneLease {
         let (stripe, code) = (map.stripe(id.stripe), map.code);
         let is_owner = id.place < code.k && map.holder(id) == Some(holder);
         // An owner that is whole from its start has no predecessor: the cluster is new, or an
-        // operator has vouched that the lane's former holder is gone for good.
+        // operator has declared that the lane's former holder is gone for good.
         let is_first = holder.whole && former.as_ref().is_none_or(|it| !it.is_held_by(holder));
         let mut lane = Self {
             id,
@@ -90,7 +92,8 @@ impl LaneLease {
                         (was.is_established, was.established_at);
                     is.confirmed = was.confirmed;
                 }
-                // The lane has moved here. All k owners recognized the copy, among those same holders.
+                // The lane has moved here. All k owners recognized the copy in the former epoch, so
+                // that epoch counts as confirmed.
                 (None, Some(is)) => is.confirmed = Some(former.stripe),
                 (_, None) => {}
             }
@@ -112,7 +115,8 @@ impl LaneLease {
             || !follows_rule(Rule::WholeWhenRecognized)
     }
 
-    /// What a whole holder tells each owner of its stripe at the start of an epoch.
+    /// The revocations that a whole holder sends to every owner of its stripe at the start of an
+    /// epoch.
     pub fn revocations(&self, now: MonoTime) -> impl Iterator<Item = (NodeId, LeaseMessage)> {
         let (epoch, by_place) = (self.stripe.epoch, self.id.place);
         let remaining_us = self.replaced_owners_granted_until.0.saturating_sub(now.0);
@@ -122,7 +126,8 @@ impl LaneLease {
         })
     }
 
-    /// What an established owner tells each holder that is not yet whole. That may include itself.
+    /// The recognitions that an established owner sends to every holder that is not yet whole,
+    /// possibly including itself.
     pub fn recognitions(&self) -> impl Iterator<Item = (NodeId, LeaseMessage)> {
         let (epoch, by_place) = (self.stripe.epoch, self.id.place);
         let newcomers = self.stripe.holders().filter(|(_, it)| !it.whole && self.is_established());
@@ -138,10 +143,12 @@ impl LaneLease {
         }
     }
 
-    /// A whole holder grants nothing more to this owner's predecessors, and its last grant `ends` then.
+    /// Records that a whole holder grants nothing more to this owner's predecessors, and that its
+    /// last grant to them runs until `ends`.
     ///
-    /// Any k whole holders will do, so the owner waits for the k whose grants end first. It counts
-    /// itself if it is whole, which before it is established only the target of a move can be.
+    /// Any k whole holders are enough, so the owner waits for the k whose grants end first. It
+    /// counts itself if it is whole. Before it is established, that happens only after a planned
+    /// move.
     pub fn handle_revoked(&mut self, by_place: u8, ends: MonoTime) {
         let Some(ownership) = &mut self.ownership else {
             return;
@@ -159,7 +166,7 @@ impl LaneLease {
         }
     }
 
-    /// Establishes the owner if its wait is over, and tells whether it is established.
+    /// Establishes the owner if its wait is over. Returns whether it is established.
     pub fn try_establish(&mut self, now: MonoTime) -> bool {
         let Some(ownership) = &mut self.ownership else { return false };
         if !ownership.is_established && ownership.established_at.is_some_and(|at| at <= now) {
@@ -169,7 +176,8 @@ impl LaneLease {
         ownership.is_established
     }
 
-    /// Sets the lease's end from the peers' grants, and tells whether it is later than it was.
+    /// Recomputes the end of the lease from the peers' grants. Returns whether the lease got
+    /// longer.
     pub fn count_grants(&mut self, held_until: impl Fn(NodeId) -> MonoTime) -> bool {
         let Some(ownership) = &self.ownership else { return false };
         let mut ends = self.quorum_ends(&self.stripe, &held_until);
@@ -186,8 +194,8 @@ impl LaneLease {
         })
     }
 
-    /// Until when a quorum of the places of `voters` grants. Only a node that is still a holder counts,
-    /// since the grant of any other does not speak for this stripe.
+    /// The time until which a quorum of the places in `voters` grants the lease. Only nodes that
+    /// are still holders count, because a grant covers only the stripes that the two nodes share.
     fn quorum_ends(&self, voters: &Stripe, held_until: impl Fn(NodeId) -> MonoTime) -> MonoTime {
         let ends_of = |voter: Holder| match voter.node {
             node if node == self.holder.node => FOREVER,

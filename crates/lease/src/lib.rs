@@ -2,10 +2,10 @@
 //!
 //! The parities stop a replaced owner from saving a write. They cannot stop it from answering a
 //! read, which takes no round trip. So an owner runs requests only under a lease, and its successor
-//! runs none until that lease has ended. Leases come from the stripe's own holders, and rest on no
-//! controller and no store. [lease-needed]
+//! runs none until that lease has ended. Leases come from the stripe's own holders, and depend on
+//! no controller and no store. [lease-needed]
 //!
-//! # Two quorums that meet
+//! # Two quorums that intersect
 //!
 //! A stripe has k+m places.
 //!
@@ -16,37 +16,41 @@
 //!   [outwait-lease].
 //!
 //! Any m+1 places and any k places have one in common. So every lease that a predecessor holds
-//! rests on a grant that the successor has outwaited, and no further lease can be gathered.
+//! depends on a grant that the successor has waited out, and the predecessor can collect no new
+//! one.
 //!
 //! # Holders that change
 //!
 //! The two quorums are counted on different maps, so a place in common must also be a *node* in
-//! common. Three rules see to that.
+//! common. Three rules ensure that.
 //!
 //! - A node grants only to a peer that has the same epoch of every stripe that they share.
 //!   [lease-same-epoch]
 //! - A new holder is not whole until every established owner of its stripe has *recognized* it.
-//!   From then on no owner counts its predecessor's grants. [whole-when-recognized]
+//!   From then on no owner counts the grants of the holder that it replaced.
+//!   [whole-when-recognized]
 //! - While a lane is being moved, its place counts only if both the present and the next holder
 //!   grant, since the map may switch to the next at any moment. [move-needs-both]
 //!
-//! Where fewer than m+1 places are filled, all of those are enough: the vacant ones can only be
-//! filled by holders that this owner has recognized, or after it has been revoked.
+//! If fewer than m+1 places are filled, the grants of all the filled ones are enough. A vacant
+//! place can be filled only by a holder that this owner has recognized, or after this owner is
+//! revoked.
 //!
 //! # Maps that fork
 //!
-//! A store that is restored from an old copy can give one map two futures, and each could name holders
-//! that the other has never heard of. So an owner relies on a new epoch only once k whole holders have
-//! told it that they are in that epoch too. Those can never follow the other future, and if k is at
-//! least m+2 they leave it too few to establish an owner. Until then, a lease also needs a quorum of
-//! the last epoch that was confirmed, and the node acknowledges no write. [lease-confirmed-epoch]
+//! If the store is restored from an old copy, the map's history can fork, and each branch could
+//! name holders that the other has never heard of. So an owner relies on a new epoch only once k
+//! whole holders have told it that they are in that epoch too. Those holders can never follow the
+//! other branch, and if k is at least m+2, too few are left there to establish an owner. Until
+//! then, a lease also needs a quorum of the last confirmed epoch, and the node acknowledges no
+//! write. [lease-confirmed-epoch]
 //!
 //! # Cost
 //!
-//! A grant is from one node to another, and covers every stripe that the two share. It is asked for
-//! when a request finds that the last one is getting old, so an idle node sends nothing.
+//! A grant is from one node to another, and covers every stripe that the two share. A node renews a
+//! grant only when a client's request finds it getting old, so an idle node sends nothing.
 //!
-//! This crate is sans-IO: `handle_*` takes events and the time, and `poll_*` gives what to do.
+//! This crate is sans-IO: `handle_*` takes events and the time, and `poll_*` returns what to do.
 
 mod lane;
 mod message;
@@ -64,12 +68,13 @@ pub use self::message::{LeaseMessage, SharedEpochs};
 pub use self::peer::{MAX_LEASE, MIN_LEASE};
 use self::peer::{PeerLease, RENEWAL_INTERVAL};
 
-/// Whether leases may rest on the nodes' clocks.
+/// Whether leases may depend on the nodes' clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseMode {
-    /// A grant lasts a while, so most requests need no round trip.
+    /// A grant lasts for some tens of milliseconds, so most requests need no round trip.
     Timed,
-    /// A grant covers only the requests that arrived before it was asked for.
+    /// A grant covers only the requests that arrived before it was asked for, like Raft's
+    /// ReadIndex.
     ConfirmEachRequest,
 }
 
@@ -105,17 +110,17 @@ impl LeaseTable {
         }
     }
 
-    /// Forgets everything, and goes on as another node.
+    /// Forgets all leases and grants, and continues under a new node id.
     pub fn reset(&mut self, node: NodeId) {
         *self = Self::new(node, self.mode);
     }
 
     /// Whether a request that had arrived by `arrived` may run on a lane that this node owns.
     ///
-    /// It may if the lease held at some moment since then, however late that became known: the
-    /// request can be ordered at that moment. So requests are served even when a round trip takes
-    /// longer than a lease lasts. After a no, [`Self::poll_ready`] names the lane when it is worth
-    /// asking again.
+    /// The request may run if the lease held at any moment since it arrived, even if that is
+    /// learned later, because the request can be linearized at that moment. So requests are served
+    /// even when a round trip takes longer than a lease lasts. If this returns false,
+    /// [`Self::poll_ready`] returns the lane when the answer may have changed.
     #[inline]
     pub fn covers(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
         match self.lanes.get(&lane).and_then(|held| held.ownership.as_ref()) {
@@ -141,7 +146,8 @@ impl LeaseTable {
         self.lanes.get(&lane).is_some_and(LaneLease::is_recognized)
     }
 
-    /// Follows a new map.
+    /// Follows a new map. Each lane whose epoch changed sends its revocations and recognitions
+    /// again.
     pub fn handle_map(&mut self, map: &ClusterMap, now: MonoTime) {
         let mut former_lanes = std::mem::take(&mut self.lanes);
         let mut shared = BTreeMap::<NodeId, SharedEpochs>::new();
@@ -158,8 +164,8 @@ impl LeaseTable {
                     }
                 };
                 self.lanes.insert(lane, held);
-                for (_, mate) in stripe.holders().filter(|(_, it)| it.node != self.node) {
-                    shared.entry(mate.node).or_default().add(id, stripe.epoch);
+                for (_, peer) in stripe.holders().filter(|(_, it)| it.node != self.node) {
+                    shared.entry(peer.node).or_default().add(id, stripe.epoch);
                 }
             }
         }
@@ -177,7 +183,7 @@ impl LeaseTable {
         self.ready_lanes.extend(std::mem::take(&mut self.waiting_lanes));
     }
 
-    /// Takes a peer's message. `map` must include [`LeaseMessage::min_map_version`].
+    /// Handles a peer's message. `map` must include [`LeaseMessage::min_map_version`].
     pub fn handle_message(
         &mut self,
         from: NodeId,
@@ -221,15 +227,15 @@ impl LeaseTable {
         }
     }
 
-    /// The lane's former owner has handed it over, and so answers no more reads. It had recognized
-    /// this holder, and so had outwaited its own predecessors.
+    /// Establishes an owner at once after a handover. The former owner answers no more reads. It
+    /// was itself established, since it recognized this holder, so no earlier owner can either.
     pub fn handle_handover(&mut self, lane: LaneId, now: MonoTime) {
         if let Some(ownership) = self.lanes.get_mut(&lane).and_then(|it| it.ownership.as_mut()) {
             ownership.establish_by(now);
         }
     }
 
-    /// Asks for the grants that are wanted, and establishes the owners whose wait is over.
+    /// Requests the grants that are needed, and establishes the owners whose wait is over.
     pub fn handle_turn(&mut self, now: MonoTime) {
         self.peers_to_ask.retain(|&node| {
             let Some(peer) = self.peers.get_mut(&node) else { return false };
@@ -237,7 +243,8 @@ impl LeaseTable {
             peer.needs_request()
         });
         self.unestablished_lanes.retain(|&lane| {
-            let held = self.lanes.get_mut(&lane).expect("each map lists them afresh");
+            let held =
+                self.lanes.get_mut(&lane).expect("each map rebuilds the set from the held lanes");
             let is_established = held.try_establish(now);
             if is_established {
                 self.outbox.extend(held.recognitions());
@@ -262,17 +269,18 @@ impl LeaseTable {
         if !self.outbox.is_empty() || !self.ready_lanes.is_empty() {
             return Some(now);
         }
-        // A grant that lasts no time must be asked for strictly after the request arrived.
+        // A grant of zero duration must be requested strictly after the client's request arrived.
         let asking = (!self.peers_to_ask.is_empty()).then(|| now + Duration::from_micros(1));
         let owners =
             self.unestablished_lanes.iter().filter_map(|it| self.lanes[it].ownership.as_ref());
         owners.filter_map(OwnershipState::established_at).chain(asking).min()
     }
 
-    /// Counts a lane's grants afresh, and asks for those that are too old.
+    /// The slow path of [`Self::covers`]: counts a lane's grants again, and renews those that are
+    /// too old.
     #[cold]
     fn review(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
-        let held = self.lanes.get_mut(&lane).expect("the caller has found it");
+        let held = self.lanes.get_mut(&lane).expect("`covers` has found this owned lane");
         for (_, holder) in held.stripe.holders() {
             if self
                 .peers
@@ -283,7 +291,7 @@ impl LeaseTable {
             }
         }
         held.count_grants(|node| self.peers[&node].held_until);
-        let ownership = held.ownership.as_mut().expect("the caller has found it");
+        let ownership = held.ownership.as_mut().expect("`covers` has found this owned lane");
         if !ownership.is_established {
             return false;
         }

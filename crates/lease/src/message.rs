@@ -1,4 +1,4 @@
-//! What nodes say to each other about leases. A link delivers these once, and in order.
+//! The messages about leases. A link delivers them exactly once, and in order.
 
 use cluster::{LaneId, MapVersion, StripeId};
 use serde::{Deserialize, Serialize};
@@ -14,17 +14,19 @@ pub enum LeaseMessage {
         shared: SharedEpochs,
         /// How long the sender will use the grant, counted from before it sent this.
         duration_us: u32,
-        /// The sender's map, if its last request was refused: the receiver may be the one behind.
+        /// The sender's map version, if its last request was refused, since the receiver may be the
+        /// one that is behind.
         min_map_version: Option<MapVersion>,
     },
     /// Grants the request.
     Grant,
-    /// Refuses the request, because the two nodes differ on a stripe.
+    /// Refuses the request, because the two nodes disagree on the epoch of a stripe.
     Refusal {
-        /// The sender's map, for the receiver to catch up with.
+        /// The sender's map version, which the receiver must catch up with.
         map_version: MapVersion,
     },
-    /// Tells an owner that the sender, a whole holder, is in this epoch, and so grants nothing more to the lane's earlier owners.
+    /// Tells an owner that the sender, a whole holder, has entered this epoch, and so grants
+    /// nothing more to the lane's earlier owners.
     Revoked {
         /// The receiver's lane.
         lane: LaneId,
@@ -35,7 +37,8 @@ pub enum LeaseMessage {
         /// The place that the sender holds.
         by_place: u8,
     },
-    /// Tells a new holder that an established owner counts no grant of its predecessor any more.
+    /// Tells a new holder that an established owner no longer counts grants from the holder that it
+    /// replaced.
     Recognized {
         /// The receiver's lane.
         lane: LaneId,
@@ -59,7 +62,8 @@ impl LeaseMessage {
         }
     }
 
-    /// Whether every busy node sends these all the time, so that they may share a packet with deltas.
+    /// Whether this is part of a busy node's steady traffic, which may be held briefly to share a
+    /// packet with deltas.
     pub fn can_coalesce(&self) -> bool {
         matches!(self, Self::Request { .. } | Self::Grant)
     }

@@ -7,27 +7,29 @@ use probes::{Rule, follows_rule};
 
 use crate::{LeaseMessage, LeaseMode, SharedEpochs};
 
-/// How long a grant lasts on a fast network. After a crash, the dead node's keys are out for about
-/// this long. See journal/045.
+/// How long a grant lasts on a fast network. After a crash, the dead node's keys are unavailable
+/// for about this long (journal/045).
 pub const MIN_LEASE: Duration = Duration::from_millis(60);
 /// A grant lasts two round trips longer than [`MIN_LEASE`], so that a renewal arrives in time on a
 /// slow network too, but never longer than this.
 pub const MAX_LEASE: Duration = Duration::from_millis(200);
-/// A request that finds a grant this old asks for the next.
+/// A client's request that finds a grant this old triggers its renewal.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 const _: () = assert!(MIN_LEASE.as_millis() >= 3 * RENEWAL_INTERVAL.as_millis());
 
+/// The grant that this node holds from one peer, and the grant that it has given to that peer.
 #[derive(Default)]
 pub struct PeerLease {
     shared: SharedEpochs,
-    /// Until when the peer may be using a grant of ours.
+    /// The time until which the peer may be using this node's grant.
     pub granted_until: MonoTime,
-    /// Until when we may use its grant. Always of the present `shared`.
+    /// The time until which this node may use the peer's grant. It is reset whenever `shared`
+    /// changes.
     pub held_until: MonoTime,
     outstanding: Option<OutstandingRequest>,
-    /// The next grant must last beyond this.
+    /// Set while a new grant is needed, to the time that the grant must outlast.
     wanted_beyond: Option<MonoTime>,
-    /// Our map's version when the peer refused the last request.
+    /// This node's map version when the peer refused the last request.
     refused_at: Option<MapVersion>,
     round_trip: Duration,
 }
@@ -40,14 +42,15 @@ struct OutstandingRequest {
 }
 
 impl PeerLease {
-    /// A grant speaks for the epochs that it was asked with, so it is dropped when those change.
+    /// A grant is valid only for the epochs that it was requested with, so it is dropped when they
+    /// change.
     pub fn set_shared_epochs(&mut self, shared: SharedEpochs) {
         if std::mem::replace(&mut self.shared, shared) != shared {
             (self.held_until, self.wanted_beyond) = (MonoTime::default(), None);
         }
     }
 
-    /// Grants the peer's request if it has the same epochs, and tells whether it did.
+    /// Grants the peer's request if both nodes have the same epochs. Returns whether it did.
     ///
     /// The peer's clock may run a seventh slower than ours, so we remember the grant for a sixth
     /// longer than it asked. A successor that is told what remains needs no further margin: its
@@ -61,7 +64,8 @@ impl PeerLease {
         agrees
     }
 
-    /// Notes what a client's request needs of this peer, and tells whether that takes a new grant.
+    /// Records that a client's request, which `arrived` then, needs this peer's grant. Returns
+    /// whether a new grant must be requested.
     pub fn want(&mut self, mode: LeaseMode, arrived: MonoTime, now: MonoTime) -> bool {
         let is_old = self.held_until + RENEWAL_INTERVAL < now + self.duration(mode);
         let is_wanted = self.held_until <= arrived || is_old && mode == LeaseMode::Timed;
@@ -85,8 +89,8 @@ impl PeerLease {
         Some(LeaseMessage::Request { shared, duration_us, min_map_version })
     }
 
-    /// A grant runs from the moment of asking, so the time that it spent on its way counts against
-    /// it. [lease-from-request]
+    /// A grant runs from the moment that it was requested, since the peer started its own timer at
+    /// some unknown time after that. [lease-from-request]
     pub fn handle_grant(&mut self, now: MonoTime) {
         let Some(request) = self.outstanding.take() else { return };
         self.round_trip = now - request.sent_at;
@@ -97,8 +101,8 @@ impl PeerLease {
         }
     }
 
-    /// Our map, at `version`, has caught up with the peer's. The next request has the peer do the
-    /// same, so that both then agree.
+    /// Records a refusal. This node's map, now at `version`, has caught up with the peer's. The
+    /// next request makes the peer catch up in turn, so that both then agree.
     pub fn handle_refusal(&mut self, version: MapVersion) {
         (self.outstanding, self.refused_at) = (None, Some(version));
     }

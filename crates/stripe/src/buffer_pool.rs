@@ -1,16 +1,16 @@
-//! Buffers for unsaved deltas, kept for the next.
+//! A pool of buffers for unsaved deltas, with a free list for each size class.
 //!
-//! Each delta is held for a moment on three nodes. The system's allocator would visit cold
-//! neighbours to take and to free it; the last buffer to be given back is still in the cache.
+//! Every delta is held briefly on three nodes. The system allocator touches cold memory to allocate
+//! and free it, whereas the most recently recycled buffer is still in the CPU cache (journal/028).
 
-/// Capacities are multiples of this.
+/// Every buffer's capacity is a multiple of this.
 const SIZE_CLASS_BYTES: usize = 256;
-/// A buffer of more grains is not worth keeping.
+/// Buffers of more than this many times [`SIZE_CLASS_BYTES`] are not pooled.
 const MAX_SIZE_CLASS: usize = 32;
-/// What a burst may leave behind.
+/// The pool stops accepting buffers at this size, so that a burst does not pin memory.
 const MAX_POOLED_BYTES: usize = 256 << 10;
 
-/// Empty buffers, by capacity.
+/// Empty buffers, grouped by capacity.
 #[derive(Default)]
 pub struct BufferPool {
     size_classes: [Vec<Vec<u8>>; MAX_SIZE_CLASS],
@@ -18,25 +18,25 @@ pub struct BufferPool {
 }
 
 impl BufferPool {
-    /// A copy of `bytes`.
+    /// Copies `bytes` into a pooled buffer, or into a new one if its size class is empty.
     #[inline]
     pub(crate) fn copy(&mut self, bytes: &[u8]) -> Vec<u8> {
-        let grains = bytes.len().div_ceil(SIZE_CLASS_BYTES).max(1);
-        let spare = self.size_classes.get_mut(grains - 1).and_then(Vec::pop);
+        let size_class = bytes.len().div_ceil(SIZE_CLASS_BYTES).max(1);
+        let spare = self.size_classes.get_mut(size_class - 1).and_then(Vec::pop);
         self.bytes -= spare.as_ref().map_or(0, Vec::capacity);
-        let mut buffer = spare.unwrap_or_else(|| Vec::with_capacity(grains * SIZE_CLASS_BYTES));
+        let mut buffer = spare.unwrap_or_else(|| Vec::with_capacity(size_class * SIZE_CLASS_BYTES));
         buffer.extend_from_slice(bytes);
         buffer
     }
 
     #[inline]
     pub(crate) fn recycle(&mut self, mut buffer: Vec<u8>) {
-        if let Some(shelf) = self.size_classes.get_mut(buffer.capacity() / SIZE_CLASS_BYTES - 1)
+        if let Some(free_list) = self.size_classes.get_mut(buffer.capacity() / SIZE_CLASS_BYTES - 1)
             && self.bytes < MAX_POOLED_BYTES
         {
             buffer.clear();
             self.bytes += buffer.capacity();
-            shelf.push(buffer);
+            free_list.push(buffer);
         }
     }
 }

@@ -1,47 +1,48 @@
-//! Who holds a stripe's lanes.
+//! A stripe's configuration: which node holds each of its lanes.
 
 use serde::{Deserialize, Serialize};
 
-/// Names one roster of a stripe. Later rosters have higher epochs.
+/// The version of a stripe's configuration. Every change to the stripe raises it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 
-/// Names one tenure of a lane. Later tenures have higher incarnations.
+/// Distinguishes the successive holders of one place. A later holder has a higher incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
-/// One tenure of one lane: what messages come from and go to.
+/// The address of one holder of one lane. Messages are sent from and to these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HolderId {
-    /// Where the [`Port`](crate::LaneIo) finds it.
+    /// The node that the holder runs on, as the [`LaneIo`](crate::LaneIo) numbers it.
     pub node: u64,
-    /// Its place in the stripe: data below k, parity from there.
+    /// The lane's index in the stripe. Data lanes are below k, and parities at k and above.
     pub place: u8,
-    /// The tenure.
+    /// Which of the place's successive holders this is.
     pub incarnation: Incarnation,
 }
 
-/// A holder of a lane.
+/// A holder, as the map lists it.
 #[derive(Clone, Copy, Debug)]
 pub struct HolderEntry {
-    /// Who it is.
+    /// The holder's address.
     pub id: HolderId,
-    /// Whether the map says that it has all of its lane.
+    /// Whether the map records that the holder has all of its lane.
     pub whole: bool,
 }
 
 /// The holders of one stripe in one epoch.
 #[derive(Clone, Debug)]
 pub struct StripeConfig {
-    /// The epoch.
+    /// The version of this configuration.
     pub epoch: Epoch,
     /// The owners of the k data lanes, by place.
     pub owners: Vec<HolderEntry>,
     /// The holders of those parity places that are not vacant.
     pub parities: Vec<HolderEntry>,
-    /// The copy that is being filled for a planned move, of a data or a parity lane.
+    /// The copy of a data or parity lane that is being filled for a planned move.
     pub incoming: Option<HolderId>,
-    /// Whether that copy is a former holder with pages of its own, which needs only the deltas since.
+    /// Whether `incoming` is a former holder that still has its pages, and so needs only the deltas
+    /// that it missed.
     pub incoming_has_pages: bool,
 }
 
@@ -50,7 +51,7 @@ impl StripeConfig {
         self.owners.len()
     }
 
-    /// The former holder that is catching up, to take its place back.
+    /// The former holder, if any, that is catching up in order to take its place back.
     pub(crate) fn returning(&self) -> Option<HolderId> {
         self.incoming.filter(|_| self.incoming_has_pages)
     }
@@ -60,16 +61,17 @@ impl StripeConfig {
         self.parities.iter().filter(|parity| parity.whole).map(|parity| parity.id)
     }
 
-    /// Of the lanes that are not whole, the one that has the least left to do. A parity cannot be
-    /// whole before the data lanes are, and of two alike the elder has had a start.
+    /// The holder under repair that should become whole first. Data lanes come before parities,
+    /// because a parity is folded from them. Among equals the oldest incarnation has had a head
+    /// start.
     pub(crate) fn next_to_be_whole(&self) -> Option<HolderId> {
-        let eldest = |members: &[HolderEntry]| {
+        let oldest = |members: &[HolderEntry]| {
             members.iter().filter(|it| !it.whole).map(|it| it.id).min_by_key(|it| it.incarnation)
         };
-        eldest(&self.owners).or_else(|| eldest(&self.parities))
+        oldest(&self.owners).or_else(|| oldest(&self.parities))
     }
 
-    /// All who get the deltas of the data lane at `place`.
+    /// The holders that receive the deltas of the data lane at `place`.
     pub(crate) fn followers(&self, place: u8) -> impl Iterator<Item = HolderEntry> + '_ {
         let follows = |id: &HolderId| id.place == place || usize::from(id.place) >= self.k();
         let incoming = self.incoming.filter(follows).map(|id| HolderEntry { id, whole: false });

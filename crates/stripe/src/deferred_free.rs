@@ -1,11 +1,11 @@
-//! The memory of lanes that are no longer held.
+//! Frees the memory of dropped lanes a little at a time, like Redis's lazy free.
 //!
-//! The system takes a fifth of a second to free a gigabyte. A node that let go of a large lane in one
+//! The kernel takes a fifth of a second to free a gigabyte. A node that freed a large lane in one
 //! turn would keep all its clients waiting for that long.
 
 use crate::pages::LanePages;
 
-/// Pages that nothing will read again, on their way back to the system.
+/// The pages of dropped lanes that have yet to be returned to the kernel.
 #[derive(Default)]
 pub struct DeferredFree(Vec<LanePages>);
 
@@ -14,18 +14,18 @@ impl DeferredFree {
         self.0.push(pages);
     }
 
-    /// Whether all has gone back.
+    /// Whether nothing is left to free.
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// The most memory that they take.
+    /// An upper bound on the memory that is left to free.
     pub fn size_bytes(&self) -> u64 {
         self.0.iter().map(LanePages::size_bytes).sum()
     }
 
-    /// Gives back about `bytes` of one lane.
+    /// Frees about `bytes` from the end of the most recently dropped lane.
     pub fn release(&mut self, bytes: usize) {
         let Some(pages) = self.0.last_mut() else { return };
         match pages.bytes().len().saturating_sub(bytes) {
@@ -41,7 +41,7 @@ mod tests {
     use crate::Geometry;
 
     #[test]
-    fn all_goes_back_but_never_much_at_once() {
+    fn every_lane_is_freed_but_only_a_little_at_a_time() {
         let mut deferred_free = DeferredFree::default();
         for length in [10_000, 0, 3_000] {
             let mut pages = LanePages::new(Geometry::MINIATURE);

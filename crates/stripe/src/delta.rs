@@ -1,4 +1,7 @@
-//! A delta: the old bytes XOR the new, as extents. Adding it twice undoes it.
+//! Deltas, and the undo log that keeps the unsaved ones.
+//!
+//! A delta is the old bytes XOR the new, so applying it a second time undoes it. It is encoded as a
+//! sequence of extents:
 //!
 //! ```text
 //! | offset: u32 | plane: 1 bit, length: 31 bits | length bytes | ... the next extent
@@ -10,14 +13,15 @@ use crate::{BufferPool, Position};
 
 const HEADER_BYTES: usize = 8;
 
-/// A lane is two ranges of bytes, coded alike: its pages, and a checksum for each.
+/// Which of a lane's two byte ranges an extent applies to: the pages, or the array of their
+/// checksums. Parity covers both in the same way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plane {
     Bytes,
     Checksums,
 }
 
-/// Bytes to be added at one place.
+/// A contiguous part of a delta: bytes to be XORed in at one offset.
 #[derive(Clone, Copy, Debug)]
 pub struct Extent<'a> {
     pub plane: Plane,
@@ -25,16 +29,18 @@ pub struct Extent<'a> {
     pub bytes: &'a [u8],
 }
 
-/// A delta in the making.
+/// Encodes a delta, one difference at a time.
 #[derive(Default)]
 pub struct DeltaBuilder {
     pub bytes: Vec<u8>,
-    /// Where the header of the last extent is, and where in its plane that extent ends.
+    /// The last extent: the index of its header in `bytes`, its plane, and the offset at which it
+    /// ends.
     last: Option<(usize, Plane, u32)>,
 }
 
 impl DeltaBuilder {
-    /// Appends the bytes that turn `old` into `new`: to the last extent, if they follow on from it.
+    /// Appends `old` XOR `new`. A difference that starts where the last extent ends extends that
+    /// extent.
     #[inline]
     pub fn push_difference(&mut self, plane: Plane, offset: u32, old: &[u8], new: &[u8]) {
         let header = match self.last {
@@ -57,7 +63,7 @@ impl DeltaBuilder {
     }
 }
 
-/// The extents of a delta.
+/// Decodes a delta into its extents.
 pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
     std::iter::from_fn(move || {
         let (header, rest) = delta.split_first_chunk::<HEADER_BYTES>()?;
@@ -69,7 +75,9 @@ pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
     })
 }
 
-/// A lane's deltas above its stable mark.
+/// The undo log of a data lane: its deltas above the stable mark, like `unstable` in etcd's Raft.
+///
+/// Invariant: `entries[i]` is the delta at position `stable + 1 + i`.
 #[derive(Default)]
 pub struct UnstableLog {
     stable: Position,
@@ -104,29 +112,30 @@ impl UnstableLog {
         self.size_bytes += delta.len();
     }
 
-    /// The deltas above `position`. End to end, they are one delta.
+    /// The deltas above `position`, oldest first. Their concatenation is also a valid delta.
     pub fn above(&self, position: Position) -> impl Iterator<Item = &[u8]> {
         self.entries.range(self.count_up_to(position)..).map(|entry| &*entry.delta)
     }
 
-    /// The delta at `position`, and the lane's length before it, if it is above the stable mark.
+    /// The delta at `position` and the lane's length before it, or `None` if that delta is not in
+    /// the log.
     pub fn entry(&self, position: Position) -> Option<(&[u8], u32)> {
         let entry = self.entries.get(position.0.checked_sub(self.stable.0 + 1)? as usize)?;
         Some((&entry.delta, entry.length_before))
     }
 
-    /// The lane's length at `position`, if there are deltas above that.
+    /// The lane's length as of `position`, or `None` if the log has no later delta.
     pub fn length_at(&self, position: Position) -> Option<u32> {
         self.entries.get(self.count_up_to(position)).map(|entry| entry.length_before)
     }
 
-    /// Forgets the deltas above `cut`.
+    /// Drops the deltas above `cut`. The caller undoes them in the pages.
     pub fn truncate(&mut self, cut: Position) {
         let undone = self.entries.drain(self.count_up_to(cut)..);
         self.size_bytes -= undone.map(|entry| entry.delta.len()).sum::<usize>();
     }
 
-    /// Forgets the deltas up to `stable`.
+    /// Raises the stable mark to `stable`, and drops the deltas that it passes.
     pub fn advance_stable(&mut self, stable: Position, pool: &mut BufferPool) {
         while self.stable < stable
             && let Some(entry) = self.entries.pop_front()
@@ -137,7 +146,7 @@ impl UnstableLog {
         }
     }
 
-    /// Gives back what a burst left behind.
+    /// Frees the spare capacity that a burst of writes left.
     pub fn shrink_buffers(&mut self) {
         self.entries.shrink_to(16);
     }

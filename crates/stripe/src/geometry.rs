@@ -1,31 +1,32 @@
-//! The sizes of things, and runs of pages.
+//! A lane's size parameters, and spans of pages.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// The sizes of things. All holders of a stripe must agree on them.
+/// The size parameters of a lane. All holders of a stripe must use the same ones.
 #[derive(Clone, Copy, Debug)]
 pub struct Geometry {
-    /// A page, the unit that is checksummed and that may be absent, has 2 to this power bytes.
+    /// The base 2 logarithm of the page size. The page is the unit of checksums and of decoding.
     pub page_shift: u32,
-    /// The most that a lane holds.
+    /// The maximum length of a lane.
     pub capacity_bytes: u32,
-    /// How many pages are decoded along with one that a client waits for. They are those below it,
-    /// since what is read is found by its end.
+    /// Read-ahead for degraded reads: how many more pages are decoded with one that a client waits
+    /// for. They are the pages just below it, because the index points to the end of a record.
     pub trailing_pages: u32,
-    /// How many pages are decoded, folded or scrubbed at once in the background: 64 at most.
+    /// How many pages a background decode, fold or scrub handles at once. At most 64.
     pub bulk_pages: u32,
-    /// The least room that a lane claims ahead of its length.
+    /// The minimum headroom that a lane claims beyond its length.
     pub claim_bytes: u32,
-    /// A lane with more unsaved than this takes no further write.
+    /// The backpressure threshold: a lane with more unsaved bytes than this admits no further
+    /// write.
     pub unsaved_bytes: usize,
-    /// The most that one transaction changes.
+    /// The maximum size of one transaction's delta.
     pub delta_bytes: usize,
 }
 
 impl Geometry {
-    /// For real machines.
+    /// The sizes used in production.
     pub const REAL: Self = Self {
         page_shift: 10,
         capacity_bytes: u32::MAX - (1 << 20) + 1,
@@ -36,7 +37,7 @@ impl Geometry {
         delta_bytes: 32 << 20,
     };
 
-    /// So small that a few keys reach every limit.
+    /// Sizes for tests, so small that a few keys reach every limit.
     pub const MINIATURE: Self = Self {
         page_shift: 6,
         capacity_bytes: 1 << 20,
@@ -56,7 +57,7 @@ impl Geometry {
         length.div_ceil(1 << self.page_shift)
     }
 
-    /// The pages that some bytes lie on.
+    /// The pages that `length` bytes at `offset` lie on.
     pub(crate) fn pages_of(&self, offset: u32, length: u32) -> Range<u32> {
         if length == 0 { 0..0 } else { offset >> self.page_shift..self.page_count(offset + length) }
     }
@@ -66,7 +67,7 @@ impl Geometry {
     }
 }
 
-/// A run of at most 64 pages, so that a `u64` can have a bit for each.
+/// A run of at most 64 consecutive pages, so that a `u64` mask has a bit for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageSpan {
     pub(crate) first: u32,
@@ -74,7 +75,7 @@ pub struct PageSpan {
 }
 
 impl PageSpan {
-    /// The aligned span of `count` pages that has `page` in it.
+    /// The aligned span of `count` pages that contains `page`.
     pub(crate) fn around(page: u32, count: u32) -> Self {
         Self { first: page - page % count, count }
     }
@@ -95,12 +96,12 @@ impl PageSpan {
         self.first < other.end() && other.first < self.end()
     }
 
-    /// The bit that stands for `page` in a mask of this span, or none if it lies outside.
+    /// The bit for `page` in a mask of this span, or 0 if the page is outside the span.
     pub(crate) fn bit(self, page: u32) -> u64 {
         if self.pages().contains(&page) { 1 << (page - self.first) } else { 0 }
     }
 
-    /// The pages whose bits are set.
+    /// The pages whose bits are set in `mask`.
     pub(crate) fn pages_in(self, mask: u64) -> impl Iterator<Item = u32> {
         self.pages().filter(move |&page| mask & self.bit(page) != 0)
     }

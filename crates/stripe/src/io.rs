@@ -1,35 +1,38 @@
-//! What a lane needs of the node that it lives on.
+//! The interface through which a lane uses its node: the network, bandwidth and memory.
 
 use crate::{BufferPool, HolderId, LaneMessage, PrefetchQueue};
 
-/// What makes a node's lanes quicker for being shared. Nothing is lost with it.
+/// Caches that all of a node's lanes share. They hold no state of the protocol, and are safe to
+/// drop.
 #[derive(Default)]
 pub struct SharedBuffers {
-    /// What they will soon read. Issue these before flushing the lanes.
+    /// Memory that the lanes will soon read. The node issues these prefetches before it flushes its
+    /// lanes.
     pub prefetch_queue: PrefetchQueue,
-    /// Room for their tails.
+    /// Buffers for the lanes' undo logs.
     pub pool: BufferPool,
 }
 
-/// A lane's way out. All that is sent to one seat arrives once and in order, or from some point
-/// on not at all.
+/// A lane's access to its node. Messages to one holder must arrive exactly once and in order, or
+/// stop arriving altogether from some point on.
 pub trait LaneIo {
-    /// Sends a message at once.
+    /// Sends a message, regardless of the limits on background traffic.
     fn send(&mut self, to: HolderId, message: &LaneMessage<'_>);
 
-    /// Whether background pages may go to `to` now, with no write left queueing behind them.
+    /// Whether background pages may be sent to `to` now: the rate limit allows them, and they would
+    /// not delay writes on that link.
     fn has_bandwidth(&self, to: HolderId) -> bool;
 
-    /// Sends background pages, which use up bandwidth.
+    /// Sends background pages, and charges them to the rate limit.
     fn send_bulk(&mut self, to: HolderId, message: &LaneMessage<'_>);
 
-    /// Whether `to` seems to be listening. Only a hint.
+    /// Whether `to` has been responding lately. Only a hint: safety never depends on it.
     fn is_reachable(&self, to: HolderId) -> bool;
 
-    /// What the node's lanes share.
+    /// The caches that the node's lanes share.
     fn shared_buffers(&mut self) -> &mut SharedBuffers;
 
-    /// Sets memory aside for a lane that has room for `held` bytes to grow to `wanted`. Tells the
-    /// length that it then has room for, which lies between the two.
+    /// Reserves memory for a lane to grow from `held` bytes to `wanted`. Returns the length now
+    /// reserved, which is at least `held` and at most `wanted`.
     fn reserve(&mut self, held: u32, wanted: u32) -> u32;
 }

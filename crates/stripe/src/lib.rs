@@ -1,9 +1,12 @@
-//! Erasure-coded memory: deltas, takeover, decode and fold. Knows nothing of keys, or of time.
+//! Erasure-coded memory: deltas, takeover, decode and fold. This crate is sans-IO, and knows
+//! nothing of keys or of time.
 //!
-//! A lane is a flat range of bytes. An [`Owner`] holds a data lane and changes it by
+//! A lane is a flat range of bytes. An [`Owner`] holds a data lane and changes it with
 //! [`LaneTxn`]s. A [`Parity`] holds a Reed-Solomon sum of the stripe's data lanes. They talk
-//! through a [`LaneIo`], which must deliver all that one holder sends another once, and in order.
-//! `docs/design.md` tells the protocol as a whole; the names in brackets are its rules.
+//! through a [`LaneIo`], which must deliver each holder's messages exactly once and in order.
+//!
+//! `docs/design.md` describes the whole protocol, and `docs/glossary.md` defines its terms. A name
+//! in brackets, such as `[fence]`, is one of the design's rules.
 
 mod buffer_pool;
 mod config;

@@ -1,4 +1,4 @@
-//! What owners and parities say to each other.
+//! The messages between owners and their followers.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,32 +6,34 @@ use crate::geometry::PageSpan;
 use crate::pages::PageSlice;
 use crate::{Epoch, Incarnation};
 
-/// How many deltas a data lane has had, under all its owners.
+/// A delta's sequence number: how many deltas its data lane has had, under all its owners.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position(pub u64);
 
-/// Where a follower stands in the stream of one data lane.
+/// How much of one data lane's stream a follower has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StreamPosition {
-    /// The owner whose history it has. A cut reuses positions, but one owner never does.
+    /// The owner whose history the follower has. Positions are reused after a cut, but never by the
+    /// same owner, so an author and a position identify a delta.
     pub author: Incarnation,
-    /// It can undo back to here.
+    /// The follower's stable mark. It can undo deltas down to here.
     pub stable: Position,
-    /// Its latest delta.
+    /// The position of the follower's latest delta.
     pub position: Position,
 }
 
 /// A message between two holders of one stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LaneMessage<'a> {
-    /// From an owner, to a parity or to the copy of its lane.
+    /// From an owner, to a parity or to the incoming copy of its lane.
     ToFollower(#[serde(borrow)] ToFollower<'a>),
-    /// The other way.
+    /// From a follower to an owner.
     ToOwner(#[serde(borrow)] ToOwner<'a>),
 }
 
 impl LaneMessage<'_> {
-    /// Whether it is one of those that every write brings.
+    /// Whether this is part of the steady traffic of writes, which may be held briefly to share a
+    /// packet.
     pub fn can_coalesce(&self) -> bool {
         matches!(
             self,
@@ -40,7 +42,7 @@ impl LaneMessage<'_> {
         )
     }
 
-    /// Whether it shows pages that a parity asked for.
+    /// Whether this carries data pages that a parity requested.
     pub fn is_page_reply(&self) -> bool {
         matches!(self, Self::ToFollower(ToFollower::PageReply { .. }))
     }
@@ -49,7 +51,7 @@ impl LaneMessage<'_> {
 /// The stream from an owner to one of its followers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToFollower<'a> {
-    /// The next change to the lane, which leaves it `length` bytes long.
+    /// The next change to the lane, after which the lane is `length` bytes long.
     Delta {
         position: Position,
         stable: Position,
@@ -57,69 +59,74 @@ pub enum ToFollower<'a> {
         #[serde(with = "serde_bytes")]
         extents: &'a [u8],
     },
-    /// Every follower holds all up to here.
+    /// Every follower holds the deltas up to `stable`, so they will never be undone.
     StableMark { stable: Position },
-    /// Refuse all earlier owners, and tell your position.
+    /// From a new owner: refuse all earlier owners, and report your position.
     Fence { epoch: Epoch },
-    /// Undo all above `cut`.
+    /// Undo the deltas above `cut`.
     Cut { epoch: Epoch, cut: Position },
-    /// To a new follower: deltas go on from here.
+    /// To a new follower: your stream starts after `position`.
     Join { position: Position, length: u32 },
-    /// To a new follower: pages that it lacks.
+    /// To a new follower: pages that it lacks, to be added as a delta from zero.
     Fold(#[serde(borrow)] PageSlice<'a>),
-    /// The follower has been sent every page, and could undo whatever a cut would.
+    /// The follower now has the whole lane, and could undo any delta that a cut might drop.
     Folded,
-    /// Send me the residual of these pages.
+    /// Asks a parity for the residual of `span`.
     Decode { request: u64, epoch: Epoch, span: PageSpan, priority: PagePriority },
-    /// The pages that were asked for. Those that are absent show as zeros.
+    /// The reply to [`ToOwner::PageRequest`]. Pages in the `absent` mask are sent as zeros.
     PageReply {
         scratch: u64,
         absent: u64,
         #[serde(borrow)]
         pages: PageSlice<'a>,
     },
-    /// Keep room for a lane this long, and no longer.
+    /// Reserve memory for this lane to be `bytes` long, and release any more than that.
     Claim { bytes: u32 },
-    /// To the heir of a planned move: all is saved, and I answer no more reads.
+    /// To the successor in a planned move: all my writes are saved, and I answer no more reads.
     Handover,
-    /// The reply to [`ToOwner::Resume`]: undo all above `position`. The deltas that you lack follow.
+    /// The reply to [`ToOwner::Resume`]: undo the deltas above `position`. The ones that you missed
+    /// follow.
     Rewind { position: Position },
-    /// The deltas that you lack are no longer kept, or your pages are not of this lane's history.
+    /// The other reply to [`ToOwner::Resume`]: the deltas that you missed are no longer kept, or
+    /// your pages are not from this lane's history.
     CannotReplay,
 }
 
-/// What some pages are asked for, the most pressing first.
+/// The priority of a request for pages, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PagePriority {
-    /// A client waits.
+    /// A client is waiting for the pages.
     Urgent,
+    /// A background rebuild.
     Rebuild,
-    /// Or a decode that keeps failing.
+    /// The lowest priority: scrubs, and decodes that keep failing.
     Scrub,
 }
 
-/// From a follower to an owner.
+/// A message from a follower to an owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToOwner<'a> {
-    /// I hold all up to here.
+    /// Acknowledges every delta up to `position`.
     Held { position: Position },
     /// The reply to [`ToFollower::Fence`].
     Fenced { epoch: Epoch, stands_at: StreamPosition },
-    /// The reply to [`ToFollower::Cut`], with the lane's length there.
+    /// The reply to [`ToFollower::Cut`], with the lane's length as of the cut.
     CutDone { epoch: Epoch, length: u32 },
-    /// Show me these pages, within your stream.
+    /// Asks for the pages of `span`, for a scratch. The reply must be in order with the lane's
+    /// deltas.
     PageRequest { scratch: u64, span: PageSpan, priority: PagePriority },
-    /// The reply to [`ToFollower::Decode`]: the parity's pages less every lane that showed its own.
+    /// The reply to [`ToFollower::Decode`]: the parity's pages, minus those of every data lane that
+    /// has them.
     Residual {
         request: u64,
         epoch: Epoch,
-        /// For each data lane, the pages that it could not show.
+        /// For each data lane, a mask of the pages that it lacks.
         absent: Vec<u64>,
         #[serde(borrow)]
         pages: PageSlice<'a>,
     },
-    /// The reply to [`ToFollower::Claim`], which may be less than was claimed.
+    /// The reply to [`ToFollower::Claim`]. It may grant less than was claimed.
     Granted { bytes: u32 },
-    /// From a former holder that has come back with its pages: send me what I lack.
+    /// From a former holder that has returned with its pages: replay the deltas that I missed.
     Resume { stands_at: StreamPosition },
 }

@@ -9,7 +9,7 @@ pub struct PageSet {
 }
 
 impl PageSet {
-    /// The pages below `count`.
+    /// The set of pages `0..count`.
     pub fn below(count: u32) -> Self {
         let mut words = vec![u64::MAX; count as usize / 64];
         words.push((1 << (count % 64)) - 1);
@@ -49,12 +49,12 @@ impl PageSet {
         }
     }
 
-    /// Those pages of `span` that are in the set.
+    /// A mask of the pages of `span` that are in the set.
     pub fn mask(&self, span: PageSpan) -> u64 {
         span.pages().filter(|&page| self.contains(page)).fold(0, |mask, page| mask | span.bit(page))
     }
 
-    /// The lowest page in the set that is not below `from`.
+    /// The lowest page in the set at or above `from`.
     pub fn next(&self, from: u32) -> Option<u32> {
         let start = from as usize / 64;
         let rest = self.words.get(start..)?.iter().enumerate();
@@ -75,20 +75,20 @@ mod tests {
     proptest! {
         #[test]
         fn behaves_like_a_set(start in 0..200u32, steps: Vec<(bool, u8)>) {
-            let (mut set, mut twin) = (PageSet::below(start), BTreeSet::from_iter(0..start));
+            let (mut set, mut model) = (PageSet::below(start), BTreeSet::from_iter(0..start));
             for (insert, page) in steps {
                 let page = u32::from(page);
                 if insert {
                     set.insert(page);
-                    twin.insert(page);
+                    model.insert(page);
                 } else {
                     set.remove(page);
-                    twin.remove(&page);
+                    model.remove(&page);
                 }
-                prop_assert_eq!(set.count() as usize, twin.len());
-                prop_assert_eq!(set.next(page / 2), twin.range(page / 2..).next().copied());
+                prop_assert_eq!(set.count() as usize, model.len());
+                prop_assert_eq!(set.next(page / 2), model.range(page / 2..).next().copied());
                 let span = PageSpan::around(page, 64);
-                prop_assert!(span.pages_in(set.mask(span)).eq(twin.range(span.pages()).copied()));
+                prop_assert!(span.pages_in(set.mask(span)).eq(model.range(span.pages()).copied()));
             }
         }
     }

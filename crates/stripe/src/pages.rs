@@ -1,4 +1,4 @@
-//! A lane's pages with their checksums, and copies of a few of them.
+//! A lane's pages and their checksums, with borrowed and owned views of a few pages.
 
 use std::ops::Range;
 
@@ -11,13 +11,13 @@ use crate::region::MemoryRegion;
 use crate::{Geometry, PrefetchQueue};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
-/// How many pages beyond a lane's end may wait for the next tick.
+/// [`LanePages::trim`] leaves up to this many unused pages for the next tick to free.
 const SPARE_PAGES: usize = 16;
 
-/// A page's checksum.
+/// A page's 32-bit checksum, little-endian.
 pub type PageChecksum = [u8; CHECKSUM_BYTES];
 
-/// The pages of a lane, data or parity. All beyond those that it holds are zero.
+/// The pages of a data or parity lane. Pages beyond the allocated ones count as zeros.
 pub struct LanePages {
     geometry: Geometry,
     bytes: MemoryRegion,
@@ -27,11 +27,11 @@ pub struct LanePages {
 
 impl LanePages {
     pub fn new(geometry: Geometry) -> Self {
-        let most_pages = geometry.page_count(geometry.capacity_bytes) as usize;
+        let max_pages = geometry.page_count(geometry.capacity_bytes) as usize;
         Self {
             geometry,
             bytes: MemoryRegion::with_capacity(geometry.capacity_bytes as usize),
-            checksums: MemoryRegion::with_capacity(most_pages * CHECKSUM_BYTES),
+            checksums: MemoryRegion::with_capacity(max_pages * CHECKSUM_BYTES),
             hash_of_zeros: XxHash3_64::oneshot(&vec![0; geometry.page_bytes()]),
         }
     }
@@ -55,20 +55,20 @@ impl LanePages {
         self.bytes.bytes_mut()
     }
 
-    /// The memory that they take when all are written.
+    /// The memory that the pages and checksums take once all have been written.
     pub fn size_bytes(&self) -> u64 {
         (self.bytes.bytes().len() + self.checksums.bytes().len()) as u64
     }
 
-    /// Holds just the pages of a lane of `length` bytes.
+    /// Allocates exactly the pages for a lane of `length` bytes.
     pub fn resize_to(&mut self, length: u32) {
         let count = self.geometry.page_count(length) as usize;
         self.bytes.resize(count << self.geometry.page_shift);
         self.checksums.resize(count * CHECKSUM_BYTES);
     }
 
-    /// Fits a lane that has shrunk by more than a little. The system can take milliseconds over
-    /// a few megabytes, so they must not all be left for the next tick.
+    /// Frees the unused pages of a lane that has shrunk by more than [`SPARE_PAGES`]. The kernel
+    /// can take milliseconds to free a few megabytes, so they must not pile up until the next tick.
     #[inline]
     pub fn trim(&mut self, length: u32) {
         if self.bytes().len() > length as usize + (SPARE_PAGES << self.geometry.page_shift) {
@@ -76,12 +76,12 @@ impl LanePages {
         }
     }
 
-    /// Says that every page has been written. See [`MemoryRegion::use_huge_pages`].
+    /// Call this once every page has been written. See [`MemoryRegion::use_huge_pages`].
     pub fn use_huge_pages(&mut self) {
         self.bytes.use_huge_pages();
     }
 
-    /// Holds at least the pages of a lane of `length` bytes.
+    /// Allocates at least the pages for a lane of `length` bytes.
     #[inline]
     pub fn grow_to(&mut self, length: u32) {
         if length as usize > self.bytes().len() {
@@ -89,13 +89,13 @@ impl LanePages {
         }
     }
 
-    /// Readies pages that are about to be written for the first time.
+    /// Faults in pages that are about to be written for the first time.
     pub fn populate(&mut self, span: PageSpan) {
         let shift = self.geometry.page_shift;
         self.bytes.populate((span.first as usize) << shift..(span.end() as usize) << shift);
     }
 
-    /// Adds `factor` times an extent.
+    /// Adds `factor` times an extent in GF(2^8), allocating pages as needed.
     pub fn add(&mut self, factor: u8, extent: Extent<'_>) {
         if extent.bytes.is_empty() {
             return;
@@ -114,7 +114,7 @@ impl LanePages {
         code::mul_add(&mut plane.bytes_mut()[start..end], factor, extent.bytes);
     }
 
-    /// Notes what an extent will be added to.
+    /// Queues a prefetch of the bytes that `extent` will be added to.
     #[inline]
     pub fn prefetch_extent(&self, extent: Extent<'_>, prefetches: &mut PrefetchQueue) {
         let plane = if extent.plane == Plane::Bytes { &self.bytes } else { &self.checksums };
@@ -122,7 +122,7 @@ impl LanePages {
         prefetches.push(plane.bytes().get(start..start + extent.bytes.len()).unwrap_or_default());
     }
 
-    /// Notes some pages, with their checksums.
+    /// Queues a prefetch of `pages` and their checksums.
     #[inline]
     pub fn prefetch_pages(&self, pages: Range<u32>, prefetches: &mut PrefetchQueue) {
         let slice = self.slice(PageSpan { first: pages.start, count: pages.end - pages.start });
@@ -130,12 +130,12 @@ impl LanePages {
         prefetches.push(slice.bytes);
     }
 
-    /// Does a delta to a data lane, or undoes it.
+    /// Applies a delta to a data lane, or undoes it if it is already applied.
     pub fn xor_delta(&mut self, delta: &[u8]) {
         delta::extents(delta).for_each(|extent| self.add(1, extent));
     }
 
-    /// As much of `span` as is held.
+    /// The allocated part of `span`.
     #[inline]
     pub fn slice(&self, span: PageSpan) -> PageSlice<'_> {
         let held = self.count().min(span.first) as usize..self.count().min(span.end()) as usize;
@@ -148,7 +148,7 @@ impl LanePages {
         }
     }
 
-    /// Whether an image of one page of the data lane at `place` matches its checksum.
+    /// Whether `slice`, one page of the data lane at `place`, matches its checksum.
     pub fn checksum_matches(&self, place: u8, slice: PageSlice<'_>) -> bool {
         slice.bytes.is_empty() || slice.checksums == self.checksum(place, slice)
     }
@@ -169,8 +169,12 @@ impl LanePages {
         self.checksums.bytes_mut()[page * CHECKSUM_BYTES..][..CHECKSUM_BYTES].fill(0);
     }
 
-    /// Not linear, or any sum of sound pages would pass. Zero for a page of zeros, so that a lane
-    /// grows with no delta. Salted, so that a page passes nowhere but in its own place.
+    /// The checksum of one page of the data lane at `place`. The protocol needs three properties:
+    ///
+    /// - It is not linear. With a CRC, any XOR of valid pages would also be valid, so a decode that
+    ///   mixed the wrong pages would pass.
+    /// - It is zero for a page of zeros, so a lane can grow without a delta.
+    /// - It is salted with the place and the page number, so a page is valid only where it belongs.
     fn checksum(&self, place: u8, slice: PageSlice<'_>) -> PageChecksum {
         let salt = (u64::from(slice.first) << 8 | u64::from(place)) << 1 | 1;
         let hash = XxHash3_64::oneshot(slice.bytes) ^ self.hash_of_zeros;
@@ -178,7 +182,8 @@ impl LanePages {
         ((mixed >> 32) as u32).to_le_bytes()
     }
 
-    /// Flips one bit of the first `length` bytes, as failing memory would.
+    /// For tests: flips one bit in the first `length` bytes, as failing memory would, and returns
+    /// its page.
     pub fn flip_bit(&mut self, length: u32, bit: u64) -> Option<u32> {
         let offset = (bit / 8).checked_rem(u64::from(length))? as u32;
         self.add(1, Extent { plane: Plane::Bytes, offset, bytes: &[1 << (bit % 8)] });
@@ -186,7 +191,7 @@ impl LanePages {
     }
 }
 
-/// Neighbouring pages with their checksums, borrowed.
+/// Consecutive pages and their checksums, borrowed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PageSlice<'a> {
     pub(crate) first: u32,
@@ -197,7 +202,7 @@ pub struct PageSlice<'a> {
 }
 
 impl<'a> PageSlice<'a> {
-    /// The image as a delta from zero.
+    /// The pages as a delta from zero.
     pub(crate) fn extents(self, geometry: &Geometry) -> [Extent<'a>; 2] {
         [(Plane::Bytes, self.bytes), (Plane::Checksums, self.checksums)].map(|(plane, bytes)| {
             Extent { plane, offset: self.first * bytes_per_page(geometry, plane) as u32, bytes }
@@ -213,7 +218,7 @@ impl<'a> PageSlice<'a> {
     }
 }
 
-/// A span's worth of pages and checksums, to do arithmetic on.
+/// An owned copy of a span's pages and checksums, to do arithmetic on.
 pub struct PageBuf {
     geometry: Geometry,
     span: PageSpan,
@@ -221,7 +226,7 @@ pub struct PageBuf {
 }
 
 impl PageBuf {
-    /// The image, filled out to `span` with zeros.
+    /// Copies `slice`, and pads it with zeros to the size of `span`.
     pub fn new(geometry: Geometry, span: PageSpan, slice: PageSlice<'_>) -> Self {
         let planes = slice.extents(&geometry).map(|extent| {
             let size = span.count as usize * bytes_per_page(&geometry, extent.plane);
@@ -245,7 +250,7 @@ impl PageBuf {
         self.planes.iter().map(Vec::len).sum()
     }
 
-    /// Adds `factor` times the part of an extent that falls on the sheet.
+    /// Adds `factor` times the part of an extent that lies within this buffer's span.
     pub fn add(&mut self, factor: u8, extent: Extent<'_>) {
         let plane = &mut self.planes[extent.plane as usize];
         let base = self.span.first as usize * bytes_per_page(&self.geometry, extent.plane);
@@ -262,7 +267,7 @@ impl PageBuf {
         slice.extents(&self.geometry).into_iter().for_each(|extent| self.add(factor, extent));
     }
 
-    /// Some of its pages.
+    /// Borrows `span`, which must lie within this buffer's span.
     pub fn slice(&self, span: PageSpan) -> PageSlice<'_> {
         let [bytes, checksums] = [Plane::Bytes, Plane::Checksums].map(|plane| {
             let unit = bytes_per_page(&self.geometry, plane);
@@ -287,7 +292,7 @@ mod tests {
 
     const GEOMETRY: Geometry = Geometry::MINIATURE;
 
-    fn sealed(fill: u8) -> LanePages {
+    fn checksummed_pages(fill: u8) -> LanePages {
         let mut pages = LanePages::new(GEOMETRY);
         pages.resize_to(128);
         pages.bytes_mut().fill(fill);
@@ -296,15 +301,15 @@ mod tests {
     }
 
     #[test]
-    fn a_new_page_is_sound_with_no_delta() {
+    fn a_new_page_is_valid_with_no_delta() {
         let mut pages = LanePages::new(GEOMETRY);
         pages.resize_to(1);
         assert!(pages.checksum_matches(3, pages.slice(PageSpan::page(0))));
     }
 
     #[test]
-    fn a_page_is_sound_only_in_its_own_place() {
-        let pages = sealed(1);
+    fn a_page_is_valid_only_in_its_own_place() {
+        let pages = checksummed_pages(1);
         let slice = pages.slice(PageSpan::page(0));
         assert!(pages.checksum_matches(0, slice));
         assert!(!pages.checksum_matches(1, slice));
@@ -312,10 +317,12 @@ mod tests {
     }
 
     #[test]
-    fn a_sum_of_sound_pages_is_not_sound() {
+    fn a_sum_of_valid_pages_is_not_valid() {
         let span = PageSpan::page(0);
         let mut buf = PageBuf::zeros(GEOMETRY, span);
-        [1, 2, 4].into_iter().for_each(|fill| buf.add_slice(1, sealed(fill).slice(span)));
-        assert!(!sealed(0).checksum_matches(0, buf.slice(span)));
+        [1, 2, 4]
+            .into_iter()
+            .for_each(|fill| buf.add_slice(1, checksummed_pages(fill).slice(span)));
+        assert!(!checksummed_pages(0).checksum_matches(0, buf.slice(span)));
     }
 }

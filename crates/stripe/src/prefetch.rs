@@ -1,23 +1,23 @@
-//! Asking for memory before it is needed.
+//! Batched CPU cache prefetches (journal/028).
 
 const CACHE_LINE_BYTES: usize = 64;
-/// Of a longer run only this much is asked for. The processor's own prefetcher takes up the rest.
+/// Only this much of a longer run is prefetched. The hardware prefetcher picks up the rest.
 const MAX_RUN_BYTES: usize = 4096;
-/// More runs than this would overlap no further.
+/// The queue is issued when it has this many runs, since a longer batch overlaps no more misses.
 const MAX_RUNS: usize = 32;
 
-/// Runs of bytes that will soon be wanted in the processor's cache.
+/// Ranges of memory that will soon be needed in the CPU cache.
 ///
-/// A prefetch holds its place in the processor until its address is translated, and in a large
-/// memory that is most of the wait. So prefetches overlap only if they are issued back to back.
+/// A prefetch instruction does not retire until its address is translated, and in a large heap the
+/// TLB miss is most of the wait. So prefetches overlap only if they are issued back to back.
 #[derive(Default)]
 pub struct PrefetchQueue {
-    /// Addresses, of the first line and of the end. Nothing is ever read through them.
+    /// The address of each run's first cache line, and of its end. They are never dereferenced.
     runs: Vec<(usize, usize)>,
 }
 
 impl PrefetchQueue {
-    /// Notes some bytes. They are asked for once enough has been noted, or by [`Self::issue`].
+    /// Queues a prefetch of `bytes`. It is issued when the queue fills, or by [`Self::issue`].
     #[inline]
     pub fn push(&mut self, bytes: &[u8]) {
         let start = bytes.as_ptr().addr();
@@ -30,7 +30,7 @@ impl PrefetchQueue {
         }
     }
 
-    /// Asks for all that has been noted.
+    /// Issues every queued prefetch.
     #[inline]
     pub fn issue(&mut self) {
         for (start, end) in self.runs.drain(..) {

@@ -1,32 +1,34 @@
-//! Zeroed memory that grows without moving, and gives what it drops back to the system.
+//! Zeroed memory that grows without moving, and returns pages to the kernel when it shrinks.
 
 use std::ops::Range;
 
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
-/// Anything this small is not worth a mapping of its own.
+/// A region with at most this capacity is a plain `Vec`, rather than a mapping of its own.
 const MAX_HEAP_BYTES: usize = 1 << 20;
 
-/// Fewer faults than this many bytes take are not worth a system call.
+/// For a shorter range, taking the page faults is cheaper than a call to `madvise`.
 const MIN_POPULATE_BYTES: usize = 16 << 10;
 
-/// Mappings of a round size would put every lane's hot first page in the same few sets of the TLB.
+/// Padding for each mapping. With round sizes, every lane's hot first page would fall in the same
+/// few sets of the TLB.
 const STAGGER_BYTES: usize = 17 << 12;
 
-/// The size of the system's huge pages, on most machines.
+/// The size of a transparent huge page on most machines.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// A smaller region gains too little from them to be worth the moment that each takes to gather.
+/// A smaller region gains too little from huge pages to repay the stall of collapsing them
+/// (journal/028).
 const MIN_BYTES_FOR_HUGE_PAGES: usize = 64 << 20;
 
-/// A range of bytes with a fixed capacity.
+/// A resizable range of bytes with a fixed capacity.
 pub enum MemoryRegion {
-    /// Address space for the whole capacity. Only what has been written is resident, and all
-    /// beyond the length is zero.
+    /// An anonymous mapping of the whole capacity. Only written pages are resident, and every byte
+    /// beyond `length` is zero.
     Mapped {
         map: MmapMut,
         length: usize,
-        /// The system may gather this much of it into huge pages.
+        /// The length of the prefix for which transparent huge pages are enabled.
         huge_bytes: usize,
     },
     Heap(Vec<u8>),
@@ -39,7 +41,8 @@ impl MemoryRegion {
         }
         let map = MmapOptions::new().len(bytes + STAGGER_BYTES).no_reserve_swap().map_anon();
         let map = map.expect("address space for a lane: lift `ulimit -v` and strict overcommit");
-        // A huge page at the end of each of many small lanes would outweigh the lanes.
+        // With many small lanes, a partly used huge page at the end of each would outweigh the
+        // data.
         allow_huge_pages(&map, 0..map.len(), false);
         Self::Mapped { map, length: 0, huge_bytes: 0 }
     }
@@ -60,8 +63,8 @@ impl MemoryRegion {
         }
     }
 
-    /// Has the system's pages of a range made all at once. One by one, each would cost a fault, and
-    /// another if it is read before it is written.
+    /// Faults in a range with one system call. Otherwise each of the kernel's pages would cost a
+    /// fault, or two if it is read before it is written.
     pub fn populate(&self, range: Range<usize>) {
         #[cfg(target_os = "linux")]
         if let Self::Mapped { map, length, .. } = self {
@@ -72,27 +75,27 @@ impl MemoryRegion {
         }
     }
 
-    /// Says that all of it has been written. The system then gathers it into huge pages in the
-    /// background, which costs no memory, and makes a cache miss far shorter.
+    /// Lets the kernel collapse the region into huge pages in the background, which shortens TLB
+    /// misses. Call this only when the whole region has been written, so that it costs no memory.
     pub fn use_huge_pages(&mut self) {
         if let Self::Mapped { map, length, huge_bytes } = self
             && *length >= MIN_BYTES_FOR_HUGE_PAGES
-            && *huge_bytes < settled_bytes(*length)
+            && *huge_bytes < huge_prefix_bytes(*length)
         {
-            *huge_bytes = settled_bytes(*length);
+            *huge_bytes = huge_prefix_bytes(*length);
             allow_huge_pages(map, 0..*huge_bytes, true);
         }
     }
 
-    /// Grows by zeros, or drops the end.
+    /// Grows the region with zeros, or truncates it.
     pub fn resize(&mut self, to: usize) {
         match self {
             Self::Heap(bytes) => bytes.resize(to, 0),
             Self::Mapped { map, length, huge_bytes } => {
                 assert!(to <= map.len(), "a region never outgrows its capacity");
                 if to < *huge_bytes {
-                    let settled = settled_bytes(to);
-                    allow_huge_pages(map, settled..std::mem::replace(huge_bytes, settled), false);
+                    let prefix = huge_prefix_bytes(to);
+                    allow_huge_pages(map, prefix..std::mem::replace(huge_bytes, prefix), false);
                 }
                 if to < *length {
                     release(map, to, *length);
@@ -105,12 +108,13 @@ impl MemoryRegion {
     }
 }
 
-/// How much of a region of `length` its end is unlikely to wander into.
-fn settled_bytes(length: usize) -> usize {
+/// The prefix of a region that may use huge pages. The last sixteenth is left out, because the
+/// region may soon shrink into it.
+fn huge_prefix_bytes(length: usize) -> usize {
     (length - length / 16) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
 }
 
-/// It is only advice, and other systems take none.
+/// Enables or disables transparent huge pages for a range. This is only advice, and only on Linux.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 fn allow_huge_pages(map: &MmapMut, range: Range<usize>, allowed: bool) {
     #[cfg(target_os = "linux")]
@@ -121,14 +125,14 @@ fn allow_huge_pages(map: &MmapMut, range: Range<usize>, allowed: bool) {
     }
 }
 
-/// Makes the system's pages that begin in `map[from..to]`, which is zero. They are about to be read
-/// and then written, which would take two faults for each.
+/// Writes a zero to each of the kernel's pages that starts in `map[from..to]`. Those pages are
+/// about to be read and then written, which would otherwise take two faults each.
 fn prefault(map: &mut MmapMut, from: usize, to: usize) {
     let page_bytes = rustix::param::page_size();
     (from.next_multiple_of(page_bytes)..to).step_by(page_bytes).for_each(|start| map[start] = 0);
 }
 
-/// Zeroes `map[from..to]`, and hands the system's pages in it back. All beyond `to` is zero.
+/// Zeroes `map[from..to]` and returns its pages to the kernel. Every byte beyond `to` must be zero.
 #[allow(unsafe_code)]
 fn release(map: &mut MmapMut, from: usize, to: usize) {
     let boundary = from.next_multiple_of(rustix::param::page_size()).min(to);
@@ -152,13 +156,13 @@ mod tests {
             region.resize(to);
             region.use_huge_pages();
             let MemoryRegion::Mapped { huge_bytes, .. } = region else { panic!("it is large") };
-            let least = if to < MIN_BYTES_FOR_HUGE_PAGES { 0 } else { settled_bytes(to) };
+            let least = if to < MIN_BYTES_FOR_HUGE_PAGES { 0 } else { huge_prefix_bytes(to) };
             assert!((least..=to).contains(&huge_bytes), "{huge_bytes} of {to}");
         }
     }
 
     #[test]
-    fn what_was_dropped_comes_back_as_zeros() {
+    fn truncated_bytes_come_back_as_zeros() {
         for capacity in [MAX_HEAP_BYTES, 8 * MAX_HEAP_BYTES] {
             let mut region = MemoryRegion::with_capacity(capacity);
             region.resize(300_000);

@@ -1,4 +1,5 @@
-//! The lease rules alone, under far more changes of holder than the simulator's clusters see.
+//! Tests the lease rules in isolation, under far more changes of holder than the simulator's
+//! clusters see.
 
 mod world;
 

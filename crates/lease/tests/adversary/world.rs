@@ -1,8 +1,8 @@
 //! One stripe's leases, against an adversary who runs the controller, the network and the clocks.
 //!
-//! No lane has any data, so nothing but the lease rules makes a holder wait for another. The
-//! controller does anything that is lawful, to any node, however healthy. If the code is wide enough
-//! to bear it, the store is also restored from old copies, so that the map forks.
+//! No lane has any data, so only the lease rules make one holder wait for another. The controller
+//! makes any legal change to the map, however healthy the nodes are. If the erasure code is wide
+//! enough to tolerate it, the store is also restored from old copies, so that the map forks.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,7 +14,8 @@ use cluster::{
 use fastrand::Rng;
 use stripewell_lease::{LeaseMessage, LeaseMode, LeaseTable};
 
-/// Microseconds on a node's clock in a true millisecond. One is a sixth above the other.
+/// How many microseconds a node's clock counts in a true millisecond. The fast rate is a sixth
+/// above the slow one.
 const CLOCK_RATES: [u64; 2] = [900, 1050];
 
 pub struct World {
@@ -39,11 +40,12 @@ struct Node {
     clock_rate: u64,
     /// Isolated nodes talk only to each other, and get no maps from the controller.
     is_isolated: bool,
-    /// It takes no messages until then.
+    /// The node receives no messages until this time.
     deaf_until_ms: u64,
 }
 
-/// An owner served a request that arrived after its successor, or a rival on another fork, had begun to serve.
+/// An owner served a request that arrived after its successor, or a rival on another fork, had
+/// begun to serve.
 #[derive(Debug)]
 pub struct StaleRead;
 
@@ -117,7 +119,8 @@ impl World {
         self.stored = past.take(steps).last().unwrap();
     }
 
-    /// A node takes only its own map's future. Tells whether it then has `version`.
+    /// Offers a map to a node, which accepts only descendants of its own. Returns whether it then
+    /// has `version`.
     fn give_map(&mut self, index: usize, version: usize) -> bool {
         if self.descends(version, self.nodes[index].map) {
             let (now, node) = (self.clock(index), &mut self.nodes[index]);
@@ -165,7 +168,7 @@ impl World {
         Ok(())
     }
 
-    /// Takes one lawful step, which gives `node` a lane if it needs someone to.
+    /// Makes one legal change to the map. If the change needs a new holder, that is `node`.
     fn change_map(&mut self, node: usize) {
         let mut map = self.maps[self.stored].clone();
         let (version, k) = (self.maps.len(), usize::from(map.code.k));

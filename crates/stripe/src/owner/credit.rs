@@ -1,4 +1,8 @@
-//! Room to grow. A follower cannot refuse a delta, so a lane claims room before it needs it.
+//! Credit-based flow control for memory.
+//!
+//! A follower cannot refuse a delta, so a lane may grow only as far as its own node and every
+//! follower have reserved memory for it. The owner claims some headroom in advance, so that writes
+//! seldom wait for a grant, and releases it again after the lane shrinks.
 
 use probes::{RarePath, reach};
 
@@ -6,15 +10,16 @@ use super::{Owner, TxnError};
 use crate::message::ToFollower;
 use crate::{HolderId, LaneIo, LaneMessage};
 
-/// The room that one follower keeps for this lane.
+/// The memory that one follower has reserved for this lane.
 pub struct SpaceCredit {
     granted_bytes: u32,
-    /// The claim that it has yet to answer. There is one at a time, so no grant is ever stale.
+    /// The claim that the follower has yet to answer. Only one is outstanding, so no grant is ever
+    /// stale.
     claimed_bytes: Option<u32>,
 }
 
 impl SpaceCredit {
-    /// A follower must take what the lane holds already.
+    /// The initial credit. A follower must accept the lane's present length without being asked.
     pub fn for_length(length: u32) -> Self {
         Self { granted_bytes: length, claimed_bytes: None }
     }
@@ -29,27 +34,29 @@ impl SpaceCredit {
 }
 
 impl Owner {
-    /// The length that it has set room aside for.
+    /// The lane length that this node has reserved memory for.
     pub fn reserved_bytes(&self) -> u32 {
         self.reserved_bytes.max(self.length)
     }
 
-    /// Whether the lane may grow to `length`. Claims more when it comes near its limit.
+    /// Checks that the lane may grow to `length`, and claims more once half of its headroom is
+    /// used.
     pub(super) fn reserve_space(
         &mut self,
         length: u32,
         io: &mut dyn LaneIo,
     ) -> Result<(), TxnError> {
-        let (slack, wanted) = self.headroom_and_claim(length);
+        let (headroom, wanted) = self.headroom_and_claim(length);
         if length > wanted {
             return Err(TxnError::Full);
         }
-        if self.granted_length() < length.saturating_add(slack / 2).min(wanted)
+        if self.granted_length() < length.saturating_add(headroom / 2).min(wanted)
             && !self.space_refused
         {
-            // A transaction runs again for each claim, so one that grows far doubles its reach.
-            let ample = wanted.saturating_add(length.saturating_sub(self.length));
-            self.claim_space(ample.min(self.pages.geometry().capacity_bytes), io);
+            // A transaction is run again after each claim. Doubling its growth each time keeps the
+            // number of runs logarithmic.
+            let doubled = wanted.saturating_add(length.saturating_sub(self.length));
+            self.claim_space(doubled.min(self.pages.geometry().capacity_bytes), io);
         }
         if length <= self.granted_length() {
             Ok(())
@@ -69,16 +76,16 @@ impl Owner {
         self.space_refused |= bytes < claimed;
     }
 
-    /// Gives up the room that a lane which has shrunk no longer needs, or that it cannot use since
-    /// another holder has refused as much. No lane then keeps more than its stripe's parities do.
+    /// Releases the reservations that the lane no longer needs because it has shrunk, or cannot use
+    /// because another holder refused to match them. So no lane keeps more than its parities do.
     pub(super) fn release_space(&mut self, io: &mut dyn LaneIo) {
         let was_awaited = std::mem::take(&mut self.awaited_space);
-        let (slack, wanted) = match std::mem::take(&mut self.space_refused) {
+        let (headroom, wanted) = match std::mem::take(&mut self.space_refused) {
             true => (0, self.granted_length()),
             false if was_awaited => return,
             false => self.headroom_and_claim(self.length),
         };
-        let excessive = |bytes| bytes > wanted.saturating_add(slack);
+        let excessive = |bytes| bytes > wanted.saturating_add(headroom);
         if excessive(self.reserved_bytes) {
             self.reserved_bytes = wanted;
         }
@@ -98,16 +105,16 @@ impl Owner {
         }
     }
 
-    /// The length that everyone has room for.
+    /// The length that this node and every follower have reserved memory for.
     fn granted_length(&self) -> u32 {
         let grants = self.followers.iter().map(|follower| follower.credit.granted_bytes);
         grants.fold(self.reserved_bytes, u32::min).max(self.length)
     }
 
-    /// How far ahead of `length` to claim, and so what to claim.
+    /// Returns the headroom for a lane of `length`, and the total to claim with that headroom.
     fn headroom_and_claim(&self, length: u32) -> (u32, u32) {
         let geometry = self.pages.geometry();
-        let slack = geometry.claim_bytes.max(length / 64);
-        (slack, length.saturating_add(slack).min(geometry.capacity_bytes))
+        let headroom = geometry.claim_bytes.max(length / 64);
+        (headroom, length.saturating_add(headroom).min(geometry.capacity_bytes))
     }
 }

@@ -1,4 +1,10 @@
-//! Getting absent pages back from the stripe: at once for a client, else in a background sweep.
+//! Recovers absent pages from the stripe: at once if a client waits, and otherwise in the
+//! background.
+//!
+//! The owner asks whole parities for the residuals of a span, one for each data lane that may lack
+//! the pages, and `solve.rs` turns residuals into pages. If that fails, because a parity is corrupt
+//! or the lanes changed in between, the owner asks every parity. After two such retries it tries
+//! once a tick, for as long as it takes.
 
 use std::ops::Range;
 
@@ -11,31 +17,33 @@ use crate::message::{PagePriority, ToFollower};
 use crate::pages::{PageBuf, PageSlice};
 use crate::{Epoch, Geometry, HolderId, LaneIo, LaneMessage};
 
-/// The most decodes that clients may have under way in one lane.
+/// The maximum number of decodes that one lane has in flight for clients.
 const MAX_URGENT_DECODES: usize = 64;
-/// The most that the sweep of one lane has under way, or is stuck on.
+/// The maximum number of background decodes in one lane, including those that keep failing.
 const MAX_REBUILD_DECODES: usize = 32;
-/// After this many tries in a row with every parity, a page is reported as undecodable.
+/// A page is reported as undecodable after this many consecutive failed attempts.
 const UNDECODABLE_AFTER_TRIES: u32 = 10;
 
+/// A lane's decodes in flight, and the progress of its background rebuild.
 #[derive(Default)]
 pub struct DecodeTable {
     pending: Vec<PendingDecode>,
     requests_made: u64,
-    /// The sweep goes on from this page.
+    /// The background rebuild continues from this page.
     cursor: u32,
-    /// The ticks since the last residual, for as long as the sweep has awaited one.
+    /// How many ticks the rebuild has waited without receiving any residual.
     ticks_without_progress: u32,
 }
 
-/// One span's decode. It lasts until all that it wants is present.
+/// The decode of one span. It lasts until every page in `wanted` is present.
 struct PendingDecode {
     request: u64,
     span: PageSpan,
-    /// Pages that have been absent ever since the request, so that no residual of them is stale.
+    /// A mask of the pages that have been absent ever since the request. Only those may be
+    /// installed: any other could have been written after the residual was computed.
     wanted: u64,
     urgent: bool,
-    /// The parities that have been asked. With none, the decode rests until the next tick.
+    /// The parities asked in this attempt. If it is empty, the next tick starts another attempt.
     asked: Vec<HolderId>,
     residuals: Vec<Residual>,
     failed_tries: u32,
@@ -49,7 +57,7 @@ impl DecodeTable {
             .count()
     }
 
-    /// Whether a whole tick has gone by in vain.
+    /// Whether the rebuild has waited for a full tick without a residual.
     fn is_stalled(&self) -> bool {
         self.ticks_without_progress > 1
     }
@@ -64,7 +72,7 @@ impl DecodeTable {
 }
 
 impl PendingDecode {
-    /// One that keeps failing is tried for ever, and must not hold up those that can succeed.
+    /// A decode that keeps failing is retried for ever, so it drops below those that can succeed.
     fn priority(&self) -> PagePriority {
         match self.failed_tries {
             _ if self.urgent => PagePriority::Urgent,
@@ -75,8 +83,8 @@ impl PendingDecode {
 }
 
 impl Owner {
-    /// Starts up to `most` more decodes of the background sweep, and tells how many. It starts none
-    /// that would wait for a data lane that is not listening.
+    /// Starts up to `most` background decodes, and returns how many. Starts none while another data
+    /// lane's owner is unreachable, since they could not finish.
     pub fn start_rebuild_decodes(
         &mut self,
         scope: RepairScope,
@@ -86,10 +94,10 @@ impl Owner {
         let is_due = self.is_serving()
             && !self.absent.is_empty()
             && self.should_repair(scope, self.place, io);
-        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_unreachable_parity(io) {
+        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_unreachable_owner(io) {
             return 0;
         }
-        // A page that failed its checksum may lie behind the sweep.
+        // A page behind the cursor may have become absent by failing its checksum.
         if self.decodes.pending.is_empty() && self.absent.next(self.decodes.cursor).is_none() {
             self.decodes.cursor = 0;
         }
@@ -104,18 +112,18 @@ impl Owner {
         self.decodes.pending.len() - before
     }
 
-    /// How many background decodes await an answer that can be expected soon. Those of a stripe that
-    /// is stuck must not take up the places of all others.
+    /// How many background decodes can expect a reply soon. A stalled lane reports none, so that it
+    /// does not use up the node's limit and starve the other stripes.
     pub fn rebuild_decodes_in_flight(&self) -> usize {
         if self.decodes.is_stalled() { 0 } else { self.decodes.awaited_rebuild_decodes() }
     }
 
-    /// Whether some page comes out wrong whichever parities are used.
+    /// Whether some page fails its checksum whichever parities it is decoded from.
     pub fn is_undecodable(&self) -> bool {
         self.decodes.pending.iter().any(|decode| decode.failed_tries >= UNDECODABLE_AFTER_TRIES)
     }
 
-    /// Sends for those of `pages` that are absent, and those just below, ahead of all background work.
+    /// Starts urgent decodes of the absent pages in `pages`, with some read-ahead below them.
     pub(super) fn request_pages(&mut self, pages: Range<u32>, io: &mut dyn LaneIo) {
         let Geometry { bulk_pages, trailing_pages, .. } = *self.pages.geometry();
         let lowest = pages.start.saturating_sub(trailing_pages);
@@ -132,8 +140,9 @@ impl Owner {
         }
     }
 
-    /// Between two epochs another lane may have had a new owner, and changed a page that it now
-    /// lacks again. So residuals of different epochs are never combined. [one-epoch]
+    /// Restarts every decode in a new epoch. Across epochs, another data lane may have changed
+    /// owner, written to a page and lost it again. Two residuals would then include different
+    /// contents of that page, so residuals of different epochs are never combined. [one-epoch]
     pub(super) fn restart_decodes(&mut self, io: &mut dyn LaneIo) {
         for index in 0..self.decodes.pending.len() {
             reach(RarePath::DecodeRestarted);
@@ -146,7 +155,8 @@ impl Owner {
         }
     }
 
-    /// Tries again those that rest, and turns to the other parities where one has gone quiet.
+    /// Retries the decodes that failed, and asks the other parities where one has become
+    /// unreachable.
     pub(super) fn retry_stalled_decodes(&mut self, io: &mut dyn LaneIo) {
         let awaits = self.decodes.awaited_rebuild_decodes() > 0;
         self.decodes.ticks_without_progress =
@@ -161,6 +171,8 @@ impl Owner {
         }
     }
 
+    /// Adds a residual to its decode and installs the pages that it solves. Retries if every parity
+    /// asked has replied and pages are still missing.
     pub(super) fn handle_residual(
         &mut self,
         from: HolderId,
@@ -201,8 +213,8 @@ impl Owner {
         self.decodes.pending.retain(|decode| decode.wanted != 0);
     }
 
-    /// Whether a decode would wait for another data lane that is not listening.
-    fn awaits_unreachable_parity(&self, io: &dyn LaneIo) -> bool {
+    /// Whether a decode would have to wait for the owner of a data lane that is unreachable.
+    fn awaits_unreachable_owner(&self, io: &dyn LaneIo) -> bool {
         !self.config.owners.iter().all(|owner| io.is_reachable(owner.id))
     }
 
@@ -219,7 +231,8 @@ impl Owner {
         self.retry_decode(self.decodes.pending.len() - 1, io);
     }
 
-    /// Asks afresh: at first as few parities as should do, and after a failure all of them.
+    /// Starts a new attempt. The first asks one parity for each data lane that is not whole, and
+    /// later ones ask all.
     fn retry_decode(&mut self, index: usize, io: &mut dyn LaneIo) {
         self.decodes.requests_made += 1;
         let decode = &mut self.decodes.pending[index];
@@ -231,7 +244,7 @@ impl Owner {
         self.ask_parities(index, count, io);
     }
 
-    /// Asks up to `count` more parities, by turns, and those that are listening first.
+    /// Asks up to `count` more parities: reachable ones first, and in rotation to spread the load.
     fn ask_parities(&mut self, index: usize, count: usize, io: &mut dyn LaneIo) {
         let priority = self.decodes.pending[index].priority();
         let PendingDecode { request, span, ref mut asked, .. } = self.decodes.pending[index];

@@ -1,7 +1,7 @@
-//! Filling a new follower, which starts from zeros.
+//! Fills a new follower, which starts from zeros.
 //!
-//! Each page is sent once, as a delta from zero: ahead of the first write that touches it, or else
-//! in the background. So a new follower holds every write that is saved after it joins.
+//! Each page is *folded* once: sent as a delta from zero, just before the first write that touches
+//! it or else in the background. So a new follower holds every write that is saved after it joins.
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
@@ -11,9 +11,10 @@ use crate::message::ToFollower;
 use crate::page_set::PageSet;
 use crate::{HolderEntry, LaneIo, LaneMessage, Position};
 
+/// How far one new follower has been filled.
 pub struct FoldProgress {
     unfolded: PageSet,
-    /// The background sweep goes on from this page.
+    /// Background folding continues from this page.
     cursor: u32,
     /// The lane's position when a page was last folded.
     last_fold: Position,
@@ -26,12 +27,13 @@ impl FoldProgress {
 }
 
 impl Owner {
-    /// Makes the followers those of the roster.
+    /// Adds and removes followers to match the stripe's configuration.
     pub(super) fn open_streams(&mut self, io: &mut dyn LaneIo) {
         let members: Vec<HolderEntry> = self.config.followers(self.place).collect();
         self.followers.retain(|follower| members.iter().any(|m| m.id == follower.id));
         for member in members {
-            // A holder that returns with its pages begins as a learner, once it has asked to.
+            // A holder that returns with its pages starts as a learner instead, when its `Resume`
+            // arrives.
             if self.follower(member.id).is_none() && self.config.returning() != Some(member.id) {
                 self.open_stream(member, io);
             }
@@ -39,8 +41,12 @@ impl Owner {
         self.advance_stable(io);
     }
 
-    /// No parity becomes whole without this lane's folds. So one that is whole and new to this
-    /// owner has been there all along, and stands where the owner begins.
+    /// Starts streaming to a follower.
+    ///
+    /// A parity cannot become whole without this lane's folds. So a whole parity that is new to
+    /// this owner predates it, and is already at the owner's starting position. Any other follower
+    /// starts from zeros. It will acknowledge the unsaved deltas without having seen them, so their
+    /// pages are folded before it joins.
     fn open_stream(&mut self, HolderEntry { id, whole }: HolderEntry, io: &mut dyn LaneIo) {
         let (position, length) = (self.position(), self.length);
         let folding = (!whole).then(|| FoldProgress {
@@ -51,7 +57,7 @@ impl Owner {
         self.followers.push(FollowerProgress {
             id,
             held: self.stable(),
-            // A parity that was there before this owner has yet to hear that the cut is stable.
+            // A parity that predates this owner has yet to be told that the cut is stable.
             sent_stable_mark: Position::default(),
             credit: SpaceCredit::for_length(length),
             folding,
@@ -73,7 +79,8 @@ impl Owner {
         self.followers.iter().any(|follower| follower.folding.is_some())
     }
 
-    /// Folds pages that have just been verified into every follower that lacks them.
+    /// Folds `pages` into every follower that lacks them, ahead of a write. The caller has verified
+    /// them.
     pub(super) fn fold_ahead(&mut self, pages: &[u32], io: &mut dyn LaneIo) {
         let position = self.position();
         for follower in &mut self.followers {
@@ -91,7 +98,7 @@ impl Owner {
         }
     }
 
-    /// Folds in the background, for as long as the port has bandwidth. Tells whether it did.
+    /// Folds pages in the background while there is bandwidth. Returns whether it folded any.
     pub fn fold(&mut self, scope: RepairScope, io: &mut dyn LaneIo) -> bool {
         let before = self.repaired_pages;
         if self.is_serving() && self.is_folding() {
@@ -107,7 +114,8 @@ impl Owner {
         self.repaired_pages > before
     }
 
-    /// Folds the next run of pages, unless it has yet to be decoded.
+    /// Folds the next run of pages into one follower. Returns false if there is none, or it is
+    /// absent.
     fn fold_run(&mut self, follower: usize, io: &mut dyn LaneIo) -> bool {
         let Some(mut folding) = self.followers[follower].folding.take() else { return false };
         let first = folding.unfolded.next(folding.cursor).unwrap_or(folding.cursor);
@@ -126,8 +134,9 @@ impl Owner {
         span.count > 0
     }
 
-    /// A fold shows unsaved writes, which its receiver could not undo at a cut. So it is told that
-    /// it has the lane only once those are saved. [whole-when-stable]
+    /// Tells each follower that has been sent every page that it is whole. A folded page includes
+    /// the writes that were unsaved at the time, and the follower could not undo those at a cut. So
+    /// this waits until the stable mark has passed the last fold. [whole-when-stable]
     pub(super) fn finish_folds(&mut self, io: &mut dyn LaneIo) {
         let stable = self.stable();
         let finished = |folding: &mut FoldProgress| {

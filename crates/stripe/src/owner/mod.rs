@@ -1,4 +1,4 @@
-//! The holder of a data lane.
+//! The holder of a data lane. Each submodule implements one part of its protocol.
 
 mod credit;
 mod decode;
@@ -30,10 +30,14 @@ use crate::{
     PrefetchQueue, StripeConfig,
 };
 
-/// Once followers keep this much that is saved, they are told so without waiting for a tick.
+/// When followers' undo logs hold this many saved bytes, the stable mark is sent without waiting
+/// for a tick.
 const STABLE_MARK_INTERVAL_BYTES: usize = 8 << 10;
 
-/// A data lane: its bytes, and the streams that keep its followers up with them.
+/// A data lane: its pages, and the streams of deltas that keep its followers up to date.
+///
+/// Invariant, between transactions: the pages that are present include every delta up to
+/// [`Self::position`], and undoing `unstable` gives the lane as of the stable mark.
 pub struct Owner {
     place: u8,
     config: StripeConfig,
@@ -42,60 +46,65 @@ pub struct Owner {
     handed_over: bool,
     pages: LanePages,
     length: u32,
-    /// Pages that have yet to be decoded. They read as zeros here, and nothing may touch them.
+    /// Pages that have yet to be decoded. They hold zeros, and no transaction may touch them.
     absent: PageSet,
     unstable: UnstableLog,
-    /// How much the followers keep that they would let go of, if they were told the stable mark.
+    /// The size of the saved deltas that followers still keep, because they lack the latest stable
+    /// mark.
     unmarked_bytes: usize,
-    /// No delta up to here is to be retracted again.
+    /// The position of the latest retraction. The deltas up to it must not be retracted again.
     retracted: Position,
     followers: Vec<FollowerProgress>,
     learner: Option<Learner>,
     replay_log: Option<ReplayLog>,
     lineage: Lineage,
-    /// The length that this node has set room aside for.
+    /// The lane length that this node has reserved memory for.
     reserved_bytes: u32,
-    /// Whether the last attempt to get more room, here or at a follower, fell short.
+    /// Whether the last claim for memory fell short, on this node or at a follower.
     space_refused: bool,
-    /// Whether a transaction has had to wait for room since the last tick, and may yet use it.
+    /// Whether a transaction has waited for a grant since the last tick. If so, the grant is not
+    /// yet released.
     awaited_space: bool,
     decodes: DecodeTable,
-    /// Questions that wait for the takeover to end, or for bandwidth.
+    /// Parities' requests for pages that wait for the takeover to end, or for bandwidth.
     page_requests: VecDeque<PageRequest>,
     repaired_pages: u32,
     damaged_pages: u64,
 }
 
-/// Which of a stripe's unfinished lanes background work is for.
+/// Which of a stripe's lanes under repair may get background work.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RepairScope {
-    /// Just the one that can be whole soonest, which is all that it takes to win back some slack.
+    /// Only the lane that can be whole soonest. That is the fastest way to regain slack.
     NextToBeWhole,
-    /// Any of them.
+    /// Every lane under repair.
     All,
 }
 
 enum OwnerPhase {
     TakingOver(Takeover),
     Serving,
-    /// The map has given the lane to `successor`. What is unsaved may still be saved.
+    /// The map has moved the lane to `successor`. No new transaction runs, but unsaved writes may
+    /// still be saved.
     Retiring {
         successor: HolderId,
     },
     Retired,
 }
 
-/// One who gets every delta: a parity, or the copy for a planned move.
+/// The owner's view of one follower: a parity, or the incoming copy of a planned move.
 struct FollowerProgress {
     id: HolderId,
+    /// The highest position that the follower has acknowledged.
     held: Position,
-    /// The stable mark that it was last told.
+    /// The latest stable mark that was sent to the follower.
     sent_stable_mark: Position,
     credit: SpaceCredit,
+    /// Set while a new follower is being filled.
     folding: Option<FoldProgress>,
 }
 
-/// A parity's request to be shown some pages.
+/// A parity's request for some of this lane's pages.
 struct PageRequest {
     parity: HolderId,
     scratch: u64,
@@ -104,14 +113,14 @@ struct PageRequest {
 }
 
 impl Owner {
-    /// An empty lane, at the start of its history.
+    /// Opens an empty lane, at the start of its history.
     pub fn empty(geometry: Geometry, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
         let mut owner = Self::new(geometry, place, config, OwnerPhase::Serving);
         owner.open_streams(io);
         owner
     }
 
-    /// A lane whose former owner is gone, and all its pages with it.
+    /// Starts to take over a lane whose former owner is gone. Every page starts out absent.
     pub fn take_over(
         geometry: Geometry,
         place: u8,
@@ -124,14 +133,14 @@ impl Owner {
         owner
     }
 
-    /// A lane that has moved here, into `copy`. It waits for the former owner to hand over, or
-    /// for [`Self::stop_waiting`].
+    /// Starts to take over a lane that was moved here, into `copy`. The takeover waits for the
+    /// former owner's handover, or for [`Self::stop_waiting`].
     pub fn inherit(geometry: Geometry, place: u8, config: StripeConfig, copy: Parity) -> Self {
         Self::new(geometry, place, config, OwnerPhase::TakingOver(Takeover::new(Some(copy))))
     }
 
-    /// A lane on the pages that it had, if no write can have been saved since without them. Its
-    /// unsaved deltas are kept or undone by a cut, as at any takeover.
+    /// Reopens a lane on its old pages. No write may have been saved while it was dormant. A cut
+    /// keeps or undoes its unsaved deltas, as in any takeover.
     pub fn reopen(lane: DormantLane, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
         let (geometry, copy) = (*lane.pages.geometry(), Parity::reopen(lane, config.clone()));
         let mut owner = Self::inherit(geometry, place, config, copy);
@@ -165,7 +174,7 @@ impl Owner {
         }
     }
 
-    /// The stripe has a new roster, in which this is still the lane's owner.
+    /// Follows a new configuration of the stripe, in which this is still the lane's owner.
     pub fn handle_config(&mut self, config: StripeConfig, io: &mut dyn LaneIo) {
         let former = std::mem::replace(&mut self.config, config);
         self.learner.take_if(|learner| self.config.returning() != Some(learner.id()));
@@ -191,7 +200,7 @@ impl Owner {
         }
     }
 
-    /// Takes the next message from another holder.
+    /// Handles the next message from another holder.
     pub fn handle_message(
         &mut self,
         from: HolderId,
@@ -217,7 +226,7 @@ impl Owner {
         }
     }
 
-    /// Sends what is best gathered over a turn of the loop.
+    /// Does the work that is batched to the end of a turn of the event loop.
     pub fn flush(&mut self, io: &mut dyn LaneIo) {
         if self.unmarked_bytes > STABLE_MARK_INTERVAL_BYTES {
             self.send_stable_marks(io);
@@ -228,8 +237,7 @@ impl Owner {
         }
     }
 
-    /// Passes the stable mark on, tries again what failed, and gives memory back. Call it now
-    /// and then.
+    /// Periodic maintenance: sends the stable mark, retries failed decodes, and frees memory.
     pub fn tick(&mut self, io: &mut dyn LaneIo) {
         if self.is_serving() {
             self.send_stable_marks(io);
@@ -243,8 +251,7 @@ impl Owner {
         }
     }
 
-    /// Shows pages for other lanes' sweeps, for as long as the port has bandwidth. Tells whether it
-    /// showed any.
+    /// Sends pages for other lanes' rebuilds while there is bandwidth. Returns whether it sent any.
     pub fn answer_rebuild_requests(&mut self, io: &mut dyn LaneIo) -> bool {
         let before = self.page_requests.len();
         if self.is_serving() {
@@ -253,99 +260,99 @@ impl Owner {
         self.page_requests.len() < before
     }
 
-    /// Shows pages to the parities that are scrubbing. They never stop asking, so this is for the
-    /// bandwidth that every lane's repairs have left over.
+    /// Sends pages to the parities that are scrubbing. Scrubs never stop asking, so call this only
+    /// with the bandwidth that all lanes' repairs have left over.
     pub fn answer_scrub_requests(&mut self, io: &mut dyn LaneIo) {
         if self.is_serving() {
             self.answer_page_requests(PagePriority::Scrub, io);
         }
     }
 
-    /// Checks up to `count` pages from `first` on against their checksums, and tells how many there
-    /// were. One that fails is given up, and decoded again.
+    /// Verifies the checksums of up to `count` pages from `first`, and returns how many it checked.
+    /// A corrupt page is marked absent and decoded again.
     pub fn check_pages(&mut self, first: u32, count: u32, io: &mut dyn LaneIo) -> u32 {
         let pages = first..self.page_count().min(first.saturating_add(count));
         pages.clone().for_each(|page| _ = self.verify(page, io));
         pages.len() as u32
     }
 
-    /// Whether a page that it serves would fail its checksum. This looks at them all.
+    /// Whether any present page fails its checksum. This reads the whole lane.
     pub fn has_unnoticed_damage(&self) -> bool {
         (0..self.page_count())
             .any(|page| !self.absent.contains(page) && !self.checksum_matches(page))
     }
 
-    /// How many pages it serves, present or absent.
+    /// The number of pages, present or absent. Zero unless the lane is serving.
     pub fn page_count(&self) -> u32 {
         if self.is_serving() { self.pages.geometry().page_count(self.length) } else { 0 }
     }
 
-    /// Whether there are pages to decode, fold or show, or deltas to replay.
+    /// Whether there are pages to decode, fold or send, or deltas to replay.
     pub fn has_background_work(&self) -> bool {
         !self.page_requests.is_empty() || self.learner.is_some() || self.unrepaired_bytes() > 0
     }
 
-    /// Whether it takes transactions.
+    /// Whether the lane accepts transactions.
     pub fn is_serving(&self) -> bool {
         matches!(self.phase, OwnerPhase::Serving)
     }
 
-    /// Whether its former owner has said, since the last call, that it answers no more reads.
+    /// Whether the former owner has handed the lane over since the last call.
     pub fn take_handover(&mut self) -> bool {
         std::mem::take(&mut self.handed_over)
     }
 
-    /// Whether it serves, and has every page.
+    /// Whether the lane is serving and has no absent page.
     pub fn is_whole(&self) -> bool {
         self.is_serving() && self.absent.is_empty()
     }
 
-    /// Whether it is whole, with nothing unsaved.
+    /// Whether the lane is whole and has no unsaved write.
     pub fn is_quiescent(&self) -> bool {
         self.is_whole() && self.stable() == self.position()
     }
 
-    /// Its length.
+    /// The lane's length in bytes, including unsaved writes.
     pub fn length(&self) -> u32 {
         self.length
     }
 
-    /// Its bytes. Absent pages show as zeros.
+    /// The lane's bytes, unverified. Absent pages read as zeros.
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.pages.bytes()[..self.length as usize]
     }
 
-    /// Notes that some of its bytes will soon be read.
+    /// Queues a prefetch of a range of the lane's bytes.
     #[inline]
     pub fn prefetch_bytes(&self, Range { start, end }: Range<u32>, prefetches: &mut PrefetchQueue) {
         prefetches.push(self.bytes().get(start as usize..end as usize).unwrap_or_default());
     }
 
-    /// Notes all that it takes to check the pages that some bytes lie on.
+    /// Queues a prefetch of everything needed to verify the pages that a range lies on.
     #[inline]
     pub fn prefetch_pages(&self, Range { start, end }: Range<u32>, prefetches: &mut PrefetchQueue) {
         self.pages.prefetch_pages(self.pages.geometry().pages_of(start, end - start), prefetches);
     }
 
-    /// The memory that its pages take, once all are present.
+    /// The memory that the lane's pages take once all are present.
     pub fn page_bytes(&self) -> u64 {
         self.pages.size_bytes()
     }
 
-    /// The memory that its unsaved deltas and residuals take.
+    /// The memory that the undo log, the residuals and the replay log take.
     pub fn buffer_bytes(&self) -> usize {
         self.unstable.size_bytes() + self.decodes.size_bytes() + self.replay_log_bytes()
     }
 
-    /// How much it has yet to decode and to fold.
+    /// The size of the pages that remain to be decoded or folded.
     pub fn unrepaired_bytes(&self) -> u64 {
         let foldings = self.followers.iter().filter_map(|follower| follower.folding.as_ref());
         let pages = self.absent.count() + foldings.map(FoldProgress::pages_left).sum::<u32>();
         self.pages.geometry().bytes_of(pages)
     }
 
-    /// How much it has decoded and folded since the last call.
+    /// The size of the pages decoded or folded since the last call.
     pub fn take_repaired_bytes(&mut self) -> u64 {
         self.pages.geometry().bytes_of(std::mem::take(&mut self.repaired_pages))
     }
@@ -355,13 +362,14 @@ impl Owner {
         std::mem::take(&mut self.damaged_pages)
     }
 
-    /// Flips one bit, as failing memory would, if the lane is whole and has one.
+    /// For tests: flips one bit, as failing memory would. Returns false unless the lane is whole
+    /// and not empty.
     pub fn flip_bit(&mut self, bit: u64) -> bool {
         self.is_whole() && self.pages.flip_bit(self.length, bit).is_some()
     }
 
-    /// Whether to do background work for the lane at `place`. A rebuild rests while the place's
-    /// former holder is catching up, which takes a small fraction of the time.
+    /// Whether to do background repair for the lane at `place`. A rebuild pauses while the place's
+    /// former holder is catching up, since replaying deltas takes a small fraction of the time.
     fn should_repair(&self, scope: RepairScope, place: u8, io: &dyn LaneIo) -> bool {
         let is_next = || self.config.next_to_be_whole().is_some_and(|it| it.place == place);
         let is_returning =
@@ -383,7 +391,8 @@ impl Owner {
             || !follows_rule(Rule::CheckPages)
     }
 
-    /// Whether a page is present and sound. One that is not sound is given up, and decoded again.
+    /// Whether a page is present and matches its checksum. A corrupt page is marked absent and
+    /// decoded again.
     fn verify(&mut self, page: u32, io: &mut dyn LaneIo) -> bool {
         if self.absent.contains(page) {
             return false;
@@ -401,7 +410,7 @@ impl Owner {
         false
     }
 
-    /// A question that cannot be answered yet is set aside: it must not hold up its link.
+    /// Answers an urgent request at once. Any other is queued, so that it does not block its link.
     fn handle_page_request(&mut self, request: PageRequest, io: &mut dyn LaneIo) {
         match self.phase {
             OwnerPhase::Serving if request.priority == PagePriority::Urgent => {
@@ -416,7 +425,7 @@ impl Owner {
         }
     }
 
-    /// Answers what is at least as pressing as `least`, as bandwidth allows.
+    /// Answers the queued requests of priority `least` or higher, as bandwidth allows.
     fn answer_page_requests(&mut self, least: PagePriority, io: &mut dyn LaneIo) {
         for _ in 0..self.page_requests.len() {
             let Some(request) = self.page_requests.pop_front() else { break };
@@ -432,17 +441,19 @@ impl Owner {
         }
     }
 
-    /// Shows pages only to a parity that has had every delta in them. [answer-in-stream]
+    /// Sends the requested pages, but only to a current follower. Any other parity has missed
+    /// deltas that the pages include, so they would not cancel out of its scratch.
+    /// [answer-in-stream]
     fn answer_page_request(&mut self, request: &PageRequest, io: &mut dyn LaneIo) {
         if self.follower(request.parity).is_none() && follows_rule(Rule::AnswerInStream) {
             return reach(RarePath::FormerParityIgnored);
         }
         let lacking = request.span.pages().filter(|&page| !self.verify(page, io));
         let absent = lacking.fold(0, |mask, page| mask | request.span.bit(page));
-        // There is no need to send the zeros that absent pages at the end would show as.
-        let shown =
+        // Absent pages at the end of the span are all zeros, and need not be sent.
+        let sent_pages =
             request.span.pages_in(!absent).last().map_or(0, |last| last + 1 - request.span.first);
-        let pages = self.pages.slice(PageSpan { count: shown, ..request.span });
+        let pages = self.pages.slice(PageSpan { count: sent_pages, ..request.span });
         let answer = LaneMessage::ToFollower(ToFollower::PageReply {
             scratch: request.scratch,
             absent,

@@ -1,10 +1,10 @@
-//! Catching a former holder up from a log of deltas, so that it need not be rebuilt.
+//! Catches a former holder up from a log of deltas, so that its lane need not be rebuilt.
 //!
-//! When a holder is replaced, each owner that it followed starts to keep its saved deltas instead of
-//! dropping them. So does the new owner of a replaced data lane. If the holder comes back with its
-//! pages, it tells each owner where it stands, and becomes a *learner*, as in Raft: a follower that no
-//! write waits for. A learner is sent the log at the pace of a repair. When it has been sent every
-//! saved delta, it gets the unsaved ones too and becomes an ordinary follower.
+//! When a holder is replaced, each owner that it followed starts to keep its saved deltas instead
+//! of dropping them. So does the new owner of a replaced data lane. If the holder comes back with
+//! its pages, it tells each owner its position, and becomes a *learner*, as in Raft: a follower
+//! that no write waits for. A learner is sent the log at the rate of a repair. When it has been
+//! sent every saved delta, it gets the unsaved ones too and becomes an ordinary follower.
 //!
 //! A cut makes positions ambiguous: the holder may have deltas of a former owner at positions that
 //! the present owner has used for others. So the holder also names the owner whose history it has,
@@ -14,12 +14,12 @@ use super::{FollowerProgress, Owner, SpaceCredit};
 use crate::message::{StreamPosition, ToFollower};
 use crate::{HolderId, Incarnation, LaneIo, LaneMessage, Position};
 
-/// What the allocator and the list take for each delta of a log, roughly.
+/// The approximate overhead of one log entry, in the allocator and in the `Vec`.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
 
 /// The saved deltas that a replaced holder has missed.
 pub struct ReplayLog {
-    /// The deltas follow on from this position, and end at the stable mark.
+    /// The log holds the deltas after this position, up to the stable mark.
     start: Position,
     /// Each delta, with the lane's length before it.
     deltas: Vec<(Box<[u8]>, u32)>,
@@ -31,15 +31,15 @@ pub struct ReplayLog {
 /// Where this owner's history branches off from those of earlier owners.
 #[derive(Default)]
 pub struct Lineage {
-    /// The position at which it took the lane over.
+    /// The position at which this owner took the lane over.
     pub cut: Position,
-    /// Earlier owners whose histories are known to be the same as its own up to there.
+    /// Earlier owners whose histories are known to equal this owner's up to `cut`.
     pub ancestors: Vec<Incarnation>,
 }
 
 /// A former holder that is being sent the log.
 pub enum Learner {
-    /// It asked during the takeover, before the cut was known.
+    /// The holder asked to resume during the takeover, before the cut was known.
     Waiting {
         id: HolderId,
         stands_at: StreamPosition,
@@ -65,12 +65,12 @@ impl ReplayLog {
 }
 
 impl Owner {
-    /// The memory that it keeps for holders that may come back.
+    /// The memory that the replay log takes.
     pub fn replay_log_bytes(&self) -> usize {
         self.replay_log.as_ref().map_or(0, |log| log.size_bytes)
     }
 
-    /// Whether it keeps its saved deltas for a holder that may come back.
+    /// Whether saved deltas are being kept for a holder that may come back.
     pub fn has_replay_log(&self) -> bool {
         self.replay_log.is_some()
     }
@@ -83,8 +83,8 @@ impl Owner {
         }
     }
 
-    /// Sends the learner what it lacks, for as long as the port has bandwidth. Tells whether it sent
-    /// anything.
+    /// Sends the learner the deltas that it missed, while there is bandwidth. Returns whether it
+    /// sent any.
     pub fn replay(&mut self, io: &mut dyn LaneIo) -> bool {
         let Some(Learner::Replaying { id, sent: before }) = self.learner else {
             return false;
@@ -108,7 +108,7 @@ impl Owner {
         self.replay_log.get_or_insert_with(new).awaited_places |= 1 << place;
     }
 
-    /// The former holder of `place` has it again.
+    /// Records that the former holder of `place` is back, and drops the log if no other is awaited.
     pub(super) fn handle_return(&mut self, place: u8) {
         self.replay_log.take_if(|log| {
             log.awaited_places &= !(1 << place);
@@ -129,7 +129,7 @@ impl Owner {
             self.learner = Some(Learner::Waiting { id, stands_at });
             return;
         }
-        // With no log, it can still resume if nothing has been saved since it left.
+        // Without a log, the holder can still resume if nothing has been saved since it left.
         let first = self.replay_log.as_ref().map_or(self.stable(), |log| log.start);
         let Some(position) = self.last_shared(stands_at).filter(|&shared| first <= shared) else {
             self.learner = None;
@@ -142,7 +142,8 @@ impl Owner {
         }
     }
 
-    /// The last position at which a holder's history is known to be ours, if it can be undone to that.
+    /// The last position at which a holder's history is known to equal ours. `None` if that is
+    /// unknown, or the holder cannot undo its deltas that far.
     fn last_shared(&self, theirs: StreamPosition) -> Option<Position> {
         let StreamPosition { author, stable, position } = theirs;
         let Lineage { cut, ref ancestors } = self.lineage;
@@ -153,7 +154,8 @@ impl Owner {
         }
     }
 
-    /// Sends the unsaved deltas above `sent`, and from now on has writes wait for the learner too.
+    /// Makes the learner a follower: sends it the unsaved deltas above `sent`, and has later writes
+    /// wait for it.
     fn promote(&mut self, id: HolderId, sent: Position, io: &mut dyn LaneIo) {
         for position in (sent.0 + 1..=self.position().0).map(Position) {
             io.send(id, &self.delta_at(position));
@@ -169,7 +171,7 @@ impl Owner {
         });
     }
 
-    /// The message that brings a follower to `position`, from the log or from the unsaved deltas.
+    /// The message for the delta at `position`, from the replay log or from the undo log.
     fn delta_at(&self, position: Position) -> LaneMessage<'_> {
         let entry = |position: Position| match &self.replay_log {
             Some(log) if position <= self.stable() => {
@@ -178,7 +180,7 @@ impl Owner {
             }
             _ => self.unstable.entry(position),
         };
-        let (extents, _) = entry(position).expect("the log and the tail leave no gap");
+        let (extents, _) = entry(position).expect("the replay log and the undo log leave no gap");
         let length = entry(Position(position.0 + 1)).map_or(self.length, |(_, before)| before);
         let stable = self.stable().min(Position(position.0 - 1));
         LaneMessage::ToFollower(ToFollower::Delta { position, stable, length, extents })

@@ -1,7 +1,13 @@
-//! From residuals to pages.
+//! Solves residuals for this lane's pages.
 //!
-//! A residual is a weighted sum of just those lanes that lack a page. If that is this lane alone,
-//! one residual gives the page. If n lanes lack it, it takes n residuals of those same lanes.
+//! For each page, a residual is a weighted sum of only the lanes that lack that page. If this lane
+//! alone lacks it, dividing one residual by its factor gives the page. If n lanes lack it, n
+//! residuals from different parities form a linear system, provided that all n are sums of the same
+//! lanes.
+//!
+//! Different pages of one span may be missing from different lanes, so the pages are grouped by
+//! their set of lanes, and each group is solved separately. Sets of pages are `u64` masks of the
+//! span.
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
@@ -10,14 +16,16 @@ use crate::geometry::PageSpan;
 use crate::pages::{PageBuf, PageSlice};
 
 pub struct Residual {
+    /// The parity's row in the code's matrix: its place minus k.
     pub row: usize,
-    /// For each data lane, the pages that it could not show.
+    /// For each data lane, a mask of the pages that it lacks.
     pub absent: Vec<u64>,
     pub pages: PageBuf,
 }
 
 impl Residual {
-    /// Those of `pages` that the same lanes are still in as the first of them, and those lanes.
+    /// Finds the lanes that lack the first page in `pages`. Returns the subset of `pages` that
+    /// exactly those lanes lack, and the lanes.
     fn group_by_absent_lanes(&self, pages: u64, requester: usize) -> (u64, Vec<usize>) {
         let first = 1 << pages.trailing_zeros();
         let lacks = |&lane: &usize| lane == requester || self.absent[lane] & first != 0;
@@ -25,7 +33,7 @@ impl Residual {
         (pages & self.pages_of(&lanes, requester), lanes)
     }
 
-    /// The pages that just these lanes are still in.
+    /// A mask of the pages that exactly `lanes` lack. The requester counts as lacking every page.
     fn pages_of(&self, lanes: &[usize], requester: usize) -> u64 {
         let others = self.absent.iter().enumerate().filter(|&(lane, _)| lane != requester);
         others.fold(u64::MAX, |pages, (lane, &absent)| {
@@ -35,8 +43,11 @@ impl Residual {
 }
 
 impl Owner {
-    /// Installs what the latest residual settles of the `wanted` pages, and tells which. Those that
-    /// the same lanes lack are solved together, by each choice of residuals that has the latest.
+    /// Installs the `wanted` pages that the latest residual makes solvable, and returns their mask.
+    ///
+    /// For a group that n lanes lack, this tries every choice of n residuals that includes the
+    /// latest. The other choices were tried when the earlier residuals arrived. So a corrupt parity
+    /// is bypassed if enough others remain.
     pub(super) fn solve(&mut self, residuals: &[Residual], wanted: u64) -> u64 {
         let (latest, mut untried, mut solved) = (residuals.len() - 1, wanted, 0);
         while untried != 0 {
@@ -53,7 +64,8 @@ impl Owner {
         solved
     }
 
-    /// Installs those of `pages` that just `lanes` are in and that come out sound, and tells which.
+    /// Solves one choice of residuals for the pages in `pages` that exactly `lanes` lack in all of
+    /// them. Installs the pages that pass their checksums, and returns their mask.
     fn solve_with(&mut self, residuals: &[&Residual], lanes: &[usize], pages: u64) -> u64 {
         let (place, span) = (usize::from(self.place), residuals[0].pages.span());
         let pages = residuals.iter().fold(pages, |pages, it| pages & it.pages_of(lanes, place));
@@ -74,7 +86,7 @@ impl Owner {
         span.pages_in(pages).filter(is_installed).fold(0, |mask, page| mask | span.bit(page))
     }
 
-    /// Takes a page, if it is sound. [check-pages]
+    /// Installs a decoded page if it matches its checksum. [check-pages]
     fn install_page(&mut self, page: u32, slice: PageSlice<'_>) -> bool {
         if !self.pages.checksum_matches(self.place, slice) && follows_rule(Rule::CheckPages) {
             reach(RarePath::DecodedPageCorrupt);

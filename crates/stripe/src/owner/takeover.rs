@@ -1,8 +1,10 @@
 //! How a lane changes owner.
 //!
-//! The new owner fences the old at every whole parity, and each tells its position. Nothing above
-//! the lowest was saved, so that is the cut: each parity undoes back to it, and then the stripe is
-//! of one piece again. A planned move is the same, with the heir's own copy as one more voice.
+//! The new owner fences the old one at every whole parity, and each parity reports its position. No
+//! delta above the lowest position was saved, so that position is the cut. Each parity undoes its
+//! deltas above the cut, after which all of them agree on the lane's contents.
+//!
+//! A planned move works the same way, and the successor's own copy reports its position too.
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
@@ -15,9 +17,9 @@ use crate::{DeferredFree, DormantLane, Epoch, HolderId, LaneIo, LaneMessage, Par
 
 pub struct Takeover {
     step: TakeoverStep,
-    /// The parities that have yet to answer this step.
+    /// The parities that have yet to reply in this step.
     awaited: Vec<HolderId>,
-    /// The lane's pages, if it was moved here.
+    /// The incoming copy, which has the lane's pages if this is a planned move.
     copy: Option<Box<Parity>>,
 }
 
@@ -39,7 +41,7 @@ impl Takeover {
         Self { step: TakeoverStep::Waiting, awaited: Vec::new(), copy }
     }
 
-    /// Whether this is the answer that was awaited from `parity`.
+    /// Marks `parity` as having replied. Returns false if no reply was awaited from it.
     fn accept_reply(&mut self, parity: HolderId) -> bool {
         let before = self.awaited.len();
         self.awaited.retain(|&holder| holder != parity);
@@ -48,8 +50,9 @@ impl Takeover {
 }
 
 impl Owner {
-    /// Takes no more transactions, if the lane has gone to one of its followers, and tells whether
-    /// it has. What is unsaved goes on being saved until the heir fences it.
+    /// Stops taking transactions if `successor` is one of this lane's followers, as in a planned
+    /// move, and returns whether it is. Unsaved writes may still be saved until the successor
+    /// fences this owner.
     pub fn retire(&mut self, successor: HolderId) -> bool {
         let planned = self.is_serving() && self.follower(successor).is_some();
         if planned {
@@ -59,7 +62,7 @@ impl Owner {
         planned
     }
 
-    /// Stops serving, and keeps the pages if it has them all and has not given them to an heir.
+    /// Stops serving. Returns the lane as dormant if it is whole, and otherwise discards it.
     pub fn into_dormant(self, deferred_free: &mut DeferredFree) -> Option<DormantLane> {
         if !self.is_whole() {
             self.discard(deferred_free);
@@ -70,12 +73,13 @@ impl Owner {
         Some(DormantLane { pages: self.pages, streams })
     }
 
-    /// Ends its life.
+    /// Drops the lane, leaving its pages to be freed gradually.
     pub fn discard(self, deferred_free: &mut DeferredFree) {
         deferred_free.add(self.pages);
     }
 
-    /// Lets the heir of a retiring lane serve at once, if all is saved.
+    /// Sends the handover if the lane is retiring and every write is saved. The successor can then
+    /// serve at once.
     pub fn hand_over(&mut self, io: &mut dyn LaneIo) {
         if let (OwnerPhase::Retiring { successor }, true) =
             (&self.phase, self.stable() == self.position())
@@ -85,7 +89,7 @@ impl Owner {
         }
     }
 
-    /// Takes the lane from a former owner that has not handed it over.
+    /// Gives up waiting for a handover, and takes the lane over as if the former owner had died.
     pub fn stop_waiting(&mut self, io: &mut dyn LaneIo) {
         if let OwnerPhase::TakingOver(Takeover { step: TakeoverStep::Waiting, .. }) = self.phase {
             reach(RarePath::HandoverMissed);
@@ -93,6 +97,7 @@ impl Owner {
         }
     }
 
+    /// Handles a message from the former owner in a planned move, until it hands over.
     pub(super) fn handle_predecessor(
         &mut self,
         from: HolderId,
@@ -113,7 +118,8 @@ impl Owner {
         }
     }
 
-    /// The set of whole parities may have changed, so the answers so far count for nothing.
+    /// Fences again in a new epoch. The set of whole parities may have changed, so earlier replies
+    /// are void.
     pub(super) fn restart_takeover(&mut self, io: &mut dyn LaneIo) {
         if !matches!(
             self.phase,
@@ -156,8 +162,8 @@ impl Owner {
         }
     }
 
-    /// Serves only once all have undone. Otherwise a second takeover could find deltas of two
-    /// owners at one position. [cut-confirmed]
+    /// Starts serving once every parity has confirmed the cut. If it served earlier, a second
+    /// takeover could find deltas of two owners at one position. [cut-confirmed]
     pub(super) fn handle_cut_done(
         &mut self,
         from: HolderId,
@@ -183,7 +189,7 @@ impl Owner {
         takeover.awaited.iter().for_each(|&parity| io.send(parity, &message));
     }
 
-    /// `length` is the lane's at the cut, as the parities have it.
+    /// Ends the takeover. `length` is the lane's length at the cut, if a parity has reported it.
     fn start_serving(&mut self, cut: Position, length: Option<u32>, io: &mut dyn LaneIo) {
         let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
         let has_copy = takeover.copy.is_some();

@@ -1,8 +1,11 @@
-//! Reading and changing a lane, all or nothing.
+//! Atomic transactions on a lane's bytes.
 //!
-//! Before its first change, a transaction checks every page that it has touched, and from then on
+//! A transaction writes in place and builds its delta as it goes. The delta is also its undo log: a
+//! rollback applies it a second time.
+//!
+//! Before its first write, a transaction verifies every page that it has touched, and from then on
 //! each new one. A write over a flipped bit would leave a page that neither matches its checksum
-//! nor can be decoded, and a write that copied one would spread the damage.
+//! nor can be decoded, and a write that copied the bit would spread the damage.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -13,15 +16,16 @@ use super::Owner;
 use crate::delta::{DeltaBuilder, Plane};
 use crate::{LaneIo, Position};
 
-/// Runs of this many bytes that a write leaves as they were stay out of the delta.
+/// A write is compared with the old bytes in chunks of this size, and unchanged chunks stay out of
+/// the delta.
 const CHUNK_BYTES: usize = 32;
 
 /// Why a transaction cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TxnError {
-    /// Pages or room have been sent for. Try again when the lane has had a message.
+    /// Absent pages or more memory have been requested. Retry after the lane's next message.
     Pending,
-    /// There is no room, or the change is too large.
+    /// The lane cannot get the memory to grow, or the delta is too large.
     Full,
 }
 
@@ -34,7 +38,7 @@ pub enum VerifyPages {
     OnWrite,
 }
 
-/// A transaction's working space. One serves for all of a node's lanes.
+/// A transaction's reusable buffers. A node needs only one set for all its lanes.
 #[derive(Default)]
 pub struct DeltaBuffers {
     delta: DeltaBuilder,
@@ -43,7 +47,7 @@ pub struct DeltaBuffers {
 }
 
 impl DeltaBuffers {
-    /// Gives back what a large transaction left behind.
+    /// Frees the spare capacity that a large transaction left.
     pub fn shrink_buffers(&mut self) {
         self.delta.bytes.shrink_to(64 << 10);
         self.written.shrink_to(1 << 10);
@@ -56,10 +60,10 @@ impl DeltaBuffers {
 #[derive(Default)]
 struct TouchedPages {
     pages: Vec<u32>,
-    /// A bit for each of them.
+    /// A bitmap of `pages`, indexed by page number.
     seen: Vec<u64>,
-    /// How many of them have been checked. A page is checked once, since it may have been changed
-    /// since.
+    /// How many of `pages` have been verified. A page is verified only once, because after a write
+    /// its checksum is stale until the commit.
     checked: usize,
 }
 
@@ -79,11 +83,11 @@ impl TouchedPages {
         }
     }
 
-    /// The first page that is new since the last call, and not sound.
+    /// Verifies the pages that are not yet verified, and returns the first corrupt one.
     #[inline]
-    fn find_corrupt(&mut self, is_sound: impl Fn(u32) -> bool) -> Option<u32> {
+    fn find_corrupt(&mut self, is_valid: impl Fn(u32) -> bool) -> Option<u32> {
         while let Some(&page) = self.pages.get(self.checked) {
-            if !is_sound(page) {
+            if !is_valid(page) {
                 return Some(page);
             }
             self.checked += 1;
@@ -98,20 +102,21 @@ impl TouchedPages {
     }
 }
 
-/// What stopped a transaction, to be put right once it is rolled back.
+/// The pages that stopped a transaction. They are requested once it has been rolled back.
 enum PageMiss {
     Absent(Range<u32>),
     Corrupt(u32),
 }
 
-/// Changes are made in place, and undone unless the transaction commits.
+/// A transaction on one lane. Dropping it without [`Self::commit`] rolls it back.
 pub struct LaneTxn<'t> {
     owner: &'t mut Owner,
     buffers: &'t mut DeltaBuffers,
     io: &'t mut dyn LaneIo,
     verify: VerifyPages,
     length: u32,
-    /// The lane's length and the draft's size before this transaction's own changes.
+    /// The lane's length and the delta's size before this transaction's own changes. They differ
+    /// from the owner's length and zero only after [`Self::look_back`].
     base: (u32, usize),
     miss: Cell<Option<PageMiss>>,
 }
@@ -132,33 +137,35 @@ impl Owner {
 }
 
 impl LaneTxn<'_> {
-    /// Shows the lane as it was at the stable mark. Such a transaction cannot commit. The unsaved
-    /// deltas are undone as if by its own changes, so they come back when it is rolled back. That
-    /// holds even for a page that has since been given up, which no transaction can read.
+    /// Makes this transaction see the lane as of the stable mark. It can then no longer commit.
+    ///
+    /// The unsaved deltas are undone as if they were the transaction's own changes, so the rollback
+    /// reapplies them. That is also right for a page that has since become absent: it is XORed
+    /// twice, and no transaction can read it in between.
     pub fn look_back(&mut self) {
         assert!(self.buffers.delta.bytes.is_empty());
-        let (tail, stable) = (&self.owner.unstable, self.owner.stable());
-        self.length = tail.length_at(stable).unwrap_or(self.length);
-        tail.above(stable).for_each(|delta| self.buffers.delta.bytes.extend_from_slice(delta));
+        let (unstable, stable) = (&self.owner.unstable, self.owner.stable());
+        self.length = unstable.length_at(stable).unwrap_or(self.length);
+        unstable.above(stable).for_each(|delta| self.buffers.delta.bytes.extend_from_slice(delta));
         self.owner.pages.grow_to(self.length);
         self.owner.pages.xor_delta(&self.buffers.delta.bytes);
         self.base = (self.length, self.buffers.delta.bytes.len());
     }
 
-    /// The lane's length.
+    /// The lane's length, as this transaction sees it.
     #[inline]
     pub fn length(&self) -> u32 {
         self.length
     }
 
-    /// Some of its bytes.
+    /// Reads `length` bytes at `offset`. Fails if a page is absent or corrupt.
     #[inline]
     pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
         self.touch(offset, length)?;
         Ok(&self.owner.pages.bytes()[offset as usize..][..length as usize])
     }
 
-    /// Replaces some of its bytes.
+    /// Overwrites the bytes at `offset`, and adds the difference to the delta.
     pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), TxnError> {
         self.verify = VerifyPages::Always;
         if new.len() > CHUNK_BYTES {
@@ -184,8 +191,8 @@ impl LaneTxn<'_> {
         Ok(())
     }
 
-    /// Grows by zeros, within the room that every follower has granted, or shrinks. What goes is
-    /// zeroed first, so that the parities lose it too.
+    /// Grows the lane with zeros, within the memory that every follower has granted, or shrinks it.
+    /// Truncated bytes are zeroed first, so that the delta removes them from the parities too.
     pub fn resize(&mut self, length: u32) -> Result<(), TxnError> {
         const ZEROS: [u8; 4096] = [0; 4096];
         if length > self.length {
@@ -207,13 +214,13 @@ impl LaneTxn<'_> {
         (self.length, self.buffers.delta.bytes.len()) != self.base
     }
 
-    /// How many different pages it has read or written.
+    /// How many distinct pages the transaction has read or written.
     #[inline]
     pub fn touched_pages(&self) -> usize {
         self.buffers.touched.borrow().pages.len()
     }
 
-    /// The size of its delta so far.
+    /// The size of the transaction's delta so far.
     #[inline]
     pub fn changed_bytes(&self) -> usize {
         self.buffers.delta.bytes.len() - self.base.1
@@ -224,12 +231,18 @@ impl LaneTxn<'_> {
         self.owner.is_backlogged(self.io)
     }
 
-    /// Streams the changes as one delta, and tells its position.
+    /// Streams the changes to the followers as one delta, and returns its position.
     pub fn commit(self) -> Position {
-        assert_eq!(self.base, (self.owner.length, 0), "the past cannot be changed");
+        assert_eq!(
+            self.base,
+            (self.owner.length, 0),
+            "a transaction that looked back cannot commit"
+        );
         let DeltaBuffers { delta, written, .. } = self.buffers;
         written.clear();
         self.owner.list_pages(&delta.bytes, written);
+        // A new follower must get each page as it was before this delta, so undo the delta
+        // meanwhile.
         if self.owner.is_folding() {
             self.owner.pages.xor_delta(&delta.bytes);
             self.owner.fold_ahead(written, self.io);
@@ -243,6 +256,7 @@ impl LaneTxn<'_> {
         position
     }
 
+    /// Records an access, and fails if one of its pages is absent or corrupt.
     #[inline]
     fn touch(&self, offset: u32, length: u32) -> Result<(), TxnError> {
         let end = u64::from(offset) + u64::from(length);
@@ -286,7 +300,8 @@ impl Drop for LaneTxn<'_> {
     }
 }
 
-/// How far the two stay `equal`, or stay different, in whole chunks.
+/// The length of the prefix in which every chunk of `old` and `new` is equal, or with `equal`
+/// false, differs.
 #[inline]
 fn run_bytes(old: &[u8], new: &[u8], equal: bool) -> usize {
     let ((old_chunks, old_rest), (new_chunks, new_rest)) =

@@ -1,4 +1,4 @@
-//! Streaming deltas, and knowing when they are saved.
+//! Streams deltas to the followers, and advances the stable mark as they acknowledge them.
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
@@ -13,7 +13,7 @@ impl Owner {
         self.unstable.position()
     }
 
-    /// The highest position that every follower holds.
+    /// The stable mark: the highest position that every follower holds.
     pub fn stable(&self) -> Position {
         self.unstable.stable()
     }
@@ -23,18 +23,19 @@ impl Owner {
         self.unstable.size_bytes()
     }
 
-    /// Whether further writes should wait: too much is unsaved, or none would be saved soon.
+    /// Backpressure: whether further writes should wait, because too much is unsaved or a follower
+    /// is unreachable.
     pub fn is_backlogged(&self, io: &dyn LaneIo) -> bool {
         self.unstable.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(io)
     }
 
-    /// Whether a follower is not listening, so that nothing will be saved soon.
+    /// Whether a follower is unreachable, so that no write will be saved soon.
     pub fn is_stalled(&self, io: &dyn LaneIo) -> bool {
         !self.followers.iter().all(|follower| io.is_reachable(follower.id))
     }
 
-    /// Undoes the unsaved writes by one more delta, so that the lane shows only what is saved.
-    /// Fails while one of their pages is absent.
+    /// Undoes the unsaved writes with one more delta, so that the lane shows only what is saved.
+    /// Returns false, and changes nothing, while one of their pages is absent.
     pub fn retract(&mut self, io: &mut dyn LaneIo) -> bool {
         let Some(length) = self.unstable.length_at(self.retracted) else { return true };
         let delta = self.unstable.above(self.retracted).collect::<Vec<_>>().concat();
@@ -51,7 +52,7 @@ impl Owner {
         true
     }
 
-    /// Adds the pages that `delta` changes to `pages`, and leaves those sorted and distinct.
+    /// Adds the pages that `delta` changes to `pages`, which is left sorted and without duplicates.
     pub(super) fn list_pages(&self, delta: &[u8], pages: &mut Vec<u32>) {
         for extent in delta::extents(delta).filter(|extent| extent.plane == Plane::Bytes) {
             pages.extend(self.pages.geometry().pages_of(extent.offset, extent.bytes.len() as u32));
@@ -60,7 +61,8 @@ impl Owner {
         pages.dedup();
     }
 
-    /// Gives a delta that is done to the pages the next position, and streams it.
+    /// Gives the next position to a delta that is already applied to the pages, and sends it to
+    /// every follower.
     pub(super) fn publish(&mut self, extents: &[u8], length: u32, io: &mut dyn LaneIo) -> Position {
         self.unstable.push(extents, self.length, &mut io.shared_buffers().pool);
         (self.length, self.unmarked_bytes) = (length, 0);
@@ -96,7 +98,8 @@ impl Owner {
         self.unmarked_bytes += before - self.unstable.size_bytes();
     }
 
-    /// The mark rides on deltas. This is for when the next may be long in coming.
+    /// Sends the stable mark by itself. It normally rides on the next delta, but an idle lane sends
+    /// none.
     pub(super) fn send_stable_marks(&mut self, io: &mut dyn LaneIo) {
         let stable = self.stable();
         self.unmarked_bytes = 0;

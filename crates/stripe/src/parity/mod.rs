@@ -1,6 +1,7 @@
 //! The holder of a parity lane, or of the copy of a data lane that is being moved.
 //!
-//! The two differ only in their factors: a copy takes one data lane once, and no other.
+//! The two differ only in their factors: a copy has factor 1 for its data lane and 0 for the
+//! others.
 
 mod scratch;
 mod scrub;
@@ -19,52 +20,57 @@ use crate::{
     SharedBuffers, StripeConfig,
 };
 
-/// A weighted sum of data lanes, kept up by their deltas.
+/// A weighted sum of data lanes in GF(2^8), kept up to date by their deltas.
 pub struct Parity {
     config: StripeConfig,
     pages: LanePages,
-    /// One for each data lane, by place.
+    /// The stream from each data lane, by place.
     streams: Vec<DeltaStream>,
     scratches: Vec<Scratch>,
-    /// The scratches of background decodes that every lane has answered. Their residuals wait for
-    /// bandwidth. A decode is cheap for lanes that are short or empty, so nothing else limits them.
+    /// The finished scratches of background decodes, whose residuals wait for bandwidth. Short or
+    /// empty data lanes send almost nothing for a decode, so their rate limits would not bound this
+    /// traffic.
     unsent_residuals: VecDeque<Scratch>,
     scratches_made: u64,
     scrub: ScrubProgress,
 }
 
-/// What is known of one data lane.
+/// A follower's state for one data lane.
 pub(crate) struct DeltaStream {
     lane: usize,
     factor: u8,
-    /// The latest owner to be heard from. All earlier ones are refused.
+    /// The latest owner that has sent a message. Earlier owners are fenced.
     owner: Option<HolderId>,
-    /// The latest owner that was heard from while it served. The deltas here are of its history.
+    /// The latest owner that sent a message while it was serving. The deltas here belong to its
+    /// history.
     author: Incarnation,
     unstable: UnstableLog,
-    /// The deltas above this have yet to be added to the pages. They wait for the next flush, so
-    /// that the cache misses of all that came together overlap.
+    /// The deltas above this position have yet to be added to the pages. They wait for the next
+    /// flush, so that the cache misses of a whole batch overlap.
     applied: Position,
     length: u32,
     claimed_bytes: u32,
     contents: StreamContents,
+    /// Whether the next flush must send `Held`.
     ack_due: bool,
 }
 
-/// How much of a data lane is in the sum.
+/// How much of a data lane the sum includes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StreamContents {
     /// Only the pages that have been folded so far.
     Partial,
-    /// Every page, as of a position that the owner has left behind. It is replaying the deltas since.
+    /// Every page, but as of an old position. The owner is replaying the later deltas.
     Behind,
-    /// The same, but the owner cannot replay them.
+    /// Every page as of an old position, and the owner cannot replay the later deltas.
     TooOld,
+    /// Every page, and every delta received so far.
     Current,
 }
 
 impl DeltaStream {
-    /// The streams of the lane at `place`, before any delta. `whole` if the data lanes are empty too.
+    /// The initial streams of the holder at `place`. `whole` means that no data lane needs to be
+    /// folded in.
     pub(crate) fn all(place: u8, whole: bool, config: &StripeConfig) -> Vec<Self> {
         let stream = |lane: usize| {
             let factor = match usize::from(place).checked_sub(config.k()) {
@@ -92,9 +98,9 @@ impl DeltaStream {
         (0..config.k()).map(stream).collect()
     }
 
-    /// Stands where the lane's owner stood, on that owner's own pages.
-    pub(crate) fn take_over_from(&mut self, tail: UnstableLog, length: u32) {
-        (self.applied, self.unstable, self.length) = (tail.position(), tail, length);
+    /// Adopts the undo log and length of an owner, whose pages already include those deltas.
+    pub(crate) fn take_over_from(&mut self, unstable: UnstableLog, length: u32) {
+        (self.applied, self.unstable, self.length) = (unstable.position(), unstable, length);
     }
 
     pub(crate) fn length(&self) -> u32 {
@@ -113,7 +119,7 @@ impl DeltaStream {
         }
     }
 
-    /// Adds a change of this lane to the sum, and to the scratches that follow this lane.
+    /// Adds part of a delta to the sum, and to the scratches that still await this lane's reply.
     fn add(&self, extent: Extent<'_>, pages: &mut LanePages, scratches: &mut [Scratch]) {
         pages.add(self.factor, extent);
         scratches
@@ -128,13 +134,14 @@ impl DeltaStream {
 }
 
 impl Parity {
-    /// A lane of zeros. It is `whole` only if the data lanes start out empty with it.
+    /// Opens a lane of zeros. It can be `whole` only if the data lanes are empty too.
     pub fn new(geometry: Geometry, place: u8, whole: bool, config: StripeConfig) -> Self {
         let streams = DeltaStream::all(place, whole, &config);
         Self::reopen(DormantLane { pages: LanePages::new(geometry), streams }, config)
     }
 
-    /// A former holder's lane, as the roster's returning copy. It asks each owner for what it lacks.
+    /// Opens a former holder's lane as the stripe's returning copy, and asks each owner to replay
+    /// what it missed.
     pub fn resume(lane: DormantLane, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
         let mut parity = Self::reopen(lane, config);
         for stream in parity.streams.iter_mut().filter(|stream| stream.factor != 0) {
@@ -145,8 +152,8 @@ impl Parity {
         parity
     }
 
-    /// A lane on the pages that it had. Every data lane must then be taken over, with a fence and a
-    /// cut, since the deltas that were on their way here are lost.
+    /// Reopens a lane on its old pages. Every data lane must then go through a takeover, since the
+    /// deltas that were in flight to this holder are lost.
     pub fn reopen(DormantLane { pages, streams }: DormantLane, config: StripeConfig) -> Self {
         Self {
             streams,
@@ -159,14 +166,15 @@ impl Parity {
         }
     }
 
-    /// The stripe has a new roster. Those who wanted residuals will ask again.
+    /// Follows a new configuration of the stripe. Scratches are dropped, since owners restart their
+    /// decodes.
     pub fn handle_config(&mut self, config: StripeConfig) {
         self.config = config;
         self.scratches.clear();
         self.unsent_residuals.clear();
     }
 
-    /// Takes the next message of an owner's stream.
+    /// Handles the next message in an owner's stream.
     pub fn handle_message(
         &mut self,
         from: HolderId,
@@ -242,7 +250,8 @@ impl Parity {
         }
     }
 
-    /// Acknowledges all that has come since the last call, with one message for each owner.
+    /// Applies the deltas received since the last call, and acknowledges them with one message to
+    /// each owner.
     pub fn flush(&mut self, io: &mut dyn LaneIo) {
         self.apply_pending();
         if self.is_whole() {
@@ -258,11 +267,11 @@ impl Parity {
         }
     }
 
-    /// Gives memory back. Call it now and then.
+    /// Periodic maintenance: frees memory, and resumes a paused scrub.
     pub fn tick(&mut self) {
         self.apply_pending();
-        // Beyond the longest data lane the sum is zero, and an undo would simply grow it again.
-        // Until it is whole, though, a lane's folds may have come ahead of its length.
+        // The sum is zero beyond the longest data lane, and an undo would simply grow it again.
+        // Before the parity is whole, though, a lane's folds may arrive ahead of its length.
         if self.is_whole() {
             self.pages.resize_to(self.length());
             self.pages.use_huge_pages();
@@ -271,7 +280,8 @@ impl Parity {
         self.scrub.resume();
     }
 
-    /// Stops following, and keeps the pages unless some have yet to be folded or are too old to use.
+    /// Stops following. Returns the lane as dormant, or discards it if it is only partly folded or
+    /// too old to catch up.
     pub fn into_dormant(mut self, deferred_free: &mut DeferredFree) -> Option<DormantLane> {
         let is_usable = |it: &DeltaStream| {
             matches!(it.contents, StreamContents::Behind | StreamContents::Current)
@@ -284,22 +294,23 @@ impl Parity {
         Some(DormantLane { pages: self.pages, streams: self.streams })
     }
 
-    /// Whether it came back with its pages, and an owner cannot replay what it missed.
+    /// Whether this holder returned with its pages, but an owner cannot replay the deltas that it
+    /// missed.
     pub fn is_too_old(&self) -> bool {
         self.streams.iter().any(|stream| stream.contents == StreamContents::TooOld)
     }
 
-    /// Ends its life.
+    /// Drops the lane, leaving its pages to be freed gradually.
     pub fn discard(self, deferred_free: &mut DeferredFree) {
         deferred_free.add(self.pages);
     }
 
-    /// Whether every data lane is folded in.
+    /// Whether the sum includes all of every data lane.
     pub fn is_whole(&self) -> bool {
         self.streams.iter().all(|stream| stream.contents == StreamContents::Current)
     }
 
-    /// Whether it is whole, with nothing that a cut could undo.
+    /// Whether the parity is whole and has no delta that a cut could undo.
     pub fn is_quiescent(&self) -> bool {
         self.is_whole() && self.streams.iter().all(|s| s.unstable.position() == s.unstable.stable())
     }
@@ -309,46 +320,47 @@ impl Parity {
         self.streams.iter().map(|stream| stream.length).max().unwrap_or(0)
     }
 
-    /// Its bytes. All beyond them are zero.
+    /// The allocated part of the sum. The rest is zero.
     pub fn bytes(&self) -> &[u8] {
         self.pages.bytes()
     }
 
-    /// The memory that its pages take.
+    /// The memory that the pages and their checksums take.
     pub fn page_bytes(&self) -> u64 {
         self.pages.size_bytes()
     }
 
-    /// The memory that its tails and scratches take.
+    /// The memory that the undo logs and scratches take.
     pub fn buffer_bytes(&self) -> usize {
-        let tails = self.streams.iter().map(|stream| stream.unstable.size_bytes());
+        let undo_logs = self.streams.iter().map(|stream| stream.unstable.size_bytes());
         let scratches = self.scratches.iter().chain(&self.unsent_residuals);
-        tails.chain(scratches.map(Scratch::size_bytes)).sum()
+        undo_logs.chain(scratches.map(Scratch::size_bytes)).sum()
     }
 
-    /// The length that it has promised room for.
+    /// The longest lane that this holder has promised memory for.
     pub fn reserved_bytes(&self) -> u32 {
         self.streams.iter().map(|stream| stream.claimed_bytes).fold(self.length(), u32::max)
     }
 
-    /// Flips one bit, as failing memory would, if there is one.
+    /// For tests: flips one bit, as failing memory would. Returns false if the lane is empty.
     pub fn flip_bit(&mut self, bit: u64) -> bool {
         self.pages.flip_bit(self.length(), bit).is_some()
     }
 
-    /// Where one data lane stands here.
+    /// How much of one data lane's stream this holder has.
     pub(crate) fn stands_at(&self, lane: usize) -> StreamPosition {
         self.streams[lane].stands_at()
     }
 
-    /// Ends the life of a copy: gives up its pages, and the length of its lane.
+    /// Cuts an incoming copy, and gives its pages and length to the new owner.
     pub(crate) fn take_pages(&mut self, lane: usize, cut: Position) -> (LanePages, u32) {
         self.cut(lane, cut);
         let none = LanePages::new(*self.pages.geometry());
         (std::mem::replace(&mut self.pages, none), self.streams[lane].length)
     }
 
-    /// Whether `owner` is its lane's latest. Hearing from one fences all before it. [fence]
+    /// Whether `owner` is the latest owner of its lane. Any message from an owner fences all
+    /// earlier ones. [fence]
     fn accept_owner(&mut self, owner: HolderId) -> bool {
         let Some(stream) = self.streams.get_mut(usize::from(owner.place)) else { return false };
         if stream.owner.is_some_and(|latest| latest.incarnation > owner.incarnation) {
@@ -360,7 +372,7 @@ impl Parity {
         true
     }
 
-    /// Adds the deltas that have been waiting. All that looks at the pages must do this first.
+    /// Adds the waiting deltas to the pages. Call this before anything reads the pages.
     fn apply_pending(&mut self) {
         for stream in self.streams.iter_mut().filter(|it| it.applied != it.unstable.position()) {
             let added = std::mem::replace(&mut stream.applied, stream.unstable.position());
@@ -368,7 +380,7 @@ impl Parity {
         }
     }
 
-    /// Undoes what a former owner sent but never saved. [cut]
+    /// Undoes the deltas above `cut`, which a former owner sent but never saved. [cut]
     fn cut(&mut self, lane: usize, cut: Position) {
         self.apply_pending();
         let stream = &mut self.streams[lane];
@@ -385,7 +397,8 @@ impl Parity {
         stream.applied = cut;
     }
 
-    /// Only the longest claim costs memory.
+    /// Grants as much of a claim as the node can. All data lanes share the parity's pages, so only
+    /// the longest claim costs memory.
     fn handle_claim(&mut self, owner: HolderId, bytes: u32, io: &mut dyn LaneIo) {
         let bytes = io.reserve(bytes.min(self.reserved_bytes()), bytes);
         self.streams[usize::from(owner.place)].claimed_bytes = bytes;

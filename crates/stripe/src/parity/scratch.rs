@@ -1,7 +1,8 @@
-//! Taking data lanes out of a copy of some parity pages, while those lanes go on writing.
+//! Cancels data lanes out of a copy of some parity pages, while those lanes go on writing.
 //!
-//! A lane's answer shows its pages as of one point in its stream. If the scratch has had exactly
-//! the deltas before that point, the answer cancels the lane out, with no lock and no pause.
+//! A lane's reply carries its pages as of one point in its stream of deltas. The scratch takes that
+//! lane's deltas until the reply arrives, and none after it. So the scratch and the reply include
+//! exactly the same deltas, and the reply cancels the lane out with no lock and no pause.
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
@@ -15,25 +16,26 @@ use crate::{HolderId, LaneIo, LaneMessage};
 /// What a scratch is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ScratchPurpose {
-    /// What remains goes to an owner, which is not asked for its own pages.
+    /// Every data lane but `owner`'s is cancelled out, and the residual is sent to `owner`.
     Decode { owner: HolderId, request: u64, priority: PagePriority },
-    /// Every lane is asked, so nothing should remain.
+    /// Every data lane is cancelled out, so the result should be zero.
     Scrub,
 }
 
+/// A copy of one span of the parity, from which the data lanes are being cancelled out.
 pub struct Scratch {
     id: u64,
     pub purpose: ScratchPurpose,
     pages: PageBuf,
-    /// A bit for each data lane that has yet to answer.
+    /// A bit for each data lane that has yet to reply.
     awaited: u16,
-    /// For each data lane, the pages that it could not show.
+    /// For each data lane, a mask of the pages that it lacks.
     absent: Vec<u64>,
 }
 
 impl Scratch {
-    /// Takes a lane's change until that lane answers [scratch-follows], and no longer
-    /// [scratch-stops].
+    /// Applies part of a lane's delta if that lane has yet to reply [scratch-follows], and
+    /// otherwise ignores it [scratch-stops].
     pub fn apply_delta(&mut self, lane: usize, factor: u8, extent: Extent<'_>) {
         let awaited = self.awaited >> lane & 1 != 0;
         if if awaited {
@@ -102,8 +104,8 @@ impl Parity {
         !self.unsent_residuals.is_empty()
     }
 
-    /// Sends the residuals of background decodes, for as long as the port has bandwidth. Tells
-    /// whether it sent any.
+    /// Sends the residuals of background decodes while there is bandwidth. Returns whether it sent
+    /// any.
     pub fn send_residuals(&mut self, io: &mut dyn LaneIo) -> bool {
         let before = self.unsent_residuals.len();
         for scratch in std::mem::take(&mut self.unsent_residuals) {
@@ -137,12 +139,7 @@ impl Parity {
         Scratch { pages, absent, .. }: &'s Scratch,
         request: u64,
     ) -> LaneMessage<'s> {
-        let (epoch, image) = (self.config.epoch, pages.slice(pages.span()));
-        LaneMessage::ToOwner(ToOwner::Residual {
-            request,
-            epoch,
-            absent: absent.clone(),
-            pages: image,
-        })
+        let (epoch, pages) = (self.config.epoch, pages.slice(pages.span()));
+        LaneMessage::ToOwner(ToOwner::Residual { request, epoch, absent: absent.clone(), pages })
     }
 }

@@ -1,8 +1,8 @@
-//! Checking a parity against the data, a span at a time, under live writes.
+//! Checks a parity against the data lanes, a span at a time, under live writes.
 //!
-//! Owners check their pages against the checksums before they show them. So when all k have been
-//! taken out of a scratch, whatever remains is this parity's own error. Deltas do not alter an
-//! error, and adding it once more removes it.
+//! Owners verify their pages against the checksums before they send them. So once all k lanes are
+//! cancelled out of a scratch, whatever remains is this parity's own error. Later deltas do not
+//! change an error, and XORing it into the parity removes it.
 
 use probes::{RarePath, reach};
 
@@ -13,9 +13,9 @@ use crate::pages::PageBuf;
 
 #[derive(Default)]
 pub struct ScrubProgress {
-    /// All below this page has been checked in this pass.
+    /// This pass has checked every page below this one.
     cursor: u32,
-    /// A page was absent somewhere: try again after the next tick.
+    /// Set when a data lane lacked a page of the span. The span is tried again after the next tick.
     paused: bool,
     corrected_pages: u64,
 }
@@ -33,16 +33,18 @@ impl Parity {
         self.scrub.cursor = 0;
     }
 
-    /// How much this pass has yet to check. The copy of a data lane has nothing to check against.
+    /// How many bytes this pass has yet to check. Zero for the copy of a data lane, which is not
+    /// scrubbed.
     pub fn unscrubbed_bytes(&self) -> u64 {
         if self.streams.iter().any(|stream| stream.factor == 0) {
             return 0;
         }
-        // By the pages held, not by the length: a lane may shrink and grow again between two ticks.
+        // This counts allocated pages rather than the length, since a lane may shrink and grow
+        // again between two ticks.
         self.pages.geometry().bytes_of(self.pages.count().saturating_sub(self.scrub.cursor))
     }
 
-    /// Starts checking the next span, unless one is being checked. Only for a whole parity.
+    /// Starts checking the next span, if the parity is whole and no span is being checked.
     pub fn scrub(&mut self, io: &mut dyn LaneIo) {
         let busy = self.scratches.iter().any(|scratch| scratch.purpose == ScratchPurpose::Scrub);
         if self.is_whole() && !busy && !self.scrub.paused && self.unscrubbed_bytes() > 0 {
@@ -52,12 +54,13 @@ impl Parity {
         }
     }
 
-    /// How many pages it has corrected since the last call.
+    /// How many pages the scrub has corrected since the last call.
     pub fn take_corrected_pages(&mut self) -> u64 {
         std::mem::take(&mut self.scrub.corrected_pages)
     }
 
-    /// Removes the errors that remain on `buf`, but for the pages that some lane lacked.
+    /// XORs the errors that remain in `buf` out of the parity. Skips the pages in `absent`, which
+    /// some data lane lacked.
     pub(super) fn correct_errors(&mut self, buf: &PageBuf, absent: u64) {
         let span = buf.span();
         for error in span.pages_in(!absent).map(|page| buf.slice(PageSpan::page(page))) {

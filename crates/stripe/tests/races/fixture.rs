@@ -1,4 +1,4 @@
-//! One stripe on a workbench, where a script decides which messages get through.
+//! One stripe in memory, with links that a test can stall and deliver by hand.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -11,15 +11,16 @@ use stripewell_stripe::{
 pub const K: u8 = 3;
 pub const P: u8 = K;
 pub const Q: u8 = K + 1;
-/// Every data lane's length: several spans.
+/// Every data lane's length, which covers several spans.
 pub const LENGTH: u32 = 1000;
 const GEOMETRY: Geometry = Geometry::MINIATURE;
-/// Enough for any repair: a background question is answered in the round after it is asked.
+/// Enough rounds for any repair. A background request for pages is answered one round after it is
+/// sent.
 const ROUNDS: usize = 40;
 
 type TestLinks = BTreeMap<(u64, u64), VecDeque<Vec<u8>>>;
 
-/// Each holder has a node of its own, numbered in order of birth.
+/// Each holder has a node of its own, numbered in order of creation.
 pub struct TestStripe {
     config: StripeConfig,
     holders: Vec<HolderId>,
@@ -32,7 +33,7 @@ pub struct TestStripe {
 struct TestLaneIo<'a> {
     from: u64,
     links: &'a mut TestLinks,
-    supplies: SharedBuffers,
+    buffers: SharedBuffers,
 }
 
 impl LaneIo for TestLaneIo<'_> {
@@ -54,7 +55,7 @@ impl LaneIo for TestLaneIo<'_> {
     }
 
     fn shared_buffers(&mut self) -> &mut SharedBuffers {
-        &mut self.supplies
+        &mut self.buffers
     }
 
     fn reserve(&mut self, _: u32, wanted: u32) -> u32 {
@@ -81,12 +82,12 @@ impl TestStripe {
             let io = &mut TestLaneIo {
                 from: place.into(),
                 links: &mut links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             };
             (place.into(), Owner::empty(GEOMETRY, place, config.clone(), io))
         };
         let parity = |place: u8| (place.into(), Parity::new(GEOMETRY, place, true, config.clone()));
-        let mut bench = Self {
+        let mut stripe = Self {
             holders: (0..=Q).map(holder).collect(),
             owners: (0..K).map(owner).collect(),
             parities: [P, Q].map(parity).into(),
@@ -96,12 +97,12 @@ impl TestStripe {
         };
         for place in 0..K {
             let fill = [place + 1; LENGTH as usize];
-            assert_eq!(bench.write(place.into(), 0, &fill), Err(TxnError::Pending), "no room yet");
-            bench.deliver();
-            bench.write(place.into(), 0, &fill).unwrap();
+            assert_eq!(stripe.write(place.into(), 0, &fill), Err(TxnError::Pending), "no room yet");
+            stripe.deliver();
+            stripe.write(place.into(), 0, &fill).unwrap();
         }
-        bench.repair();
-        bench
+        stripe.repair();
+        stripe
     }
 
     /// The node that holds a place now.
@@ -124,7 +125,7 @@ impl TestStripe {
             &mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             },
         );
         let owner = self.owners.get_mut(&node).unwrap();
@@ -140,7 +141,7 @@ impl TestStripe {
             &mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             },
         );
         let mut transaction =
@@ -156,7 +157,7 @@ impl TestStripe {
             &mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             },
         );
         let mut transaction =
@@ -171,7 +172,7 @@ impl TestStripe {
             &mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             },
         );
         let transaction =
@@ -179,7 +180,7 @@ impl TestStripe {
         transaction.read(offset, 1).map(|bytes| bytes[0])
     }
 
-    /// Reads a byte of a place, decoding it if need be.
+    /// Reads a byte from the current owner of `place`, decoding its page if necessary.
     pub fn read(&mut self, place: u8, offset: u32) -> u8 {
         let node = self.at(place);
         let _ = self.try_read(node, offset);
@@ -191,16 +192,16 @@ impl TestStripe {
         self.owners.get_mut(&node).unwrap().retract(&mut TestLaneIo {
             from: node,
             links: &mut self.links,
-            supplies: SharedBuffers::default(),
+            buffers: SharedBuffers::default(),
         })
     }
 
-    /// Has an owner tick and start one more background decode, and tells whether it did.
+    /// Ticks an owner and has it start one more background decode. Returns whether it did.
     pub fn start_rebuild(&mut self, node: u64, scope: RepairScope) -> bool {
         let io = &mut TestLaneIo {
             from: node,
             links: &mut self.links,
-            supplies: SharedBuffers::default(),
+            buffers: SharedBuffers::default(),
         };
         let owner = self.owners.get_mut(&node).unwrap();
         owner.tick(io);
@@ -215,8 +216,8 @@ impl TestStripe {
         self.stalled.clear();
     }
 
-    /// Gives places to new holders, and lets the takeovers run. Their former holders hear nothing
-    /// of it, and go on.
+    /// Gives places to new holders, and lets the takeovers run. The former holders are not told,
+    /// and keep running.
     pub fn replace(&mut self, places: &[u8]) {
         self.config.epoch.0 += 1;
         for &place in places {
@@ -231,18 +232,18 @@ impl TestStripe {
     /// Brings a replaced holder back with its pages, as the incoming copy of its place.
     pub fn bring_back(&mut self, node: u64) {
         let lane = self.take_dormant(node);
-        let holder = self.renew_seat(node);
+        let holder = self.reincarnate(node);
         (self.config.incoming, self.config.incoming_has_pages) = (Some(holder), true);
         let io = &mut TestLaneIo {
             from: node,
             links: &mut self.links,
-            supplies: SharedBuffers::default(),
+            buffers: SharedBuffers::default(),
         };
         self.parities.insert(node, Parity::resume(lane, self.config.clone(), io));
         self.announce();
     }
 
-    /// Gives the incoming copy its place.
+    /// Completes a move: the incoming copy becomes the holder of its place.
     pub fn switch(&mut self) {
         let id = self.config.incoming.take().unwrap();
         assert!(self.parity(id.node).is_whole());
@@ -254,27 +255,27 @@ impl TestStripe {
             owner.stop_waiting(&mut TestLaneIo {
                 from: id.node,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             });
             self.owners.insert(id.node, owner);
         }
         self.announce();
     }
 
-    /// Loses every message on its way, and opens each lane again on its own pages.
+    /// Drops every message in flight, and reopens each lane on its own pages.
     pub fn restart_all(&mut self) {
         self.links.clear();
         self.heal();
         let nodes: Vec<u64> = (0..=Q).map(|place| self.at(place)).collect();
         for (place, &node) in (0..K).zip(&nodes) {
-            self.member(place).id = self.renew_seat(node);
+            self.member(place).id = self.reincarnate(node);
         }
         for (place, node) in (0..).zip(nodes) {
             let (lane, config) = (self.take_dormant(node), self.config.clone());
             let io = &mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             };
             if place < K {
                 self.owners.insert(node, Owner::reopen(lane, place, config, io));
@@ -289,7 +290,7 @@ impl TestStripe {
         let io = &mut TestLaneIo {
             from: node,
             links: &mut self.links,
-            supplies: SharedBuffers::default(),
+            buffers: SharedBuffers::default(),
         };
         self.owners.get_mut(&node).unwrap().replay(io);
         self.deliver();
@@ -299,7 +300,7 @@ impl TestStripe {
         let io = &mut TestLaneIo {
             from: node,
             links: &mut self.links,
-            supplies: SharedBuffers::default(),
+            buffers: SharedBuffers::default(),
         };
         self.owners.get_mut(&node).unwrap().drop_replay_log(io);
         self.deliver();
@@ -311,13 +312,13 @@ impl TestStripe {
     }
 
     /// Starts an epoch, in which a node has a new incarnation of its place.
-    fn renew_seat(&mut self, node: u64) -> HolderId {
+    fn reincarnate(&mut self, node: u64) -> HolderId {
         self.config.epoch.0 += 1;
         self.holders[node as usize].incarnation = Incarnation(self.config.epoch.0);
         self.holders[node as usize]
     }
 
-    /// Stops a holder. What was on its way to or from it is for an incarnation that has ended.
+    /// Stops a holder, and drops the messages in flight for its old incarnation.
     fn take_dormant(&mut self, node: u64) -> DormantLane {
         self.links.retain(|&(from, to), _| from != node && (to != node || self.stalled.is_empty()));
         let deferred_free = &mut DeferredFree::default();
@@ -325,7 +326,7 @@ impl TestStripe {
         owner.or_else(|| self.parities.remove(&node)?.into_dormant(deferred_free)).unwrap()
     }
 
-    /// Gives the roster to its holders, and starts those that are new.
+    /// Gives the configuration to every holder in it, and starts the new ones.
     fn announce(&mut self) {
         let members = self.config.owners.iter().chain(&self.config.parities);
         for HolderId { node, place, .. } in members.map(|member| member.id) {
@@ -334,7 +335,7 @@ impl TestStripe {
                 &mut TestLaneIo {
                     from: node,
                     links: &mut self.links,
-                    supplies: SharedBuffers::default(),
+                    buffers: SharedBuffers::default(),
                 },
             );
             match (self.owners.get_mut(&node), self.parities.get_mut(&node)) {
@@ -356,11 +357,7 @@ impl TestStripe {
         };
         let (parity, io) = (
             self.parities.get_mut(&to).unwrap(),
-            &mut TestLaneIo {
-                from: to,
-                links: &mut self.links,
-                supplies: SharedBuffers::default(),
-            },
+            &mut TestLaneIo { from: to, links: &mut self.links, buffers: SharedBuffers::default() },
         );
         parity.handle_message(
             self.holders[from as usize],
@@ -372,7 +369,7 @@ impl TestStripe {
         true
     }
 
-    /// Moves messages until only those on stalled links are left.
+    /// Delivers messages until only those on stalled links are left.
     pub fn deliver(&mut self) {
         let flows = |link: &(u64, u64), stalled: &BTreeSet<_>| !stalled.contains(link);
         while let Some((&(from, to), queue)) = self
@@ -386,7 +383,7 @@ impl TestStripe {
             let io = &mut TestLaneIo {
                 from: to,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             };
             if let Some(owner) = self.owners.get_mut(&to) {
                 owner.handle_message(from, message, io);
@@ -399,14 +396,14 @@ impl TestStripe {
         }
     }
 
-    /// Gives the present holders time enough for all their background work.
+    /// Runs enough rounds for the current holders to finish all their background work.
     pub fn repair(&mut self) {
         for _ in 0..ROUNDS {
             for node in (0..K).map(|place| self.at(place)).collect::<Vec<_>>() {
                 let io = &mut TestLaneIo {
                     from: node,
                     links: &mut self.links,
-                    supplies: SharedBuffers::default(),
+                    buffers: SharedBuffers::default(),
                 };
                 let owner = self.owners.get_mut(&node).unwrap();
                 owner.tick(io);
@@ -419,7 +416,7 @@ impl TestStripe {
         }
     }
 
-    /// Runs one pass of a parity's scrub, and tells how many pages it corrected.
+    /// Runs one pass of a parity's scrub, and returns how many pages it corrected.
     pub fn scrub(&mut self, place: u8) -> u64 {
         let node = self.at(place);
         self.parity(node).restart_scrub();
@@ -429,7 +426,7 @@ impl TestStripe {
             parity.scrub(&mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
-                supplies: SharedBuffers::default(),
+                buffers: SharedBuffers::default(),
             });
             self.repair();
         }

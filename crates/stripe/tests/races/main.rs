@@ -1,4 +1,4 @@
-//! The protocol's races, each as a short script. The simulator looks for the ones not thought of.
+//! The protocol's known races, each as a short script. The simulator searches for unknown ones.
 
 mod fixture;
 mod returning;
@@ -76,7 +76,7 @@ fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
     assert_eq!(stripe.try_read(successor, 10), Err(TxnError::Pending));
     stripe.deliver();
 
-    // Lane 1 has answered, and lane 2 has yet to be asked.
+    // Lane 1 has sent its pages, and the request to lane 2 is still stalled.
     stripe.write(1, 10, &[7]).unwrap();
     stripe.write(2, 10, &[8]).unwrap();
     stripe.deliver();
@@ -199,20 +199,20 @@ fn a_scrub_covers_the_pages_that_a_parity_has_yet_to_give_back() {
 }
 
 #[test]
-fn of_two_lost_lanes_the_elder_heir_is_the_next_to_be_whole() {
+fn of_two_lost_lanes_the_older_successor_is_the_next_to_be_whole() {
     let mut stripe = TestStripe::new();
     stripe.replace(&[1]);
     stripe.replace(&[0]);
-    let heirs = [0, 1].map(|place| stripe.at(place));
+    let successors = [0, 1].map(|place| stripe.at(place));
     assert_eq!(
-        heirs.map(|heir| stripe.start_rebuild(heir, RepairScope::NextToBeWhole)),
+        successors.map(|node| stripe.start_rebuild(node, RepairScope::NextToBeWhole)),
         [false, true]
     );
-    assert!(stripe.start_rebuild(heirs[0], RepairScope::All));
+    assert!(stripe.start_rebuild(successors[0], RepairScope::All));
 }
 
 #[test]
-fn a_sweep_that_gets_no_answer_leaves_its_place_to_others() {
+fn a_stalled_rebuild_does_not_use_up_the_nodes_limit_on_decodes() {
     let mut stripe = TestStripe::new();
     stripe.replace(&[0]);
     let successor = stripe.at(0);
