@@ -1,4 +1,4 @@
-//! Operators' orders, from their arrival until the store has them.
+//! Admin requests, from their arrival until the store holds the change that they ask for.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use crate::plan::{self, MapBuilder, PlanInput};
 use crate::store_sync::StoreRound;
 use crate::{AdminReply, AdminRequest, AdminRequestId};
 
-/// An order that is not in the store by then is refused.
+/// A request whose change is not in the store within this time is refused.
 const ADMIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
@@ -16,9 +16,10 @@ struct PendingAdminRequest {
     id: AdminRequestId,
     request: AdminRequest,
     received_at: MonoTime,
-    /// It is judged against a map that the store held after it was given.
+    /// The first store round to begin after the request arrived. The request waits for that round,
+    /// so that it is never judged against a stale map.
     round: StoreRound,
-    /// The reply that is due if the latest draft is stored.
+    /// The reply to send if the latest proposed map is stored.
     reply: Option<AdminReply>,
 }
 
@@ -45,7 +46,7 @@ impl AdminQueue {
         });
     }
 
-    /// Notes that the store agreed with the map in `round`.
+    /// Records that the store held this controller's map in `round`.
     pub fn confirm_round(&mut self, round: StoreRound) {
         self.confirmed_round = round;
     }
@@ -60,7 +61,7 @@ impl AdminQueue {
             .any(|it| it.round <= self.confirmed_round && it.request == AdminRequest::AcceptLoss)
     }
 
-    /// Writes every order into the draft. One that is refused leaves no trace there.
+    /// Applies every ready request to the next map. A refused request leaves the map untouched.
     pub fn apply(&mut self, builder: &mut MapBuilder, input: &PlanInput) {
         for pending in self.pending.iter_mut().filter(|it| it.round <= self.confirmed_round) {
             let mut trial = builder.clone();
@@ -74,8 +75,8 @@ impl AdminQueue {
         }
     }
 
-    /// Writes only an accepted loss into the draft, and tells whether there was any. The other
-    /// orders wait, and so does this one if nothing is yet known to be lost.
+    /// Applies only a request to accept loss, and returns whether any lane was given up. The other
+    /// requests wait, and so does this one if nothing is yet known to be lost.
     pub fn accept_loss_alone(&mut self, builder: &mut MapBuilder, input: &PlanInput) -> bool {
         let lost = plan::accept_loss(builder, input).filter(|slots| !slots.is_empty());
         for pending in &mut self.pending {
@@ -85,13 +86,14 @@ impl AdminQueue {
         lost.is_some()
     }
 
-    /// The replies that are due, since the latest draft is in the store.
+    /// Takes the replies that are due now that the latest proposed map is in the store.
     pub fn take_done(&mut self) -> Vec<(AdminRequestId, AdminReply)> {
         let done = self.pending.extract_if(.., |it| it.reply.is_some());
         done.filter_map(|it| Some((it.id, it.reply?))).collect()
     }
 
-    /// The orders that have run out of time, and whether each may yet turn up in the store.
+    /// Takes the requests that have timed out, each with whether its change may still reach the
+    /// store.
     pub fn take_overdue(&mut self, now: MonoTime) -> Vec<(AdminRequestId, bool)> {
         let overdue =
             self.pending.extract_if(.., |it| now - it.received_at > ADMIN_REQUEST_TIMEOUT);
@@ -100,7 +102,8 @@ impl AdminQueue {
 }
 
 impl PendingAdminRequest {
-    /// An earlier try may have been stored without the store saying so.
+    /// Applies the request idempotently, since an earlier attempt may have been stored without the
+    /// store confirming it.
     fn apply(&self, builder: &mut MapBuilder, input: &PlanInput) -> Result<AdminReply, String> {
         match &self.request {
             AdminRequest::Status => unreachable!("the status is given at once"),

@@ -1,4 +1,4 @@
-//! Who may join, and who is turned away.
+//! Decides which nodes may join the cluster, and rejects those that duplicate an address.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,25 +10,26 @@ use crate::Controller;
 use crate::plan::Liveness;
 use crate::sessions::{MapRelation, NodeRecord};
 
-/// A node that has just called has this long to show what it is. Two that beat from one address for
-/// this long are not one node restarting.
+/// How long a newly connected node has to say whether it has a map. Also, two nodes that send
+/// heartbeats from one address for this long are duplicates, not one node restarting.
 const NEW_NODE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Controller {
-    /// Whether some node has a map, or has called and is about to say whether it has.
+    /// Whether some node has a map, or has just connected and has yet to say whether it has one.
     pub(crate) fn may_know_a_map(&self) -> bool {
         self.nodes.records.values().any(|record| {
-            let is_mute =
+            let awaits_heartbeat =
                 record.session.is_some_and(|node_session| node_session.heartbeat_at.is_none());
             record.claim.is_some()
-                || is_mute && self.now - record.last_heard_at < NEW_NODE_GRACE_PERIOD
+                || awaits_heartbeat && self.now - record.last_heard_at < NEW_NODE_GRACE_PERIOD
         })
     }
 
-    /// The nodes that may join, one to an address.
+    /// The nodes that may join, at most one for each address.
     ///
-    /// A name that was dropped must never return, since peers have forgotten their links to it. A
-    /// node that has seen the latest drop and keeps its name was not the one dropped.
+    /// A node id that was dropped from the map must never return, since peers have forgotten their
+    /// links to it. A dropped node takes a new id when it sees the drop, so a node that has seen
+    /// the latest drop and keeps its id was not the one dropped.
     pub(crate) fn join_candidates(&self) -> BTreeMap<NodeId, NodeProfile> {
         let map = self.map().map(Arc::as_ref);
         let may_join = |record: &NodeRecord| match record.map_relation(map) {
@@ -49,7 +50,7 @@ impl Controller {
         by_address.into_values().map(|(node, it)| (node, it.profile.clone())).collect()
     }
 
-    /// The nodes that beat, but are not members.
+    /// The nodes that send heartbeats but are not members.
     pub(crate) fn non_members(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         let is_member = |node| self.map().is_some_and(|map| map.members.contains_key(&node));
         self.nodes.heard(self.awake_since, self.now).filter(move |&(node, _)| !is_member(node))
@@ -63,16 +64,16 @@ impl Controller {
         same.find(|&node| !matches!(self.detector.liveness(node), Liveness::Dead { .. }))
     }
 
-    /// Sees to the nodes that are not members.
+    /// Forgets departed non-members, schedules joins, and rejects duplicates.
     pub(crate) fn review_non_members(&mut self) {
         self.nodes.forget_departed(self.store.map().map(Arc::as_ref), self.now);
         if !self.join_candidates().is_empty() {
             self.plan_timer.plan_soon(self.batch_delay());
         }
-        let doubles = self.non_members().filter(|(_, record)| self.is_duplicate(record));
-        let doubles = doubles
+        let duplicates = self.non_members().filter(|(_, record)| self.is_duplicate(record));
+        let duplicates = duplicates
             .filter_map(|(_, it)| Some((it.session?.session, it.profile.peer_address.clone())));
-        for (session, address) in doubles.collect::<Vec<_>>() {
+        for (session, address) in duplicates.collect::<Vec<_>>() {
             self.reject(
                 session,
                 format!("another node has the address {address}: set --peer-advertise"),
@@ -80,7 +81,8 @@ impl Controller {
         }
     }
 
-    /// Whether the node has nothing to lose, and an address at which a member goes on beating.
+    /// Whether the node has no map, and claims an address from which a member still sends
+    /// heartbeats.
     fn is_duplicate(&self, record: &NodeRecord) -> bool {
         let occupant =
             self.member_at_same_address(&record.profile).and_then(|it| self.nodes.records.get(&it));

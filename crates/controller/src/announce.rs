@@ -1,4 +1,4 @@
-//! What nodes are told: the changes that they lack.
+//! Sends nodes the map changes that they lack, and keepalives.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use cluster::{MapUpdate, NodeId, ToNode};
 use crate::sessions::MapRelation;
 use crate::{Controller, ControllerOutput};
 
-/// A node that hears nothing for several times this long hangs up, and calls again.
+/// A node that hears nothing for several times this long disconnects and reconnects.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Controller {
@@ -21,7 +21,8 @@ impl Controller {
         }
     }
 
-    /// Answers a beat with the changes that its node lacks, or now and then with none.
+    /// Answers a heartbeat with the changes that its node lacks, and with a keepalive if one is
+    /// due.
     pub(crate) fn answer_heartbeat(&mut self, node: NodeId) {
         if self.store.is_in_sync() {
             self.bring_up_to_date(node);
@@ -47,8 +48,8 @@ impl Controller {
         }
     }
 
-    /// Sends a node what it lacks, if it is on this timeline. One that has been
-    /// dropped is told too, so that it starts afresh; one that has yet to join is not.
+    /// Sends a node the changes that it lacks, if it is on this timeline. A dropped node gets them
+    /// too, so that it restarts as a new node. A node that has yet to join does not.
     fn bring_up_to_date(&mut self, node: NodeId) {
         let map = self.store.map().map(Arc::as_ref);
         let Some(record) = self.nodes.records.get_mut(&node) else { return };

@@ -1,4 +1,9 @@
-//! Which few nodes explain many stalled links.
+//! Finds a few nodes that explain many stalled links.
+//!
+//! The stalled links are the edges of a graph, and the culprits are a vertex cover of it: every
+//! stalled link has a culprit at one end at least. The cover is greedy, so it is small but not
+//! always the smallest. With A-B, A-C, A-D and E-F stalled, it takes A first, which explains three
+//! links, and then whichever of E and F is cheaper to lose.
 
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
@@ -11,15 +16,16 @@ use crate::evidence::StalledLink;
 /// A node that is one end of some stalled links.
 struct LinkEnd {
     node: NodeId,
-    /// The other end of each, by its index, and the stall's age.
+    /// For each stalled link, the index of its other end and the age of the stall.
     links: Vec<(usize, Duration)>,
-    /// How many of them no culprit explains yet.
+    /// How many of the links no culprit explains yet.
     unexplained: usize,
     is_culprit: bool,
 }
 
-/// Few nodes that between them explain the `stalls`, each with the age of its oldest. The node with
-/// the most is taken first, and of two with as many the one with the greater `cheapness`.
+/// Returns a greedy vertex cover of `stalls`, each node with the age of the oldest stall that it
+/// explains. The node with the most unexplained stalls is taken first, and a tie goes to the
+/// greater `cheapness`. Counts in the heap are updated lazily, when they are popped.
 pub(crate) fn culprits<C: Ord>(
     stalls: impl Iterator<Item = StalledLink>,
     cheapness: impl Fn(NodeId) -> C,
@@ -39,7 +45,7 @@ pub(crate) fn culprits<C: Ord>(
     culprits
 }
 
-/// Puts the links of one end down to it, and tells the age of the oldest that it explains.
+/// Makes `ends[at]` a culprit, and returns the age of the oldest stall that it newly explains.
 fn assign_blame(ends: &mut [LinkEnd], at: usize) -> Duration {
     ends[at].is_culprit = true;
     let mut oldest = Duration::ZERO;

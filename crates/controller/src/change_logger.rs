@@ -1,4 +1,4 @@
-//! The log: a few lines for each version of the map, which together tell a failover's story.
+//! Logs a few lines for each version of the map, from which an operator can follow a failover.
 
 use std::collections::BTreeSet;
 
@@ -12,11 +12,11 @@ use crate::plan::{AbsenceCause, Liveness};
 pub(crate) struct ChangeLogger {
     /// Since when some lane has been missing or unfinished.
     unprotected_since: Option<MonoTime>,
-    /// How many lanes have been moved since none was on the move.
+    /// How many planned moves have finished since there was last none in progress.
     moved: usize,
 }
 
-/// What one step did to the stripes.
+/// What one map change did to the stripes, as counts of lanes or of stripes.
 #[derive(Debug, Default)]
 struct ChangeSummary {
     data: usize,
@@ -134,8 +134,8 @@ impl ChangeSummary {
             error!("accepted the loss of {}", pluralize(self.emptied, "data lane"));
         }
         if !self.successors.is_empty() {
-            let heirs = pluralize(self.successors.len(), "node");
-            info!("rebuilding {} data and {} parity lanes on {heirs}", self.data, self.parity);
+            let successors = pluralize(self.successors.len(), "node");
+            info!("rebuilding {} data and {} parity lanes on {successors}", self.data, self.parity);
         }
         if self.stand_ins + self.vacated > 0 {
             warn!(

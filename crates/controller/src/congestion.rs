@@ -1,8 +1,12 @@
-//! Which pods have an overloaded network.
+//! Detects pods whose network is overloaded (`journal/030`).
 //!
 //! Dropped packets look like silence, and an eviction adds a rebuild to the load that drops them.
-//! But a broken link stays broken, and a paused node stops beating. Only under congestion do links
-//! all over a pod stall and recover by themselves, between nodes that never miss a beat.
+//! So the failure detector needs a sign of congestion that real faults do not give. A broken link
+//! stays broken, and a paused node stops sending heartbeats. Only under congestion do links all
+//! over a pod stall and recover by themselves, between nodes that never miss a heartbeat.
+//!
+//! For example, recoveries between hosts A-B, C-D and E-F within five seconds mark the pod as
+//! congested. Recoveries between A-B, A-C and A-D do not, since host A alone may be at fault.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +17,7 @@ use tracing::{info, warn};
 
 /// One or two bad hosts explain any number of recoveries, but not this many with no host in common.
 const MIN_DISJOINT_RECOVERIES: usize = 3;
-/// How long a recovery counts, and so how long a pod is called congested after the last of them.
+/// How long a recovery counts, and how long a pod stays congested after it was last found so.
 const CONGESTION_WINDOW: Duration = Duration::from_secs(5);
 
 /// A link that stalled, and then moved again.
@@ -39,7 +43,7 @@ impl CongestionDetector {
         self.found_at.contains_key(&pod)
     }
 
-    /// Notes that the link between two members has recovered by itself.
+    /// Records that the link between two members has recovered by itself.
     pub fn record_recovery(&mut self, ends: [&Member; 2], now: MonoTime) {
         let (pod, hosts) = (ends[0].pod, ends.map(|end| &end.profile.host));
         let recoveries = self.recoveries.entry(pod).or_default();

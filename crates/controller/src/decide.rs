@@ -13,18 +13,19 @@ use crate::plan::{self, Liveness, MapBuilder, MemberReport, PlanInput, stable_ha
 use crate::sessions::{NodeRecord, NodeSessions};
 use crate::{AdminReply, Controller, ControllerOutput, MapQuorum};
 
-/// The map is looked over this often even if nothing seems to call for it: room may have come free.
+/// Planning runs this often even without news, since a node may have freed memory.
 const IDLE_PLAN_INTERVAL: Duration = Duration::from_secs(1);
-/// Routine changes are gathered for this long, and longer by [`PLAN_BATCH_DELAY_PER_NODE`], since every node
-/// hears of each.
+/// Routine changes are batched for this long, plus [`PLAN_BATCH_DELAY_PER_NODE`] for each member,
+/// since every change is sent to every node.
 const PLAN_BATCH_DELAY: Duration = Duration::from_millis(20);
 const PLAN_BATCH_DELAY_PER_NODE: Duration = Duration::from_micros(100);
-/// A controller that did not write the last version waits one to two times this for the one that
-/// did.
+/// A controller that did not write the last version waits an extra one to two times this long, so
+/// that it seldom races with the controller that did (`journal/011`).
 const PROPOSAL_BACKOFF: Duration = Duration::from_millis(40);
-/// Formation waits this long, in which a node with the map of an emptied store has time to call.
+/// Bootstrap waits this long, so that if the store was emptied, a node that still has the old map
+/// has time to connect (`journal/012`).
 const BOOTSTRAP_DELAY: Duration = Duration::from_millis(400);
-/// Keeps a crowd of new nodes from stalling the controller.
+/// Bounds the work of one change, so that many new nodes cannot stall the controller.
 const MAX_JOINS_PER_CHANGE: usize = 64;
 
 /// When to plan next.
@@ -32,7 +33,7 @@ const MAX_JOINS_PER_CHANGE: usize = 64;
 pub(crate) struct PlanTimer {
     due_at: MonoTime,
     planned_at: MonoTime,
-    /// Since when this controller has had a change to make to the map as it is.
+    /// Since when this controller has wanted to change the current map.
     wanting_since: Option<MonoTime>,
 }
 
@@ -45,12 +46,12 @@ impl PlanTimer {
         self.due_at = self.due_at.min(at);
     }
 
-    pub fn plan_soon(&mut self, pace: Duration) {
-        self.plan_at(self.planned_at + pace);
+    pub fn plan_soon(&mut self, batch_delay: Duration) {
+        self.plan_at(self.planned_at + batch_delay);
     }
 
-    pub fn note_new_map(&mut self, now: MonoTime, pace: Duration) {
-        self.plan_at(now + pace);
+    pub fn note_new_map(&mut self, now: MonoTime, batch_delay: Duration) {
+        self.plan_at(now + batch_delay);
         (self.planned_at, self.wanting_since) = (now, None);
     }
 }
@@ -61,14 +62,15 @@ impl Controller {
             + PLAN_BATCH_DELAY_PER_NODE * self.map().map_or(0, |map| map.members.len() as u32)
     }
 
-    /// An operator who accepts a loss vouches for the map in place of the nodes that are gone.
+    /// Whether this controller may propose a change. It must be sure that its map is the latest,
+    /// except that an operator who accepts a loss vouches for the map in place of the lost nodes.
     pub(crate) fn may_plan(&self) -> bool {
-        let has_mandate = self.map_quorum == MapQuorum::Confirmed;
+        let is_map_confirmed = self.map_quorum == MapQuorum::Confirmed;
         self.store.can_swap()
             && self.timeline.is_unchallenged()
             && !self.timeline.is_reconciling(self.now)
             && !self.detector.is_overruled()
-            && (has_mandate || self.map().is_none() || self.admin_requests.any_accepts_loss())
+            && (is_map_confirmed || self.map().is_none() || self.admin_requests.any_accepts_loss())
     }
 
     pub(crate) fn decide(&mut self, now: ClockReading) {
@@ -137,13 +139,13 @@ impl Controller {
 
     fn build_next_map(&mut self, map: &ClusterMap, now: ClockReading) -> MapBuilder {
         let version = self.store.next_version(now);
-        let applicants = self.join_candidates();
+        let candidates = self.join_candidates();
         let evidence = Evidence::gather(map, &self.nodes, self.awake_since, self.now);
         let mut input = plan_input(&evidence, &self.detector, &self.nodes);
         let mut builder = MapBuilder::new(map.clone(), version);
 
         plan::update_member_states(&mut builder, &input);
-        for (node, profile) in applicants.into_iter().take(MAX_JOINS_PER_CHANGE) {
+        for (node, profile) in candidates.into_iter().take(MAX_JOINS_PER_CHANGE) {
             input
                 .reports
                 .insert(node, member_report(Liveness::Living, self.nodes.records.get(&node)));
@@ -173,7 +175,7 @@ impl Controller {
                 _ if was_tried => {
                     "the store did not confirm it, so it may or may not be done".into()
                 }
-                Some(hindrance) => hindrance,
+                Some(reason) => reason,
                 None => "the cluster has not formed yet".to_owned(),
             };
             self.outputs.push_back(ControllerOutput::Reply(id, AdminReply::Refused(reason)));

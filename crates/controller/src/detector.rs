@@ -1,4 +1,61 @@
-//! The failure detector: from evidence to each member's standing. No answer depends on it.
+//! The failure detector, which turns [`Evidence`] into each member's [`Liveness`].
+//!
+//! Safety never depends on the detector: fences and leases make a wrong verdict harmless to
+//! answers. But evicting a living node spends redundancy, and adds a rebuild to whatever load made
+//! the node look dead. So the detector acts at once on proof, and slowly on doubt (`journal/011`).
+//!
+//! # Inputs
+//!
+//! Nodes send heartbeats to controllers, but not to each other. A heartbeat lists the peers whose
+//! links have stalled or whose ports are closed. An idle link reveals nothing, so `prober` asks
+//! peers to try the links of any node that is in doubt.
+//!
+//! # Verdicts
+//!
+//! Each assessment gives every member the first of these verdicts that applies:
+//!
+//! 1. **Dead.** The node's heartbeats have stopped, and a peer found its port closed or another
+//!    node now speaks from its address. No timeout applies.
+//! 2. **Absent, forked.** The node's map is on another timeline.
+//! 3. **Absent, silent.** The controller has heard nothing for the timeout, and two peers cannot
+//!    reach the node either. A node that only the controller misses is never absent.
+//! 4. **Absent, blamed.** Some links between members that are otherwise well have stalled, `blame`
+//!    picks this node as their common end, and its oldest stall has lasted for the timeout.
+//! 5. **Living.** The node is heard, and the map calls it up. If the map calls it away, its links
+//!    to the working members must be clear too. If it also lost all its lanes, they must stay clear
+//!    for a probation that doubles each time the node flaps.
+//! 6. **Unknown.** The member keeps the state that the map gives it.
+//!
+//! Once the map calls a node away, that node is taken to explain all its stalled links. So
+//! controllers that hear different things do not take turns evicting each end of one bad link.
+//!
+//! # The timeout
+//!
+//! The base is [`EVICTION_TIMEOUT`], which grows with signs that the trouble is not one node's. It
+//! is multiplied by the number of other nodes in the pod whose heartbeats were recently late, plus
+//! two if the controller hears only a minority, and is capped by [`MAX_TIMEOUT_FACTOR`]. For blame
+//! it is also at least the base times the number of hosts with culprits, under the same cap. In a
+//! pod that `congestion` has marked it is [`CONGESTED_TIMEOUT`], and a stall must stand out from
+//! the others as well: see [`stall_threshold`].
+//!
+//! # Example
+//!
+//! Node N loses power just after a heartbeat, in a calm pod:
+//!
+//! ```text
+//!    0 ms  N's last heartbeat arrives.                                     Living
+//!  200 ms  Three peers on other hosts are asked to probe N.
+//!  300 ms  N no longer counts as heard.                                    Unknown
+//!          The probes go unanswered, and the peers report stalled links.
+//!  500 ms  The timeout has passed, and two witnesses agree.                Absent
+//! ```
+//!
+//! Had three of N's neighbours been late just before, the last step would come at 1,500 ms. Had N
+//! crashed instead, its closed connection would prompt the probes at once, and the first to be
+//! refused would make N dead.
+//!
+//! A verdict moves no lane by itself. `plan::repair` decides for each stripe whether it can afford
+//! to evict an absent holder yet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,17 +68,17 @@ use crate::congestion::CongestionDetector;
 use crate::evidence::Evidence;
 use crate::plan::{AbsenceCause, EVICTION_TIMEOUT, Liveness};
 
-/// Under overload patience grows with each node that was merely late, up to this many times.
+/// The most by which signs of overload can multiply [`EVICTION_TIMEOUT`] (`journal/011`).
 const MAX_TIMEOUT_FACTOR: usize = 6;
-/// How long silence or a stall lasts before it counts, in a pod whose network is congested.
+/// How long silence or a stall must last to count in a congested pod (`journal/030`).
 const CONGESTED_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long the links of a node that lost its lanes must hold before it is given more.
+/// How long the links of an evicted node must stay clear before it is given lanes again.
 const PROBATION_PERIOD: Duration = Duration::from_secs(1);
-/// Probation doubles with each relapse, up to this many times.
+/// Probation doubles each time a node flaps, up to this many times.
 const MAX_PROBATION_DOUBLINGS: u32 = 3;
-/// A node that stays up this long has its relapses forgiven.
+/// A node's count of flaps restarts if this long passes without one.
 const FLAP_RESET_AFTER: Duration = Duration::from_secs(60);
-/// How long a controller that hears few defers to one that contradicted it.
+/// How long a controller that hears at most half the nodes defers to one that contradicted it.
 const OVERRULED_TIMEOUT: Duration = Duration::from_secs(30);
 /// With no peer left to ask, an operator may give up a node after this much silence.
 const UNWITNESSED_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,13 +86,14 @@ const UNWITNESSED_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug)]
 struct MemberHealth {
     liveness: Liveness,
-    /// When it was first found absent or dead, if it has not been living since.
+    /// When the member was first found absent or dead, if it has not been living since.
     down_since: Option<MonoTime>,
-    /// Since when it has beaten with no link stalled, while the map says that it is away.
+    /// Since when the member has been heard with no link stalled, while the map calls it away.
     healthy_since: Option<MonoTime>,
-    /// When the map last said that it had gone, and how often it did shortly before.
+    /// When the map last marked the member silent, and how many times in a row it did so before.
     flaps: Option<(MonoTime, u32)>,
-    /// When another controller last brought it back. It may have yet to call this one.
+    /// When another controller last marked the member up again. The member may not have reconnected
+    /// to this controller yet, so for a moment its silence means nothing.
     vouched_at: Option<MonoTime>,
 }
 
@@ -51,30 +109,31 @@ impl Default for MemberHealth {
     }
 }
 
-/// How many members the controller hears, of how many that it should.
+/// How many members the controller hears, and the totals against which that is compared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct QuorumCount {
     pub heard: usize,
-    /// Those heard, and those that the map calls up and are not proven dead.
+    /// The members that are heard, or that the map calls up and are not proven dead.
     pub expected: usize,
-    /// Those, and the silent ones that hold lanes.
+    /// The `expected` members, plus the silent ones that still hold lanes.
     pub needed: usize,
     /// The members that are proven dead.
     pub dead: usize,
 }
 
 impl QuorumCount {
-    /// Whether any later map would probably be known to one of those heard.
+    /// Whether enough members are heard that one of them would probably know of any later map.
     ///
-    /// The dead may have known of one. With a code that does not bear forks this is the only guard, so
-    /// there they count against the majority, unless nobody at all is unaccounted for.
+    /// Dead members may have known of a later map. With a code that cannot tolerate forks this
+    /// check is the only guard, so there the dead count against the majority, unless every other
+    /// member is accounted for.
     pub fn has_majority(self, code: ErasureCode) -> bool {
-        let doubters = if code.bears_forks() { 0 } else { self.dead };
-        2 * self.heard > self.expected + doubters
+        let counted_dead = if code.bears_forks() { 0 } else { self.dead };
+        2 * self.heard > self.expected + counted_dead
             || self.heard == self.expected && (self.heard == self.needed || code.bears_forks())
     }
 
-    /// Whether it is likelier that the controller is cut off than that so many are.
+    /// Whether so few members are heard that the controller itself is probably cut off.
     pub fn is_minority(self) -> bool {
         2 * self.heard < self.needed
     }
@@ -89,7 +148,7 @@ pub(crate) enum Severity {
     Major,
 }
 
-/// Where the evidence of one moment points, before any timer has had its say.
+/// The members that the evidence points to, before each one's own history is considered.
 struct FailureFindings {
     dead: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
@@ -121,19 +180,20 @@ impl FailureDetector {
         self.lanes.contains_key(&node)
     }
 
-    /// Whether another controller, which hears more, is to be left to decide.
+    /// Whether this controller should leave decisions to another, which contradicted it.
     pub fn is_overruled(&self) -> bool {
         self.overruled_at.is_some()
     }
 
-    /// Forgets how long members have been out, since the controller was not watching.
+    /// Forgets how long members have been down or healthy, after a gap in the controller's watch.
     pub fn restart(&mut self) {
         for health in self.members.values_mut() {
             (health.down_since, health.healthy_since) = (None, None);
         }
     }
 
-    /// Notes a new map, which another controller wrote unless it `is_own`.
+    /// Counts flaps in a new map, and notices if it contradicts this controller's verdicts.
+    /// `is_own` says whether this controller wrote the map.
     pub fn handle_new_map(
         &mut self,
         old: Option<&ClusterMap>,
@@ -164,7 +224,7 @@ impl FailureDetector {
         }
     }
 
-    /// Judges every member afresh, and tells what has changed.
+    /// Updates every member's liveness, and returns how urgent the differences are.
     pub fn assess(&mut self, evidence: &Evidence) -> Severity {
         self.congestion.expire(evidence.now);
         let dead = evidence.proven_dead();
@@ -188,7 +248,8 @@ impl FailureDetector {
         severity
     }
 
-    /// The members that only an operator can give up: none is heard who could speak for them.
+    /// The long-silent members, if no member at all is heard. With no witness left to confirm their
+    /// silence, only an operator can give them up.
     pub fn unwitnessed(&self, evidence: &Evidence) -> Vec<NodeId> {
         if !evidence.heard.is_empty() {
             return Vec::new();
@@ -245,15 +306,17 @@ impl FailureDetector {
     }
 }
 
-/// The patience that is due with this many signs that the trouble is not one node's.
-fn scaled_timeout(failures: usize) -> Duration {
-    EVICTION_TIMEOUT * failures.clamp(1, MAX_TIMEOUT_FACTOR) as u32
+/// The eviction timeout, scaled by the number of signs that the trouble is not one node's.
+fn scaled_timeout(signs: usize) -> Duration {
+    EVICTION_TIMEOUT * signs.clamp(1, MAX_TIMEOUT_FACTOR) as u32
 }
 
-/// How old a stall must be to count, beside the `ages` of the oldest at each host of its pod.
+/// How old a stall must be for its culprit to be blamed. `ages` has the oldest stall of each host
+/// with a culprit in the pod, oldest first.
 ///
-/// Stalls that take many hosts to explain are more likely congestion than broken links. Where that
-/// is known, only those count that stand out, and two hosts' at most can.
+/// Stalls that take many hosts to explain are more likely congestion than broken links, so the
+/// threshold grows with the number of hosts. If the pod is known to be congested, a stall must be
+/// twice as old as that of the third-worst host, so at most two hosts can be blamed.
 fn stall_threshold(ages: &[Duration], is_congested: bool) -> Duration {
     match ages.get(2) {
         Some(&usual) if is_congested => 2 * usual,

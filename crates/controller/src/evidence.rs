@@ -1,4 +1,10 @@
-//! What the nodes' latest beats say of one another, at one moment.
+//! The failure detector's input: what the latest heartbeats say about the members and their links.
+//!
+//! [`Evidence`] is a snapshot that is gathered anew for each review and keeps no history. It
+//! discounts whatever a pause could explain: silence counts only from when the controller last
+//! woke, and a stall only from when both ends last resumed their heartbeats. For example, a node
+//! that wakes from a pause of 5 s may report every link as stalled, but each of those stalls has
+//! age 0.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,11 +16,11 @@ use rustc_hash::FxHashMap;
 use crate::blame;
 use crate::sessions::{HEARTBEAT_TIMEOUT, MapRelation, NodeRecord, NodeSessions};
 
-/// A node that has just woken finds every peer stalled, so its word counts only after this long.
+/// A node that has just woken finds every peer stalled, so it is no witness for this long.
 const POST_PAUSE_DISTRUST: Duration = Duration::from_millis(200);
-/// One witness may be the one who is cut off.
+/// A single witness may itself be the node that is cut off.
 const MIN_WITNESSES: usize = 2;
-/// How long a node that was late counts as a sign of overload.
+/// How long a late heartbeat counts as a sign of overload.
 const OVERLOAD_WINDOW: Duration = Duration::from_secs(5);
 
 /// A link that one end says is stalled.
@@ -23,7 +29,7 @@ pub(crate) struct StalledLink {
     pub reporter: NodeId,
     pub peer: NodeId,
     is_gone: bool,
-    /// For how long the controller has known of it, with neither end asleep.
+    /// How long the controller has known of the stall, with neither end paused.
     pub age: Duration,
 }
 
@@ -38,11 +44,11 @@ pub(crate) struct Evidence<'a> {
     pub now: MonoTime,
     nodes: &'a NodeSessions,
     awake_since: MonoTime,
-    /// The members that beat, and are not known to be on another timeline.
+    /// The members that send heartbeats, and are not known to be on another timeline.
     pub heard: BTreeMap<NodeId, &'a NodeRecord>,
-    /// The members that are.
+    /// The members that are known to be on another timeline.
     pub forked: BTreeSet<NodeId>,
-    /// By peer.
+    /// Every reported stall, sorted by `peer`.
     pub stalls: Vec<StalledLink>,
 }
 
@@ -62,7 +68,7 @@ impl<'a> Evidence<'a> {
             }
         }
 
-        // A wide pod can have every link stalled, so nothing here is searched for.
+        // A wide pod can have every link stalled, so stalls are bucketed by hash, not searched for.
         let steady_since = |node| heard.get(node).map_or(awake_since, |it| it.steady_since);
         let mut towards: FxHashMap<NodeId, (MonoTime, Vec<StalledLink>)> =
             map.members.keys().map(|node| (*node, (steady_since(node), Vec::new()))).collect();
@@ -82,7 +88,7 @@ impl<'a> Evidence<'a> {
         self.map.members[&node].state == MemberState::Up
     }
 
-    /// For how long the controller has listened to the node in vain.
+    /// How long the controller has been awake without hearing from the node.
     pub fn silence(&self, node: NodeId) -> Duration {
         let spoke_at = self.nodes.records.get(&node).map(|record| record.last_heard_at);
         self.now - spoke_at.unwrap_or_default().max(self.awake_since)
@@ -92,7 +98,7 @@ impl<'a> Evidence<'a> {
         self.nodes.records.get(&node).is_some_and(|record| record.session.is_none())
     }
 
-    /// The members whose port is closed or has passed to another node, and which do not beat.
+    /// The members whose heartbeats have stopped, and whose port is closed or now another node's.
     pub fn proven_dead(&self) -> BTreeSet<NodeId> {
         let has_stopped =
             |node| self.has_disconnected(node) || self.silence(node) >= HEARTBEAT_TIMEOUT;
@@ -101,14 +107,15 @@ impl<'a> Evidence<'a> {
         if stopped.peek().is_none() {
             return BTreeSet::new();
         }
-        let callers = self.nodes.heard(self.awake_since, self.now);
+        let heard = self.nodes.heard(self.awake_since, self.now);
         let mut latest = BTreeMap::new();
-        for (_, record) in callers {
+        for (_, record) in heard {
             let spoke_at =
                 latest.entry(&record.profile.peer_address).or_insert(record.last_heard_at);
             *spoke_at = record.last_heard_at.max(*spoke_at);
         }
-        // One that spoke from there only before the member did may be its late predecessor.
+        // A node that last spoke from the address before the member did may be its predecessor,
+        // which proves nothing.
         let is_taken = |node, address| {
             latest.get(address).is_some_and(|&at| self.now - at <= self.silence(node))
         };
@@ -120,8 +127,8 @@ impl<'a> Evidence<'a> {
         proven.map(|(&node, _)| node).collect()
     }
 
-    /// Tells whether a node's peers cannot reach it either. Those that are up speak for all, unless
-    /// none of them is heard.
+    /// Returns a test of whether enough peers report that they cannot reach a node. Only members
+    /// that the map calls up are witnesses, unless none of those is heard.
     pub fn peers_confirm_silence(&self) -> impl Fn(NodeId) -> bool {
         let up = self.heard.keys().filter(|&&node| self.is_up(node)).count();
         let needed = if up > 0 { up } else { self.heard.len() }.clamp(1, MIN_WITNESSES);
@@ -133,7 +140,7 @@ impl<'a> Evidence<'a> {
         move |node| self.stalls_towards(node).iter().filter(is_credible).count() >= needed
     }
 
-    /// Tells how many other nodes of a node's pod have lately been slow to beat, and then caught up.
+    /// Returns a count, for any node, of the others in its pod whose heartbeats were recently late.
     pub fn late_neighbours(&self) -> impl Fn(NodeId) -> usize {
         let is_late =
             |it: &&NodeRecord| it.late_at.is_some_and(|at| self.now - at < OVERLOAD_WINDOW);
@@ -147,7 +154,7 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// For each pod, the oldest stall of each host that has some of these `culprits`, oldest first.
+    /// For each pod, the age of the oldest stall of each host with `culprits`, oldest first.
     pub fn ages_by_host(
         &self,
         culprits: &BTreeMap<NodeId, Duration>,
@@ -163,8 +170,8 @@ impl<'a> Evidence<'a> {
         pods
     }
 
-    /// Few nodes that between them explain the stalls among those `in_play`, each with the age of
-    /// its oldest. Of two ends, the one that is unheard or has fewer `lanes` is the cheaper to lose.
+    /// A few nodes that explain all stalls between nodes `in_play`, each with the age of its
+    /// oldest. Of two ends, the one that is unheard or has fewer `lanes` is the cheaper to lose.
     pub fn culprits(
         &self,
         in_play: impl Fn(NodeId) -> bool,
@@ -175,7 +182,7 @@ impl<'a> Evidence<'a> {
         blame::culprits(stalls.copied(), cheapness)
     }
 
-    /// For members that the map calls away, the oldest stall between them and one `in_play`.
+    /// For each member that the map calls away, the age of its oldest stall with a node `in_play`.
     pub fn lingering_stalls(&self, in_play: impl Fn(NodeId) -> bool) -> BTreeMap<NodeId, Duration> {
         let mut lingering: BTreeMap<NodeId, Duration> = BTreeMap::new();
         for stall in &self.stalls {

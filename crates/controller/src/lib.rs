@@ -1,9 +1,10 @@
 //! The controller, as a sans-IO state machine. It knows nothing of keys or pages.
 //!
-//! Beats fill the `sessions`. The `detector` weighs their `evidence`, allowing for
-//! `congestion`, and `prober` asks for more. `decide` has a plan made and the `store_sync`
-//! store it, once the `timeline` is sure that the map is the latest. `announce` passes maps
-//! to the nodes.
+//! - `sessions` records each node's heartbeats.
+//! - `detector` judges each member from the `evidence` in them, and `prober` asks for more.
+//! - `timeline` checks that no node has a later map than the store.
+//! - `decide` then has `plan` build the next map, and `store_sync` stores it by compare-and-swap.
+//! - `announce` sends the change to the nodes.
 
 mod admin;
 mod admission;
@@ -47,12 +48,12 @@ use crate::plan::EvictionTimers;
 pub use messages::{AdminReply, AdminRequest, AdminRequestId, StoreReply, StoreRequest};
 pub use plan::{BootstrapConfig, BootstrapError};
 
-/// How often the members are looked over when nothing has happened.
+/// How often the members are reviewed when nothing has happened.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
-/// Lesser news than a crash waits this long for a review, so that under overload, when every beat
-/// is news, beats are still answered.
+/// News other than a crash waits this long for each node before a review. Under overload every
+/// heartbeat brings news, and reviewing each would stall the controller (`journal/011`).
 const REVIEW_DELAY_PER_NODE: Duration = Duration::from_micros(20);
-/// A controller that was not run for this long cannot tell others' silence from its own deafness.
+/// A controller that has not run for this long cannot tell a node's silence from its own pause.
 const CONTROLLER_PAUSE_THRESHOLD: Duration = Duration::from_millis(200);
 
 /// Names a node's connection to this controller.
@@ -66,13 +67,13 @@ pub enum ControllerOutput {
     Send(SessionId, ToNode),
     /// Close a connection, once what was sent has gone.
     Close(SessionId),
-    /// Ask the store, and always come back with a reply.
+    /// Send a request to the store. The caller must always answer with a [`StoreReply`].
     Store(StoreRequest),
     /// Answer an operator.
     Reply(AdminRequestId, AdminReply),
 }
 
-/// Whether the nodes have borne out that the map at hand is the latest.
+/// Whether a majority of nodes has confirmed that this controller's map is the latest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum MapQuorum {
     /// A majority has yet to be heard.
@@ -80,14 +81,14 @@ enum MapQuorum {
     Confirmed,
 }
 
-/// One controller. All that it must not lose is in the store.
+/// One controller. All its durable state is in the store.
 pub struct Controller {
     bootstrap_config: BootstrapConfig,
     seed: u64,
-    /// Why the nodes at hand cannot form a cluster.
+    /// Why the connected nodes cannot form a cluster.
     bootstrap_error: Option<BootstrapError>,
     now: MonoTime,
-    /// Only beats from this moment on count.
+    /// When the controller last restarted its timers. Earlier heartbeats and silence do not count.
     awake_since: MonoTime,
     reviewed_at: MonoTime,
     review_at: MonoTime,
@@ -136,7 +137,7 @@ impl Controller {
         }
     }
 
-    /// A node has said something. A session begins with its first message.
+    /// Handles a message from a node. A session begins with its first message.
     pub fn handle_message(&mut self, session: SessionId, message: FromNode, now: ClockReading) {
         self.advance(now);
         match (message, self.nodes.node_of(session)) {
@@ -151,21 +152,21 @@ impl Controller {
         }
     }
 
-    /// A node's connection has ended.
+    /// Handles the end of a node's connection.
     pub fn handle_close(&mut self, session: SessionId, now: ClockReading) {
         self.advance(now);
         self.nodes.close(session);
         self.review_at = self.now;
     }
 
-    /// The store has replied.
+    /// Handles the store's reply to the request in flight.
     pub fn handle_store(&mut self, reply: StoreReply, now: ClockReading) {
         self.advance(now);
-        let (before, reasons) = (self.map().cloned(), self.store.resync_count());
-        let finding = self.store.handle_reply(reply, self.now);
-        self.catch_up_with_store(before.as_deref(), reasons);
+        let (before, resync_count) = (self.map().cloned(), self.store.resync_count());
+        let outcome = self.store.handle_reply(reply, self.now);
+        self.catch_up_with_store(before.as_deref(), resync_count);
 
-        let (SyncOutcome::InSync(round) | SyncOutcome::Committed(round)) = finding else {
+        let (SyncOutcome::InSync(round) | SyncOutcome::Committed(round)) = outcome else {
             return self.plan_timer.plan_at(self.now);
         };
         self.timeline.confirm_round(
@@ -175,7 +176,7 @@ impl Controller {
             self.now,
         );
         self.admin_requests.confirm_round(round);
-        if finding == SyncOutcome::Committed(round) {
+        if outcome == SyncOutcome::Committed(round) {
             self.answer_admin_requests();
         }
         if self.admin_requests.any_ready() {
@@ -184,7 +185,7 @@ impl Controller {
         self.announce_map();
     }
 
-    /// An operator has asked for something. One [`ControllerOutput::Reply`] will bear the ticket.
+    /// Handles an operator's request. Exactly one [`ControllerOutput::Reply`] will carry `id`.
     pub fn handle_admin_request(
         &mut self,
         id: AdminRequestId,
@@ -202,7 +203,8 @@ impl Controller {
         }
     }
 
-    /// Decides. Call it after each batch of events, and at the deadline.
+    /// Reviews the members and plans, if either is due. Call it after each batch of events, and at
+    /// the deadline.
     pub fn handle_turn(&mut self, now: ClockReading) {
         self.advance(now);
         if self.review_at <= self.now {
@@ -229,7 +231,7 @@ impl Controller {
         [self.store.deadline(), planning].into_iter().flatten().fold(self.review_at, MonoTime::min)
     }
 
-    /// Its map, once it has one.
+    /// The latest map that this controller knows, if any.
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
         self.store.map()
     }
@@ -283,8 +285,9 @@ impl Controller {
         }
     }
 
-    /// A stall that has ended speaks of the network if neither end has missed a beat since it began.
-    /// Once a pod is congested its beats are late too, and any recovery will do.
+    /// Passes stalls that have ended to the congestion detector. A recovery points to the network
+    /// only if neither end has missed a heartbeat since the stall began. Once a pod is congested
+    /// its heartbeats are late too, so there any recovery counts.
     fn record_recoveries(&mut self, reporter: NodeId, withdrawn: &[PeerSuspicion]) {
         let Some(map) = self.store.map() else { return };
         for stall in withdrawn {
@@ -300,9 +303,10 @@ impl Controller {
         }
     }
 
-    /// A node has shown the map that the store lacks.
+    /// Handles a map that a node sent on request: adopts it if it descends from this controller's,
+    /// and otherwise records a fork.
     fn handle_node_map(&mut self, node: NodeId, shown: Arc<ClusterMap>) {
-        let (before, reasons) = (self.map().cloned(), self.store.resync_count());
+        let (before, resync_count) = (self.map().cloned(), self.store.resync_count());
         if self.store.adopt(shown.clone()).is_err() {
             self.nodes.records.entry(node).and_modify(|record| record.is_forked = true);
             self.review_at = self.now;
@@ -310,12 +314,13 @@ impl Controller {
                 self.timeline.record_rival(shown, self.now);
             }
         }
-        self.catch_up_with_store(before.as_deref(), reasons);
+        self.catch_up_with_store(before.as_deref(), resync_count);
     }
 
-    /// Catches up with whatever the ledger has done since it had the map `before`, and `reasons`.
-    fn catch_up_with_store(&mut self, before: Option<&ClusterMap>, reasons: u64) {
-        if self.store.resync_count() != reasons {
+    /// Reacts to any change in [`StoreSync`] since its map was `before` and its resync count was
+    /// `resync_count`.
+    fn catch_up_with_store(&mut self, before: Option<&ClusterMap>, resync_count: u64) {
+        if self.store.resync_count() != resync_count {
             self.map_quorum = MapQuorum::Awaited;
             self.reset_silence_timers();
         }
@@ -376,7 +381,7 @@ impl Controller {
         }
     }
 
-    /// Brings back the nodes that have gone a way which the store has lost.
+    /// Stores a merged map, if some nodes are on a timeline that the store has lost.
     fn review_timeline(&mut self, now: ClockReading) {
         let Some(map) = self.store.map().filter(|_| self.store.can_swap()) else { return };
         let version_after = |latest| self.store.jump_from(latest, now);

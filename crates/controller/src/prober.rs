@@ -1,4 +1,5 @@
-//! Whom to ask about whom. Nodes send no heartbeats to each other, so an idle link tells nothing.
+//! Schedules indirect probes, as in SWIM: peers are asked to try their links to a node in doubt.
+//! Nodes send no heartbeats to each other, so without probes an idle link reveals nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,16 +10,16 @@ use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
 use crate::plan::{EVICTION_TIMEOUT, Liveness};
 
-/// This much silence prompts a probe: one beat has been missed, and the next is due.
+/// This much silence prompts a probe: one heartbeat has been missed, and the next is due.
 const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(200);
 /// How often one node is probed while it stays in doubt.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many peers are asked about a node that is in doubt.
 const PROBERS_PER_NODE: usize = 3;
-/// The most links that are tried of a node that wants to come back.
+/// The most links that are probed for a node that is returning.
 const MAX_REJOIN_PROBES: usize = 48;
 
-/// `prober` is to send `peer` something.
+/// A request that `prober` send `peer` a message, so that a broken link shows as a stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct IndirectProbe {
     pub prober: NodeId,
@@ -33,11 +34,11 @@ pub(crate) struct ProbeScheduler {
 /// Why a member's links are to be tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ProbeReason {
-    /// Do its peers hear it?
+    /// The controller does not hear the member, and wants to know whether its peers do.
     Unheard,
-    /// One of its links has stalled. Have the others?
+    /// One of the member's links has stalled, and others may have too.
     Stalled,
-    /// It beats again. Are all its links good?
+    /// The member is heard again, and its links must be good before it is marked up.
     Returning,
 }
 
@@ -110,17 +111,18 @@ impl<'a> ProberCandidates<'a> {
         Self { evidence, everyone, by_pod }
     }
 
-    /// Pod-mates already have links to the node. Others are asked only once those have had time
-    /// to speak up, and always the same ones, so that probing opens few connections.
+    /// Chooses who probes `node`. Nodes of its pod come first, since they already have links to it.
+    /// Others are added only after the eviction timeout, and always the same ones, so that probing
+    /// opens few connections.
     fn choose(&self, node: NodeId, reason: ProbeReason) -> Vec<NodeId> {
         let members = &self.evidence.map.members;
-        let stripe_peers = self.by_pod.get(&members[&node].pod).map_or(&[][..], Vec::as_slice);
+        let pod_nodes = self.by_pod.get(&members[&node].pod).map_or(&[][..], Vec::as_slice);
         if reason == ProbeReason::Returning {
-            return ring_after(stripe_peers, node).take(MAX_REJOIN_PROBES).collect();
+            return ring_after(pod_nodes, node).take(MAX_REJOIN_PROBES).collect();
         }
         let is_apart = |other: &NodeId| members[other].profile.host != members[&node].profile.host;
         let mut chosen: Vec<_> =
-            ring_after(stripe_peers, node).filter(is_apart).take(PROBERS_PER_NODE).collect();
+            ring_after(pod_nodes, node).filter(is_apart).take(PROBERS_PER_NODE).collect();
         if self.evidence.silence(node) >= EVICTION_TIMEOUT {
             let others = ring_after(&self.everyone, node).filter(|other| !chosen.contains(other));
             let others: Vec<_> = others.take(PROBERS_PER_NODE - chosen.len()).collect();

@@ -13,17 +13,17 @@ use crate::{Controller, MapQuorum};
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 impl Controller {
-    /// Says whether trial writes to the store succeed. Only the status depends on it.
+    /// Records whether trial writes to the store succeed. Only the status depends on this.
     pub fn set_store_writable(&mut self, is_writable: bool) {
         self.is_store_writable = is_writable;
     }
 
-    /// How the cluster is, as of the latest event.
+    /// The cluster's status, as of the latest event.
     pub fn status(&self) -> ClusterStatus {
         let mut status = match self.map() {
             Some(map) => self.status_of(map),
             None => ClusterStatus {
-                summary: self.waiting_addresses(),
+                summary: self.bootstrap_summary(),
                 code: Some(self.bootstrap_config.code),
                 ..ClusterStatus::default()
             },
@@ -48,9 +48,9 @@ impl Controller {
             stats: self.nodes.records.get(&node).and_then(|record| record.stats.as_ref()),
         });
 
-        let is_blank = |node| relations.get(node) == Some(&MapRelation::NoMap);
-        let is_early =
-            self.now - self.awake_since < STARTUP_GRACE_PERIOD || map.members.keys().any(is_blank);
+        let has_no_map = |node| relations.get(node) == Some(&MapRelation::NoMap);
+        let is_early = self.now - self.awake_since < STARTUP_GRACE_PERIOD
+            || map.members.keys().any(has_no_map);
         let is_loss_known = map.stripes.iter().any(|stripe| stripe.halted)
             || !status.scrub.undecodable_lanes.is_empty();
         if status.health == Health::Unavailable && is_early && !is_loss_known {
@@ -67,7 +67,7 @@ impl Controller {
         status
     }
 
-    fn waiting_addresses(&self) -> String {
+    fn bootstrap_summary(&self) -> String {
         let (heard, wanted) =
             (self.non_members().count(), pluralize(self.bootstrap_config.nodes, "node"));
         match self.bootstrap_error {

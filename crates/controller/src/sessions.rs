@@ -1,4 +1,4 @@
-//! The nodes that talk to this controller, and the latest that each has said.
+//! The nodes that are connected to this controller, and the latest that each has reported.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,30 +11,30 @@ use status::StatsSample;
 
 use crate::SessionId;
 
-/// A node that has not beaten for this long is no longer heard.
+/// A node that has sent no heartbeat for this long no longer counts as heard.
 pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(300);
-/// A node that is not in the map is forgotten this long after its last word.
+/// A node that is not in the map is forgotten this long after its last heartbeat.
 const NON_MEMBER_RETENTION: Duration = Duration::from_secs(10);
 
-/// One node's complaint of a peer.
+/// One node's report that it cannot reach a peer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerSuspicion {
     pub peer: NodeId,
     pub is_gone: bool,
-    /// When this controller first heard it. The node's own count may include its own pause.
+    /// When this controller first got the report. The node's own timer may include its own pause.
     pub since: MonoTime,
 }
 
-/// How a node's map stands to the controller's.
+/// How a node's map relates to the controller's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MapRelation {
-    /// It has none.
+    /// The node has no map.
     NoMap,
-    /// It is this map, or of its past.
+    /// The node has the controller's map, or an ancestor of it.
     Ours(MapVersion),
-    /// It may be of this map's future.
+    /// The node has a version that the controller does not know, which may be a descendant.
     Ahead(MapVersion),
-    /// It is known to be neither, or is of another cluster.
+    /// The node's map is known to be neither ancestor nor descendant, or is of another cluster.
     Forked,
 }
 
@@ -42,13 +42,13 @@ pub(crate) enum MapRelation {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NodeSession {
     pub session: SessionId,
-    /// When it last carried a beat.
+    /// When the connection last carried a heartbeat.
     pub heartbeat_at: Option<MonoTime>,
     /// The version that the node has, or will have once it has read what was sent.
     pub sent: Option<MapVersion>,
-    /// When the node was last given a sign of life.
+    /// When the node was last sent a keepalive.
     pub answered_at: MonoTime,
-    /// The version from which the node was last sent everything again.
+    /// The version from which changes were last resent, so that they are resent only once.
     resent_from: Option<MapVersion>,
 }
 
@@ -56,28 +56,28 @@ pub(crate) struct NodeSession {
 pub(crate) struct NodeRecord {
     pub profile: NodeProfile,
     pub session: Option<NodeSession>,
-    /// Its last beat, or else its hello.
+    /// The time of the node's last heartbeat, or else of its first hello.
     pub last_heard_at: MonoTime,
-    /// Since when it has beaten without a break.
+    /// Since when the node has sent heartbeats without a gap.
     pub steady_since: MonoTime,
-    /// When it last ended a break that was of its own making.
+    /// When a heartbeat last came late, with the connection open and the controller awake.
     pub late_at: Option<MonoTime>,
     pub claim: Option<(ClusterId, MapVersion)>,
     pub is_forked: bool,
     pub whole: Vec<(LaneId, MapVersion)>,
     pub suspicions: Vec<PeerSuspicion>,
     pub stats: Option<StatsSample>,
-    /// A version that it had reached when it took its pulse.
+    /// A map version that the node had reached when it sampled `stats`.
     stats_version: Option<MapVersion>,
 }
 
-/// What in a beat calls for a fresh look.
+/// Which kinds of news a heartbeat brought, each of which calls for a review or a plan.
 #[derive(Debug)]
 pub(crate) struct HeartbeatChanges {
     pub death: bool,
     pub health: bool,
     pub lanes: bool,
-    /// The complaints of the last beat that this one no longer makes.
+    /// The suspicions in the previous heartbeat that this one no longer reports.
     pub withdrawn: Vec<PeerSuspicion>,
 }
 
@@ -98,10 +98,10 @@ impl NodeRecord {
         }
     }
 
-    /// Whether it has beaten in the last moments, and not before `since`.
+    /// Whether the node's last heartbeat is within [`HEARTBEAT_TIMEOUT`], and not before `since`.
     pub fn is_heard(&self, since: MonoTime, now: MonoTime) -> bool {
-        let beat_at = self.session.and_then(|node_session| node_session.heartbeat_at);
-        beat_at.is_some_and(|at| at >= since && now - at < HEARTBEAT_TIMEOUT)
+        let heartbeat_at = self.session.and_then(|node_session| node_session.heartbeat_at);
+        heartbeat_at.is_some_and(|at| at >= since && now - at < HEARTBEAT_TIMEOUT)
     }
 
     pub fn map_relation(&self, map: Option<&ClusterMap>) -> MapRelation {
@@ -114,7 +114,7 @@ impl NodeRecord {
         }
     }
 
-    /// The controller has changed timelines, so what it made of this node's map no longer holds.
+    /// Forgets how this node's map related to the controller's, which has changed timelines.
     pub fn forget_timeline(&mut self) {
         self.is_forked = false;
         if let Some(node_session) = &mut self.session {
@@ -122,7 +122,7 @@ impl NodeRecord {
         }
     }
 
-    /// Takes a beat. The controller has been listening since `awake_since`.
+    /// Records a heartbeat. The controller has been listening since `awake_since`.
     pub fn record_heartbeat(
         &mut self,
         heartbeat: Heartbeat,
@@ -131,13 +131,17 @@ impl NodeRecord {
     ) -> HeartbeatChanges {
         let was_heard = self.is_heard(awake_since, now);
         let suspicions = self.suspicions_of(&heartbeat, now);
-        let gist = |it: &PeerSuspicion| (it.peer, it.is_gone);
+        let peer_and_kind = |it: &PeerSuspicion| (it.peer, it.is_gone);
         let gone = |all: &[PeerSuspicion]| all.iter().filter(|it| it.is_gone).count();
         let is_withdrawn =
             |old: &PeerSuspicion| suspicions.binary_search_by_key(&old.peer, |it| it.peer).is_err();
         let news = HeartbeatChanges {
             death: gone(&suspicions) > gone(&self.suspicions),
-            health: !was_heard || !suspicions.iter().map(gist).eq(self.suspicions.iter().map(gist)),
+            health: !was_heard
+                || !suspicions
+                    .iter()
+                    .map(peer_and_kind)
+                    .eq(self.suspicions.iter().map(peer_and_kind)),
             lanes: !heartbeat.whole.is_empty() && heartbeat.whole != self.whole,
             withdrawn: self.suspicions.iter().copied().filter(is_withdrawn).collect(),
         };
@@ -164,7 +168,8 @@ impl NodeRecord {
         self.stats_version = self.claim.map(|(_, version)| version);
     }
 
-    /// Drops word of damage in lanes that have since begun anew, or a loss could be accepted twice.
+    /// Drops reports of undecodable lanes that have since begun a new incarnation. Otherwise one
+    /// loss could be accepted twice.
     pub fn forget_past_incarnations(&mut self, node: NodeId, map: Option<&ClusterMap>) {
         let Some(sample) = &mut self.stats else { return };
         sample.stats.undecodable_lanes.retain(|&lane| {
@@ -185,8 +190,9 @@ impl NodeRecord {
 }
 
 impl NodeSession {
-    /// Another controller may have left the node between the two ends of a step that this one
-    /// sent, where the step is of no use. So a node that stands still is sent what it lacks again.
+    /// Tracks which version the node has. Another controller may have brought the node to a version
+    /// in the middle of a change that this one sent, which the node then cannot apply. So a node
+    /// that is behind and makes no progress is sent its missing changes again.
     fn record_heartbeat(&mut self, version: Option<MapVersion>, stands_still: bool, now: MonoTime) {
         let is_due =
             self.heartbeat_at.is_some_and(|at| now - at >= cluster::HEARTBEAT_INTERVAL / 2);
@@ -206,7 +212,7 @@ pub(crate) struct NodeSessions {
 }
 
 impl NodeSessions {
-    /// Takes a hello, and returns the node's former session if that is still open.
+    /// Records a hello, and returns the node's former session if that is still open.
     pub fn register(
         &mut self,
         session: SessionId,
@@ -245,7 +251,7 @@ impl NodeSessions {
         Some(self.records.get(&node)?.session?.session)
     }
 
-    /// The nodes that have beaten in the last moments, and not before `since`.
+    /// The nodes that pass [`NodeRecord::is_heard`].
     pub fn heard(
         &self,
         since: MonoTime,

@@ -1,4 +1,5 @@
-//! A controller's dealings with the store, which may fail, lose a race, or forget.
+//! Keeps a controller's map in step with the store. A request may fail or lose a race, and the
+//! store may be emptied or restored from an old copy (`journal/012`).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,19 +14,19 @@ use tracing::{error, info, warn};
 use crate::plan::stable_hash;
 use crate::{StoreReply, StoreRequest};
 
-/// Requests begin at least this far apart, so that one read serves many beats.
+/// Requests begin at least this far apart, so that one read serves many heartbeats.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(10);
 /// The store is read this often even if nobody asks.
 const IDLE_READ_INTERVAL: Duration = Duration::from_millis(250);
-/// A store that has been out of sight for this long may have moved on and been restored.
+/// A store that has not been read for this long may have moved on and then been restored.
 const STORE_STALE_AFTER: Duration = Duration::from_secs(1);
-/// A new run of versions starts up to this far ahead, by lot, so that even controllers whose
+/// A new run of versions starts a random distance ahead, up to this, so that even controllers whose
 /// clocks are behind do not pick the same numbers.
 const VERSION_JUMP_RANGE: u64 = 1 << 24;
 
 const MAX_REMEMBERED_SWAPS: usize = 16;
 
-/// Counts the requests to the store.
+/// The sequence number of a request to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StoreRound(u64);
 
@@ -35,14 +36,14 @@ impl StoreRound {
     }
 }
 
-/// How the store stands to this controller's map.
+/// How the store's map relates to this controller's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SyncState {
-    /// It must be read.
+    /// The store must be read.
     Unknown,
-    /// It held this map when it last answered, or neither has one.
+    /// The store held this controller's map when it last answered, or neither has a map.
     InSync,
-    /// It holds this other version, or none, and must be given this map.
+    /// The store holds this older version, or none, and must be given this controller's map.
     Behind(Option<MapVersion>),
 }
 
@@ -53,7 +54,7 @@ pub(crate) enum SyncOutcome {
     Nothing,
     /// The store held this controller's map, or none if it has none, during the round.
     InSync(StoreRound),
-    /// The same, because this controller's change was stored.
+    /// The store holds this controller's map, because the controller's change was just stored.
     Committed(StoreRound),
 }
 
@@ -66,11 +67,13 @@ pub(crate) struct StoreSync {
     /// Something waits for the next round.
     wanted: bool,
     in_sync_at: Option<MonoTime>,
-    /// Rises whenever the map at hand may be one that some node has left behind.
+    /// Rises whenever some node may have a later map than this one, so that a majority must be
+    /// heard again.
     resync_count: u64,
     /// The latest version, if this controller wrote it and has tried no other since.
     written: Option<MapVersion>,
-    /// The last few that it has tried. A swap that seemed to fail may have taken place.
+    /// The last few versions that this controller tried to store. A swap that seemed to fail may
+    /// have taken place.
     tried: VecDeque<MapVersion>,
     failing: bool,
     seed: u64,
@@ -128,7 +131,7 @@ impl StoreSync {
         self.round.next()
     }
 
-    /// The number for the next version. See [`History`](cluster::VersionHistory).
+    /// The number for the next version. See [`cluster::VersionHistory`].
     pub fn next_version(&self, now: ClockReading) -> MapVersion {
         match self.version() {
             Some(latest) if self.wrote_latest() => MapVersion(latest.0 + 1),
@@ -159,7 +162,7 @@ impl StoreSync {
         self.begin(StoreRequest::Swap { expected: self.version(), map: Arc::new(map), change }, now)
     }
 
-    /// The read, or the repair of the store, that is due.
+    /// Begins a read, or a write that restores the store's map, if one is due.
     pub fn poll(&mut self, now: MonoTime) -> Option<StoreRequest> {
         if self.deadline()? > now {
             return None;
@@ -213,7 +216,8 @@ impl StoreSync {
         }
     }
 
-    /// Takes a node's map, if it is the future of this one. Nodes have only what was once stored.
+    /// Adopts a node's map if it descends from this one. That is safe, since nodes only ever get
+    /// maps that were once stored.
     pub fn adopt(&mut self, map: Arc<ClusterMap>) -> Result<(), UpdateError> {
         if self.log.apply(MapUpdate::Snapshot(map))? {
             probes::reach(RarePath::MapAdopted);
@@ -223,7 +227,7 @@ impl StoreSync {
         Ok(())
     }
 
-    /// Tries to store a map that is not one step on from this one.
+    /// Tries to store a map that is not the next version of this one: a merge or a rival.
     pub fn overwrite(&mut self, map: Arc<ClusterMap>, now: MonoTime) -> StoreRequest {
         self.begin(StoreRequest::Swap { expected: self.version(), map, change: None }, now)
     }
@@ -246,7 +250,7 @@ impl StoreSync {
         }
     }
 
-    /// `stored` is this map's version or one of its past.
+    /// Compares this map with `stored`, which must be its version or an ancestor's.
     fn compare(&mut self, stored: Option<MapVersion>) -> SyncState {
         if stored == self.version() {
             return SyncState::InSync;

@@ -1,5 +1,23 @@
-//! Whether this controller's map is the latest. The store says so, but it may have been restored
-//! from an old copy, and then only the nodes know better.
+//! Checks that this controller's map is the latest, and resolves forks (`journal/012`).
+//!
+//! The store normally has the latest map. But it may have been emptied or restored from an old
+//! copy, and then only the nodes know better. A *timeline* is a chain of map versions, each made
+//! from the one before, and a node only accepts descendants of the map that it has.
+//!
+//! 1. A heartbeat names a version that this map's history lacks. That is a *claim*, and the
+//!    controller plans nothing while any claim is open.
+//! 2. The store is read again. Usually another controller has just written that version, which
+//!    settles the claim.
+//! 3. If the store lacks the version too, one claiming node at a time is asked for its map. A
+//!    descendant of this map is adopted, and written back to the store.
+//! 4. Any other map is a *rival*: the timelines have forked. [`TimelineMerge`] tries to build a map
+//!    that descends from both, which the nodes of either side can accept.
+//! 5. If no merge is possible, the rival replaces the stored map only if most nodes follow it. The
+//!    nodes on the losing side count as absent until they are restarted.
+//!
+//! For example, version 7 is stored and reaches some nodes, and the store is then restored to 6. A
+//! controller that hears one of those nodes in time adopts 7, by step 3. If it has already made
+//! another version from 6, then 7 is a rival, and step 4 applies.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,16 +32,17 @@ use crate::plan::TimelineMerge;
 use crate::sessions::{MapRelation, NodeRecord, NodeSessions};
 use crate::store_sync::StoreRound;
 
-/// How long a node has to show its map before another is asked.
+/// How long a node has to send its map before another is asked.
 const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
-/// How often a rival map is weighed.
+/// How often the controller tries to reconcile a rival map with its own.
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a rival map that cannot be merged is weighed, while its nodes make themselves known.
+/// How long a rival that cannot be merged waits before its followers are counted, so that they have
+/// time to be heard.
 const RIVAL_GRACE_PERIOD: Duration = Duration::from_millis(235);
-/// How long a claim holds everything up once its node has fallen silent.
+/// How long a claim blocks planning after its node has fallen silent.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A node's word that there is a version which this map lacks.
+/// A node's report that it has a version which this map's history lacks.
 #[derive(Clone, Copy, Debug)]
 struct VersionClaim {
     version: MapVersion,
@@ -40,7 +59,7 @@ pub(crate) struct ForkResolver {
     /// The last map that a node showed of another timeline.
     rival: Option<Arc<ClusterMap>>,
     rival_since: MonoTime,
-    /// When to try again to reconcile it with this one.
+    /// When to try again to reconcile the rival with this controller's map.
     reconcile_at: MonoTime,
 }
 
@@ -77,7 +96,7 @@ impl ForkResolver {
         });
     }
 
-    /// Whether no node has spoken of a version that this map lacks.
+    /// Whether no node has reported a version that this map's history lacks.
     pub fn is_unchallenged(&self) -> bool {
         self.claims.is_empty()
     }
@@ -106,8 +125,8 @@ impl ForkResolver {
         Some(node)
     }
 
-    /// A map to store in place of `map`, that the nodes on the rival's timeline can take: one that
-    /// merges the two, or else the rival itself if no majority will ever stand behind `map`.
+    /// Returns a map to store in place of `map`, which the rival's nodes can accept: a merge of the
+    /// two, or else the rival itself if most nodes follow it.
     pub fn reconcile(
         &mut self,
         map: &ClusterMap,
@@ -130,13 +149,14 @@ impl ForkResolver {
         })
     }
 
-    /// Whether a merge may be at hand, which any other change would only make harder.
+    /// Whether a merge may be imminent. Any other change to the map would only make it harder.
     pub fn is_reconciling(&self, now: MonoTime) -> bool {
         self.rival.is_some() && now - self.rival_since < RIVAL_GRACE_PERIOD + 2 * RECONCILE_INTERVAL
     }
 }
 
-/// Each timeline may have most of its own members, so the rival must also outnumber `map`'s nodes.
+/// Whether the rival should replace `map`. The timelines can have different members, so each may
+/// have a majority of its own: the rival's followers must also outnumber `map`'s.
 fn prevails(rival: &ClusterMap, map: &ClusterMap, nodes: &NodeSessions) -> bool {
     let living = || rival.members.iter().filter(|(_, it)| it.state != MemberState::Dead);
     let records = living().filter_map(|(node, _)| nodes.records.get(node));

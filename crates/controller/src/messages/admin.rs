@@ -4,15 +4,15 @@ use cluster::{NodeId, SlotRange};
 use serde::{Deserialize, Serialize};
 use status::ClusterStatus;
 
-/// Pairs a [`AdminReply`] with its [`AdminRequest`]. The caller chooses it.
+/// Pairs an [`AdminReply`] with its [`AdminRequest`]. The caller chooses the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AdminRequestId(pub u64);
 
-/// An operator's request. Each gets one reply within seconds: if it changes the map, then once the
-/// change is in the store. Any may be repeated without harm.
+/// An operator's request. Each gets one reply within seconds, and a request that changes the map is
+/// answered once the change is stored. Any request may be repeated without harm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
-    /// Tells how the cluster is.
+    /// Asks for the cluster's status.
     Status,
     /// Starts a fast scrub of every stripe.
     Scrub,
@@ -30,7 +30,7 @@ pub enum AdminRequest {
     AcceptLoss,
     /// Sets the most that one node sends for rebuilds, moves and scrubs.
     SetRepairRate {
-        /// Above zero.
+        /// The rate, which must be above zero.
         bytes_per_s: u64,
     },
 }
@@ -38,24 +38,25 @@ pub enum AdminRequest {
 /// What came of an [`AdminRequest`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminReply {
-    /// How the cluster is.
+    /// The cluster's status.
     Status(Box<ClusterStatus>),
-    /// The scrub has begun. It is over when [`Scrub::finished_round`](status::ScrubStatus) reaches this.
+    /// The scrub has begun. It is over when [`finished_round`](status::ScrubStatus) reaches
+    /// `round`.
     Scrubbing {
-        /// Its round.
+        /// The number of this scrub.
         round: u64,
     },
     /// The drain has begun. It is over when the node [is drained](status::NodeStatus::is_drained).
     Draining {
-        /// The node.
+        /// The node at the requested address.
         node: NodeId,
-        /// How many lanes it has to give away.
+        /// How many lanes must be moved off the node.
         lanes: usize,
     },
     /// These slots are open again, and empty.
     LossAccepted(Vec<SlotRange>),
     /// The change is in the map.
     Done,
-    /// It was not done, or not in time, for this reason.
+    /// The request was refused or timed out, for this reason.
     Refused(String),
 }

@@ -1,4 +1,4 @@
-//! All that a controller asks of the place where the map is kept.
+//! The interface between a controller and the store that keeps the map.
 
 use std::sync::Arc;
 
@@ -9,16 +9,17 @@ use cluster::{ClusterMap, MapChange, MapVersion};
 pub enum StoreRequest {
     /// Reads the map.
     Read {
-        /// The version at hand, which need not be sent again.
+        /// The version that the controller has, which need not be sent again.
         known: Option<MapVersion>,
     },
-    /// Writes the map, if the store is as expected.
+    /// Writes the map by compare-and-swap.
     Swap {
         /// The version that the store must hold, or `None` if it must be empty.
         expected: Option<MapVersion>,
         /// The new map.
         map: Arc<ClusterMap>,
-        /// The step from `expected` to it, if it is one step. A store may write just this.
+        /// The change from `expected` to `map`, if they are consecutive. A store may write just
+        /// this.
         change: Option<MapChange>,
     },
 }

@@ -10,11 +10,11 @@ use cluster::{
 use super::domains::lanes_per_rack;
 use super::{MapBuilder, MemberReport, Placement, PlanInput, migration, moves, pods, stable_hash};
 
-/// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, one lane is
-/// more than the tenth by which a node may differ from the mean.
+/// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, a single lane
+/// would exceed the 10% by which a node may differ from the mean (`journal/010`).
 const DATA_LANES_PER_NODE: usize = 80;
 const REPAIR_BYTES_PER_S: u64 = 300 << 20;
-/// Dealing leaves a few nodes a lane or two from even. This many rounds of moves settle that.
+/// Greedy placement leaves a few nodes a lane or two from even. This many rounds of moves fix that.
 const REBALANCE_ROUNDS: usize = 16;
 const SLOTS: usize = HashSlot::COUNT as usize;
 
@@ -29,7 +29,7 @@ pub struct BootstrapConfig {
     pub stripes: Option<u16>,
     /// About how many hosts make a pod.
     pub pod_hosts: usize,
-    /// Becomes [`ClusterMap::seed`]. It must be random, and drawn apart from every other number.
+    /// Becomes [`ClusterMap::seed`]. It must be random, and independent of every other seed.
     pub hash_key: u64,
 }
 
@@ -103,7 +103,7 @@ impl BootstrapConfig {
 
     fn stripe_count(&self, nodes: usize) -> Result<usize, BootstrapError> {
         let most = SLOTS / usize::from(self.code.k);
-        // A whole number of slots to a lane makes all lanes alike, so any can stand for another.
+        // Equal numbers of slots make all lanes weigh the same, which makes them easy to balance.
         let slots_per_lane = (SLOTS / (DATA_LANES_PER_NODE * nodes)).max(1);
         let stripes = self.stripes.map_or(most / slots_per_lane, usize::from);
         (1..=most).contains(&stripes).then_some(stripes).ok_or(BootstrapError::Stripes { most })
@@ -132,7 +132,7 @@ fn assign_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
 fn place_lanes(builder: &mut MapBuilder, input: &PlanInput) {
     let mut placement = Placement::of(&builder.map, input);
     for id in builder.stripe_ids() {
-        // Parities first: they are fewer, so each one that strays from even counts for more.
+        // Parities are placed first: they are fewer, so each misplaced one skews its node more.
         for place in (0..builder.map.code.width() as u8).rev() {
             let (lane, stripe) = (LaneId { stripe: id, place }, builder.map.stripe(id));
             let node = placement.replacement(lane, stripe).expect("the domains have been checked");
@@ -142,7 +142,7 @@ fn place_lanes(builder: &mut MapBuilder, input: &PlanInput) {
     }
 }
 
-/// Makes at once the moves that the new cluster would otherwise begin its life with.
+/// Applies at once the moves that the new cluster would otherwise start straight away.
 fn rebalance(builder: &mut MapBuilder, input: &PlanInput) {
     for _ in 0..REBALANCE_ROUNDS {
         moves::start_moves(builder, input);
@@ -158,7 +158,7 @@ fn rebalance(builder: &mut MapBuilder, input: &PlanInput) {
     }
 }
 
-/// Lays each node's slots side by side, which keeps `CLUSTER SLOTS` small.
+/// Makes each node's slots contiguous, which keeps `CLUSTER SLOTS` small.
 fn gather_slots(map: &mut ClusterMap) {
     let mut shares: Vec<_> = map.slots.iter().map(|range| (range.lane, range.count())).collect();
     shares.sort_by_cached_key(|&(lane, _)| {

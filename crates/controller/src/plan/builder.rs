@@ -5,7 +5,7 @@ use cluster::{
 };
 use probes::{RarePath, Rule};
 
-/// The next version of the map, while it is being decided.
+/// A working copy of the map, which gives every stripe that is changed a new epoch.
 #[derive(Clone)]
 pub(crate) struct MapBuilder {
     pub map: ClusterMap,
@@ -21,14 +21,14 @@ impl MapBuilder {
         (0..self.map.stripes.len() as u16).map(StripeId)
     }
 
-    /// A stripe that is about to be altered, and so enters a new epoch.
+    /// Borrows a stripe to change it, and so moves it to a new epoch.
     pub fn stripe_mut(&mut self, id: StripeId) -> &mut Stripe {
         let stripe = &mut self.map.stripes[usize::from(id.0)];
         stripe.epoch = self.version;
         stripe
     }
 
-    /// A tenure that begins with this version, and has yet to be filled.
+    /// A holder whose incarnation begins with this version, and whose lane is not yet whole.
     pub fn new_holder(&self, node: NodeId) -> Holder {
         Holder { node, incarnation: self.version, whole: false, stand_in: false }
     }
@@ -53,7 +53,7 @@ impl MapBuilder {
         }
     }
 
-    /// The new map and the step to it, unless it is no different from `old`.
+    /// The new map and the change that leads to it, or `None` if it does not differ from `old`.
     pub fn finish(self, old: &ClusterMap) -> Option<(ClusterMap, MapChange)> {
         let mut map = self.map;
         if (map.settings, &map.members, &map.stripes) == (old.settings, &old.members, &old.stripes)

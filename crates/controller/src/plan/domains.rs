@@ -28,8 +28,8 @@ struct RackCapacity<'a> {
     nodes: usize,
 }
 
-/// The most lanes of one stripe that a rack need hold among these nodes: never over m, and as few
-/// as leaves the nodes evenly loaded.
+/// The cap on one stripe's lanes in a rack, for these nodes: the lowest that leaves the nodes
+/// evenly loaded, and never over m.
 pub(super) fn lanes_per_rack<'a>(
     nodes: impl IntoIterator<Item = &'a NodeProfile>,
     code: ErasureCode,
@@ -56,7 +56,8 @@ pub(super) fn lanes_per_rack<'a>(
     Ok((1..m).find(|&cap| places(cap) >= code.width() && stays_even(&shares, cap)).unwrap_or(m))
 }
 
-/// Whether racks that are due these `shares` of a stripe stay near them when none may exceed `cap`.
+/// Whether load stays even if racks whose fair `shares` of a stripe's lanes are these may each hold
+/// at most `cap`. What the large racks cannot hold spills to the small ones.
 fn stays_even(shares: &[f64], cap: usize) -> bool {
     let cap = cap as f64;
     let spilled: f64 = shares.iter().map(|share| (share - cap).max(0.0)).sum();

@@ -1,4 +1,4 @@
-//! Gives up what cannot be rebuilt, on an operator's word.
+//! Gives up the lanes that cannot be rebuilt, when an operator accepts the loss.
 
 use std::collections::BTreeSet;
 
@@ -8,8 +8,8 @@ use probes::RarePath;
 use super::repair::successor;
 use super::{MapBuilder, Placement, PlanInput};
 
-/// Reopens every lost lane, empty, and returns the slots of those. It returns nothing, and leaves
-/// the draft unfit for use, if there is no node to put them on.
+/// Reopens every lost lane, empty, and returns their slots. If there is no node to put them on, it
+/// returns `None`, and `builder` must be discarded.
 pub(crate) fn accept_loss(builder: &mut MapBuilder, input: &PlanInput) -> Option<Vec<SlotRange>> {
     mark_dead(input.unwitnessed.iter().copied(), builder, input);
     let reporting = input.reports.values().filter(|report| report.heard);
@@ -18,7 +18,7 @@ pub(crate) fn accept_loss(builder: &mut MapBuilder, input: &PlanInput) -> Option
         stats.flat_map(|it| &it.undecodable_lanes).copied().collect();
 
     let mut placement = Placement::of(&builder.map, input).without_data();
-    let (mut lost, mut mourned) = (BTreeSet::new(), BTreeSet::new());
+    let (mut lost, mut given_up) = (BTreeSet::new(), BTreeSet::new());
     for id in builder.stripe_ids() {
         let stripe = builder.map.stripe(id).clone();
         let is_intact = |&(place, holder): &(u8, Holder)| {
@@ -30,13 +30,13 @@ pub(crate) fn accept_loss(builder: &mut MapBuilder, input: &PlanInput) -> Option
         let is_damaged = (0..k).any(|place| undecodable.contains(&LaneId { stripe: id, place }));
         if intact.len() < usize::from(k) || is_damaged {
             let emptied: Vec<u8> = (0..k).filter(|place| !intact.contains(place)).collect();
-            mourned
+            given_up
                 .extend(stripe.placed().map(|(_, it)| it.node).filter(|&it| builder.is_away(it)));
             reopen(id, &stripe, &emptied, builder, &mut placement)?;
             lost.extend(emptied.into_iter().map(|place| LaneId { stripe: id, place }));
         }
     }
-    mark_dead(mourned, builder, input);
+    mark_dead(given_up, builder, input);
     Some(builder.map.slots.iter().filter(|range| lost.contains(&range.lane)).copied().collect())
 }
 
@@ -67,7 +67,8 @@ fn reopen(
     Some(())
 }
 
-/// The operator's word is as good as proof, so no other stripe need wait for these nodes.
+/// Marks the unheard `nodes` dead. The operator's decision counts as proof, so no other stripe need
+/// wait for them.
 fn mark_dead(nodes: impl IntoIterator<Item = NodeId>, builder: &mut MapBuilder, input: &PlanInput) {
     let is_heard = |node: &NodeId| input.reports.get(node).is_some_and(|report| report.heard);
     for node in nodes.into_iter().filter(|node| !is_heard(node)) {

@@ -1,4 +1,4 @@
-//! Who is in the map, and what it says of them.
+//! Adds and drops members, and keeps their states in the map up to date.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,10 +9,10 @@ use super::{AbsenceCause, Liveness, MapBuilder, PlanInput, pods};
 
 /// A dead node is listed this long, and while its pod rebuilds, so that operators see the cause.
 const DEAD_RETENTION: Duration = Duration::from_secs(5);
-/// A silent node is waited for this long.
+/// A silent node stays in the map this long, in case it returns.
 const SILENT_RETENTION: Duration = Duration::from_secs(30);
 
-/// Brings each member's presence into line with its standing.
+/// Sets each member's state in the map from its liveness.
 pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) {
     for (&node, member) in &mut builder.map.members {
         member.state = match input.liveness(node) {
@@ -47,7 +47,7 @@ pub(crate) fn drop_departed(builder: &mut MapBuilder, input: &PlanInput) {
         Liveness::Dead { since } | Liveness::Absent { since, cause: AbsenceCause::Forked } => {
             input.now - since >= DEAD_RETENTION
         }
-        // It may be one of those that an operator must stop before accepting the loss.
+        // An operator may have to stop this node before accepting the loss, so it stays listed.
         Liveness::Absent { cause: AbsenceCause::Silent, .. } if has_halted => false,
         Liveness::Absent { since, cause: AbsenceCause::Silent } => {
             input.now - since >= SILENT_RETENTION

@@ -1,15 +1,44 @@
-//! Joins two timelines again.
+//! Merges two forked maps into one that descends from both (`journal/012`).
 //!
-//! A store that is restored just after a change lets another controller make a different one, and
-//! nodes that took the first can never take the second. But stripes know nothing of each other, so
-//! one map can be the future of both, if each stripe can take a step that is lawful on both.
+//! If the store is restored just after a change, another controller can make a different change to
+//! the same map. Nodes accept only descendants of the map that they have, so those that took the
+//! first change can never take the second. But stripes are independent. A merged map, whose history
+//! is the union of both, is safe for all nodes if each stripe takes a step that would be legal on
+//! either timeline. For each stripe there are three cases:
+//!
+//! - Neither side changed it. It stays as it is.
+//! - One side changed it, which shows in that side's history including the other's epoch. That
+//!   side's stripe is taken, in a new epoch.
+//! - Both sides changed it. Neither can simply win, since the winner might call a lane whole that
+//!   its holder has already dropped on the other side. So the places on which both agree are kept,
+//!   and every other place begins a new incarnation and is rebuilt. To either side that looks like
+//!   an ordinary eviction. It needs k whole lanes on which both agree, or else the maps cannot be
+//!   merged.
+//!
+//! # Example
+//!
+//! A 4+2 stripe is on nodes A to F. One timeline replaced A by G, and the other E by H. A star
+//! marks a new incarnation that is not yet whole.
+//!
+//! ```text
+//!           D0  D1  D2  D3  P   Q
+//! before    A   B   C   D   E   F
+//! ours      G   B   C   D   E   F
+//! theirs    A   B   C   D   H   F
+//! merged    G*  B   C   D   E*  F
+//! ```
+//!
+//! B, C, D and F are four whole lanes on which both agree, so D0 and P can be rebuilt from them. G
+//! and E start again even if our map calls them whole: if E followed the other timeline, it has
+//! dropped its lane. Had the sides differed on a third place, the merge would fail, and `timeline`
+//! would choose one side.
 
 use cluster::{ClusterMap, ClusterSettings, Holder, MapVersion, Stripe};
 use probes::Rule;
 
 /// Two timelines, and the version that is to follow both.
 pub(crate) struct TimelineMerge<'a> {
-    /// Followed where nothing hangs on the choice.
+    /// The stored map, which is preferred wherever either choice would be safe.
     pub ours: &'a ClusterMap,
     pub theirs: &'a ClusterMap,
     pub version: MapVersion,
@@ -26,7 +55,7 @@ impl TimelineMerge<'_> {
         let mut merged = ClusterMap {
             history: ours.history.union(&theirs.history).continued(&[], version).ok()?,
             stripes: pairs.map(|(our, their)| self.stripe(our, their)).collect::<Option<_>>()?,
-            // A node passes over any round of scrubbing that is not above the last that it did.
+            // A node ignores a scrub round that is not above the last one that it ran.
             settings: ClusterSettings {
                 scrub_round: ours.settings.scrub_round.max(theirs.settings.scrub_round),
                 ..ours.settings
@@ -53,8 +82,10 @@ impl TimelineMerge<'_> {
         }
     }
 
-    /// Both have altered the stripe. Each place on which they differ is rebuilt from those on which
-    /// they agree, which to either of them is an eviction like any other. The heirs are `our` holders.
+    /// Merges a stripe that both timelines changed. Each place on which they differ goes to `our`
+    /// holder, in a new incarnation. If that changes a data lane's owner, unfinished parities
+    /// restart too, as after any takeover. The result is halted if either side was, and has no
+    /// planned move.
     fn merge_conflicting(&self, our: &Stripe, their: &Stripe) -> Option<Stripe> {
         let k = usize::from(self.ours.code.k);
         let agreed = |(a, b): (&Option<Holder>, &Option<Holder>)| {

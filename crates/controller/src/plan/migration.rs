@@ -1,4 +1,4 @@
-//! Which pod each stripe belongs in. Planned moves then bring its lanes after it.
+//! Assigns stripes to pods. Planned moves then bring each stripe's lanes into its pod.
 
 use std::collections::BTreeMap;
 
@@ -8,13 +8,14 @@ use super::placement::stripe_weights;
 use super::pods::{holds_stripes, staying_members};
 use super::{MapBuilder, PlanInput, moves};
 
-/// Stripes migrate when a pod's nodes are this far from the cluster's mean. It is just more than
-/// the loss of one host in 24 brings about, which a new host will soon undo.
+/// Stripes migrate when a pod's load per node is this far from the cluster's mean. That is just
+/// more than losing one host in 24 causes, which a replacement host will soon undo.
 const POD_IMBALANCE_TOLERANCE: f64 = 0.05;
-/// How far from even a node may be in all. Where one lane is much of that, pods are given less.
+/// How far from even a node may be in total. Where a single lane takes up much of this allowance,
+/// the tolerance between pods shrinks to fit.
 const MAX_NODE_IMBALANCE: f64 = 0.1;
 
-/// What the stripes of one pod weigh, and how many nodes bear that.
+/// The total weight of one pod's stripes, and the number of nodes that share it.
 #[derive(Clone, Copy, Default)]
 struct PodLoad {
     weight: u32,
@@ -45,7 +46,7 @@ pub(super) fn assign_stripes_to_pods(map: &mut ClusterMap) {
     }
 }
 
-/// Gives the stripes of pods that are no more, and then some of heavy pods, to light ones.
+/// Reassigns the stripes of pods that can no longer hold any, and then evens out the pods.
 pub(crate) fn migrate(builder: &mut MapBuilder, input: &PlanInput) {
     let mut migration = StripeMigration::new(&builder.map);
     for id in builder.stripe_ids() {
@@ -64,7 +65,7 @@ pub(crate) fn migrate(builder: &mut MapBuilder, input: &PlanInput) {
 }
 
 struct StripeMigration {
-    /// Of the pods that take part.
+    /// The load of each pod that takes part in the migration.
     loads: BTreeMap<PodId, PodLoad>,
     weights: Vec<u32>,
 }
@@ -92,8 +93,8 @@ impl StripeMigration {
         self.loads.entry(to).and_modify(|load| load.weight += weight);
     }
 
-    /// A pod that is rebuilding or congested has better things to do, and one with a silent node
-    /// does not yet know its size.
+    /// Excludes pods that are rebuilding or congested, which have no bandwidth to spare, and pods
+    /// with a silent node, whose size is uncertain.
     fn leave_out_unsettled(&mut self, map: &ClusterMap, input: &PlanInput) {
         let silent = map.members.values().filter(|it| it.state == MemberState::Silent);
         let rebuilding = map.stripes.iter().filter(|it| it.placed().any(|(_, it)| !it.whole));
@@ -118,8 +119,8 @@ impl StripeMigration {
         ((high - mean).max(mean - low) > mean * tolerance).then_some((from, to))
     }
 
-    /// The stripe that is cheapest to send next, and where to. Each that is sent lowers the sum of
-    /// the squares of the nodes' loads, so they cannot go round in a circle.
+    /// The stripe that is cheapest to migrate next, and its new pod. Each migration lowers the sum
+    /// of the squares of the nodes' loads, so migrations cannot cycle.
     fn next(&self, map: &ClusterMap, input: &PlanInput) -> Option<(StripeId, PodId)> {
         let (from, to) = self.extremes(map)?;
         let helps = |id| {

@@ -1,7 +1,7 @@
-//! What the next version of the map should be. Knows nothing of sessions or of the store.
+//! Plans the next version of the map. This module knows nothing of sessions or of the store.
 //!
-//! Every decision here follows from the map and an [`PlanInput`], so that controllers which see
-//! alike decide alike, and any of them can carry on where another stopped.
+//! Every decision follows from the map and a [`PlanInput`], so controllers with the same input
+//! decide alike, and any of them can carry on where another stopped.
 
 mod bootstrap;
 mod builder;
@@ -32,27 +32,27 @@ pub(crate) use timers::{EVICTION_TIMEOUT, EvictionTimers};
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId, NodeStats, PodId};
 
-/// What one controller makes of a member.
+/// One controller's verdict on a member. `detector` explains how it is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Liveness {
-    /// It beats, on this timeline, and its peers reach it.
+    /// The node sends heartbeats, is on this timeline, and is reached by its peers.
     Living,
-    /// There is no telling, so the map's word stands.
+    /// The evidence is inconclusive, so the member keeps its state in the map.
     Unknown,
-    /// It is of no use to its stripes, but may come back with its data.
+    /// The node is of no use to its stripes, but may come back with its data.
     Absent { since: MonoTime, cause: AbsenceCause },
-    /// Its process has ended.
+    /// The node's process has ended.
     Dead { since: MonoTime },
 }
 
 /// Why a node is [`Liveness::Absent`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AbsenceCause {
-    /// Neither the controller nor its peers hear it.
+    /// Neither the controller nor the node's peers hear it.
     Silent,
-    /// It is the node common to most stalled links.
+    /// The node is the common end of stalled links.
     Blamed,
-    /// Its map is on another timeline.
+    /// The node's map is on another timeline.
     Forked,
 }
 
@@ -60,9 +60,9 @@ pub(crate) enum AbsenceCause {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MemberReport<'a> {
     pub liveness: Liveness,
-    /// Whether it beats, whatever its peers say of it.
+    /// Whether the member sends heartbeats, whatever its peers say of it.
     pub heard: bool,
-    /// The tenures that it says are whole.
+    /// The lanes that the member reports as whole, each with its incarnation.
     pub whole: &'a [(LaneId, MapVersion)],
     pub stats: Option<&'a NodeStats>,
 }
@@ -71,17 +71,17 @@ pub(crate) struct MemberReport<'a> {
 #[derive(Debug, Default)]
 pub(crate) struct PlanInput<'a> {
     pub now: MonoTime,
-    /// The controller hears too few to trust silence.
+    /// Whether the controller hears too few nodes to evict any for silence.
     pub evictions_suspended: bool,
-    /// The pods whose network has no room for moves that can wait.
+    /// The pods whose network has no bandwidth for moves that can wait.
     pub congested: BTreeSet<PodId>,
     pub reports: BTreeMap<NodeId, MemberReport<'a>>,
-    /// The members that are long unheard, with no other left to say whether it reaches them.
+    /// The long-silent members, if no member is left to confirm their silence.
     pub unwitnessed: Vec<NodeId>,
 }
 
 impl MemberReport<'_> {
-    /// That of a node which has just asked to join.
+    /// The report for a node that has just asked to join.
     pub const NEWCOMER: Self =
         Self { liveness: Liveness::Living, heard: true, whole: &[], stats: None };
 }

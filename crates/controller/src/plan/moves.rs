@@ -1,4 +1,5 @@
-//! Which planned moves to start: off stand-ins and draining nodes, into place, and towards even.
+//! Chooses planned moves: off stand-ins and draining nodes, into the right pod and rack, and then
+//! to even out the load.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,7 +11,7 @@ use super::{MapBuilder, Placement, PlanInput};
 
 /// The most moves that a node takes part in at once. Each costs a copy of a lane.
 const MAX_MOVES_PER_NODE: usize = 4;
-/// The most that one change starts, so that planning it holds up no failover.
+/// The most moves that one change starts, so that planning them delays no failover.
 const MAX_MOVES_PER_CHANGE: usize = 512;
 /// A node this near to its pod's mean is left alone.
 const NODE_IMBALANCE_TOLERANCE: f64 = 0.03;
@@ -41,7 +42,7 @@ pub(crate) fn start_moves(builder: &mut MapBuilder, input: &PlanInput) {
     for (&node, lanes) in &movable {
         lanes.iter().for_each(|&lane| planner.move_misplaced(node, lane));
     }
-    // Evenness can wait until a pod has its protection back, and a calm network.
+    // Rebalancing waits until a pod is protected again and its network is calm.
     let pods = planner.placement.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
         planner.rebalance(pod, RebalanceScope::AcrossMean, &movable);
@@ -79,8 +80,8 @@ type MoveCandidates = BTreeMap<NodeId, std::vec::IntoIter<LaneId>>;
 enum RebalanceScope {
     /// From above their pod's mean to below it.
     AcrossMean,
-    /// From any to a lighter one. This is for when no other move is left, or a light node would
-    /// give in place of a busy one and later have to take.
+    /// From any node to a lighter one. This is used only when no other move is left. Otherwise a
+    /// light node would give a lane while a heavy one is busy, and later need one back.
     Anywhere,
 }
 
@@ -120,13 +121,13 @@ impl MovePlanner<'_> {
     fn rebalance(
         &mut self,
         pod: PodId,
-        reach: RebalanceScope,
+        scope: RebalanceScope,
         movable: &BTreeMap<NodeId, Vec<LaneId>>,
     ) {
         for kind in [LaneKind::Data, LaneKind::Parity] {
             let mut untried = self.lanes_of(pod, kind, movable);
             while self.may_start()
-                && let Some(next) = self.rebalancing_move(pod, kind, reach, &mut untried)
+                && let Some(next) = self.rebalancing_move(pod, kind, scope, &mut untried)
             {
                 self.start(next);
             }
@@ -147,15 +148,15 @@ impl MovePlanner<'_> {
         self.placement.pod_nodes(pod).filter_map(lanes).collect()
     }
 
-    /// A move from a heavy node to a light one.
+    /// Finds a move from a heavy node to a light one.
     ///
-    /// Each such move lowers the sum of the squares of this kind's loads, or keeps that and lowers
-    /// the same of the totals, so they come to an end.
+    /// Each such move lowers the sum of the squares of the loads of this kind, or keeps it and
+    /// lowers the sum of the squares of the total loads. So rebalancing terminates.
     fn rebalancing_move(
         &self,
         pod: PodId,
         kind: LaneKind,
-        reach: RebalanceScope,
+        scope: RebalanceScope,
         untried: &mut MoveCandidates,
     ) -> Option<LaneMove> {
         let mut node_loads: Vec<_> = self.placement.pod_nodes(pod).collect();
@@ -168,7 +169,7 @@ impl MovePlanner<'_> {
             (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
                 && (load(from) - mean).max(mean - load(to)) > mean * NODE_IMBALANCE_TOLERANCE
         };
-        let is_anywhere = reach == RebalanceScope::Anywhere;
+        let is_anywhere = scope == RebalanceScope::Anywhere;
         let may_take =
             |node_load: &NodeLoad| is_free(node_load) && (is_anywhere || load(node_load) < mean);
         let may_give =
@@ -182,7 +183,7 @@ impl MovePlanner<'_> {
                 let stripe = self.builder.map.stripe(lane.stripe);
                 let is_open = stripe.incoming.is_none() && stripe.pod == pod;
                 let lighter = node_loads.iter().copied().take_while(|to| load(to) < load(from));
-                // The first that fits is as good as the destination, which is dearer to find.
+                // The first fit has the same load as the best destination, and is cheaper to find.
                 let best = is_open.then(|| self.placement.first_fit(lighter, lane, stripe))??;
                 let is_due = may_take(best) && is_worth(from, best, lane);
                 let to = is_due.then(|| self.placement.destination(lane, stripe))??;

@@ -9,7 +9,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::PlanInput;
 use super::domains::{RackId, lanes_per_rack};
 
-/// Data and parity are evened out apart: one costs requests, and the other deltas.
+/// Data and parity are balanced separately: data lanes cost requests, and parities cost deltas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LaneKind {
     Data,
@@ -25,12 +25,12 @@ pub(super) struct NodeLoad {
     rack: usize,
     pub living: bool,
     pub draining: bool,
-    /// Its load of each [`LaneKind`] from its own pod's stripes, once the moves under way are over.
+    /// The load of each [`LaneKind`] from the node's own pod, once the moves in progress are over.
     loads: [u32; 2],
-    /// Its load from other pods' stripes.
+    /// The load from other pods' stripes.
     foreign_load: u32,
     room_bytes: u64,
-    /// The planned moves to it and from it.
+    /// How many planned moves lead to or from the node.
     pub moves: usize,
 }
 
@@ -38,11 +38,11 @@ pub(super) struct NodeLoad {
 #[derive(Clone, Debug)]
 pub(super) struct PodMembers {
     pub nodes: Vec<NodeId>,
-    /// See [`lanes_per_rack`]. There is none if they cannot hold a stripe by themselves.
+    /// See [`lanes_per_rack`]. It is `None` if the pod's nodes cannot hold a stripe by themselves.
     pub lanes_per_rack: Option<usize>,
 }
 
-/// How much each node holds. Whoever alters the draft keeps this in step, by [`Self::record_lane`].
+/// Every node's load. Code that assigns a lane in the next map must call [`Self::record_lane`].
 #[derive(Clone)]
 pub(crate) struct Placement {
     code: ErasureCode,
@@ -54,7 +54,7 @@ pub(crate) struct Placement {
     lane_bytes: Vec<u64>,
 }
 
-/// The hosts and racks of a stripe's lanes, bar the one that is to be placed.
+/// The hosts and racks of a stripe's lanes, except the one that is to be placed.
 struct UsedDomains(Vec<(usize, usize)>);
 
 impl UsedDomains {
@@ -76,7 +76,7 @@ impl NodeLoad {
         self.loads[kind as usize]
     }
 
-    /// Of two sites in a pod, the one where this is less is given the next lane of this kind.
+    /// A sort key: of two nodes in a pod, the one with the lower key gets the next lane of `kind`.
     pub fn relative_load(&self, kind: LaneKind) -> (u32, usize, u32) {
         (self.load(kind), self.moves, self.total())
     }
@@ -105,7 +105,7 @@ impl Placement {
         placement
     }
 
-    /// The same, for placing lanes that start empty and so fit anywhere.
+    /// Ignores lane sizes, for placing lanes that start empty and so fit anywhere.
     pub(super) fn without_data(mut self) -> Self {
         self.lane_bytes.fill(0);
         self
@@ -115,8 +115,8 @@ impl Placement {
         &self.nodes[&node]
     }
 
-    /// The slots of each data lane of the stripe. That is its share of keys and of requests, and
-    /// unlike bytes it never changes, so that no lane is moved to and fro.
+    /// The number of slots in each data lane of the stripe. That is the lane's share of keys and of
+    /// requests, and unlike its size it never changes, so no lane is moved back and forth.
     pub(super) fn weight(&self, stripe: StripeId) -> u32 {
         self.weights[usize::from(stripe.0)]
     }
@@ -142,18 +142,18 @@ impl Placement {
         self.node_load_mut(to).moves += 1;
     }
 
-    /// The best node to protect `lane`. Protection counts for more than pods and drains do, so a
-    /// pod that has none borrows.
+    /// The best node to hold `lane` with full protection. Protection matters more than pods and
+    /// drains do, so as a last resort this picks a draining node, or one from another pod.
     pub(super) fn replacement(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
-        let neighbours = self.used_domains(lane, stripe, true);
+        let domains = self.used_domains(lane, stripe, true);
         let (most, wanted) = (usize::from(self.code.m), self.lanes_per_rack(stripe));
         let fits = |node_load: &&NodeLoad| {
-            self.can_take(node_load, lane, stripe) && neighbours.allow(node_load, most)
+            self.can_take(node_load, lane, stripe) && domains.allow(node_load, most)
         };
         let rank = |node_load: &&NodeLoad| {
             (
                 node_load.draining,
-                !neighbours.allow(node_load, wanted),
+                !domains.allow(node_load, wanted),
                 self.rank(node_load, lane, stripe),
             )
         };
@@ -165,41 +165,41 @@ impl Placement {
 
     /// The best node to serve reads of a data lane that has no [`Self::replacement`].
     pub(super) fn stand_in(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
-        let neighbours = self.used_domains(lane, stripe, true);
+        let domains = self.used_domains(lane, stripe, true);
         let able = self
             .nodes
             .values()
             .filter(|node_load| node_load.living && self.has_room(node_load, lane));
         let rank = |node_load: &&NodeLoad| {
-            (neighbours.on_host(node_load), self.rank(node_load, lane, stripe))
+            (domains.on_host(node_load), self.rank(node_load, lane, stripe))
         };
         able.min_by_key(rank).map(|node_load| node_load.node)
     }
 
     /// The best node for `lane` among those where it would be well placed.
     pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&NodeLoad> {
-        let neighbours = self.used_domains(lane, stripe, true);
+        let domains = self.used_domains(lane, stripe, true);
         let wanted = self.lanes_per_rack(stripe);
         self.pod_nodes(stripe.pod)
             .filter(|node_load| {
-                self.can_take(node_load, lane, stripe) && neighbours.allow(node_load, wanted)
+                self.can_take(node_load, lane, stripe) && domains.allow(node_load, wanted)
             })
             .min_by_key(|node_load| {
                 (node_load.relative_load(self.kind(lane.place)), self.tiebreak(node_load, lane))
             })
     }
 
-    /// The first of these sites of its pod where `lane` would be well placed.
+    /// The first of `node_loads`, all in the stripe's pod, where `lane` would be well placed.
     pub(super) fn first_fit<'a>(
         &self,
         mut node_loads: impl Iterator<Item = &'a NodeLoad>,
         lane: LaneId,
         stripe: &Stripe,
     ) -> Option<&'a NodeLoad> {
-        let (neighbours, wanted) =
+        let (domains, wanted) =
             (self.used_domains(lane, stripe, true), self.lanes_per_rack(stripe));
         node_loads.find(|node_load| {
-            neighbours.allow(node_load, wanted) && self.can_take(node_load, lane, stripe)
+            domains.allow(node_load, wanted) && self.can_take(node_load, lane, stripe)
         })
     }
 
@@ -246,14 +246,16 @@ impl Placement {
         self.lane_bytes[usize::from(lane.stripe.0)]
     }
 
-    /// Lightest first. Ties fall as if by lot, which spreads a node's stripe-mates over its pod.
-    /// Loads count in whole lanes, or a slot more or less would settle every tie the same way.
+    /// A sort key that puts the lightest node first. Ties are broken by hash, which spreads a
+    /// node's stripe peers over its pod. Loads are rounded to whole lanes, or else a difference of
+    /// one slot would settle every tie the same way.
     fn rank(&self, node_load: &NodeLoad, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
-        let is_guest = node_load.pod != stripe.pod;
-        let load = if is_guest { node_load.total() } else { node_load.load(self.kind(lane.place)) };
+        let is_foreign = node_load.pod != stripe.pod;
+        let load =
+            if is_foreign { node_load.total() } else { node_load.load(self.kind(lane.place)) };
         let weight = self.weight(lane.stripe);
         let [load, total] = [load, node_load.total()].map(|slots| (slots + weight / 2) / weight);
-        (is_guest, load, node_load.moves, total, self.tiebreak(node_load, lane))
+        (is_foreign, load, node_load.moves, total, self.tiebreak(node_load, lane))
     }
 
     fn tiebreak(&self, node_load: &NodeLoad, lane: LaneId) -> (u64, NodeId) {
@@ -284,7 +286,8 @@ impl Placement {
         }
     }
 
-    /// Learns the lanes' lengths, and sets aside what nodes have been given but do not yet show.
+    /// Learns the lanes' lengths, and reserves memory for lanes that nodes have been assigned but
+    /// do not yet report in full.
     fn reserve_room(&mut self, map: &ClusterMap, input: &PlanInput) {
         let mut shown = FxHashMap::default();
         for (&node, report) in &input.reports {
@@ -312,7 +315,7 @@ impl Placement {
 
 /// A number that looks random, and is the same on every controller.
 pub(crate) fn stable_hash(of: impl Hash) -> u64 {
-    // One round of this hash is linear, which would deal the same hands again and again.
+    // One round of this hash is linear, which would repeat the same placements.
     let rough = FxBuildHasher.hash_one(of);
     FxBuildHasher.hash_one(rough ^ (rough >> 29))
 }

@@ -7,7 +7,7 @@ use probes::RarePath;
 
 use super::domains::{RackId, lanes_per_rack};
 
-/// The pod of each host of a new cluster. Dealing them out rack by rack makes each pod span racks.
+/// Assigns each host of a new cluster to a pod, round-robin by rack so that each pod spans racks.
 pub(super) fn assign_hosts_to_pods<'a>(
     nodes: impl Iterator<Item = &'a NodeProfile> + Clone,
     code: ErasureCode,
@@ -31,8 +31,8 @@ pub(super) fn assign_hosts_to_pods<'a>(
 
 /// The pod for a node that joins: that of its host, or else the one with the least of its rack.
 pub(super) fn pod_for(map: &ClusterMap, profile: &NodeProfile) -> PodId {
-    if let Some(mate) = map.members.values().find(|it| it.profile.host == profile.host) {
-        return mate.pod;
+    if let Some(same_host) = map.members.values().find(|it| it.profile.host == profile.host) {
+        return same_host.pod;
     }
     let crowding = |members: &[&Member]| {
         let in_rack = members.iter().filter(|it| it.profile.rack == profile.rack).count();

@@ -5,7 +5,7 @@ use probes::{RarePath, Rule};
 
 use super::{EvictionTimers, Liveness, MapBuilder, Placement, PlanInput};
 
-/// Does for every stripe what its holders' standing calls for.
+/// Repairs every stripe according to the liveness of its holders.
 pub(crate) fn repair(builder: &mut MapBuilder, input: &PlanInput, timers: &mut EvictionTimers) {
     let mut repair = RepairPlanner { placement: None, builder, input, timers };
     for id in repair.builder.stripe_ids() {
@@ -17,7 +17,7 @@ struct RepairPlanner<'a> {
     builder: &'a mut MapBuilder,
     input: &'a PlanInput<'a>,
     timers: &'a mut EvictionTimers,
-    /// Surveyed when it is first needed, which it seldom is.
+    /// Computed lazily, since most plans place no lane.
     placement: Option<Placement>,
 }
 
@@ -26,7 +26,7 @@ impl RepairPlanner<'_> {
         let k = usize::from(self.builder.map.code.k);
         let spare = self.sound_lanes(id).checked_sub(k);
         self.timers.observe(id, spare, self.input.now);
-        // With fewer than k to speak for it, the stripe may have a future that this map lacks.
+        // With fewer than k holders heard, the stripe may have a later epoch that this map lacks.
         if spare.is_none() && probes::follows_rule(Rule::EvictAtMostM) {
             return self.halt_if_short(id);
         }
@@ -58,7 +58,8 @@ impl RepairPlanner<'_> {
         placed.filter(|&(place, it)| self.input.is_living(it.node) && is_whole(place, it)).count()
     }
 
-    /// Holders that this controller merely cannot hear are no reason to halt.
+    /// Halts a stripe with fewer than k whole lanes on members that the map calls up. Holders that
+    /// only this controller cannot hear are no reason to halt.
     fn halt_if_short(&mut self, id: StripeId) {
         let stripe = self.stripe(id);
         let present = stripe.placed().filter(|(_, it)| it.whole && !self.builder.is_away(it.node));
@@ -120,7 +121,7 @@ impl RepairPlanner<'_> {
         }
     }
 
-    /// A data lane for which not even a stand-in has room stays where it is.
+    /// Replaces a holder. A data lane for which not even a stand-in has room stays where it is.
     fn evict(&mut self, lane: LaneId, holder: Holder) {
         let (placement, builder) = self.placement();
         let heir = successor(lane, placement, builder);
@@ -141,7 +142,8 @@ impl RepairPlanner<'_> {
         }
     }
 
-    /// A stand-in whose neighbour has gone is as good as any owner.
+    /// Makes a stand-in a full owner, once it no longer shares a failure domain with another
+    /// holder.
     fn promote(&mut self, lane: LaneId, holder: Holder) {
         let (placement, builder) = self.placement();
         let stripe = builder.map.stripe(lane.stripe);
@@ -159,7 +161,8 @@ impl RepairPlanner<'_> {
     }
 }
 
-/// The next holder of a lane, booked in the layout: a proper one, or else a data lane's stand-in.
+/// Chooses the next holder of a lane, and records it in `placement`. If no node can hold the lane
+/// with full protection, a data lane gets a stand-in and a parity gets nothing.
 pub(super) fn successor(
     lane: LaneId,
     placement: &mut Placement,

@@ -1,27 +1,31 @@
-//! How long each stripe has been in a state to lose a lane.
+//! Decides when a stripe can afford to evict a holder that is absent but not proven dead.
+//!
+//! The timers restart whenever the stripe regains the lanes that it needs, so that a pod whose
+//! nodes return from an outage one after another does not evict the slowest (`journal/011`).
 
 use std::time::Duration;
 
 use cluster::{ClusterMap, MonoTime, StripeId};
 use probes::Rule;
 
-/// How long silence lasts before it costs a lane.
+/// How long silence must last before it costs a lane.
 pub(crate) const EVICTION_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long it lasts before it costs a stripe its last slack.
+/// How long silence must last before an eviction may leave a stripe with only k whole lanes.
 const LAST_SLACK_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// That wait goes on through a spell this short in which the stripe cannot be decoded. On a busy
-/// machine some holder is late every few seconds, and the wait would never end.
+/// The wait for [`LAST_SLACK_EVICTION_TIMEOUT`] continues through a gap this short in which the
+/// stripe cannot be decoded. On a busy machine some holder is late every few seconds, and the wait
+/// would otherwise never end.
 const MAX_UNDECODABLE_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct StripeTimers {
-    /// Since when it has had k whole lanes on living nodes.
+    /// Since when the stripe has had k whole lanes on living nodes.
     decodable_since: Option<MonoTime>,
-    /// Since when it has had more.
+    /// Since when the stripe has had more than k.
     slack_since: Option<MonoTime>,
-    /// Since when it has been decodable but for lapses.
+    /// Since when the stripe has been decodable, ignoring gaps under [`MAX_UNDECODABLE_GAP`].
     steady_since: Option<MonoTime>,
-    /// Since when it has not been decodable.
+    /// Since when the stripe has not been decodable.
     lapsed_since: Option<MonoTime>,
 }
 

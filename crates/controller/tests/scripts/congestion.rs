@@ -11,7 +11,7 @@ use crate::rig::ProcessState::{Killed, Paused};
 use crate::rig::*;
 
 const NODES: usize = 24;
-/// The nodes below this are left to the tests.
+/// Congestion spares the nodes numbered below this, so that tests can break them.
 const SPARED: usize = 4;
 
 /// Stalls a link every 20 ms: most for a moment, and every tenth for 6 s.
@@ -37,7 +37,7 @@ impl CongestedNetwork {
         cluster.run(ms(20));
     }
 
-    /// Goes on for `span`, or until the condition holds. Tells how long that was.
+    /// Runs for `span`, or until the condition holds, and returns how long that took.
     fn last(
         &mut self,
         cluster: &mut TestCluster,

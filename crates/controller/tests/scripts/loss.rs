@@ -88,7 +88,7 @@ fn a_dead_owner_is_replaced_only_once_its_stripe_has_resumed() {
 }
 
 #[test]
-fn only_an_order_reopens_what_three_crashes_took() {
+fn only_an_admin_request_reopens_what_three_crashes_took() {
     let mut cluster = TestCluster::of(9);
     cluster.set(0..3, Killed);
     cluster.run(ms(30_000));
@@ -198,7 +198,7 @@ fn a_node_that_another_controller_has_just_brought_back_is_not_given_up() {
     cluster.set(0..3, Paused);
     cluster.until("stripes halt", |cluster| halted(cluster) > 0);
     cluster.run(ms(3000));
-    // Only the second controller gets the beats that tell of its return.
+    // Only the second controller gets the heartbeats that tell of its return.
     cluster.controllers[0].paused = true;
     cluster.set([0], Running);
     cluster.nodes.iter_mut().for_each(|node| node.heartbeat_at = cluster.now.instant);

@@ -1,4 +1,4 @@
-//! The controller's decisions, as short scripts on a pretend cluster.
+//! The controller's decisions, as short scripts on a fake cluster.
 
 mod announcements;
 mod congestion;

@@ -1,4 +1,5 @@
-//! Whatever has happened, the controllers restore protection once it stops, and then keep still.
+//! Whatever has happened, the controllers restore protection once it stops, and then change
+//! nothing.
 
 use cluster::*;
 use proptest::prelude::*;
@@ -45,7 +46,7 @@ fn event() -> impl Strategy<Value = SoakEvent> {
     })
 }
 
-fn happen(event: SoakEvent, cluster: &mut TestCluster) {
+fn apply_event(event: SoakEvent, cluster: &mut TestCluster) {
     let alive: Vec<_> =
         (0..cluster.nodes.len()).filter(|&n| cluster.nodes[n].state != Killed).collect();
     let (node, seats) = (|n: usize| alive[n % alive.len()], cluster.controllers.len());
@@ -105,12 +106,12 @@ proptest! {
         rig.add_controller();
         rig.settle();
         for (event, pause) in events {
-            happen(event, &mut rig);
+            apply_event(event, &mut rig);
             rig.run(ms(pause));
         }
 
         for event in [SoakEvent::Heal, SoakEvent::HoldRebuilds(false), SoakEvent::StoreDown(false)] {
-            happen(event, &mut rig);
+            apply_event(event, &mut rig);
         }
         rig.run(ms(12_000));
         let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();

@@ -38,7 +38,7 @@ fn a_scrub_is_over_when_the_last_node_says_so() {
 }
 
 #[test]
-fn the_time_left_follows_from_the_pace() {
+fn the_time_left_follows_from_the_rate() {
     let mut cluster = TestCluster::of(8);
     assert_eq!(
         cluster.admin_request(AdminRequest::SetRepairRate { bytes_per_s: 1000 }),

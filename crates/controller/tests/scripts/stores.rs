@@ -98,7 +98,7 @@ fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
     assert!(cluster.map().descends_from(&latest));
 }
 
-/// A stripe, and the places of it that begin anew.
+/// A stripe, and its places that begin a new incarnation.
 type Renewal = (u16, &'static [usize]);
 
 /// Leaves the `ahead` nodes on a version that the store then loses for another.
@@ -205,7 +205,7 @@ fn the_store_follows_a_true_fork_that_most_nodes_are_on() {
 }
 
 #[test]
-fn an_order_is_done_once_though_the_store_never_confirms_it() {
+fn an_admin_request_is_done_once_though_the_store_never_confirms_it() {
     let mut cluster = TestCluster::of(8);
     cluster.store_is_slow = true;
     assert_eq!(cluster.admin_request(AdminRequest::Scrub), AdminReply::Scrubbing { round: 1 });

@@ -22,7 +22,7 @@ pub fn lanes_in_one_rack(map: &ClusterMap) -> usize {
     map.stripes.iter().filter_map(most).max().unwrap_or(0)
 }
 
-/// Checks what every step must keep to.
+/// Checks the invariants that every map change must keep.
 pub fn check_step(old: &ClusterMap, change: &MapChange, new: &ClusterMap) {
     let mut stepped = old.clone();
     stepped.apply(change).expect("the change applies");
@@ -50,7 +50,7 @@ pub fn assert_spread(map: &ClusterMap, per_rack: usize) {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Imbalance {
     pub slots: f64,
-    /// With every slot as full as any other, and a parity as long as its longest data lane.
+    /// Assumes all slots equally full, and each parity as long as its longest data lane.
     pub memory: f64,
 }
 

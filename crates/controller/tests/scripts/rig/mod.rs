@@ -1,4 +1,4 @@
-//! Real controllers, a store and pretend nodes, on a clock that the test winds.
+//! Real controllers, a store and fake nodes, on a clock that the test advances.
 
 mod invariants;
 mod node;
@@ -24,7 +24,7 @@ pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// Node `n` of a fleet with this many nodes to a host, whose hosts are dealt out over `racks`.
+/// Node `n` of a fleet with this many nodes to a host, whose hosts are spread over `racks`.
 pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> NodeProfile {
     NodeProfile {
         client_address: format!("n{n}:7000"),
@@ -42,7 +42,7 @@ pub fn bootstrap_config(code: ErasureCode, nodes: usize) -> BootstrapConfig {
 pub struct TestController {
     pub controller: Controller,
     pub paused: bool,
-    /// The nodes that cannot reach it.
+    /// The nodes that cannot reach this controller.
     pub deaf_to: BTreeSet<usize>,
     greeted: BTreeSet<usize>,
     request: Option<StoreRequest>,
@@ -191,7 +191,7 @@ impl TestCluster {
         }
     }
 
-    /// Runs until the condition holds, and tells how long that took.
+    /// Runs until the condition holds, and returns how long that took.
     #[track_caller]
     pub fn until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Duration {
         let start = self.now.instant;

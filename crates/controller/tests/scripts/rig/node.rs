@@ -1,4 +1,4 @@
-//! A node that holds no data, but says all that a real one would.
+//! A fake node, which holds no data but sends the controller all that a real one would.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,13 +32,13 @@ pub struct FakeNode {
     pub state: ProcessState,
     pub log: MapLog,
     pub stats: NodeStats,
-    /// Whether it finishes its rebuilds.
+    /// Whether the node finishes its rebuilds.
     pub rebuilds: bool,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
     pub heartbeat_at: MonoTime,
     unfinished: Vec<(LaneId, MapVersion)>,
-    /// The peers that it has sent something, and when.
+    /// The peers to which the node has sent a message, and when.
     awaited: BTreeMap<NodeId, MonoTime>,
 }
 
