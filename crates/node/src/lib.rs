@@ -16,6 +16,7 @@ mod control;
 mod io;
 mod lanes;
 mod limits;
+mod load;
 mod membership;
 mod peer_dispatch;
 mod peers;
@@ -34,10 +35,11 @@ use self::control::ControllerConns;
 use self::io::ActionQueue;
 pub use self::io::{CloseReason, ConnId, ConnKind, IoAction};
 pub use self::lanes::LaneView;
-use self::lanes::{LaneTable, TxnOptions};
+use self::lanes::{Lanes, TxnOptions};
 use self::limits::NodeLimits;
+use self::load::LoadMonitor;
 use self::membership::Membership;
-use self::peers::PeerLinks;
+use self::peers::Transport;
 pub use self::settings::{NodeSettings, SizeProfile};
 
 /// A node that has not run for this long may have been given up.
@@ -47,6 +49,8 @@ const TICKS_PER_STATS_REPORT: u64 = 10;
 
 /// One node.
 pub struct Node {
+    /// It changes if the map drops this node, which then joins again as another.
+    id: NodeId,
     settings: NodeSettings,
     started: MonoTime,
     now: ClockReading,
@@ -54,11 +58,12 @@ pub struct Node {
     turn_began: Option<MonoTime>,
     next_tick: MonoTime,
     ticks: u64,
+    load: LoadMonitor,
     actions: ActionQueue,
     membership: Membership,
     controllers: ControllerConns,
-    peers: PeerLinks,
-    lanes: LaneTable,
+    transport: Transport,
+    lanes: Lanes,
     clients: ClientConns,
 }
 
@@ -70,22 +75,18 @@ impl Node {
         let lease_mode =
             if settings.confirm_reads { LeaseMode::ConfirmEachRequest } else { LeaseMode::Timed };
         Self {
+            id,
             started: now.instant,
             now,
             turn_began: None,
             next_tick: now.instant,
             ticks: 0,
+            load: LoadMonitor::new(now.instant),
             actions: ActionQueue::default(),
             membership: Membership::default(),
             controllers: ControllerConns::new(&settings.controllers),
-            peers: PeerLinks::new(id, limits, now.instant),
-            lanes: LaneTable::new(
-                id,
-                lease_mode,
-                limits,
-                settings.commands.stopwatch_us,
-                now.instant,
-            ),
+            transport: Transport::new(id, limits, now.instant),
+            lanes: Lanes::new(id, lease_mode, limits, settings.commands.stopwatch_us, now.instant),
             clients: ClientConns::new(&settings, limits),
             settings,
         }
@@ -112,7 +113,7 @@ impl Node {
                 let (clients, context, _) = self.split_borrows();
                 clients.handle_accept(conn, address, &context);
             }
-            ConnKind::Peer => self.peers.handle_accept(conn),
+            ConnKind::Peer => self.transport.handle_accept(conn),
             ConnKind::Controller => self.actions.push(IoAction::Close(conn)),
         }
         conn
@@ -123,7 +124,7 @@ impl Node {
         self.set_time(now);
         match conn.kind() {
             ConnKind::Client => {
-                self.lanes.handle_request(now.instant);
+                self.load.record_request(now.instant);
                 self.clients.handle_turn_time(now.instant - self.turn_began.unwrap_or(now.instant));
                 let (clients, mut context, actions) = self.split_borrows();
                 clients.handle_bytes(conn, bytes, &mut context, actions);
@@ -138,7 +139,12 @@ impl Node {
         self.set_time(now);
         match conn.kind() {
             ConnKind::Client => self.clients.handle_close(conn, reason, &mut self.actions),
-            ConnKind::Peer => self.peers.handle_close(conn, reason, &mut self.actions),
+            ConnKind::Peer => self.transport.handle_close(
+                conn,
+                reason,
+                self.lanes.outbox_mut(),
+                &mut self.actions,
+            ),
             ConnKind::Controller => {
                 self.controllers.handle_close(conn, now.instant, &mut self.actions)
             }
@@ -149,14 +155,14 @@ impl Node {
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
         match conn.kind() {
             ConnKind::Client => self.clients.handle_written(conn, bytes),
-            ConnKind::Peer => self.peers.handle_written(conn, bytes),
+            ConnKind::Peer => self.transport.handle_written(conn, bytes, self.lanes.outbox_mut()),
             ConnKind::Controller => self.controllers.handle_written(conn, bytes),
         }
     }
 
     /// Ends a turn of the loop: runs timers and background work, and gathers the output.
     pub fn handle_turn(&mut self, now: ClockReading) {
-        let is_lull = self.turn_began.is_none();
+        let is_idle = self.turn_began.is_none();
         self.set_time(now);
         let busy = now.instant - self.turn_began.take().unwrap_or(now.instant);
         let is_tick = self.next_tick <= now.instant;
@@ -166,16 +172,17 @@ impl Node {
         self.read_loopback();
 
         self.flush_lanes();
+        let load = self.load.at(now.instant);
         let (clients, mut context, actions) = self.split_borrows();
         clients.handle_turn_time(busy);
         let busy = busy + clients.resume(&mut context, actions);
-        context.lanes.run_background_work(context.txn_options, busy, context.peers);
+        context.lanes.run_background_work(context.txn_options, load, busy);
         self.flush_lanes();
 
         if let Some(map) = self.membership.map() {
-            self.peers.flush(map, is_lull, &mut self.actions);
+            self.transport.flush(map, is_idle, load, self.lanes.outbox_mut(), &mut self.actions);
         }
-        if is_tick | self.lanes.take_heartbeat_due() | self.peers.take_heartbeat_due() {
+        if is_tick | self.lanes.take_heartbeat_due() | self.transport.take_heartbeat_due() {
             self.send_heartbeat();
         }
         self.clients.end_turn(busy);
@@ -183,7 +190,7 @@ impl Node {
 
     /// The loop has spent so long on its last round, apart from waiting. This is only for speed.
     pub fn handle_busy(&mut self, busy: Duration, now: MonoTime) {
-        self.peers.handle_busy(busy, now);
+        self.load.record_busy(busy, now);
     }
 
     /// The loop has had no time to write all the replies that clients could take. The next turn
@@ -201,7 +208,7 @@ impl Node {
     pub fn output(&self, conn: ConnId) -> &[u8] {
         match conn.kind() {
             ConnKind::Client => self.clients.output(conn),
-            ConnKind::Peer => self.peers.output(conn),
+            ConnKind::Peer => self.transport.output(conn, self.lanes.outbox()),
             ConnKind::Controller => self.controllers.output(conn),
         }
     }
@@ -215,14 +222,15 @@ impl Node {
     /// When to call [`Self::handle_turn`] if nothing happens. It may have passed already.
     pub fn deadline(&self) -> MonoTime {
         let now = self.now.instant;
-        let peers = self.membership.map().map(|_| self.peers.deadline());
-        let others = [peers, self.lanes.deadline(now), self.clients.deadline(now)];
+        let peers = self.membership.map().map(|_| self.transport.deadline(self.lanes.outbox()));
+        let others =
+            [peers, self.lanes.deadline(self.load.at(now), now), self.clients.deadline(now)];
         others.into_iter().flatten().fold(self.next_tick, MonoTime::min)
     }
 
     /// Its name.
     pub fn id(&self) -> NodeId {
-        self.peers.id()
+        self.id
     }
 
     /// Its map, once it has one.
@@ -263,10 +271,10 @@ impl Node {
         let stalled = now.instant - self.now.instant > NODE_PAUSE_THRESHOLD;
         self.now = now;
         self.turn_began.get_or_insert(now.instant);
-        self.peers.set_time(now.instant);
+        self.transport.set_time(now.instant, self.lanes.outbox_mut());
         if stalled {
             reach(RarePath::NodeResumedFromPause);
-            self.peers.reset_stall_timers();
+            self.transport.reset_stall_timers(self.lanes.outbox_mut());
         }
     }
 
@@ -274,11 +282,11 @@ impl Node {
         self.next_tick = self.now.instant + HEARTBEAT_INTERVAL;
         self.ticks += 1;
         self.dial_controllers();
-        self.peers.tick(&mut self.actions);
-        self.lanes.tick(self.now.instant, &mut self.peers);
+        self.transport.tick(self.lanes.outbox_mut(), &mut self.actions);
+        self.lanes.tick(self.now.instant);
         self.clients.wake_all();
         if self.ticks.is_multiple_of(TICKS_PER_STATS_REPORT) {
-            self.peers.shrink_buffers();
+            self.transport.shrink_buffers(self.lanes.outbox_mut());
             self.lanes.shrink_buffers();
             self.clients.shrink_buffers(&mut self.actions);
             self.report_stats();
@@ -286,7 +294,7 @@ impl Node {
     }
 
     fn flush_lanes(&mut self) {
-        self.lanes.flush(self.now.instant, &mut self.peers, |lane| self.clients.wake(lane));
+        self.lanes.flush(self.now.instant, |lane| self.clients.wake(lane));
     }
 
     /// The clients, apart from all that their requests use.
@@ -299,16 +307,16 @@ impl Node {
             verify: if settings.verify_reads { VerifyPages::Always } else { VerifyPages::OnWrite },
             may_look_back: false,
         };
-        let (lanes, peers, started) = (&mut self.lanes, &mut self.peers, self.started);
         let context = NodeContext {
+            id: self.id,
             settings,
             controllers: &self.controllers,
             map,
-            lanes,
-            peers,
+            lanes: &mut self.lanes,
+            transport: &self.transport,
             txn_options,
             unix_us: now.unix_us,
-            started,
+            started: self.started,
         };
         (&mut self.clients, context, &mut self.actions)
     }

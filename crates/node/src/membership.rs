@@ -44,12 +44,12 @@ pub fn node_id_from(seed: u64) -> NodeId {
 
 impl Node {
     pub(crate) fn handle_controller_bytes(&mut self, conn: ConnId, bytes: &[u8]) {
-        let id = self.id();
+        let id = self.id;
         for message in
             self.controllers.handle_bytes(conn, bytes, self.now.instant, &mut self.actions)
         {
             // What was said to our former name means nothing to this one.
-            if self.id() == id {
+            if self.id == id {
                 self.handle_controller_message(conn, message);
             }
         }
@@ -58,7 +58,9 @@ impl Node {
     fn handle_controller_message(&mut self, conn: ConnId, message: ToNode) {
         match (message, self.membership.map()) {
             (ToNode::Update(update), _) => self.handle_update(update),
-            (ToNode::Probe(peer), Some(map)) => self.peers.probe(peer, map),
+            (ToNode::Probe(peer), Some(map)) => {
+                self.transport.probe(peer, map, self.lanes.outbox_mut())
+            }
             (ToNode::RequestMap, _) => {
                 if let Some(map) = self.membership.maps.map() {
                     self.controllers.reply(
@@ -84,18 +86,23 @@ impl Node {
         else {
             return;
         };
-        let (now, is_member) = (self.now.instant, map.members.contains_key(&self.peers.id()));
+        let (now, is_member) = (self.now.instant, map.members.contains_key(&self.id));
         if is_member {
-            let stripe_peers = map.stripe_peers(self.peers.id());
-            self.peers.handle_map(map, &stripe_peers, &mut self.actions);
-            self.lanes.handle_map(map, known, now, &mut self.peers);
+            let stripe_peers = map.stripe_peers(self.id);
+            self.transport.handle_map(
+                map,
+                &stripe_peers,
+                self.lanes.outbox_mut(),
+                &mut self.actions,
+            );
+            self.lanes.handle_map(self.id, map, known, now);
         }
         self.clients.wake_all();
         match (std::mem::replace(&mut self.membership.is_member, is_member), is_member) {
             (true, true) => self.read_deferred(),
             (true, false) => self.rejoin_as_new_node(),
             (false, true) => {
-                tracing::info!(node = %self.id(), "joined the cluster");
+                tracing::info!(node = %self.id, "joined the cluster");
                 self.send_heartbeat();
             }
             (false, false) => {}
@@ -105,15 +112,16 @@ impl Node {
     /// The others have forgotten their streams with this node, so it comes back as another.
     fn rejoin_as_new_node(&mut self) {
         reach(RarePath::DroppedAndRejoined);
-        let id = node_id_from(self.id().0 ^ self.settings.seed);
-        tracing::warn!(was = %self.id(), now = %id, "dropped from the map; joining again, empty");
+        let id = node_id_from(self.id.0 ^ self.settings.seed);
+        tracing::warn!(was = %self.id, now = %id, "dropped from the map; joining again, empty");
+        self.id = id;
         self.lanes.reset(id);
-        self.peers.reset(id, &mut self.actions);
+        self.transport.reset(id, self.lanes.outbox_mut(), &mut self.actions);
         self.controllers.reset(&mut self.actions);
     }
 
     pub(crate) fn dial_controllers(&mut self) {
-        let (node, profile) = (self.id(), &self.settings.profile);
+        let (node, profile) = (self.id, &self.settings.profile);
         let hello = || FromNode::Hello { node, profile: profile.clone() };
         if self.controllers.dial(hello, self.now.instant, &mut self.actions) {
             self.report_stats();
@@ -129,7 +137,7 @@ impl Node {
         let heartbeat = Heartbeat {
             map: self.membership.latest_map().map(|map| (map.cluster, map.version())),
             whole: self.lanes.newly_whole(),
-            suspects: self.peers.suspects(),
+            suspects: self.lanes.outbox().suspects(),
         };
         self.controllers.broadcast(&FromNode::Heartbeat(heartbeat), &mut self.actions);
     }

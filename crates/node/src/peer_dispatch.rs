@@ -16,7 +16,7 @@ use crate::{CloseReason, ConnId, Node};
 
 impl Node {
     pub(crate) fn handle_peer_bytes(&mut self, conn: ConnId, bytes: &[u8]) {
-        let Some(mut input) = self.peers.input(conn).map(std::mem::take) else { return };
+        let Some(mut input) = self.transport.input(conn).map(std::mem::take) else { return };
         let mut outcome = Ok(());
         input.feed(bytes, |input| {
             let mut rest = input;
@@ -25,35 +25,47 @@ impl Node {
         });
         // Now, while what the deltas prefetched is still at hand.
         self.flush_lanes();
-        match (outcome, self.peers.input(conn)) {
+        match (outcome, self.transport.input(conn)) {
             (Ok(()), Some(place)) => *place = input,
-            _ => self.peers.handle_close(conn, CloseReason::Broken, &mut self.actions),
+            _ => self.transport.handle_close(
+                conn,
+                CloseReason::Broken,
+                self.lanes.outbox_mut(),
+                &mut self.actions,
+            ),
         }
     }
 
     pub(crate) fn read_loopback(&mut self) {
-        let messages = self.peers.take_loopback();
+        let messages = self.lanes.outbox_mut().take_loopback();
         self.read_messages(self.id(), &messages).expect("a node can read its own letters");
     }
 
     /// Acts on the letters that the map has now caught up with.
     pub(crate) fn read_deferred(&mut self) {
-        for peer in self.peers.ahead_of_us() {
+        for peer in self.transport.peers_ahead() {
             while let Some(map) = self.membership.map()
-                && let Some(bytes) = self.peers.take_deferred(peer, map)
+                && let Some(bytes) =
+                    self.transport.take_deferred(peer, map, self.lanes.outbox_mut())
             {
                 let (message, _) =
                     PeerMessage::decode_first(&mut &*bytes).expect("it was read once before");
                 self.handle_peer_message(peer, message);
             }
-            self.peers.handle_caught_up(peer, &mut self.actions);
+            self.transport.handle_caught_up(peer, self.lanes.outbox_mut(), &mut self.actions);
         }
     }
 
     fn read_frames(&mut self, conn: ConnId, input: &mut &[u8]) -> Result<(), MalformedMessage> {
         loop {
             let map = self.membership.map();
-            match self.peers.receive(conn, input, map, &mut self.actions)? {
+            match self.transport.receive(
+                conn,
+                input,
+                map,
+                self.lanes.outbox_mut(),
+                &mut self.actions,
+            )? {
                 PeerInput::Incomplete => return Ok(()),
                 PeerInput::Handled(length) => *input = &input[length..],
                 PeerInput::Messages(length, peer, messages) => {
@@ -105,28 +117,30 @@ impl Node {
         {
             return false;
         }
-        self.peers.defer_if_ahead(peer, version, bytes, map)
+        self.transport.defer_if_ahead(peer, version, bytes, map, self.lanes.outbox_mut())
     }
 
     fn handle_peer_message(&mut self, peer: NodeId, letter: PeerMessage<'_>) {
         match letter {
             PeerMessage::Lane(envelope, message) => {
-                self.lanes.handle_message(peer, envelope, message, &mut self.peers);
+                self.lanes.handle_message(peer, envelope, message);
             }
             PeerMessage::Lease(message) => {
                 if let Some(map) = self.membership.map() {
-                    self.lanes.leases.handle_message(peer, message, map, self.now.instant);
+                    self.lanes.handle_lease_message(peer, message, map, self.now.instant);
                 }
             }
             PeerMessage::EpochNotice(_) => {}
             PeerMessage::WantMap(version) => {
                 if let Some(update) = self.membership.update_from(version) {
-                    self.peers.send(peer, &PeerMessage::Map(update));
+                    self.lanes.outbox_mut().send(peer, &PeerMessage::Map(update));
                 }
             }
             PeerMessage::Map(update) => self.handle_update(update),
-            PeerMessage::ReceivingLongFrame => self.peers.handle_long_frame_notice(peer),
-            PeerMessage::Ping => self.peers.acknowledge(peer),
+            PeerMessage::ReceivingLongFrame => {
+                self.transport.handle_long_frame_notice(peer, self.lanes.outbox_mut())
+            }
+            PeerMessage::Ping => self.transport.acknowledge(peer, self.lanes.outbox_mut()),
         }
     }
 }

@@ -135,7 +135,7 @@ impl ClientConn {
         if let ClientState::Waiting { since, wait } = &mut self.state
             && wait.is_for_followers
         {
-            match context.lanes.backpressure(wait.lane, context.peers) {
+            match context.lanes.backpressure(wait.lane) {
                 Some(denial) if context.txn_options.now - *since < REQUEST_HOLD_TIMEOUT => {
                     reach(RarePath::WriteLeftWaiting);
                     *wait = WakeCondition::after(denial, wait.lane, context.txn_options.now);

@@ -30,12 +30,12 @@ pub fn dry_run(
     let input = &input[..input.len().min(MOST_BYTES)];
     runner.engine.dry_run(input, context.unix_us, &mut |slot, work| {
         if let Some(lane) = context.map.map(|map| map.lane_of(slot)) {
-            lacked |= context.lanes.request_pages(lane, context.txn_options, context.peers, work);
+            lacked |= context.lanes.request_pages(lane, context.txn_options, work);
         }
         keys += 1;
         let goes_on = keys < MAX_DRY_RUN_KEYS && stopwatch_us() <= ends_us;
         if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    let gap = MIN_DRY_RUN_INTERVAL + context.peers.round_trip() / 2;
+    let gap = MIN_DRY_RUN_INTERVAL + context.lanes.outbox().round_trip() / 2;
     context.txn_options.now + if lacked { gap } else { IDLE_INTERVAL_FACTOR * gap }
 }

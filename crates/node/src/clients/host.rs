@@ -6,8 +6,8 @@ use rustc_hash::FxHashSet;
 
 use super::{ClientStats, WakeCondition};
 use crate::control::ControllerConns;
-use crate::lanes::{LaneTable, ReplyGate, TxnDenial, TxnOptions};
-use crate::peers::PeerLinks;
+use crate::lanes::{Lanes, ReplyGate, TxnDenial, TxnOptions};
+use crate::peers::Transport;
 use crate::{NodeSettings, stats};
 
 const NOT_FORMED_ERROR: &str = "CLUSTERDOWN the cluster has not formed yet";
@@ -23,11 +23,13 @@ const HOLD_TIMEOUT_ERROR: &str =
 
 /// All of the node that requests use.
 pub struct NodeContext<'a> {
+    pub id: NodeId,
     pub settings: &'a NodeSettings,
     pub controllers: &'a ControllerConns,
     pub map: Option<&'a ClusterMap>,
-    pub lanes: &'a mut LaneTable,
-    pub peers: &'a mut PeerLinks,
+    pub lanes: &'a mut Lanes,
+    /// Only for its figures.
+    pub transport: &'a Transport,
     pub txn_options: TxnOptions,
     pub unix_us: u64,
     pub started: MonoTime,
@@ -92,9 +94,9 @@ impl RequestAttempt<'_, '_> {
             return HostError::Refused(SLOT_LOST_ERROR);
         };
         let (wait, member) = (WakeCondition::on(lane, None), &map.members[&owner]);
-        let NodeContext { lanes, peers, .. } = &*self.node;
+        let NodeContext { id, lanes, .. } = &*self.node;
         let moved = HostError::Moved(member.profile.client_address.clone());
-        if owner == peers.id() {
+        if owner == *id {
             let halted = map.stripe(lane.stripe).halted;
             if halted {
                 HostError::Refused(SLOT_LOST_ERROR)
@@ -102,7 +104,7 @@ impl RequestAttempt<'_, '_> {
                 self.hold(wait, HostError::Refused(HOLD_TIMEOUT_ERROR))
             }
         } else if member.state != MemberState::Up
-            || !peers.is_reachable(owner)
+            || !lanes.outbox().is_reachable(owner)
             || lanes.is_incoming(lane)
         {
             self.hold(wait, moved)
@@ -121,18 +123,17 @@ fn lacks_lease_quorum(map: &ClusterMap, lane: LaneId) -> bool {
 
 impl CommandHost for RequestAttempt<'_, '_> {
     fn transact(&mut self, lane: LaneId, work: TxnBody<'_>) -> Result<(), HostError> {
-        let NodeContext { map, lanes, peers, txn_options, .. } = &mut *self.node;
+        let NodeContext { map, lanes, txn_options, .. } = &mut *self.node;
         let map = map.ok_or(HostError::Refused(NOT_FORMED_ERROR))?;
         if self.is_write && !self.is_overdue && self.backlogged.contains(&lane) {
             // If the lane has room again, its wake may be past, and nobody else may be in line.
-            let denial = lanes.backpressure(lane, peers).unwrap_or(TxnDenial::LinksBacklogged);
+            let denial = lanes.backpressure(lane).unwrap_or(TxnDenial::LinksBacklogged);
             return Err(self.deny(lane, denial, map));
         }
         match lanes.transact(
             lane,
             self.arrived,
             TxnOptions { may_look_back: self.may_look_back, ..*txn_options },
-            peers,
             work,
         ) {
             Ok(gate) => {
@@ -165,7 +166,7 @@ impl CommandHost for RequestAttempt<'_, '_> {
     }
 
     fn id(&self) -> NodeId {
-        self.node.peers.id()
+        self.node.id
     }
 
     fn stats(&mut self) -> NodeStats {

@@ -9,7 +9,7 @@ use probes::{RarePath, reach};
 
 use super::ClientStats;
 use crate::buffer::ByteQueue;
-use crate::lanes::{GateState, LaneTable, ReplyGate};
+use crate::lanes::{GateState, Lanes, ReplyGate};
 
 /// How long a reply waits for the parities.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,7 +74,7 @@ impl ReplyQueue {
 
     /// The request under way is a sweep, with a condition for every few hundred keys that it has
     /// passed. Those of its reads that are met need not be kept.
-    pub fn forget_met_reads(&mut self, lanes: &LaneTable) {
+    pub fn forget_met_reads(&mut self, lanes: &Lanes) {
         let earlier = self.gates.len() - self.current_request_gates;
         while let Some(gate) = self.gates.get(earlier)
             && !gate.wrote
@@ -103,7 +103,7 @@ impl ReplyQueue {
     /// Releases the replies whose wait is over, and names the lane that the next one waits for.
     pub fn release(
         &mut self,
-        lanes: &LaneTable,
+        lanes: &Lanes,
         now: MonoTime,
         stats: &mut ClientStats,
     ) -> Option<LaneId> {

@@ -209,7 +209,7 @@ impl DataLane {
         } else if self.owner.is_backlogged(io) {
             Some(TxnDenial::LaneBacklogged)
         } else {
-            io.peers.is_backlogged().then_some(TxnDenial::LinksBacklogged)
+            io.resources.outbox.is_backlogged().then_some(TxnDenial::LinksBacklogged)
         }
     }
 
@@ -257,7 +257,7 @@ impl DataLane {
         io: &mut NodeLaneIo<'_>,
         work: TxnBody<'_>,
     ) -> Result<TxnOutcome, TxnDenial> {
-        let backlogged = io.peers.is_backlogged();
+        let backlogged = io.resources.outbox.is_backlogged();
         let mut memory =
             LaneMemory::begin(&mut self.owner, &mut self.free_map, options, buffers, io);
         memory.run(self.superblock, options, work)?;

@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 
-/// A node with no request for this long has nobody to keep waiting.
-const IDLE_AFTER: Duration = Duration::from_millis(20);
 /// A node whose turns take this long is flat out, and would soon be behind.
 const SATURATED_TURN: Duration = Duration::from_millis(1);
 const IDLE_SLICE: Duration = Duration::from_micros(400);
@@ -32,7 +30,6 @@ const HIGH_DUTY_CYCLE: DutyCycle = DutyCycle { slice: Duration::from_micros(250)
 pub struct MaintenancePacer {
     /// Whether the last tick found chores left over from the one before.
     pub is_behind: bool,
-    has_clients_until: MonoTime,
     next_slice_at: MonoTime,
     /// How long the last turn was busy.
     busy: Duration,
@@ -41,46 +38,42 @@ pub struct MaintenancePacer {
 }
 
 impl MaintenancePacer {
-    #[inline]
-    pub fn handle_request(&mut self, now: MonoTime) {
-        self.has_clients_until = now + IDLE_AFTER;
-    }
-
     /// Tells how long chores may take of a turn that has been `busy` so far, if they may run.
     #[inline]
-    pub fn begin_turn(&mut self, now: MonoTime, busy: Duration) -> Option<Duration> {
+    pub fn begin_turn(
+        &mut self,
+        has_clients: bool,
+        now: MonoTime,
+        busy: Duration,
+    ) -> Option<Duration> {
         self.steadily_busy = busy.min(std::mem::replace(&mut self.busy, busy));
         // What a busy turn has to send would wait for the chores.
         let due =
             if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + MAX_DEFERRAL };
-        let Some(duty_cycle) = self.duty_cycle(now) else { return Some(IDLE_SLICE) };
+        let Some(duty_cycle) = self.duty_cycle(has_clients) else { return Some(IDLE_SLICE) };
         (due <= now).then(|| {
             (self.steadily_busy / (duty_cycle.share - 1)).clamp(duty_cycle.slice, MAX_SLICE)
         })
     }
 
     /// Chores that began `now` took this long.
-    pub fn handle_slice(&mut self, now: MonoTime, took: Duration) {
-        let Some(duty_cycle) = self.duty_cycle(now) else { return };
+    pub fn handle_slice(&mut self, has_clients: bool, now: MonoTime, took: Duration) {
+        let Some(duty_cycle) = self.duty_cycle(has_clients) else { return };
         let saved_us = (MAX_DEFERRAL + self.steadily_busy).as_micros() as u64;
         let since = self.next_slice_at.max(MonoTime(now.0.saturating_sub(saved_us)));
         self.next_slice_at = since + took.min(MAX_SLICE) * duty_cycle.share;
     }
 
-    pub fn has_clients(&self, now: MonoTime) -> bool {
-        now < self.has_clients_until
-    }
-
     /// When chores may next run.
-    pub fn deadline(&self, now: MonoTime) -> MonoTime {
-        self.duty_cycle(now).map_or(now, |_| self.next_slice_at)
+    pub fn deadline(&self, has_clients: bool, now: MonoTime) -> MonoTime {
+        self.duty_cycle(has_clients).map_or(now, |_| self.next_slice_at)
     }
 
     /// An unattended node has none, and never rests.
     #[inline]
-    fn duty_cycle(&self, now: MonoTime) -> Option<DutyCycle> {
+    fn duty_cycle(&self, has_clients: bool) -> Option<DutyCycle> {
         let hurries = self.is_behind || self.steadily_busy >= SATURATED_TURN;
-        self.has_clients(now).then_some(if hurries { HIGH_DUTY_CYCLE } else { LOW_DUTY_CYCLE })
+        has_clients.then_some(if hurries { HIGH_DUTY_CYCLE } else { LOW_DUTY_CYCLE })
     }
 }
 
@@ -91,24 +84,20 @@ mod tests {
     const STEP: Duration = Duration::from_micros(50);
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn attended(is_behind: bool) -> MaintenancePacer {
-        MaintenancePacer {
-            is_behind,
-            has_clients_until: MonoTime(u64::MAX),
-            ..MaintenancePacer::default()
-        }
+    fn pacer(is_behind: bool) -> MaintenancePacer {
+        MaintenancePacer { is_behind, ..MaintenancePacer::default() }
     }
 
     /// The share of a second that endless chores get, among turns that are busy for these times.
-    fn share(mut pace: MaintenancePacer, turns_us: &[u64]) -> f64 {
+    fn share(mut pace: MaintenancePacer, has_clients: bool, turns_us: &[u64]) -> f64 {
         let (mut now, mut total) = (MonoTime(0), Duration::ZERO);
         let mut turns = turns_us.iter().copied().map(Duration::from_micros).cycle();
         while now < MonoTime(0) + SECOND {
             let busy = turns.next().unwrap();
             now = now + busy + Duration::from_micros(5);
-            if let Some(slice) = pace.begin_turn(now, busy) {
+            if let Some(slice) = pace.begin_turn(has_clients, now, busy) {
                 let took = STEP * slice.div_duration_f32(STEP).ceil() as u32;
-                pace.handle_slice(now, took);
+                pace.handle_slice(has_clients, now, took);
                 (now, total) = (now + took, total + took);
             }
         }
@@ -119,7 +108,7 @@ mod tests {
     fn chores_get_their_share_and_no_more_whether_or_not_there_are_gaps() {
         for (is_behind, duty_cycle) in [(false, LOW_DUTY_CYCLE), (true, HIGH_DUTY_CYCLE)] {
             for turns_us in [&[30, 0][..], &[30], &[700]] {
-                let share = share(attended(is_behind), turns_us) * f64::from(duty_cycle.share);
+                let share = share(pacer(is_behind), true, turns_us) * f64::from(duty_cycle.share);
                 assert!((0.9..1.1).contains(&share), "{is_behind}, {turns_us:?}: {share}");
             }
         }
@@ -127,19 +116,19 @@ mod tests {
 
     #[test]
     fn chores_keep_up_with_a_node_that_is_flat_out() {
-        assert!(share(attended(false), &[4_000]) > 0.24);
+        assert!(share(pacer(false), true, &[4_000]) > 0.24);
     }
 
     #[test]
     fn a_node_with_no_clients_does_not_rest() {
-        assert!(share(MaintenancePacer::default(), &[0]) > 0.9);
+        assert!(share(MaintenancePacer::default(), false, &[0]) > 0.9);
     }
 
     #[test]
     fn chores_wait_for_a_gap_and_one_long_turn_does_not_hurry_them() {
-        let (mut pace, now) = (attended(false), MonoTime(10));
-        assert_eq!(pace.begin_turn(now, STEP), None);
-        assert_eq!(pace.begin_turn(now, Duration::ZERO), Some(LOW_DUTY_CYCLE.slice));
-        assert_eq!(pace.begin_turn(now + SECOND, SECOND), Some(LOW_DUTY_CYCLE.slice));
+        let (mut pace, now) = (pacer(false), MonoTime(10));
+        assert_eq!(pace.begin_turn(true, now, STEP), None);
+        assert_eq!(pace.begin_turn(true, now, Duration::ZERO), Some(LOW_DUTY_CYCLE.slice));
+        assert_eq!(pace.begin_turn(true, now + SECOND, SECOND), Some(LOW_DUTY_CYCLE.slice));
     }
 }

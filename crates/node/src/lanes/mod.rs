@@ -1,163 +1,64 @@
-//! The lanes that a node holds.
+//! The lanes that a node holds, their leases, and the background work on them.
+//!
+//! [`Lanes`] is all that the rest of the node sees. Inside it, a [`LaneTable`] holds the lanes, and
+//! four schedulers each decide when to do one kind of background work on that table: repair, scrub,
+//! page check and maintenance. Lanes never touch a connection. They write to an [`Outbox`], which the
+//! transport drains.
 
 mod data;
-mod discard;
 mod duty_cycle;
+mod held;
 mod io;
 mod maintenance;
 mod memory;
 mod page_check;
 mod prefetch;
+mod rate_limiter;
 mod reconcile;
 mod repair;
+mod reservations;
 mod scrub;
 mod stats;
+mod table;
 mod unsaved;
 
 use std::time::Duration;
 
-use cluster::{LaneId, MapVersion, MonoTime, NodeId};
+use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use commands::TxnBody;
-use lease::{LeaseMode, LeaseTable};
-use rustc_hash::FxHashMap;
-use stripe::{DeferredFree, LaneMessage, Parity, Position};
+use lease::{LeaseMessage, LeaseMode, LeaseTable};
+use stripe::LaneMessage;
 
-use self::data::{DataLane, TxnBuffers, TxnOutcome};
+use self::data::DataLane;
 pub use self::data::{TxnDenial, TxnOptions};
-use self::io::{LaneResources, NodeLaneIo};
-use self::maintenance::MaintenanceQueue;
-use self::page_check::PageCheck;
-use self::prefetch::PrefetchKey;
+use self::held::{LaneRole, LaneState};
+use self::maintenance::MaintenanceScheduler;
+use self::page_check::PageCheckScheduler;
+use self::prefetch::KeyPrefetcher;
 use self::repair::RepairScheduler;
 use self::scrub::ScrubScheduler;
 pub use self::stats::LaneView;
 use self::stats::RepairCounters;
+use self::table::LaneTable;
+pub use self::table::{GateState, ReplyGate};
 use crate::limits::NodeLimits;
-use crate::peers::{Envelope, PeerLinks, PeerMessage};
+use crate::load::NodeLoad;
+use crate::peers::{Envelope, Outbox, PeerMessage};
 
-/// How long an heir waits for the former owner to hand over.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
-
-pub struct LaneTable {
-    table: FxHashMap<LaneId, Box<HeldLane>>,
-    pub leases: LeaseTable,
-    limits: NodeLimits,
-    resources: LaneResources,
-    txn_buffers: TxnBuffers,
-    prefetch_keys: Vec<PrefetchKey>,
-    /// The lanes that something has happened to in this turn.
-    dirty: Vec<LaneId>,
+pub struct Lanes {
+    table: LaneTable,
+    leases: LeaseTable,
+    prefetcher: KeyPrefetcher,
     repairs: RepairScheduler,
-    maintenance: MaintenanceQueue,
     scrub: ScrubScheduler,
-    page_check: PageCheck,
-    deferred_free: DeferredFree,
+    page_check: PageCheckScheduler,
+    maintenance: MaintenanceScheduler,
     counters: RepairCounters,
-    last_generation: u64,
     /// Whether a lane has become whole, which the controllers should hear at once.
     heartbeat_due: bool,
 }
 
-struct HeldLane {
-    /// The envelope of its messages, which names it and its stripe's epoch.
-    envelope: Envelope,
-    role: LaneRole,
-    /// The nodes of its stripe, which hear of the next epoch even if it ends their tenure.
-    stripe_peers: Vec<NodeId>,
-    state: LaneState,
-    /// How many more lanes its stripe can lose.
-    slack: u8,
-    is_dirty: bool,
-}
-
-#[allow(clippy::large_enum_variant, reason = "a lane is boxed, and never moved")]
-enum LaneRole {
-    Data(DataLane),
-    /// A parity lane, or the copy of a data lane that is moving here.
-    Parity(Parity),
-}
-
-/// What the map says of a lane.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LaneState {
-    Unfinished,
-    /// It is whole, and the map has yet to say so.
-    Finished,
-    Whole,
-    /// It has moved away.
-    Retiring,
-}
-
-/// What an answer waits for before it may be shown.
-#[derive(Clone, Copy)]
-pub struct ReplyGate {
-    pub lane: LaneId,
-    generation: u64,
-    /// The write that must be saved first.
-    position: Position,
-    /// Whether the answer is to a write, whose outcome is unknown if the condition fails.
-    pub wrote: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum GateState {
-    Open,
-    Pending,
-    Failed,
-}
-
-impl HeldLane {
-    fn data(&self) -> Option<&DataLane> {
-        match &self.role {
-            LaneRole::Data(data) => Some(data),
-            LaneRole::Parity(_) => None,
-        }
-    }
-
-    fn incarnation(&self) -> MapVersion {
-        MapVersion(self.envelope.from.incarnation)
-    }
-
-    fn is_whole(&self) -> bool {
-        match &self.role {
-            LaneRole::Data(data) => data.owner.is_whole(),
-            LaneRole::Parity(parity) => parity.is_whole(),
-        }
-    }
-
-    fn has_background_work(&self) -> bool {
-        match &self.role {
-            LaneRole::Data(data) => data.owner.has_background_work(),
-            LaneRole::Parity(parity) => parity.has_unsent_residuals(),
-        }
-    }
-
-    fn reserved_bytes(&self) -> u64 {
-        match &self.role {
-            LaneRole::Data(data) => data.owner.reserved_bytes().into(),
-            LaneRole::Parity(parity) => parity.reserved_bytes().into(),
-        }
-    }
-
-    /// Its role, with its way out.
-    #[inline]
-    fn role_and_io<'a>(
-        &mut self,
-        peers: &'a mut PeerLinks,
-        resources: &'a mut LaneResources,
-    ) -> (&mut LaneRole, NodeLaneIo<'a>) {
-        (&mut self.role, NodeLaneIo { envelope: self.envelope, peers, resources })
-    }
-
-    #[inline]
-    fn mark_dirty(&mut self, id: LaneId, stirred: &mut Vec<LaneId>) {
-        if !std::mem::replace(&mut self.is_dirty, true) {
-            stirred.push(id);
-        }
-    }
-}
-
-impl LaneTable {
+impl Lanes {
     pub fn new(
         node: NodeId,
         lease_mode: LeaseMode,
@@ -166,61 +67,72 @@ impl LaneTable {
         now: MonoTime,
     ) -> Self {
         Self {
-            table: FxHashMap::default(),
+            table: LaneTable::new(node, limits, now),
             leases: LeaseTable::new(node, lease_mode),
-            limits,
-            resources: LaneResources::new(now),
-            txn_buffers: TxnBuffers::default(),
-            prefetch_keys: Vec::new(),
-            dirty: Vec::new(),
+            prefetcher: KeyPrefetcher::default(),
             repairs: RepairScheduler::default(),
-            maintenance: MaintenanceQueue::new(stopwatch_us),
             scrub: ScrubScheduler::default(),
-            page_check: PageCheck::default(),
-            deferred_free: DeferredFree::default(),
+            page_check: PageCheckScheduler::default(),
+            maintenance: MaintenanceScheduler::new(stopwatch_us),
             counters: RepairCounters::default(),
-            last_generation: 0,
             heartbeat_due: false,
         }
     }
 
+    #[inline]
+    pub fn outbox(&self) -> &Outbox {
+        &self.table.resources.outbox
+    }
+
+    #[inline]
+    pub fn outbox_mut(&mut self) -> &mut Outbox {
+        &mut self.table.resources.outbox
+    }
+
     /// Drops every lane, and goes on as another node.
     pub fn reset(&mut self, node: NodeId) {
-        self.table.clear();
+        self.table.held.clear();
         self.leases.reset(node);
     }
 
-    /// Passes a message to its lane. One for a tenure that has ended is dropped.
-    pub fn handle_message(
+    /// Makes the lanes those that `map` gives to `node`. The lanes already match version `known`.
+    pub fn handle_map(
         &mut self,
-        peer: NodeId,
-        Envelope { stripe, from, to, .. }: Envelope,
-        message: LaneMessage<'_>,
-        peers: &mut PeerLinks,
+        node: NodeId,
+        map: &ClusterMap,
+        known: Option<MapVersion>,
+        now: MonoTime,
     ) {
-        let id = LaneId { stripe, place: to.place };
-        let current = |lane: &&mut Box<HeldLane>| lane.incarnation().0 == to.incarnation;
-        let Some(lane) = self.table.get_mut(&id).filter(current) else { return };
-        match lane.role_and_io(peers, &mut self.resources) {
-            (LaneRole::Data(data), mut io) => {
-                data.owner.handle_message(from.on_node(peer.0), message, &mut io)
-            }
-            (LaneRole::Parity(parity), mut io) => {
-                parity.handle_message(from.on_node(peer.0), message, &mut io)
-            }
-        }
-        lane.mark_dirty(id, &mut self.dirty);
+        reconcile::apply_map(&mut self.table, node, map, known, now);
+        self.leases.handle_map(map, now);
+        // Every lane is now dirty, so the next flush queues the repairs again by their new slack.
+        self.repairs.clear();
+        self.scrub.begin_round(map.settings.scrub_round, &mut self.table);
     }
 
-    /// Runs a client's request, which had `arrived` by then, on a lane's keys. Tells what its answer
-    /// must wait for, if anything.
+    #[inline]
+    pub fn handle_message(&mut self, peer: NodeId, envelope: Envelope, message: LaneMessage<'_>) {
+        self.table.handle_message(peer, envelope, message);
+    }
+
+    pub fn handle_lease_message(
+        &mut self,
+        peer: NodeId,
+        message: LeaseMessage,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
+        self.leases.handle_message(peer, message, map, now);
+    }
+
+    /// Runs a client's request on a lane's keys, and returns what its reply must wait for, if
+    /// anything. The lease must have held at some moment since the request `arrived`.
     #[inline]
     pub fn transact(
         &mut self,
         id: LaneId,
         arrived: MonoTime,
         options: TxnOptions,
-        peers: &mut PeerLinks,
         work: TxnBody<'_>,
     ) -> Result<Option<ReplyGate>, TxnDenial> {
         if !self.leases.covers(id, arrived, options.now) {
@@ -230,82 +142,55 @@ impl LaneTable {
                 TxnDenial::NotServing
             });
         }
-        self.run_transaction(id, options, peers, work)
-    }
-
-    /// Runs `work` on a lane's keys. That takes no lease if no client sees what it read.
-    #[inline]
-    fn run_transaction(
-        &mut self,
-        id: LaneId,
-        options: TxnOptions,
-        peers: &mut PeerLinks,
-        work: TxnBody<'_>,
-    ) -> Result<Option<ReplyGate>, TxnDenial> {
-        let lane = self.table.get_mut(&id).ok_or(TxnDenial::NotServing)?;
-        let (LaneRole::Data(data), mut io) = lane.role_and_io(peers, &mut self.resources) else {
-            return Err(TxnDenial::NotServing);
-        };
-        let outcome = data.transact(options, &mut self.txn_buffers, &mut io, work)?;
-        let TxnOutcome { position, wrote } = outcome;
-        let waits = wrote || data.owner.stable() < position;
-        Ok(waits.then_some(ReplyGate { lane: id, generation: data.generation, position, wrote }))
+        self.table.transact(id, options, work)
     }
 
     /// Why a write that ran now would have to wait for a lane's followers, if it would.
-    pub fn backpressure(&mut self, id: LaneId, peers: &mut PeerLinks) -> Option<TxnDenial> {
-        match self.table.get_mut(&id)?.role_and_io(peers, &mut self.resources) {
-            (LaneRole::Data(data), mut io) => data.backpressure(&mut io),
-            (LaneRole::Parity(_), _) => None,
-        }
+    pub fn backpressure(&mut self, id: LaneId) -> Option<TxnDenial> {
+        let (data, mut io) = self.table.data_mut(id)?;
+        data.backpressure(&mut io)
     }
 
-    /// Runs `work` only to begin decoding the next page that it lacks, and tells if there is one.
-    pub fn request_pages(
-        &mut self,
-        id: LaneId,
-        options: TxnOptions,
-        peers: &mut PeerLinks,
-        work: TxnBody<'_>,
-    ) -> bool {
-        match self.table.get_mut(&id).map(|lane| lane.role_and_io(peers, &mut self.resources)) {
-            Some((LaneRole::Data(data), mut io)) if data.lacks_pages() => {
-                data.dry_run(options, &mut self.txn_buffers, &mut io, work)
-                    == Err(TxnDenial::Pending)
-            }
-            _ => false,
-        }
+    /// Runs `work` only to start decoding the next page that it lacks. Returns whether there is one.
+    pub fn request_pages(&mut self, id: LaneId, options: TxnOptions, work: TxnBody<'_>) -> bool {
+        self.table.request_pages(id, options, work)
+    }
+
+    /// Notes a key that a request is about to use, for the next [`Self::prefetch`].
+    #[inline]
+    pub fn queue_prefetch(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
+        self.prefetcher.push(lane, key, is_write, seed);
+    }
+
+    /// Loads the queued keys' buckets and records into the CPU's cache.
+    #[inline]
+    pub fn prefetch(&mut self) {
+        self.prefetcher.run(&self.table);
     }
 
     #[inline]
     pub fn check_gate(&self, gate: &ReplyGate) -> GateState {
-        match self.data(gate.lane) {
-            Some(data) if data.generation != gate.generation => GateState::Failed,
-            Some(data) if gate.position <= data.owner.stable() && data.is_epoch_confirmed => {
-                GateState::Open
-            }
-            Some(_) => GateState::Pending,
-            None => GateState::Failed,
-        }
+        self.table.check_gate(gate)
     }
 
+    /// The generation of a lane that serves here. See [`DataLane::generation`].
     pub fn generation(&self, id: LaneId) -> Option<u64> {
-        self.data(id).filter(|data| data.owner.is_serving()).map(|data| data.generation)
+        self.table.data(id).filter(|data| data.owner.is_serving()).map(|data| data.generation)
     }
 
     /// Whether a lane serves here while it is still being rebuilt.
     pub fn lacks_pages(&self, id: LaneId) -> bool {
-        self.data(id).is_some_and(DataLane::lacks_pages)
+        self.table.data(id).is_some_and(DataLane::lacks_pages)
     }
 
     /// Whether a lane is about to move here, so that its owner may already be sending clients.
     pub fn is_incoming(&self, id: LaneId) -> bool {
-        self.table.get(&id).is_some_and(|lane| lane.data().is_none() && lane.is_whole())
+        self.table.held.get(&id).is_some_and(|lane| lane.data().is_none() && lane.is_whole())
     }
 
     /// The lanes that are whole although the map does not say so.
     pub fn newly_whole(&self) -> Vec<(LaneId, MapVersion)> {
-        let finished = self.table.iter().filter(|(_, lane)| lane.state == LaneState::Finished);
+        let finished = self.table.held.iter().filter(|(_, lane)| lane.state == LaneState::Finished);
         finished.map(|(&id, lane)| (id, lane.incarnation())).collect()
     }
 
@@ -313,15 +198,16 @@ impl LaneTable {
         std::mem::take(&mut self.heartbeat_due)
     }
 
-    /// Sends what the lanes have gathered, and names those that anything has happened to.
-    pub fn flush(&mut self, now: MonoTime, peers: &mut PeerLinks, mut stirred: impl FnMut(LaneId)) {
-        self.resources.shared_buffers.prefetch_queue.issue();
-        self.flush_leases(now, peers);
-        for id in self.dirty.drain(..) {
-            stirred(id);
-            let Some(lane) = self.table.get_mut(&id) else { continue };
+    /// Has each dirty lane write its pending messages to the outbox, and passes its id to `changed`.
+    pub fn flush(&mut self, now: MonoTime, mut changed: impl FnMut(LaneId)) {
+        self.table.resources.buffers.prefetch_queue.issue();
+        self.flush_leases(now);
+        let LaneTable { held, resources, dirty, .. } = &mut self.table;
+        for id in dirty.drain(..) {
+            changed(id);
+            let Some(lane) = held.get_mut(&id) else { continue };
             let state = lane.state;
-            match lane.role_and_io(peers, &mut self.resources) {
+            match lane.role_and_io(resources) {
                 (LaneRole::Parity(parity), mut io) => parity.flush(&mut io),
                 (LaneRole::Data(data), mut io) => {
                     data.owner.flush(&mut io);
@@ -344,90 +230,47 @@ impl LaneTable {
         }
     }
 
-    fn flush_leases(&mut self, now: MonoTime, peers: &mut PeerLinks) {
+    fn flush_leases(&mut self, now: MonoTime) {
         self.leases.handle_turn(now);
         while let Some((to, message)) = self.leases.poll_message() {
-            peers.send(to, &PeerMessage::Lease(message));
+            self.outbox_mut().send(to, &PeerMessage::Lease(message));
         }
         while let Some(id) = self.leases.poll_ready() {
-            if let Some(lane) = self.table.get_mut(&id) {
-                lane.mark_dirty(id, &mut self.dirty);
-            }
+            self.table.mark_dirty(id);
         }
     }
 
-    /// Runs every lane's timers.
-    pub fn tick(&mut self, now: MonoTime, peers: &mut PeerLinks) {
-        self.discard_retired(now);
-        for (&id, lane) in &mut self.table {
-            match lane.role_and_io(peers, &mut self.resources) {
-                (LaneRole::Parity(parity), _) => parity.tick(),
-                (LaneRole::Data(data), mut io) => {
-                    data.owner.tick(&mut io);
-                    // A node gives up a lane that it has lost, so nobody would ask for these deltas.
-                    data.owner.drop_replay_log(&mut io);
-                    if now - data.since > HANDOVER_TIMEOUT {
-                        data.owner.stop_waiting(&mut io);
-                    }
-                    if data.finish_halting(&mut io) {
-                        self.last_generation += 1;
-                        data.generation = self.last_generation;
-                    }
-                    lane.mark_dirty(id, &mut self.dirty);
-                }
-            }
-        }
-        self.resources
-            .recount_reservations(self.table.iter().map(|(&id, lane)| (id, lane.reserved_bytes())));
-        self.queue_maintenance();
-        self.tick_scrub(peers);
-        self.tick_page_check(now);
+    pub fn tick(&mut self, now: MonoTime) {
+        self.table.tick(now);
+        self.maintenance.tick(&mut self.table);
+        self.scrub.tick(&mut self.table);
+        self.page_check.tick(&self.table, now);
     }
 
-    /// Does a turn's share of repair, scrubbing and chores. The turn has been `busy` so far.
-    pub fn run_background_work(
-        &mut self,
-        options: TxnOptions,
-        busy: Duration,
-        peers: &mut PeerLinks,
-    ) {
-        self.repair(options.now, peers);
-        self.scrub(peers);
-        self.check_pages(options.now, peers);
-        self.run_maintenance(options, busy, peers);
-        self.free_deferred(busy);
+    /// Does one turn's share of each kind of background work. The turn has been `busy` so far.
+    pub fn run_background_work(&mut self, options: TxnOptions, load: NodeLoad, busy: Duration) {
+        self.repairs.run(&mut self.table, load, options.now);
+        self.scrub.run(&mut self.table);
+        self.page_check.run(&mut self.table, options.now);
+        self.maintenance.run(&mut self.table, options, load.has_clients, busy);
+        self.table.free_deferred(busy);
     }
 
     /// When there is more to do, if no message comes first.
-    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
-        if !self.dirty.is_empty() || !self.deferred_free.is_empty() {
+    pub fn deadline(&self, load: NodeLoad, now: MonoTime) -> Option<MonoTime> {
+        if !self.table.dirty.is_empty() || !self.table.deferred_free.is_empty() {
             return Some(now);
         }
-        let repairs = self.repairs.deadline(self.resources.throttled_until(), now);
-        let others =
-            [self.maintenance.deadline(now), self.page_check.deadline(), self.leases.deadline(now)];
-        others.into_iter().flatten().chain(repairs).min()
+        let deadlines = [
+            self.repairs.deadline(&self.table, now),
+            self.maintenance.deadline(load.has_clients, now),
+            self.page_check.deadline(),
+            self.leases.deadline(now),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn shrink_buffers(&mut self) {
-        self.txn_buffers.delta.shrink_buffers();
-        self.txn_buffers.accesses.shrink_to(64);
-        for lane in self.table.values_mut() {
-            if let LaneRole::Data(data) = &mut lane.role {
-                data.shrink_buffers();
-            }
-        }
-    }
-
-    #[inline]
-    fn data(&self, id: LaneId) -> Option<&DataLane> {
-        self.table.get(&id)?.data()
-    }
-
-    fn data_mut(&mut self, id: LaneId) -> Option<&mut DataLane> {
-        match &mut self.table.get_mut(&id)?.role {
-            LaneRole::Data(data) => Some(data),
-            LaneRole::Parity(_) => None,
-        }
+        self.table.shrink_buffers();
     }
 }

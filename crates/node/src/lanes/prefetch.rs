@@ -1,51 +1,53 @@
-//! Fetching what requests will need into the processor's cache, before they run.
+//! Prefetching what requests will need into the CPU's cache, before they run.
 //!
 //! A cache miss costs about as much as all the rest of a `GET`, and a dozen that overlap cost
-//! little more than one. No answer depends on anything here.
+//! little more than one. No reply depends on anything here.
 
 use cluster::LaneId;
 use keyspace::PrefetchProbe;
+use stripe::PrefetchQueue;
 
-use super::LaneTable;
+use super::table::LaneTable;
 
-/// A header, a bucket, an overflow piece and a trailer.
+/// The dependent loads of a lookup: a header, a bucket, an overflow piece and a trailer.
 const MAX_PROBE_STEPS: usize = 4;
 
-/// A key that is about to be asked for.
-pub struct PrefetchKey {
+#[derive(Default)]
+pub struct KeyPrefetcher {
+    keys: Vec<PrefetchKey>,
+    queue: PrefetchQueue,
+}
+
+struct PrefetchKey {
     lane: LaneId,
     probe: PrefetchProbe,
-    /// A write checks the whole of each page that it touches.
+    /// A write verifies the checksum of each page that it touches, so it needs whole pages.
     is_write: bool,
 }
 
-impl LaneTable {
+impl KeyPrefetcher {
     #[inline]
-    pub fn queue_prefetch(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
-        self.prefetch_keys.push(PrefetchKey {
-            lane,
-            probe: PrefetchProbe::new(key, seed, !is_write),
-            is_write,
-        });
+    pub fn push(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
+        let probe = PrefetchProbe::new(key, seed, !is_write);
+        self.keys.push(PrefetchKey { lane, probe, is_write });
     }
 
-    /// Follows the trails of the foreseen keys, in step with each other.
-    pub fn prefetch(&mut self) {
-        let Self { prefetch_keys, table, resources, .. } = self;
-        let prefetch_queue = &mut resources.shared_buffers.prefetch_queue;
+    /// Advances all the keys' lookups one load at a time, so that their cache misses overlap. The
+    /// technique is known as group prefetching.
+    pub fn run(&mut self, table: &LaneTable) {
         for _ in 0..MAX_PROBE_STEPS {
-            if prefetch_keys.is_empty() {
+            if self.keys.is_empty() {
                 return;
             }
-            prefetch_keys.retain_mut(|PrefetchKey { lane, probe, is_write }| {
-                let Some(data) = table.get(lane).and_then(|lane| lane.data()) else { return false };
+            self.keys.retain_mut(|PrefetchKey { lane, probe, is_write }| {
+                let Some(data) = table.data(*lane) else { return false };
                 probe.step(data.owner.bytes(), |bytes| match is_write {
-                    true => data.owner.prefetch_pages(bytes, prefetch_queue),
-                    false => data.owner.prefetch_bytes(bytes, prefetch_queue),
+                    true => data.owner.prefetch_pages(bytes, &mut self.queue),
+                    false => data.owner.prefetch_bytes(bytes, &mut self.queue),
                 })
             });
-            prefetch_queue.issue();
+            self.queue.issue();
         }
-        prefetch_keys.clear();
+        self.keys.clear();
     }
 }

@@ -5,95 +5,87 @@ use keyspace::Superblock;
 use stripe::{Epoch, HolderEntry, HolderId, Incarnation, Owner, Parity, StripeConfig};
 
 use super::data::{DataLane, LaneAccess};
+use super::held::{HeldLane, LaneRole, LaneState};
 use super::io::NodeLaneIo;
-use super::{HeldLane, LaneRole, LaneState, LaneTable};
-use crate::peers::{Envelope, LaneAddress, PeerLinks, PeerMessage};
+use super::table::LaneTable;
+use crate::peers::{Envelope, LaneAddress, PeerMessage};
 
-impl LaneTable {
-    /// Follows the stripes that have changed since version `known`.
-    pub fn handle_map(
-        &mut self,
-        map: &ClusterMap,
-        known: Option<MapVersion>,
-        now: MonoTime,
-        peers: &mut PeerLinks,
-    ) {
-        self.resources.growth = self.limits.growth(map, peers.id());
-        self.resources.limit_bytes_per_s = map.settings.repair_bytes_per_s;
-        for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known)
-        {
-            let view = StripeView { map, id, stripe, k: map.code.k, me: peers.id() };
-            for place in 0..stripe.places.len() as u8 {
-                self.reconcile(view, place, now, peers);
-            }
+/// Follows the stripes that have changed since version `known`, and marks every lane dirty.
+pub fn apply_map(
+    table: &mut LaneTable,
+    node: NodeId,
+    map: &ClusterMap,
+    known: Option<MapVersion>,
+    now: MonoTime,
+) {
+    table.resources.reservations.set_limits(table.limits.growth(map, node));
+    table.resources.rate_limiter.set_limit(map.settings.repair_bytes_per_s);
+    for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known) {
+        let view = StripeView { map, id, stripe, k: map.code.k, me: node };
+        for place in 0..stripe.places.len() as u8 {
+            reconcile(table, view, place, now);
         }
-        self.leases.handle_map(map, now);
-        self.repairs.clear();
-        self.table.iter_mut().for_each(|(&id, lane)| lane.mark_dirty(id, &mut self.dirty));
-        self.begin_scrub_round(map.settings.scrub_round);
+    }
+    table.held.iter_mut().for_each(|(&id, lane)| lane.mark_dirty(id, &mut table.dirty));
+}
+
+/// Creates, updates, promotes or discards this node's lane at one place of a stripe.
+fn reconcile(table: &mut LaneTable, view: StripeView<'_>, place: u8, now: MonoTime) {
+    let id = LaneId { stripe: view.id, place };
+    let mut held = table.held.remove(&id);
+    let Some(holder) = view.own_holder(place) else {
+        let Some(mut lane) = held else { return };
+        if view.retire(&mut lane, now) {
+            table.held.insert(id, lane);
+        } else {
+            lane.discard(&mut table.deferred_free);
+        }
+        return;
+    };
+    let stripe_peers: Vec<NodeId> = view.stripe.holders().map(|(_, peer)| peer.node).collect();
+    let former =
+        held.iter().flat_map(|lane| &lane.stripe_peers).filter(|node| !stripe_peers.contains(node));
+    for &peer in stripe_peers.iter().chain(former) {
+        table.resources.outbox.send(peer, &PeerMessage::EpochNotice(view.stripe.epoch));
     }
 
-    fn reconcile(&mut self, view: StripeView<'_>, place: u8, now: MonoTime, peers: &mut PeerLinks) {
-        let id = LaneId { stripe: view.id, place };
-        let mut held = self.table.remove(&id);
-        let Some(holder) = view.own_holder(place) else {
-            let Some(mut lane) = held else { return };
-            if view.retire(&mut lane, now) {
-                self.table.insert(id, lane);
-            } else {
-                lane.discard(&mut self.deferred_free);
-            }
-            return;
-        };
-        let stripe_peers: Vec<NodeId> = view.stripe.holders().map(|(_, mate)| mate.node).collect();
-        let former = held
-            .iter()
-            .flat_map(|lane| &lane.stripe_peers)
-            .filter(|node| !stripe_peers.contains(node));
-        for &mate in stripe_peers.iter().chain(former) {
-            peers.send(mate, &PeerMessage::EpochNotice(view.stripe.epoch));
-        }
-
-        let from = LaneAddress::of(holder_id(place, holder));
-        let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
-        let mut io = NodeLaneIo { envelope, peers, resources: &mut self.resources };
-        if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
-            former.discard(&mut self.deferred_free);
-        }
-        let (geometry, config) = (self.limits.geometry, view.config());
-        let mut generation = || {
-            self.last_generation += 1;
-            self.last_generation
-        };
-        let mut own =
-            |owner| LaneRole::Data(DataLane::new(owner, view.superblock(place), generation(), now));
-        let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
-            (None, true) if holder.whole => own(Owner::empty(geometry, place, config, &mut io)),
-            (None, true) => own(Owner::take_over(geometry, place, config, &mut io)),
-            (None, false) => LaneRole::Parity(Parity::new(geometry, place, holder.whole, config)),
-            (Some(LaneRole::Parity(copy)), true) => {
-                own(Owner::inherit(geometry, place, config, copy))
-            }
-            (Some(LaneRole::Parity(mut parity)), false) => {
-                parity.handle_config(config);
-                LaneRole::Parity(parity)
-            }
-            (Some(LaneRole::Data(mut data)), _) => {
-                data.owner.handle_config(config, &mut io);
-                LaneRole::Data(data)
-            }
-        };
-        if let LaneRole::Data(data) = &mut role {
-            data.is_epoch_confirmed = false;
-            if data.set_access(view.access(holder), &mut io) {
-                data.generation = generation();
-            }
-        }
-        let state = if holder.whole { LaneState::Whole } else { LaneState::Unfinished };
-        let lane =
-            HeldLane { envelope, role, stripe_peers, state, slack: view.slack(), is_dirty: false };
-        self.table.insert(id, Box::new(lane));
+    let from = LaneAddress::of(holder_id(place, holder));
+    let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
+    let mut io = NodeLaneIo { envelope, resources: &mut table.resources };
+    if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
+        former.discard(&mut table.deferred_free);
     }
+    let (geometry, config) = (table.limits.geometry, view.config());
+    let mut generation = || {
+        table.last_generation += 1;
+        table.last_generation
+    };
+    let mut own =
+        |owner| LaneRole::Data(DataLane::new(owner, view.superblock(place), generation(), now));
+    let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
+        (None, true) if holder.whole => own(Owner::empty(geometry, place, config, &mut io)),
+        (None, true) => own(Owner::take_over(geometry, place, config, &mut io)),
+        (None, false) => LaneRole::Parity(Parity::new(geometry, place, holder.whole, config)),
+        (Some(LaneRole::Parity(copy)), true) => own(Owner::inherit(geometry, place, config, copy)),
+        (Some(LaneRole::Parity(mut parity)), false) => {
+            parity.handle_config(config);
+            LaneRole::Parity(parity)
+        }
+        (Some(LaneRole::Data(mut data)), _) => {
+            data.owner.handle_config(config, &mut io);
+            LaneRole::Data(data)
+        }
+    };
+    if let LaneRole::Data(data) = &mut role {
+        data.is_epoch_confirmed = false;
+        if data.set_access(view.access(holder), &mut io) {
+            data.generation = generation();
+        }
+    }
+    let state = if holder.whole { LaneState::Whole } else { LaneState::Unfinished };
+    let lane =
+        HeldLane { envelope, role, stripe_peers, state, slack: view.slack(), is_dirty: false };
+    table.held.insert(id, Box::new(lane));
 }
 
 /// One stripe of the map, as one node sees it.

@@ -12,9 +12,9 @@ use cluster::{LaneId, MonoTime};
 use stripe::{Owner, RepairScope};
 
 use super::io::NodeLaneIo;
-use super::{LaneRole, LaneTable};
+use super::table::LaneTable;
 use crate::bdp::BdpEstimator;
-use crate::peers::PeerLinks;
+use crate::load::NodeLoad;
 
 /// How many background decodes a node keeps waiting in queues, beside those in transit.
 const QUEUED_DECODES: usize = 8;
@@ -36,10 +36,12 @@ pub struct RepairScheduler {
     /// The lanes with pages to decode, fold or send, as (slack, lane): the most urgent first.
     lanes: Vec<(u8, LaneId)>,
     /// Until when only stripes with no slack are worked on.
-    yields_until: MonoTime,
+    urgent_until: MonoTime,
     decodes: BdpEstimator,
-    /// When the present period began, and how many decodes it has started.
-    period: (MonoTime, usize),
+    /// When the present sample of the decode rate began.
+    sample_began: MonoTime,
+    /// How many decodes have started since then.
+    sample_decodes: usize,
 }
 
 impl RepairScheduler {
@@ -53,86 +55,86 @@ impl RepairScheduler {
         self.lanes.clear();
     }
 
-    /// When to go on, given when there will be `bandwidth` again.
-    pub fn deadline(&self, bandwidth: Option<MonoTime>, now: MonoTime) -> Option<MonoTime> {
-        let way = Some(self.yields_until).filter(|&until| now < until);
-        bandwidth.into_iter().chain(way).min().filter(|_| !self.lanes.is_empty())
-    }
-
-    /// How many decodes may be under way. Each takes two round trips.
-    fn window(&mut self, effort: f32, peers: &PeerLinks, now: MonoTime) -> usize {
-        let ((since, started), decode) = (self.period, 2 * peers.round_trip());
-        if now - since >= decode.max(RATE_SAMPLE_PERIOD) {
-            self.decodes.record(started, now - since, decode);
-            self.period = (now, 0);
+    /// When a repair that is waiting for tokens or for a more urgent repair can go on.
+    pub fn deadline(&self, table: &LaneTable, now: MonoTime) -> Option<MonoTime> {
+        if self.lanes.is_empty() {
+            return None;
         }
-        MAX_DECODES
-            .min((QUEUED_DECODES as f32 * effort).ceil() as usize + self.decodes.in_transit())
+        let urgent_until = Some(self.urgent_until).filter(|&until| now < until);
+        table.resources.rate_limiter.throttled_until().into_iter().chain(urgent_until).min()
     }
-}
 
-/// The share of its limits that a repair uses, on a node with clients that is this busy.
-fn rate_share_at(busy_share: f32) -> f32 {
-    let strain = (busy_share - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD);
-    1.0 - (1.0 - MIN_RATE_SHARE) * strain.clamp(0.0, 1.0)
-}
-
-impl LaneTable {
-    pub(super) fn repair(&mut self, now: MonoTime, peers: &mut PeerLinks) {
-        if self.repairs.lanes.is_empty() {
+    /// Does one turn's repair work, in the order that the module's header gives.
+    pub fn run(&mut self, table: &mut LaneTable, load: NodeLoad, now: MonoTime) {
+        if self.lanes.is_empty() {
             return;
         }
-        let defers = self.maintenance.pacer.has_clients(now) && self.repairs.yields_until <= now;
-        let effort = if defers { rate_share_at(peers.busy_share()) } else { 1.0 };
-        self.resources.begin_turn(effort, self.limits.window_bytes, now);
-        let window = self.repairs.window(effort, peers, now);
-        let (mut under_way, mut started, mut is_pressed) = (0, 0, false);
-        for (slack, id) in &self.repairs.lanes {
-            let lane =
-                self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
-            if let Some((LaneRole::Parity(parity), mut io)) = lane {
-                is_pressed |= parity.send_residuals(&mut io) && *slack == 0;
+        let favours_clients = load.has_clients && self.urgent_until <= now;
+        let rate_share = if favours_clients { rate_share_at(load.busy_share) } else { 1.0 };
+        table.resources.rate_limiter.begin_turn(rate_share, table.limits.window_bytes, now);
+        let window = self.decode_window(rate_share, table.resources.outbox.round_trip(), now);
+
+        let (mut in_flight, mut started, mut did_urgent_work) = (0, 0, false);
+        for &(slack, id) in &self.lanes {
+            if let Some((parity, mut io)) = table.parity_mut(id) {
+                did_urgent_work |= parity.send_residuals(&mut io) && slack == 0;
             }
         }
-        self.each_repair(peers, |owner, slack, io| {
-            is_pressed |= owner.answer_rebuild_requests(io) && slack == 0;
-            under_way += owner.rebuild_decodes_in_flight();
+        self.for_each_owner(table, |owner, slack, io| {
+            did_urgent_work |= owner.answer_rebuild_requests(io) && slack == 0;
+            in_flight += owner.rebuild_decodes_in_flight();
         });
         let mut advance = |owner: &mut Owner, scope, io: &mut NodeLaneIo<'_>| {
             let decodes =
-                owner.start_rebuild_decodes(scope, window.saturating_sub(under_way + started), io);
+                owner.start_rebuild_decodes(scope, window.saturating_sub(in_flight + started), io);
             started += decodes;
             owner.fold(scope, io) || decodes > 0
         };
-        self.each_repair(peers, |owner, slack, io| {
-            is_pressed |= slack == 0 && advance(owner, RepairScope::NextToBeWhole, io);
+        self.for_each_owner(table, |owner, slack, io| {
+            did_urgent_work |= slack == 0 && advance(owner, RepairScope::NextToBeWhole, io);
         });
-        if is_pressed {
-            self.repairs.yields_until = now + URGENT_REPAIR_PRIORITY_WINDOW;
-        } else if self.repairs.yields_until <= now {
-            self.each_repair(peers, |owner, _, io| _ = advance(owner, RepairScope::All, io));
+        if did_urgent_work {
+            self.urgent_until = now + URGENT_REPAIR_PRIORITY_WINDOW;
+        } else if self.urgent_until <= now {
+            self.for_each_owner(table, |owner, _, io| _ = advance(owner, RepairScope::All, io));
         }
-        self.each_repair(peers, |owner, _, io| owner.answer_scrub_requests(io));
+        self.for_each_owner(table, |owner, _, io| owner.answer_scrub_requests(io));
 
-        self.repairs.period.1 += started;
-        let has_work = |id| self.table.get(&id).is_some_and(|lane| lane.has_background_work());
-        self.repairs.lanes.retain(|&(_, id)| has_work(id));
-        if !self.repairs.lanes.is_empty() {
-            peers.record_bulk_send();
+        self.sample_decodes += started;
+        let has_work = |id| table.held.get(&id).is_some_and(|lane| lane.has_background_work());
+        self.lanes.retain(|&(_, id)| has_work(id));
+        if !self.lanes.is_empty() {
+            table.resources.outbox.record_bulk_send();
         }
     }
 
-    fn each_repair(
-        &mut self,
-        peers: &mut PeerLinks,
+    /// How many decodes may be in flight. Each takes two round trips.
+    fn decode_window(&mut self, rate_share: f32, round_trip: Duration, now: MonoTime) -> usize {
+        let (elapsed, decode_time) = (now - self.sample_began, 2 * round_trip);
+        if elapsed >= decode_time.max(RATE_SAMPLE_PERIOD) {
+            self.decodes.record(self.sample_decodes, elapsed, decode_time);
+            (self.sample_began, self.sample_decodes) = (now, 0);
+        }
+        let queued = (QUEUED_DECODES as f32 * rate_share).ceil() as usize;
+        MAX_DECODES.min(queued + self.decodes.in_transit())
+    }
+
+    /// Visits the queued data lanes with their slack, the most urgent first.
+    fn for_each_owner(
+        &self,
+        table: &mut LaneTable,
         mut visit: impl FnMut(&mut Owner, u8, &mut NodeLaneIo<'_>),
     ) {
-        for (slack, id) in &self.repairs.lanes {
-            let lane =
-                self.table.get_mut(id).map(|lane| lane.role_and_io(peers, &mut self.resources));
-            if let Some((LaneRole::Data(data), mut io)) = lane {
-                visit(&mut data.owner, *slack, &mut io);
+        for &(slack, id) in &self.lanes {
+            if let Some((data, mut io)) = table.data_mut(id) {
+                visit(&mut data.owner, slack, &mut io);
             }
         }
     }
+}
+
+/// The share of its full rate that a repair uses, on a node with clients that is this busy.
+fn rate_share_at(busy_share: f32) -> f32 {
+    let strain = (busy_share - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD);
+    1.0 - (1.0 - MIN_RATE_SHARE) * strain.clamp(0.0, 1.0)
 }

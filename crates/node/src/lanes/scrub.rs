@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use cluster::LaneId;
 
-use super::{HeldLane, LaneRole, LaneTable};
-use crate::peers::PeerLinks;
+use super::held::{HeldLane, LaneRole};
+use super::table::LaneTable;
 
 /// How many lanes a round checks at once.
 const MAX_CONCURRENT_LANES: usize = 4;
@@ -33,58 +33,58 @@ impl ScrubScheduler {
     pub fn pending(&self) -> impl Iterator<Item = LaneId> {
         self.pending.iter().copied()
     }
-}
 
-impl LaneTable {
-    pub(super) fn begin_scrub_round(&mut self, round: u64) {
-        if round <= self.scrub.round {
+    /// Starts to scrub every parity lane at full speed, if `round` is a new request.
+    pub fn begin_round(&mut self, round: u64, table: &mut LaneTable) {
+        if round <= self.round {
             return;
         }
-        self.scrub.round = round;
-        self.scrub.pending.clear();
-        for (&id, lane) in &mut self.table {
+        self.round = round;
+        self.pending.clear();
+        for (&id, lane) in &mut table.held {
             if let LaneRole::Parity(parity) = &mut lane.role {
                 parity.restart_scrub();
-                self.scrub.pending.push_back(id);
+                self.pending.push_back(id);
             }
         }
     }
 
-    pub(super) fn scrub(&mut self, peers: &mut PeerLinks) {
+    /// Advances the round that an operator asked for.
+    pub fn run(&mut self, table: &mut LaneTable) {
         let mut index = 0;
-        while index < MAX_CONCURRENT_LANES.min(self.scrub.pending.len()) {
-            let lane = self.table.get_mut(&self.scrub.pending[index]);
-            match lane.map(|lane| lane.role_and_io(peers, &mut self.resources)) {
-                Some((LaneRole::Parity(parity), mut io)) if parity.unscrubbed_bytes() > 0 => {
+        while index < MAX_CONCURRENT_LANES.min(self.pending.len()) {
+            match table.parity_mut(self.pending[index]) {
+                Some((parity, mut io)) if parity.unscrubbed_bytes() > 0 => {
                     parity.scrub(&mut io);
                     index += 1;
                 }
-                _ => _ = self.scrub.pending.remove(index),
+                _ => _ = self.pending.remove(index),
             }
         }
-        if self.scrub.pending.is_empty() {
-            self.scrub.finished_round = self.scrub.round;
+        if self.pending.is_empty() {
+            self.finished_round = self.round;
         }
     }
 
-    pub(super) fn tick_scrub(&mut self, peers: &mut PeerLinks) {
-        self.scrub.ticks = self.scrub.ticks.wrapping_add(1);
+    /// Advances the slow scrub, which goes round the parity lanes whenever no round is under way.
+    pub fn tick(&mut self, table: &mut LaneTable) {
+        self.ticks = self.ticks.wrapping_add(1);
         // A lane whose stripe is in trouble must not keep the others from their turn.
-        if let Some(lane) = self.scrub.pending.pop_front() {
-            return self.scrub.pending.push_back(lane);
+        if let Some(lane) = self.pending.pop_front() {
+            return self.pending.push_back(lane);
         }
-        if !self.scrub.ticks.is_multiple_of(TICKS_PER_SPAN)
-            || peers.time_since_stall() < SCRUB_BACKOFF
+        if !self.ticks.is_multiple_of(TICKS_PER_SPAN)
+            || table.resources.outbox.time_since_stall() < SCRUB_BACKOFF
         {
             return;
         }
         let has_pages =
             |lane: &HeldLane| matches!(&lane.role, LaneRole::Parity(parity) if parity.length() > 0);
-        let count = self.table.values().filter(|lane| has_pages(lane)).count();
-        let turn = (self.scrub.ticks / TICKS_PER_SPAN) as usize % count.max(1);
-        let lane = self.table.values_mut().filter(|lane| has_pages(lane)).nth(turn);
+        let count = table.held.values().filter(|lane| has_pages(lane)).count();
+        let turn = (self.ticks / TICKS_PER_SPAN) as usize % count.max(1);
+        let lane = table.held.values_mut().filter(|lane| has_pages(lane)).nth(turn);
         if let Some((LaneRole::Parity(parity), mut io)) =
-            lane.map(|lane| lane.role_and_io(peers, &mut self.resources))
+            lane.map(|lane| lane.role_and_io(&mut table.resources))
         {
             if parity.unscrubbed_bytes() == 0 {
                 parity.restart_scrub();

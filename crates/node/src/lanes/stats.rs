@@ -3,8 +3,8 @@
 use cluster::{LaneId, MapVersion, NodeStats};
 use stripe::VerifyPages;
 
-use super::{LaneRole, LaneState, LaneTable, TxnOptions};
-use crate::peers::PeerLinks;
+use super::held::{LaneRole, LaneState};
+use super::{Lanes, TxnOptions};
 
 /// One lane's bytes, for a checker to look at.
 pub struct LaneView<'a> {
@@ -28,14 +28,14 @@ pub struct RepairCounters {
     damaged_parity_pages: u64,
 }
 
-impl LaneTable {
+impl Lanes {
     /// The lanes' part of the node's figures.
-    pub fn stats(&mut self, options: TxnOptions, peers: &mut PeerLinks) -> NodeStats {
-        self.read_usage(options, peers);
+    pub fn stats(&mut self, options: TxnOptions) -> NodeStats {
+        self.read_usage(options);
         let mut stats =
             NodeStats { scrub_round: self.scrub.finished_round(), ..NodeStats::default() };
         let (memory, counts) = (&mut stats.memory, &mut self.counters);
-        for (&id, lane) in &mut self.table {
+        for (&id, lane) in &mut self.table.held {
             match &mut lane.role {
                 LaneRole::Data(data) if lane.state == LaneState::Retiring => {
                     memory.buffers += data.owner.page_bytes();
@@ -64,10 +64,10 @@ impl LaneTable {
                 }
             }
         }
-        memory.buffers += self.deferred_free.size_bytes();
-        memory.room =
-            self.limits.lane_bytes.map(|all| all.saturating_sub(self.resources.reserved_bytes));
-        let unscrubbed = |id| match &self.table.get(&id)?.role {
+        memory.buffers += self.table.deferred_free.size_bytes();
+        let reserved_bytes = self.table.resources.reservations.total_bytes();
+        memory.room = self.table.limits.lane_bytes.map(|all| all.saturating_sub(reserved_bytes));
+        let unscrubbed = |id| match &self.table.held.get(&id)?.role {
             LaneRole::Parity(parity) => Some(parity.unscrubbed_bytes()),
             LaneRole::Data(_) => None,
         };
@@ -83,7 +83,7 @@ impl LaneTable {
     }
 
     pub fn views(&self) -> Vec<LaneView<'_>> {
-        let current = self.table.iter().filter(|(_, lane)| lane.state != LaneState::Retiring);
+        let current = self.table.held.iter().filter(|(_, lane)| lane.state != LaneState::Retiring);
         let views = current.map(|(&id, lane)| {
             let (bytes, quiescent) = match &lane.role {
                 LaneRole::Parity(parity) => (parity.bytes(), parity.is_quiescent()),
@@ -100,23 +100,28 @@ impl LaneTable {
         views.collect()
     }
 
+    /// Whether some data page would fail its checksum, and is still being served.
+    pub fn has_unnoticed_damage(&self) -> bool {
+        self.table.data_lanes().any(|(_, data)| data.owner.has_unnoticed_damage())
+    }
+
     /// Flips one bit in the first whole lane that `chosen` picks, and tells whether there was one.
     pub fn flip_bit(&mut self, bit: u64, chosen: impl Fn(LaneId) -> bool) -> bool {
-        let lanes = self.table.iter_mut().filter(|(id, lane)| chosen(**id) && lane.is_whole());
+        let lanes = self.table.held.iter_mut().filter(|(id, lane)| chosen(**id) && lane.is_whole());
         lanes.into_iter().any(|(_, lane)| match &mut lane.role {
             LaneRole::Data(data) => data.owner.flip_bit(bit),
             LaneRole::Parity(parity) => parity.flip_bit(bit),
         })
     }
 
-    fn read_usage(&mut self, options: TxnOptions, peers: &mut PeerLinks) {
+    fn read_usage(&mut self, options: TxnOptions) {
         let options = TxnOptions { verify: VerifyPages::Always, ..options };
-        for id in self.table.keys().copied().collect::<Vec<_>>() {
+        for id in self.table.held.keys().copied().collect::<Vec<_>>() {
             let mut usage = None;
-            let _ = self.run_transaction(id, options, peers, &mut |keys| {
-                keys.usage().map(|read| usage = Some(read))
-            });
-            if let (Some(data), Some(usage)) = (self.data_mut(id), usage) {
+            let _ = self
+                .table
+                .transact(id, options, &mut |keys| keys.usage().map(|read| usage = Some(read)));
+            if let (Some((data, _)), Some(usage)) = (self.table.data_mut(id), usage) {
                 data.usage = usage;
             }
         }

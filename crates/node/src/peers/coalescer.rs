@@ -1,47 +1,33 @@
 //! How often deltas and their acknowledgements are sent.
 //!
-//! A segment costs each end several times what a delta in it does. A node with time to spare sends
-//! at once all the same. One that is short of time first takes the requests that are waiting, and
-//! sends the deltas of them all together. It never sits idle on a delta.
+//! A TCP segment costs each end several times what one delta in it does. A lightly loaded node still
+//! sends at the end of every turn, for the sake of latency. A heavily loaded one first runs the
+//! requests that are waiting, and sends all their deltas together. Unlike Nagle's algorithm, this
+//! never holds a delta back while the node is idle.
 
 use std::time::Duration;
 
 use cluster::MonoTime;
 
-/// The share of its time above which a node gathers.
+use crate::load::NodeLoad;
+
+/// A node coalesces its sends when it is busy for more than this share of its time.
 const COALESCE_ABOVE_LOAD: f32 = 0.65;
 const MAX_COALESCE_DELAY: Duration = Duration::from_millis(1);
-/// How far back the share looks.
-const LOAD_AVERAGE_WINDOW: Duration = Duration::from_millis(20);
 
 pub struct SendCoalescer {
-    busy_share: f32,
-    measured_at: MonoTime,
     sent_at: MonoTime,
 }
 
 impl SendCoalescer {
     pub fn new(now: MonoTime) -> Self {
-        Self { busy_share: 0.0, measured_at: now, sent_at: now }
+        Self { sent_at: now }
     }
 
-    /// The node has worked for `busy` since it last said so. A long turn counts as no more than a
-    /// short one: it is more likely a stall of the machine than a load that will last.
-    pub fn handle_busy(&mut self, busy: Duration, now: MonoTime) {
-        let counted = busy.min(2 * MAX_COALESCE_DELAY);
-        let idle = (now - std::mem::replace(&mut self.measured_at, now)).saturating_sub(busy);
-        let kept = 1.0 - (counted + idle).div_duration_f32(LOAD_AVERAGE_WINDOW).min(1.0);
-        self.busy_share = self.busy_share * kept + counted.div_duration_f32(LOAD_AVERAGE_WINDOW);
-    }
-
-    pub fn busy_share(&self) -> f32 {
-        self.busy_share
-    }
-
-    /// Whether routine letters should go at the end of this turn. If so, they are taken to.
-    pub fn is_due(&mut self, is_lull: bool, now: MonoTime) -> bool {
-        let is_due = is_lull
-            || self.busy_share < COALESCE_ABOVE_LOAD
+    /// Whether routine messages should go at the end of this turn. If so, records the send time.
+    pub fn should_send(&mut self, is_idle: bool, load: NodeLoad, now: MonoTime) -> bool {
+        let is_due = is_idle
+            || load.busy_share < COALESCE_ABOVE_LOAD
             || now - self.sent_at >= MAX_COALESCE_DELAY;
         if is_due {
             self.sent_at = now;
@@ -53,23 +39,26 @@ impl SendCoalescer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::load::LoadMonitor;
 
-    /// Whether a turn with input sends, just after another has. Those before it each had so many
-    /// microseconds of work and then of rest.
+    /// Whether a turn with input sends, just after another has. Each entry of `turns` is a number of
+    /// earlier turns, with the microseconds that each one worked and then waited.
     fn sends_after(turns: &[(usize, u64, u64)]) -> bool {
-        let (mut cadence, mut now) = (SendCoalescer::new(MonoTime(0)), MonoTime(0));
+        let (mut monitor, mut now) = (LoadMonitor::new(MonoTime(0)), MonoTime(0));
+        let mut coalescer = SendCoalescer::new(now);
         for &(count, busy_us, idle_us) in turns {
             for _ in 0..count {
                 now.0 += busy_us + idle_us;
-                cadence.handle_busy(Duration::from_micros(busy_us), now);
+                monitor.record_busy(Duration::from_micros(busy_us), now);
             }
         }
-        assert!(cadence.is_due(false, now) && cadence.is_due(true, now));
-        cadence.is_due(false, now)
+        let load = monitor.at(now);
+        assert!(coalescer.should_send(false, load, now) && coalescer.should_send(true, load, now));
+        coalescer.should_send(false, load, now)
     }
 
     #[test]
-    fn only_a_node_that_has_been_short_of_time_gathers() {
+    fn only_a_heavily_loaded_node_coalesces() {
         assert!(sends_after(&[(10_000, 30, 20)]));
         assert!(!sends_after(&[(10_000, 95, 5)]));
         assert!(sends_after(&[(10_000, 95, 5), (1, 10, 10_000)]));

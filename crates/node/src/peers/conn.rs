@@ -6,9 +6,9 @@ use cluster::wire::MalformedMessage;
 use cluster::{ClusterMap, MonoTime, NodeId};
 use probes::{RarePath, reach};
 
-use super::PeerLinks;
 use super::frame::{LinkFrame, PREAMBLE_BYTES, Preamble};
 use super::stream::FrameReceipt;
+use super::{Outbox, Transport};
 use crate::buffer::ByteQueue;
 use crate::io::ActionQueue;
 use crate::{CloseReason, ConnId, ConnKind, IoAction};
@@ -58,7 +58,7 @@ pub enum PeerInput<'a> {
     Skipped(usize, NodeId, &'a [u8]),
 }
 
-impl PeerLinks {
+impl Transport {
     pub fn handle_accept(&mut self, conn: ConnId) {
         self.conns.insert(conn, PeerConn::new(PeerConnState::Accepted(self.now)));
     }
@@ -73,6 +73,7 @@ impl PeerLinks {
         conn: ConnId,
         input: &'a [u8],
         map: Option<&ClusterMap>,
+        outbox: &mut Outbox,
         actions: &mut ActionQueue,
     ) -> Result<PeerInput<'a>, MalformedMessage> {
         let peer = match self.conns.get(&conn).ok_or(MalformedMessage)?.state {
@@ -83,24 +84,25 @@ impl PeerLinks {
                 let Some(preamble) = Preamble::decode(input) else {
                     return Ok(PeerInput::Incomplete);
                 };
-                self.handle_preamble(conn, preamble, map, actions)?;
+                self.handle_preamble(conn, preamble, map, outbox, actions)?;
                 return Ok(PeerInput::Handled(PREAMBLE_BYTES));
             }
         };
         let has_room = self.has_room_for(peer);
         let link = self.links.get_mut(&peer).ok_or(MalformedMessage)?;
+        let outbound = &mut outbox.queue_mut(peer).stream;
         let Some(frame) = LinkFrame::decode(input)? else {
             if input.len() > self.limits.window_bytes {
                 // Its acknowledgements are behind a long frame, which is on its way.
-                link.stream.reset_stall_timer(self.now);
+                outbound.reset_stall_timer(self.now);
                 link.is_receiving_long_frame = true;
             }
             return Ok(PeerInput::Incomplete);
         };
-        let receipt = link.stream.receive(&frame, has_room, self.now)?;
+        let receipt = link.inbound.receive(&frame, has_room, outbound, self.now)?;
         link.handle_frame(conn);
-        if link.stream.ack_due_bytes() >= self.limits.window_bytes / 4 {
-            self.acknowledge(peer);
+        if outbound.ack_due_bytes() >= self.limits.window_bytes / 4 {
+            self.acknowledge(peer, outbox);
         }
         Ok(match receipt {
             FrameReceipt::New => PeerInput::Messages(frame.len(), peer, frame.messages),
@@ -109,52 +111,66 @@ impl PeerLinks {
         })
     }
 
-    pub fn handle_close(&mut self, conn: ConnId, reason: CloseReason, actions: &mut ActionQueue) {
+    pub fn handle_close(
+        &mut self,
+        conn: ConnId,
+        reason: CloseReason,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
         let Some(peer_conn) = self.conns.remove(&conn) else { return };
         actions.push(IoAction::Close(conn));
-        let Some(link) = peer_conn.peer().and_then(|peer| self.links.get_mut(&peer)) else {
-            return;
-        };
-        if reason == CloseReason::Refused && !link.is_gone {
-            (link.is_gone, self.heartbeat_due) = (true, true);
+        let Some(peer) = peer_conn.peer() else { return };
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        if reason == CloseReason::Refused {
+            self.heartbeat_due |= !std::mem::replace(&mut outbox.queue_mut(peer).is_gone, true);
         }
         let spare = link.handle_close(conn, self.now);
         self.discard(spare, actions);
         self.review_at = self.now;
     }
 
-    pub fn output(&self, conn: ConnId) -> &[u8] {
-        let Some(peer_conn) = self.conns.get(&conn) else { return &[] };
-        match peer_conn.peer().and_then(|peer| self.links.get(&peer)) {
-            Some(link) if link.conn == Some(conn) && peer_conn.preamble.is_empty() => {
-                link.stream.output()
-            }
-            _ => peer_conn.preamble.bytes(),
+    pub fn output<'a>(&'a self, conn: ConnId, outbox: &'a Outbox) -> &'a [u8] {
+        match self.stream_carried_by(conn) {
+            Some(peer) => outbox.queue(peer).stream.output(),
+            None => self.conns.get(&conn).map_or(&[], |peer_conn| peer_conn.preamble.bytes()),
         }
     }
 
-    pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
-        let Some(peer_conn) = self.conns.get_mut(&conn) else { return };
-        match peer_conn.peer().and_then(|peer| self.links.get_mut(&peer)) {
-            Some(link) if link.conn == Some(conn) && peer_conn.preamble.is_empty() => {
-                link.stream.handle_written(bytes);
-                if link.stream.output().len() > self.limits.window_bytes {
-                    // A slow link is taking a long frame, which cannot be acknowledged yet.
-                    link.stream.reset_stall_timer(self.now);
-                }
+    pub fn handle_written(&mut self, conn: ConnId, bytes: usize, outbox: &mut Outbox) {
+        if let Some(peer) = self.stream_carried_by(conn) {
+            let stream = &mut outbox.queue_mut(peer).stream;
+            stream.handle_written(bytes);
+            if stream.output().len() > self.limits.window_bytes {
+                // A slow link is taking a long frame, which cannot be acknowledged yet.
+                stream.reset_stall_timer(self.now);
             }
-            _ => peer_conn.preamble.consume(bytes),
+        } else if let Some(peer_conn) = self.conns.get_mut(&conn) {
+            peer_conn.preamble.consume(bytes);
         }
     }
 
-    pub(super) fn dial(&mut self, peer: NodeId, map: &ClusterMap, actions: &mut ActionQueue) {
+    /// The peer whose stream goes out on `conn`, once the preamble has been sent.
+    #[inline]
+    fn stream_carried_by(&self, conn: ConnId) -> Option<NodeId> {
+        let peer = self.conns.get(&conn).filter(|it| it.preamble.is_empty())?.peer()?;
+        (self.links.get(&peer)?.conn == Some(conn)).then_some(peer)
+    }
+
+    pub(super) fn dial(
+        &mut self,
+        peer: NodeId,
+        map: &ClusterMap,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
         let Some(address) = self.links.get(&peer).and_then(|link| link.address.as_ref()) else {
             return;
         };
         let conn = actions.dial(ConnKind::Peer, address);
         self.conns.insert(conn, PeerConn::new(PeerConnState::Dialled(peer)));
         self.send_preamble(conn, peer, Some(map), actions);
-        self.adopt(conn, peer, actions);
+        self.adopt(conn, peer, outbox, actions);
     }
 
     pub(super) fn discard(&mut self, conn: Option<ConnId>, actions: &mut ActionQueue) {
@@ -182,31 +198,36 @@ impl PeerLinks {
         conn: ConnId,
         preamble: Preamble,
         map: Option<&ClusterMap>,
+        outbox: &mut Outbox,
         actions: &mut ActionQueue,
     ) -> Result<(), MalformedMessage> {
         let (peer, state) = (preamble.from, self.conns[&conn].state);
         let state = match state {
             PeerConnState::Dialled(expected) if expected != peer => {
                 reach(RarePath::AnotherNodeAnswered);
-                self.handle_close(conn, CloseReason::Refused, actions);
+                self.handle_close(conn, CloseReason::Refused, outbox, actions);
                 return Err(MalformedMessage);
             }
             PeerConnState::Dialled(_) => PeerConnState::Open(peer),
-            PeerConnState::Accepted(since) if preamble.to != self.id => {
+            PeerConnState::Accepted(since) if preamble.to != self.local => {
                 self.send_preamble(conn, peer, map, actions);
                 PeerConnState::Misdirected(since)
             }
             _ => {
-                let ours = |map: &&ClusterMap| map.cluster == preamble.cluster && peer != self.id;
+                let ours =
+                    |map: &&ClusterMap| map.cluster == preamble.cluster && peer != self.local;
                 let map = map.filter(ours).ok_or(MalformedMessage)?;
-                self.link(peer, preamble.version, map).ok_or(MalformedMessage)?;
+                if !self.ensure_link(peer, preamble.version, map, outbox) {
+                    return Err(MalformedMessage);
+                }
                 self.send_preamble(conn, peer, Some(map), actions);
-                self.adopt(conn, peer, actions);
+                self.adopt(conn, peer, outbox, actions);
                 PeerConnState::Open(peer)
             }
         };
         if let (PeerConnState::Open(_), Some(link)) = (state, self.links.get_mut(&peer)) {
             link.handle_preamble();
+            outbox.queue_mut(peer).is_gone = false;
         }
         self.conns.get_mut(&conn).ok_or(MalformedMessage)?.state = state;
         Ok(())
@@ -222,12 +243,20 @@ impl PeerLinks {
         let Some(peer_conn) = self.conns.get_mut(&conn) else { return };
         let nowhere = (cluster::ClusterId(0), cluster::MapVersion(0));
         let (cluster, version) = map.map_or(nowhere, |map| (map.cluster, map.version()));
-        Preamble { cluster, from: self.id, to, version }.encode(peer_conn.preamble.tail_mut());
+        Preamble { cluster, from: self.local, to, version }.encode(peer_conn.preamble.tail_mut());
         actions.push(IoAction::Write(conn));
     }
 
-    fn adopt(&mut self, conn: ConnId, peer: NodeId, actions: &mut ActionQueue) {
-        let surplus = self.links.get_mut(&peer).and_then(|link| link.adopt(conn, self.now));
+    fn adopt(
+        &mut self,
+        conn: ConnId,
+        peer: NodeId,
+        outbox: &mut Outbox,
+        actions: &mut ActionQueue,
+    ) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        outbox.queue_mut(peer).stream.rewind();
+        let surplus = link.adopt(conn, self.now);
         self.discard(surplus, actions);
     }
 }

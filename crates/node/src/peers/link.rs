@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use cluster::{MapVersion, MonoTime, PeerFailure};
+use cluster::{MapVersion, MonoTime};
 use probes::{RarePath, reach};
 
-use super::stream::ReliableStream;
+use super::stream::ReceiveStream;
 use crate::ConnId;
 
-/// Idle peers acknowledge within a tick. One that has not after this long is a suspect.
-const ACK_TIMEOUT: Duration = Duration::from_millis(250);
 /// A connection that has moved nothing for this long is replaced, rather than left to TCP's
 /// ever longer pauses.
 const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -23,7 +21,7 @@ const MAX_REDIAL_BACKOFF: Duration = Duration::from_millis(200);
 const DIAL_TIEBREAK_DELAY: Duration = Duration::from_millis(30);
 
 pub struct PeerLink {
-    pub stream: ReliableStream,
+    pub inbound: ReceiveStream,
     /// Where it listens, once our map says so.
     pub address: Option<String>,
     /// A version of the map that has it as a member.
@@ -34,14 +32,8 @@ pub struct PeerLink {
     pub conn: Option<ConnId>,
     /// The one before it, which the peer may still be sending on if we both dialled.
     pub previous_conn: Option<ConnId>,
-    /// Whether the last dial proved it dead.
-    pub is_gone: bool,
     /// Whether more of a long frame has come since the last tick.
     pub is_receiving_long_frame: bool,
-    /// Whether it is in the list of links to flush.
-    pub is_listed: bool,
-    /// Whether its open frame has something that may not wait for the cadence.
-    pub is_urgent: bool,
     /// Whether the peer's latest frame came on the spare.
     is_crossed: bool,
     tiebreak_delay: Duration,
@@ -54,16 +46,13 @@ impl PeerLink {
     pub fn new(member_at: MapVersion, dials_first: bool, now: MonoTime) -> Self {
         let tiebreak_delay = if dials_first { Duration::ZERO } else { DIAL_TIEBREAK_DELAY };
         Self {
-            stream: ReliableStream::default(),
+            inbound: ReceiveStream::default(),
             address: None,
             member_at,
             is_stripe_peer: false,
             conn: None,
             previous_conn: None,
-            is_gone: false,
             is_receiving_long_frame: false,
-            is_listed: false,
-            is_urgent: false,
             is_crossed: false,
             tiebreak_delay,
             redial_backoff: Duration::ZERO,
@@ -73,7 +62,6 @@ impl PeerLink {
 
     /// Sends on `conn` from now on, and gives up the connection that is now one too many.
     pub fn adopt(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
-        self.stream.rewind();
         if std::mem::take(&mut self.is_crossed) {
             reach(RarePath::LinkUncrossed);
         }
@@ -85,7 +73,7 @@ impl PeerLink {
 
     /// The peer has greeted us.
     pub fn handle_preamble(&mut self) {
-        (self.is_gone, self.redial_backoff) = (false, Duration::ZERO);
+        self.redial_backoff = Duration::ZERO;
     }
 
     /// A frame has come on `conn`.
@@ -106,12 +94,13 @@ impl PeerLink {
         self.previous_conn.take()
     }
 
-    /// When to dial next, if at all, on a node that has this many `stalled` links.
-    pub fn dial_at(&self, stalled: usize) -> Option<MonoTime> {
+    /// When to dial next, if at all. The peer has owed an acknowledgement since `waiting_since`, and
+    /// the node has this many `stalled` links.
+    pub fn dial_at(&self, waiting_since: Option<MonoTime>, stalled: usize) -> Option<MonoTime> {
         self.address.as_ref()?;
         let timeout = (RECONNECT_TIMEOUT_PER_STALLED_LINK * stalled as u32)
             .clamp(MIN_RECONNECT_TIMEOUT, MAX_RECONNECT_TIMEOUT);
-        match (self.conn, self.stream.waiting_since()) {
+        match (self.conn, waiting_since) {
             // With a connection for each direction, TCP spends a packet on every acknowledgement.
             // One end dials a third, and both take to that.
             (Some(_), _) if self.is_crossed && self.tiebreak_delay.is_zero() => {
@@ -121,25 +110,11 @@ impl PeerLink {
             (None, waiting) => (self.is_stripe_peer || waiting.is_some()).then_some(self.dialled),
         }
     }
-
-    /// When it becomes a suspect, unless it acknowledges something first.
-    pub fn stalls_at(&self) -> Option<MonoTime> {
-        self.stream.waiting_since().map(|since| since + ACK_TIMEOUT)
-    }
-
-    pub fn failure(&self, now: MonoTime) -> Option<PeerFailure> {
-        if self.is_gone {
-            return Some(PeerFailure::Gone);
-        }
-        let waited = now - self.stream.waiting_since()?;
-        (waited >= ACK_TIMEOUT).then_some(PeerFailure::Stalled(waited))
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peers::PeerMessage;
 
     const START: MonoTime = MonoTime(0);
 
@@ -163,13 +138,13 @@ mod tests {
         }
         talk(&mut ends);
         assert_eq!(
-            ends.each_ref().map(|end| end.dial_at(1)),
+            ends.each_ref().map(|end| end.dial_at(None, 1)),
             [Some(START + MIN_RECONNECT_TIMEOUT), None]
         );
 
         ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(3), START + MIN_RECONNECT_TIMEOUT));
         talk(&mut ends);
-        assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [None, None]);
+        assert_eq!(ends.each_ref().map(|end| end.dial_at(None, 1)), [None, None]);
     }
 
     #[test]
@@ -180,16 +155,15 @@ mod tests {
         }
         ends[0].handle_frame(ConnId(1));
         talk(&mut ends);
-        assert_eq!(ends.each_ref().map(|end| end.dial_at(1)), [None, None]);
+        assert_eq!(ends.each_ref().map(|end| end.dial_at(None, 1)), [None, None]);
     }
 
     #[test]
     fn a_stuck_connection_is_replaced_later_the_more_links_are_stalled() {
         let [mut link, _] = ends();
         link.adopt(ConnId(1), START);
-        link.stream.push(&PeerMessage::Ping, usize::MAX);
-        link.stream.flush(START);
-        let waits = [1, 4, 12, 200].map(|stalled| link.dial_at(stalled).unwrap() - START);
+        let waits =
+            [1, 4, 12, 200].map(|stalled| link.dial_at(Some(START), stalled).unwrap() - START);
         assert_eq!(waits, [1, 1, 3, 8].map(Duration::from_secs));
     }
 }

@@ -1,14 +1,17 @@
-//! Letters to and from one peer, each delivered once and in order, whatever connections do.
+//! Messages to and from one peer, each delivered once and in order, however connections break.
 //!
 //! A delta that is added twice is undone, and an answer that overtakes a delta spoils a decode.
-//! So frames are kept until they are acknowledged, every new connection starts from the first of
-//! those, and the receiver passes over what it has had. No handshake is needed to resume.
+//! So frames are kept until they are acknowledged, every new connection starts from the first
+//! unacknowledged frame, and the receiver ignores duplicates. No handshake is needed to resume.
 //!
-//! The same mechanism bounds the letters that wait for a later map. A receiver that has no room for
-//! more of them skips frames, and later hangs up so that they are sent again.
+//! The same mechanism bounds the messages that wait for a later map. A receiver that has no room for
+//! more of them skips frames, and later closes the connection so that they are sent again.
+//!
+//! All offsets count from the first byte ever sent in their direction. Acknowledgements ride in the
+//! headers of the frames that go the other way, so a [`ReceiveStream`] is passed that [`SendStream`].
 
 use cluster::wire::MalformedMessage;
-use cluster::{MapVersion, MonoTime};
+use cluster::{ClusterMap, MapVersion, MonoTime};
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::deferred::DeferredMessages;
@@ -17,43 +20,50 @@ use super::message::PeerMessage;
 use super::rtt::RttEstimator;
 use crate::buffer::ByteQueue;
 
-/// All offsets count from the first byte ever sent in their direction.
+/// Invariant: `kept <= written <= sealed` and `kept <= acknowledged <= sealed`.
 #[derive(Default)]
-pub struct ReliableStream {
-    /// Our frames from `kept` on. The last may be open.
+pub struct SendStream {
+    /// Our frames from offset `kept` on. The last may be open, which means that it takes more
+    /// messages and has no header yet.
     frames: ByteQueue,
     kept: u64,
-    /// The present connection has taken all before this.
+    /// The present connection has taken every byte before this.
     written: u64,
-    /// The end of our last closed frame.
+    /// The end of the last sealed frame.
     sealed: u64,
-    /// The end of our last frame with letters in it. Only those call for an acknowledgement.
+    /// The end of the last frame with messages in it. Empty frames need no acknowledgement.
     awaited: u64,
     acknowledged: u64,
-    /// Since when the peer has acknowledged nothing of what it should.
+    /// Since when the peer has owed an acknowledgement and made no progress.
     waiting_since: Option<MonoTime>,
+    /// How much of the peer's stream our next frame will acknowledge.
+    next_ack: u64,
+    /// Bytes of the peer's messages that have arrived since we last sealed a frame.
+    ack_due_bytes: usize,
+    pub rtt: RttEstimator,
+}
+
+#[derive(Default)]
+pub struct ReceiveStream {
     received: u64,
     /// The start of the last frame that was received.
     last_frame_offset: u64,
     /// The end of the furthest frame that was skipped.
     skipped: u64,
-    pub deferred: DeferredMessages,
-    /// Bytes of letters that we have received, and not yet acknowledged.
-    ack_due_bytes: usize,
-    pub rtt: RttEstimator,
+    deferred: DeferredMessages,
 }
 
-/// What became of a frame's letters.
+/// What became of a frame's messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FrameReceipt {
     New,
     Repeated,
-    /// They do not count as received, and will come again.
+    /// The messages do not count as received, and will come again.
     Skipped,
 }
 
-impl ReliableStream {
-    /// Adds a letter. A frame is closed once it has `full_bytes`, so that the receiver can begin.
+impl SendStream {
+    /// Adds a message. A frame is sealed once it has `full_bytes`, so that the receiver can begin.
     pub fn push(&mut self, message: &PeerMessage<'_>, full_bytes: usize) {
         self.open();
         message.encode(self.frames.tail_mut());
@@ -70,7 +80,7 @@ impl ReliableStream {
         }
     }
 
-    /// Closes the open frame, if there is one.
+    /// Seals the open frame, if there is one.
     pub fn flush(&mut self, now: MonoTime) {
         if self.end() > self.sealed {
             self.seal();
@@ -81,53 +91,7 @@ impl ReliableStream {
         }
     }
 
-    /// Takes a frame. With no room for more early letters, it takes only the frame's
-    /// acknowledgement. [deliver-once]
-    pub fn receive(
-        &mut self,
-        frame: &LinkFrame<'_>,
-        has_room: bool,
-        now: MonoTime,
-    ) -> Result<FrameReceipt, MalformedMessage> {
-        if frame.offset > self.received.max(self.skipped) || frame.received > self.sealed {
-            return Err(MalformedMessage);
-        }
-        if frame.received > self.acknowledged {
-            self.acknowledged = frame.received;
-            self.rtt.handle_acknowledged(frame.received, now);
-            self.waiting_since = (self.acknowledged < self.awaited).then_some(now);
-            self.drop_acknowledged();
-        }
-        let end = frame.offset + frame.len() as u64;
-        if frame.offset > self.received || (frame.offset == self.received && !has_room) {
-            reach(RarePath::FrameSkipped);
-            self.skipped = self.skipped.max(end);
-            return Ok(FrameReceipt::Skipped);
-        }
-        self.ack_due_bytes += frame.messages.len();
-        if frame.offset < self.received {
-            reach(RarePath::FrameRepeated);
-            return Ok(if follows_rule(Rule::DeliverOnce) {
-                FrameReceipt::Repeated
-            } else {
-                FrameReceipt::New
-            });
-        }
-        (self.last_frame_offset, self.received) = (frame.offset, end);
-        Ok(FrameReceipt::New)
-    }
-
-    /// Sets aside a letter of the last frame that was received.
-    pub fn defer(&mut self, presumes: MapVersion, message: &[u8]) {
-        self.deferred.push(self.last_frame_offset, presumes, message);
-    }
-
-    /// Whether frames were skipped that have not come again.
-    pub fn has_gap(&self) -> bool {
-        self.skipped > self.received
-    }
-
-    /// A new connection takes over.
+    /// Starts again from the first unacknowledged frame, for a new connection.
     pub fn rewind(&mut self) {
         self.written = self.acknowledged;
         self.drop_acknowledged();
@@ -154,13 +118,13 @@ impl ReliableStream {
         self.waiting_since
     }
 
-    /// The peer is not to blame for the time that has passed.
+    /// Restarts the wait for an acknowledgement, when the peer is not to blame for the delay.
     pub fn reset_stall_timer(&mut self, now: MonoTime) {
         self.waiting_since = self.waiting_since.map(|_| now);
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        self.frames.capacity() + self.deferred.size_bytes()
+        self.frames.capacity()
     }
 
     pub fn shrink_buffers(&mut self) {
@@ -173,17 +137,96 @@ impl ReliableStream {
 
     fn seal(&mut self) {
         let start = (self.sealed - self.kept) as usize;
-        let acted_on = self.deferred.first_frame_offset().unwrap_or(self.received);
-        LinkFrame::write_header(&mut self.frames.bytes_mut()[start..], self.sealed, acted_on);
+        LinkFrame::write_header(&mut self.frames.bytes_mut()[start..], self.sealed, self.next_ack);
         (self.sealed, self.ack_due_bytes) = (self.end(), 0);
     }
 
-    /// An acknowledgement of what an earlier connection carried may be ahead of this one, which
-    /// must still finish the frame that it is in.
+    fn handle_acknowledgement(&mut self, offset: u64, now: MonoTime) {
+        if offset > self.acknowledged {
+            self.acknowledged = offset;
+            self.rtt.handle_acknowledged(offset, now);
+            self.waiting_since = (self.acknowledged < self.awaited).then_some(now);
+            self.drop_acknowledged();
+        }
+    }
+
+    /// The peer may acknowledge bytes that an earlier connection carried and this one has not. They
+    /// are kept until they are written, since this connection must finish the frame that it is in.
     fn drop_acknowledged(&mut self) {
         let done = self.acknowledged.min(self.written);
         self.frames.consume((done - self.kept) as usize);
         self.kept = done;
+    }
+}
+
+impl ReceiveStream {
+    /// Takes a frame. If there is no room for more deferred messages, only the frame's
+    /// acknowledgement is taken. [deliver-once]
+    pub fn receive(
+        &mut self,
+        frame: &LinkFrame<'_>,
+        has_room: bool,
+        reverse: &mut SendStream,
+        now: MonoTime,
+    ) -> Result<FrameReceipt, MalformedMessage> {
+        if frame.offset > self.received.max(self.skipped) || frame.received > reverse.sealed {
+            return Err(MalformedMessage);
+        }
+        reverse.handle_acknowledgement(frame.received, now);
+        let end = frame.offset + frame.len() as u64;
+        if frame.offset > self.received || (frame.offset == self.received && !has_room) {
+            reach(RarePath::FrameSkipped);
+            self.skipped = self.skipped.max(end);
+            return Ok(FrameReceipt::Skipped);
+        }
+        reverse.ack_due_bytes += frame.messages.len();
+        if frame.offset < self.received {
+            reach(RarePath::FrameRepeated);
+            return Ok(if follows_rule(Rule::DeliverOnce) {
+                FrameReceipt::Repeated
+            } else {
+                FrameReceipt::New
+            });
+        }
+        (self.last_frame_offset, self.received) = (frame.offset, end);
+        self.update_ack(reverse);
+        Ok(FrameReceipt::New)
+    }
+
+    /// Keeps a message of the last frame until the map includes `min_map_version`.
+    pub fn defer(&mut self, min_map_version: MapVersion, message: &[u8], reverse: &mut SendStream) {
+        self.deferred.push(self.last_frame_offset, min_map_version, message);
+        self.update_ack(reverse);
+    }
+
+    /// The first deferred message, if `map` has caught up with it.
+    pub fn take_deferred(
+        &mut self,
+        map: &ClusterMap,
+        reverse: &mut SendStream,
+    ) -> Option<Box<[u8]>> {
+        let message = self.deferred.pop(map)?;
+        self.update_ack(reverse);
+        Some(message)
+    }
+
+    #[inline]
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    pub fn deferred_bytes(&self) -> usize {
+        self.deferred.size_bytes()
+    }
+
+    /// Whether frames were skipped that have not come again.
+    pub fn has_gap(&self) -> bool {
+        self.skipped > self.received
+    }
+
+    /// A frame is acknowledged only when none of its messages is deferred.
+    fn update_ack(&self, reverse: &mut SendStream) {
+        reverse.next_ack = self.deferred.first_frame_offset().unwrap_or(self.received);
     }
 }
 
@@ -193,11 +236,17 @@ mod tests {
 
     use super::*;
 
+    #[derive(Default)]
+    struct Endpoint {
+        outbound: SendStream,
+        inbound: ReceiveStream,
+    }
+
     /// Moves up to `count` bytes from one end to the other, and collects the notices that arrive.
     fn carry(
-        from: &mut ReliableStream,
+        from: &mut SendStream,
         peer_conn: &mut ByteQueue,
-        to: &mut ReliableStream,
+        to: &mut Endpoint,
         count: usize,
     ) -> Vec<u64> {
         from.flush(MonoTime(0));
@@ -206,7 +255,8 @@ mod tests {
         peer_conn.tail_mut().extend(bytes);
         let mut notices = Vec::new();
         while let Some(mut frame) = LinkFrame::decode(peer_conn.bytes()).unwrap() {
-            let (length, receipt) = (frame.len(), to.receive(&frame, true, MonoTime(0)).unwrap());
+            let length = frame.len();
+            let receipt = to.inbound.receive(&frame, true, &mut to.outbound, MonoTime(0)).unwrap();
             while receipt == FrameReceipt::New && !frame.messages.is_empty() {
                 notices.extend(
                     PeerMessage::decode_first(&mut frame.messages)
@@ -223,28 +273,31 @@ mod tests {
 
     proptest! {
         #[test]
-        fn letters_arrive_once_and_in_order_however_connections_break(steps: Vec<(u8, u8)>) {
-            let (mut here, mut there) = (ReliableStream::default(), ReliableStream::default());
+        fn messages_arrive_once_and_in_order_however_connections_break(steps: Vec<(u8, u8)>) {
+            let (mut here, mut there) = (Endpoint::default(), Endpoint::default());
             let (mut forth, mut back) = (ByteQueue::default(), ByteQueue::default());
             let (mut sent, mut arrived) = (0, Vec::new());
             for (step, count) in steps {
                 match step % 4 {
                     0 => {
-                        here.push(&PeerMessage::EpochNotice(MapVersion(sent)), 30);
+                        here.outbound.push(&PeerMessage::EpochNotice(MapVersion(sent)), 30);
                         sent += 1;
                     }
-                    1 => arrived.extend(carry(&mut here, &mut forth, &mut there, count.into())),
+                    1 => {
+                        let count = count.into();
+                        arrived.extend(carry(&mut here.outbound, &mut forth, &mut there, count));
+                    }
                     2 => {
-                        there.open();
-                        carry(&mut there, &mut back, &mut here, count.into());
+                        there.outbound.open();
+                        carry(&mut there.outbound, &mut back, &mut here, count.into());
                     }
                     _ => {
-                        here.rewind();
+                        here.outbound.rewind();
                         forth = ByteQueue::default();
                     }
                 }
             }
-            arrived.extend(carry(&mut here, &mut forth, &mut there, usize::MAX));
+            arrived.extend(carry(&mut here.outbound, &mut forth, &mut there, usize::MAX));
             prop_assert_eq!(arrived, Vec::from_iter(0..sent));
         }
     }

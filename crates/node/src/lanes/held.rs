@@ -1,0 +1,98 @@
+//! One lane on this node, of either role.
+
+use cluster::{LaneId, MapVersion, NodeId};
+use stripe::{DeferredFree, Parity};
+
+use super::data::DataLane;
+use super::io::{LaneResources, NodeLaneIo};
+use crate::peers::Envelope;
+
+pub struct HeldLane {
+    /// The envelope of the lane's messages, which has its incarnation and its stripe's epoch.
+    pub envelope: Envelope,
+    pub role: LaneRole,
+    /// The nodes of the stripe. Each is told of the next epoch, even if that epoch removes it.
+    pub stripe_peers: Vec<NodeId>,
+    pub state: LaneState,
+    /// How many more lanes the stripe can lose.
+    pub slack: u8,
+    /// Whether the lane is in the table's dirty list.
+    pub is_dirty: bool,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a lane is boxed, and never moved")]
+pub enum LaneRole {
+    Data(DataLane),
+    /// A parity lane, or the copy of a data lane that is moving here.
+    Parity(Parity),
+}
+
+/// What the map says of a lane.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LaneState {
+    /// The lane is being rebuilt or copied.
+    Unfinished,
+    /// The lane is whole, and the map has yet to say so.
+    Finished,
+    Whole,
+    /// The lane has moved to another node, and stays here only to save its last writes.
+    Retiring,
+}
+
+impl HeldLane {
+    pub fn data(&self) -> Option<&DataLane> {
+        match &self.role {
+            LaneRole::Data(data) => Some(data),
+            LaneRole::Parity(_) => None,
+        }
+    }
+
+    pub fn incarnation(&self) -> MapVersion {
+        MapVersion(self.envelope.from.incarnation)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        match &self.role {
+            LaneRole::Data(data) => data.owner.is_whole(),
+            LaneRole::Parity(parity) => parity.is_whole(),
+        }
+    }
+
+    pub fn has_background_work(&self) -> bool {
+        match &self.role {
+            LaneRole::Data(data) => data.owner.has_background_work(),
+            LaneRole::Parity(parity) => parity.has_unsent_residuals(),
+        }
+    }
+
+    pub fn reserved_bytes(&self) -> u64 {
+        match &self.role {
+            LaneRole::Data(data) => data.owner.reserved_bytes().into(),
+            LaneRole::Parity(parity) => parity.reserved_bytes().into(),
+        }
+    }
+
+    /// The lane's role, with the I/O that its methods take.
+    #[inline]
+    pub fn role_and_io<'a>(
+        &mut self,
+        resources: &'a mut LaneResources,
+    ) -> (&mut LaneRole, NodeLaneIo<'a>) {
+        (&mut self.role, NodeLaneIo { envelope: self.envelope, resources })
+    }
+
+    #[inline]
+    pub fn mark_dirty(&mut self, id: LaneId, dirty: &mut Vec<LaneId>) {
+        if !std::mem::replace(&mut self.is_dirty, true) {
+            dirty.push(id);
+        }
+    }
+
+    /// Drops the lane, and leaves its pages to be freed a little at a time.
+    pub fn discard(self, deferred_free: &mut DeferredFree) {
+        match self.role {
+            LaneRole::Data(data) => data.owner.discard(deferred_free),
+            LaneRole::Parity(parity) => parity.discard(deferred_free),
+        }
+    }
+}

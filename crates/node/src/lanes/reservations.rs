@@ -1,0 +1,54 @@
+//! The memory that lanes have set aside to grow into. A write runs only in room that its lane and
+//! every follower have reserved, so no follower has to refuse a delta.
+
+use cluster::LaneId;
+
+use crate::limits::GrowthLimits;
+
+pub struct MemoryReservations {
+    limits: GrowthLimits,
+    /// An upper bound on what all lanes have reserved. It is made exact at each tick.
+    total_bytes: u64,
+    /// The parity lanes' part of the total.
+    parity_bytes: u64,
+}
+
+impl MemoryReservations {
+    pub fn new() -> Self {
+        Self { limits: GrowthLimits::UNBOUNDED, total_bytes: 0, parity_bytes: 0 }
+    }
+
+    pub fn set_limits(&mut self, limits: GrowthLimits) {
+        self.limits = limits;
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// Raises the reservation of a lane at `place` from `held` bytes towards `wanted`, as far as
+    /// the limits allow. Returns the new reservation.
+    pub fn reserve(&mut self, place: u8, held: u32, wanted: u32) -> u32 {
+        let limits = self.limits;
+        let wanted = limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
+        let mut granted = limits.total_bytes.saturating_sub(self.total_bytes).min(wanted);
+        if place >= limits.first_parity {
+            granted = granted.min(limits.parity_bytes.saturating_sub(self.parity_bytes));
+        }
+        self.add(place, granted);
+        held + granted as u32
+    }
+
+    /// Replaces the totals with the sum of each lane's present reservation.
+    pub fn recount(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
+        (self.total_bytes, self.parity_bytes) = (0, 0);
+        lanes.for_each(|(lane, bytes)| self.add(lane.place, bytes));
+    }
+
+    fn add(&mut self, place: u8, bytes: u64) {
+        self.total_bytes += bytes;
+        if place >= self.limits.first_parity {
+            self.parity_bytes += bytes;
+        }
+    }
+}

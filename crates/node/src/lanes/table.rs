@@ -1,0 +1,218 @@
+//! The table of held lanes, which the schedulers work on. It passes messages and transactions to
+//! lanes and runs their timers. It knows nothing of leases, or of when background work is due.
+
+use std::time::Duration;
+
+use cluster::{LaneId, MonoTime, NodeId};
+use commands::TxnBody;
+use rustc_hash::FxHashMap;
+use stripe::{DeferredFree, LaneMessage, Parity, Position, SharedBuffers};
+
+use super::data::{DataLane, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
+use super::held::{HeldLane, LaneRole, LaneState};
+use super::io::{LaneResources, NodeLaneIo};
+use super::rate_limiter::RepairRateLimiter;
+use super::reservations::MemoryReservations;
+use crate::limits::NodeLimits;
+use crate::peers::{Envelope, Outbox};
+
+/// How long an heir waits for the former owner to hand over.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a former owner stays, for the sake of the replies that still wait on it.
+const RETIRED_OWNER_RETENTION: Duration = Duration::from_secs(1);
+/// A turn frees this much of the discarded lanes, and as much again for each millisecond that it has
+/// been busy. So memory is freed at least as fast as other lanes can fill it.
+const FREE_BYTES_PER_TURN: usize = 256 << 10;
+
+pub struct LaneTable {
+    pub held: FxHashMap<LaneId, Box<HeldLane>>,
+    pub resources: LaneResources,
+    pub limits: NodeLimits,
+    /// The lanes that have had a message or a timer since the last flush.
+    pub dirty: Vec<LaneId>,
+    /// The pages of discarded lanes. Freeing gigabytes at once would stall the node.
+    pub deferred_free: DeferredFree,
+    /// The source of [`DataLane::generation`]. No value is used twice on a node.
+    pub last_generation: u64,
+    txn_buffers: TxnBuffers,
+}
+
+/// What a reply waits for before it may be sent.
+#[derive(Clone, Copy)]
+pub struct ReplyGate {
+    pub lane: LaneId,
+    generation: u64,
+    /// The write that must be saved first.
+    position: Position,
+    /// Whether the reply is to a write, whose outcome is unknown if the gate fails.
+    pub wrote: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GateState {
+    Open,
+    Pending,
+    /// The gate will never open, because the lane has left this node or lost its protection.
+    Failed,
+}
+
+impl LaneTable {
+    pub fn new(node: NodeId, limits: NodeLimits, now: MonoTime) -> Self {
+        let resources = LaneResources {
+            outbox: Outbox::new(node, limits, now),
+            rate_limiter: RepairRateLimiter::new(now),
+            reservations: MemoryReservations::new(),
+            buffers: SharedBuffers::default(),
+        };
+        Self {
+            held: FxHashMap::default(),
+            resources,
+            limits,
+            dirty: Vec::new(),
+            deferred_free: DeferredFree::default(),
+            last_generation: 0,
+            txn_buffers: TxnBuffers::default(),
+        }
+    }
+
+    #[inline]
+    pub fn data(&self, id: LaneId) -> Option<&DataLane> {
+        self.held.get(&id)?.data()
+    }
+
+    pub fn data_lanes(&self) -> impl Iterator<Item = (LaneId, &DataLane)> {
+        self.held.iter().filter_map(|(&id, lane)| Some((id, lane.data()?)))
+    }
+
+    #[inline]
+    pub fn data_mut(&mut self, id: LaneId) -> Option<(&mut DataLane, NodeLaneIo<'_>)> {
+        match self.held.get_mut(&id)?.role_and_io(&mut self.resources) {
+            (LaneRole::Data(data), io) => Some((data, io)),
+            (LaneRole::Parity(_), _) => None,
+        }
+    }
+
+    pub fn parity_mut(&mut self, id: LaneId) -> Option<(&mut Parity, NodeLaneIo<'_>)> {
+        match self.held.get_mut(&id)?.role_and_io(&mut self.resources) {
+            (LaneRole::Parity(parity), io) => Some((parity, io)),
+            (LaneRole::Data(_), _) => None,
+        }
+    }
+
+    pub fn mark_dirty(&mut self, id: LaneId) {
+        if let Some(lane) = self.held.get_mut(&id) {
+            lane.mark_dirty(id, &mut self.dirty);
+        }
+    }
+
+    /// Passes a message to its lane. A message for an earlier incarnation is dropped.
+    pub fn handle_message(
+        &mut self,
+        peer: NodeId,
+        Envelope { stripe, from, to, .. }: Envelope,
+        message: LaneMessage<'_>,
+    ) {
+        let id = LaneId { stripe, place: to.place };
+        let current = |lane: &&mut Box<HeldLane>| lane.incarnation().0 == to.incarnation;
+        let Some(lane) = self.held.get_mut(&id).filter(current) else { return };
+        let from = from.on_node(peer.0);
+        match lane.role_and_io(&mut self.resources) {
+            (LaneRole::Data(data), mut io) => data.owner.handle_message(from, message, &mut io),
+            (LaneRole::Parity(parity), mut io) => parity.handle_message(from, message, &mut io),
+        }
+        lane.mark_dirty(id, &mut self.dirty);
+    }
+
+    /// Runs `work` on a lane's keys, and returns what its reply must wait for, if anything. The
+    /// caller must hold the lane's lease if a client will see what was read.
+    #[inline]
+    pub fn transact(
+        &mut self,
+        id: LaneId,
+        options: TxnOptions,
+        work: TxnBody<'_>,
+    ) -> Result<Option<ReplyGate>, TxnDenial> {
+        let lane = self.held.get_mut(&id).ok_or(TxnDenial::NotServing)?;
+        let (LaneRole::Data(data), mut io) = lane.role_and_io(&mut self.resources) else {
+            return Err(TxnDenial::NotServing);
+        };
+        let TxnOutcome { position, wrote } =
+            data.transact(options, &mut self.txn_buffers, &mut io, work)?;
+        let waits = wrote || data.owner.stable() < position;
+        Ok(waits.then_some(ReplyGate { lane: id, generation: data.generation, position, wrote }))
+    }
+
+    /// Runs `work` only to start decoding the next page that it lacks. Returns whether there is one.
+    pub fn request_pages(&mut self, id: LaneId, options: TxnOptions, work: TxnBody<'_>) -> bool {
+        match self.held.get_mut(&id).map(|lane| lane.role_and_io(&mut self.resources)) {
+            Some((LaneRole::Data(data), mut io)) if data.lacks_pages() => {
+                data.dry_run(options, &mut self.txn_buffers, &mut io, work)
+                    == Err(TxnDenial::Pending)
+            }
+            _ => false,
+        }
+    }
+
+    #[inline]
+    pub fn check_gate(&self, gate: &ReplyGate) -> GateState {
+        match self.data(gate.lane) {
+            Some(data) if data.generation != gate.generation => GateState::Failed,
+            Some(data) if gate.position <= data.owner.stable() && data.is_epoch_confirmed => {
+                GateState::Open
+            }
+            Some(_) => GateState::Pending,
+            None => GateState::Failed,
+        }
+    }
+
+    /// Runs every lane's timers.
+    pub fn tick(&mut self, now: MonoTime) {
+        self.discard_retired(now);
+        for (&id, lane) in &mut self.held {
+            match lane.role_and_io(&mut self.resources) {
+                (LaneRole::Parity(parity), _) => parity.tick(),
+                (LaneRole::Data(data), mut io) => {
+                    data.owner.tick(&mut io);
+                    // A node gives up a lane that it has lost, so nobody would ask for these deltas.
+                    data.owner.drop_replay_log(&mut io);
+                    if now - data.since > HANDOVER_TIMEOUT {
+                        data.owner.stop_waiting(&mut io);
+                    }
+                    if data.finish_halting(&mut io) {
+                        self.last_generation += 1;
+                        data.generation = self.last_generation;
+                    }
+                    lane.mark_dirty(id, &mut self.dirty);
+                }
+            }
+        }
+        let reserved = self.held.iter().map(|(&id, lane)| (id, lane.reserved_bytes()));
+        self.resources.reservations.recount(reserved);
+    }
+
+    /// Frees this turn's share of the discarded lanes' pages. The turn has been `busy` so far.
+    #[inline]
+    pub fn free_deferred(&mut self, busy: Duration) {
+        if !self.deferred_free.is_empty() {
+            self.deferred_free.release(FREE_BYTES_PER_TURN * (1 + busy.as_millis() as usize));
+        }
+    }
+
+    pub fn shrink_buffers(&mut self) {
+        self.txn_buffers.delta.shrink_buffers();
+        self.txn_buffers.accesses.shrink_to(64);
+        for lane in self.held.values_mut() {
+            if let LaneRole::Data(data) = &mut lane.role {
+                data.shrink_buffers();
+            }
+        }
+    }
+
+    fn discard_retired(&mut self, now: MonoTime) {
+        let retired = self.held.extract_if(|_, lane| {
+            lane.state == LaneState::Retiring
+                && lane.data().is_some_and(|data| now - data.since > RETIRED_OWNER_RETENTION)
+        });
+        retired.for_each(|(_, lane)| lane.discard(&mut self.deferred_free));
+    }
+}

@@ -1,0 +1,230 @@
+//! Where lanes put their messages, and all that they know of the network.
+//!
+//! A message is encoded once, straight into the stream of its peer, and the transport writes to the
+//! socket from those same bytes. So passing through the outbox costs a delta no copy.
+//!
+//! The `pub` methods are for lanes and clients. The `pub(super)` ones are for the transport, which
+//! adds and removes peers, drains the streams, and reports acknowledgements and dead peers.
+
+use std::time::Duration;
+
+use cluster::{MonoTime, NodeId, PeerFailure};
+use rustc_hash::FxHashMap;
+
+use super::message::PeerMessage;
+use super::stream::SendStream;
+use crate::limits::NodeLimits;
+
+/// Idle peers acknowledge within a tick. One that has not after this long is a suspect.
+const ACK_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub struct Outbox {
+    local: NodeId,
+    now: MonoTime,
+    limits: NodeLimits,
+    /// One queue for each peer that the transport has a link to.
+    queues: FxHashMap<NodeId, PeerQueue>,
+    /// Messages from this node to itself. Two lanes of one stripe share a node only when one of them
+    /// is a stand-in.
+    loopback: Vec<u8>,
+    /// The peers whose streams have an open frame.
+    unflushed: Vec<NodeId>,
+    /// An upper bound on the bytes that reachable peers have yet to acknowledge.
+    backlog_bytes: usize,
+    round_trip: Duration,
+    /// Whether a repair has been under way since the last tick.
+    has_bulk: bool,
+    /// When the number of stalled links last rose.
+    stalled_at: Option<MonoTime>,
+}
+
+#[derive(Default)]
+pub(super) struct PeerQueue {
+    pub stream: SendStream,
+    /// Whether the last dial proved the peer dead.
+    pub is_gone: bool,
+    /// Whether the peer is in [`Outbox::unflushed`].
+    is_listed: bool,
+    /// Whether the open frame must be sent in this turn, even if the node is coalescing its sends.
+    is_urgent: bool,
+}
+
+impl PeerQueue {
+    /// When the peer becomes a suspect, unless it acknowledges something first.
+    pub fn stalls_at(&self) -> Option<MonoTime> {
+        self.stream.waiting_since().map(|since| since + ACK_TIMEOUT)
+    }
+
+    fn failure(&self, now: MonoTime) -> Option<PeerFailure> {
+        if self.is_gone {
+            return Some(PeerFailure::Gone);
+        }
+        let waited = now - self.stream.waiting_since()?;
+        (waited >= ACK_TIMEOUT).then_some(PeerFailure::Stalled(waited))
+    }
+}
+
+impl Outbox {
+    pub fn new(local: NodeId, limits: NodeLimits, now: MonoTime) -> Self {
+        Self {
+            local,
+            now,
+            limits,
+            queues: FxHashMap::default(),
+            loopback: Vec::new(),
+            unflushed: Vec::new(),
+            backlog_bytes: 0,
+            round_trip: Duration::ZERO,
+            has_bulk: false,
+            stalled_at: None,
+        }
+    }
+
+    /// Queues a message, and returns its size. A message to a peer that the map has dropped is
+    /// discarded.
+    pub fn send(&mut self, to: NodeId, message: &PeerMessage<'_>) -> usize {
+        if to == self.local {
+            let before = self.loopback.len();
+            message.encode(&mut self.loopback);
+            return self.loopback.len() - before;
+        }
+        let full_bytes = self.limits.frame_bytes;
+        let Some(stream) = self.open_frame(to, !message.can_coalesce()) else { return 0 };
+        let before = stream.unacknowledged_bytes();
+        stream.push(message, full_bytes);
+        let bytes = stream.unacknowledged_bytes() - before;
+        self.backlog_bytes += bytes;
+        bytes
+    }
+
+    /// Whether a peer is neither stalled nor known to be dead.
+    #[inline]
+    pub fn is_reachable(&self, peer: NodeId) -> bool {
+        self.queues.get(&peer).is_none_or(|queue| queue.failure(self.now).is_none())
+    }
+
+    /// Whether more background pages can go to a peer without delaying a write for long. The window
+    /// is a fixed queue plus the path's bandwidth-delay product.
+    pub fn has_window(&self, peer: NodeId) -> bool {
+        let Some(PeerQueue { stream, .. }) = self.queues.get(&peer) else { return true };
+        // However long the paths are, all the windows together must not trigger backpressure.
+        let most_bytes = self.limits.backlog_bytes / 2 / self.queues.len();
+        let in_transit = stream.rtt.bytes_in_transit().min(most_bytes);
+        stream.unacknowledged_bytes() < self.limits.window_bytes + in_transit
+    }
+
+    /// Whether reachable peers have so much to acknowledge that writes should wait. The bytes are
+    /// counted exactly only when their upper bound passes the limit.
+    #[inline]
+    pub fn is_backlogged(&mut self) -> bool {
+        let limit = self.limits.backlog_bytes;
+        if self.backlog_bytes > limit {
+            let reachable = self.queues.values().filter(|queue| queue.failure(self.now).is_none());
+            self.backlog_bytes = reachable.map(|queue| queue.stream.unacknowledged_bytes()).sum();
+        }
+        self.backlog_bytes > limit
+    }
+
+    /// The round trip to the median peer, with no background pages in the way.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// How long ago a link last stalled.
+    pub fn time_since_stall(&self) -> Duration {
+        self.stalled_at.map_or(Duration::MAX, |at| self.now - at)
+    }
+
+    /// Notes that a repair is under way, so this tick's round trips may include its queue.
+    pub fn record_bulk_send(&mut self) {
+        self.has_bulk = true;
+    }
+
+    pub fn suspects(&self) -> Vec<(NodeId, PeerFailure)> {
+        let failure = |(&peer, queue): (_, &PeerQueue)| Some((peer, queue.failure(self.now)?));
+        self.queues.iter().filter_map(failure).collect()
+    }
+
+    /// Drains the messages that this node has sent to itself.
+    pub fn take_loopback(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.loopback)
+    }
+
+    #[inline]
+    pub(super) fn set_time(&mut self, now: MonoTime) {
+        self.now = now;
+    }
+
+    pub(super) fn add_peer(&mut self, peer: NodeId) {
+        self.queues.insert(peer, PeerQueue::default());
+    }
+
+    pub(super) fn remove_peer(&mut self, peer: NodeId) {
+        self.queues.remove(&peer);
+    }
+
+    #[inline]
+    pub(super) fn queue(&self, peer: NodeId) -> &PeerQueue {
+        self.queues.get(&peer).expect("every link has a queue")
+    }
+
+    #[inline]
+    pub(super) fn queue_mut(&mut self, peer: NodeId) -> &mut PeerQueue {
+        self.queues.get_mut(&peer).expect("every link has a queue")
+    }
+
+    /// Makes sure that a frame will go to a peer: in this turn, if it `is_urgent`.
+    pub(super) fn open_frame(&mut self, peer: NodeId, is_urgent: bool) -> Option<&mut SendStream> {
+        let queue = self.queues.get_mut(&peer)?;
+        queue.is_urgent |= is_urgent;
+        queue.stream.open();
+        if !std::mem::replace(&mut queue.is_listed, true) {
+            self.unflushed.push(peer);
+        }
+        Some(&mut queue.stream)
+    }
+
+    pub(super) fn has_open_frames(&self) -> bool {
+        !self.unflushed.is_empty()
+    }
+
+    pub(super) fn has_loopback(&self) -> bool {
+        !self.loopback.is_empty()
+    }
+
+    /// Seals the urgent frames, or all of them if `seals_all`, and passes each one's peer to `sealed`.
+    pub(super) fn seal_frames(&mut self, seals_all: bool, mut sealed: impl FnMut(NodeId)) {
+        self.unflushed.retain(|&peer| {
+            let Some(queue) = self.queues.get_mut(&peer) else { return false };
+            if !seals_all && !queue.is_urgent {
+                return true;
+            }
+            (queue.is_listed, queue.is_urgent) = (false, false);
+            queue.stream.flush(self.now);
+            sealed(peer);
+            false
+        });
+    }
+
+    pub(super) fn record_stall(&mut self) {
+        self.stalled_at = Some(self.now);
+    }
+
+    /// Updates the estimates of the round trips. It is called once a tick.
+    pub(super) fn update_round_trips(&mut self) {
+        let is_calm = !std::mem::take(&mut self.has_bulk);
+        self.streams_mut().for_each(|stream| stream.rtt.tick(is_calm));
+        let mut round_trips: Vec<_> =
+            self.streams().filter_map(|stream| stream.rtt.round_trip()).collect();
+        round_trips.sort_unstable();
+        self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+    }
+
+    pub(super) fn streams(&self) -> impl Iterator<Item = &SendStream> {
+        self.queues.values().map(|queue| &queue.stream)
+    }
+
+    pub(super) fn streams_mut(&mut self) -> impl Iterator<Item = &mut SendStream> {
+        self.queues.values_mut().map(|queue| &mut queue.stream)
+    }
+}
