@@ -56,3 +56,8 @@ real size within a 128th of the memory, and they are no part of that sum.
   such a turn take 52 ms. The meter now sets time aside for each block that a script holds.
 - That an endless script is test enough of its charges. With the charge for comparing strings removed, that test took seven
   minutes to fail. Another now compares each operation's charge with its operands' size, and fails at once.
+- That a good JSON library would do for `cjson.decode`. An independent comparison with Redis found that `serde_json` read 182 of
+  2,000 ordinary doubles one unit in the last place off, and refused a raw tab, bytes that are not UTF-8, and `1e999`. Its
+  `float_roundtrip` feature would have mended only the first. Our random programs had missed all this because the reference Lua
+  has no `cjson`. `json_decode.rs` now follows cjson's grammar, and is compared with Redis down to the text of its errors.
+  Encoding and decoding 3,000 small objects took 10.4 ms before and 7.0 ms after (medians of ten, at a load of 55).

@@ -69,6 +69,26 @@ Writes of 100 KB to one lane, in three runs of each. The machine's load changed 
 The second was fast but unfair: an acknowledgement and the same client's next write arrived in one turn, ahead of all who waited.
 The third costs the node about 230 µs a write, against 157 with 8 writers and 970 before. We have not found where the rest goes.
 
+## What an independent attack found
+
+Times are medians of ten requests to a release build, at a load of 55.
+
+**A library's work was outside the meter.** `rustc_apfloat` reads a decimal by bitwise long division, at a precision that doubles
+until the rounding is certain. An `INCRBYFLOAT` of 5,100 digits, almost halfway between two floats, took 53 ms and read no clock. A
+charge alone would not have helped, since the call cannot be interrupted. One exact division of big integers now gives the leading
+bits, and the library only rounds them: 0.44 ms. Parsing and printing are charged as well.
+
+**The limit on bytes counted traffic.** Each access was charged its whole value, so at `--memory 128MiB` a transaction of twenty
+`HINCRBY` on one hash of 100 KB was refused, though it held almost nothing. The limit now applies only to what a request holds: its
+delta, its reply and its scratch space. Time bounds the traffic. A script of 2,000 `HSET`s into one hash ran out of time too, since
+each scanned the hash twice and called `memcmp` for every field of the same length. It now takes 14.5 ms, against Redis's 4 to 5.
+
+**A reply's buffer doubled.** Growing it can copy 32 MiB into fresh memory between two readings of the clock. We could not make
+that pass 50 ms here: the longest of 18 turns of `HRANDFIELD k -2147483648 WITHVALUES` was 29 ms, presumably because glibc remaps
+large blocks. So as not to depend on the allocator, a buffer of 4 MiB now reserves its whole limit at once, and gives the unused
+part back when the reply ends. That release adds up to 4 ms to a refused request's turn. Refusing impossible counts in `HRANDFIELD`
+was tried first, and dropped: it mends one case of one command.
+
 ## What is left
 
 - Giving freed memory back (`malloc_trim`, once a second) is one call that cannot be divided. After 200 clients with 10,000 watches

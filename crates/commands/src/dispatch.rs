@@ -58,7 +58,9 @@ pub fn step(
         Ok(command) => run_timed(&mut context, command, args),
         Err(failure) => reject(&mut context, args, failure),
     };
-    finish_request(&mut context, outcome, start, consumed)
+    let result = finish_request(&mut context, outcome, start, consumed);
+    context.reply.release_spare_capacity();
+    result
 }
 
 #[inline]

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use keyspace::TxnAbort;
+use keyspace::{HashError, MAX_VALUE_BYTES, TxnAbort};
 
 use crate::HostError;
 
@@ -44,6 +44,10 @@ pub fn wrong_arity<T>(command: &str) -> CommandResult<T> {
 }
 
 impl CommandFailure {
+    pub fn value_too_large() -> Self {
+        format!("ERR a value or a whole hash may take at most {MAX_VALUE_BYTES} bytes").into()
+    }
+
     /// What a client hears when the host stops a transaction on `slot`.
     pub fn from_host_error(stop: HostError, slot: cluster::HashSlot) -> Self {
         match stop {
@@ -70,5 +74,15 @@ impl From<String> for CommandFailure {
 impl From<TxnAbort> for CommandFailure {
     fn from(abort: TxnAbort) -> Self {
         Self::Abort(abort)
+    }
+}
+
+impl From<HashError> for CommandFailure {
+    fn from(error: HashError) -> Self {
+        match error {
+            HashError::Aborted(abort) => abort.into(),
+            HashError::WrongKind => WRONG_TYPE.into(),
+            HashError::TooLarge => Self::value_too_large(),
+        }
     }
 }

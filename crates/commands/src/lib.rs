@@ -9,7 +9,6 @@ mod context;
 mod dispatch;
 mod dry_run;
 mod failure;
-mod fields;
 mod glob;
 mod groups;
 mod host;

@@ -14,7 +14,7 @@
 
 use std::cell::Cell;
 
-use keyspace::{MAX_VALUE_BYTES, TransactionSize};
+use keyspace::{MAX_VALUE_BYTES, TransactionSize, WorkMeter};
 use probes::{RarePath, reach};
 use resp::ReplyWriter;
 
@@ -55,13 +55,13 @@ const TOO_MANY_WORDS: &str =
     "ERR a command may have at most 100,000 arguments; nothing was changed";
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
 const TOO_MANY_CHANGES: &str = "ERR a request may change at most 9 MiB; nothing was changed";
-const TOO_LARGE: &str = "ERR a request may read, write or return at most 64 MiB, and less on a \
-                         node with under 4 GiB; nothing was changed";
+const TOO_LARGE: &str = "ERR a request may hold at most 64 MiB of changes, reply or scratch space, \
+                         and less on a node with under 4 GiB; nothing was changed";
 
 /// The limits on one request that differ between nodes.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestLimits {
-    /// The most that it may read and write of values, and the longest reply.
+    /// The most memory that a request may hold in each of its delta, its reply and its scratch space.
     bytes: usize,
     /// How much work may be charged between two readings of the clock.
     unchecked_work_ns: usize,
@@ -151,7 +151,7 @@ impl RequestMeter {
         self.retries.get()
     }
 
-    /// The most bytes that a request may handle, and the longest reply.
+    /// The most memory that a request may hold in each of its delta, its reply and its scratch space.
     #[inline]
     pub fn max_bytes(&self) -> usize {
         self.limits.bytes
@@ -194,9 +194,12 @@ impl RequestMeter {
         }
     }
 
-    /// Counts bytes that are about to be read, written or allocated, and the work of doing so.
+    /// Counts memory that the request is about to allocate and keep, and the work of filling it.
+    ///
+    /// Values that are only borrowed from the lane take none, however often they are read. Changes
+    /// are counted by the size of the delta, and the reply by its writer.
     #[inline]
-    pub fn charge_bytes(&self, bytes: usize) -> CommandResult {
+    pub fn charge_memory(&self, bytes: usize) -> CommandResult {
         self.bytes.update(|charged| charged.saturating_add(bytes));
         self.check_size(self.bytes.get())?;
         self.charge(bytes)
@@ -330,6 +333,15 @@ impl RequestMeter {
     fn read_cpu_time(&self, stopwatch_us: u64) -> MeterReading {
         self.latest.set(MeterReading { stopwatch_us, cpu_time_us: (self.cpu_time_us)() });
         self.latest.get()
+    }
+}
+
+impl WorkMeter for RequestMeter {
+    type Error = CommandFailure;
+
+    #[inline]
+    fn charge(&self, work_ns: usize) -> CommandResult {
+        self.charge(work_ns)
     }
 }
 

@@ -3,10 +3,10 @@
 use std::cell::RefCell;
 
 use cluster::HashSlot;
-use keyspace::{KeyEntry, Keyspace, MAX_VALUE_BYTES, ValueKind};
+use keyspace::{HashView, KeyEntry, Keyspace, MAX_VALUE_BYTES, ValueKind};
 use resp::ReplyWriter;
 
-use crate::failure::{CommandResult, WRONG_TYPE, fail};
+use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, fail};
 use crate::lua::ScriptCache;
 use crate::meter::RequestMeter;
 use crate::random::SplitMix64;
@@ -47,12 +47,7 @@ pub struct TypedKeyspace<'t, 'm> {
 /// Fails if a value of this length cannot be stored.
 #[inline]
 pub fn check_value_length(length: usize) -> CommandResult {
-    if length > MAX_VALUE_BYTES {
-        return fail(format!(
-            "ERR a value or a whole hash may take at most {MAX_VALUE_BYTES} bytes"
-        ));
-    }
-    Ok(())
+    if length > MAX_VALUE_BYTES { Err(CommandFailure::value_too_large()) } else { Ok(()) }
 }
 
 impl<'t, 'm> TypedKeyspace<'t, 'm> {
@@ -69,7 +64,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     pub fn get(&mut self, key: &[u8]) -> CommandResult<Option<KeyEntry<'_>>> {
         let meter = self.meter;
         let entry = self.access(key)?.get(key)?;
-        meter.charge_bytes(entry.map_or(0, |entry| entry.value.len()))?;
+        meter.charge(entry.map_or(0, |entry| entry.value.len()))?;
         Ok(entry)
     }
 
@@ -104,7 +99,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     #[inline]
     pub fn put(&mut self, key: &[u8], entry: KeyEntry<'_>) -> CommandResult {
         check_value_length(entry.value.len())?;
-        self.meter.charge_bytes(key.len() + entry.value.len())?;
+        self.meter.charge(key.len() + entry.value.len())?;
         self.watches.record_write(key);
         Ok(self.access(key)?.put(key, entry)?)
     }
@@ -135,12 +130,58 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         Ok(existed)
     }
 
+    /// The hash in `key`, which is empty if the key is missing.
+    pub fn hash(&mut self, key: &[u8]) -> CommandResult<HashView<'_>> {
+        let meter = self.meter;
+        self.access(key)?.hash(key, meter)
+    }
+
+    /// Shows `update` the value of one field, and stores the value that it returns, if any.
+    pub fn update_field<V: AsRef<[u8]>>(
+        &mut self,
+        key: &[u8],
+        field: &[u8],
+        update: impl FnOnce(Option<&[u8]>) -> CommandResult<Option<V>>,
+    ) -> CommandResult {
+        let meter = self.meter;
+        if self.access(key)?.update_field(key, field, meter, update)? {
+            self.watches.record_write(key);
+        }
+        Ok(())
+    }
+
+    /// Returns how many of the fields are new.
+    pub fn set_fields<'f>(
+        &mut self,
+        key: &[u8],
+        pairs: impl Iterator<Item = (&'f [u8], &'f [u8])> + Clone,
+    ) -> CommandResult<usize> {
+        let meter = self.meter;
+        let added = self.access(key)?.set_fields(key, pairs, meter)?;
+        self.watches.record_write(key);
+        Ok(added)
+    }
+
+    /// Returns how many of the fields existed.
+    pub fn remove_fields<'f>(
+        &mut self,
+        key: &[u8],
+        fields: impl Iterator<Item = &'f [u8]>,
+    ) -> CommandResult<usize> {
+        let meter = self.meter;
+        let removed = self.access(key)?.remove_fields(key, fields, meter)?;
+        if removed > 0 {
+            self.watches.record_write(key);
+        }
+        Ok(removed)
+    }
+
     /// The only way to the keyspace, so that no access goes uncharged.
     #[inline]
     fn access(&mut self, key: &[u8]) -> CommandResult<&mut Keyspace<'m>> {
         self.meter.reserve_for_commit(self.space.transaction_size())?;
         self.meter.charge(KEY_ACCESS_NS + key.len())?;
-        self.meter.charge_bytes(KEY_ACCESS_BYTES)?;
+        self.meter.charge_memory(KEY_ACCESS_BYTES)?;
         Ok(self.space)
     }
 }

@@ -8,6 +8,7 @@
 mod block;
 mod check;
 mod free_map;
+mod hash;
 mod header;
 mod heap;
 mod index;
@@ -19,6 +20,7 @@ mod superblock;
 mod table;
 
 pub use free_map::FreeMap;
+pub use hash::{HashError, HashView, WorkMeter};
 pub use index::PrefetchProbe;
 pub use maintenance::{MaintenanceBacklog, MaintenanceState};
 pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
@@ -39,7 +41,7 @@ pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
 pub enum ValueKind {
     /// Plain bytes.
     String,
-    /// Packed fields and values.
+    /// Fields and their values. Read and change them through [`Keyspace::hash`] and its siblings.
     Hash,
 }
 

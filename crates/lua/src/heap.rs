@@ -126,6 +126,6 @@ impl<'a> TableHeap<'a> {
 fn find<'t>(library: &'t Library, own: &'t [Table], id: TableId) -> &'t Table {
     match id.0.checked_sub(Library::GLOBALS.0) {
         Some(index) => &own[index],
-        None => &library.modules[id.0],
+        None => &library.tables[id.0],
     }
 }

@@ -1,5 +1,10 @@
 //! Writing replies, in whichever protocol the client chose.
 
+/// A buffer of this length grows straight to its writer's limit rather than by doubling. Each
+/// doubling may copy the buffer into fresh memory, which no time limit can interrupt, whereas
+/// capacity that is never written costs only address space.
+const MAX_DOUBLED_BYTES: usize = 4 << 20;
+
 /// The versions of the protocol.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RespVersion {
@@ -78,7 +83,17 @@ impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn raw(&mut self, bytes: &[u8]) {
         if !self.has_overflowed() {
-            self.out.extend_from_slice(bytes);
+            let length = self.make_room(bytes.len());
+            self.out.extend_from_slice(&bytes[..length]);
+        }
+    }
+
+    /// Gives back the capacity that a long reply reserved and did not use. Call it when the reply
+    /// is complete.
+    #[inline]
+    pub fn release_spare_capacity(&mut self) {
+        if self.out.capacity() > self.limit.max(MAX_DOUBLED_BYTES) {
+            self.out.shrink_to_fit();
         }
     }
 
@@ -128,7 +143,7 @@ impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
-        self.out.reserve(bytes.len() + 16);
+        self.make_room(bytes.len() + 16);
         self.number(b'$', bytes.len());
         self.raw(bytes);
         self.raw(b"\r\n");
@@ -210,6 +225,24 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
+    /// Returns how many of `length` further bytes to write: all of them, unless the buffer would
+    /// have to grow beyond the first byte over the limit.
+    #[inline]
+    fn make_room(&mut self, length: usize) -> usize {
+        if length <= self.out.capacity() - self.out.len() { length } else { self.grow(length) }
+    }
+
+    #[cold]
+    fn grow(&mut self, length: usize) -> usize {
+        let room = self.limit.saturating_add(1).saturating_sub(self.out.len());
+        if self.limit != usize::MAX && self.out.len() >= MAX_DOUBLED_BYTES {
+            self.out.reserve_exact(room);
+        } else {
+            self.out.reserve(length.min(room));
+        }
+        length.min(room)
+    }
+
     #[inline]
     fn by_protocol<T>(&self, resp2: T, resp3: T) -> T {
         if self.protocol == RespVersion::Resp2 { resp2 } else { resp3 }
@@ -224,10 +257,11 @@ impl<'a> ReplyWriter<'a> {
 
     /// Line ends become spaces, so that quoted input cannot forge a reply.
     fn line(&mut self, marker: u8, text: &[u8]) {
+        self.raw(&[marker]);
         if self.has_overflowed() {
             return;
         }
-        self.out.push(marker);
+        let text = &text[..self.make_room(text.len())];
         self.out.extend(text.iter().map(|&b| if matches!(b, b'\r' | b'\n') { b' ' } else { b }));
         self.raw(b"\r\n");
     }

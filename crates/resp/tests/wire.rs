@@ -99,3 +99,20 @@ proptest! {
         prop_assert_eq!(parse_integer(text.as_bytes()), expected);
     }
 }
+
+#[test]
+fn a_long_reply_is_not_copied_once_it_is_large_and_keeps_no_spare_capacity() {
+    let (mut out, item) = (Vec::new(), vec![b'v'; 100_000]);
+    while out.len() <= 64 << 20 {
+        let (length, capacity) = (out.len(), out.capacity());
+        let mut reply = ReplyWriter::new(&mut out, RespVersion::Resp2);
+        *reply.limit_mut() = 64 << 20;
+        reply.bulk(&item);
+        assert!(out.capacity() == capacity || length < 8 << 20, "it grew at {length} bytes");
+    }
+    out.clear();
+    let mut reply = ReplyWriter::new(&mut out, RespVersion::Resp2).limited_to(64 << 20);
+    reply.bulk(&item);
+    reply.release_spare_capacity();
+    assert_eq!(out.capacity(), out.len());
+}

@@ -107,7 +107,7 @@ fn write_lines(context: &mut RequestContext, clients: BTreeSet<ClientId>) -> Com
     for client in clients {
         let Some(session) = context.shared.sessions.get(&client) else { continue };
         let line = line(client, session, context.now_us);
-        context.meter.charge_bytes(line.len())?;
+        context.meter.charge_memory(line.len())?;
         lines += &line;
     }
     context.reply.verbatim(&lines);

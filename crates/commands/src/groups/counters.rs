@@ -39,8 +39,10 @@ fn add(txn: &mut CommandTxn, key: &[u8], amount: i64) -> CommandResult {
 fn incrbyfloat(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let old = txn.keys.get_as(ValueKind::String, &args[1])?;
     let expiry = old.and_then(|entry| entry.expires_at_ms);
-    let value = LongDouble::parse(old.map_or(b"0", |entry| entry.value)).ok_or(NOT_FLOAT)?;
-    let sum = value.sum(LongDouble::parse(&args[2]).ok_or(NOT_FLOAT)?)?;
+    let value =
+        LongDouble::parse(old.map_or(b"0", |entry| entry.value), txn.meter)?.ok_or(NOT_FLOAT)?;
+    let amount = LongDouble::parse(&args[2], txn.meter)?.ok_or(NOT_FLOAT)?;
+    let sum = value.sum(amount, txn.meter)?;
     txn.reply.bulk(&sum);
     txn.keys.put_string(&args[1], sum.as_bytes(), expiry)
 }

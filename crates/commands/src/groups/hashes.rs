@@ -1,16 +1,14 @@
-//! Hashes. Each is one record, laid out in [`crate::fields`].
+//! Commands on hashes. Only `keyspace` knows how a hash is stored.
 
-use keyspace::{KeyEntry, ValueKind};
 use resp::{ReplyWriter, RequestArgs, RespVersion, parse_integer};
 
 use super::scan::{ScanOptions, parse_cursor};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, NOT_FLOAT, OVERFLOW, SYNTAX, fail, wrong_arity};
-use crate::fields::{HashFields, find, unpack, with_field};
 use crate::long_double::LongDouble;
 use crate::table::CommandFlag::{Fast, Grows, Read, Write};
 use crate::table::{CommandSpec, data};
-use crate::txn::{CommandTxn, TypedKeyspace};
+use crate::txn::CommandTxn;
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("hset", -4, &[Write, Grows, Fast], hset, "Sets fields, and counts the new ones."),
@@ -40,28 +38,6 @@ pub const COMMANDS: &[CommandSpec] = &[
         .with_difference("Always returns them all at once, as Redis does for a small hash."),
 ];
 
-/// The packed hash in `key`. A missing key is an empty hash.
-fn packed<'k>(keys: &'k mut TypedKeyspace, key: &[u8]) -> CommandResult<&'k [u8]> {
-    Ok(keys.get_as(ValueKind::Hash, key)?.map_or(&[], |entry| entry.value))
-}
-
-/// Replaces the packed hash in `key` with what `change` makes of it, if anything.
-fn rewrite(
-    keys: &mut TypedKeyspace,
-    key: &[u8],
-    change: impl FnOnce(&[u8]) -> CommandResult<Option<Vec<u8>>>,
-) -> CommandResult {
-    let old = keys.get_as(ValueKind::Hash, key)?;
-    let expires_at_ms = old.and_then(|entry| entry.expires_at_ms);
-    match change(old.map_or(&[], |entry| entry.value))? {
-        None => Ok(()),
-        Some(value) if value.is_empty() => keys.remove(key).map(drop),
-        Some(value) => {
-            keys.put(key, KeyEntry { kind: ValueKind::Hash, expires_at_ms, value: &value })
-        }
-    }
-}
-
 fn hset(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let added = set_fields(txn, args, "hset")?;
     txn.reply.count(added);
@@ -78,124 +54,114 @@ fn set_fields(txn: &mut CommandTxn, args: RequestArgs, command: &str) -> Command
     if !args.len().is_multiple_of(2) {
         return wrong_arity(command);
     }
-    let (pairs, mut added) = (args.skip(2).pairs(), 0);
-    rewrite(&mut txn.keys, &args[1], |packed| {
-        if pairs.len() == 1 {
-            added = find(packed, &args[2]).is_none().into();
-            return Ok(Some(with_field(packed, &args[2], &args[3])));
-        }
-        let mut fields =
-            HashFields::open(packed, pairs.clone().map(|(field, _)| field), txn.meter)?;
-        added = pairs.enumerate().filter(|(index, (_, value))| fields.set(*index, value)).count();
-        Ok(Some(fields.pack()))
+    if args.len() > 4 {
+        return txn.keys.set_fields(&args[1], args.skip(2).pairs());
+    }
+    let mut is_new = false;
+    txn.keys.update_field(&args[1], &args[2], |old| {
+        is_new = old.is_none();
+        Ok(Some(&args[3]))
     })?;
-    Ok(added)
+    Ok(is_new.into())
 }
 
 fn hsetnx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    rewrite(&mut txn.keys, &args[1], |packed| {
-        let absent = find(packed, &args[2]).is_none();
-        txn.reply.integer(absent.into());
-        Ok(absent.then(|| with_field(packed, &args[2], &args[3])))
+    txn.keys.update_field(&args[1], &args[2], |old| {
+        txn.reply.integer(old.is_none().into());
+        Ok(old.is_none().then(|| &args[3]))
     })
 }
 
 fn hdel(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    rewrite(&mut txn.keys, &args[1], |packed| {
-        let mut fields = HashFields::open(packed, args.skip(2).iter(), txn.meter)?;
-        let removed = (0..args.len() - 2).filter(|&index| fields.remove(index)).count();
-        txn.reply.count(removed);
-        Ok((removed > 0).then(|| fields.pack()))
-    })
+    txn.reply.count(txn.keys.remove_fields(&args[1], args.skip(2).iter())?);
+    Ok(())
 }
 
 fn hincrby(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let amount = args[3].integer()?;
-    rewrite(&mut txn.keys, &args[1], |packed| {
-        let old = find(packed, &args[2]).map_or(Some(0), parse_integer);
-        let sum =
-            old.ok_or("ERR hash value is not an integer")?.checked_add(amount).ok_or(OVERFLOW)?;
+    let (amount, digits) = (args[3].integer()?, &mut itoa::Buffer::new());
+    txn.keys.update_field(&args[1], &args[2], |old| {
+        let old = old.map_or(Some(0), parse_integer).ok_or("ERR hash value is not an integer")?;
+        let sum = old.checked_add(amount).ok_or(OVERFLOW)?;
         txn.reply.integer(sum);
-        Ok(Some(with_field(packed, &args[2], itoa::Buffer::new().format(sum).as_bytes())))
+        Ok(Some(digits.format(sum)))
     })
 }
 
 fn hincrbyfloat(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let amount = LongDouble::parse(&args[3]).ok_or(NOT_FLOAT)?;
+    let amount = LongDouble::parse(&args[3], txn.meter)?.ok_or(NOT_FLOAT)?;
     if !amount.is_finite() {
         return fail("ERR value is NaN or Infinity");
     }
-    rewrite(&mut txn.keys, &args[1], |packed| {
-        let old = LongDouble::parse(find(packed, &args[2]).unwrap_or(b"0"));
-        let sum = old.ok_or("ERR hash value is not a float")?.sum(amount)?;
+    txn.keys.update_field(&args[1], &args[2], |old| {
+        let old = LongDouble::parse(old.unwrap_or(b"0"), txn.meter)?;
+        let sum = old.ok_or("ERR hash value is not a float")?.sum(amount, txn.meter)?;
         txn.reply.bulk(&sum);
-        Ok(Some(with_field(packed, &args[2], sum.as_bytes())))
+        Ok(Some(sum))
     })
 }
 
 fn hget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    txn.reply.optional_bulk(find(packed(&mut txn.keys, &args[1])?, &args[2]));
+    txn.reply.optional_bulk(txn.keys.hash(&args[1])?.get(&args[2]));
     Ok(())
 }
 
 fn hmget(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let wanted = args.skip(2);
-    let fields = HashFields::open(packed(&mut txn.keys, &args[1])?, wanted.iter(), txn.meter)?;
-    txn.reply.array(wanted.len());
-    for index in 0..wanted.len() {
-        txn.reply.optional_bulk(fields.get(index));
+    let fields = args.skip(2);
+    txn.reply.array(fields.len());
+    for value in txn.keys.hash(&args[1])?.get_many(fields.iter(), txn.meter)? {
+        txn.reply.optional_bulk(value);
         txn.meter.charge_reply_item(&txn.reply)?;
     }
     Ok(())
 }
 
 fn hexists(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    txn.reply.integer(find(packed(&mut txn.keys, &args[1])?, &args[2]).is_some().into());
+    txn.reply.integer(txn.keys.hash(&args[1])?.get(&args[2]).is_some().into());
     Ok(())
 }
 
 fn hstrlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    txn.reply.count(find(packed(&mut txn.keys, &args[1])?, &args[2]).map_or(0, <[u8]>::len));
+    txn.reply.count(txn.keys.hash(&args[1])?.get(&args[2]).map_or(0, <[u8]>::len));
     Ok(())
 }
 
 fn hlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    txn.reply.count(unpack(packed(&mut txn.keys, &args[1])?).count());
+    txn.reply.count(txn.keys.hash(&args[1])?.len());
     Ok(())
 }
 
 fn hkeys(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let pairs = unpack(packed(&mut txn.keys, &args[1])?);
-    txn.reply.array(pairs.clone().count());
-    pairs.for_each(|(field, _)| txn.reply.bulk(field));
+    let hash = txn.keys.hash(&args[1])?;
+    txn.reply.array(hash.len());
+    hash.iter().for_each(|(field, _)| txn.reply.bulk(field));
     Ok(())
 }
 
 fn hvals(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let pairs = unpack(packed(&mut txn.keys, &args[1])?);
-    txn.reply.array(pairs.clone().count());
-    pairs.for_each(|(_, value)| txn.reply.bulk(value));
+    let hash = txn.keys.hash(&args[1])?;
+    txn.reply.array(hash.len());
+    hash.iter().for_each(|(_, value)| txn.reply.bulk(value));
     Ok(())
 }
 
 fn hgetall(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let pairs = unpack(packed(&mut txn.keys, &args[1])?);
-    txn.reply.map(pairs.clone().count());
-    pairs.flat_map(<[_; 2]>::from).for_each(|item| txn.reply.bulk(item));
+    let hash = txn.keys.hash(&args[1])?;
+    txn.reply.map(hash.len());
+    hash.iter().flat_map(<[_; 2]>::from).for_each(|item| txn.reply.bulk(item));
     Ok(())
 }
 
 fn hscan(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     parse_cursor(&args[2])?;
-    let packed = packed(&mut txn.keys, &args[1])?;
+    let hash = txn.keys.hash(&args[1])?;
     // Redis does not look at the options when the key is missing.
-    let options = ScanOptions::parse(args.skip(if packed.is_empty() { args.len() } else { 3 }))?;
+    let options = ScanOptions::parse(args.skip(if hash.is_empty() { args.len() } else { 3 }))?;
     if options.kind.is_some() {
         return fail(SYNTAX);
     }
     let (mut matching, mut count) = (Vec::new(), 0);
     let mut writer = ReplyWriter::new(&mut matching, txn.reply.protocol);
-    for (field, value) in unpack(packed) {
+    for (field, value) in hash.iter() {
         if options.pattern.matches(field, txn.meter)? {
             writer.bulk(field);
             writer.bulk(value);
@@ -212,7 +178,7 @@ fn hscan(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 fn hrandfield(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let sample =
         args.get(2).map(|count| RandomFieldOptions::parse(count, args.skip(3))).transpose()?;
-    let mut pairs: Vec<_> = unpack(packed(&mut txn.keys, &args[1])?).collect();
+    let mut pairs: Vec<_> = txn.keys.hash(&args[1])?.iter().collect();
     let Some(RandomFieldOptions { count, repeats, with_values }) = sample else {
         txn.reply.optional_bulk(pairs.get(txn.random.below(pairs.len())).map(|pair| pair.0));
         return Ok(());

@@ -32,7 +32,7 @@ type LcsMatch = (usize, usize);
 fn lcs(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (one, other) = (operand(txn, &args[1])?, operand(txn, &args[2])?);
     let options = parse_options(args.skip(3))?;
-    txn.meter.charge_bytes((one.len() + 1) * (other.len() + 1) * size_of::<u16>())?;
+    txn.meter.charge_memory((one.len() + 1) * (other.len() + 1) * size_of::<u16>())?;
     let matches = align(&one, &other, txn.meter)?;
     if options.positions {
         write_runs(&matches, &options, &mut txn.reply);

@@ -258,7 +258,7 @@ fn run_node_commands(context: &mut RequestContext, queue: &MultiQueue) -> Comman
         let CommandHandler::Node(handler) = command.handler else { continue };
         let outcome = handler.run(context, args);
         write_error(outcome, &mut context.reply, start)?;
-        context.meter.charge_bytes(context.reply.written_since(start).len())?;
+        context.meter.charge_memory(context.reply.written_since(start).len())?;
         replies.push(context.reply.written_since(start));
         context.reply.rewind(start);
     }

@@ -67,3 +67,33 @@ fn a_queue_is_bounded() {
     assert!(clients.clients.held_bytes() <= stripewell_commands::MAX_REQUEST_BYTES);
     format_reply(clients.ask("exec"), "EXECABORT");
 }
+
+#[test]
+fn a_reply_that_cannot_fit_leaves_no_large_buffer() {
+    let mut clients = TestClients::new();
+    clients.send(&["hset", "h", "f", &"v".repeat(100_000)]);
+    for request in ["hrandfield h -1000 withvalues\r\n", "hrandfield h -2147483648 withvalues\r\n"]
+    {
+        let mut reply = Vec::new();
+        clients.clients.step(clients.ids[0], request.as_bytes(), &mut clients.host, &mut reply);
+        assert!(reply.starts_with(b"-ERR") && reply.capacity() < 1000, "{}", reply.capacity());
+    }
+}
+
+#[test]
+fn the_limit_counts_memory_held_and_not_how_often_a_value_is_used() {
+    let mut clients = TestClients::with(CommandSettings {
+        limits: RequestLimits::for_memory(128 << 20),
+        ..SETTINGS
+    });
+    let script = "
+        for i = 1, 1000 do redis.call('hset', KEYS[1], 'f' .. i, ('v'):rep(100)) end
+        for i = 1, 1000 do redis.call('hincrby', KEYS[1], 'n' .. i, 1) end
+        local bytes = 0
+        for i = 1, 1000 do bytes = bytes + #redis.call('hget', KEYS[1], 'f' .. i) end
+        return bytes";
+    assert_eq!(clients.send(&["eval", script, "1", "h"]), "100000");
+
+    let rewrite = "for i = 1, 9 do redis.call('set', KEYS[1], tostring(i):rep(1e6)) end";
+    format_reply(clients.send(&["eval", rewrite, "1", "k"]), "less on a node with under 4 GiB");
+}

@@ -331,3 +331,33 @@ fn looking_ahead_passes_over_few_requests_that_have_no_keys() {
     let skimmed = TestClients::new().clients.peek_keys(&input, |_, _| unreachable!());
     assert!(skimmed < input.len() / 10);
 }
+
+#[test]
+fn arithmetic_on_long_floats_is_timed_even_as_a_first_command() {
+    for request in ["incrbyfloat k 1e-4900", "hincrbyfloat h f 1e-4900", "incrbyfloat k 0x1p16000"]
+    {
+        let (mut clients, began_us) = (timed(|_| {}), clocks::cpu_time_us());
+        clients.ask(request);
+        assert!(clocks::cpu_time_us() > began_us, "{request} read no clock");
+    }
+}
+
+/// Under these limits every attempt at a match reads the clock, which therefore counts them.
+#[test]
+fn many_stars_do_not_take_exponential_time() {
+    let mut clients = TestClients::with(CommandSettings {
+        limits: RequestLimits::MINIATURE,
+        ..clocks::stepping(1, 1)
+    });
+    let (pattern, text) = ("a*".repeat(200) + "b", "a".repeat(1000));
+    for (field, expected) in
+        [(text.clone(), "[0 []]".to_owned()), (format!("{text}b"), format!("[0 [{text}b v]]"))]
+    {
+        clients.ask("del h");
+        clients.send(&["hset", "h", &field, "v"]);
+        let began_us = clocks::cpu_time_us();
+        assert_eq!(clients.send(&["hscan", "h", "0", "match", &pattern]), expected);
+        let attempts = clocks::cpu_time_us() - began_us;
+        assert!((800..=1000).contains(&attempts), "{attempts} attempts");
+    }
+}

@@ -136,7 +136,7 @@ fn nothing_passes_from_one_script_to_the_next() {
         format_reply(eval(&mut clients, attempt), "readonly table");
     }
     format_reply(eval(&mut clients, "setmetatable(_G, nil)"), "protected metatable");
-    format_reply(eval(&mut clients, "getmetatable('').__index.leak = 1"), "attempt to index");
+    format_reply(eval(&mut clients, "getmetatable('').__index.leak = 1"), "readonly table");
     eval(&mut clients, "KEYS.leak = 1 redis.setresp(3)");
     assert_eq!(
         eval(&mut clients, "return {type(KEYS.leak), type(redis.call('get', 'k'))}"),
@@ -163,7 +163,7 @@ fn extremes_are_errors_rather_than_crashes() {
     format_reply(eval(&mut clients, "local function f() return 1 + f() end f()"), "stack overflow");
     format_reply(eval(&mut clients, "local t = {} t[1] = t return t"), "stack limit");
     format_reply(eval(&mut clients, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
-    format_reply(eval(&mut clients, "return cjson.decode(('['):rep(1e5))"), "recursion limit");
+    format_reply(eval(&mut clients, "return cjson.decode(('['):rep(1e5))"), "too many nested");
     // `unpack` gives at most 8,000 values.
     for count in 7950..8010 {
         for function in ["redis.call", "redis.pcall", "redis.sha1hex", "string.find", "bit.bor"] {
@@ -199,4 +199,15 @@ fn the_cache_keeps_the_scripts_in_use() {
     // A node closes clients to bring this down, which would free no script.
     assert_eq!(clients.clients.held_bytes(), 0);
     format_reply(clients.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
+}
+
+#[test]
+fn a_number_or_a_set_in_a_pattern_may_take_64_kib() {
+    let mut clients = TestClients::new();
+    let number = |bytes: usize| format!("return tonumber(('0'):rep({bytes} - 1) .. '7')");
+    assert_eq!(eval(&mut clients, &number(65_536)), "7");
+    assert_eq!(eval(&mut clients, &number(65_537)), "nil");
+    let set = |bytes: usize| format!("return ('a'):match('[' .. ('a'):rep({bytes} - 2) .. ']')");
+    assert_eq!(eval(&mut clients, &set(65_536)), "a");
+    format_reply(eval(&mut clients, &set(65_540)), "pattern too complex");
 }

@@ -1,6 +1,6 @@
 //! The global functions.
 
-use super::{MAX_RESULTS, NativeCall, NativeFunction, native};
+use super::{Library, MAX_RESULTS, NativeCall, NativeFunction, native};
 use crate::number;
 use crate::table::NextEntry;
 use crate::value::Value;
@@ -87,8 +87,7 @@ fn getmetatable(call: &mut NativeCall) -> VmResult {
         (Value::Table(table), Value::Nil) => {
             call.vm.heap.table(*table).metatable.map_or(Value::Nil, Value::Table)
         }
-        // Strings behave as if they had a metatable, and it were protected.
-        (Value::String(_), _) => false.into(),
+        (Value::String(_), _) => Library::STRING_METATABLE.into(),
         (_, substitute) => substitute,
     };
     call.give(shown)

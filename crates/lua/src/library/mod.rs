@@ -3,7 +3,8 @@
 mod base;
 mod bit;
 mod format;
-mod json;
+mod json_decode;
+mod json_encode;
 mod math;
 mod pattern;
 mod redis;
@@ -26,7 +27,8 @@ const MAX_RESULTS: i64 = 8000;
 
 /// The tables that every script sees. They take a few kilobytes, and never change.
 pub struct Library {
-    pub(crate) modules: [Table; MODULES.len()],
+    /// The tables of [`MODULES`], and then the metatable of strings.
+    pub(crate) tables: Vec<Table>,
     /// Each run starts with a copy.
     pub(crate) globals: Table,
 }
@@ -34,21 +36,25 @@ pub struct Library {
 /// A table's name, its functions and its other fields.
 type Module = (&'static str, &'static [NativeFunction], fn() -> Vec<(&'static str, Value)>);
 
+const JSON_FUNCTIONS: &[NativeFunction] =
+    &[native("decode", json_decode::decode), native("encode", json_encode::encode)];
+
 /// A module's place here is its [`TableId`].
 const MODULES: [Module; 6] = [
     ("string", string::FUNCTIONS, Vec::new),
     ("table", table::FUNCTIONS, Vec::new),
     ("math", math::FUNCTIONS, math::constants),
     ("bit", bit::FUNCTIONS, Vec::new),
-    ("cjson", json::FUNCTIONS, || vec![("null", Value::Null)]),
+    ("cjson", JSON_FUNCTIONS, || vec![("null", Value::Null)]),
     ("redis", redis::FUNCTIONS, redis::constants),
 ];
 
 impl Library {
     pub(crate) const STRING: TableId = TableId(0);
-    pub(crate) const GLOBALS: TableId = TableId(MODULES.len());
-    pub(crate) const KEYS: TableId = TableId(MODULES.len() + 1);
-    pub(crate) const ARGV: TableId = TableId(MODULES.len() + 2);
+    pub(crate) const STRING_METATABLE: TableId = TableId(MODULES.len());
+    pub(crate) const GLOBALS: TableId = TableId(MODULES.len() + 1);
+    pub(crate) const KEYS: TableId = TableId(MODULES.len() + 2);
+    pub(crate) const ARGV: TableId = TableId(MODULES.len() + 3);
 }
 
 impl Default for Library {
@@ -65,8 +71,10 @@ impl Default for Library {
             ("ARGV", Self::ARGV.into()),
         ];
         globals.extend((0..).zip(MODULES).map(|(id, (name, ..))| (name, TableId(id).into())));
+        let modules = MODULES.map(|(_, functions, constants)| table(functions, constants()));
+        let string_metatable = table(&[], vec![("__index", Self::STRING.into())]);
         Self {
-            modules: MODULES.map(|(_, functions, constants)| table(functions, constants())),
+            tables: modules.into_iter().chain([string_metatable]).collect(),
             globals: table(base::FUNCTIONS, globals),
         }
     }

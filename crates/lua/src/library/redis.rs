@@ -20,6 +20,7 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     native("log", |_| Ok(())),
     // Parity always follows a script's effects, whatever the script asks.
     native("replicate_commands", |call| call.give(true)),
+    native("set_repl", set_repl),
 ];
 
 const BAD_ARGUMENTS: &str = "ERR wrong number or type of arguments";
@@ -33,6 +34,11 @@ pub fn constants() -> Vec<(&'static str, Value)> {
         ("LOG_VERBOSE", 1.0.into()),
         ("LOG_NOTICE", 2.0.into()),
         ("LOG_WARNING", 3.0.into()),
+        ("REPL_NONE", 0.0.into()),
+        ("REPL_AOF", 1.0.into()),
+        ("REPL_REPLICA", 2.0.into()),
+        ("REPL_SLAVE", 2.0.into()),
+        ("REPL_ALL", 3.0.into()),
         ("REDIS_VERSION", LuaString::constant("7.0.15").into()),
         ("REDIS_VERSION_NUM", f64::from(0x07_00_0f).into()),
     ]
@@ -103,6 +109,19 @@ fn setresp(call: &mut NativeCall) -> VmResult {
         _ => return Err(Unwind::Raised(error_table(call, "ERR RESP version must be 2 or 3.")?)),
     };
     Ok(())
+}
+
+/// Checks its argument as Redis does, and then ignores it.
+fn set_repl(call: &mut NativeCall) -> VmResult {
+    let flags = call.vm.heap.coerce_to_number(&call.value(0))?.map_or(0, number::truncate);
+    let error = match (call.count(), flags) {
+        (1, 0..=3) => return Ok(()),
+        (1, _) => {
+            "ERR Invalid replication flags. Use REPL_AOF, REPL_REPLICA, REPL_ALL or REPL_NONE."
+        }
+        _ => "ERR redis.set_repl() requires two arguments.",
+    };
+    Err(Unwind::Raised(error_table(call, error)?))
 }
 
 fn sha1hex(call: &mut NativeCall) -> VmResult {

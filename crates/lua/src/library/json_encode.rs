@@ -1,46 +1,23 @@
-//! `cjson`.
+//! `cjson.encode`.
 
-use std::fmt;
-
-use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
-
-use super::{NativeCall, NativeFunction, native};
-use crate::budget::{StopReason, StringBuilder};
-use crate::heap::TableHeap;
+use super::NativeCall;
+use crate::budget::StringBuilder;
 use crate::number;
-use crate::table::Table;
 use crate::value::{TableId, Value};
 use crate::vm::{Vm, VmResult};
 
-pub const FUNCTIONS: &[NativeFunction] = &[native("decode", decode), native("encode", encode)];
-
-/// For encoding. The parser has its own limit, of 128.
+/// The encoder recurses, so its limit is lower than Redis's 1,000.
 const MAX_DEPTH: usize = 100;
 const STEPS_PER_VALUE: usize = 8;
 /// Strings are scanned for bytes to escape in pieces of this length.
 const PIECE_BYTES: usize = 256;
 
-fn encode(call: &mut NativeCall) -> VmResult {
+pub fn encode(call: &mut NativeCall) -> VmResult {
     let value = call.any(0)?;
     let mut encoder = JsonEncoder { out: StringBuilder::new(call.budget())?, vm: call.vm };
     encoder.value(&value, 0)?;
     let text = encoder.out.finish();
     call.give(text)
-}
-
-fn decode(call: &mut NativeCall) -> VmResult {
-    let text = call.string(0)?;
-    call.budget().spend(32 + text.len() / 2)?;
-    // The parser copies a string that has escapes.
-    let _scratch = call.budget().reserve(text.len())?;
-    let mut decoder = JsonDecoder { heap: &mut call.vm.heap, stop: None };
-    let mut parser = serde_json::Deserializer::from_slice(&text);
-    let decoded = decoder.deserialize(&mut parser).and_then(|value| parser.end().map(|()| value));
-    match (decoder.stop, decoded) {
-        (Some(stop), _) => Err(stop.into()),
-        (None, Ok(value)) => call.give(value),
-        (None, Err(error)) => call.vm.fail(error),
-    }
 }
 
 struct JsonEncoder<'v, 'a> {
@@ -146,84 +123,5 @@ impl JsonEncoder<'_, '_> {
             self.value(&value, depth)?;
         }
         self.write("}")
-    }
-}
-
-/// Builds Lua values as the parser meets them.
-struct JsonDecoder<'h, 'a> {
-    heap: &'h mut TableHeap<'a>,
-    /// The parser's errors cannot carry this, and it must not be taken for one that can be caught.
-    stop: Option<StopReason>,
-}
-
-type ParseResult<T, E> = std::result::Result<T, E>;
-
-impl<'a> JsonDecoder<'_, 'a> {
-    fn pay<T, E: de::Error>(
-        &mut self,
-        work: impl FnOnce(&mut TableHeap<'a>) -> ParseResult<T, StopReason>,
-    ) -> ParseResult<T, E> {
-        work(self.heap).map_err(|stop| {
-            self.stop = Some(stop);
-            E::custom("stopped")
-        })
-    }
-}
-
-impl<'de> DeserializeSeed<'de> for &mut JsonDecoder<'_, '_> {
-    type Value = Value;
-
-    fn deserialize<D: de::Deserializer<'de>>(self, parser: D) -> ParseResult<Value, D::Error> {
-        self.pay(|heap| heap.budget.spend(STEPS_PER_VALUE))?;
-        parser.deserialize_any(self)
-    }
-}
-
-impl<'de> Visitor<'de> for &mut JsonDecoder<'_, '_> {
-    type Value = Value;
-
-    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str("JSON")
-    }
-
-    fn visit_unit<E>(self) -> ParseResult<Value, E> {
-        Ok(Value::Null)
-    }
-
-    fn visit_bool<E>(self, truth: bool) -> ParseResult<Value, E> {
-        Ok(truth.into())
-    }
-
-    fn visit_i64<E>(self, value: i64) -> ParseResult<Value, E> {
-        Ok(value.into())
-    }
-
-    fn visit_u64<E>(self, value: u64) -> ParseResult<Value, E> {
-        Ok(Value::Number(value as f64))
-    }
-
-    fn visit_f64<E>(self, value: f64) -> ParseResult<Value, E> {
-        Ok(value.into())
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> ParseResult<Value, E> {
-        self.pay(|heap| heap.budget.string(text)).map(Value::String)
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> ParseResult<Value, A::Error> {
-        let mut table = Table::default();
-        while let Some(item) = items.next_element_seed(&mut *self)? {
-            self.pay(|heap| table.push(item, &mut heap.budget))?;
-        }
-        self.pay(|heap| heap.add_table(table)).map(Value::Table)
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> ParseResult<Value, A::Error> {
-        let mut table = Table::default();
-        while let Some(key) = members.next_key_seed(&mut *self)? {
-            let value = members.next_value_seed(&mut *self)?;
-            self.pay(|heap| table.set(key, value, &mut heap.budget))?;
-        }
-        self.pay(|heap| heap.add_table(table)).map(Value::Table)
     }
 }
