@@ -2,6 +2,7 @@
 
 mod fixture;
 mod returning;
+mod worked_examples;
 
 use fixture::{P, Q, TestStripe};
 use stripewell_stripe::{RepairScope, TxnError};
