@@ -1,8 +1,8 @@
 # The baseline
 
-**Problem.** A later claim of speed needs a fixed point that anyone can build and measure again. The tag `baseline` is
+**Problem.** A later claim of speed needs a fixed point that anyone can build and measure again. The baseline is
 commit `8b8ce712c10b96c95380d4bd238f9204d24e76d8`: the whole system running end to end.
-`cargo xtask measure speed --baseline` builds it and measures it in turn with the checkout.
+`cargo xtask measure speed --baseline 8b8ce71` builds it and measures it in turn with the checkout.
 
 **It is for measuring only.** It has the bug of `journal/020` by which a plain drain can corrupt a lane. Keep no data in it.
 
@@ -16,13 +16,13 @@ generator is the same in both commits. Every run is shown, in order, beside the 
 
 | | commit | Stripewell | Redis | median ratio | goal |
 |---|---|---|---|---|---|
-| Operations per server CPU second, no pipelining | `baseline` | 30,548; 29,248; 27,215 | 41,009; 39,120; 38,788 | 0.74x | at least 1x |
+| Operations per server CPU second, no pipelining | `8b8ce71` | 30,548; 29,248; 27,215 | 41,009; 39,120; 38,788 | 0.74x | at least 1x |
 | | `3a66706` | 28,867; 29,318; 30,140 | 42,283; 39,069; 38,561 | 0.75x | |
-| The same, 16 deep | `baseline` | 137,204; 107,066; 106,081 | 285,893; 266,799; 258,703 | 0.41x | at least 1x |
+| The same, 16 deep | `8b8ce71` | 137,204; 107,066; 106,081 | 285,893; 266,799; 258,703 | 0.41x | at least 1x |
 | | `3a66706` | 131,491; 111,082; 119,729 | 273,919; 284,355; 255,185 | 0.47x | |
-| Read p99 in µs, at 22,000 a second a node | `baseline` | 623; 881; 1,270 | 340; 307; 356 | 2.9x | at most 1.25x |
+| Read p99 in µs, at 22,000 a second a node | `8b8ce71` | 623; 881; 1,270 | 340; 307; 356 | 2.9x | at most 1.25x |
 | | `3a66706` | 688; 465; 590 | 385; 336; 348 | 1.7x | |
-| Write p99 in µs, at the same rate | `baseline` | 1,688; 2,392; 3,654 | 367; 322; 381 | 7.4x | at most 3x |
+| Write p99 in µs, at the same rate | `8b8ce71` | 1,688; 2,392; 3,654 | 367; 322; 381 | 7.4x | at most 3x |
 | | `3a66706` | 3,637; 2,089; 2,114 | 393; 356; 369 | 5.9x | |
 
 **Memory** over raw data, with 2 GB loaded, was 1.59x, against 1.24x for Redis and 3.73x for three copies of Redis. That

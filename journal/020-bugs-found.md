@@ -23,7 +23,7 @@ Test: `a_bystander_that_is_late_now_and_then_does_not_put_that_off_for_ever`.
 pages of unsaved writes are folded into a new follower just ahead of the message that tells it the lane's length. If they
 filled a frame and the follower ticked in between, it trimmed itself to a length of zero. Pages of zeros have a good
 checksum, so a moved lane came out wrong unnoticed. 10,000 seeds had missed it, because frames were the one bound that
-the simulator did not shrink. Now it does, and a follower trims only once it is whole. The `baseline` commit has this bug.
+the simulator did not shrink. Now it does, and a follower trims only once it is whole. The baseline, `8b8ce71`, has this bug.
 Test: `a_new_parity_that_ticks_between_its_first_folds_keeps_them`.
 
 **Parities kept a dead owner's deltas until the next write** (simulator, 6 of its first 300 seeds). A new owner took its

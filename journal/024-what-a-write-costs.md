@@ -1,6 +1,6 @@
 # What a write costs
 
-**Problem.** At `baseline`, the 77/23 mix took 1.6 times Redis's CPU without
+**Problem.** At the baseline, `8b8ce71`, the 77/23 mix took 1.6 times Redis's CPU without
 pipelining and 2.4 times 16 deep. The kernel's side is in `022` and `023`. This is the rest.
 
 **The profile** of a node, 16 deep, has no peak: 60% in the program, 31% in the kernel, and no function above 11%.

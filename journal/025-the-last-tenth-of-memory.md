@@ -14,7 +14,7 @@ raw on eight nodes and every key rewritten as fast as they would take it, the pe
 | Building the control plane's libraries for size | The program shrank by 4%. Not kept. |
 | Unmapping the program's pages after it starts | Not built: they are shared and clean, so it would lower the figure and save nothing. |
 
-Together they brought the steady state under that load to 1.65x, and the peak to 1.68x. But `baseline`, measured
+Together they brought the steady state under that load to 1.65x, and the peak to 1.68x. But the baseline, `8b8ce71`, measured
 afterwards in the same way, peaks at 1.67x: this mostly won back what the work on speed had cost. The second is paid for in speed, and the keyspace's tests
 were moved with it, to a tighter bound on waste and a looser one on bytes moved. Memory is the promise, and speed a goal.
 

@@ -23,7 +23,7 @@ explained. Wider pods also cost throughput (`023`). Pods stay at 24.
 - That the outage is the takeover. New owners serve within half a second, but a connection's requests run in order, and each
   cold key took three or four decodes in a row. A backlog grew for seconds. Now the 256 requests behind a waiting one send
   for their pages too. On separate machines the longest read fell from 5.8 s to 1.4 s (`021`). On one machine it made no
-  difference that shows: the longest read after a kill was 0.33-0.55 s at `baseline`, and 0.36-0.75 s after, at a noisier hour.
+  difference that shows: the longest read after a kill was 0.33-0.55 s at the baseline, `8b8ce71`, and 0.36-0.75 s after, at a noisier hour.
 - That the slow scrub was too slight to matter. At a low rate limit its questions took all the bandwidth, and a rebuild never
   ended (`020`). They now go last.
 
