@@ -48,7 +48,7 @@ pub(crate) struct BenchConn {
     awaited: VecDeque<AwaitedReply>,
     /// Writes that were applied, with their replies, until `WAIT` answers.
     unconfirmed: Vec<(SentRequest, RespReply<'static>)>,
-    /// Since when it has awaited a reply and had none.
+    /// Since when the connection has awaited a reply and had none.
     pub silent_since: Instant,
 }
 
@@ -82,7 +82,7 @@ impl BenchConn {
         !matches!(self.awaited.front(), Some(AwaitedReply::Greeting))
     }
 
-    /// How many replies it awaits.
+    /// How many replies the connection awaits.
     pub fn load(&self) -> usize {
         self.awaited.len()
     }

@@ -1,4 +1,4 @@
-//! Keys and values. A value proves itself, so checking one takes no memory of what was written:
+//! Keys and values. A value is self-verifying, so checking one needs no record of what was written:
 //!
 //! ```text
 //! | writer: 4 B | version: 4 B | noise drawn from the key, the writer, the version and the length |
@@ -13,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 use crate::args::DataArgs;
 
 const STAMP_BYTES: usize = 8;
-/// Enough noise behind the stamp that damage cannot pass by luck.
+/// Leaves enough noise after the writer and version that a damaged value cannot pass by luck.
 const MIN_VALUE_BYTES: usize = 2 * STAMP_BYTES;
 
 /// A key, by its rank in popularity.
@@ -30,7 +30,7 @@ impl WriteVersion {
 }
 
 pub(crate) struct Dataset {
-    /// A name whose digits are all zero.
+    /// The template of a key's name, with all its digits zero.
     blank_name: Vec<u8>,
     salt: u64,
     /// Tells this process's values from those of an earlier one.
@@ -151,13 +151,13 @@ mod tests {
     use super::*;
 
     #[derive(Parser)]
-    struct Line {
+    struct TestCli {
         #[command(flatten)]
         data: DataArgs,
     }
 
     fn dataset() -> Dataset {
-        Dataset::new(&Line::parse_from(["bench"]).data).unwrap()
+        Dataset::new(&TestCli::parse_from(["bench"]).data).unwrap()
     }
 
     fn value(dataset: &Dataset, key: KeyRank) -> Vec<u8> {

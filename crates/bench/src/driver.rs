@@ -78,7 +78,7 @@ impl PhaseDriver<'_> {
         timeline
     }
 
-    /// It shows only on a terminal.
+    /// The phase's progress bar, which shows only on a terminal.
     fn progress_bar(&self) -> ProgressBar {
         let keys = f64::from(self.args.data.keys.get());
         let length = match self.phase {

@@ -1,10 +1,10 @@
 //! A load generator for any Redis Cluster. It knows a cluster only from outside, and checks every
 //! answer.
 //!
-//! Each thread is a `worker`: it draws requests from a `source`, has its `verifier` word them and
-//! judge the replies against the shared `version_oracle`, and reaches each node through a `pool` that its
-//! `router` picks. A request that fails is sent again until it is answered, and is timed throughout,
-//! so the longest wait is the outage that a patient client would see.
+//! Each thread is a `worker`. It draws requests from a `source`, and its `router` picks the `pool`
+//! of connections for each. Its `verifier` encodes the requests, and checks the replies against the
+//! shared `version_oracle`. A failed request is resent until it is answered, and is timed
+//! throughout, so the longest wait is the outage that a retrying client would see.
 
 mod args;
 mod connection;

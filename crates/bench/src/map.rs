@@ -1,5 +1,5 @@
-//! Which node serves each slot. A thread of its own asks again whenever a worker is in doubt, so
-//! that asking a frozen node stalls no traffic.
+//! Which node serves each slot. A separate thread refreshes the map when a worker asks, so that
+//! asking a frozen node stalls no traffic.
 
 use std::net::TcpStream;
 use std::ops::RangeInclusive;
@@ -43,7 +43,7 @@ pub(crate) type SlotMap = FxHashMap<NodeAddress, Vec<RangeInclusive<u16>>>;
 /// The latest map. Its thread ends when this is dropped.
 pub(crate) struct SlotMapWatcher {
     latest: Arc<Mutex<Arc<SlotMap>>>,
-    doubts: SyncSender<()>,
+    refresh_requests: SyncSender<()>,
 }
 
 impl SlotMapWatcher {
@@ -56,9 +56,9 @@ impl SlotMapWatcher {
             });
         }
         let latest = Arc::new(Mutex::new(Arc::new(first?)));
-        let (doubts, doubted) = sync_channel(1);
-        let watch = Self { latest: latest.clone(), doubts };
-        thread::spawn(move || refresh(&latest, &doubted, &dialer));
+        let (refresh_requests, requests) = sync_channel(1);
+        let watch = Self { latest: latest.clone(), refresh_requests };
+        thread::spawn(move || refresh(&latest, &requests, &dialer));
         Ok(watch)
     }
 
@@ -68,14 +68,14 @@ impl SlotMapWatcher {
 
     /// Asks for a fresh map, without waiting for it.
     pub fn request_refresh(&self) {
-        _ = self.doubts.try_send(());
+        _ = self.refresh_requests.try_send(());
     }
 }
 
-fn refresh(latest: &Mutex<Arc<SlotMap>>, doubted: &Receiver<()>, dialer: &Dialer) {
+fn refresh(latest: &Mutex<Arc<SlotMap>>, requests: &Receiver<()>, dialer: &Dialer) {
     let lock = || latest.lock().expect("no thread panics with the lock");
     let mut failed_at = FxHashMap::<NodeAddress, Instant>::default();
-    while doubted.recv().is_ok() {
+    while requests.recv().is_ok() {
         failed_at.retain(|_, at| at.elapsed() < FAILED_NODE_BACKOFF);
         let known = lock().clone();
         let trusted = known.keys().filter(|node| !failed_at.contains_key(node));

@@ -15,7 +15,7 @@ const OPEN_WINDOW: usize = 1 << 20;
 /// When requests are made.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum LoadMode {
-    /// Each key once, as fast as may be.
+    /// One request for each key, as fast as possible.
     Sweep,
     /// A new request for each answer, in whole batches.
     ClosedLoop,
@@ -26,11 +26,11 @@ pub(crate) enum LoadMode {
 pub(crate) struct PhasePlan {
     pub mode: LoadMode,
     pub threads: usize,
-    /// In each pool of each thread.
+    /// How many connections each pool of each thread has.
     pub connections: usize,
     pub pipeline: usize,
-    /// A sweep takes the keys this far apart. Were it the same each time, rewrites would free
-    /// memory in the order in which it was filled, and flatter any allocator.
+    /// A sweep visits keys this far apart. With the same stride each time, rewrites would free
+    /// memory in the order in which it was filled, which flatters any allocator.
     pub stride: u64,
     pub timeout: Duration,
     pub give_up_after: Duration,

@@ -19,14 +19,14 @@ const BATCH_LINGER: Duration = Duration::from_millis(10);
 pub(crate) struct ConnPool<'a> {
     plan: &'a PhasePlan,
     address: NodeAddress,
-    /// That of its first connection; the others' follow.
+    /// The poll token of the pool's first connection. The others' tokens follow it.
     first_token: usize,
     connections: Vec<Option<BenchConn>>,
     idle: Vec<usize>,
     pub queue: VecDeque<BenchRequest>,
-    /// Whether the map gives its node any slot.
+    /// Whether the map gives the pool's node any slot.
     pub in_map: bool,
-    /// As of the latest [`ConnPool::check_timeouts`].
+    /// Whether the node was stalled at the latest [`ConnPool::check_timeouts`].
     pub stalled: bool,
     heard: Instant,
     next_dial: Instant,
@@ -53,7 +53,7 @@ impl<'a> ConnPool<'a> {
         self.connections.iter().flatten().any(|connection| !connection.is_greeted())
     }
 
-    /// Its requests, queued and in flight.
+    /// How many requests are queued or in flight.
     pub fn load(&self) -> usize {
         let greeted = self.connections.iter().flatten().filter(|it| it.is_greeted());
         self.queue.len() + greeted.map(BenchConn::load).sum::<usize>()
@@ -84,7 +84,7 @@ impl<'a> ConnPool<'a> {
         }
     }
 
-    /// Does all that depends on time passing.
+    /// Updates `stalled`, drops connections that have timed out, and redials.
     pub fn check_timeouts(
         &mut self,
         registry: &Registry,

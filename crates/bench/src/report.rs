@@ -14,22 +14,22 @@ const MAX_EXAMPLES: usize = 10;
 /// The result of a benchmark.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BenchReport {
-    /// Its phases, in order.
+    /// The phases, in order.
     pub phases: Vec<PhaseReport>,
 }
 
 /// The result of one phase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhaseReport {
-    /// Which it was.
+    /// Which phase this was.
     pub phase: BenchPhase,
-    /// When it began.
+    /// When the phase began.
     pub started_unix_ms: u64,
-    /// For how long it made requests.
+    /// For how long the phase made requests.
     pub seconds: f64,
     /// Answered requests a second.
     pub throughput: f64,
-    /// All its requests.
+    /// All the phase's requests.
     pub total: RequestStats,
     /// The length of each step of the timeline.
     pub interval_ms: u64,
@@ -37,13 +37,14 @@ pub struct PhaseReport {
     pub timeline: Vec<RequestStats>,
 }
 
-/// Some requests. Each is timed from when it was due until its answer, through every retry.
+/// Statistics of a set of requests. Each is timed from when it was due until its answer, through
+/// every retry, which avoids coordinated omission.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RequestStats {
-    /// Answered reads, but for those of the hot key.
+    /// Answered reads, except of the hot key.
     pub reads: LatencyRecorder,
-    /// Answered writes and deletions, likewise.
+    /// Answered writes and deletions, except of the hot key.
     pub writes: LatencyRecorder,
     /// Answered reads of the hot key.
     #[serde(skip_serializing_if = "is_empty")]
@@ -65,7 +66,7 @@ pub struct RequestStats {
     pub unanswered: u64,
     /// Answers that were corrupt, stale or missing.
     pub wrong: u64,
-    /// The first few of those.
+    /// The first few wrong answers.
     pub wrong_examples: Vec<String>,
 }
 

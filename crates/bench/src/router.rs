@@ -12,7 +12,7 @@ use crate::plan::PhasePlan;
 use crate::pool::ConnPool;
 use crate::verifier::{BenchRequest, Operation, ReplyVerifier};
 
-/// The place of a node's first pool. If writes go apart from reads, theirs is the next.
+/// The index of a node's first pool. If writes have a pool of their own, it is the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct NodeIndex(u32);
 
@@ -23,7 +23,7 @@ pub(crate) struct RequestRouter<'a> {
     owners: Vec<NodeIndex>,
     pub pools: Vec<ConnPool<'a>>,
     /// The pools that may have something to send.
-    stirred: Vec<usize>,
+    dirty_pools: Vec<usize>,
 }
 
 impl<'a> RequestRouter<'a> {
@@ -34,7 +34,7 @@ impl<'a> RequestRouter<'a> {
             nodes: FxHashMap::default(),
             owners: vec![NodeIndex(0); Slot::COUNT.into()],
             pools: Vec::new(),
-            stirred: Vec::new(),
+            dirty_pools: Vec::new(),
         };
         router.adopt(map);
         router
@@ -49,13 +49,13 @@ impl<'a> RequestRouter<'a> {
         let queue = &mut self.pools[place].queue;
         queue.push_back(request);
         if queue.len() == 1 || queue.len() == self.plan.pipeline {
-            self.stirred.push(place);
+            self.dirty_pools.push(place);
         }
     }
 
     /// Sends every batch of `least` requests that has a connection to go on.
     pub fn send(&mut self, least: usize, verifier: &mut ReplyVerifier, now: Instant) {
-        for place in self.stirred.drain(..) {
+        for place in self.dirty_pools.drain(..) {
             self.pools[place].send(least, verifier, now);
         }
     }
@@ -63,7 +63,7 @@ impl<'a> RequestRouter<'a> {
     pub fn handle_ready(&mut self, Token(token): Token, verifier: &mut ReplyVerifier) {
         let place = token / self.plan.connections;
         self.pools[place].handle_ready(token % self.plan.connections, verifier);
-        self.stirred.push(place);
+        self.dirty_pools.push(place);
     }
 
     pub fn check_timeouts(

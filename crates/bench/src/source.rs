@@ -89,7 +89,7 @@ impl RequestMix {
             return NextRequest::NotBefore(due);
         }
         if let LoadMode::OpenLoop { thread_rate } = self.pace {
-            // Independent players arrive as a Poisson process.
+            // Requests from independent users arrive as a Poisson process.
             self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / thread_rate);
         }
         let key = match self.hot {

@@ -1,4 +1,4 @@
-//! Words each request, judges its answer, and keeps the tally. Knows nothing of sockets.
+//! Encodes each request, checks its reply, and keeps the stats. It knows nothing of sockets.
 
 use std::time::{Duration, Instant};
 
@@ -28,7 +28,7 @@ pub(crate) struct BenchRequest {
     pub operation: Operation,
     pub key: KeyRank,
     pub slot: Slot,
-    /// When it should have been sent. Its latency runs from here.
+    /// When the request should have been sent. Its latency counts from here.
     pub due: Instant,
     pub failures: u32,
 }

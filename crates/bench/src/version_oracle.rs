@@ -25,7 +25,7 @@ impl Millis {
     pub const FOREVER: Self = Self(u32::MAX);
 }
 
-/// The least that a read must find.
+/// A key's floor: the oldest version that a read may find.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MinVersion {
     version: WriteVersion,
@@ -71,7 +71,7 @@ pub(crate) enum WrongAnswer {
 }
 
 pub(crate) struct VersionOracle {
-    /// Packed, so that a read takes no lock.
+    /// Each key's [`MinVersion`], packed into an atomic so that a read takes no lock.
     floors: Vec<AtomicU64>,
     last_sent: Vec<AtomicU32>,
     shards: Vec<Mutex<UnsettledWrite>>,
@@ -80,7 +80,7 @@ pub(crate) struct VersionOracle {
 #[derive(Default)]
 #[repr(align(128))]
 struct UnsettledWrite {
-    /// Oldest first, each with the floor that it would set alone.
+    /// The writes in flight, oldest first, each with the floor that it would set alone.
     in_flight: VecDeque<(KeyRank, MinVersion)>,
     /// What writes of unknown outcome may leave behind; `None` is absence.
     excused: FxHashSet<(KeyRank, Option<WriteVersion>)>,
@@ -130,7 +130,7 @@ impl VersionOracle {
         MinVersion::unpack(self.floors[key.0 as usize].load(SeqCst))
     }
 
-    /// Judges a read that was sent at `min_version`, and answered by `now`.
+    /// Checks a read that was sent when the floor was `min_version`, and answered by `now`.
     pub fn check(
         &self,
         key: KeyRank,

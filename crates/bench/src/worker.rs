@@ -18,7 +18,7 @@ use crate::workload::Workload;
 const TICK: Duration = Duration::from_millis(5);
 /// A request's first retry goes at once, and each later one after this pause.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// The poll's timer has a grain of a millisecond, so shorter waits than this are spun out.
+/// The poller's timer has a resolution of 1 ms, so shorter waits than this busy-wait instead.
 const SPIN_BELOW: Duration = Duration::from_millis(2);
 
 /// One thread's requests that ended in one interval of the timeline.
@@ -39,11 +39,11 @@ pub(crate) struct Worker<'a> {
     plan: &'a PhasePlan,
     watch: &'a SlotMapWatcher,
     router: RequestRouter<'a>,
-    examiner: ReplyVerifier<'a>,
+    verifier: ReplyVerifier<'a>,
     poll: Poll,
     events: Events,
     /// Retries, each with its time, earliest first.
-    resting: VecDeque<(Instant, BenchRequest)>,
+    delayed_retries: VecDeque<(Instant, BenchRequest)>,
     /// How many requests may be open.
     window: usize,
     next_tick: Instant,
@@ -61,10 +61,10 @@ impl<'a> Worker<'a> {
             plan,
             watch,
             router: RequestRouter::new(plan, watch.latest()),
-            examiner: ReplyVerifier::new(workload),
+            verifier: ReplyVerifier::new(workload),
             poll: Poll::new()?,
             events: Events::with_capacity(1024),
-            resting: VecDeque::new(),
+            delayed_retries: VecDeque::new(),
             window: 0,
             next_tick: Instant::now(),
         };
@@ -94,13 +94,13 @@ impl<'a> Worker<'a> {
             let whole_batches =
                 self.plan.mode == LoadMode::ClosedLoop && pause != PauseReason::Done;
             let least = if whole_batches { self.plan.pipeline } else { 1 };
-            self.router.send(least, &mut self.examiner, now);
+            self.router.send(least, &mut self.verifier, now);
 
-            let finished = pause == PauseReason::Done && self.examiner.open == 0;
+            let finished = pause == PauseReason::Done && self.verifier.open == 0;
             let current = (now - start).div_duration_f64(self.plan.interval) as usize;
             if finished || current != index {
                 _ = out
-                    .send(IntervalStats { index, stats: std::mem::take(&mut self.examiner.stats) });
+                    .send(IntervalStats { index, stats: std::mem::take(&mut self.verifier.stats) });
                 index = current;
             }
             match pause {
@@ -114,18 +114,18 @@ impl<'a> Worker<'a> {
 
     fn make_requests(&mut self, source: &mut RequestSource, now: Instant) -> PauseReason {
         // The sweep has failed, and to wait out each window of the rest could take hours.
-        if self.plan.mode == LoadMode::Sweep && self.examiner.has_given_up {
+        if self.plan.mode == LoadMode::Sweep && self.verifier.has_given_up {
             return PauseReason::Done;
         }
-        for _ in self.examiner.open..self.window {
+        for _ in self.verifier.open..self.window {
             let request = match source.next(now) {
-                NextRequest::Due(operation, key, due) => self.examiner.open(operation, key, due),
+                NextRequest::Due(operation, key, due) => self.verifier.open(operation, key, due),
                 NextRequest::NotBefore(due) => return PauseReason::Until(due),
                 NextRequest::Done => return PauseReason::Done,
             };
-            // Else a closed loop's whole window would soon be waiting on the one dead node.
+            // Otherwise a closed loop's whole window would soon be waiting on the one dead node.
             if self.plan.mode == LoadMode::ClosedLoop && self.router.is_stalled(&request) {
-                self.examiner.skip();
+                self.verifier.skip();
             } else {
                 self.router.enqueue(request);
             }
@@ -134,20 +134,21 @@ impl<'a> Worker<'a> {
     }
 
     fn retry(&mut self, now: Instant) {
-        for RetryRequest { request, moved_to } in std::mem::take(&mut self.examiner.retries) {
+        for RetryRequest { request, moved_to } in std::mem::take(&mut self.verifier.retries) {
             self.watch.request_refresh();
             if let Some(owner) = moved_to {
                 self.router.redirect(request.slot, &owner);
             }
             if now - request.due > self.plan.give_up_after {
-                self.examiner.give_up(request, now);
+                self.verifier.give_up(request, now);
             } else if request.failures == 1 {
                 self.router.enqueue(request);
             } else {
-                self.resting.push_back((now + RETRY_DELAY, request));
+                self.delayed_retries.push_back((now + RETRY_DELAY, request));
             }
         }
-        while let Some((_, request)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
+        while let Some((_, request)) = self.delayed_retries.pop_front_if(|(until, _)| *until <= now)
+        {
             self.router.enqueue(request);
         }
     }
@@ -155,7 +156,7 @@ impl<'a> Worker<'a> {
     fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
         self.router.adopt(self.watch.latest());
-        self.router.check_timeouts(self.poll.registry(), &mut self.examiner, now);
+        self.router.check_timeouts(self.poll.registry(), &mut self.verifier, now);
 
         let pools = || self.router.pools.iter().filter(|pool| pool.in_map);
         let stalled = || pools().filter(|pool| pool.stalled);
@@ -163,7 +164,7 @@ impl<'a> Worker<'a> {
             self.watch.request_refresh();
         }
         self.window = match self.plan.mode {
-            // What is stuck on a stalled node is left out of the count.
+            // Requests that are stuck on a stalled node do not count against the window.
             LoadMode::ClosedLoop => {
                 let flowing = (pools().count() - stalled().count()).max(1);
                 self.plan.window(flowing) + stalled().map(|pool| pool.load()).sum::<usize>()
@@ -186,7 +187,7 @@ impl<'a> Worker<'a> {
             result => result?,
         }
         for event in &self.events {
-            self.router.handle_ready(event.token(), &mut self.examiner);
+            self.router.handle_ready(event.token(), &mut self.verifier);
         }
         Ok(())
     }

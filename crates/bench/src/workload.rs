@@ -54,7 +54,7 @@ impl Workload {
                 if data.loaded { Millis::FOREVER } else { Millis::START },
             ),
             expiry,
-            // The coldest, so that the others keep their popularity.
+            // Use the least popular key as the hot one, so that the others keep their popularity.
             hot_key: (traffic.hot_share > 0.0).then_some(KeyRank(keys - 1)),
             began: Instant::now(),
         })
@@ -71,7 +71,7 @@ impl Workload {
             ExpiryPolicy::After { life, .. } => now + life,
             ExpiryPolicy::At { moment, .. } => moment,
         };
-        // The ledger takes a write that is never present for a deletion.
+        // The oracle takes a write that is never present for a deletion.
         self.millis(expires - MAX_CLOCK_SKEW).max(Millis(1))
     }
 }

@@ -17,13 +17,13 @@ enum ServerFault {
     AcknowledgesAndDrops,
     FlipsABit,
     Refuses,
-    /// And to all the others.
+    /// Refuses every `SET`, not just every tenth.
     IsFull,
     AppliesAndHangsUp,
 }
 
 struct FaultyServer {
-    vice: ServerFault,
+    fault: ServerFault,
     port: u16,
     sets: u64,
     values: HashMap<Vec<u8>, Vec<u8>>,
@@ -47,8 +47,8 @@ impl FaultyServer {
 
     fn set(&mut self, key: Vec<u8>, mut value: Vec<u8>, mut out: ReplyWriter) -> Option<()> {
         self.sets += 1;
-        let is_due = self.sets.is_multiple_of(10) || matches!(self.vice, ServerFault::IsFull);
-        match if is_due { self.vice } else { ServerFault::None } {
+        let is_due = self.sets.is_multiple_of(10) || matches!(self.fault, ServerFault::IsFull);
+        match if is_due { self.fault } else { ServerFault::None } {
             ServerFault::None => _ = self.values.insert(key, value),
             ServerFault::AcknowledgesAndDrops => {}
             ServerFault::FlipsABit => {
@@ -90,16 +90,16 @@ fn serve(mut socket: TcpStream, server: &Mutex<FaultyServer>) -> Option<()> {
 }
 
 #[derive(Parser)]
-struct ServerConn {
+struct TestCli {
     #[command(flatten)]
     args: BenchArgs,
 }
 
-/// The tally of the last phase.
+/// Runs the benchmark against a faulty server, and returns the stats of the last phase.
 fn bench(fault: ServerFault, flags: &str) -> RequestStats {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let at = listener.local_addr().unwrap();
-    let server = FaultyServer { vice: fault, port: at.port(), sets: 0, values: HashMap::new() };
+    let server = FaultyServer { fault, port: at.port(), sets: 0, values: HashMap::new() };
     let server = Arc::new(Mutex::new(server));
     thread::spawn(move || {
         for socket in listener.incoming().flatten() {
@@ -109,7 +109,7 @@ fn bench(fault: ServerFault, flags: &str) -> RequestStats {
     });
     let flags = if flags.contains("--keys") { flags.into() } else { format!("--keys 100 {flags}") };
     let line = format!("bench --at {at} --threads 2 --connections 4 {flags}");
-    let report = stripewell_bench::report(&ServerConn::parse_from(line.split(' ')).args).unwrap();
+    let report = stripewell_bench::report(&TestCli::parse_from(line.split(' ')).args).unwrap();
     report.phases.last().unwrap().total.clone()
 }
 

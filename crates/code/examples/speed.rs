@@ -19,7 +19,7 @@ fn nanoseconds(factor: u8, length: usize) -> f64 {
     let (mut target, source) = (vec![1; 8192 + length], vec![2; length]);
     let start = Instant::now();
     for round in 0..ROUNDS {
-        // Successive extents are seldom at one place, where each would wait for the last.
+        // Vary the offset, as real extents do. At one offset, each round would wait for the last.
         let target = &mut target[round * 197 % 8192..][..length];
         stripewell_code::mul_add(black_box(target), black_box(factor), black_box(&source));
     }

@@ -1,11 +1,11 @@
-//! The code's coefficients, and how to undo them.
+//! The code's coefficients, and the factors that recover lost lanes.
 
 use crate::field::{div, mul};
 use crate::{MAX_K, MAX_M};
 
-/// A Cauchy matrix, of which every square part is invertible: any m losses can be recovered, and a
-/// smaller code is just a corner of it. Scaling rows and columns keeps that, so they are scaled to
-/// make the first row and the first column all ones, the cheapest factor.
+/// A Cauchy matrix, of which every square submatrix is invertible: any m losses can be recovered,
+/// and a smaller code is just a corner of it. Scaling rows and columns preserves that, so they are
+/// scaled to make the first row and the first column all ones, the cheapest factor.
 const COEFFICIENTS: [[u8; MAX_K]; MAX_M] = {
     const fn cauchy(row: usize, lane: usize) -> u8 {
         div(1, (row ^ (MAX_M + lane)) as u8)
@@ -35,8 +35,8 @@ pub fn recovery_factors(rows: &[usize], absent: &[usize], wanted: usize) -> [u8;
     assert_eq!(rows.len(), absent.len(), "one residual for each absent lane");
     assert!(absent.contains(&wanted), "only an absent lane is recovered");
 
-    // One equation a lane: its coefficients, weighed by the factors, add up to 1 if it is wanted
-    // and else to 0.
+    // There is one equation for each absent lane: its coefficients, weighted by the factors, add up
+    // to 1 for the wanted lane and to 0 for the others.
     let unknowns = rows.len();
     let mut equations = [[0; MAX_M + 1]; MAX_M];
     for (equation, &lane) in equations.iter_mut().zip(absent) {
@@ -49,7 +49,7 @@ pub fn recovery_factors(rows: &[usize], absent: &[usize], wanted: usize) -> [u8;
     equations.map(|equation| equation[MAX_M])
 }
 
-/// Gauss-Jordan elimination. Every leading square is invertible, so it needs no pivoting.
+/// Gauss-Jordan elimination. Every leading submatrix is invertible, so no pivoting is needed.
 fn eliminate(equations: &mut [[u8; MAX_M + 1]]) {
     for pivot in 0..equations.len() {
         assert!(equations[pivot][pivot] != 0, "rows and lanes are distinct");

@@ -17,7 +17,7 @@ use crate::dashboard::DashboardServer;
 use crate::session::{self, SessionEvent, SessionHandle};
 use crate::store::StoreHandle;
 
-/// Beyond this many waiting events, connections are no longer read.
+/// Backpressure: with this many events waiting, connections are no longer read.
 pub const MAX_EVENTS: usize = 4096;
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -28,7 +28,7 @@ pub struct ControllerLoop {
     publish_at: MonoTime,
     sessions: HashMap<SessionId, SessionHandle>,
     admin_requests: HashMap<AdminRequestId, oneshot::Sender<AdminReply>>,
-    /// Numbers sessions and tickets.
+    /// The next id for a session or an admin request.
     next_id: u64,
     /// An update goes to every node, so it is encoded once and its bytes are shared.
     last_update: Option<(ToNode, EncodedFrame)>,
@@ -111,10 +111,9 @@ impl ControllerLoop {
                 ControllerOutput::Send(session, message) => self.send(session, message),
                 ControllerOutput::Close(session) => drop(self.sessions.remove(&session)),
                 ControllerOutput::Store(request) => self.store.submit(request),
-                ControllerOutput::Reply(ticket, reply) => {
+                ControllerOutput::Reply(id, reply) => {
                     // The operator may have stopped waiting.
-                    let _ =
-                        self.admin_requests.remove(&ticket).map(|operator| operator.send(reply));
+                    let _ = self.admin_requests.remove(&id).map(|operator| operator.send(reply));
                 }
             }
         }
@@ -127,9 +126,9 @@ impl ControllerLoop {
 
     fn send(&mut self, session: SessionId, message: ToNode) {
         let frame = self.encode(message);
-        if self.sessions.get(&session).is_some_and(|line| !line.try_send(frame)) {
-            let line = self.sessions.remove(&session).expect("it was just there");
-            warn!("hanging up on the node at {}, which has stopped reading", line.abort());
+        if self.sessions.get(&session).is_some_and(|handle| !handle.try_send(frame)) {
+            let handle = self.sessions.remove(&session).expect("it was just there");
+            warn!("hanging up on the node at {}, which has stopped reading", handle.abort());
             self.controller.handle_close(session, clock::now());
         }
     }

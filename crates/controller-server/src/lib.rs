@@ -26,13 +26,13 @@ use tracing::info;
 /// How to run a controller.
 #[derive(clap::Args)]
 pub struct ControllerArgs {
-    /// Where nodes and operator commands reach it
+    /// Where nodes and operator commands reach this controller
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:6999", value_parser = values::listen)]
     listen: SocketAddr,
     /// Serve the page, /metrics, /healthz and /readyz here, to anyone who asks
     #[arg(long, value_name = "ADDR", value_parser = values::listen)]
     http: Option<SocketAddr>,
-    /// More names by which --http is reached, beside the machine's
+    /// More host names that --http answers to, besides the machine's own
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = values::label)]
     http_host: Vec<String>,
     /// Keep the map in this directory, as the only controller [default: stripewell-map]
@@ -84,8 +84,9 @@ impl BootstrapArgs {
     }
 }
 
-/// Every connection that has input is read between two turns. By default only 61 would be, so slow
-/// turns would leave beats unread, and silent-looking nodes would make the turns slower still.
+/// A runtime that reads every connection with input between two turns. By default tokio would run
+/// only 61 tasks, so slow turns would leave heartbeats unread, and nodes that then looked silent
+/// would make the turns slower still.
 fn runtime() -> std::io::Result<Runtime> {
     Builder::new_current_thread()
         .event_interval(event_loop::MAX_EVENTS as u32)

@@ -1,4 +1,4 @@
-//! A controller's metrics: the cluster as it sees it, and its own dealings with the store.
+//! A controller's metrics: the cluster as the controller sees it, and its requests to the store.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use controller::StoreReply;
 use monitoring::metrics::MetricsWriter;
 use status::{ClusterStatus, Health, MemoryStatus};
 
-/// Longer than an election in etcd.
+/// The store counts as down after failing for this long, which is longer than an election in etcd.
 pub(crate) const STORE_DOWN_AFTER: Duration = Duration::from_secs(3);
 
 /// How the map's store has answered.
@@ -87,8 +87,12 @@ fn add_work(metrics: &mut MetricsWriter, ClusterStatus { repair, traffic, .. }: 
     for (name, help, value) in [
         ("repair_lanes", "Lanes that are not yet whole", repair.lanes as u64),
         ("repair_moves", "Planned moves under way", repair.moves as u64),
-        ("repair_pending_bytes", "What is left to decode or fold", repair.pending_bytes),
-        ("repair_limit_bytes_per_second", "The most that one node sends", repair.limit_bytes_per_s),
+        ("repair_pending_bytes", "Bytes left to decode or fold", repair.pending_bytes),
+        (
+            "repair_limit_bytes_per_second",
+            "Each node's limit on repair traffic",
+            repair.limit_bytes_per_s,
+        ),
         ("keys", "Keys on living nodes", traffic.keys),
     ] {
         metrics.gauge(name, help, value as f64);
@@ -103,7 +107,7 @@ fn add_memory(metrics: &mut MetricsWriter, memory: &MemoryStatus) {
     if let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) {
         metrics.gauge(
             "memory_ratio",
-            "Resident over raw, once there is enough data to tell",
+            "Resident memory over raw data, once there is enough data",
             ratio,
         );
     }

@@ -14,11 +14,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-/// A node that lets this many messages wait, or one of them for this long, is hung up on. It calls
-/// again when it can, and is told only what it then lacks.
+/// A node is disconnected if this many messages wait for it, or one waits for [`WRITE_TIMEOUT`]. It
+/// reconnects when it can, and is then sent only the changes that it lacks.
 const MAX_QUEUED: usize = 1024;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Closing with input unread resets the connection, which could cost the node our last words.
+/// How long input is drained before a close. Closing with input unread resets the connection, which
+/// could discard the last messages to the node.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Enough to send a few small changes together. Larger frames pass straight through.
 const WRITE_BUFFER_BYTES: usize = 512;
@@ -31,7 +32,7 @@ pub enum SessionEvent {
     AdminRequest(AdminRequest, oneshot::Sender<AdminReply>),
 }
 
-/// The way to one node. Dropping it closes the connection, once what was offered has gone.
+/// Sends to one node. Dropping the handle closes the connection, once the queued frames are sent.
 pub struct SessionHandle {
     address: SocketAddr,
     queue: mpsc::Sender<EncodedFrame>,
@@ -63,7 +64,7 @@ impl SessionHandle {
         !matches!(self.queue.try_send(frame), Err(TrySendError::Full(_)))
     }
 
-    /// Closes the connection at once, with no event, and tells where it came from.
+    /// Closes the connection at once, with no event, and returns the node's address.
     pub fn abort(self) -> SocketAddr {
         self.task.abort();
         self.address
@@ -97,17 +98,17 @@ async fn write_messages(
     Ok(())
 }
 
-/// Lets callers in as fast as they come. At one for each of the hub's turns, a thousand nodes would
-/// give up and call again before they were reached.
+/// Accepts connections as fast as they come. If the event loop accepted one per turn, a thousand
+/// nodes would time out and reconnect before they were reached.
 pub async fn accept_loop(listener: AuthListener, events: mpsc::Sender<SessionEvent>) {
     let pass_on = |admitted| async {
-        // This fails only once the hub has ended.
+        // This fails only once the event loop has ended.
         let _ = events.send(SessionEvent::Admitted(admitted, events.clone())).await;
     };
     listener.run(pass_on).await;
 }
 
-/// Takes an operator's orders, one at a time.
+/// Serves an operator's admin requests, one at a time.
 pub async fn serve_operator(
     stream: BoxedStream,
     events: mpsc::Sender<SessionEvent>,
@@ -139,19 +140,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_node_that_stops_reading_has_a_bounded_queue_and_is_hung_up_on() {
-        let (line, _node, mut inbox) = connected();
+        let (handle, _node, mut inbox) = connected();
         let frame = EncodedFrame::from([0; 1000]);
-        let taken = (0..2 * MAX_QUEUED).filter(|_| line.try_send(frame.clone())).count();
+        let taken = (0..2 * MAX_QUEUED).filter(|_| handle.try_send(frame.clone())).count();
         assert_eq!(taken, MAX_QUEUED);
         assert!(matches!(inbox.recv().await, Some(SessionEvent::Closed(SessionId(1)))));
     }
 
     #[tokio::test]
     async fn last_words_arrive_before_the_close() {
-        let (line, node, _inbox) = connected();
+        let (handle, node, _inbox) = connected();
         let words = ToNode::Rejected("no ".repeat(100));
-        assert!(line.try_send(encode(&words)));
-        drop(line);
+        assert!(handle.try_send(encode(&words)));
+        drop(handle);
         let mut node = FramedStream::new(node);
         assert_eq!(node.receive::<ToNode>().await.unwrap(), words);
         assert!(node.receive::<ToNode>().await.is_err());

@@ -1,4 +1,4 @@
-//! A real controller on real sockets, under a thousand nodes that do nothing but beat.
+//! A real controller on real sockets, under a thousand fake nodes that only send heartbeats.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,18 +21,18 @@ use super::*;
 const NODES: usize = 1000;
 
 #[derive(Default)]
-struct LeaseCounters {
+struct FakeNodeCounters {
     nodes_with_map: AtomicUsize,
     heartbeats: AtomicUsize,
 }
 
-/// Where a question for the controller's thread goes: how much CPU time has it used?
+/// Asks the controller's thread how much CPU time it has used.
 type CpuTimeQuery = tokio::sync::mpsc::Sender<oneshot::Sender<Duration>>;
 
-/// The controller runs until its meter is dropped.
+/// Starts a controller, which runs until the returned [`CpuTimeQuery`] is dropped.
 fn start_controller(stripes: Option<u16>, credentials: Credentials) -> (SocketAddr, CpuTimeQuery) {
     let (tell, address) = mpsc::channel();
-    let (meter, mut questions): (CpuTimeQuery, _) = tokio::sync::mpsc::channel(1);
+    let (cpu_time, mut questions): (CpuTimeQuery, _) = tokio::sync::mpsc::channel(1);
     let serve = async move {
         let bootstrap = BootstrapConfig {
             code: ErasureCode { k: 4, m: 2 },
@@ -54,7 +54,7 @@ fn start_controller(stripes: Option<u16>, credentials: Credentials) -> (SocketAd
         tokio::select! { _ = event_loop.run(listener) => {}, () = answer => {} }
     };
     thread::spawn(|| runtime().unwrap().block_on(serve));
-    (address.recv().unwrap(), meter)
+    (address.recv().unwrap(), cpu_time)
 }
 
 async fn dial(controller: SocketAddr, credentials: &Credentials) -> anyhow::Result<TcpStream> {
@@ -81,7 +81,7 @@ async fn dial(controller: SocketAddr, credentials: &Credentials) -> anyhow::Resu
 async fn act_as_node(
     index: usize,
     socket: TcpStream,
-    tally: Arc<LeaseCounters>,
+    counters: Arc<FakeNodeCounters>,
 ) -> anyhow::Result<()> {
     let (input, mut output) = socket.into_split();
     let (mut map, mut input) = (None, FramedStream::new(input));
@@ -89,18 +89,18 @@ async fn act_as_node(
         FromNode::Hello { node: samples::node_id(index), profile: samples::member(index).profile };
     output.write_all(&encode(&hello)).await?;
     sleep(HEARTBEAT_INTERVAL * index as u32 / NODES as u32).await;
-    let mut beats = interval(HEARTBEAT_INTERVAL);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut heartbeats = interval(HEARTBEAT_INTERVAL);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         tokio::select! {
-            _ = beats.tick() => {
-                let beat = Heartbeat { map, whole: vec![], suspects: vec![] };
-                output.write_all(&encode(&FromNode::Heartbeat(beat))).await?;
-                tally.heartbeats.fetch_add(1, Relaxed);
+            _ = heartbeats.tick() => {
+                let heartbeat = Heartbeat { map, whole: vec![], suspects: vec![] };
+                output.write_all(&encode(&FromNode::Heartbeat(heartbeat))).await?;
+                counters.heartbeats.fetch_add(1, Relaxed);
             }
             message = input.receive() => match message? {
                 ToNode::Update(MapUpdate::Snapshot(new)) => {
-                    tally.nodes_with_map.fetch_add(usize::from(map.is_none()), Relaxed);
+                    counters.nodes_with_map.fetch_add(usize::from(map.is_none()), Relaxed);
                     map = Some((new.cluster, new.version()));
                 }
                 ToNode::Update(MapUpdate::Changes(new)) => map = new.last().map(|it| (it.cluster, it.to)).or(map),
@@ -111,24 +111,24 @@ async fn act_as_node(
 }
 
 /// Returns once every node has a map.
-async fn gather_nodes(stripes: Option<u16>) -> (Arc<LeaseCounters>, CpuTimeQuery) {
+async fn gather_nodes(stripes: Option<u16>) -> (Arc<FakeNodeCounters>, CpuTimeQuery) {
     process::raise_file_limit();
     let credentials = auth::AuthArgs::default().load().unwrap();
-    let (controller, meter) = start_controller(stripes, credentials.clone());
-    let tally = Arc::<LeaseCounters>::default();
+    let (controller, cpu_time) = start_controller(stripes, credentials.clone());
+    let counters = Arc::<FakeNodeCounters>::default();
     for index in 0..NODES {
-        let (credentials, tally) = (credentials.clone(), tally.clone());
+        let (credentials, counters) = (credentials.clone(), counters.clone());
         tokio::spawn(async move {
-            act_as_node(index, dial(controller, &credentials).await?, tally).await
+            act_as_node(index, dial(controller, &credentials).await?, counters).await
         });
     }
     let all_have_map = async {
-        while tally.nodes_with_map.load(Relaxed) < NODES {
+        while counters.nodes_with_map.load(Relaxed) < NODES {
             sleep(HEARTBEAT_INTERVAL).await;
         }
     };
     timeout(TEST_TIMEOUT, all_have_map).await.expect("every node gets the map");
-    (tally, meter)
+    (counters, cpu_time)
 }
 
 #[tokio::test]
@@ -136,19 +136,20 @@ async fn a_thousand_nodes_that_call_at_once_each_get_the_map() {
     gather_nodes(Some(256)).await;
 }
 
-/// For `journal/014`: `cargo test --bin stripewell cost_of -- --ignored --nocapture`.
+/// For `journal/014`:
+/// `cargo test -p stripewell-controller-server cost_of -- --ignored --nocapture`.
 #[tokio::test]
 #[ignore = "a measurement"]
 async fn the_cost_of_a_thousand_nodes() {
-    let (tally, meter) = gather_nodes(None).await;
+    let (counters, cpu_time) = gather_nodes(None).await;
     let read = async |after_s| {
         sleep(Duration::from_secs(after_s)).await;
         let (question, cpu) = oneshot::channel();
-        meter.send(question).await.unwrap();
-        (cpu.await.unwrap(), tally.heartbeats.swap(0, Relaxed))
+        cpu_time.send(question).await.unwrap();
+        (cpu.await.unwrap(), counters.heartbeats.swap(0, Relaxed))
     };
-    let ((before, ..), (after, beats)) = (read(2).await, read(5).await);
-    println!("in 5 s: {:.2?} of CPU, {beats} beats", after - before);
+    let ((before, ..), (after, heartbeats)) = (read(2).await, read(5).await);
+    println!("in 5 s: {:.2?} of CPU, {heartbeats} heartbeats", after - before);
 }
 
 #[test]

@@ -1,5 +1,4 @@
-//! Just enough HTTP to be looked at: one GET a connection, on a thread that shares nothing with the
-//! event loop.
+//! A minimal HTTP server: one GET per connection, on a thread apart from the event loop.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -14,11 +13,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-/// Those who ask within this time share one response. So a flood of requests for the largest page
-/// costs no more rendering than a few do, and those that never read it do not each hold a copy.
+/// Requests within this time share one rendered response. So a flood of requests for the largest
+/// page costs no more rendering than a few do, and clients that never read it do not each hold a
+/// copy.
 const CACHE_LIFETIME: Duration = Duration::from_millis(250);
 const OK: &str = "200 OK";
-/// Labels come from the nodes. Should one ever pass for markup, it can still run and fetch nothing.
+/// The page shows labels that come from nodes. If one were ever taken for markup, this policy would
+/// still keep it from running scripts or fetching anything.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
                       img-src 'self'; frame-ancestors 'none'";
 
@@ -106,7 +107,7 @@ pub fn serve(
     };
     thread::Builder::new().name("http".into()).spawn(move || {
         let server = &HttpServer { hosts, site, cache: RefCell::default() };
-        // A connection that fails is of no interest.
+        // A failed connection affects only its own client, so its error is dropped.
         let serve = |stream, _| async move { drop(server.handle_connection(stream).await) };
         runtime.block_on(auth::accept_all(listener, PortLimits::http_port(), serve));
     })?;
@@ -116,14 +117,14 @@ pub fn serve(
 struct HttpServer<Site> {
     hosts: AllowedHosts,
     site: Site,
-    /// Only successes, whose paths are few.
+    /// Recent successful responses, by path. Few paths succeed, so the cache is bounded.
     cache: RefCell<HashMap<String, (Instant, HttpResponse)>>,
 }
 
 struct HttpRequest {
     method: String,
     path: String,
-    /// A browser always sends one. Some health checkers do not.
+    /// The `Host` header. A browser always sends one, but some health checkers do not.
     host: Option<String>,
 }
 

@@ -1,4 +1,4 @@
-//! Figures for Prometheus. Nothing is counted for its sake: a scrape renders the latest snapshot.
+//! Metrics for Prometheus. A scrape renders the latest snapshot of stats that are kept anyway.
 
 use std::fmt;
 use std::sync::atomic::AtomicU64;
@@ -14,14 +14,14 @@ use prometheus_client::registry::Registry;
 
 /// The media type of what [`MetricsWriter::render`] gives.
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// A loop that publishes every second is taken to be stuck after this long.
+/// An event loop, which publishes every second, counts as stuck after this long without doing so.
 pub const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 /// The metrics of one scrape.
 pub struct MetricsWriter(Registry);
 
 impl MetricsWriter {
-    /// An empty sheet, whose metrics' names will start with `prefix`.
+    /// An empty writer, whose metrics' names will start with `prefix`.
     pub fn new(prefix: &str) -> Self {
         Self(Registry::with_prefix(prefix))
     }
@@ -31,7 +31,7 @@ impl MetricsWriter {
         self.0.register(name, help, ConstGauge::new(value));
     }
 
-    /// The name gains `_total`.
+    /// Adds a counter, whose name gains the suffix `_total`.
     pub fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.0.register(name, help, ConstCounter::new(value));
     }
@@ -56,7 +56,7 @@ impl MetricsWriter {
         self.0.register(name, help, HistogramMetric(latencies));
     }
 
-    /// The sheet in the OpenMetrics text format.
+    /// The metrics in the OpenMetrics text format.
     pub fn render(&self) -> String {
         let mut out = String::new();
         text::encode(&mut out, &self.0).expect("a string takes any text");
@@ -64,7 +64,8 @@ impl MetricsWriter {
     }
 }
 
-/// Only the counts are known, so the sum takes each request to lie in the middle of its bucket.
+/// A latency histogram. Only its counts are known, so its sum assumes that each request lies in the
+/// middle of its bucket.
 #[derive(Debug)]
 struct HistogramMetric(LatencyHistogram);
 

@@ -1,4 +1,4 @@
-//! A listening port.
+//! Accepts connections at a listening port, and backs off after errors.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -13,7 +13,7 @@ use runtime::logging::LogThrottle;
 /// A listening port.
 pub struct Acceptor {
     listener: TcpListener,
-    /// When to accept. There is only one event, however many are waiting.
+    /// When to accept next. The poller gives one event, however many connections are waiting.
     due: Option<MonoTime>,
     log_throttle: LogThrottle,
 }
@@ -26,7 +26,7 @@ impl Acceptor {
         Ok(Self { listener, due: None, log_throttle: LogThrottle::default() })
     }
 
-    /// Someone has arrived.
+    /// Records that connections are waiting.
     pub fn handle_event(&mut self) {
         self.due.get_or_insert_default();
     }
@@ -36,7 +36,8 @@ impl Acceptor {
         self.due
     }
 
-    /// The next arrival. After an error, `recover` tells whether it has made room for one.
+    /// Accepts the next connection. After an error, `recover` says whether it has freed what was
+    /// lacking, so that accepting can be retried at once.
     pub fn accept(
         &mut self,
         mut recover: impl FnMut(&io::Error) -> bool,

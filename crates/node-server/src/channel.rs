@@ -1,8 +1,8 @@
-//! A socket that never blocks, with or without TLS.
+//! A non-blocking socket, with or without TLS.
 //!
-//! The poller reports only edges, so each socket is registered once and its readiness is kept
-//! here. A short read has emptied the socket and a short write has filled it: no system call is
-//! spent on hearing so.
+//! The poller is edge-triggered, so each socket is registered once and its readiness is tracked
+//! here. A short read means that the socket is empty, and a short write that it is full, so no
+//! system call is spent on getting `WouldBlock`.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
@@ -16,7 +16,7 @@ use socket2::SockRef;
 /// Why a connection is of no more use.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnError {
-    /// A dial was answered: nothing listens there.
+    /// The connection was refused: nothing listens at the address.
     #[error("nothing listens there")]
     Refused,
     /// The network failed, or the other end hung up.
@@ -30,7 +30,7 @@ pub enum ConnError {
     Handshake(#[from] HandshakeError),
 }
 
-/// Where every channel's input lands, one read at a time.
+/// One buffer that all channels share, for one read at a time.
 pub struct ReadBuffer {
     raw: Box<[u8]>,
     decrypted: Vec<u8>,
@@ -49,7 +49,7 @@ enum ReadState {
     Drained,
     /// There may be bytes.
     Readable,
-    /// The end has been announced and will not be again, so reads go on until they meet it.
+    /// The poller has reported the close, and will not again, so reads go on until end of file.
     Ending,
     /// The other end has sent all that it will.
     Ended,
@@ -61,7 +61,7 @@ pub struct SocketChannel {
     tls: Option<Box<rustls::Connection>>,
     read_state: ReadState,
     writable: bool,
-    /// All that has been read from the socket.
+    /// The total bytes read from the socket.
     received_bytes: usize,
 }
 
@@ -96,13 +96,14 @@ impl SocketChannel {
         &mut self.socket
     }
 
-    /// Has the system drop what is unsent when the socket closes. A link sends that again by its
-    /// next connection, and the copy would only crowd a network that may be why this one failed.
+    /// Makes the kernel discard unsent bytes when the socket closes. A link resends them on its
+    /// next connection, and sending both copies would add load to a network that may be congested
+    /// (`journal/030`).
     pub fn abandon_output(&self) {
         let _ = SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
     }
 
-    /// Notes an event. Returns whether it is now writable, and was not.
+    /// Records a readiness event, and returns whether the socket has just become writable.
     pub fn handle_event(&mut self, event: &Event) -> bool {
         self.read_state = match self.read_state {
             ReadState::Ended => ReadState::Ended,
@@ -135,7 +136,7 @@ impl SocketChannel {
         self.tls.as_ref().is_none_or(|tls| !tls.is_handshaking())
     }
 
-    /// What ties a proof to this connection's TLS session.
+    /// The channel binding, which ties a proof of the cluster secret to this TLS session.
     pub fn channel_binding(&self) -> io::Result<Vec<u8>> {
         Ok(match self.tls.as_deref() {
             Some(rustls::Connection::Client(session)) => auth::channel_binding(session)?.into(),
@@ -153,7 +154,7 @@ impl SocketChannel {
         let length = self.read(&mut read_buffer.raw[..limit])?;
         let Some(tls) = &mut self.tls else { return Ok(&read_buffer.raw[..length]) };
         let decrypted = decrypt(tls, &read_buffer.raw[..length], &mut read_buffer.decrypted);
-        // TLS may have something of its own to say, such as why it failed.
+        // TLS may have records of its own to send, such as an alert.
         let flushed = self.flush();
         if decrypted? == ReadState::Ended {
             self.read_state = ReadState::Ended;
@@ -180,7 +181,8 @@ impl SocketChannel {
         Ok(length)
     }
 
-    /// Takes as much of `bytes` as it can. After taking none, it waits to be writable.
+    /// Sends as much of `bytes` as possible, and returns how much. After 0, wait for a writable
+    /// event.
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if !self.flush()? || !self.writable || bytes.is_empty() {
             return Ok(0);
@@ -194,7 +196,7 @@ impl SocketChannel {
         Ok(taken)
     }
 
-    /// Sends a few short messages, for which a socket has room unless the other end never reads.
+    /// Sends a short message whole. A socket has room for that unless the other end never reads.
     pub fn send_all(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.send(bytes)? < bytes.len() { Err(ErrorKind::WriteZero.into()) } else { Ok(()) }
     }
@@ -208,7 +210,7 @@ impl SocketChannel {
         Ok(!tls.wants_write())
     }
 
-    /// Says that nothing more will be sent. Call it until it returns that this has gone out.
+    /// Shuts down the sending side. Call it again until it returns `true`, when all is flushed.
     pub fn finish(&mut self) -> io::Result<bool> {
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
@@ -222,12 +224,13 @@ impl SocketChannel {
 }
 
 impl ConnError {
-    /// A refusal is taken as proof of death, so no other error may pass for one.
+    /// Classifies a dial's error. A refusal counts as proof of death, so no other error may become
+    /// one.
     pub fn of_dial(error: io::Error) -> Self {
         if error.kind() == ErrorKind::ConnectionRefused { Self::Refused } else { Self::Io(error) }
     }
 
-    /// Whether it shows that the process that was dialled is no longer at its address.
+    /// Whether the error proves that the dialled process is no longer at its address.
     pub fn proves_absence(&self) -> bool {
         matches!(self, Self::Refused | Self::Handshake(HandshakeError::Misdirected))
     }
@@ -237,7 +240,7 @@ fn ignore_would_block(written: io::Result<usize>) -> io::Result<usize> {
     written.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
 }
 
-/// Leaves no whole record inside `tls`, where no event would announce it.
+/// Decrypts `raw`, leaving no complete record inside `tls`, where no event would announce it.
 fn decrypt(
     tls: &mut rustls::Connection,
     mut raw: &[u8],

@@ -1,4 +1,4 @@
-//! What a node says, and does, about connections that never opened.
+//! Logs connections that failed to open, and decides when such failures should stop the node.
 
 use node::ConnKind;
 use runtime::clock;
@@ -6,10 +6,10 @@ use runtime::logging::LogThrottle;
 
 use crate::channel::ConnError;
 
-/// The record of trouble at the doors.
+/// Rate-limited logs of failed dials, handshakes and logins.
 pub struct ConnErrorLog {
-    /// The controllers that have not turned the node away, until one lets it in. From then on it
-    /// may hold data, and no fault of another's may end it.
+    /// The controllers that have not rejected the node. This becomes `None` once one admits it: the
+    /// node may then hold data, and another process's misconfiguration must not stop it.
     remaining_controllers: Option<Vec<String>>,
     fatal: Option<String>,
     /// The controllers that are known to be out of reach, and need not be logged again.
@@ -21,7 +21,7 @@ pub struct ConnErrorLog {
 }
 
 impl ConnErrorLog {
-    /// None yet.
+    /// A log for a node that has yet to reach any of `controllers`.
     pub fn new(controllers: &[String]) -> Self {
         let (dials, accepts, passwords) = Default::default();
         let remaining_controllers = Some(controllers.to_vec());

@@ -1,4 +1,4 @@
-//! One connection, from its first packet to its last. The node knows it only while it is open.
+//! One socket's life, from dial or accept to close. The node sees it only while it is open.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -17,59 +17,59 @@ use crate::pending_conns::PendingKey;
 
 /// The most that is read from a client in one turn.
 const CLIENT_READ_BYTES: usize = 64 << 10;
-/// The most from a peer, which speaks for many clients.
+/// The most that is read from a peer in one turn. A peer carries the traffic of many clients.
 pub const PEER_READ_BYTES: usize = 256 << 10;
 
 /// How far a connection has come. Each stage leads to the next.
 pub enum ConnStage {
     /// A dial is under way.
     Connecting,
-    /// It has come in, and sent nothing. It is given no TLS session until it does.
+    /// The connection was accepted, and has sent nothing. It gets no TLS session until it does.
     Accepted,
     /// TLS, if any, is being set up.
     TlsHandshake,
-    /// The two ends are showing the cluster secret. Clients skip this.
+    /// The two ends are proving that they know the cluster secret. Clients skip this.
     SecretHandshake(Box<Handshake>),
-    /// They are setting up TLS with a key from that handshake, if they had none before it.
+    /// The two ends are setting up TLS with a key from that handshake, if they had no TLS before.
     Encrypting,
     /// A client has yet to give the password, if there is one.
     Authenticating(Box<ClientLogin>),
-    /// Its bytes are the node's.
+    /// Input and output now belong to the node.
     Open,
-    /// The node is done with it, but the last reply has yet to leave TLS.
+    /// The node has closed the connection, but TLS has yet to send the last reply.
     Closing,
-    /// Its input is thrown away until it ends. Closing a socket with input unread sends a reset,
-    /// and a client that is still sending would never see the error that explains it.
+    /// Input is discarded until it ends. Closing a socket with input unread sends a reset, and a
+    /// client that is still sending would never see the error that explains the close.
     Lingering,
 }
 
 /// One connection.
 pub struct SocketConn {
-    /// Its socket.
+    /// The socket, and its TLS session if any.
     pub channel: SocketChannel,
     /// Who is at the other end, or should be.
     pub kind: ConnKind,
     /// Where the other end is.
     pub address: String,
-    /// The node's name for it. A dial has one from the start, and the rest once they are open.
+    /// The node's id for the connection. A dial has one from the start, and others once open.
     pub id: Option<ConnId>,
-    /// How far it has come.
+    /// The connection's progress towards open, or towards closed.
     pub stage: ConnStage,
-    /// Its place in the lobby, if it is a dial that is not yet open or a client that has left.
+    /// The entry in `PendingConns`, for a dial that is not yet open or a client that is closing.
     pub pending: Option<PendingKey>,
-    /// Whether it is in line to be read.
+    /// Whether the connection is in a read queue.
     pub queued: bool,
 }
 
 impl SocketConn {
-    /// One that has just been accepted.
+    /// A connection that has just been accepted.
     pub fn accepted(socket: TcpStream, from: SocketAddr, kind: ConnKind) -> Self {
         let (channel, address, stage) =
             (SocketChannel::new(socket), from.to_string(), ConnStage::Accepted);
         Self { channel, kind, address, id: None, stage, pending: None, queued: false }
     }
 
-    /// Starts to connect to `target`, for which `dial.address` stands.
+    /// Starts to connect to `target`, which is `dial.address` resolved.
     pub fn dial(
         dial: DialRequest,
         target: SocketAddr,
@@ -87,22 +87,22 @@ impl SocketConn {
         Ok(Self { channel, kind, address, id: Some(id), stage, pending: None, queued: false })
     }
 
-    /// The node's name for it, if it is open.
+    /// The node's id for the connection, if it is open.
     pub fn open(&self) -> Option<ConnId> {
         self.id.filter(|_| matches!(self.stage, ConnStage::Open))
     }
 
-    /// Whether it came in, and has never been open.
+    /// Whether the connection was accepted, and has never been open.
     pub fn is_unauthenticated(&self) -> bool {
         self.id.is_none() && self.pending.is_none()
     }
 
-    /// Whether it is waiting for having given a wrong password.
+    /// Whether the connection is being delayed after a wrong password.
     pub fn is_delayed(&self, now: MonoTime) -> bool {
         matches!(&self.stage, ConnStage::Authenticating(login) if login.is_delayed(now))
     }
 
-    /// Whether it is a stranger from which nothing more will be read.
+    /// Whether the connection has used up the input that is allowed before authentication.
     pub fn has_sent_too_much(&self) -> bool {
         self.is_unauthenticated()
             && !self.is_closing()
@@ -113,7 +113,7 @@ impl SocketConn {
         matches!(self.stage, ConnStage::Closing | ConnStage::Lingering)
     }
 
-    /// Whether it may be read: until a dial has gone through, a read would swallow its error.
+    /// Whether the socket may be read. Until a dial has connected, a read would swallow its error.
     pub fn is_connected(&mut self) -> Result<bool, ConnError> {
         if let ConnStage::Connecting = self.stage {
             if !self.channel.is_connected()? {
@@ -150,8 +150,9 @@ impl SocketConn {
         })
     }
 
-    /// Goes as far as `input` allows, up to being open or to needing the password, and leaves in it
-    /// what follows that. `own_address` is where other nodes dial this one.
+    /// Runs the handshakes as far as `input` allows, until the connection is open or needs the
+    /// password, and leaves the remaining bytes in `input`. `own_address` is where peers dial this
+    /// node.
     pub fn advance(
         &mut self,
         input: &mut &[u8],
@@ -209,7 +210,8 @@ impl SocketConn {
         })))
     }
 
-    /// Neither end sends anything between its proof and TLS, so any `input` left is a relay's own.
+    /// Starts TLS with the handshake's key. Neither end sends anything between its proof and TLS,
+    /// so any `input` that is left was injected by a relay.
     fn encrypt(&mut self, key: SessionKey, input: &[u8]) -> Result<(), ConnError> {
         if !input.is_empty() {
             return Err(HandshakeError::Intercepted.into());
@@ -223,7 +225,7 @@ impl SocketConn {
         Ok(self.channel.flush().map(drop)?)
     }
 
-    /// Sees a client out. Returns whether the socket can be closed.
+    /// Advances a client's graceful close, and returns whether the socket can now be dropped.
     pub fn close_gracefully(&mut self) -> io::Result<bool> {
         if matches!(self.stage, ConnStage::Closing) && self.channel.finish()? {
             self.stage = ConnStage::Lingering;
@@ -235,7 +237,7 @@ impl SocketConn {
 /// A connection that the node has asked for.
 #[derive(Clone)]
 pub struct DialRequest {
-    /// Its name.
+    /// The id that the node chose for the connection.
     pub id: ConnId,
     /// Who should be there.
     pub kind: ConnKind,

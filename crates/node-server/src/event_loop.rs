@@ -1,7 +1,7 @@
-//! The loop: wait, read, let the node take its turn, write.
+//! The event loop: wait, read, let the node take its turn, write.
 //!
-//! System calls are most of a node's cost. A turn makes one to wait, and then one read and one
-//! write for each connection that has something to say or to hear.
+//! System calls are most of a node's cost. A turn makes one to wait, and then one read for each
+//! connection with input and one write for each with output.
 
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
@@ -27,7 +27,7 @@ const PEER_LISTENER_TOKEN: Token = Token(1);
 const SIGNAL_TOKEN: Token = Token(2);
 const RESOLVER_TOKEN: Token = Token(3);
 
-/// How often figures are published and free memory is given back.
+/// How often stats are published and free memory is given back.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node, and all that connects it to the world.
@@ -81,7 +81,7 @@ impl EventLoop {
         })
     }
 
-    /// Runs until a signal ends it, or the cluster will not have the node.
+    /// Runs until a signal arrives, or the cluster rejects the node.
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
             self.wait()?;
@@ -113,7 +113,7 @@ impl EventLoop {
         let deadline = others.into_iter().flatten().fold(self.node.deadline(), MonoTime::min);
         loop {
             match self.poll.poll(&mut self.events, Some(deadline - now)) {
-                // After a pause, the node must hear what has arrived before it looks at its timers.
+                // After a pause, the node must read what has arrived before it checks its timers.
                 Err(error) if error.kind() == ErrorKind::Interrupted => now = clock::instant(),
                 result => return result,
             }

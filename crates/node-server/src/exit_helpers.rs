@@ -1,21 +1,22 @@
-//! Threads that do nothing but die with the node, so that its sockets close the moment it is killed.
+//! Idle threads that let a killed node's sockets close before its memory is freed (`journal/033`).
 //!
-//! Linux ends a thread by letting go of its memory first and of its files second, and whichever
-//! thread lets go of the memory last has to free it. Alone, the event loop would keep every socket
-//! open for that long, about a quarter of a second for each gigabyte, and a crash would pass for silence.
+//! An exiting Linux thread releases its address space first and its files second, and the last
+//! thread to release the address space has to free it. With only the event loop's thread, every
+//! socket would stay open for that long, about a quarter of a second for each gigabyte, and a crash
+//! would look like silence.
 //!
-//! An exit helper shares the memory but none of the files. It is signalled after the event loop, and
-//! has to be woken, so nearly always one of them is the last, and frees the memory while the event
-//! loop closes the sockets. If not, the death is only noticed later.
+//! An exit helper shares the address space but none of the files. It is signalled after the event
+//! loop and has to be woken, so a helper is usually last, and frees the memory while the event loop
+//! closes the sockets. If the event loop is last, the crash is only noticed later.
 
 use std::mem::MaybeUninit;
 use std::{io, ptr, thread};
 
-/// Each is one more chance that the event loop is not the last.
+/// Each helper is one more chance that the event loop is not the last thread to exit.
 const THREAD_COUNT: usize = 4;
 const STACK_BYTES: usize = 64 << 10;
 
-/// Starts them, if the system allows.
+/// Starts the helpers. On a system that forbids `close_range`, they end at once.
 pub fn spawn() {
     for _ in 0..THREAD_COUNT {
         let builder = thread::Builder::new().name("exit-helper".into()).stack_size(STACK_BYTES);
@@ -29,7 +30,7 @@ pub fn spawn() {
     }
 }
 
-/// Leaves the calling thread with no files, and deaf to the signals whose handlers would use one.
+/// Leaves the calling thread with no files, and blocks the signals whose handlers would use one.
 #[allow(unsafe_code)]
 fn detach_from_files() -> io::Result<()> {
     let mut signals = MaybeUninit::uninit();
@@ -60,7 +61,7 @@ mod tests {
                 thread::park();
             }
         });
-        // Old kernels and some sandboxes refuse, and then there are none.
+        // Old kernels and some sandboxes refuse, and then a node runs without helpers.
         let _ = has_withdrawn.recv().unwrap();
 
         writer.write_all(b"alive").unwrap();

@@ -33,11 +33,11 @@ pub struct NodeArgs {
     #[arg(long, value_name = "HOST:PORT,...", required = true)]
     #[arg(value_delimiter = ',', value_parser = values::address)]
     controller: Vec<String>,
-    /// Where to take clients
+    /// The address to listen on for clients
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7000")]
     #[arg(value_parser = values::listen)]
     listen: SocketAddr,
-    /// Where to take other nodes [default: a free port beside --listen]
+    /// The address to listen on for other nodes [default: a free port at --listen's IP]
     #[arg(long, value_name = "ADDR", value_parser = values::listen)]
     peer_listen: Option<SocketAddr>,
     /// Where clients reach this node [default: --listen]
@@ -61,7 +61,7 @@ pub struct NodeArgs {
     /// Where to serve /metrics, /healthz and /readyz
     #[arg(long, value_name = "ADDR", value_parser = values::listen)]
     http: Option<SocketAddr>,
-    /// More names by which --http is reached, beside the machine's and those advertised
+    /// More host names that --http answers to, besides the machine's and the advertised ones
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = values::label)]
     http_host: Vec<String>,
     /// Confirm every request with other nodes of its stripe, and so trust no clock
@@ -149,8 +149,8 @@ impl NodeArgs {
         }
     }
 
-    /// Clients get half the files at most. A node that they could leave unable to dial would be
-    /// evicted.
+    /// The limit on clients: at most half of the open files. If clients could use them all, the
+    /// node could not dial its peers, and would be evicted.
     fn clients_that_fit(&self) -> usize {
         let fit = process::file_limit() / 2;
         if fit < self.max_clients {

@@ -1,4 +1,4 @@
-//! A client that has yet to give the password. The node answers its requests, but keeps nothing.
+//! A client that has yet to give the password. The node answers its requests, but keeps no state.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use commands::ScreeningResult;
 use node::Node;
 
 /// After a wrong password, the connection is neither answered nor read for this long. No other
-/// connection is slowed: whatever slowed an address would let a stranger there keep clients out.
+/// connection is slowed, or an attacker could lock out the clients that share its address.
 pub const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(500);
 /// A client is closed after this many requests without the password, which bounds their replies.
 const MAX_REQUESTS: usize = 64;
@@ -26,7 +26,8 @@ pub enum LoginOutcome {
     Continue(Vec<u8>),
     /// Send these replies, and close.
     Close(Vec<u8>),
-    /// Send these replies, which are to earlier requests. Call again after [`WRONG_PASSWORD_DELAY`].
+    /// Send these replies, which are to earlier requests. Call again after
+    /// [`WRONG_PASSWORD_DELAY`].
     WrongPassword(Vec<u8>),
     /// Send the replies. The node is to have the input, which starts with the password.
     Passed { replies: Vec<u8>, input: Vec<u8> },

@@ -8,7 +8,7 @@ use monitoring::http::{self, AllowedHosts, HttpResponse};
 use monitoring::metrics::{CONTENT_TYPE, MetricsWriter, STUCK_AFTER};
 use runtime::clock;
 
-/// Where the event loop pins up its figures, for `/metrics`, `/healthz` and `/readyz`.
+/// Holds the event loop's latest stats, for `/metrics`, `/healthz` and `/readyz`.
 pub(crate) struct NodeMetricsServer(Arc<Mutex<Arc<MetricsSnapshot>>>);
 
 #[derive(Default)]
@@ -54,27 +54,27 @@ impl MetricsSnapshot {
 pub fn of_node(stats: &NodeStats, ready: bool) -> String {
     let mut metrics = MetricsWriter::new("stripewell_node");
     for (name, help, value) in [
-        ("ready", "Whether it has joined a cluster", ready.into()),
+        ("ready", "Whether the node has joined a cluster", ready.into()),
         (
             "controllers_heard",
-            "Controllers that it hears from. With none, its failure would not be repaired",
+            "Controllers that the node hears from. With none, its failure would not be repaired",
             stats.controllers_heard,
         ),
-        ("uptime_seconds", "Time since it started", stats.uptime_s),
+        ("uptime_seconds", "Time since the node started", stats.uptime_s),
         ("clients", "Open client connections", stats.clients),
-        ("keys", "Keys in its data lanes", stats.keys),
+        ("keys", "Keys in the node's data lanes", stats.keys),
         ("expiring_keys", "Keys that have an expiry", stats.expiring_keys),
-        ("lanes", "Lanes that it holds", stats.lane_bytes.len() as u64),
-        ("repair_pending_bytes", "What it has yet to decode or fold", stats.repair_pending_bytes),
-        ("scrub_pending_bytes", "What it has yet to scrub", stats.scrub_pending_bytes),
+        ("lanes", "Lanes that the node holds", stats.lane_bytes.len() as u64),
+        ("repair_pending_bytes", "Bytes left to decode or fold", stats.repair_pending_bytes),
+        ("scrub_pending_bytes", "Bytes left to scrub", stats.scrub_pending_bytes),
     ] {
         metrics.gauge(name, help, value as f64);
     }
     for (name, help, value) in [
         ("refusals", "Requests refused, or whose outcome is unknown", stats.refusals),
-        ("repaired_bytes", "What it has decoded or folded", stats.repair_done_bytes),
-        ("page_check_passes", "Times that it has checked every data page", stats.page_check_passes),
-        ("page_check_bytes", "Data that it has checked in those passes", stats.page_check_bytes),
+        ("repaired_bytes", "Bytes decoded or folded", stats.repair_done_bytes),
+        ("page_check_passes", "Completed checks of every data page", stats.page_check_passes),
+        ("page_check_bytes", "Bytes of data pages checked", stats.page_check_bytes),
         ("damaged_data_pages", "Data pages that failed their checksums", stats.damaged_data_pages),
         ("damaged_parity_pages", "Parity pages that were corrected", stats.damaged_parity_pages),
     ] {
@@ -95,14 +95,14 @@ fn add_memory(metrics: &mut MetricsWriter, memory: MemoryUsage) {
         ("parity", parity),
         ("buffers", buffers),
     ];
-    metrics.gauges("memory_bytes", "Where its memory goes", "part", parts);
+    metrics.gauges("memory_bytes", "The node's memory, by use", "part", parts);
     metrics.gauge("raw_bytes", "Live keys and values", raw as f64);
     metrics.gauge(
         "resident_bytes",
-        "Its memory as the operating system counts it",
+        "The node's memory as the operating system counts it",
         resident as f64,
     );
     if let Some(room) = room {
-        metrics.gauge("room_bytes", "How much more its lanes could hold", room as f64);
+        metrics.gauge("room_bytes", "Bytes by which the node's lanes may still grow", room as f64);
     }
 }

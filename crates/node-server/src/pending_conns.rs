@@ -1,4 +1,4 @@
-//! Where dials wait to open, and clients to close. Both their time and their number are bounded.
+//! Deadlines for dials that have yet to open, and for clients that have yet to close.
 
 use std::collections::BTreeSet;
 
@@ -9,13 +9,13 @@ use mio::Token;
 /// What a connection waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum PendingClass {
-    /// Clients that the node is done with.
+    /// Clients that the node has closed, whose last replies are still being sent.
     Closing,
-    /// The node's own dials. It bounds their number itself.
+    /// The node's own dials, whose number the node bounds.
     Dials,
 }
 
-/// A place in the lobby.
+/// Identifies an entry in [`PendingConns`], with the connection's token.
 #[derive(Clone, Copy)]
 pub struct PendingKey {
     class: PendingClass,
@@ -29,7 +29,7 @@ pub struct PendingConns {
 }
 
 impl PendingConns {
-    /// An empty lobby.
+    /// An empty set, with room for as many closing clients as the port's limits allow.
     pub fn new() -> Self {
         Self { classes: Default::default(), capacity: PortLimits::leaving_clients() }
     }
@@ -42,21 +42,21 @@ impl PendingConns {
     }
 
     /// Ends a wait.
-    pub fn remove(&mut self, ticket: PendingKey, token: Token) {
-        self.classes[ticket.class as usize].remove(&(ticket.deadline, token));
+    pub fn remove(&mut self, key: PendingKey, token: Token) {
+        self.classes[key.class as usize].remove(&(key.deadline, token));
     }
 
-    /// One that must go: it is out of time, or the oldest in a room that is overfull.
+    /// A connection to drop: one that has timed out, or the oldest of too many closing clients.
     pub fn next_expired(&self, now: MonoTime) -> Option<Token> {
-        [PendingClass::Closing, PendingClass::Dials].into_iter().find_map(|room| {
-            let waiting = &self.classes[room as usize];
+        [PendingClass::Closing, PendingClass::Dials].into_iter().find_map(|class| {
+            let waiting = &self.classes[class as usize];
             let &(deadline, token) = waiting.first()?;
-            let overfull = room != PendingClass::Dials && waiting.len() > self.capacity;
+            let overfull = class != PendingClass::Dials && waiting.len() > self.capacity;
             (overfull || deadline <= now).then_some(token)
         })
     }
 
-    /// When the next runs out of time.
+    /// The earliest deadline.
     pub fn deadline(&self) -> Option<MonoTime> {
         self.classes.iter().filter_map(|waiting| Some(waiting.first()?.0)).min()
     }

@@ -1,7 +1,7 @@
-//! Looks names up, off the loop: the system's resolver may block for many seconds.
+//! DNS look-ups, off the event loop, since the system's resolver may block for many seconds.
 //!
 //! Each look-up has a thread that ends with it, so a slow name delays no other, and a node that is
-//! given only numbers never has a second thread.
+//! given only IP addresses starts no such thread.
 
 use std::io;
 use std::net::SocketAddr;
@@ -26,7 +26,7 @@ pub struct DnsResolver {
 }
 
 impl DnsResolver {
-    /// It uses `waker` when it has an answer.
+    /// A resolver that wakes the event loop through `waker` when it has an answer.
     pub fn new(waker: Waker) -> Self {
         Self { waiting: Vec::new(), threads: 0, waker: Arc::new(waker), answers: mpsc::channel() }
     }

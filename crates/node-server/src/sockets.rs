@@ -1,4 +1,4 @@
-//! Every connection of a node, and the moving of bytes between them and it.
+//! A node's sockets: moves bytes between them and the sans-IO [`Node`].
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -22,16 +22,17 @@ use crate::pending_conns::{PendingClass, PendingConns};
 use crate::resolver::DnsResolver;
 use crate::unauthenticated::UnauthenticatedConns;
 
-/// Tokens below this are the loop's own.
+/// Tokens below this are reserved for the event loop's listeners, signals and waker.
 const FIRST_TOKEN: Token = Token(8);
-/// How long a turn may spend reading clients. The rest keep their places in line. However many
-/// there are, acknowledgements and beats go out on time: overload is not death.
+/// How long a turn may spend reading clients. The rest keep their places in the queue. So however
+/// many clients there are, acknowledgements and heartbeats go out on time, and an overloaded node
+/// is not taken for dead.
 const READ_SLICE: Duration = Duration::from_millis(2);
 
 /// How long a turn may spend writing to clients, thousands of which may be owed megabytes each.
 const WRITE_SLICE: Duration = Duration::from_millis(4);
 
-/// The lines in which all but strangers wait to be read.
+/// The queues in which authenticated connections wait to be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ReadQueue {
     Cluster,
@@ -44,12 +45,12 @@ pub struct SocketTable {
     credentials: Credentials,
     /// Where other nodes dial this one.
     own_address: String,
-    /// No token is used twice, so one that outlives its connection in a queue finds nothing.
+    /// Tokens are never reused, so a stale token in a queue finds no connection.
     connections: FxHashMap<Token, SocketConn>,
     next_token: Token,
     tokens: FxHashMap<ConnId, Token>,
     read_queues: [VecDeque<Token>; 2],
-    /// Those that have become able to take output.
+    /// The connections that have become writable.
     writable: Vec<Token>,
     /// The clients that were left with output when a turn's time for writing ran out.
     unwritten: VecDeque<Token>,
@@ -57,14 +58,14 @@ pub struct SocketTable {
     pending: PendingConns,
     unauthenticated: UnauthenticatedConns,
     resolver: DnsResolver,
-    /// What has gone wrong at the doors.
+    /// The log of connections that failed to open.
     pub errors: ConnErrorLog,
-    /// The node has heard of an ending since its turn, and is owed another.
+    /// Whether the node was told of a close after its last turn, and so needs another.
     owes_turn: bool,
 }
 
 impl SocketTable {
-    /// No connections yet.
+    /// A table with no connections.
     pub fn new(
         registry: Registry,
         credentials: Credentials,
@@ -95,7 +96,7 @@ impl SocketTable {
     pub fn deadline(&self) -> Option<MonoTime> {
         let busy = self.owes_turn
             || !self.unwritten.is_empty()
-            || self.read_queues.iter().any(|line| !line.is_empty());
+            || self.read_queues.iter().any(|queue| !queue.is_empty());
         let waits = [self.pending.deadline(), self.unauthenticated.deadline()];
         if busy { Some(MonoTime::default()) } else { waits.into_iter().flatten().min() }
     }
@@ -124,7 +125,8 @@ impl SocketTable {
         self.enforce_limits(node);
     }
 
-    /// Closes a stranger, if the error is for want of a file. Returns whether to try again.
+    /// Closes an unauthenticated connection if the process is out of files, and returns whether
+    /// accepting should be retried.
     pub fn recovers_from(&mut self, error: &io::Error) -> bool {
         let surplus = self.unauthenticated.surplus().filter(|_| auth::is_out_of_files(error));
         surplus.map(|token| self.remove(token)).is_some()
@@ -149,7 +151,7 @@ impl SocketTable {
         }
     }
 
-    /// Tells the node what has happened.
+    /// Reads the ready sockets, and passes their input and events to the node.
     pub fn deliver(&mut self, node: &mut Node) {
         self.read_queue(ReadQueue::Cluster, node);
         for kind in [ConnKind::Peer, ConnKind::Client] {
@@ -165,7 +167,7 @@ impl SocketTable {
         self.owes_turn = false;
     }
 
-    /// Does what the node wants done.
+    /// Carries out the node's actions: writes, dials and closes.
     pub fn run_actions(&mut self, node: &mut Node) {
         let until = clock::instant() + WRITE_SLICE;
         for token in std::mem::take(&mut self.unwritten) {
@@ -197,21 +199,21 @@ impl SocketTable {
         }
     }
 
-    /// Gives back the memory that a crowd has left behind.
+    /// Frees the table capacity that a burst of connections left behind.
     pub fn shrink(&mut self) {
-        let roomy = 2 * self.connections.len();
-        self.connections.shrink_to(roomy);
-        self.tokens.shrink_to(roomy);
-        self.read_queues.iter_mut().for_each(|line| line.shrink_to(roomy));
+        let capacity = 2 * self.connections.len();
+        self.connections.shrink_to(capacity);
+        self.tokens.shrink_to(capacity);
+        self.read_queues.iter_mut().for_each(|queue| queue.shrink_to(capacity));
     }
 
-    /// Reads once from each connection in a line, as time allows.
-    fn read_queue(&mut self, line: ReadQueue, node: &mut Node) {
-        let waiting = self.read_queues[line as usize].len();
+    /// Reads once from each connection in a queue, as time allows.
+    fn read_queue(&mut self, queue: ReadQueue, node: &mut Node) {
+        let waiting = self.read_queues[queue as usize].len();
         let until =
-            (waiting > 1 && line != ReadQueue::Cluster).then(|| clock::instant() + READ_SLICE);
+            (waiting > 1 && queue != ReadQueue::Cluster).then(|| clock::instant() + READ_SLICE);
         for _ in 0..waiting {
-            let token = self.read_queues[line as usize].pop_front().expect("they were counted");
+            let token = self.read_queues[queue as usize].pop_front().expect("they were counted");
             self.read_or_fail(token, node);
             if until.is_some_and(|until| clock::instant() >= until) {
                 break;
@@ -243,7 +245,7 @@ impl SocketTable {
             return Ok(());
         }
         let input = connection.receive(&mut self.read_buffer, &self.credentials)?;
-        // Only now: a lease must be seen to hold after the request has arrived.
+        // Read the clock after the socket: a lease must be seen to hold after the request arrived.
         pass_on(connection, input, node, clock::now());
         if connection.channel.is_readable() {
             enqueue(&mut self.read_queues, connection, token);
@@ -251,7 +253,7 @@ impl SocketTable {
         Ok(())
     }
 
-    /// Reads from a connection that is on its way in or out.
+    /// Reads from a connection that is still opening, or is closing.
     fn read_unopened(&mut self, token: Token, node: &mut Node) -> Result<(), ConnError> {
         let connection = self.connections.get_mut(&token).expect("it was just found");
         if connection.is_delayed(clock::instant()) || !connection.is_connected()? {
@@ -309,14 +311,14 @@ impl SocketTable {
         self.tokens.insert(*connection.id.get_or_insert_with(accept), token);
         connection.stage = ConnStage::Open;
         match connection.pending.take() {
-            Some(ticket) => self.pending.remove(ticket, token),
+            Some(key) => self.pending.remove(key, token),
             None => self.unauthenticated.remove(connection.kind, token),
         }
         self.errors.handle_open(connection.kind, &connection.address);
         self.writable.push(token);
     }
 
-    /// Puts a connection in line, if it may have more input.
+    /// Queues a connection for reading, if it may have more input.
     fn read_again(&mut self, token: Token) {
         match self.connections.get_mut(&token).filter(|it| it.channel.is_readable()) {
             Some(it) if it.is_unauthenticated() => self.unauthenticated.mark_ready(it.kind, token),
@@ -419,8 +421,8 @@ impl SocketTable {
     /// Dropping the connection closes its socket, which also takes it off the poller.
     fn remove(&mut self, token: Token) -> SocketConn {
         let connection = self.connections.remove(&token).expect("it is removed once");
-        if let Some(ticket) = connection.pending {
-            self.pending.remove(ticket, token);
+        if let Some(key) = connection.pending {
+            self.pending.remove(key, token);
         }
         self.unauthenticated.remove(connection.kind, token);
         if let Some(id) = connection.id {
@@ -441,10 +443,10 @@ fn pass_on(connection: &SocketConn, input: &[u8], node: &mut Node, now: ClockRea
     }
 }
 
-fn enqueue(lines: &mut [VecDeque<Token>; 2], connection: &mut SocketConn, token: Token) {
-    let line =
+fn enqueue(queues: &mut [VecDeque<Token>; 2], connection: &mut SocketConn, token: Token) {
+    let queue =
         if connection.kind == ConnKind::Client { ReadQueue::Clients } else { ReadQueue::Cluster };
     if !std::mem::replace(&mut connection.queued, true) {
-        lines[line as usize].push_back(token);
+        queues[queue as usize].push_back(token);
     }
 }

@@ -39,12 +39,12 @@ impl UnauthenticatedConns {
         self.at(kind).mark_ready(token.0);
     }
 
-    /// Has a client read again once it has waited for giving a wrong password.
+    /// Schedules a client to be read again after the delay for a wrong password.
     pub fn delay(&mut self, token: Token, now: MonoTime) {
         self.delayed.push_back((now + WRONG_PASSWORD_DELAY, token));
     }
 
-    /// The next to read at a port, until its share of this turn is spent.
+    /// The next connection to read at a port, until the port's share of this turn is spent.
     pub fn next_ready(&mut self, kind: ConnKind, now: MonoTime) -> Option<Token> {
         while let Some((_, token)) = self.delayed.pop_front_if(|(until, _)| *until <= now) {
             self.clients.mark_ready(token.0);
@@ -52,13 +52,13 @@ impl UnauthenticatedConns {
         self.at(kind).next_ready(now).map(Token)
     }
 
-    /// One that is out of time, or over a bound.
+    /// A connection that has timed out, or exceeds one of its port's limits.
     pub fn next_to_close(&mut self, node: &Node, now: MonoTime) -> Option<Token> {
         let client = self.clients.next_to_close(now, node.free_client_places());
         client.or_else(|| self.peers.next_to_close(now, 0)).map(Token)
     }
 
-    /// One to close because the process is out of files.
+    /// A connection to close because the process is out of files.
     pub fn surplus(&self) -> Option<Token> {
         self.clients.surplus().or_else(|| self.peers.surplus()).map(Token)
     }

@@ -1,4 +1,4 @@
-//! Keeps a line to the best controller that answers.
+//! Keeps a connection to the controller that has the best view of the cluster.
 
 use std::time::Duration;
 
@@ -59,40 +59,40 @@ impl ControllerClient {
 
     /// The controller that last answered.
     pub fn controller(&self) -> Option<&str> {
-        self.conn.as_ref().map(|line| &*line.address)
+        self.conn.as_ref().map(|conn| &*conn.address)
     }
 
     pub async fn status(&mut self) -> anyhow::Result<ClusterStatus> {
-        if let Some(line) = &mut self.conn
-            && let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, line.status()).await
+        if let Some(conn) = &mut self.conn
+            && let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, conn.status()).await
             && has_full_view(&status)
         {
             return Ok(status);
         }
         self.conn = None;
-        let (line, status) = self.connect_to_best().await?;
-        self.conn = Some(line);
+        let (conn, status) = self.connect_to_best().await?;
+        self.conn = Some(conn);
         Ok(status)
     }
 
-    /// Gives an order. A refusal is an error.
+    /// Sends an admin request. A refusal is returned as an error.
     pub async fn request(&mut self, request: AdminRequest) -> anyhow::Result<AdminReply> {
         if self.conn.is_none() {
             self.status().await?;
         }
-        let mut line = self.conn.take().expect("a controller has just answered");
-        let reply = timeout(ADMIN_REPLY_TIMEOUT, line.request(&request)).await;
+        let mut conn = self.conn.take().expect("a controller has just answered");
+        let reply = timeout(ADMIN_REPLY_TIMEOUT, conn.request(&request)).await;
         let reply = reply.map_err(Into::into).flatten().with_context(|| {
-            format!("the controller at {} did not reply; it is safe to try again", line.address)
+            format!("the controller at {} did not reply; it is safe to try again", conn.address)
         })?;
-        self.conn = Some(line);
+        self.conn = Some(conn);
         match reply {
             AdminReply::Refused(reason) => bail!(reason),
             reply => Ok(reply),
         }
     }
 
-    /// Calls every controller at once, so that one which is frozen costs no time.
+    /// Connects to every controller at once, so that a frozen one costs no time.
     async fn connect_to_best(&self) -> anyhow::Result<(AdminConn, ClusterStatus)> {
         let calls = self
             .controllers
@@ -102,7 +102,7 @@ impl ControllerClient {
         let (mut doubtful, mut failures) = (Vec::new(), Vec::new());
         while let Some(call) = calls.join_next().await {
             match call? {
-                Ok((line, status)) if has_full_view(&status) => return Ok((line, status)),
+                Ok((conn, status)) if has_full_view(&status) => return Ok((conn, status)),
                 Ok(answer) => doubtful.push(answer),
                 Err(error) => failures.push(format!("{error:#}")),
             }
@@ -112,7 +112,7 @@ impl ControllerClient {
     }
 }
 
-/// A controller that has no map, has its brake on or misses nodes may itself be the one cut off.
+/// A controller that has no map, has suspended evictions or misses nodes may itself be cut off.
 fn has_full_view(status: &ClusterStatus) -> bool {
     let up = status.nodes.iter().filter(|node| node.state == cluster::MemberState::Up).count();
     status.version.is_some() && status.suspended_reason.is_none() && living(status) == up
@@ -130,9 +130,9 @@ impl AdminConn {
         let late = format!("the controller at {address} gave no answer in {STATUS_TIMEOUT:?}");
         let call = async {
             let frames = FramedStream::new(auth::connect(&address, &credentials).await?);
-            let mut line = Self { address, frames };
-            let status = line.status().await?;
-            Ok((line, status))
+            let mut conn = Self { address, frames };
+            let status = conn.status().await?;
+            Ok((conn, status))
         };
         timeout(STATUS_TIMEOUT, call).await.ok().context(late)?
     }

@@ -39,10 +39,10 @@ pub async fn run(
         AdminReply::Draining { node, lanes } => (node.to_string(), lanes),
         other => return Err(unexpected(&other)),
     };
-    let ordered = client.status().await?.version;
+    let requested_in = client.status().await?.version;
     let judge = |status: &ClusterStatus| {
-        // Another controller may not have read of the order yet.
-        if status.version < ordered {
+        // The status may come from another controller, which has not yet read the change.
+        if status.version < requested_in {
             Ok(WorkProgress::Left(lanes as u64))
         } else {
             progress_of(status, &id, &address)
@@ -69,7 +69,7 @@ fn progress_of(status: &ClusterStatus, id: &str, address: &str) -> anyhow::Resul
         let left = node.lanes() as u64;
         return Ok(if left == 0 { WorkProgress::Finished } else { WorkProgress::Left(left) });
     }
-    // It failed on the way, so its lanes are rebuilt rather than moved.
+    // The node failed during the drain, so its lanes are rebuilt rather than moved.
     Ok(match status.health {
         Health::Protected => WorkProgress::Finished,
         _ => WorkProgress::Left(status.repair.lanes as u64),

@@ -1,4 +1,4 @@
-//! The operator's commands. Each finds a controller by way of any node, and gives it orders.
+//! The operator's commands. Each finds a controller through any node, and sends it admin requests.
 
 mod controller_client;
 mod drain;
@@ -33,7 +33,7 @@ pub enum OperatorCommand {
     Set(set::SetArgs),
 }
 
-/// Which cluster.
+/// How to reach the cluster.
 #[derive(clap::Args)]
 struct TargetArgs {
     /// The client address of any node
@@ -58,7 +58,7 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
             OperatorCommand::Set(args) => set::run(args).await,
         }
     });
-    // A look-up of a name that was given up on may still be running.
+    // A DNS look-up that timed out may still be running.
     runtime.shutdown_background();
     outcome
 }
@@ -69,7 +69,7 @@ pub async fn is_protected(controller: &str, credentials: &Credentials) -> anyhow
     Ok(client.status().await?.health == Health::Protected)
 }
 
-/// Prints, and minds no reader that has gone, as `head` does.
+/// Prints a line, and ignores a closed pipe, as when the output goes to `head`.
 fn print_line(text: impl std::fmt::Display) {
     let _ = writeln!(io::stdout(), "{text}");
 }

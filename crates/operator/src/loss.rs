@@ -13,10 +13,10 @@ use crate::{TargetArgs, print_line};
 
 #[derive(clap::Args)]
 pub struct AcceptLossArgs {
-    /// Do it. Without this, it only tells what would be given up
+    /// Make the change. Without this flag, only list what would be given up
     #[arg(long)]
     yes: bool,
-    /// Vouch that the nodes which are only silent are switched off, and will not wake up
+    /// Confirm that the silent nodes are switched off, and will not wake up
     #[arg(long, requires = "yes")]
     silent_nodes_are_stopped: bool,
     #[command(flatten)]
@@ -64,8 +64,8 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The silent nodes, if they could be enough to grant each other leases in a lost stripe. Those that
-/// have been replaced count too, since they and the others may not have heard of that.
+/// The silent nodes, if there are enough of them to grant each other leases in a lost stripe. Nodes
+/// that have been replaced count too, since the silent ones may not know of the replacement.
 fn nodes_that_may_still_serve(status: &ClusterStatus) -> BTreeSet<&str> {
     let silent = status.nodes.iter().filter(|it| !it.living && it.state != MemberState::Dead);
     let silent: BTreeSet<&str> = silent.map(|node| &*node.address).collect();

@@ -1,4 +1,4 @@
-//! Questions put to a node, on its client port.
+//! Requests to a node, on its client port.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub async fn controllers(at: &str, credentials: &Credentials) -> anyhow::Result<
     Ok(addresses)
 }
 
-/// What the node's own map tells.
+/// The status according to the node's own map.
 pub async fn status(at: &str, credentials: &Credentials) -> anyhow::Result<ClusterStatus> {
     let question: &[&str] = &["STRIPEWELL", "STATUS"];
     let json = match credentials.password() {

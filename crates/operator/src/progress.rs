@@ -1,4 +1,4 @@
-//! Waiting on the cluster behind a progress bar, for as long as the work moves.
+//! Waits for work in the cluster behind a progress bar, for as long as the work makes progress.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::controller_client::ControllerClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Nodes send their vitals every second.
+/// How long to wait for fresh stats, which nodes send every second.
 const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -26,8 +26,8 @@ pub enum WorkProgress {
     Left(u64),
 }
 
-/// Asks `judge` about each new status until the work is finished, and returns a status whose
-/// figures all date from after that. `units` is the part of the bar's template that counts.
+/// Passes each new status to `judge` until the work is finished, and returns a status whose stats
+/// are all newer than that. `units` is the part of the bar's template that shows the count.
 pub async fn wait(
     client: &mut ControllerClient,
     WaitArgs { stall_timeout }: WaitArgs,
@@ -56,7 +56,9 @@ pub async fn wait(
             Err(error) => format!("{error:#}"),
         };
         if moved_at.elapsed() > Duration::from_secs(stall_timeout) {
-            bail!("no progress in {stall_timeout} s, though the order still stands: {obstacle}");
+            bail!(
+                "no progress in {stall_timeout} s, though the request remains in effect: {obstacle}"
+            );
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -1,4 +1,5 @@
-//! A [`ClusterStatus`] for the terminal: the verdict first, and a screen in all at any size of cluster.
+//! Formats a [`ClusterStatus`] for the terminal: the verdict first, and one screen at any cluster
+//! size.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
@@ -9,7 +10,7 @@ use indicatif::HumanCount;
 use status::format::{self, NodeCondition, amount, bytes, count, micros};
 use status::{ClusterStatus, Health, LatencyPercentiles, NodeStatus};
 
-/// A cluster of more nodes than this lists only those that need attention, and not all of those.
+/// In a cluster larger than this, only nodes that need attention are listed.
 const MAX_NODES: usize = 24;
 const MAX_TROUBLED_NODES: usize = 10;
 const MAX_SLOT_RANGES: usize = 24;
@@ -18,7 +19,7 @@ const PROSE_COLUMNS: usize = 76;
 
 pub struct StatusReport<'a> {
     pub status: &'a ClusterStatus,
-    /// Whether it comes from a node's map, which knows of no failure since a controller wrote it.
+    /// Whether the status comes from a node's map, which misses any failure since its last change.
     pub from_node: bool,
     /// Whether to leave nothing out.
     pub all: bool,
@@ -210,7 +211,7 @@ fn row(out: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result 
     writeln!(out, "  {}{}", style(format!("{label:9}")).bold(), text.to_string().trim_end())
 }
 
-/// A paragraph, wrapped, that hangs from a mark.
+/// Writes a wrapped paragraph, with a hanging indent after `mark`.
 fn wrap_paragraph(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fmt::Result {
     write!(out, "{mark}")?;
     let mut column = 0;

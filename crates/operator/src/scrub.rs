@@ -29,10 +29,10 @@ pub struct ScrubArgs {
 struct ScrubFindings {
     stripes: usize,
     seconds: f64,
-    /// Found and repaired while this scrub ran.
+    /// The damage that was found and repaired while this scrub ran.
     #[serde(flatten)]
     found: DamageCounts,
-    /// Found before it, by reads or by the slow scrub, since the nodes started.
+    /// The damage that reads or the background scrub had found earlier, since the nodes started.
     earlier: DamageCounts,
     /// The nodes that held the pages of `found`.
     nodes: Vec<String>,

@@ -24,11 +24,11 @@ pub struct StatusArgs {
 struct StatusReply {
     #[serde(flatten)]
     status: ClusterStatus,
-    /// The controller that answered. Without one, this is what a node's map tells.
+    /// The controller that answered. If there is none, the status comes from a node's map.
     controller: Option<String>,
 }
 
-/// Succeeds if there is an answer, however bad the news.
+/// Succeeds if the cluster answers, whatever its health.
 pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     let answer = ask(&args.target).await?;
     if args.json {

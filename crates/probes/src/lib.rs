@@ -1,7 +1,7 @@
 //! Planted bugs, and counts of the rare paths that a run reached.
 //!
-//! Both exist only in builds with debug assertions. In a release build [`follows_rule`] is the constant
-//! `true` and [`reach`] is nothing, so no setting can switch a bug on in production.
+//! Both exist only in builds with debug assertions. In a release build [`follows_rule`] is the
+//! constant `true` and [`reach`] is nothing, so no setting can switch a bug on in production.
 
 use std::cell::{Cell, RefCell};
 
@@ -13,15 +13,15 @@ macro_rules! named {
         pub enum $kind { $($(#[$doc])* #[doc = concat!("\n\nNamed `", $name, "`.")] $variant,)* }
 
         impl $kind {
-            /// Every one, in order.
+            /// Every variant, in order.
             pub const ALL: &[Self] = &[$(Self::$variant,)*];
 
-            /// Its name in the documents and on the command line.
+            /// The name in the documents and on the command line.
             pub fn name(self) -> &'static str {
                 match self { $(Self::$variant => $name,)* }
             }
 
-            /// The one with this name.
+            /// The variant with this name.
             pub fn named(name: &str) -> Option<Self> {
                 Self::ALL.iter().copied().find(|one| one.name() == name)
             }

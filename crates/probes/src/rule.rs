@@ -15,7 +15,7 @@ named! {
         ScratchFollows = "scratch-follows",
         /// A scratch stops following a lane that has answered.
         ScratchStops = "scratch-stops",
-        /// A lane shows its pages only to a parity that gets all its deltas.
+        /// A lane answers a page request only from a parity that gets all its deltas.
         AnswerInStream = "answer-in-stream",
         /// Residuals are combined only within one epoch.
         OneEpoch = "one-epoch",
@@ -27,7 +27,7 @@ named! {
         CheckPages = "check-pages",
         /// A node checks every data page regularly, whether or not anything touches it.
         CheckEveryPage = "check-every-page",
-        /// An owner that retracts writes forgets which bytes they left free.
+        /// An owner that retracts writes discards its free map.
         ForgetFreeMap = "forget-free-map",
 
         /// An owner runs a request only under a lease.
@@ -57,7 +57,7 @@ named! {
 }
 
 impl Rule {
-    /// The rules that the `lease` crate's own tests must catch the lack of.
+    /// The rules whose removal the `lease` crate's own tests must catch.
     pub const OF_LEASES: &[Self] = &[
         Self::LeaseNeeded,
         Self::LeaseQuorum,

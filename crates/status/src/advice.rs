@@ -1,4 +1,4 @@
-//! The sentences of a status: why the cluster is as it is, and what an operator should do.
+//! The sentences of a status: the reason for the cluster's health, and what an operator should do.
 
 use std::fmt;
 
@@ -9,13 +9,13 @@ use crate::{ClusterStatus, Health, MemoryStatus};
 
 /// The promised bound on memory over raw data.
 const PROMISED_RATIO: f64 = 1.7;
-/// What holes and buffers add to records and index, at the least, in a cluster under load.
+/// The least factor by which free space and buffers add to records and index, under load.
 const MIN_OVERHEAD_RATIO: f64 = 1.02;
-/// Parity beyond this many times its share tells of uneven lanes.
+/// Parity above this multiple of its ideal size shows that the data lanes are uneven.
 const UNEVEN_PARITY_RATIO: f64 = 1.25;
 
 impl ClusterStatus {
-    /// The reason for its health, and what to do.
+    /// The reason for the cluster's health, and what to do about it.
     pub(crate) fn summarize(&self) -> String {
         let slack = format!("Every stripe survives {}.", pluralize(self.slack, "more failure"));
         let away = self.nodes.iter().filter(|node| !node.living && node.lanes() > 0).count();
@@ -65,7 +65,7 @@ impl MemoryStatus {
     }
 }
 
-/// Says so, with the remedy, if the data in this many lanes cannot stay under 1.7x at `code`.
+/// A warning and its remedy, if the data in `data_lanes` lanes cannot stay under 1.7x at `code`.
 pub fn memory_warning(memory: &MemoryUsage, code: ErasureCode, data_lanes: u64) -> Option<String> {
     let stored =
         MIN_OVERHEAD_RATIO * (memory.records as f64 + memory.index as f64) / memory.raw as f64;

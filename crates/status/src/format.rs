@@ -1,4 +1,4 @@
-//! How states and figures are put to people, alike in the terminal and on the page.
+//! Formats states and numbers for people, the same way in the terminal and on the page.
 
 use cluster::{MemberState, SlotRange};
 
@@ -18,20 +18,20 @@ pub fn headline(status: &ClusterStatus) -> &'static str {
     }
 }
 
-/// A node in one word, from the most pressing.
+/// A node's condition in one word. The variants go from the most urgent to the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeCondition {
-    /// Its process has ended.
+    /// The node's process has ended.
     Dead,
-    /// It is not heard, but may come back with its data.
+    /// The node is not heard, but may come back with its data.
     Silent,
-    /// Some of its lanes are not yet whole.
+    /// Some of the node's lanes are not yet whole.
     Rebuilding,
-    /// It is giving its lanes away.
+    /// Lanes are being moved off the node.
     Draining,
-    /// It has given them all away, and can be stopped.
+    /// The node has been emptied, and can be stopped.
     Drained,
-    /// Lanes are being moved to it.
+    /// Lanes are being moved to the node.
     Filling,
     /// None of the above.
     Up,

@@ -1,7 +1,7 @@
-//! How a cluster is, for people: all that `status`, `scrub`, `drain` and the page show.
+//! A cluster's status for people: all that `status`, `scrub`, `drain` and the page show.
 //!
-//! A controller composes a [`ClusterStatus`] from the map and the nodes' vitals. A node composes one from
-//! its map alone, for when no controller answers. No decision and no stored key depends on it.
+//! A controller composes a [`ClusterStatus`] from the map and the nodes' stats. A node composes one
+//! from its map alone, for when no controller answers. The protocol never depends on it.
 
 mod advice;
 pub mod format;
@@ -51,14 +51,14 @@ impl fmt::Display for Health {
     }
 }
 
-/// How the cluster is. The default is that of a cluster that has yet to form.
+/// The state of the whole cluster. The default describes a cluster that has yet to form.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// That of the worst stripe.
+    /// The health of the worst stripe.
     pub health: Health,
-    /// The reason for it, and what to do, in a sentence or two.
+    /// The reason for `health`, and what to do, in a sentence or two.
     pub summary: String,
-    /// Why the controller is changing nothing, if it has put the brake on.
+    /// Why the controller has suspended evictions or all changes to the map, if it has.
     pub suspended_reason: Option<String>,
     /// Whatever else an operator should know.
     pub warnings: Vec<String>,
@@ -72,7 +72,7 @@ pub struct ClusterStatus {
     pub slack: i8,
     /// The slots whose keys are refused, in order.
     pub lost_slots: Vec<SlotRange>,
-    /// The client addresses of nodes that have called, but are not members.
+    /// The client addresses of nodes that have connected, but are not members.
     pub waiting: Vec<String>,
     /// The members, by pod, rack, host and address.
     pub nodes: Vec<NodeStatus>,
@@ -90,52 +90,52 @@ pub struct ClusterStatus {
     pub traffic: TrafficStatus,
 }
 
-/// How one member is.
+/// The state of one member.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// Its [`NodeId`], as it is written in logs.
+    /// The node's [`NodeId`], as it is written in logs.
     pub id: String,
-    /// Where clients reach it.
+    /// Where clients reach the node.
     pub address: String,
-    /// Where other nodes reach it.
+    /// Where other nodes reach the node.
     pub peer_address: String,
-    /// Its host.
+    /// The node's `--host` label. Nodes on one host fail together.
     pub host: String,
-    /// Its rack.
+    /// The node's `--rack` label, if it has one.
     pub rack: Option<String>,
-    /// Its pod.
+    /// The pod that the node's host belongs to.
     pub pod: PodId,
-    /// What the map says of it.
+    /// The node's state in the map.
     pub state: MemberState,
-    /// Whether it is up, and has been heard in the last moments.
+    /// Whether the map calls the node up, and its heartbeats are arriving.
     pub living: bool,
-    /// Whether an operator has asked for it to be emptied.
+    /// Whether an operator has asked for the node to be emptied.
     pub draining: bool,
-    /// The data lanes that it owns.
+    /// How many data lanes the node owns.
     pub data_lanes: usize,
-    /// The parity lanes that it holds.
+    /// How many parity lanes the node holds.
     pub parity_lanes: usize,
-    /// Those of either kind that are not yet whole.
+    /// How many of the node's lanes, data or parity, are not yet whole.
     pub unfinished_lanes: usize,
-    /// The lanes that are being moved to it.
+    /// How many lanes are being moved to the node.
     pub incoming_lanes: usize,
-    /// The slots of its data lanes.
+    /// How many hash slots the node serves.
     pub slots: usize,
-    /// The bound on its memory.
+    /// The node's `--memory` limit, if it has one.
     pub memory_bytes: Option<u64>,
-    /// What its clients are doing.
+    /// What the node's clients are doing.
     pub traffic: TrafficStatus,
-    /// Its latest figures, without the length of each lane.
+    /// The node's latest stats, without the length of each lane.
     pub stats: Option<NodeStats>,
 }
 
 impl NodeStatus {
-    /// The lanes that it holds, or is being given.
+    /// How many lanes the node holds or is being given.
     pub fn lanes(&self) -> usize {
         self.data_lanes + self.parity_lanes + self.incoming_lanes
     }
 
-    /// Whether it has been emptied, and can be stopped.
+    /// Whether the node has been emptied, and can be stopped.
     pub fn is_drained(&self) -> bool {
         self.draining && self.lanes() == 0
     }
@@ -144,23 +144,26 @@ impl NodeStatus {
 /// What a controller knows of a member beyond the map.
 #[derive(Clone, Copy)]
 pub struct MemberObservation<'a> {
-    /// Whether the controller has heard from it lately.
+    /// Whether the member's heartbeats are arriving.
     pub heard: bool,
-    /// Its latest figures.
+    /// The member's latest stats.
     pub stats: Option<&'a StatsSample>,
 }
 
 impl ClusterStatus {
-    /// What the map alone tells. It takes the map's word for who is up, and has no figures.
+    /// The status from the map alone, which has no stats and trusts the map on who is up.
     pub fn of_map(map: &ClusterMap) -> Self {
         Self::compose(map, |_| MemberObservation { heard: true, stats: None })
     }
 
-    /// What the map tells, together with a controller's `news` of each member.
-    pub fn compose<'a>(map: &ClusterMap, news: impl Fn(NodeId) -> MemberObservation<'a>) -> Self {
-        let nodes = describe_members(map, &news);
+    /// The status from the map, and from what `observe` says about each member.
+    pub fn compose<'a>(
+        map: &ClusterMap,
+        observe: impl Fn(NodeId) -> MemberObservation<'a>,
+    ) -> Self {
+        let nodes = describe_members(map, &observe);
         let living = || nodes.iter().filter(|(_, node)| node.living);
-        let samples: Vec<_> = living().filter_map(|(&id, _)| news(id).stats).collect();
+        let samples: Vec<_> = living().filter_map(|(&id, _)| observe(id).stats).collect();
         let holders = nodes.values().filter(|node| node.parity_lanes > 0);
         let scrub = ScrubStatus::of(map.settings.scrub_round, holders, &samples);
 
@@ -194,10 +197,10 @@ impl ClusterStatus {
 
 fn describe_members<'a>(
     map: &ClusterMap,
-    news: impl Fn(NodeId) -> MemberObservation<'a>,
+    observe: impl Fn(NodeId) -> MemberObservation<'a>,
 ) -> BTreeMap<NodeId, NodeStatus> {
     let describe = |id: NodeId| {
-        let (member, MemberObservation { heard, stats }) = (&map.members[&id], news(id));
+        let (member, MemberObservation { heard, stats }) = (&map.members[&id], observe(id));
         NodeStatus {
             id: id.to_string(),
             address: member.profile.client_address.clone(),

@@ -1,4 +1,4 @@
-//! The nodes' vitals, added up.
+//! Sums the nodes' stats into figures for the whole cluster.
 
 use std::time::Duration;
 
@@ -7,27 +7,27 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeStatus, memory_warning};
 
-/// Below this much raw data a lane, the ratio tells of fixed costs and not of the data.
+/// Below this much raw data per lane, the memory ratio mostly reflects fixed costs.
 const MEANINGFUL_BYTES_PER_LANE: u64 = 64 << 10;
 
-/// A node's latest vitals, and what happened between those and the ones before.
+/// A node's latest stats, and how its counters changed since the stats before.
 #[derive(Debug)]
 pub struct StatsSample {
-    /// The latest vitals.
+    /// The latest stats.
     pub stats: NodeStats,
-    /// When they arrived.
+    /// When `stats` arrived.
     pub at: MonoTime,
     span: Duration,
     reads: LatencyHistogram,
     writes: LatencyHistogram,
     refusals: u64,
     repaired_bytes: u64,
-    /// Its `repair_done_bytes` when it last had nothing to repair.
+    /// The node's `repair_done_bytes` when it last had nothing to repair.
     repair_base_bytes: u64,
 }
 
 impl StatsSample {
-    /// The pulse that follows `last` when `stats` arrive.
+    /// The sample that follows `last` when `stats` arrive.
     pub fn after(last: Option<&Self>, stats: NodeStats, at: MonoTime) -> Self {
         let before = last.map_or(&stats, |last| &last.stats);
         let is_idle = |it: &NodeStats| it.repair_pending_bytes == 0;
@@ -60,15 +60,15 @@ pub struct TrafficStatus {
     pub clients: u64,
     /// Keys stored.
     pub keys: u64,
-    /// Reads.
+    /// Reads answered per second.
     pub reads_per_s: u64,
-    /// Writes.
+    /// Writes answered per second.
     pub writes_per_s: u64,
     /// Requests that were refused, or whose outcome is unknown.
     pub refusals_per_s: u64,
     /// How long reads stayed in their node, if there were any.
     pub read_latency: Option<LatencyPercentiles>,
-    /// How long writes did.
+    /// How long writes stayed in their node, if there were any.
     pub write_latency: Option<LatencyPercentiles>,
 }
 
@@ -86,14 +86,14 @@ impl TrafficStatus {
     }
 }
 
-/// Upper bounds, each a power of two.
+/// Upper bounds on latency percentiles, each a power of two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencyPercentiles {
-    /// Half took less.
+    /// Half of the requests took less than this.
     pub p50_us: u64,
-    /// 99% took less.
+    /// 99% of the requests took less than this.
     pub p99_us: u64,
-    /// 99.9% took less.
+    /// 99.9% of the requests took less than this.
     pub p999_us: u64,
 }
 
@@ -116,11 +116,11 @@ pub struct RepairStatus {
     pub moves: usize,
     /// What has been decoded or folded since this repair began.
     pub done_bytes: u64,
-    /// What is left.
+    /// What is left to decode or fold.
     pub pending_bytes: u64,
-    /// The pace of all nodes together.
+    /// The repair rate of all nodes together.
     pub bytes_per_s: u64,
-    /// The time left at that pace.
+    /// The time left at that rate.
     pub seconds_left: Option<u64>,
     /// The most that one node may send.
     pub limit_bytes_per_s: u64,
@@ -146,16 +146,16 @@ impl RepairStatus {
     }
 }
 
-/// The scrub, and what it has found. Finds count from each living node's start.
+/// The scrub's progress, and the damage found since each living node started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScrubStatus {
-    /// The latest round that was ordered.
+    /// The latest round that an operator requested.
     pub round: u64,
     /// The latest round that every holder of a parity lane has finished.
     pub finished_round: u64,
-    /// How many of those have yet to finish `round`.
+    /// How many holders of parity lanes have yet to finish `round`.
     pub pending_nodes: usize,
-    /// What they have yet to check.
+    /// How much those nodes have yet to check.
     pub pending_bytes: u64,
     /// Data pages that failed their checksums, and were decoded again.
     pub damaged_data_pages: u64,
@@ -192,7 +192,7 @@ impl ScrubStatus {
 pub struct MemoryStatus {
     /// Live keys and values. These lie within the records.
     pub raw: u64,
-    /// Records.
+    /// Live records: keys and values, with their headers.
     pub records: u64,
     /// Indexes and page checksums.
     pub index: u64,
@@ -202,15 +202,15 @@ pub struct MemoryStatus {
     pub parity: u64,
     /// Connections, unsaved deltas and scratches.
     pub buffers: u64,
-    /// What the operating system counts beyond all those.
+    /// Resident memory that none of the parts above accounts for.
     pub other: u64,
-    /// What the operating system counts.
+    /// Resident memory, as the operating system counts it.
     pub resident: u64,
     /// `resident` over `raw`, if there is any data.
     pub ratio: Option<f64>,
-    /// Whether there is enough data for the ratio to tell of it, rather than of fixed costs.
+    /// Whether there is enough data for the ratio to reflect the data rather than fixed costs.
     pub ratio_is_meaningful: bool,
-    /// Says so, with the remedy, if this data cannot stay under 1.7x at this code.
+    /// A warning and its remedy, if this data cannot stay under 1.7x at this code.
     pub warning: Option<String>,
 }
 

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::Health;
 
-/// How one stripe is.
+/// The state of one stripe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeStatus {
-    /// Never [`Health::Forming`].
+    /// The stripe's health, which is never [`Health::Forming`].
     pub health: Health,
-    /// How many more nodes it can lose. Below zero, it has lost too many.
+    /// How many more nodes the stripe can lose. Below zero, it has lost too many.
     pub slack: i8,
     /// Whether one of its lanes is being moved.
     pub moving: bool,
@@ -20,7 +20,7 @@ pub struct StripeStatus {
     pub places: Vec<Option<LaneStatus>>,
 }
 
-/// How one lane is.
+/// The state of one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneStatus {
     /// Its holder's client address.
@@ -36,15 +36,15 @@ pub struct LaneStatus {
 /// How many stripes are in each state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeCounts {
-    /// Those that are [`Health::Protected`].
+    /// The count of [`Health::Protected`] stripes.
     pub protected: usize,
-    /// Those that are [`Health::Repairing`].
+    /// The count of [`Health::Repairing`] stripes.
     pub repairing: usize,
-    /// Those that are [`Health::Degraded`].
+    /// The count of [`Health::Degraded`] stripes.
     pub degraded: usize,
-    /// Those that are [`Health::Unavailable`].
+    /// The count of [`Health::Unavailable`] stripes.
     pub unavailable: usize,
-    /// Entry `i`, from 0 to m, has those that survive just `i` more failures.
+    /// Entry `i`, from 0 to m, counts the stripes that survive exactly `i` more failures.
     pub by_slack: Vec<usize>,
 }
 
@@ -100,7 +100,7 @@ fn stripe_status(
     let placed = || stripe.places.iter().flatten();
     let sound = || placed().filter(|holder| holder.whole && living(holder.node));
     let spare = sound().count() as i8 - map.code.k as i8;
-    // A stand-in falls together with another lane, so it adds no slack.
+    // A stand-in fails together with another lane, so it adds no slack.
     let slack = (spare - sound().filter(|holder| holder.stand_in).count() as i8).max(spare.min(0));
 
     let is_proper =

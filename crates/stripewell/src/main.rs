@@ -1,4 +1,4 @@
-//! The command line. Each command lives in a crate of its own, but for `up`, which runs this program.
+//! The command line. Each command has a crate of its own, except `up`, which runs this program.
 
 mod up;
 

@@ -9,8 +9,8 @@ mod x86;
 
 use std::sync::LazyLock;
 
-/// Runs shorter than this are done a byte at a time. A vector would reach into the next cache line,
-/// and wait for it even under a mask.
+/// Shorter slices are done a byte at a time. A vector load would reach into the next cache line,
+/// and wait for that line even under a mask.
 const MIN_VECTOR_BYTES: usize = 16;
 
 /// A way to do [`mul_add`] on slices of equal length.
@@ -20,7 +20,7 @@ struct Kernel {
     mul_add: unsafe fn(&mut [u8], u8, &[u8]),
 }
 
-/// Fastest first.
+/// Every kernel for this architecture, fastest first.
 const KERNELS: &[Kernel] = &[
     #[cfg(target_arch = "x86_64")]
     x86::GFNI,

@@ -36,7 +36,7 @@ fn gfni(target: &mut [u8], factor: u8, source: &[u8]) {
     add_by_64(target, source, |bytes| _mm512_gf2p8affine_epi64_epi8::<0>(bytes, matrix));
 }
 
-/// The end is done under a mask, in one step.
+/// Adds `times(source)` to `target`, 64 bytes at a time. The remainder takes one masked step.
 #[inline]
 #[target_feature(enable = "gfni,avx512f,avx512bw")]
 fn add_by_64(target: &mut [u8], source: &[u8], times: impl Fn(__m512i) -> __m512i) {

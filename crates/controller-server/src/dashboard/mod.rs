@@ -18,10 +18,10 @@ use view::TrendSample;
 
 use crate::metrics::{StoreStats, of_controller};
 
-/// Five minutes of them.
+/// The charts show five minutes, at one sample a second.
 const MAX_SAMPLES: usize = 300;
 
-/// Where the controller's loop leaves its news. Rendering is done on the reader's own thread.
+/// Holds the latest snapshot that the controller's loop published. The HTTP thread renders it.
 pub struct DashboardServer(Arc<Mutex<Arc<DashboardSnapshot>>>);
 
 #[derive(Default)]
@@ -64,7 +64,7 @@ impl DashboardSnapshot {
             "/page.css" => HttpResponse::ok("text/css", include_str!("page.css")),
             "/page.js" => HttpResponse::ok("text/javascript", include_str!("page.js")),
             "/icon.svg" => HttpResponse::ok("image/svg+xml", include_str!("icon.svg")),
-            // Old news must not pass for the present.
+            // A stale snapshot must not be shown as current.
             "/view.json" | "/metrics" if alive.is_err() => HttpResponse::health_check(alive),
             "/view.json" => {
                 HttpResponse::ok("application/json", view::render(&self.status, &self.trend))

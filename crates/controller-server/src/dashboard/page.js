@@ -10,7 +10,7 @@ const MEMORY_PARTS = ["records", "index", "holes", "parity", "buffers", "other"]
 // Elements
 
 const $ = (id) => document.getElementById(id);
-const say = (id, text) => { if ($(id).textContent !== text) $(id).textContent = text; };
+const setText = (id, text) => { if ($(id).textContent !== text) $(id).textContent = text; };
 
 function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });
@@ -18,7 +18,7 @@ function element(tag, className, ...children) {
   return made;
 }
 
-function shape(tag, attributes, text = "") {
+function svgElement(tag, attributes, text = "") {
   const made = document.createElementNS($("latency-chart").namespaceURI, tag);
   for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
   made.textContent = text;
@@ -26,32 +26,32 @@ function shape(tag, attributes, text = "") {
 }
 
 /** Gives `parent` this many children. It keeps those that it has, so that a tooltip stays open. */
-function fit(parent, count, tag) {
+function resizeChildren(parent, count, tag) {
   while (parent.children.length > count) parent.lastChild.remove();
   while (parent.children.length < count) parent.append(element(tag, ""));
   return [...parent.children];
 }
 
 /** Gives `parent` a square for each [class, title]. */
-function squares(parent, cells) {
-  fit(parent, cells.length, "i").forEach((square, index) => {
+function drawSquares(parent, cells) {
+  resizeChildren(parent, cells.length, "i").forEach((square, index) => {
     const [className, title] = cells[index];
     if (square.className !== className || square.title !== title) Object.assign(square, { className, title });
   });
 }
 
 /** A sentence with its `commands` set as code. */
-const prose = (text) => text.split("`").map((part, index) => (index % 2 ? element("code", "", part) : part));
-const key = (tone, ...children) => element("span", `key ${tone}`, ...children);
-const named = (state) => (state === "bare" ? "with no slack" : state);
+const withCodeSpans = (text) => text.split("`").map((part, index) => (index % 2 ? element("code", "", part) : part));
+const legendKey = (tone, ...children) => element("span", `key ${tone}`, ...children);
+const stateLabel = (state) => (state === "bare" ? "with no slack" : state);
 
 function legend(id, order, states) {
   const counts = order.map((state) => [state, states.filter((it) => it === state).length]);
   const present = counts.filter(([, count]) => count > 0);
-  $(id).replaceChildren(...present.map(([state, count]) => key(state, `${count.toLocaleString("en")} ${named(state)}`)));
+  $(id).replaceChildren(...present.map(([state, count]) => legendKey(state, `${count.toLocaleString("en")} ${stateLabel(state)}`)));
 }
 
-// Figures in words
+// Number formatting
 
 function scaled(value, step, units) {
   let unit = 0;
@@ -62,7 +62,7 @@ function scaled(value, step, units) {
 const amount = (value) => scaled(value, 1000, ["", "k", "M", "G"]);
 const bytes = (value) => scaled(value, 1024, [" B", " KiB", " MiB", " GiB", " TiB", " PiB"]);
 const micros = (value) => scaled(value, 1000, [" µs", " ms", " s"]);
-const span = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`);
+const duration = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`);
 const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 
 // The parts of the page
@@ -70,43 +70,43 @@ const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number 
 function drawAnswer({ health, verdict, summary, warnings, slack, code, cluster, traffic }) {
   document.title = `${health} · Stripewell`;
   $("main").className = health;
-  say("identity", code ? `cluster ${cluster} · coded ${code.k}+${code.m} · ${amount(traffic.keys)} keys` : "");
-  say("health", health);
-  say("verdict", verdict);
-  $("summary").replaceChildren(...prose(summary));
-  say("slack", `${Math.max(slack, 0)}`);
-  say("slack-note", `more ${slack === 1 ? "failure" : "failures"} that every stripe survives`);
-  $("warnings").replaceChildren(...warnings.map((warning) => element("li", "", ...prose(warning))));
+  setText("identity", code ? `cluster ${cluster} · coded ${code.k}+${code.m} · ${amount(traffic.keys)} keys` : "");
+  setText("health", health);
+  setText("verdict", verdict);
+  $("summary").replaceChildren(...withCodeSpans(summary));
+  setText("slack", `${Math.max(slack, 0)}`);
+  setText("slack-note", `more ${slack === 1 ? "failure" : "failures"} that every stripe survives`);
+  $("warnings").replaceChildren(...warnings.map((warning) => element("li", "", ...withCodeSpans(warning))));
 }
 
 function drawRepair({ lanes, moves, done_bytes, pending_bytes, bytes_per_s, seconds_left }) {
   $("repair").hidden = lanes + moves === 0;
   const percent = Math.floor((100 * done_bytes) / (done_bytes + pending_bytes || 1));
   $("repair-done").style.width = `${percent}%`;
-  say("repair-share", `${lanes ? "Rebuild" : "Planned moves"} ${percent}%`);
-  say("repair-detail", `${bytes(pending_bytes)} to go in ${count(lanes || moves, "lane")}, at ${bytes(bytes_per_s)}/s`);
-  say("repair-left", seconds_left === null ? "" : `about ${span(seconds_left)} left`);
+  setText("repair-share", `${lanes ? "Rebuild" : "Planned moves"} ${percent}%`);
+  setText("repair-detail", `${bytes(pending_bytes)} to go in ${count(lanes || moves, "lane")}, at ${bytes(bytes_per_s)}/s`);
+  setText("repair-left", seconds_left === null ? "" : `about ${duration(seconds_left)} left`);
 }
 
 const place = (node) => (node.rack === null ? node.host : `${node.rack}/${node.host}`);
 const load = (node) => (node.resident === null ? "–" : `${bytes(node.resident)} · ${amount(node.requests_per_s)}/s`);
-const duty = (node) => (node.lanes ? count(node.condition === "rebuilding" ? node.unfinished_lanes : node.lanes, "lane") : "");
+const laneSummary = (node) => (node.lanes ? count(node.condition === "rebuilding" ? node.unfinished_lanes : node.lanes, "lane") : "");
 
 function card(node) {
-  const state = element("span", "", element("em", "", node.condition), ` ${duty(node)}`);
+  const state = element("span", "", element("em", "", node.condition), ` ${laneSummary(node)}`);
   const lines = [place(node), state, load(node)].map((line) => element("span", "", line));
   return element("div", `card ${node.condition}`, element("b", "", node.address), ...lines);
 }
 
 function drawPods(nodes) {
-  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition} ${duty(node)}`];
+  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition} ${laneSummary(node)}`];
   const pods = [...Map.groupBy(nodes, (node) => node.pod).values()];
-  fit($("pods"), pods.length, "div").forEach((block, index) => squares(block, pods[index].map(cell)));
+  resizeChildren($("pods"), pods.length, "div").forEach((block, index) => drawSquares(block, pods[index].map(cell)));
   $("pods").style.setProperty("--cell", `${nodes.length > 500 ? 10 : nodes.length > 120 ? 19 : 26}px`);
 
   const urgency = (node) => NODE_STATES.indexOf(node.condition);
   const worst = nodes.filter(urgency).sort((a, b) => urgency(b) - urgency(a)).slice(0, MAX_TROUBLED);
-  $("troubled").replaceChildren(...worst.map((node) => key(node.condition, `${node.address} ${node.condition}, ${place(node)}`)));
+  $("troubled").replaceChildren(...worst.map((node) => legendKey(node.condition, `${node.address} ${node.condition}, ${place(node)}`)));
 }
 
 function drawNodes(nodes) {
@@ -129,24 +129,24 @@ function drawStripes(stripes) {
   const gap = Math.ceil(pitch / 9);
   $("stripes").style.setProperty("--cell", `${pitch - gap}px`);
   $("stripes").style.setProperty("--gap", `${gap}px`);
-  squares($("stripes"), states.map((state, id) => [state, `stripe ${id}: ${stripes[id][0]}, slack ${stripes[id][1]}`]));
+  drawSquares($("stripes"), states.map((state, id) => [state, `stripe ${id}: ${stripes[id][0]}, slack ${stripes[id][1]}`]));
 }
 
 function drawMemory(memory) {
   const hasRatio = memory.ratio_is_meaningful && memory.ratio !== null;
-  say("ratio", hasRatio ? `${memory.ratio.toFixed(2)}x` : bytes(memory.resident));
-  say("sizes", hasRatio ? `${bytes(memory.resident)} for ${bytes(memory.raw)}` : "too little data for a ratio");
+  setText("ratio", hasRatio ? `${memory.ratio.toFixed(2)}x` : bytes(memory.resident));
+  setText("sizes", hasRatio ? `${bytes(memory.resident)} for ${bytes(memory.raw)}` : "too little data for a ratio");
 
   const full = Math.max(1, memory.resident, 2 * memory.raw);
   const share = (part) => (hasRatio ? (memory[part] / memory.raw).toFixed(2) : bytes(memory[part]));
-  squares($("memory-bar"), MEMORY_PARTS.map((part) => [part, part]));
+  drawSquares($("memory-bar"), MEMORY_PARTS.map((part) => [part, part]));
   MEMORY_PARTS.forEach((part, index) => ($("memory-bar").children[index].style.width = `${(100 * memory[part]) / full}%`));
   $("promise").hidden = !hasRatio;
   $("promise").style.right = `${100 - (100 * PROMISED_RATIO * memory.raw) / full}%`;
-  $("memory-parts").replaceChildren(...MEMORY_PARTS.map((part) => key(part, part, element("b", "", share(part)))));
+  $("memory-parts").replaceChildren(...MEMORY_PARTS.map((part) => legendKey(part, part, element("b", "", share(part)))));
 }
 
-// Charts. A scale has the values of its three rules, and gives a value's height from 0 to 1.
+// Charts. A scale has the values of its three grid lines, and gives a value's height from 0 to 1.
 
 function linearScale(values) {
   const most = Math.max(2, ...values);
@@ -175,31 +175,31 @@ function drawChart(name, trend, series, scaleFor) {
   const bands = shown.slice(1).flatMap((it, index) => {
     const [from, to] = [Math.round(x(shown[index])), Math.round(x(it))];
     const calm = it.health === "protected" || it.health === "forming" || to <= from;
-    return calm ? [] : shape("rect", { class: it.health, x: from, y: top, width: to - from, height: bottom - top });
+    return calm ? [] : svgElement("rect", { class: it.health, x: from, y: top, width: to - from, height: bottom - top });
   });
   const rules = scale.rules.flatMap((value) => [
-    shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
-    shape("text", { x: left - 7, y: y(value) + 4, "text-anchor": "end" }, scale.spell(value)),
+    svgElement("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
+    svgElement("text", { x: left - 7, y: y(value) + 4, "text-anchor": "end" }, scale.spell(value)),
   ]);
   const times = [
-    shape("text", { x: left, y: bottom + 16 }, `${span(window_s)} ago`),
-    shape("text", { x: right, y: bottom + 16, "text-anchor": "end" }, "now"),
+    svgElement("text", { x: left, y: bottom + 16 }, `${duration(window_s)} ago`),
+    svgElement("text", { x: right, y: bottom + 16, "text-anchor": "end" }, "now"),
   ];
   const lines = Object.entries(series).map(([tone, field]) => {
     const pen = (index) => (shown[index - 1]?.[field] == null ? "M" : "L");
     const strokes = shown.map((it, index) => (it[field] === null ? "" : `${pen(index)}${x(it)} ${y(it[field])}h0`));
-    return shape("path", { class: tone, d: strokes.join("") });
+    return svgElement("path", { class: tone, d: strokes.join("") });
   });
   svg.replaceChildren(...bands, ...rules, ...times, ...lines);
-  $(`${name}-legend`).replaceChildren(...Object.keys(series).map((tone) => key(tone, tone)));
+  $(`${name}-legend`).replaceChildren(...Object.keys(series).map((tone) => legendKey(tone, tone)));
 }
 
 function drawTraffic({ traffic, trend }) {
   const bound = (latency) => (latency ? `< ${micros(latency.p99_us)}` : "–");
-  say("throughput", amount(traffic.reads_per_s + traffic.writes_per_s));
-  say("clients", `from ${count(traffic.clients, "connection")}`);
-  say("latency", bound(traffic.read_latency));
-  say("write-latency", `for reads, ${bound(traffic.write_latency)} for writes`);
+  setText("throughput", amount(traffic.reads_per_s + traffic.writes_per_s));
+  setText("clients", `from ${count(traffic.clients, "connection")}`);
+  setText("latency", bound(traffic.read_latency));
+  setText("write-latency", `for reads, ${bound(traffic.write_latency)} for writes`);
   const refused = trend.some((it) => it.refusals_per_s) ? { refused: "refusals_per_s" } : {};
   drawChart("throughput", trend, { reads: "reads_per_s", writes: "writes_per_s", ...refused }, linearScale);
   drawChart("latency", trend, { reads: "read_p99_us", writes: "write_p99_us" }, logScale);
@@ -215,13 +215,13 @@ function draw(view) {
   drawTraffic(view);
 }
 
-async function ask() {
+async function fetchView() {
   const response = await fetch("view.json", { signal: AbortSignal.timeout(4000) });
   return response.ok ? response.json() : null;
 }
 
 async function refresh() {
-  const view = await ask().catch(() => null);
+  const view = await fetchView().catch(() => null);
   setTimeout(refresh, 1000);
   $("stale").hidden = view !== null;
   if (view) draw(view);

@@ -14,7 +14,7 @@ fn browse(name: &str, status: ClusterStatus) -> String {
     let url = format!("http://{}/", listener.local_addr().unwrap());
     let page = DashboardServer::serve(listener, AllowedHosts::new([])).unwrap();
     for second in 0..60 {
-        // From the future, so that the news stays fresh however slowly the browser starts.
+        // The snapshot is dated in the future, so it stays fresh however slowly the browser starts.
         let now = ClockReading { instant: MonoTime(u64::MAX), unix_us: second * 1_000_000 };
         page.publish(status.clone(), StoreStats::default(), now);
     }

@@ -1,4 +1,4 @@
-//! What the page's script is given each second: a [`ClusterStatus`] cut down, and its recent past.
+//! The JSON that the page fetches each second: a trimmed [`ClusterStatus`], and its recent history.
 
 use std::collections::VecDeque;
 

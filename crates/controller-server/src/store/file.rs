@@ -24,7 +24,7 @@ const MAP_FILE: &str = "map";
 /// A copy of the map that nothing reads. Writing it shows that the map could be written.
 const TRIAL_FILE: &str = "trial";
 
-/// Puts a file on the disk for good, under this name, however long that takes.
+/// Durably writes a file under the given name, however long that takes.
 type SaveFn = Arc<dyn Fn(&str, &[u8]) -> io::Result<()> + Send + Sync>;
 
 pub struct FileStore {
@@ -52,7 +52,7 @@ impl FileStore {
         Ok(Self { saved, saving: None, save: Arc::new(save) })
     }
 
-    /// An empty store on a disk of the test's making.
+    /// An empty store whose writes go to `disk`, a test's fake.
     #[cfg(test)]
     pub fn on(disk: impl Fn(&[u8]) -> io::Result<()> + Send + Sync + 'static) -> Self {
         Self { saved: None, saving: None, save: Arc::new(move |_, bytes| disk(bytes)) }
@@ -123,10 +123,10 @@ fn load(dir: &Path) -> anyhow::Result<Option<Arc<ClusterMap>>> {
     }
 }
 
-/// A crash at any point leaves the old file or the new.
+/// Replaces a file atomically: a crash at any point leaves either the old file or the new.
 fn save(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     let draft = dir.join(format!("{name}.draft"));
-    // The map holds the key of the index's hash.
+    // Only the user may read the map, since it holds the secret key of the index's hash.
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     file.write_all(bytes)?;

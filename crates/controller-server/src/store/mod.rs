@@ -27,8 +27,8 @@ pub trait MapStore: Send + 'static {
     /// The map as it is now.
     fn read(&mut self) -> impl Future<Output = anyhow::Result<Option<Arc<ClusterMap>>>> + Send;
 
-    /// Writes `map` if the store is at `expected`, and tells whether it was. After an error the
-    /// swap may have taken place, or may yet.
+    /// Writes `map` if the store holds version `expected`, and returns whether it did. After an
+    /// error the swap may have taken place, or may yet.
     fn swap(
         &mut self,
         expected: Option<MapVersion>,
@@ -41,7 +41,7 @@ pub trait MapStore: Send + 'static {
     fn trial_write(&self) -> impl Future<Output = anyhow::Result<()>> + Send + use<Self>;
 }
 
-/// Where the controller hands in its requests, one at a time, to a store that runs beside it.
+/// The controller's handle on the store's task, which runs one request at a time.
 pub struct StoreHandle {
     requests: mpsc::Sender<StoreRequest>,
     outcomes: mpsc::Receiver<anyhow::Result<StoreReply>>,
@@ -65,7 +65,7 @@ impl StoreHandle {
                     _ = &mut trial => trial = tokio::spawn(probe.clone().run(store.trial_write())),
                     request = inbox.recv() => {
                         let Some(request) = request else { return };
-                        // If the desk has gone, the inbox says so next.
+                        // If the handle has been dropped, the next receive ends this loop.
                         let _ = outbox.send(execute(&mut store, request).await).await;
                     }
                 }
@@ -80,9 +80,9 @@ impl StoreHandle {
         self.requests.try_send(request).expect("a controller has one request under way at a time");
     }
 
-    /// The next reply. Cancelling this loses nothing.
+    /// Waits for the next reply. This is cancel-safe.
     pub async fn reply(&mut self) -> StoreReply {
-        let outcome = self.outcomes.recv().await.expect("the store outlives its desk");
+        let outcome = self.outcomes.recv().await.expect("the store outlives its handle");
         let now = clock::instant();
         let was_failing = mem::replace(&mut self.failing, outcome.is_err());
         if let Err(error) = &outcome

@@ -1,4 +1,4 @@
-//! A map or a change at rest.
+//! The stored form of a map or of a change.
 //!
 //! ```text
 //! | "stripewell" | format: u16, little-endian | gzip of postcard |
@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8] = b"stripewell";
-/// Raise this whenever the layout of `Map` or `Change` alters.
+/// Raise this whenever the encoding of `ClusterMap` or `MapChange` changes.
 const FORMAT: u16 = 1;
 const MAX_UNPACKED_BYTES: u64 = 64 << 20;
 

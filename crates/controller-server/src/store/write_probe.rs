@@ -1,4 +1,4 @@
-//! Finding out that the store cannot be written, before a failover needs it.
+//! Detects that the store cannot be written, before a failover needs it.
 //!
 //! A healthy cluster's map may not change for months, and a full disk still answers reads. So a
 //! trial write is made every few seconds. It runs beside the controller's requests and delays none.

@@ -36,7 +36,7 @@ pub struct ChildExit {
 }
 
 impl<'a> ChildProcesses<'a> {
-    /// None yet.
+    /// An empty set, whose children will log to `work_dir`.
     pub fn new(work_dir: &'a WorkDir) -> anyhow::Result<Self> {
         let (program, exits) = (std::env::current_exe()?, signal(SignalKind::child())?);
         Ok(Self { work_dir, program, living: Vec::new(), exits })
@@ -90,7 +90,7 @@ impl Drop for ChildProcesses<'_> {
 }
 
 impl ChildExit {
-    /// Whether it ended by itself, rather than on a signal to end.
+    /// Whether the child failed by itself, rather than being killed or told to stop.
     pub fn is_failure(&self) -> bool {
         let killed = matches!(self.status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
         !killed && !self.status.success()

@@ -1,4 +1,4 @@
-//! Which process listens where, and the words that start it.
+//! The addresses and command lines of the local cluster's processes.
 
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,19 +10,20 @@ use socket2::Socket;
 use super::work_dir::WorkDir;
 use super::{DEFAULT_PORT, UpArgs};
 
-/// The controller's port and the page's, for the cluster at the default port. Any other cluster's
-/// are left to the system, as every peer port is: no rule could keep clear of all its neighbours.
+/// The ports of the controller and its page, for a cluster at the default client port. For any
+/// other cluster the system picks them, since no fixed offset could avoid every neighbouring
+/// cluster.
 const DEFAULT_CONTROLLER_PORTS: [u16; 2] = [6999, 6998];
 
 /// The addresses of a cluster.
 pub struct LocalLayout<'a> {
-    /// What was asked for.
+    /// The options of `up`.
     pub args: &'a UpArgs,
-    /// Where the controller takes nodes and operators.
+    /// Where the controller listens for nodes and operators.
     pub controller: SocketAddr,
-    /// Where it serves the page.
+    /// Where the controller serves its page.
     pub dashboard: SocketAddr,
-    /// These keep the system from giving the ports away before the children have them.
+    /// Bound sockets that keep the system from reusing the ports before the children bind them.
     _controller_ports: [Socket; 2],
     client_ports: Vec<Socket>,
 }
@@ -50,17 +51,17 @@ impl<'a> LocalLayout<'a> {
         })
     }
 
-    /// Lets the nodes alone have their ports, so that a killed node's is free for any other use.
+    /// Ends the reservation of the client ports, so that a killed node's port is free for reuse.
     pub fn release_client_ports(&mut self) {
         self.client_ports.clear();
     }
 
-    /// Where a node takes clients.
+    /// Where a node listens for clients.
     pub fn client(&self, node: usize) -> SocketAddr {
         loopback(self.args.port.saturating_add(node as u16))
     }
 
-    /// The words that start the controller.
+    /// The command line of the controller.
     pub fn controller_args(&self, work_dir: &WorkDir) -> Vec<OsString> {
         let UpArgs { code, nodes, stripes, pod_hosts, .. } = self.args;
         let flags = [
@@ -76,7 +77,7 @@ impl<'a> LocalLayout<'a> {
         words
     }
 
-    /// The words that start a node.
+    /// The command line of a node.
     pub fn node_args(&self, node: usize) -> Vec<OsString> {
         let UpArgs { nodes_per_host, racks, memory, confirm_reads, verify_reads, .. } = *self.args;
         let host = node / nodes_per_host;

@@ -48,7 +48,7 @@ pub struct UpArgs {
     /// How many nodes in a row share a host label, and so count as failing together
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = values::count)]
     nodes_per_host: usize,
-    /// How many racks the hosts are dealt to, in turn
+    /// How many racks to spread the hosts over, round-robin
     #[arg(long, value_name = "N", value_parser = values::count)]
     racks: Option<usize>,
     /// How many stripes to make [default: to suit the nodes]
@@ -95,7 +95,7 @@ async fn supervise(args: &UpArgs) -> anyhow::Result<()> {
     let work_dir = WorkDir::claim(args.dir.as_deref())?;
     let mut children = ChildProcesses::new(&work_dir)?;
 
-    // On a busy machine, a thousand nodes can outvote the one process that they all wait for.
+    // On a busy machine, a thousand nodes could starve the controller that they all wait for.
     process::raise_priority(children.start("controller", &layout.controller_args(&work_dir))?);
     let controller = layout.controller.to_string();
     unless_one_fails(&mut children, wait_for_controller(&controller, &credentials)).await?;

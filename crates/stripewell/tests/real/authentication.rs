@@ -1,4 +1,4 @@
-//! Every door, tried without the key, with the wrong key, and with garbage.
+//! Every port, tried with no credential, with a wrong one, and with garbage.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -51,19 +51,19 @@ fn hello(version: u16, role: u8) -> Vec<u8> {
 }
 
 /// Exchanges hellos as a node, and returns what is to be sent next.
-fn prepare_proof(door: SocketAddr, secret: &str) -> Result<(TcpStream, Vec<u8>)> {
-    let (mut socket, ours, mut theirs) = (connect(door)?, hello(VERSION, 1), [0; HELLO_BYTES]);
+fn prepare_proof(port: SocketAddr, secret: &str) -> Result<(TcpStream, Vec<u8>)> {
+    let (mut socket, ours, mut theirs) = (connect(port)?, hello(VERSION, 1), [0; HELLO_BYTES]);
     socket.write_all(&ours)?;
     socket.read_exact(&mut theirs)?;
     let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
-    let dialled = digest::digest(&digest::SHA256, door.to_string().as_bytes());
+    let dialled = digest::digest(&digest::SHA256, port.to_string().as_bytes());
     let proof = hmac::sign(&key, &[&[1], &ours[..], &theirs, dialled.as_ref()].concat());
     Ok((socket, [proof.as_ref(), dialled.as_ref()].concat()))
 }
 
 /// Goes through the handshake as a node, and returns the verdict.
-fn knock(door: SocketAddr, secret: &str) -> Result<u8> {
-    let (mut socket, proof) = prepare_proof(door, secret)?;
+fn try_secret(port: SocketAddr, secret: &str) -> Result<u8> {
+    let (mut socket, proof) = prepare_proof(port, secret)?;
     socket.write_all(&proof)?;
     let mut verdict = [0];
     socket.read_exact(&mut verdict)?;
@@ -92,11 +92,11 @@ fn clients_need_the_password() -> Result<()> {
 #[test]
 fn only_the_secret_opens_the_inner_doors_and_no_log_holds_it() -> Result<()> {
     let cluster = locked_cluster()?;
-    for (part, door) in internal_ports(&cluster) {
+    for (part, port) in internal_ports(&cluster) {
         for wrong in WRONG_SECRETS {
-            assert_eq!(knock(door, wrong.unwrap_or_default())?, 0, "{part} let in {wrong:?}");
+            assert_eq!(try_secret(port, wrong.unwrap_or_default())?, 0, "{part} let in {wrong:?}");
         }
-        assert_eq!(knock(door, SECRET)?, 1);
+        assert_eq!(try_secret(port, SECRET)?, 1);
         let log = wait_to_print(cluster.supervised(part).process(), "cluster secret differs")?;
         assert!(!log.contains(SECRET) && !log.contains(PASSWORD), "{log}");
     }
@@ -132,8 +132,8 @@ fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
 fn a_proof_alone_does_not_open_the_stream() -> Result<()> {
     for is_sent_with_proof in [false, true] {
         let cluster = locked_cluster()?;
-        for (part, door) in internal_ports(&cluster) {
-            let (mut socket, proof) = prepare_proof(door, SECRET)?;
+        for (part, port) in internal_ports(&cluster) {
+            let (mut socket, proof) = prepare_proof(port, SECRET)?;
             let forgery = [0; 8];
             let (early, late) = forgery.split_at(if is_sent_with_proof { 8 } else { 0 });
             socket.write_all(&[&proof, early].concat())?;
@@ -214,10 +214,10 @@ fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
     let key = bystander.own_key()?;
     let noise: Vec<u8> = (0..100_000_u32).map(|at| (at.wrapping_mul(at) >> 7) as u8).collect();
     let after_hello = [&hello(VERSION, 1), &noise[..]].concat();
-    for (_, door) in internal_ports(&cluster) {
+    for (_, port) in internal_ports(&cluster) {
         for garbage in [&noise, &after_hello, &hello(VERSION, 9), &b"GET / HTTP/1.1\r\n\r\n"[..]] {
-            let mut socket = connect(door)?;
-            // It may hang up before all is sent.
+            let mut socket = connect(port)?;
+            // The server may hang up before all is sent.
             let _ = socket.write_all(garbage);
             read_until_closed(socket)?;
         }
@@ -233,7 +233,7 @@ fn garbage_closes_its_own_connection_and_nothing_else() -> Result<()> {
 #[test]
 fn a_silent_caller_is_shown_out() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
-    for socket in internal_ports(&cluster).map(|(_, door)| connect(door)) {
+    for socket in internal_ports(&cluster).map(|(_, port)| connect(port)) {
         assert_eq!(read_until_closed(socket?)?, b"");
     }
     Ok(())
@@ -242,8 +242,8 @@ fn a_silent_caller_is_shown_out() -> Result<()> {
 #[test]
 fn an_incompatible_caller_is_told_the_versions_and_logged() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
-    for (part, door) in internal_ports(&cluster) {
-        let mut socket = connect(door)?;
+    for (part, port) in internal_ports(&cluster) {
+        let mut socket = connect(port)?;
         socket.write_all(&hello(999, 1))?;
         let answer = read_until_closed(socket)?;
         assert!(answer.len() == HELLO_BYTES && answer.starts_with(&hello(VERSION, 1)[..10]));

@@ -24,7 +24,7 @@ fn on_etcd(controllers: usize) -> ClusterPlan {
     plan(StoreKind::Etcd { controllers })
 }
 
-/// Waits until every node hears so many controllers.
+/// Waits until every node hears this many controllers.
 fn await_heard(cluster: &TestCluster, controllers: usize) -> Result<()> {
     let line = format!("\nstripewell_node_controllers_heard {controllers}");
     let mut nodes = cluster.running_nodes().into_iter().map(ProcessId::Node);
@@ -119,7 +119,7 @@ fn unwritable_store(plan: ClusterPlan, set_broken: fn(&TestCluster, bool) -> Res
         await_response(cluster, controller, "/metrics", "\nstripewell_store_up 0")?;
         await_response(cluster, controller, "/view.json", COMPLAINT)?;
         await_status(cluster, "a complaint", |status| {
-            status.suspended_reason.as_ref().is_some_and(|brake| brake.contains(COMPLAINT))
+            status.suspended_reason.as_ref().is_some_and(|reason| reason.contains(COMPLAINT))
         })?;
         set_broken(cluster, false)?;
         await_response(cluster, controller, "/metrics", "\nstripewell_store_up 1")?;

@@ -57,14 +57,15 @@ fn a_node_lags_on_deltas_and_then_it_and_a_second_node_are_killed() {
     under_load(ClusterPlan::new(BINARY), |cluster, load| {
         let stripe = cluster.statuses()?.stripes.remove(0);
         let lanes: Vec<_> = stripe.places.into_iter().flatten().collect();
-        let holder = |place: usize| cluster.node_at(&lanes[place].address).context("a stranger");
+        let holder =
+            |place: usize| cluster.node_at(&lanes[place].address).context("an unknown node");
         let (owner, laggard, counter) = (holder(0)?, holder(4)?, CounterKey(lanes[0].slots[0].0));
         let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
         counter.set(&mut client, 1)?;
 
         cluster.pause(ProcessId::Node(laggard));
         let unsaved = leave_waiting(cluster, owner, &counter.add(1))?;
-        // The owner has turned its loop since, so the other parity has been sent the delta.
+        // The owner has taken a turn since, so the other parity has been sent the delta.
         client.send_to(&cluster.address(owner), &[cmd("PING")])?;
         thread::sleep(Duration::from_millis(200));
         cluster.kill(ProcessId::Node(laggard));

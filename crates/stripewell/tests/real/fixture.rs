@@ -8,7 +8,7 @@ use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, raw_client, wai
 
 use crate::key_oracle::KeyOracle;
 
-/// Plays a scene on a new cluster. If it fails, the logs are shown.
+/// Runs a scenario on a new cluster. If it fails, the logs are shown.
 pub fn with_cluster(
     plan: ClusterPlan,
     scene: impl FnOnce(&mut TestCluster, &mut KeyOracle) -> Result<()>,

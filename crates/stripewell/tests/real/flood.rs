@@ -1,4 +1,4 @@
-//! A crowd of connections without credentials, each of which is replaced when it is closed.
+//! A flood of connections without credentials, each of which is replaced when it is closed.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -11,10 +11,10 @@ use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::SockRef;
 
-/// More than any port lets stay silent.
+/// More connections than any port allows to stay unauthenticated.
 pub const FLOOD_SIZE: usize = 1500;
 
-/// Floods take turns, so that the tests between them have files enough.
+/// Floods take turns, so that the tests do not run out of open files.
 static TURN: Mutex<()> = Mutex::new(());
 
 /// Runs `scene` once each of the `ports` has had a whole flood of connections that send `opening`.

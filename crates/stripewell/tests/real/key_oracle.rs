@@ -53,7 +53,7 @@ impl KeyOracle {
         self.check().and_then(|()| self.rewrite())
     }
 
-    /// Turns the keys over again and again while `work` is done, and once more after it.
+    /// Checks and rewrites the keys repeatedly while `work` is done, and once more after it.
     pub fn during(&mut self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         struct Finish<'a>(&'a AtomicBool);
         impl Drop for Finish<'_> {
@@ -80,7 +80,7 @@ impl KeyOracle {
         (0..KEYS).try_for_each(|key| self.check_key(key))
     }
 
-    /// A refusal is waited out. A wrong answer is final.
+    /// A refused request is retried, but a wrong answer fails the test.
     pub fn check_key(&mut self, key: usize) -> Result<()> {
         let value = wait_for("a read", TEST_TIMEOUT, || self.succeed(&["GET", &name(key)]))?;
         let saved = &self.saved[key];

@@ -19,7 +19,7 @@ fn set_links(cluster: &TestCluster, one: &[ProcessId], other: &[ProcessId], pass
     }
 }
 
-/// The keys of the ledger that a node serves.
+/// The oracle's keys that a node serves.
 fn keys_of(client: &mut RawClient) -> Result<Vec<usize>> {
     let mut keys = Vec::new();
     for key in 0..KEYS {

@@ -27,12 +27,12 @@ struct Batch {
 }
 
 impl Batch {
-    /// One of a series that is spread over all slots.
+    /// One batch of a series that is spread over all slots.
     fn spread(index: u64) -> Self {
         Self { index, slot: Slot((index * 10_125 % u64::from(Slot::COUNT)) as u16) }
     }
 
-    /// One of a series that has one slot, and no key of any other series.
+    /// One batch of a series that has one slot, and no key of any other series.
     fn tagged(tag: u64, index: u64) -> Self {
         Self { index: ((tag + 1) << 32) + index, ..Self::spread(tag) }
     }
@@ -50,7 +50,7 @@ impl Batch {
         self.numbers().map(|it| (it + 1).to_le_bytes().repeat(VALUE_BYTES / 8)).collect()
     }
 
-    /// Writes it, and returns whether there was room.
+    /// Writes the batch, and returns whether there was room.
     fn write(self, client: &mut ClusterClient) -> Result<bool> {
         let mut write = cmd("MSET");
         for (number, value) in self.numbers().zip(self.values()) {
@@ -166,7 +166,8 @@ fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
     let mut saved = Vec::new();
     for tag in 0..40 {
         let batches = fill(cluster, |index| Batch::tagged(tag, index))?;
-        // Whether a longer lane finds a home is luck. Two hosts in eight is what a node keeps spare.
+        // Whether a longer lane finds a home is luck. Two hosts in eight is what a node keeps
+        // spare.
         ensure!(raw_bytes(&batches) < MEMORY_BYTES / 4, "tag {tag} fills more than is spare");
         saved.extend(batches);
     }

@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use testkit::{ClusterPlan, TEST_TIMEOUT, TestCluster, wait_for};
 use torture::{ExcusedDamage, RunRecord, RunningLoad, Workload};
 
-/// Plays a scene under load. Afterwards the cluster must return to `protected`, every history must
-/// be linearizable, and a scrub must find nothing.
+/// Runs a scenario under load. Afterwards the cluster must return to `protected`, every history
+/// must be linearizable, and a scrub must find nothing.
 pub fn under_load(
     plan: ClusterPlan,
     scene: impl FnOnce(&mut TestCluster, &RunningLoad) -> Result<()>,

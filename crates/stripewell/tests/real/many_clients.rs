@@ -1,4 +1,4 @@
-//! Clients that are slow, rude or many. None may harm another, or the node.
+//! Clients that are slow, misbehaving or numerous. None may harm another, or the node.
 
 use std::io::Write;
 use std::net::{Shutdown, TcpStream};
@@ -65,7 +65,8 @@ fn a_client_that_does_not_read_is_held_back_and_loses_nothing() -> Result<()> {
     hold_back(vec!["--memory=256MiB".into()], 32 * MIB)
 }
 
-/// It first takes 64 MiB of requests, for clients that send a whole pipeline before they read.
+/// A node first buffers 64 MiB of requests, for clients that send a whole pipeline before they
+/// read.
 #[test]
 fn a_node_with_no_bound_on_its_memory_holds_it_back_too() -> Result<()> {
     hold_back(Vec::new(), (64 + 32) * MIB)
@@ -108,7 +109,7 @@ fn clients_beyond_the_limit_are_told_so_and_all_are_forgotten() -> Result<()> {
     assert_eq!(first.call(&["INCR", &key])?, "2");
 
     drop(flood);
-    // It may have met its other peers meanwhile.
+    // The node may have connected to its other peers meanwhile.
     wait_for_files(node(&cluster), files + 6)?;
     assert_eq!(RawClient::connect(cluster.address(0))?.call(&["INCR", &key])?, "3");
     Ok(())
@@ -118,11 +119,11 @@ fn clients_beyond_the_limit_are_told_so_and_all_are_forgotten() -> Result<()> {
 fn strangers_who_say_nothing_are_bounded_and_lock_nobody_out() -> Result<()> {
     let mut cluster = TestCluster::start(small_plan())?;
     for part in [ProcessId::Node(0), ProcessId::Controller(0)] {
-        let (door, process) = (&cluster.supervised(part).peer, cluster.supervised(part).process());
-        let flood = crowd(&door.to_string(), 1500)?;
-        let mut caller = connect(door.address())?;
-        caller.write_all(b"not a hello")?;
-        read_until_closed(caller)?;
+        let (port, process) = (&cluster.supervised(part).peer, cluster.supervised(part).process());
+        let flood = crowd(&port.to_string(), 1500)?;
+        let mut socket = connect(port.address())?;
+        socket.write_all(b"not a hello")?;
+        read_until_closed(socket)?;
         let open = open_files(process)?;
         assert!(open < 1200, "{part} has {open} files open");
 

@@ -16,7 +16,7 @@ use crate::key_oracle::{KEYS, KeyOracle, name};
 use crate::program::{BINARY, small_plan, stripewell};
 
 /// `stripewell WORDS --at` a running node.
-fn order(cluster: &TestCluster, words: &str) -> Command {
+fn operator_command(cluster: &TestCluster, words: &str) -> Command {
     stripewell(&format!("{words} --at {}", cluster.address(cluster.running_nodes()[0])))
 }
 
@@ -48,8 +48,8 @@ fn accept_loss(cluster: &TestCluster, oracle: &mut KeyOracle, lost: &[SlotRange]
         report.starts_with(" UNAVAILABLE") && report.contains(&format!("refused:{first}")),
         "{report}"
     );
-    expect_failure(order(cluster, "scrub"), "cannot be scrubbed")?;
-    ensure!(expect_failure(order(cluster, "accept-loss"), "--yes")?.contains(&first));
+    expect_failure(operator_command(cluster, "scrub"), "cannot be scrubbed")?;
+    ensure!(expect_failure(operator_command(cluster, "accept-loss"), "--yes")?.contains(&first));
     ensure!(has_health(cluster, Health::Unavailable)?.lost_slots == lost);
 
     ensure!(cluster.run(&["accept-loss", "--yes"])?.contains(&first));
@@ -101,7 +101,8 @@ fn a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again() {
         sleepers[1..].iter().for_each(|&node| cluster.pause(ProcessId::Node(node)));
         await_status(cluster, "a loss", |status| !status.lost_slots.is_empty())?;
 
-        let refusal = expect_failure(order(cluster, "accept-loss --yes"), "nothing was changed")?;
+        let refusal =
+            expect_failure(operator_command(cluster, "accept-loss --yes"), "nothing was changed")?;
         ensure!(sleepers.iter().all(|&node| refusal.contains(&cluster.address(node))));
         let words = ["accept-loss", "--yes", "--silent-nodes-are-stopped"];
         ensure!(cluster.run(&words)?.contains("Reopened"));
@@ -202,9 +203,9 @@ fn a_node_joins_and_another_is_drained_without_a_failed_request() {
 #[test]
 fn a_drain_that_cannot_finish_says_why() {
     with_cluster(ClusterPlan { nodes: 3, ..small_plan() }, |cluster, oracle| {
-        expect_failure(order(cluster, "drain 127.0.0.1:1"), "127.0.0.1:1")?;
+        expect_failure(operator_command(cluster, "drain 127.0.0.1:1"), "127.0.0.1:1")?;
         let drain = format!("drain {} --stall-timeout 2", cluster.address(2));
-        expect_failure(order(cluster, &drain), "host")?;
+        expect_failure(operator_command(cluster, &drain), "host")?;
         has_health(cluster, Health::Protected)?;
         oracle.churn()
     });
@@ -255,7 +256,7 @@ fn without_a_controller_status_falls_back_on_a_node_and_orders_fail() {
         cluster.kill(ProcessId::Controller(0));
         let json = cluster.status()?;
         ensure!(json["health"] == "protected" && json["controller"].is_null());
-        expect_failure(order(cluster, "scrub"), "no controller answers")?;
+        expect_failure(operator_command(cluster, "scrub"), "no controller answers")?;
         expect_failure(stripewell("status --at 127.0.0.1:1"), "--at").map(drop)
     });
 }
@@ -265,13 +266,14 @@ fn the_repair_rate_is_set_live_and_outlasts_the_controller() {
     with_cluster(small_plan(), |cluster, _| {
         let controller = cluster.supervised(ProcessId::Controller(0)).peer.to_string();
         cluster.run(&["set", "repair-rate", "3MiB", "--controller", &controller])?;
-        expect_failure(order(cluster, "set repair-rate 0"), "error")?;
+        expect_failure(operator_command(cluster, "set repair-rate 0"), "error")?;
         cluster.restart(ProcessId::Controller(0))?;
         await_status(cluster, "the rate", |it| it.repair.limit_bytes_per_s == 3 << 20).map(drop)
     });
 }
 
-/// With one tag the stripe's other lanes are empty, so all of the traffic is the parities' residuals.
+/// With one tag the stripe's other lanes are empty, so all of the traffic is the parities'
+/// residuals.
 #[test]
 fn the_repair_rate_bounds_the_rebuild_of_keys_under_one_tag() {
     const MIB: usize = 12;

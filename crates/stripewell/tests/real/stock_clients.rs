@@ -16,7 +16,7 @@ use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::program::{BINARY, small_plan};
 
-/// Enough that every node has dozens.
+/// Enough keys that every node has dozens.
 const KEYS: usize = 200;
 /// Also the first seed, which many clients favour.
 const VICTIM: ProcessId = ProcessId::Node(0);
@@ -69,9 +69,9 @@ fn carries_on(mut command: Command, fault: fn(&mut TestCluster, ProcessId)) -> R
     let struck = Instant::now();
     fault(&mut cluster, VICTIM);
     for key in 0..KEYS {
-        assert_eq!(client.insist(&format!("key{key}"))?, format!("old{key}"));
-        assert_eq!(client.insist(&format!("key{key} new{key}"))?, "OK");
-        assert_eq!(client.insist(&format!("key{key}"))?, format!("new{key}"));
+        assert_eq!(client.ask_until_ok(&format!("key{key}"))?, format!("old{key}"));
+        assert_eq!(client.ask_until_ok(&format!("key{key} new{key}"))?, "OK");
+        assert_eq!(client.ask_until_ok(&format!("key{key}"))?, format!("new{key}"));
     }
     let test = thread::current().name().unwrap_or_default().to_owned();
     println!("{test}: done after {:.1?} and {} errors", struck.elapsed(), client.errors);
@@ -156,7 +156,7 @@ impl StockClient {
     }
 
     /// Asks again after an error, as an application would.
-    fn insist(&mut self, line: &str) -> Result<String> {
+    fn ask_until_ok(&mut self, line: &str) -> Result<String> {
         wait_for(&format!("`{line}` to succeed"), TEST_TIMEOUT, || {
             let reply = self.ask(line)?;
             let failed = reply.starts_with("ERROR");

@@ -134,12 +134,12 @@ fn no_door_answers_in_the_clear() -> Result<()> {
     let cluster = certificates.cluster()?;
     let (node, controller) =
         (cluster.supervised(ProcessId::Node(0)), cluster.supervised(ProcessId::Controller(0)));
-    for (door, opening) in
+    for (port, opening) in
         [(&node.client, "PING\r\n"), (&node.peer, "STRIPEWL"), (&controller.peer, "STRIPEWL")]
     {
-        let mut socket = connect(door.address())?;
+        let mut socket = connect(port.address())?;
         socket.write_all(opening.as_bytes())?;
-        assert_eq!(read_until_closed(socket)?.first(), Some(&ALERT), "at {door}");
+        assert_eq!(read_until_closed(socket)?.first(), Some(&ALERT), "at {port}");
     }
     Ok(())
 }

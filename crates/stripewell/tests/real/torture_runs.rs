@@ -39,7 +39,7 @@ fn printed(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
 }
 
-/// Runs one that must pass, and returns its picture. A failure leaves its evidence behind.
+/// Runs a torture that must pass, and returns its picture. A failure leaves its evidence behind.
 fn passes(flags: &str) -> Result<String> {
     let mut out = TempDir::with_prefix("torture-")?;
     let output = torture(flags, &out).output()?;

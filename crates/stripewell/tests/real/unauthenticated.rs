@@ -1,4 +1,4 @@
-//! Those who have no credential cannot keep out, or put out, those who have one.
+//! Connections with no credential cannot lock out or displace those that have one.
 
 use std::fs::{self, Permissions};
 use std::io::{Read, Write};
@@ -166,7 +166,7 @@ fn health_checks_are_answered_during_a_flood() -> Result<()> {
 fn floods_at_every_port_leave_a_process_files_to_work_with() -> Result<()> {
     let dir = TempDir::new()?;
     let program = dir.path().join("stripewell");
-    // Written by another process, lest a child of this one inherit it open and make it busy.
+    // Written by another process, or a child of this one could inherit it open and make it busy.
     let script = format!("#!/bin/sh\nulimit -n 512\nexec {BINARY} \"$@\"");
     let write_script = ["-c", "printf '%s\n' \"$0\" > \"$1\" && chmod +x \"$1\"", &script];
     ensure!(std::process::Command::new("sh").args(write_script).arg(&program).status()?.success());

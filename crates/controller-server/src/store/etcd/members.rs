@@ -1,8 +1,8 @@
-//! Asking whichever member of etcd answers.
+//! A client of etcd that hedges its reads.
 //!
-//! A paused member neither answers nor refuses, so a client that balances over all of them would
-//! lose a third of its reads to timeouts. Instead one member is asked until
-//! it is slow, and then the first of the others to answer takes its place.
+//! A paused member neither answers nor refuses, so a client that balanced over all three would lose
+//! a third of its reads to timeouts. Instead one preferred member is asked. If it is slow, the
+//! others are asked too, and the first to answer becomes the preferred one (`journal/014`).
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use etcd_client::{Client, ConnectOptions, Error, GetResponse, KvClient, Txn, Txn
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-/// How long a read waits for the favourite before the others are asked too.
+/// How long a read waits for the preferred member before the others are asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(40);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// Logging in takes a password hash, which is slow by design.
@@ -79,7 +79,7 @@ impl EtcdClient {
         async move { member.call(limit, |mut kv| async move { kv.txn(txn).await }).await }
     }
 
-    /// Has etcd forget its history before `revision`. A failure is made good by the next call.
+    /// Compacts etcd's history before `revision`. If that fails, the next compaction covers it.
     pub fn compact(&self, revision: i64) {
         let Some(mut kv) = self.members[self.preferred].link().clone() else { return };
         tokio::spawn(timeout(CONNECT_TIMEOUT, async move {

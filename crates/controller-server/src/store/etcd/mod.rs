@@ -40,7 +40,8 @@ pub struct EtcdStore {
     backlog: ChangeBacklog,
 }
 
-/// The changes that lie on top of the snapshot, or more if another controller has replaced it.
+/// The changes stored since the snapshot. This overcounts if another controller has written a newer
+/// snapshot.
 #[derive(Clone, Copy, Default)]
 struct ChangeBacklog {
     changes: usize,
@@ -73,7 +74,7 @@ impl EtcdStore {
         format!("{}/{name}", self.prefix)
     }
 
-    /// Padded, so that the keys sort as the versions do.
+    /// The key of a change, zero-padded so that keys sort in the order of versions.
     fn change_key(&self, from: MapVersion) -> String {
         self.key(&format!("changes/{:020}", from.0))
     }
@@ -83,7 +84,7 @@ impl EtcdStore {
         TxnOp::get(self.change_key(from), Some(range))
     }
 
-    /// Several reads, all of one moment.
+    /// Makes several reads in one transaction, so that they see the same revision.
     async fn get<const N: usize>(&mut self, gets: [TxnOp; N]) -> anyhow::Result<[GetResponse; N]> {
         let response = self.client.txn(Txn::new().and_then(gets), LOAD_TIMEOUT).await?;
         let found = response.op_responses().into_iter().filter_map(|answer| match answer {
@@ -93,7 +94,8 @@ impl EtcdStore {
         found.collect::<Vec<_>>().try_into().map_err(|_| anyhow!("etcd left a read unanswered"))
     }
 
-    /// Follows the changes since the map last seen, and tells whether they reach the present.
+    /// Applies the changes since the map last seen, and returns whether they reach the latest
+    /// version.
     async fn follow(&mut self) -> anyhow::Result<bool> {
         let Some(seen) = self.seen.clone() else { return Ok(false) };
         let gets = [TxnOp::get(self.key("version"), None), self.get_changes(seen.version())];
@@ -138,7 +140,7 @@ impl EtcdStore {
         Ok(())
     }
 
-    /// The write of one step, unless a snapshot is due.
+    /// The operations that store one change, or `None` if a snapshot must be written instead.
     fn put_change(&self, change: &MapChange) -> Option<(Vec<TxnOp>, ChangeBacklog)> {
         self.seen.as_ref().filter(|seen| seen.version() == change.from)?;
         let record = record::pack(change);
@@ -146,7 +148,7 @@ impl EtcdStore {
         Some((vec![TxnOp::put(self.change_key(change.from), record, None)], backlog))
     }
 
-    /// The writes of a whole map, after a look at the age of the snapshot that it replaces.
+    /// The operations that store a whole map in place of the snapshot and its changes.
     async fn put_snapshot(
         &self,
         map: Arc<ClusterMap>,

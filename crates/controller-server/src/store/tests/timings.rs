@@ -1,5 +1,5 @@
-//! The stores beside their simpler rivals, for `journal/014`:
-//! `cargo test --bin stripewell timings -- --ignored --nocapture --test-threads 1`.
+//! Times the stores against simpler designs, for `journal/014`:
+//! `cargo test -p stripewell-controller-server timings -- --ignored --nocapture --test-threads 1`.
 
 use std::time::Instant;
 
@@ -69,6 +69,6 @@ async fn reads_with_a_frozen_member() {
 
     time("calm", async || store.read().await.is_ok()).await;
     etcd.pause(follower);
-    time("the favourite frozen", async || store.read().await.is_ok()).await;
+    time("the preferred member frozen", async || store.read().await.is_ok()).await;
     time("balanced", async || balanced.get("/stripewell/version", None).await.is_ok()).await;
 }
