@@ -26,3 +26,15 @@ node of 2.6 GiB is now proven dead at once.
 
 **Wrong guess.** That the race was lost one time in three. The measuring process was being woken on the core that was freeing the
 memory. It got a core of its own.
+
+**A test that fails without them.** The first test passed with the threads removed, and the program behind the table above
+was not kept. The test in `exit_helpers.rs` now kills a process of 256 MiB, and at the moment that its pipe closes asks the kernel
+whether its address space still exists: a memfd cannot be sealed while it is mapped writable. That compares an order, not a time.
+`cargo test -p stripewell-node-server how_often -- --ignored --nocapture` counts 200 kills. On 32 cores with a load average of about 40:
+
+| idle threads | none | 4 | 4, on two cores | 4, on one core |
+|---|---|---|---|---|
+| kills in which the files were seen to close first | 0 | 168 | 112 | 0 |
+
+These are lower bounds, since an observer that is woken late sees a won race as lost, as in the wrong guess above. They show
+that the threads help, but do not bear out one lost race in eighty, so promises.md no longer gives a rate.

@@ -45,8 +45,13 @@ fn detach_from_files() -> io::Result<()> {
 }
 
 #[cfg(test)]
+#[allow(unsafe_code)]
 mod tests {
+    use std::fs::File;
+    use std::hint::black_box;
     use std::io::{Read, Write};
+    use std::os::fd::{AsRawFd, FromRawFd};
+    use std::process::{Command, Stdio};
     use std::sync::mpsc;
 
     use super::*;
@@ -54,20 +59,110 @@ mod tests {
     #[test]
     fn an_exit_helper_neither_closes_the_nodes_files_nor_keeps_them_open() {
         let (mut reader, mut writer) = io::pipe().unwrap();
-        let (withdrawn, has_withdrawn) = mpsc::channel();
+        let (detached, has_detached) = mpsc::channel();
         thread::spawn(move || {
-            withdrawn.send(detach_from_files()).unwrap();
+            detached.send(detach_from_files()).unwrap();
             loop {
                 thread::park();
             }
         });
         // Old kernels and some sandboxes refuse, and then a node runs without helpers.
-        let _ = has_withdrawn.recv().unwrap();
+        let _ = has_detached.recv().unwrap();
 
         writer.write_all(b"alive").unwrap();
         drop(writer);
         let mut heard = String::new();
         reader.read_to_string(&mut heard).unwrap();
         assert_eq!(heard, "alive");
+    }
+
+    /// Without helpers the files never close first. With them it is a race, which a busy machine
+    /// can also make this test miss, so a few wins in many kills are all that is required.
+    #[test]
+    fn a_killed_process_closes_its_files_before_its_memory_is_freed() {
+        const MAX_KILLS: usize = 100;
+        const WINS: usize = 3;
+        if thread::available_parallelism().unwrap().get() < 2 {
+            return eprintln!("skipped, since one core cannot both free memory and watch");
+        }
+        if let Err(error) = thread::spawn(detach_from_files).join().unwrap() {
+            return eprintln!("skipped, since this system allows no exit helpers: {error}");
+        }
+        let wins = (0..MAX_KILLS).filter(|_| files_close_first()).take(WINS).count();
+        assert_eq!(wins, WINS, "the files waited for the memory to be freed");
+    }
+
+    /// For `journal/033`:
+    /// `cargo test -p stripewell-node-server how_often -- --ignored --nocapture`.
+    #[test]
+    #[ignore = "a measurement"]
+    fn how_often_the_files_close_first() {
+        const KILLS: usize = 200;
+        let wins = (0..KILLS).filter(|_| files_close_first()).count();
+        println!("the files were seen to close first in {wins} of {KILLS} kills");
+    }
+
+    /// Kills a [`victim`], and returns whether its address space outlived its end of a pipe.
+    ///
+    /// This needs no clock. The victim maps a memfd as writable, and the kernel refuses to seal a
+    /// memfd against writes for as long as such a mapping exists.
+    fn files_close_first() -> bool {
+        let flags = libc::MFD_ALLOW_SEALING | libc::MFD_CLOEXEC;
+        // SAFETY: the name is a C string.
+        let descriptor = unsafe { libc::memfd_create(c"marker".as_ptr(), flags) };
+        assert!(descriptor >= 0, "{}", io::Error::last_os_error());
+        // SAFETY: the descriptor is open, and nothing else owns it.
+        let marker = unsafe { File::from_raw_fd(descriptor) };
+        let mut child = Command::new(std::env::current_exe().unwrap())
+            .args(["exit_helpers::tests::victim", "--exact", "--ignored"])
+            .env(VICTIM_VAR, "1")
+            .stdin(marker.try_clone().unwrap())
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut pipe = child.stderr.take().unwrap();
+        pipe.read_exact(&mut [0]).expect("the victim says when it is ready");
+
+        child.kill().unwrap();
+        assert_eq!(pipe.read(&mut [0]).unwrap(), 0);
+        // SAFETY: this command takes an integer, and touches no memory of this process.
+        let seal =
+            || unsafe { libc::fcntl(marker.as_raw_fd(), libc::F_ADD_SEALS, libc::F_SEAL_WRITE) };
+        let is_still_mapped = seal() != 0;
+        child.wait().unwrap();
+        // If the mapping outlives every thread, something else held it, such as a reader of /proc.
+        is_still_mapped && seal() == 0
+    }
+
+    const VICTIM_VAR: &str = "EXIT_HELPERS_VICTIM";
+
+    #[test]
+    #[ignore = "the child process of `files_close_first`"]
+    fn victim() {
+        if std::env::var_os(VICTIM_VAR).is_none() {
+            return;
+        }
+        spawn();
+        // SAFETY: none of these calls touches existing memory, and the mapping is never accessed.
+        let mapping = unsafe {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+            // Huge pages would be freed too quickly to observe.
+            libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0);
+            libc::mmap(
+                ptr::null_mut(),
+                1,
+                libc::PROT_WRITE,
+                libc::MAP_SHARED,
+                libc::STDIN_FILENO,
+                0,
+            )
+        };
+        assert_ne!(mapping, libc::MAP_FAILED);
+        let _memory = black_box(vec![1u8; 256 << 20]);
+        io::stderr().write_all(b"!").unwrap();
+        loop {
+            thread::park();
+        }
     }
 }
