@@ -26,6 +26,9 @@ use crate::environment::TestEnvironment;
 use crate::experiment::Contender;
 use crate::results::SuiteResults;
 
+/// The first commit at which the whole system ran end to end (journal/019).
+const BASELINE_COMMIT: &str = "8b8ce71";
+
 /// Measures Stripewell beside Redis, saves every run, and draws tables and charts.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask measure", after_help = suites::listing())]
@@ -45,8 +48,8 @@ struct Args {
     /// The `stripewell` to measure [default: this checkout's release build]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
-    /// Also measure an earlier `stripewell`: a commit to build, or a built program
-    #[arg(long, value_name = "COMMIT|FILE", num_args = 0..=1, default_missing_value = "baseline")]
+    /// Also measure an earlier `stripewell`: a commit to build, or a built program [default: 8b8ce71]
+    #[arg(long, value_name = "COMMIT|FILE", num_args = 0..=1, default_missing_value = BASELINE_COMMIT)]
     baseline: Option<String>,
     /// How many cores the servers get, while the load gets the others [default: half]
     #[arg(long, value_name = "N")]
@@ -66,6 +69,9 @@ fn run(args: Args) -> anyhow::Result<()> {
     let usual = Path::new(if args.quick { "target/quick-results" } else { "docs/results" });
     let out = args.out.as_deref().unwrap_or(usual);
     if args.what == ["render"] {
+        if out == Path::new("docs/results") {
+            render::machine_charts(Path::new("docs"))?;
+        }
         return suites::all().iter().try_for_each(|suite| render::files(suite, out));
     }
 

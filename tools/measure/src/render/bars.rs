@@ -13,7 +13,10 @@ const GAP: f64 = 11.0;
 pub fn chart(title: &str, lines: &[RowSummary]) -> String {
     let mut svg = Svg::titled(title);
     svg.legend(contenders(lines).into_iter().map(|it| (it.name(), colour(it))));
-    svg.text((WIDTH - MARGIN, 54.0), "aside end", "bar: median · dot: one run · dashes: goal");
+    let has_goals = lines.iter().any(|line| !line.row.goals.is_empty());
+    let key =
+        format!("bar: median · dot: one run{}", if has_goals { " · dashes: goal" } else { "" });
+    svg.text((WIDTH - MARGIN, 54.0), "aside end", &key);
 
     let mut y = 68.0;
     for group in lines.chunk_by(|a, b| a.row.figure == b.row.figure) {

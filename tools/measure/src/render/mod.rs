@@ -1,6 +1,7 @@
 //! Tables and charts, from saved results alone.
 
 mod bars;
+mod machines;
 mod row;
 mod svg;
 mod text;
@@ -38,6 +39,14 @@ pub fn files(suite: &Suite, folder: &Path) -> anyhow::Result<()> {
     let pictures: Vec<_> = charts.iter().map(|(name, _)| name.as_str()).collect();
     let page = text::page(suite, &results, &pictures);
     Ok(fs::write(folder.join(format!("{}.md", suite.name)), page)?)
+}
+
+/// Writes the charts of the runs on separate machines into the `docs` folder.
+pub fn machine_charts(docs: &Path) -> anyhow::Result<()> {
+    for (name, chart) in machines::charts(&docs.join("results/machines"))? {
+        fs::write(docs.join("images").join(name), chart)?;
+    }
+    Ok(())
 }
 
 fn worst(runs: &[RunResult]) -> Option<&RunResult> {

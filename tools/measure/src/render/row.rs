@@ -47,7 +47,7 @@ impl RunValues {
 }
 
 impl<'a> RowSummary<'a> {
-    fn new(row: &'a ResultRow, record: &ExperimentResults) -> Self {
+    pub fn new(row: &'a ResultRow, record: &ExperimentResults) -> Self {
         let samples = record.runs.iter().filter_map(|(&contender, runs)| {
             let values = runs.iter().filter_map(|run| run.figures.get(&row.figure).copied());
             let mut values: Vec<_> = values.collect();
