@@ -8,6 +8,7 @@ use probes::{RarePath, reach};
 use resp::ReplyWriter;
 use rustc_hash::FxHashMap;
 
+use crate::cost::CommandCosts;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED};
 use crate::lua::ScriptCache;
 use crate::meter::RequestMeter;
@@ -27,6 +28,7 @@ pub struct SharedState {
     pub scripts: RefCell<ScriptCache>,
     pub topology: TopologyCache,
     pub slowlog: SlowLog,
+    pub costs: CommandCosts,
     pub random: SplitMix64,
     /// What the open sessions hold between requests, in all.
     pub session_bytes: usize,
@@ -57,6 +59,7 @@ impl SharedState {
             scripts: RefCell::new(ScriptCache::new(settings.scripts_enabled)),
             topology: TopologyCache::default(),
             slowlog: SlowLog::default(),
+            costs: CommandCosts::default(),
             random: SplitMix64(settings.seed),
             session_bytes: 0,
             closed: Vec::new(),

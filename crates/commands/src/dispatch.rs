@@ -4,6 +4,7 @@ use resp::{ParseLimits, ReplyWriter, RequestArgs};
 
 use crate::arg::ArgExt;
 use crate::context::RequestContext;
+use crate::cost::{MAX_QUICK_REQUEST_BYTES, cost_of_length_us};
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::table::{self, CommandFlag, CommandHandler, CommandSpec};
 use crate::{ClientId, CommandEngine, CommandHost, StepResult, groups};
@@ -54,6 +55,7 @@ pub fn step(
         Ok(command) if queueing && !command.has_flag(CommandFlag::Unqueued) => {
             groups::enqueue(&mut context, command, args)
         }
+        Ok(command) if !may_run(&mut context, command, consumed) => Err(CommandFailure::Yield),
         Ok(command) if command.has_flag(CommandFlag::Fast) => run(&mut context, command, args),
         Ok(command) => run_timed(&mut context, command, args),
         Err(failure) => reject(&mut context, args, failure),
@@ -70,6 +72,18 @@ fn admit(args: RequestArgs<'_>, authenticated: bool) -> CommandResult<&'static C
         return fail("NOAUTH Authentication required.");
     }
     Ok(command)
+}
+
+/// Asks the node whether a request that may be costly can run now.
+#[inline]
+fn may_run(context: &mut RequestContext<'_>, command: &CommandSpec, length: usize) -> bool {
+    if command.has_flag(CommandFlag::Fast) {
+        return length <= MAX_QUICK_REQUEST_BYTES
+            || context.host.may_run(cost_of_length_us(length));
+    }
+    let own_runs = context.session().recent_runs;
+    let expected_us = context.shared.costs.predict_us(command, own_runs);
+    context.host.may_run(expected_us.max(cost_of_length_us(length)))
 }
 
 #[inline]
@@ -98,7 +112,9 @@ fn run_timed(
     context.meter.start_clock();
     let outcome = run(context, command, args);
     let took_us = context.meter.elapsed_us();
+    context.session().recent_runs.record(command.name, took_us);
     let shared = &mut *context.shared;
+    shared.costs.record(command.name, took_us);
     shared.slowlog.record_if_slow(args, took_us, context.now_us, &shared.sessions[&context.client]);
     outcome
 }

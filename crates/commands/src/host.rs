@@ -34,6 +34,11 @@ pub trait CommandHost {
     /// writes must wait.
     fn expect_write(&mut self) {}
 
+    /// Whether a request that is expected to take this long may run now. If not, it yields.
+    fn may_run(&mut self, _expected_us: u64) -> bool {
+        true
+    }
+
     /// A number that stays the same for as long as only this node's transactions alter the lane's
     /// keys, or `None` if the lane is not here.
     fn lane_generation(&self, lane: LaneId) -> Option<u64>;

@@ -6,6 +6,7 @@
 
 mod arg;
 mod context;
+mod cost;
 mod dispatch;
 mod dry_run;
 mod failure;
@@ -76,7 +77,7 @@ pub enum StepResult {
     /// The first request met [`HostError::Wait`], and nothing is appended. Offer it again later:
     /// it may have noted its progress, so to give up on it, offer it once more and refuse it.
     Waiting,
-    /// The first request has had its share of time, and nothing is appended.
+    /// The first request has had its share of time or was not let run, and nothing is appended.
     /// Offer it again once other clients have had their turn.
     Yielded,
     /// Send what is appended, then close the connection.
@@ -142,6 +143,11 @@ impl CommandEngine {
         reply: &mut Vec<u8>,
     ) -> StepResult {
         dispatch::step(self, client, input, host, reply)
+    }
+
+    /// Whether a client's first request is a sweep over many keys that has begun and not ended.
+    pub fn is_sweeping(&self, client: ClientId) -> bool {
+        self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 
     /// The bytes held for clients between requests: queues, watches and sweeps.

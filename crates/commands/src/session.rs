@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
+use crate::cost::RecentRuns;
 use crate::groups::ScanProgress;
 use crate::table::CommandSpec;
 use crate::watch::SessionWatches;
@@ -21,6 +22,7 @@ pub struct ClientSession {
     pub scan: Option<Box<ScanProgress>>,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
+    pub recent_runs: RecentRuns,
     pub latest_command: &'static str,
     pub latest_us: u64,
     pub opened_us: u64,

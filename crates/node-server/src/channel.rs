@@ -126,6 +126,11 @@ impl SocketChannel {
         matches!(self.read_state, ReadState::Readable | ReadState::Ending)
     }
 
+    /// Whether the other end has closed its side, behind input that has yet to be read.
+    pub fn is_ending(&self) -> bool {
+        self.read_state == ReadState::Ending
+    }
+
     /// Whether the other end has sent all that it will.
     pub fn has_ended(&self) -> bool {
         self.read_state == ReadState::Ended

@@ -241,6 +241,9 @@ impl SocketTable {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         connection.queued = false;
         let Some(id) = connection.open() else { return self.read_unopened(token, node) };
+        if connection.channel.is_ending() {
+            node.handle_hangup(id, clock::instant());
+        }
         if connection.channel.has_ended() || !node.wants_input(id) {
             return Ok(());
         }

@@ -134,11 +134,19 @@ impl Node {
         }
     }
 
+    /// A client has closed its side of the connection, though some of its input may be unread.
+    pub fn handle_hangup(&mut self, conn: ConnId, now: MonoTime) {
+        self.clients.handle_hangup(conn, now);
+    }
+
     /// A connection has ended, or could not be made.
     pub fn handle_close(&mut self, conn: ConnId, reason: CloseReason, now: ClockReading) {
         self.set_time(now);
         match conn.kind() {
-            ConnKind::Client => self.clients.handle_close(conn, reason, &mut self.actions),
+            ConnKind::Client => {
+                self.clients.handle_hangup(conn, now.instant);
+                self.clients.handle_close(conn, reason, &mut self.actions);
+            }
             ConnKind::Peer => self.transport.handle_close(
                 conn,
                 reason,

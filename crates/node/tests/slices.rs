@@ -19,9 +19,13 @@ fn stopwatch_us() -> u64 {
 }
 
 fn node() -> Node {
+    node_with_memory(None)
+}
+
+fn node_with_memory(memory_bytes: Option<u64>) -> Node {
     let [client_address, peer_address, host] = ["host:1", "host:2", "host"].map(String::from);
     let settings = NodeSettings {
-        profile: NodeProfile { client_address, peer_address, host, rack: None, memory_bytes: None },
+        profile: NodeProfile { client_address, peer_address, host, rack: None, memory_bytes },
         controllers: vec!["controller:1".to_owned()],
         seed: 0,
         confirm_reads: false,
@@ -83,6 +87,19 @@ fn no_request_runs_while_replies_wait_for_the_loop_to_write_them() {
 fn a_turn_with_no_request_follows_each_slow_one_and_clients_take_turns() {
     // The shorter is well within a request's limit, but two of those would overfill a turn.
     [333_000, 12_000].into_iter().for_each(clients_take_turns);
+}
+
+#[test]
+fn half_sent_requests_that_fill_the_buffers_do_not_stop_another_clients_pipeline() {
+    let mut node = node_with_memory(Some(128 << 20));
+    let half_sent = [b"*2\r\n$4\r\nECHO\r\n$9000000\r\n", &[b'a'; 1 << 20][..]].concat();
+    for _ in 0..5 {
+        let hoarder = node.handle_accept(ConnKind::Client, "somewhere:1", NOW);
+        node.handle_bytes(hoarder, &half_sent, NOW);
+    }
+    assert!(node.stats().memory.buffers > 4 << 20, "memory is short");
+    let client = node.handle_accept(ConnKind::Client, "somewhere:1", NOW);
+    assert_eq!(turn(&mut node, &[client; 1000]).len(), 1000);
 }
 
 fn clients_take_turns(request_us: u64) {

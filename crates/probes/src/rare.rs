@@ -41,6 +41,7 @@ named! {
         WriteUncertain = "write-uncertain",
         RequestOverdue = "request-overdue",
         SliceSpent = "slice-spent",
+        RequestDeferred = "request-deferred",
         SliceOverran = "slice-overran",
         ScanYielded = "scan-yielded",
         WriteLeftWaiting = "write-left-waiting",

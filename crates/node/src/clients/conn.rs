@@ -8,6 +8,7 @@ use commands::{ClientId, StepResult};
 use probes::{RarePath, reach};
 
 use super::dry_run::dry_run;
+use super::fair_queue::VirtualTime;
 use super::host::{NodeContext, RequestAttempt};
 use super::prefetch::queue_prefetches;
 use super::replies::ReplyQueue;
@@ -17,6 +18,10 @@ use crate::buffer::ByteQueue;
 
 /// How long a request waits to run. The least patient stock client gives up at two seconds.
 const REQUEST_HOLD_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long after a client's hangup its sweeps may go on. A client that has only shut down its sending
+/// side looks the same as one that has gone until something is written to it, and a sweep writes
+/// nothing until its end. Every other request is bounded by the meter.
+const SWEEP_TIMEOUT_AFTER_HANGUP: Duration = Duration::from_secs(3);
 /// The most replies that one connection has waiting for the parities.
 const MAX_HELD_REPLIES: usize = 1024;
 /// Requests for fewer keys than this run at the end of the turn, and share their waits for memory with
@@ -24,16 +29,23 @@ const MAX_HELD_REPLIES: usize = 1024;
 const BATCH_KEYS: usize = 4;
 /// A connection whose first request waits is read no further than this.
 const MAX_INPUT_BYTES_WHILE_WAITING: usize = 256 << 10;
+/// The most input that is expected to arrive at once.
+const READ_BYTES: usize = 64 << 10;
 /// Some clients send a whole pipeline before they read, and would deadlock if we stopped reading.
 const MAX_INPUT_BYTES_WHILE_OUTPUT_FULL: usize = 64 << 20;
 
 pub struct ClientConn {
+    id: ConnId,
     client: ClientId,
     input: ByteQueue,
     pub replies: ReplyQueue,
     state: ClientState,
     /// Whether the client has sent all that it will.
     pub input_closed: bool,
+    /// When the client was seen to close its side, or was last answered after that.
+    pub hung_up_at: Option<MonoTime>,
+    /// The virtual time until which it has been charged.
+    charged: VirtualTime,
     /// The requests in this much of the input have waited behind one that gave up.
     overdue_bytes: usize,
     /// The requests in this much of the input had arrived by this time, when one of them began to
@@ -63,18 +75,23 @@ enum ClientState {
     OutputFull,
     /// Its requests are in line: they are few, or the clients have had their share of this turn.
     Yielded,
+    /// It is in the fair queue: it has lately used much time, or its next request looks costly.
+    Deferred,
     /// No more requests will run.
     Closing,
 }
 
 impl ClientConn {
-    pub fn new(client: ClientId) -> Self {
+    pub fn new(id: ConnId, client: ClientId) -> Self {
         Self {
+            id,
             client,
             input: ByteQueue::default(),
             replies: ReplyQueue::default(),
             state: ClientState::Idle,
             input_closed: false,
+            hung_up_at: None,
+            charged: VirtualTime::default(),
             overdue_bytes: 0,
             waited: (0, MonoTime(0)),
             next_dry_run: MonoTime(0),
@@ -122,10 +139,8 @@ impl ClientConn {
         }
         match self.state {
             ClientState::Idle => self.run(bytes, runner, context),
-            ClientState::Waiting { .. } | ClientState::OutputFull | ClientState::Yielded => {
-                self.input.tail_mut().extend(bytes)
-            }
             ClientState::Closing => {}
+            _ => self.input.tail_mut().extend(bytes),
         }
     }
 
@@ -152,6 +167,12 @@ impl ClientConn {
         ) {
             self.run(&[], runner, context);
         }
+    }
+
+    /// Runs its requests, now that the fair queue has come to it.
+    pub fn run_deferred(&mut self, runner: &mut RequestRunner, context: &mut NodeContext<'_>) {
+        assert!(self.state == ClientState::Deferred, "only the fair queue ends a deferral");
+        self.run(&[], runner, context);
     }
 
     pub fn wait(&self) -> Option<WakeCondition> {
@@ -184,16 +205,15 @@ impl ClientConn {
         ended && self.replies.len() == 0
     }
 
-    pub fn wants_input(&self, memory_is_short: bool) -> bool {
+    /// `share_bytes` is how much input it may hold, if memory is short.
+    pub fn wants_input(&self, share_bytes: Option<usize>) -> bool {
         match self.state {
             ClientState::Idle | ClientState::Closing => true,
-            _ if memory_is_short => false,
+            _ if share_bytes.is_some_and(|share| self.input.len() + READ_BYTES > share) => false,
             ClientState::OutputFull if !self.replies.output().is_empty() => {
                 self.input.len() < MAX_INPUT_BYTES_WHILE_OUTPUT_FULL
             }
-            ClientState::Waiting { .. } | ClientState::OutputFull | ClientState::Yielded => {
-                self.input.len() < MAX_INPUT_BYTES_WHILE_WAITING
-            }
+            _ => self.input.len() < MAX_INPUT_BYTES_WHILE_WAITING,
         }
     }
 
@@ -207,6 +227,23 @@ impl ClientConn {
     }
 
     fn run(&mut self, fresh: &[u8], runner: &mut RequestRunner, context: &mut NodeContext<'_>) {
+        if self
+            .hung_up_at
+            .is_some_and(|at| context.txn_options.now - at > SWEEP_TIMEOUT_AFTER_HANGUP)
+            && runner.engine.is_sweeping(self.client)
+        {
+            // No error would be true of a `FLUSHALL` that is half done, so nothing is said.
+            self.state = ClientState::Closing;
+            return;
+        }
+        if runner.is_contended {
+            runner.run_timer.start();
+        }
+        let allowance_us = match self.state {
+            ClientState::Deferred => u64::MAX,
+            _ if runner.is_contended => runner.fair_queue.allowance_us(self.charged),
+            _ => u64::MAX,
+        };
         let mut input = std::mem::take(&mut self.input);
         input.feed(fresh, |input| {
             let mut used = 0;
@@ -215,7 +252,9 @@ impl ClientConn {
                     self.prefetched_bytes = queue_prefetches(&input[used..], runner, context).bytes;
                     context.lanes.prefetch();
                 }
-                let Some(length) = self.step(&input[used..], runner, context) else { break };
+                let Some(length) = self.step(&input[used..], allowance_us, runner, context) else {
+                    break;
+                };
                 self.prefetched_bytes = self.prefetched_bytes.saturating_sub(length);
                 used += length;
             }
@@ -228,6 +267,15 @@ impl ClientConn {
             self.next_dry_run = dry_run(input.bytes(), runner, context);
         }
         self.input = input;
+        if runner.is_contended {
+            runner.fair_queue.charge(&mut self.charged, runner.run_timer.elapsed_us());
+        }
+    }
+
+    fn defer(&mut self, expected_us: u64, runner: &mut RequestRunner) -> ClientState {
+        reach(RarePath::RequestDeferred);
+        runner.fair_queue.push(self.id, self.charged, expected_us);
+        ClientState::Deferred
     }
 
     /// Runs the first request, if it can, and tells its length.
@@ -235,6 +283,7 @@ impl ClientConn {
     fn step(
         &mut self,
         input: &[u8],
+        allowance_us: u64,
         runner: &mut RequestRunner,
         node: &mut NodeContext<'_>,
     ) -> Option<usize> {
@@ -259,6 +308,13 @@ impl ClientConn {
             reach(RarePath::RequestOverdue);
             self.overdue_bytes = input.len();
         }
+        // A request that has waited keeps its place in line, and its deadline.
+        let has_waited = self.wait().is_some() || self.overdue_bytes > 0;
+        let allowance_us = if has_waited { u64::MAX } else { allowance_us };
+        if allowance_us == 0 {
+            self.state = self.defer(0, runner);
+            return None;
+        }
 
         let mut attempt = RequestAttempt {
             node,
@@ -268,18 +324,21 @@ impl ClientConn {
             arrived: if self.waited.0 > 0 { self.waited.1 } else { now },
             may_look_back: self.replies.held_count() == 0,
             backlogged: &runner.backlogged,
+            allowance_us,
+            deferred_cost_us: None,
             is_write: false,
             wait: None,
             ran_txn: false,
         };
         let before = self.replies.len();
         let step = runner.engine.step(self.client, input, &mut attempt, self.replies.tail_mut());
-        let RequestAttempt { wait, ran_txn, .. } = attempt;
+        let RequestAttempt { wait, ran_txn, deferred_cost_us, .. } = attempt;
         runner.backlogged.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
         runner.gates.drain(..).for_each(|gate| self.replies.add_gate(gate));
 
         if let StepResult::Answered { .. } | StepResult::Close = step {
             let is_held = self.replies.finish(self.replies.len() - before, since);
+            self.hung_up_at = self.hung_up_at.map(|_| now);
             if ran_txn && !is_held {
                 runner.stats.record_immediate_read(now - since);
             }
@@ -290,6 +349,9 @@ impl ClientConn {
                 since,
                 wait: wait.expect("only the node makes a request wait"),
             },
+            StepResult::Yielded if let Some(cost_us) = deferred_cost_us => {
+                self.defer(cost_us, runner)
+            }
             StepResult::Yielded => {
                 self.replies.forget_met_reads(node.lanes);
                 ClientState::Yielded

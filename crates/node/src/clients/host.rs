@@ -49,6 +49,10 @@ pub struct RequestAttempt<'a, 'p> {
     pub may_look_back: bool,
     /// The lanes that writes are queued for.
     pub backlogged: &'a FxHashSet<LaneId>,
+    /// It runs only if it is expected to take no longer than this.
+    pub allowance_us: u64,
+    /// How long it was expected to take, if that kept it from running.
+    pub deferred_cost_us: Option<u64>,
     /// Whether it is expected to write.
     pub is_write: bool,
     /// What it waits for, if it does.
@@ -155,6 +159,11 @@ impl CommandHost for RequestAttempt<'_, '_> {
 
     fn expect_write(&mut self) {
         self.is_write = true;
+    }
+
+    fn may_run(&mut self, expected_us: u64) -> bool {
+        self.deferred_cost_us = (expected_us > self.allowance_us).then_some(expected_us);
+        self.deferred_cost_us.is_none()
     }
 
     fn lane_generation(&self, lane: LaneId) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 mod conn;
 mod dry_run;
+mod fair_queue;
 mod host;
 mod prefetch;
 mod replies;
@@ -16,6 +17,7 @@ use probes::{RarePath, reach};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::conn::ClientConn;
+use self::fair_queue::{FairQueue, RunTimer};
 pub use self::host::NodeContext;
 use crate::io::ActionQueue;
 use crate::lanes::{ReplyGate, TxnDenial};
@@ -43,6 +45,8 @@ pub struct ClientConns {
     /// When to wake all who wait.
     wake_all_at: Option<MonoTime>,
     slice_state: SliceState,
+    /// Whether the fair queue had no part of the last slice, and so goes first in the next.
+    fair_queue_goes_first: bool,
 }
 
 /// Two slow requests in a row would keep a peer's acknowledgement back for the time of both.
@@ -65,6 +69,10 @@ pub struct RequestRunner {
     /// joins the queue without running. A lane leaves the set when a queued write finds room, and
     /// comes back if the next finds none.
     backlogged: FxHashSet<LaneId>,
+    fair_queue: FairQueue,
+    run_timer: RunTimer,
+    /// Whether the last turn left requests over.
+    is_contended: bool,
     stopwatch_us: fn() -> u64,
     /// When the present slice ends, by the stopwatch.
     slice_ends_us: Option<u64>,
@@ -136,10 +144,18 @@ impl RequestRunner {
         self.stats.buffer_bytes > self.limits.client_bytes
     }
 
+    /// While memory is short, what each connection may still queue in each direction. A few that
+    /// hold much, and may never let go of it, must not stop the others' pipelines. All the shares
+    /// together fit in the room that is left before connections are closed.
+    #[inline]
+    fn share_bytes(&self) -> Option<usize> {
+        self.memory_is_short().then(|| self.limits.client_bytes / 4 / self.stats.clients.max(1))
+    }
+
     /// How much a connection may have unsent before its next request waits.
     #[inline]
     fn reply_bytes(&self) -> usize {
-        if self.memory_is_short() { 0 } else { self.limits.reply_bytes }
+        self.limits.reply_bytes.min(self.share_bytes().unwrap_or(usize::MAX))
     }
 }
 
@@ -151,6 +167,9 @@ impl ClientConns {
             stats: ClientStats::default(),
             gates: Vec::new(),
             backlogged: FxHashSet::default(),
+            fair_queue: FairQueue::default(),
+            run_timer: RunTimer::new(&settings.commands),
+            is_contended: false,
             stopwatch_us: settings.commands.stopwatch_us,
             slice_ends_us: None,
         };
@@ -162,6 +181,7 @@ impl ClientConns {
             woken: VecDeque::new(),
             wake_all_at: None,
             slice_state: SliceState::Normal,
+            fair_queue_goes_first: false,
         }
     }
 
@@ -170,7 +190,8 @@ impl ClientConns {
     }
 
     pub fn handle_accept(&mut self, conn: ConnId, address: &str, context: &NodeContext<'_>) {
-        let mut client_conn = ClientConn::new(self.runner.engine.open(address, context.unix_us));
+        let mut client_conn =
+            ClientConn::new(conn, self.runner.engine.open(address, context.unix_us));
         if self.conns.len() >= self.max_clients {
             client_conn.reject(TOO_MANY_CLIENTS_ERROR, context.txn_options.now);
             client_conn.wake(conn, &mut self.woken);
@@ -189,6 +210,13 @@ impl ClientConns {
         if let Some(client_conn) = self.conns.get_mut(&conn) {
             client_conn.handle_bytes(bytes, &mut self.runner, context);
             self.after_progress(conn, context, actions);
+        }
+    }
+
+    /// The client has closed its side, though some of its input may be unread.
+    pub fn handle_hangup(&mut self, conn: ConnId, now: MonoTime) {
+        if let Some(client_conn) = self.conns.get_mut(&conn) {
+            client_conn.hung_up_at.get_or_insert(now);
         }
     }
 
@@ -270,27 +298,71 @@ impl ClientConns {
         if self.runner.engine.has_closed() {
             self.skip_turn();
         }
-        let began_us = (!self.woken.is_empty()).then(self.runner.stopwatch_us);
+        let began_us = self.has_runnable().then(self.runner.stopwatch_us);
         self.slice_state = match self.slice_state {
             SliceState::Normal if self.runner.has_overrun() => SliceState::Overran,
             SliceState::Overran => {
                 reach(RarePath::SliceOverran);
                 SliceState::Cooldown
             }
-            SliceState::Normal | SliceState::Cooldown => self.run_woken(context, actions),
+            SliceState::Normal | SliceState::Cooldown => self.run_slice(context, actions),
         };
+        self.runner.is_contended = self.has_runnable();
         Duration::from_micros(
             began_us.map_or(0, |began_us| (self.runner.stopwatch_us)() - began_us),
         )
     }
 
-    fn run_woken(
+    fn has_runnable(&self) -> bool {
+        !self.woken.is_empty() || !self.runner.fair_queue.is_empty()
+    }
+
+    /// Woken connections and deferred ones share a slice, and neither kind can starve the other.
+    fn run_slice(
         &mut self,
         context: &mut NodeContext<'_>,
         actions: &mut ActionQueue,
     ) -> SliceState {
         self.runner.slice_ends_us = None;
         context.lanes.prefetch();
+        if std::mem::take(&mut self.fair_queue_goes_first) {
+            if self.run_deferred(context, actions) {
+                self.run_woken(context, actions);
+            }
+        } else {
+            // A long request would hold back the replies of those that ran before it in the turn.
+            let is_next_long = |queue: &FairQueue| queue.next_cost_us() > Some(REQUEST_SLICE_US);
+            let had_woken = !self.woken.is_empty();
+            if !self.run_woken(context, actions)
+                || had_woken && is_next_long(&self.runner.fair_queue)
+            {
+                self.fair_queue_goes_first = !self.runner.fair_queue.is_empty();
+            } else {
+                self.run_deferred(context, actions);
+            }
+        }
+        if self.runner.has_overrun() {
+            return SliceState::Overran;
+        }
+        self.runner.slice_ends_us = None;
+        SliceState::Normal
+    }
+
+    /// Tells whether the slice has time left.
+    fn run_deferred(&mut self, context: &mut NodeContext<'_>, actions: &mut ActionQueue) -> bool {
+        while let Some(conn) = self.runner.fair_queue.pop() {
+            let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
+            client_conn.run_deferred(&mut self.runner, context);
+            self.after_progress(conn, context, actions);
+            if self.runner.is_out_of_time() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Tells whether the slice has time left.
+    fn run_woken(&mut self, context: &mut NodeContext<'_>, actions: &mut ActionQueue) -> bool {
         for _ in 0..self.woken.len() {
             let Some(conn) = self.woken.pop_front() else { break };
             let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
@@ -303,14 +375,10 @@ impl ClientConns {
             client_conn.resume(&mut self.runner, context);
             self.after_progress(conn, context, actions);
             if self.runner.is_out_of_time() {
-                break;
+                return false;
             }
         }
-        if self.runner.has_overrun() {
-            return SliceState::Overran;
-        }
-        self.runner.slice_ends_us = None;
-        SliceState::Normal
+        true
     }
 
     /// Counts this turn's prompt reads as having taken all of it.
@@ -321,13 +389,14 @@ impl ClientConns {
     }
 
     pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
-        let is_idle = self.woken.is_empty() && !self.runner.engine.has_closed();
+        let is_idle = !self.has_runnable() && !self.runner.engine.has_closed();
         if is_idle { self.wake_all_at } else { Some(now) }
     }
 
     /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
     pub fn shrink_buffers(&mut self, actions: &mut ActionQueue) {
         self.lane_waiters.retain(|_, conns| !conns.is_empty());
+        self.runner.fair_queue.retain(|conn| self.conns.contains_key(&conn));
         self.conns.shrink_to(2 * self.conns.len());
         for (&conn, client_conn) in &mut self.conns {
             client_conn.shrink_buffers();
@@ -396,14 +465,14 @@ impl ClientConns {
         }
         self.wake_all_at = self.wake_all_at.into_iter().chain(alarm).min();
 
-        if self.runner.memory_is_short() {
+        if self.runner.share_bytes().is_some_and(|share| client_conn.buffer_bytes() > share) {
             client_conn.shrink_buffers();
         }
         let stats = &mut self.runner.stats;
         stats.buffer_bytes =
             stats.buffer_bytes - client_conn.counted_bytes + client_conn.buffer_bytes();
         client_conn.counted_bytes = client_conn.buffer_bytes();
-        let wants_input = client_conn.wants_input(self.runner.memory_is_short());
+        let wants_input = client_conn.wants_input(self.runner.share_bytes());
         if !std::mem::replace(&mut client_conn.is_reading, wants_input) && wants_input {
             actions.push(IoAction::Read(conn));
         }

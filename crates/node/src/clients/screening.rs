@@ -22,6 +22,8 @@ impl ClientConns {
             arrived: MonoTime(0),
             may_look_back: false,
             backlogged: &runner.backlogged,
+            allowance_us: u64::MAX,
+            deferred_cost_us: None,
             is_write: false,
             wait: None,
             ran_txn: false,

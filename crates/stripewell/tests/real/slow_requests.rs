@@ -1,8 +1,10 @@
 //! Requests that are legal, but as slow or as large as they may be.
 
+use std::net::Shutdown;
+
 use anyhow::{Result, ensure};
-use testkit::raw_client::RawClient;
-use testkit::{ClusterPlan, TestCluster};
+use testkit::raw_client::{RawClient, read_until_closed};
+use testkit::{ClusterPlan, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::with_cluster;
 use crate::program::{BINARY, small_plan};
@@ -71,4 +73,56 @@ fn a_write_that_grows_its_lane_by_megabytes_succeeds() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn cheap_requests_go_ahead_of_a_crowd_of_costly_ones() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (mut cheap, key) = connect(&cluster)?;
+    let cheap_script = ["EVAL", "return 1", "0"];
+    assert_eq!(cheap.call(&cheap_script)?, "1");
+    let mut hogs = Vec::new();
+    for _ in 0..300 {
+        let mut hog = RawClient::connect(cluster.address(0))?;
+        hog.call(&["CLIENT", "SETNAME", "hog"])?;
+        hogs.push(hog);
+    }
+    for hog in &mut hogs {
+        hog.send(&["EVAL", "while true do end", "0"], 1)?;
+        hog.stream.set_nonblocking(true)?;
+    }
+
+    assert_eq!(RawClient::connect(cluster.address(0))?.call(&["PING"])?, "PONG");
+    assert_eq!(cheap.call(&["SET", &key, "1"])?, "OK");
+    assert_eq!(cheap.call(&cheap_script)?, "1");
+    let answered = hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
+    assert!(answered < hogs.len() / 2, "three cheap requests waited for {answered} costly ones");
+    Ok(())
+}
+
+#[test]
+fn sweeps_end_when_their_clients_have_gone() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (mut client, tag) = connect(&cluster)?;
+    for number in 0..2000 {
+        client.send(&["SET", &format!("{{{tag}}}{}{number}", "a".repeat(1000)), ""], 1)?;
+    }
+    (0..2000).try_for_each(|_| client.reply().map(drop))?;
+
+    let mut half_closed = RawClient::connect(cluster.address(0))?;
+    half_closed.send(&["KEYS", "nothing*"], 1)?;
+    half_closed.stream.shutdown(Shutdown::Write)?;
+    assert_eq!(read_until_closed(half_closed.stream)?, b"*0\r\n");
+
+    // Each takes seconds. Some are followed by more input than the node reads while they run.
+    let slow_pattern = format!("*{}b", "a".repeat(500));
+    for number in 0..300 {
+        let mut gone = RawClient::connect(cluster.address(0))?;
+        gone.send(&["KEYS", &slow_pattern], if number % 4 == 0 { 640 } else { 1 })?;
+    }
+    wait_for("the sweeps to end", TEST_TIMEOUT, || {
+        let info = client.call(&["INFO", "clients"])?;
+        ensure!(info.contains("connected_clients:1\r\n"), "{info}");
+        Ok(())
+    })
 }
