@@ -45,7 +45,7 @@ pub struct Transport {
     stalled_count: usize,
     /// The peers that are ahead of our map, and have yet to be asked for theirs.
     unasked: VecDeque<NodeId>,
-    /// Whether a peer has been asked for its map.
+    /// Whether a peer has been asked for its map since the last tick.
     has_asked: bool,
     /// Whether there is a new suspect, which the controllers should hear of at once.
     heartbeat_due: bool,
@@ -206,6 +206,7 @@ impl Transport {
         }
         self.close_unidentified(actions);
         outbox.update_round_trips();
+        self.has_asked = false;
         self.review_at = self.now;
     }
 
@@ -264,7 +265,7 @@ impl Transport {
         }
     }
 
-    /// Asks only one peer. After a large change all are ahead, and each would send the whole map.
+    /// Asks one peer a tick. After a large change all are ahead, and each would send the whole map.
     fn ask_for_map(&mut self, known: MapVersion, outbox: &mut Outbox) {
         while !self.has_asked
             && let Some(peer) = self.unasked.pop_front()

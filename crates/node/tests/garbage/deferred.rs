@@ -5,10 +5,12 @@ use std::sync::Arc;
 use cluster::{MapUpdate, MapVersion, NodeId, VersionHistory};
 use stripewell_node::{ConnId, ConnKind, IoAction};
 
-use crate::fuzz_node::{FuzzNode, frame};
+use crate::fuzz_node::{FuzzNode, InputFraming, frame};
 
 /// A letter that presumes version 2 of the map.
 const NOTICE: [u8; 2] = [1, 2];
+/// A request for the map, from a node that has version 1.
+const WANT_MAP: [u8; 2] = [2, 1];
 const MAP_TAG: u8 = 3;
 const GREETING_BYTES: usize = 32;
 
@@ -43,12 +45,15 @@ fn send(target: &mut FuzzNode, conn: ConnId, frames: &[u8]) -> Option<u64> {
     if std::iter::from_fn(|| target.node.poll_action()).any(|it| it == IoAction::Close(conn)) {
         return None;
     }
-    let (mut output, mut acknowledged) = (target.node.output(conn), 0);
-    while let Some(header) = output.first_chunk::<24>() {
-        acknowledged = u64::from_le_bytes(header[16..].try_into().unwrap());
-        output = &output[u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize..];
-    }
-    Some(acknowledged)
+    let acknowledged = |frame: &[u8]| u64::from_le_bytes(frame[16..24].try_into().unwrap());
+    Some(split_frames(target.node.output(conn)).last().map_or(0, acknowledged))
+}
+
+fn split_frames(mut output: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = u32::from_le_bytes(output.get(4..8)?.try_into().unwrap());
+        output.split_off(..length as usize)
+    })
 }
 
 #[test]
@@ -67,4 +72,25 @@ fn letters_ahead_of_the_map_are_counted_bounded_and_not_acknowledged_until_it_co
 
     let (conn, all) = (connect(&mut target), [notices, map].concat());
     assert_eq!(send(&mut target, conn, &all), Some(all.len() as u64));
+}
+
+#[test]
+fn each_tick_one_more_peer_that_is_ahead_is_asked_for_its_map() {
+    let mut target = FuzzNode::new();
+    let conns = [(); 2].map(|()| {
+        // Feeding nothing moves the target on to a new peer.
+        target.feed(InputFraming::None, &[]);
+        connect(&mut target)
+    });
+    for conn in conns {
+        target.node.handle_bytes(conn, &frame(0, &NOTICE), target.now);
+    }
+    for ticks in 1..=2 {
+        target.now.instant.0 += 100_000;
+        target.node.handle_turn(target.now);
+        let was_asked = |conn: &&ConnId| {
+            split_frames(target.node.output(**conn)).any(|frame| frame[24..] == WANT_MAP)
+        };
+        assert_eq!(conns.iter().filter(was_asked).count(), ticks);
+    }
 }
