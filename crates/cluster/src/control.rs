@@ -17,7 +17,7 @@ pub enum FromNode {
         /// What it says of itself.
         profile: NodeProfile,
     },
-    /// Sent every [`BEAT`](crate::HEARTBEAT_INTERVAL), and at once when there is news.
+    /// Sent every [`HEARTBEAT_INTERVAL`](crate::timeouts::HEARTBEAT_INTERVAL), and at once when there is news.
     Heartbeat(Heartbeat),
     /// Sent about once a second.
     Stats(Box<NodeStats>),

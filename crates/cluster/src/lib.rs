@@ -9,6 +9,7 @@ mod log;
 mod map;
 mod stats;
 mod time;
+pub mod timeouts;
 pub mod wire;
 
 pub use change::{MapChange, UpdateError};
@@ -23,4 +24,4 @@ pub use map::{
     SlotRange, Stripe,
 };
 pub use stats::{LatencyHistogram, MemoryUsage, NodeStats};
-pub use time::{ClockReading, HEARTBEAT_INTERVAL, MonoTime};
+pub use time::{ClockReading, MonoTime};

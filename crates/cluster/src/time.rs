@@ -5,9 +5,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// How often a node reports to each controller.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-
 /// Microseconds on one process's own clock, which never goes back and counts through suspension.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MonoTime(pub u64);

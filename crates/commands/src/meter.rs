@@ -14,6 +14,7 @@
 
 use std::cell::Cell;
 
+use cluster::timeouts::MAX_REQUEST_CPU_TIME;
 use keyspace::{MAX_VALUE_BYTES, TransactionSize, WorkMeter};
 use probes::{RarePath, reach};
 use resp::ReplyWriter;
@@ -21,8 +22,7 @@ use resp::ReplyWriter;
 use crate::CommandSettings;
 use crate::failure::{CommandFailure, CommandResult};
 
-/// A turn of the node's loop must fit in 50 ms, with the other requests and chores of that turn.
-const MAX_CPU_TIME_US: u64 = 25_000;
+const MAX_CPU_TIME_US: u64 = MAX_REQUEST_CPU_TIME.as_micros() as u64;
 /// A request that can stop and go on later does so after this long. One that cannot is not run a
 /// second time if it took longer.
 const SHORT_RUN_US: u64 = 2_000;

@@ -7,7 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use auth::{Credentials, Handshake, ProcessRole};
-use cluster::{FromNode, HEARTBEAT_INTERVAL, Heartbeat, MapUpdate, ToNode};
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+use cluster::{FromNode, Heartbeat, MapUpdate, ToNode};
 use runtime::frames::{FramedStream, encode};
 use rustix::time::{ClockId, clock_gettime};
 use testkit::{TEST_TIMEOUT, samples};

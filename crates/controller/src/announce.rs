@@ -1,15 +1,12 @@
 //! Sends nodes the map changes that they lack, and keepalives.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use cluster::timeouts::CONTROLLER_KEEPALIVE_INTERVAL;
 use cluster::{MapUpdate, NodeId, ToNode};
 
 use crate::sessions::MapRelation;
 use crate::{Controller, ControllerOutput};
-
-/// A node that hears nothing for several times this long disconnects and reconnects.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Controller {
     /// Sends a new map to every node at once.
@@ -29,9 +26,9 @@ impl Controller {
         }
         let node_session =
             self.nodes.records.get_mut(&node).and_then(|record| record.session.as_mut());
-        if let Some(node_session) = node_session
-            .filter(|node_session| self.now - node_session.answered_at >= KEEPALIVE_INTERVAL)
-        {
+        if let Some(node_session) = node_session.filter(|node_session| {
+            self.now - node_session.answered_at >= CONTROLLER_KEEPALIVE_INTERVAL
+        }) {
             node_session.answered_at = self.now;
             let keepalive = ToNode::Update(MapUpdate::Changes(Vec::new()));
             self.outputs.push_back(ControllerOutput::Send(node_session.session, keepalive));

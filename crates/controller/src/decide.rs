@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cluster::timeouts::BOOTSTRAP_DELAY;
 use cluster::{ClockReading, ClusterMap, MonoTime, NodeId};
 use probes::RarePath;
 use tracing::error;
@@ -22,9 +23,6 @@ const PLAN_BATCH_DELAY_PER_NODE: Duration = Duration::from_micros(100);
 /// A controller that did not write the last version waits an extra one to two times this long, so
 /// that it seldom races with the controller that did (`journal/011`).
 const PROPOSAL_BACKOFF: Duration = Duration::from_millis(40);
-/// Bootstrap waits this long, so that if the store was emptied, a node that still has the old map
-/// has time to connect (`journal/012`).
-const BOOTSTRAP_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the work of one change, so that many new nodes cannot stall the controller.
 const MAX_JOINS_PER_CHANGE: usize = 64;
 

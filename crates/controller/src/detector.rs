@@ -60,13 +60,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cluster::timeouts::EVICTION_TIMEOUT;
 use cluster::{ClusterMap, ErasureCode, MemberState, MonoTime, NodeId};
 use probes::RarePath;
 use rustc_hash::FxHashSet;
 
 use crate::congestion::CongestionDetector;
 use crate::evidence::Evidence;
-use crate::plan::{AbsenceCause, EVICTION_TIMEOUT, Liveness};
+use crate::plan::{AbsenceCause, Liveness};
 
 /// The most by which signs of overload can multiply [`EVICTION_TIMEOUT`] (`journal/011`).
 const MAX_TIMEOUT_FACTOR: usize = 6;

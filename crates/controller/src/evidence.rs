@@ -10,14 +10,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cluster::timeouts::{HEARTBEAT_TIMEOUT, POST_PAUSE_DISTRUST};
 use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
 use rustc_hash::FxHashMap;
 
 use crate::blame;
-use crate::sessions::{HEARTBEAT_TIMEOUT, MapRelation, NodeRecord, NodeSessions};
+use crate::sessions::{MapRelation, NodeRecord, NodeSessions};
 
-/// A node that has just woken finds every peer stalled, so it is no witness for this long.
-const POST_PAUSE_DISTRUST: Duration = Duration::from_millis(200);
 /// A single witness may itself be the node that is cut off.
 const MIN_WITNESSES: usize = 2;
 /// How long a late heartbeat counts as a sign of overload.

@@ -29,6 +29,9 @@ use std::time::Duration;
 
 use admin::AdminQueue;
 use change_logger::ChangeLogger;
+use cluster::timeouts::{
+    CONTROLLER_PAUSE_THRESHOLD, CONTROLLER_REVIEW_INTERVAL, HEARTBEAT_TIMEOUT,
+};
 use cluster::{
     ClockReading, ClusterMap, FromNode, Heartbeat, MapVersion, MonoTime, NodeId, NodeProfile,
     ToNode,
@@ -38,7 +41,7 @@ use detector::{FailureDetector, Severity};
 use evidence::Evidence;
 use prober::{IndirectProbe, ProbeScheduler};
 use probes::RarePath;
-use sessions::{HEARTBEAT_TIMEOUT, MapRelation, NodeSessions, PeerSuspicion};
+use sessions::{MapRelation, NodeSessions, PeerSuspicion};
 use store_sync::{StoreSync, SyncOutcome};
 use timeline::ForkResolver;
 use tracing::warn;
@@ -48,13 +51,9 @@ use crate::plan::EvictionTimers;
 pub use messages::{AdminReply, AdminRequest, AdminRequestId, StoreReply, StoreRequest};
 pub use plan::{BootstrapConfig, BootstrapError};
 
-/// How often the members are reviewed when nothing has happened.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// News other than a crash waits this long for each node before a review. Under overload every
 /// heartbeat brings news, and reviewing each would stall the controller (`journal/011`).
 const REVIEW_DELAY_PER_NODE: Duration = Duration::from_micros(20);
-/// A controller that has not run for this long cannot tell a node's silence from its own pause.
-const CONTROLLER_PAUSE_THRESHOLD: Duration = Duration::from_millis(200);
 
 /// Names a node's connection to this controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -208,7 +207,7 @@ impl Controller {
     pub fn handle_turn(&mut self, now: ClockReading) {
         self.advance(now);
         if self.review_at <= self.now {
-            (self.reviewed_at, self.review_at) = (self.now, self.now + REVIEW_INTERVAL);
+            (self.reviewed_at, self.review_at) = (self.now, self.now + CONTROLLER_REVIEW_INTERVAL);
             self.review_members();
             self.review_non_members();
 

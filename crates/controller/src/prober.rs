@@ -4,14 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cluster::timeouts::{EVICTION_TIMEOUT, PROBE_AFTER_SILENCE};
 use cluster::{MonoTime, NodeId, PodId};
 
 use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
-use crate::plan::{EVICTION_TIMEOUT, Liveness};
+use crate::plan::Liveness;
 
-/// This much silence prompts a probe: one heartbeat has been missed, and the next is due.
-const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(200);
 /// How often one node is probed while it stays in doubt.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many peers are asked about a node that is in doubt.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cluster::timeouts::HEARTBEAT_TIMEOUT;
 use cluster::{
     ClusterId, ClusterMap, Heartbeat, LaneId, MapVersion, MonoTime, NodeId, NodeProfile, NodeStats,
     PeerFailure,
@@ -11,8 +12,6 @@ use status::StatsSample;
 
 use crate::SessionId;
 
-/// A node that has sent no heartbeat for this long no longer counts as heard.
-pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(300);
 /// A node that is not in the map is forgotten this long after its last heartbeat.
 const NON_MEMBER_RETENTION: Duration = Duration::from_secs(10);
 
@@ -194,8 +193,9 @@ impl NodeSession {
     /// in the middle of a change that this one sent, which the node then cannot apply. So a node
     /// that is behind and makes no progress is sent its missing changes again.
     fn record_heartbeat(&mut self, version: Option<MapVersion>, stands_still: bool, now: MonoTime) {
-        let is_due =
-            self.heartbeat_at.is_some_and(|at| now - at >= cluster::HEARTBEAT_INTERVAL / 2);
+        let is_due = self
+            .heartbeat_at
+            .is_some_and(|at| now - at >= cluster::timeouts::HEARTBEAT_INTERVAL / 2);
         if self.heartbeat_at.is_none() || version > self.sent {
             self.sent = version;
         } else if version < self.sent && stands_still && is_due && self.resent_from != version {

@@ -24,6 +24,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cluster::timeouts::RIVAL_GRACE_PERIOD;
 use cluster::{ClusterMap, MapVersion, MemberState, MonoTime, NodeId};
 use probes::RarePath;
 use tracing::warn;
@@ -36,9 +37,6 @@ use crate::store_sync::StoreRound;
 const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often the controller tries to reconcile a rival map with its own.
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a rival that cannot be merged waits before its followers are counted, so that they have
-/// time to be heard.
-const RIVAL_GRACE_PERIOD: Duration = Duration::from_millis(235);
 /// How long a claim blocks planning after its node has fallen silent.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use auth::{self, Credentials};
+use cluster::timeouts::{CLIENT_READ_SLICE, CLIENT_WRITE_SLICE};
 use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -24,13 +24,6 @@ use crate::unauthenticated::UnauthenticatedConns;
 
 /// Tokens below this are reserved for the event loop's listeners, signals and waker.
 const FIRST_TOKEN: Token = Token(8);
-/// How long a turn may spend reading clients. The rest keep their places in the queue. So however
-/// many clients there are, acknowledgements and heartbeats go out on time, and an overloaded node
-/// is not taken for dead.
-const READ_SLICE: Duration = Duration::from_millis(2);
-
-/// How long a turn may spend writing to clients, thousands of which may be owed megabytes each.
-const WRITE_SLICE: Duration = Duration::from_millis(4);
 
 /// The queues in which authenticated connections wait to be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -169,7 +162,7 @@ impl SocketTable {
 
     /// Carries out the node's actions: writes, dials and closes.
     pub fn run_actions(&mut self, node: &mut Node) {
-        let until = clock::instant() + WRITE_SLICE;
+        let until = clock::instant() + CLIENT_WRITE_SLICE;
         for token in std::mem::take(&mut self.unwritten) {
             self.write(token, until, node);
         }
@@ -210,8 +203,8 @@ impl SocketTable {
     /// Reads once from each connection in a queue, as time allows.
     fn read_queue(&mut self, queue: ReadQueue, node: &mut Node) {
         let waiting = self.read_queues[queue as usize].len();
-        let until =
-            (waiting > 1 && queue != ReadQueue::Cluster).then(|| clock::instant() + READ_SLICE);
+        let until = (waiting > 1 && queue != ReadQueue::Cluster)
+            .then(|| clock::instant() + CLIENT_READ_SLICE);
         for _ in 0..waiting {
             let token = self.read_queues[queue as usize].pop_front().expect("they were counted");
             self.read_or_fail(token, node);

@@ -1,16 +1,12 @@
 //! A node's connections to the controllers.
 
-use std::time::Duration;
-
+use cluster::timeouts::{CONTROLLER_IDLE_TIMEOUT, CONTROLLER_REDIAL_DELAY};
 use cluster::{FromNode, MonoTime, ToNode, wire};
 
 use crate::buffer::ByteQueue;
 use crate::io::ActionQueue;
 use crate::{ConnId, ConnKind, IoAction};
 
-const CONTROLLER_REDIAL_DELAY: Duration = Duration::from_millis(200);
-/// A connection that has brought nothing for this long is replaced, in case the fault is its own.
-const CONTROLLER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A controller that has this much to read is sent no more: each report replaces the last.
 const MAX_CONTROLLER_BACKLOG_BYTES: usize = 16 << 10;
 

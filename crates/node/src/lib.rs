@@ -25,7 +25,8 @@ mod stats;
 
 use std::time::Duration;
 
-use cluster::{ClockReading, ClusterMap, HEARTBEAT_INTERVAL, MonoTime, NodeId, NodeStats};
+use cluster::timeouts::{HEARTBEAT_INTERVAL, NODE_PAUSE_THRESHOLD};
+use cluster::{ClockReading, ClusterMap, MonoTime, NodeId, NodeStats};
 use lease::LeaseMode;
 use probes::{RarePath, reach};
 use stripe::VerifyPages;
@@ -42,8 +43,6 @@ use self::membership::Membership;
 use self::peers::Transport;
 pub use self::settings::{NodeSettings, SizeProfile};
 
-/// A node that has not run for this long may have been given up.
-const NODE_PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
 /// Figures are sent, and buffers tidied, once in this many ticks.
 const TICKS_PER_STATS_REPORT: u64 = 10;
 

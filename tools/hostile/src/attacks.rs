@@ -24,7 +24,7 @@ pub struct AttackOptions {
     #[arg(long)]
     pub only: Option<RequestKind>,
     /// The most CPU time that a turn may take.
-    #[arg(long, default_value_t = 50)]
+    #[arg(long, default_value_t = cluster::timeouts::MAX_TURN.as_millis() as u64)]
     pub max_turn_ms: u64,
 }
 

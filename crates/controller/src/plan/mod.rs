@@ -28,7 +28,7 @@ pub(crate) use moves::{check_drains, start_moves};
 pub(crate) use placement::{Placement, stable_hash};
 pub(crate) use pods::regroup;
 pub(crate) use repair::repair;
-pub(crate) use timers::{EVICTION_TIMEOUT, EvictionTimers};
+pub(crate) use timers::EvictionTimers;
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId, NodeStats, PodId};
 

@@ -5,11 +5,10 @@
 
 use std::time::Duration;
 
+use cluster::timeouts::EVICTION_TIMEOUT;
 use cluster::{ClusterMap, MonoTime, StripeId};
 use probes::Rule;
 
-/// How long silence must last before it costs a lane.
-pub(crate) const EVICTION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long silence must last before an eviction may leave a stripe with only k whole lanes.
 const LAST_SLACK_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait for [`LAST_SLACK_EVICTION_TIMEOUT`] continues through a gap this short in which the

@@ -1,5 +1,6 @@
 //! Who is evicted, and when.
 
+use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::*;
 use status::*;
 

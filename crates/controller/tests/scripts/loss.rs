@@ -1,5 +1,6 @@
 //! No spare node, and more failures than m.
 
+use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::*;
 use status::*;
 use stripewell_controller::*;

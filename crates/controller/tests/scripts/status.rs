@@ -1,5 +1,6 @@
 //! What operators are told.
 
+use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::*;
 use status::*;
 use stripewell_controller::*;

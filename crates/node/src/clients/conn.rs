@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 use cluster::{LaneId, MonoTime};
 use commands::{ClientId, StepResult};
 use probes::{RarePath, reach};
@@ -16,8 +17,6 @@ use super::{RequestRunner, WakeCondition};
 use crate::ConnId;
 use crate::buffer::ByteQueue;
 
-/// How long a request waits to run. The least patient stock client gives up at two seconds.
-const REQUEST_HOLD_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long after a client's hangup its sweeps may go on. A client that has only shut down its sending
 /// side looks the same as one that has gone until something is written to it, and a sweep writes
 /// nothing until its end. Every other request is bounded by the meter.

@@ -11,6 +11,7 @@ mod screening;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
+use cluster::timeouts::{REQUEST_SLICE, REQUEST_SLICE_OVERRUN};
 use cluster::{LaneId, LatencyHistogram, MonoTime};
 use commands::CommandEngine;
 use probes::{RarePath, reach};
@@ -24,12 +25,8 @@ use crate::lanes::{ReplyGate, TxnDenial};
 use crate::limits::NodeLimits;
 use crate::{CloseReason, ConnId, IoAction, NodeSettings};
 
-/// How long new requests may run in one turn, and again those that were waiting. However slow they
-/// are, acknowledgements and beats go out on time.
-const REQUEST_SLICE_US: u64 = 4_000;
-/// After a slice that ran this far over, the node catches up with its peers before it runs another.
-/// So a turn has time for one request at its limit, and never meets two.
-const SLICE_OVERRUN_US: u64 = 4_000;
+const REQUEST_SLICE_US: u64 = REQUEST_SLICE.as_micros() as u64;
+const SLICE_OVERRUN_US: u64 = REQUEST_SLICE_OVERRUN.as_micros() as u64;
 /// How soon a write tries again when the links were full.
 const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(2);
 const TOO_MANY_CLIENTS_ERROR: &[u8] = b"-ERR max number of clients reached\r\n";

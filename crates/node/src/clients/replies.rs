@@ -4,15 +4,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cluster::timeouts::REPLY_TIMEOUT;
 use cluster::{LaneId, MonoTime};
 use probes::{RarePath, reach};
 
 use super::ClientStats;
 use crate::buffer::ByteQueue;
 use crate::lanes::{GateState, Lanes, ReplyGate};
-
-/// How long a reply waits for the parities.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long replies wait for the rest of their pipeline.
 const PIPELINE_COALESCE_DELAY: Duration = Duration::from_millis(5);

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use cluster::MonoTime;
+use cluster::timeouts::MAX_MAINTENANCE_SLICE;
 
 /// A node whose turns take this long is flat out, and would soon be behind.
 const SATURATED_TURN: Duration = Duration::from_millis(1);
 const IDLE_SLICE: Duration = Duration::from_micros(400);
-const MAX_SLICE: Duration = Duration::from_millis(4);
 /// How long chores wait for a gap. Timers have this grain too, so that much rest can be saved up.
 const MAX_DEFERRAL: Duration = Duration::from_millis(1);
 
@@ -52,7 +52,8 @@ impl MaintenancePacer {
             if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + MAX_DEFERRAL };
         let Some(duty_cycle) = self.duty_cycle(has_clients) else { return Some(IDLE_SLICE) };
         (due <= now).then(|| {
-            (self.steadily_busy / (duty_cycle.share - 1)).clamp(duty_cycle.slice, MAX_SLICE)
+            (self.steadily_busy / (duty_cycle.share - 1))
+                .clamp(duty_cycle.slice, MAX_MAINTENANCE_SLICE)
         })
     }
 
@@ -61,7 +62,7 @@ impl MaintenancePacer {
         let Some(duty_cycle) = self.duty_cycle(has_clients) else { return };
         let saved_us = (MAX_DEFERRAL + self.steadily_busy).as_micros() as u64;
         let since = self.next_slice_at.max(MonoTime(now.0.saturating_sub(saved_us)));
-        self.next_slice_at = since + took.min(MAX_SLICE) * duty_cycle.share;
+        self.next_slice_at = since + took.min(MAX_MAINTENANCE_SLICE) * duty_cycle.share;
     }
 
     /// When chores may next run.

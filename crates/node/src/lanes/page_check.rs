@@ -9,7 +9,8 @@
 
 use std::time::Duration;
 
-use cluster::{HEARTBEAT_INTERVAL, LaneId, MonoTime};
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+use cluster::{LaneId, MonoTime};
 use probes::{Rule, follows_rule};
 
 use super::table::LaneTable;

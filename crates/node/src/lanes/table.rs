@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use cluster::timeouts::{HANDOVER_TIMEOUT, RETIRED_OWNER_RETENTION};
 use cluster::{LaneId, MonoTime, NodeId};
 use commands::TxnBody;
 use rustc_hash::FxHashMap;
@@ -16,10 +17,6 @@ use super::reservations::MemoryReservations;
 use crate::limits::NodeLimits;
 use crate::peers::{Envelope, Outbox};
 
-/// How long an heir waits for the former owner to hand over.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a former owner stays, for the sake of the replies that still wait on it.
-const RETIRED_OWNER_RETENTION: Duration = Duration::from_secs(1);
 /// A turn frees this much of the discarded lanes, and as much again for each millisecond that it has
 /// been busy. So memory is freed at least as fast as other lanes can fill it.
 const FREE_BYTES_PER_TURN: usize = 256 << 10;

@@ -8,15 +8,13 @@
 
 use std::time::Duration;
 
+use cluster::timeouts::ACK_TIMEOUT;
 use cluster::{MonoTime, NodeId, PeerFailure};
 use rustc_hash::FxHashMap;
 
 use super::message::PeerMessage;
 use super::stream::SendStream;
 use crate::limits::NodeLimits;
-
-/// Idle peers acknowledge within a tick. One that has not after this long is a suspect.
-const ACK_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Outbox {
     local: NodeId,

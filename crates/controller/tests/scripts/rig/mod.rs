@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::*;
 use status::*;
 use stripewell_controller::*;

@@ -1,0 +1,139 @@
+//! The timeouts that depend on each other across nodes, controllers and their servers.
+//!
+//! Each relation is asserted at compile time, under a comment that says what would go wrong without
+//! it. A timeout that concerns only one module stays there. The terms of leases are in the `lease`
+//! crate.
+//!
+//! This is what happens when a node hangs, in milliseconds from its last heartbeat:
+//!
+//! ```text
+//!    0  its last heartbeat, with the next due at 100   HEARTBEAT_INTERVAL
+//!  200  a controller has the node's peers probe it     PROBE_AFTER_SILENCE
+//!  300  the controller no longer counts it as heard    HEARTBEAT_TIMEOUT
+//!  450  even idle peers have reported it as stalled    PROBE_AFTER_SILENCE + ACK_TIMEOUT
+//!  500  its lanes can be given to other nodes          EVICTION_TIMEOUT
+//! 1500  requests that still cannot run are refused     REQUEST_HOLD_TIMEOUT
+//! 3000  writes that are still unsaved get `UNCERTAIN`  REPLY_TIMEOUT
+//! ```
+
+use std::time::Duration;
+
+/// Asserts at compile time that one sum of timeouts is no longer than another.
+macro_rules! assert_fits {
+    ([$($part:expr),+] within $whole:expr) => {
+        const _: () = assert!(0 $(+ $part.as_micros())+ <= $whole.as_micros());
+    };
+}
+
+// Failure detection.
+
+/// How often a node ticks. Each tick sends a heartbeat to every controller, and any acknowledgement
+/// that the node still owes a peer.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A node reports a peer as stalled once the peer has owed an acknowledgement for this long.
+pub const ACK_TIMEOUT: Duration = Duration::from_millis(250);
+/// A controller has a node probed after this much silence.
+pub const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(200);
+/// A controller no longer counts a node as heard after this much silence.
+pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(300);
+/// The shortest silence that can cost a node its lanes.
+pub const EVICTION_TIMEOUT: Duration = Duration::from_millis(500);
+
+// One late heartbeat must not prompt a probe.
+assert_fits!([HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL] within PROBE_AFTER_SILENCE);
+// Peers are asked about a silent node before it stops counting as heard, and that is before it can
+// be evicted.
+assert_fits!([PROBE_AFTER_SILENCE] within HEARTBEAT_TIMEOUT);
+assert_fits!([HEARTBEAT_TIMEOUT] within EVICTION_TIMEOUT);
+// An eviction needs witnesses, so the probe's result must not be what it waits for.
+assert_fits!([PROBE_AFTER_SILENCE, ACK_TIMEOUT] within EVICTION_TIMEOUT);
+
+// The length of a node's turn. A node has one thread, so nothing is sent until the turn ends.
+
+/// How long a turn may spend reading from clients.
+pub const CLIENT_READ_SLICE: Duration = Duration::from_millis(2);
+/// How long a turn may spend writing to clients.
+pub const CLIENT_WRITE_SLICE: Duration = Duration::from_millis(4);
+/// How long a turn may keep starting new requests, and again those that were waiting.
+pub const REQUEST_SLICE: Duration = Duration::from_millis(4);
+/// A slice that runs this far over is followed by a turn with no requests. So one turn never has two
+/// slow requests.
+pub const REQUEST_SLICE_OVERRUN: Duration = Duration::from_millis(4);
+/// The most CPU time of one request, including a whole `EXEC` or script.
+pub const MAX_REQUEST_CPU_TIME: Duration = Duration::from_millis(25);
+/// The longest slice of expiry and compaction.
+pub const MAX_MAINTENANCE_SLICE: Duration = Duration::from_millis(4);
+/// The most CPU time of one turn.
+pub const MAX_TURN: Duration = Duration::from_millis(50);
+
+assert_fits!([
+    CLIENT_READ_SLICE, REQUEST_SLICE, REQUEST_SLICE_OVERRUN, REQUEST_SLICE, MAX_REQUEST_CPU_TIME,
+    MAX_MAINTENANCE_SLICE, CLIENT_WRITE_SLICE
+] within MAX_TURN);
+// A node that is only busy must look alive. An idle link is acknowledged at the next tick, which may
+// wait for a turn, and the sender may then be in a long turn of its own.
+assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN, MAX_TURN] within ACK_TIMEOUT);
+assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN] within PROBE_AFTER_SILENCE);
+
+// Pauses of a process, such as a suspended virtual machine.
+
+/// A node that has not run for this long restarts its peers' stall timers.
+pub const NODE_PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
+/// A controller believes a node's reports of stalls only once it has heard the node for this long.
+pub const POST_PAUSE_DISTRUST: Duration = Duration::from_millis(200);
+/// How often a controller reviews the members when nothing has happened.
+pub const CONTROLLER_REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// A controller that has not run for this long cannot tell the nodes' silence from its own pause.
+pub const CONTROLLER_PAUSE_THRESHOLD: Duration = Duration::from_millis(200);
+
+// An idle process must not take its own sleep for a pause.
+assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN] within NODE_PAUSE_THRESHOLD);
+assert_fits!([CONTROLLER_REVIEW_INTERVAL, CONTROLLER_REVIEW_INTERVAL] within CONTROLLER_PAUSE_THRESHOLD);
+// A pause too short for a controller to notice must not make a punctual node look silent.
+assert_fits!([CONTROLLER_PAUSE_THRESHOLD, HEARTBEAT_INTERVAL] within HEARTBEAT_TIMEOUT);
+// A node that has resumed reads its peers' acknowledgements, and withdraws its reports at its next
+// tick, before it is believed.
+assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN] within POST_PAUSE_DISTRUST);
+
+// Connections between nodes and controllers.
+
+/// A controller sends each node something at least this often.
+pub const CONTROLLER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A node replaces a connection to a controller that has brought nothing for this long.
+pub const CONTROLLER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node waits before it dials a controller again.
+pub const CONTROLLER_REDIAL_DELAY: Duration = Duration::from_millis(200);
+/// How long a controller weighs a rival map that cannot be merged, before it may adopt that map.
+pub const RIVAL_GRACE_PERIOD: Duration = Duration::from_millis(235);
+/// How long a controller with an empty store waits before it forms a new cluster.
+pub const BOOTSTRAP_DELAY: Duration = Duration::from_millis(400);
+
+// One late keepalive must not cost the connection.
+assert_fits!([CONTROLLER_KEEPALIVE_INTERVAL, CONTROLLER_KEEPALIVE_INTERVAL] within CONTROLLER_IDLE_TIMEOUT);
+// The nodes on both sides need time to reconnect before a controller chooses between two maps.
+assert_fits!([CONTROLLER_REDIAL_DELAY] within RIVAL_GRACE_PERIOD);
+// If a store has been emptied, a node with the old map must get to call first. It dials at a tick.
+assert_fits!([CONTROLLER_REDIAL_DELAY, HEARTBEAT_INTERVAL] within BOOTSTRAP_DELAY);
+
+// What clients wait for.
+
+/// How long the heir of a planned move waits for the former owner to hand over.
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a former owner stays, for the sake of the replies that still wait on it.
+pub const RETIRED_OWNER_RETENTION: Duration = Duration::from_secs(1);
+/// How long a request may wait to run.
+pub const REQUEST_HOLD_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long after its request a reply may wait for the followers.
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least patient stock Redis client gives up after this long.
+const SHORTEST_CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+// A former owner must be there for as long as its heir waits for it. Both check at their ticks.
+assert_fits!([HANDOVER_TIMEOUT, HEARTBEAT_INTERVAL] within RETIRED_OWNER_RETENTION);
+// A held request outlasts a failover or a failed handover, so that its client sees no error.
+assert_fits!([EVICTION_TIMEOUT, HEARTBEAT_INTERVAL] within REQUEST_HOLD_TIMEOUT);
+assert_fits!([HANDOVER_TIMEOUT, HEARTBEAT_INTERVAL] within REQUEST_HOLD_TIMEOUT);
+// A refusal, which says that nothing was changed, must reach the client before it gives up.
+assert_fits!([REQUEST_HOLD_TIMEOUT, HEARTBEAT_INTERVAL, MAX_TURN] within SHORTEST_CLIENT_TIMEOUT);
+// A write that ran at the end of its hold can still outlast the eviction of a follower.
+assert_fits!([REQUEST_HOLD_TIMEOUT, EVICTION_TIMEOUT, HEARTBEAT_INTERVAL] within REPLY_TIMEOUT);
