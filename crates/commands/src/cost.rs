@@ -6,8 +6,6 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::table::CommandSpec;
-
 /// The prediction for a command that this node has never run.
 const UNKNOWN_COST_US: u64 = 1_000;
 /// How many bytes of a request are parsed and stored in a microsecond, roughly.
@@ -42,11 +40,11 @@ impl CommandCosts {
         *peak_us = took_us.max(*peak_us - *peak_us / 8);
     }
 
-    pub fn predict_us(&self, command: &CommandSpec, own: RecentRuns) -> u64 {
-        if own.command == command.name {
+    pub fn predict_us(&self, command: &str, own: RecentRuns) -> u64 {
+        if own.command == command {
             return own.took_us[0].min(own.took_us[1]);
         }
-        self.peak_us.get(command.name).copied().unwrap_or(UNKNOWN_COST_US)
+        self.peak_us.get(command).copied().unwrap_or(UNKNOWN_COST_US)
     }
 }
 

@@ -3,71 +3,95 @@
 use resp::{ParseLimits, ReplyWriter, RequestArgs};
 
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::cost::{MAX_QUICK_REQUEST_BYTES, cost_of_length_us};
+use crate::engine::CommandEngine;
 use crate::failure::{CommandFailure, CommandResult, fail};
-use crate::table::{self, CommandFlag, CommandHandler, CommandSpec};
-use crate::{ClientId, CommandEngine, CommandHost, StepResult, groups};
-
-/// The longest request. It is far above the longest value, so that a client that sends too large
-/// a value gets an error and keeps its connection.
-pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+use crate::groups;
+use crate::host::CommandHost;
+use crate::request::{ClientId, CommandFlag, CommandHandler, CommandSpec, RequestContext};
+use crate::settings::MAX_REQUEST_BYTES;
 
 pub const AUTHENTICATED_LIMITS: ParseLimits =
     ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: 1 << 20 };
 const UNAUTHENTICATED_LIMITS: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
 
-#[inline]
-pub fn step(
-    clients: &mut CommandEngine,
-    client: ClientId,
-    input: &[u8],
-    host: &mut dyn CommandHost,
-    out: &mut Vec<u8>,
-) -> StepResult {
-    let CommandEngine { parser, meter, shared } = clients;
-    let session = shared.sessions.get_mut(&client).expect("requests come from open sessions");
-    meter.start(std::mem::take(&mut session.retries));
-    let mut reply = ReplyWriter::new(out, session.protocol).limited_to(meter.max_bytes());
-    let limits = if session.authenticated { AUTHENTICATED_LIMITS } else { UNAUTHENTICATED_LIMITS };
-    let (args, consumed) = match parser.parse(input, &mut session.progress, limits) {
-        Ok(None) => return StepResult::Incomplete,
-        Ok(Some(blank)) if blank.args.is_empty() => {
-            return StepResult::Answered { consumed: blank.length };
-        }
-        Ok(Some(request)) => (request.args, request.length),
-        Err(bad) => {
-            let unless = if session.authenticated { "" } else { " (before AUTH)" };
-            reply.error(format!("ERR Protocol error: {bad}{unless}"));
-            return StepResult::Close;
-        }
-    };
+/// What came of offering a client's input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StepResult {
+    /// The input holds no whole request yet. Offer it again when there is more.
+    Incomplete,
+    /// The first request took this many bytes, and its reply, if any, is appended.
+    Answered {
+        /// The length of the request.
+        consumed: usize,
+    },
+    /// The first request met [`HostError::Wait`](crate::HostError::Wait), and nothing is appended. Offer it again later:
+    /// it may have noted its progress, so to give up on it, offer it once more and refuse it.
+    Waiting,
+    /// The first request has had its share of time or was not let run, and nothing is appended.
+    /// Offer it again once other clients have had their turn.
+    Yielded,
+    /// Send what is appended, then close the connection.
+    Close,
+}
 
-    let now_us = host.unix_us();
-    let command =
-        meter.admit(args.len(), consumed).and_then(|()| admit(args, session.authenticated));
-    let (queueing, start) = (session.queue.is_some(), reply.mark());
-    session.latest_us = now_us;
-    session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
+impl CommandEngine {
+    /// Runs the first request in `input`, and appends its reply to `out`.
+    ///
+    /// After [`StepResult::Incomplete`], the client's next `input` must start with the same bytes.
+    pub fn step(
+        &mut self,
+        client: ClientId,
+        input: &[u8],
+        host: &mut dyn CommandHost,
+        out: &mut Vec<u8>,
+    ) -> StepResult {
+        let Self { parser, meter, shared } = self;
+        let session = shared.sessions.get_mut(&client).expect("requests come from open sessions");
+        meter.start(std::mem::take(&mut session.retries));
+        let mut reply = ReplyWriter::new(out, session.protocol).limited_to(meter.max_bytes());
+        let limits =
+            if session.authenticated { AUTHENTICATED_LIMITS } else { UNAUTHENTICATED_LIMITS };
+        let (args, consumed) = match parser.parse(input, &mut session.progress, limits) {
+            Ok(None) => return StepResult::Incomplete,
+            Ok(Some(blank)) if blank.args.is_empty() => {
+                return StepResult::Answered { consumed: blank.length };
+            }
+            Ok(Some(request)) => (request.args, request.length),
+            Err(bad) => {
+                let unless = if session.authenticated { "" } else { " (before AUTH)" };
+                reply.error(format!("ERR Protocol error: {bad}{unless}"));
+                return StepResult::Close;
+            }
+        };
 
-    let mut context = RequestContext { shared, meter, host, client, reply, now_us, closing: false };
-    let outcome = match command {
-        Ok(command) if queueing && !command.has_flag(CommandFlag::Unqueued) => {
-            groups::enqueue(&mut context, command, args)
-        }
-        Ok(command) if !may_run(&mut context, command, consumed) => Err(CommandFailure::Yield),
-        Ok(command) if command.has_flag(CommandFlag::Fast) => run(&mut context, command, args),
-        Ok(command) => run_timed(&mut context, command, args),
-        Err(failure) => reject(&mut context, args, failure),
-    };
-    let result = finish_request(&mut context, outcome, start, consumed);
-    context.reply.release_spare_capacity();
-    result
+        let now_us = host.unix_us();
+        let command =
+            meter.admit(args.len(), consumed).and_then(|()| admit(args, session.authenticated));
+        let (queueing, start) = (session.queue.is_some(), reply.mark());
+        session.latest_us = now_us;
+        session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
+
+        let mut context =
+            RequestContext { shared, meter, host, client, reply, now_us, closing: false };
+        let outcome = match command {
+            Ok(command) if queueing && !command.has_flag(CommandFlag::Unqueued) => {
+                groups::enqueue(&mut context, command, args)
+            }
+            Ok(command) if !may_run(&mut context, command, consumed) => Err(CommandFailure::Yield),
+            Ok(command) if command.has_flag(CommandFlag::Fast) => run(&mut context, command, args),
+            Ok(command) => run_timed(&mut context, command, args),
+            Err(failure) => reject(&mut context, args, failure),
+        };
+        let result = finish_request(&mut context, outcome, start, consumed);
+        context.reply.release_spare_capacity();
+        result
+    }
 }
 
 #[inline]
 fn admit(args: RequestArgs<'_>, authenticated: bool) -> CommandResult<&'static CommandSpec> {
-    let command = table::resolve(args)?;
+    let command = groups::COMMAND_TABLE.resolve(args)?;
     if !authenticated && !command.has_flag(CommandFlag::NoAuth) {
         return fail("NOAUTH Authentication required.");
     }
@@ -82,7 +106,7 @@ fn may_run(context: &mut RequestContext<'_>, command: &CommandSpec, length: usiz
             || context.host.may_run(cost_of_length_us(length));
     }
     let own_runs = context.session().recent_runs;
-    let expected_us = context.shared.costs.predict_us(command, own_runs);
+    let expected_us = context.shared.costs.predict_us(command.name, own_runs);
     context.host.may_run(expected_us.max(cost_of_length_us(length)))
 }
 
@@ -115,7 +139,8 @@ fn run_timed(
     context.session().recent_runs.record(command.name, took_us);
     let shared = &mut *context.shared;
     shared.costs.record(command.name, took_us);
-    shared.slowlog.record_if_slow(args, took_us, context.now_us, &shared.sessions[&context.client]);
+    let session = &shared.sessions[&context.client];
+    shared.slowlog.record_if_slow(args, took_us, context.now_us, &session.address, &session.name);
     outcome
 }
 

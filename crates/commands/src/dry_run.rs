@@ -6,14 +6,16 @@ use cluster::HashSlot;
 use keyspace::{Keyspace, TxnAbort};
 use resp::{ParseProgress, ReplyWriter, RequestArgs, RequestParser, RespVersion};
 
-use crate::context::SharedState;
 use crate::dispatch::AUTHENTICATED_LIMITS;
+use crate::engine::CommandEngine;
 use crate::failure::CommandFailure;
+use crate::groups::COMMAND_TABLE;
+use crate::host::TxnBody;
 use crate::meter::RequestMeter;
-use crate::table::{self, CommandFlag, CommandHandler, CommandSpec, KeySpec};
-use crate::txn::{CommandTxn, TypedKeyspace};
+use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, SharedState};
+use crate::slot::slot_of;
+use crate::typed_keyspace::TypedKeyspace;
 use crate::watch::WatchTable;
-use crate::{CommandEngine, TxnBody, slot_of};
 
 /// Requests without keys never reach the visitor, which therefore cannot bound the work.
 const MAX_SKIMMED_REQUESTS: usize = 512;
@@ -61,7 +63,7 @@ fn for_each_request(
         let Ok(Some(request)) = parsed else { break };
         skimmed += request.length;
         if !request.args.is_empty()
-            && let Ok(command) = table::resolve(request.args)
+            && let Ok(command) = COMMAND_TABLE.resolve(request.args)
             && visit(command, request.args).is_break()
         {
             break;
@@ -99,6 +101,7 @@ fn dry_run_request(
             now_us,
             random: &mut shared.random,
             scripts: &shared.scripts,
+            table: shared.table,
         };
         if let Err(CommandFailure::Abort(abort)) = handler.run(&mut txn, args) {
             Err(abort)

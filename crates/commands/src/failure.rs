@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use keyspace::{HashError, MAX_VALUE_BYTES, TxnAbort};
 
-use crate::HostError;
+use crate::host::HostError;
 
 /// What a command returns. Whatever it wrote before failing is taken out of the reply.
 pub type CommandResult<T = ()> = Result<T, CommandFailure>;

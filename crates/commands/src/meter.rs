@@ -5,7 +5,7 @@
 //! shares with all the commands and scripts in it. A request that passes a limit is rolled back.
 //!
 //! The meter is charged where all commands must pass: when a command starts and ends
-//! (`table::MeteredHandler`), at each access to a key (`txn::Keys`), and before a commit
+//! (`MeteredHandler`), at each access to a key (`TypedKeyspace`), and before a commit
 //! (`RequestContext::transact`). The reply's `ReplyWriter` takes nothing beyond the limit. A command charges
 //! for itself only in a loop that touches no key and may take over a millisecond.
 //!
@@ -15,12 +15,12 @@
 use std::cell::Cell;
 
 use cluster::timeouts::MAX_REQUEST_CPU_TIME;
-use keyspace::{MAX_VALUE_BYTES, TransactionSize, WorkMeter};
+use keyspace::{TransactionSize, WorkMeter};
 use probes::{RarePath, reach};
 use resp::ReplyWriter;
 
-use crate::CommandSettings;
 use crate::failure::{CommandFailure, CommandResult};
+use crate::settings::{CommandSettings, RequestLimits};
 
 const MAX_CPU_TIME_US: u64 = MAX_REQUEST_CPU_TIME.as_micros() as u64;
 /// A request that can stop and go on later does so after this long. One that cannot is not run a
@@ -57,30 +57,6 @@ const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and wa
 const TOO_MANY_CHANGES: &str = "ERR a request may change at most 9 MiB; nothing was changed";
 const TOO_LARGE: &str = "ERR a request may hold at most 64 MiB of changes, reply or scratch space, \
                          and less on a node with under 4 GiB; nothing was changed";
-
-/// The limits on one request that differ between nodes.
-#[derive(Clone, Copy, Debug)]
-pub struct RequestLimits {
-    /// The most memory that a request may hold in each of its delta, its reply and its scratch space.
-    bytes: usize,
-    /// How much work may be charged between two readings of the clock.
-    unchecked_work_ns: usize,
-}
-
-impl RequestLimits {
-    /// For a node with no bound on its memory.
-    pub const MAX: Self = Self { bytes: 64 << 20, unchecked_work_ns: 32_000 };
-
-    /// For the simulator, whose small requests must meet the clock at every step.
-    pub const MINIATURE: Self = Self { unchecked_work_ns: 0, ..Self::MAX };
-
-    /// For a node with this much memory. A write takes several times its size while it is being
-    /// saved, and there must always be enough to rewrite the longest value.
-    pub fn for_memory(memory_bytes: u64) -> Self {
-        let bytes = ((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::MAX.bytes);
-        Self { bytes, ..Self::MAX }
-    }
-}
 
 /// Measures the running request. A node has one.
 ///

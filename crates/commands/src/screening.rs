@@ -3,8 +3,10 @@
 //! No command that such a client may run leaves anything in its session. So it has none, and takes
 //! none of the places or the memory that are for clients: each request runs in a passing session.
 
-use crate::session::ClientSession;
-use crate::{ClientId, CommandEngine, CommandHost, StepResult};
+use crate::dispatch::StepResult;
+use crate::engine::CommandEngine;
+use crate::host::CommandHost;
+use crate::request::{ClientId, ClientSession};
 
 /// No open client has this id.
 const STRANGER: ClientId = ClientId(0);

@@ -5,8 +5,6 @@ use std::rc::Rc;
 
 use resp::{ReplyWriter, RequestArgs};
 
-use crate::session::ClientSession;
-
 pub const THRESHOLD_US: u64 = 10_000;
 pub const MAX_ENTRIES: usize = 128;
 const MAX_WORDS: usize = 32;
@@ -34,7 +32,8 @@ impl SlowLog {
         args: RequestArgs<'_>,
         took_us: u64,
         unix_us: u64,
-        session: &ClientSession,
+        client_address: &str,
+        client_name: &str,
     ) {
         if took_us < THRESHOLD_US {
             return;
@@ -45,8 +44,8 @@ impl SlowLog {
             unix_s: unix_us / 1_000_000,
             took_us,
             words: truncate_words(args),
-            address: session.address.clone(),
-            name: session.name.clone(),
+            address: client_address.to_owned(),
+            name: client_name.to_owned(),
         }));
         self.next_id += 1;
     }

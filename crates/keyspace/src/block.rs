@@ -17,8 +17,8 @@
 
 use arrayvec::ArrayVec;
 
-use crate::index::{IndexBlockId, IndexLevel};
-use crate::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
+use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
+use crate::index_layout::{INDEX_TRAILER_BYTES, IndexBlockId, IndexLevel};
 
 const KIND_SHIFT: u8 = 4;
 const INDEX_KIND: u8 = 0;
@@ -230,9 +230,6 @@ impl HeapRecord {
         ByteRange::starting_at(self.value().end, self.meta.key_bytes)
     }
 }
-
-/// How many bytes follow the contents of a piece.
-pub const INDEX_TRAILER_BYTES: u32 = 5;
 
 /// The last bytes of a piece.
 pub fn index_trailer(index_block: IndexBlockId) -> [u8; INDEX_TRAILER_BYTES as usize] {

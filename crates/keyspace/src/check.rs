@@ -1,9 +1,10 @@
 //! An audit of every invariant of the layout. It reads the whole lane, so it is for tests.
 
-use crate::TxnAbort;
 use crate::block::{BlockContent, ByteRange, HeapRecord};
 use crate::header::{HEAP_START, KeyspaceHeader};
-use crate::index::{IndexBlockId, IndexLevel, overflows_for};
+use crate::index::overflows_for;
+use crate::index_layout::{IndexBlockId, IndexLevel};
+use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
 impl HashTable<'_> {

@@ -13,7 +13,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::{KeyEntry, Keyspace, MAX_VALUE_BYTES, TxnAbort, ValueKind};
+use crate::entry::{KeyEntry, MAX_VALUE_BYTES, ValueKind};
+use crate::memory::TxnAbort;
+use crate::operations::Keyspace;
 
 /// About what it takes to look a field up among those of a request, besides comparing its bytes.
 const LOOKUP_NS: usize = 200;

@@ -10,10 +10,10 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::index::{MAX_BUCKETS, ROOT_COUNT};
-use crate::{Superblock, TxnAbort, TxnMemory};
+use crate::index_layout::{MAX_BUCKETS, ROOT_COUNT};
+use crate::superblock::Superblock;
 
-const HEADER_OFFSET: u32 = size_of::<Superblock>() as u32;
+pub const HEADER_OFFSET: u32 = size_of::<Superblock>() as u32;
 /// Where the first pieces of each level of the index are named.
 pub const ROOTS_OFFSET: u32 = HEADER_OFFSET + size_of::<KeyspaceHeader>() as u32;
 /// Where the heap begins.
@@ -62,40 +62,5 @@ impl KeyspaceHeader {
     #[inline]
     pub fn peek(lane: &[u8]) -> Option<Self> {
         Self::read_from_prefix(lane.get(HEADER_OFFSET as usize..)?).ok().map(|(header, _)| header)
-    }
-
-    #[inline]
-    pub fn load(memory: &dyn TxnMemory, expected: &Superblock) -> Result<Self, TxnAbort> {
-        if memory.length() == 0 {
-            return Ok(Self::EMPTY);
-        }
-        let (superblock, header) = memory.read(0, ROOTS_OFFSET)?.split_at(HEADER_OFFSET as usize);
-        if superblock != expected.as_bytes() {
-            return Err(TxnAbort::WrongSuperblock);
-        }
-        Ok(Self::read_from_bytes(header).expect("a read is as long as was asked"))
-    }
-
-    /// Writes the words from the first to the last that differ from `stored`.
-    #[inline]
-    pub fn store(
-        &self,
-        stored: &Self,
-        superblock: &Superblock,
-        memory: &mut dyn TxnMemory,
-    ) -> Result<(), TxnAbort> {
-        if self == stored {
-            return Ok(());
-        }
-        // An empty header may have come from a memory of no length, and so was never written.
-        if *stored == Self::EMPTY {
-            memory.write(0, superblock.as_bytes())?;
-            return memory.write(HEADER_OFFSET, self.as_bytes());
-        }
-        let (new, old) = (self.as_bytes().as_chunks::<4>().0, stored.as_bytes().as_chunks().0);
-        let mut changed = (0..new.len()).filter(|&word| new[word] != old[word]);
-        let first = changed.next().expect("the headers differ");
-        let last = changed.next_back().unwrap_or(first);
-        memory.write(HEADER_OFFSET + 4 * first as u32, new[first..=last].as_flattened())
     }
 }

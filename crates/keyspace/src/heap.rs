@@ -1,9 +1,12 @@
 //! A best-fit heap. Its blocks are in the memory that it divides, and its holes on the chart.
 
+use zerocopy::{FromBytes, IntoBytes};
+
 use crate::block::{ByteRange, HeapBlock, HeapRecord, TRAILER_BYTES};
 use crate::free_map::{FreeMap, MIN_LISTED_BYTES};
-use crate::header::{HEAP_START, KeyspaceHeader};
-use crate::{Superblock, TxnAbort, TxnMemory};
+use crate::header::{HEADER_OFFSET, HEAP_START, KeyspaceHeader, ROOTS_OFFSET};
+use crate::memory::{TxnAbort, TxnMemory};
+use crate::superblock::Superblock;
 
 /// A block whose size changes by no more than this share keeps its start if it can, so that
 /// appending to a value or adding a field is a small delta.
@@ -245,5 +248,42 @@ impl<'t> Heap<'t> {
         let mean_record = self.header.record_bytes / self.header.keys.max(1);
         let least = (mean_record / MIN_HOLE_RATIO).clamp(MIN_LISTED_BYTES, ALWAYS_LISTED_BYTES);
         self.free_map().add_hole(hole, hole.size() >= least);
+    }
+}
+
+impl KeyspaceHeader {
+    #[inline]
+    fn load(memory: &dyn TxnMemory, expected: &Superblock) -> Result<Self, TxnAbort> {
+        if memory.length() == 0 {
+            return Ok(Self::EMPTY);
+        }
+        let (superblock, header) = memory.read(0, ROOTS_OFFSET)?.split_at(HEADER_OFFSET as usize);
+        if superblock != expected.as_bytes() {
+            return Err(TxnAbort::WrongSuperblock);
+        }
+        Ok(Self::read_from_bytes(header).expect("a read is as long as was asked"))
+    }
+
+    /// Writes the words from the first to the last that differ from `stored`.
+    #[inline]
+    fn store(
+        &self,
+        stored: &Self,
+        superblock: &Superblock,
+        memory: &mut dyn TxnMemory,
+    ) -> Result<(), TxnAbort> {
+        if self == stored {
+            return Ok(());
+        }
+        // An empty header may have come from a memory of no length, and so was never written.
+        if *stored == Self::EMPTY {
+            memory.write(0, superblock.as_bytes())?;
+            return memory.write(HEADER_OFFSET, self.as_bytes());
+        }
+        let (new, old) = (self.as_bytes().as_chunks::<4>().0, stored.as_bytes().as_chunks().0);
+        let mut changed = (0..new.len()).filter(|&word| new[word] != old[word]);
+        let first = changed.next().expect("the headers differ");
+        let last = changed.next_back().unwrap_or(first);
+        memory.write(HEADER_OFFSET + 4 * first as u32, new[first..=last].as_flattened())
     }
 }

@@ -1,250 +1,41 @@
 //! A hash table that lives in a flat range of bytes: records, keys and index.
 //!
-//! Nothing that is needed to serve is kept anywhere else, so whoever has the bytes has the table.
-//! From the bottom up: `superblock`, `header` and `block` are the layout, `heap` divides the bytes and notes the
-//! free ones on a `free_map`, `index` finds keys, `table` keeps heap and index in step, and `maintenance` wins
-//! back what is no longer used.
+//! Everything that is needed to serve keys is in those bytes, so a node that has decoded them has the
+//! whole table.
+//!
+//! The modules form layers. Each uses only those that come later in this list:
+//!
+//! 1. `hash` and `operations`: what a transaction may do with fields and with keys.
+//! 2. `check`, `maintenance` and `scan`: audits, expiry, compaction, and walks over all keys.
+//! 3. `table`: keeps the records, the index and the counts in step.
+//! 4. `index`: finds a key's record, by linear hashing.
+//! 5. `heap`: allocates blocks within the bytes.
+//! 6. `plain`, `memory` and `free_map`: the transactional bytes, and which of them are free.
+//! 7. `block`, `header`, `index_layout`, `superblock` and `entry`: the format of a lane.
 
 mod block;
 mod check;
+mod entry;
 mod free_map;
 mod hash;
 mod header;
 mod heap;
 mod index;
+mod index_layout;
 mod maintenance;
 mod memory;
+mod operations;
 mod plain;
 mod scan;
 mod superblock;
 mod table;
 
+pub use entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 pub use free_map::FreeMap;
 pub use hash::{HashError, HashView, WorkMeter};
 pub use index::PrefetchProbe;
 pub use maintenance::{MaintenanceBacklog, MaintenanceState};
 pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
+pub use operations::{Keyspace, KeyspaceUsage};
 pub use plain::{PlainMemory, TxnCost};
 pub use superblock::{FormatError, LANE_FORMAT, Superblock};
-
-use crate::block::RecordMeta;
-use crate::index::KeyLocation;
-use crate::table::HashTable;
-
-/// The longest key.
-pub const MAX_KEY_BYTES: usize = 1024;
-/// The longest value.
-pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
-
-/// What a value's bytes mean.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ValueKind {
-    /// Plain bytes.
-    String,
-    /// Fields and their values. Read and change them through [`Keyspace::hash`] and its siblings.
-    Hash,
-}
-
-/// What a key holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyEntry<'a> {
-    /// What the bytes mean.
-    pub kind: ValueKind,
-    /// The key is gone once the Unix time in milliseconds is beyond this.
-    pub expires_at_ms: Option<u64>,
-    /// The bytes.
-    pub value: &'a [u8],
-}
-
-/// Where a keyspace's bytes go. The last three add up to its length.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct KeyspaceUsage {
-    /// Keys, with those that have expired but are not yet reclaimed.
-    pub keys: u64,
-    /// Those of them that have an expiry.
-    pub expiring_keys: u64,
-    /// The bytes of their keys and values.
-    pub raw_bytes: u64,
-    /// The bytes of their records, with lengths and expiries.
-    pub record_bytes: u64,
-    /// The bytes of the index and other bookkeeping.
-    pub index_bytes: u64,
-    /// Free bytes.
-    pub hole_bytes: u64,
-}
-
-/// The keys of one lane, for the span of one transaction.
-///
-/// After a [`TxnAbort`] the bytes are in no state to be used until the transaction is rolled back.
-pub struct Keyspace<'m> {
-    memory: &'m mut dyn TxnMemory,
-    superblock: Superblock,
-    now_ms: u64,
-}
-
-impl<'m> Keyspace<'m> {
-    /// Opens the keyspace in `memory`. An empty memory is an empty keyspace, and gets `superblock`
-    /// with its first key. In any other, every operation fails unless it has that superblock.
-    pub fn new(memory: &'m mut dyn TxnMemory, superblock: Superblock, now_ms: u64) -> Self {
-        Self { memory, superblock, now_ms }
-    }
-
-    /// What `key` holds. A key that has expired is removed on the way.
-    pub fn get(&mut self, key: &[u8]) -> Result<Option<KeyEntry<'_>>, TxnAbort> {
-        let found = self.with_table(|table| table.look_up_live(key))?;
-        let Some((_, KeyLocation { record, .. })) = found else { return Ok(None) };
-        let RecordMeta { kind, expires_at_ms, value_bytes, .. } = record.meta;
-        let value = self.memory.read(record.value().start, value_bytes)?;
-        Ok(Some(KeyEntry { kind, expires_at_ms, value }))
-    }
-
-    /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
-    pub fn expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, TxnAbort> {
-        let found = self.with_table(|table| table.look_up_live(key))?;
-        Ok(found.map(|(_, found)| found.record.meta.expires_at_ms))
-    }
-
-    /// Makes `key` hold `entry`. That needs no room if the record gets no larger.
-    ///
-    /// # Panics
-    /// If the key or the value is over its limit.
-    pub fn put(&mut self, key: &[u8], entry: KeyEntry<'_>) -> Result<(), TxnAbort> {
-        assert!(key.len() <= MAX_KEY_BYTES && entry.value.len() <= MAX_VALUE_BYTES);
-        self.with_table(|table| match table.look_up(key)? {
-            (hash, Some(found)) => table.replace(hash, found, key, entry),
-            (hash, None) => table.insert(hash, key, entry),
-        })
-    }
-
-    /// Changes when `key` expires, and tells whether it exists. A first expiry needs room.
-    pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Result<bool, TxnAbort> {
-        self.with_table(|table| {
-            let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
-            let meta = RecordMeta { expires_at_ms, ..found.record.meta };
-            if meta.size() == found.record.meta.size() {
-                table.rewrite_meta(hash, found.record, key, meta)?;
-            } else {
-                let value = &table.heap.bytes(found.record.value())?.to_vec();
-                table.replace(
-                    hash,
-                    found,
-                    key,
-                    KeyEntry { kind: meta.kind, expires_at_ms, value },
-                )?;
-            }
-            Ok(true)
-        })
-    }
-
-    /// Removes `key`, and tells whether it existed. Never needs room.
-    pub fn remove(&mut self, key: &[u8]) -> Result<bool, TxnAbort> {
-        self.with_table(|table| {
-            let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
-            table.delete(hash, found).map(|()| true)
-        })
-    }
-
-    /// Removes every key by a small change. [`Self::maintain`] gives the room back.
-    pub fn clear(&mut self) -> Result<(), TxnAbort> {
-        self.memory.record_access(KeyAccess::ReadAll);
-        self.memory.record_access(KeyAccess::ChangedAll);
-        self.with_table(|table| {
-            table.heap.free_all();
-            Ok(())
-        })
-    }
-
-    /// Shows about `count` keys from `cursor`, which starts at 0, and returns the next cursor, or
-    /// 0 at the end. A key that is there throughout is shown exactly once.
-    pub fn scan(
-        &mut self,
-        cursor: u32,
-        count: usize,
-        visit: &mut dyn FnMut(&[u8], ValueKind),
-    ) -> Result<u32, TxnAbort> {
-        self.open_for_full_read()?.scan(cursor, count, visit)
-    }
-
-    /// Some key, chosen by `random`. The search is bounded, so it may miss the last few keys of a
-    /// large lane until [`Self::maintain`] has cleared up after the rest.
-    pub fn random_key(&mut self, random: u64) -> Result<Option<Vec<u8>>, TxnAbort> {
-        self.open_for_full_read()?.random_key(random)
-    }
-
-    /// The bytes that `key` takes, with its share of the index.
-    pub fn footprint(&mut self, key: &[u8]) -> Result<Option<u64>, TxnAbort> {
-        self.with_table(|table| {
-            let Some((_, found)) = table.look_up_live(key)? else { return Ok(None) };
-            let header = table.heap.header;
-            let share = header.index_bytes / header.keys;
-            Ok(Some((found.record.meta.size() + share).into()))
-        })
-    }
-
-    /// Where the bytes go. Reads only the header.
-    pub fn usage(&mut self) -> Result<KeyspaceUsage, TxnAbort> {
-        let heap = self.open_for_full_read()?.heap;
-        let (header, length, hole_bytes) = (heap.header, heap.memory.length(), heap.free_bytes());
-        Ok(KeyspaceUsage {
-            keys: header.keys.into(),
-            expiring_keys: header.expiring_keys.into(),
-            raw_bytes: header.raw_bytes.into(),
-            record_bytes: header.record_bytes.into(),
-            index_bytes: (length - header.record_bytes - hole_bytes).into(),
-            hole_bytes: hole_bytes.into(),
-        })
-    }
-
-    /// Does one short step of expiry, compaction and shrinking. With nothing to do, it is nearly free.
-    pub fn maintain(
-        &mut self,
-        maintenance: &mut MaintenanceState,
-    ) -> Result<MaintenanceBacklog, TxnAbort> {
-        // A step that halts will run again, so it must not have moved the chores on.
-        let mut advanced = maintenance.clone();
-        let backlog = self.open()?.maintain(&mut advanced)?;
-        *maintenance = advanced;
-        Ok(backlog)
-    }
-
-    /// Reads the whole lane to see that its structure is sound.
-    ///
-    /// # Panics
-    /// If it is not, saying what is wrong.
-    pub fn check(&mut self) -> Result<(), TxnAbort> {
-        self.open()?.check()
-    }
-
-    /// How large the transaction has grown.
-    #[inline]
-    pub fn transaction_size(&self) -> TransactionSize {
-        self.memory.transaction_size()
-    }
-
-    /// Makes the transaction's answer depend on every key. It then waits for all unsaved writes,
-    /// and is not run a second time to be ordered before them.
-    pub fn depend_on_all(&mut self) {
-        self.memory.record_access(KeyAccess::ReadAll);
-    }
-
-    fn open(&mut self) -> Result<HashTable<'_>, TxnAbort> {
-        HashTable::open(self.memory, &self.superblock, self.now_ms)
-    }
-
-    /// Opens the table for an answer that depends on every key.
-    fn open_for_full_read(&mut self) -> Result<HashTable<'_>, TxnAbort> {
-        self.depend_on_all();
-        self.open()
-    }
-
-    /// Runs `operation`, and stores the header if it changed.
-    fn with_table<T>(
-        &mut self,
-        operation: impl FnOnce(&mut HashTable<'_>) -> Result<T, TxnAbort>,
-    ) -> Result<T, TxnAbort> {
-        let mut table = self.open()?;
-        let outcome = operation(&mut table)?;
-        table.heap.close()?;
-        Ok(outcome)
-    }
-}

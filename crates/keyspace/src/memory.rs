@@ -1,6 +1,6 @@
 //! What the keyspace needs of the bytes that it lives in.
 
-use crate::FreeMap;
+use crate::free_map::FreeMap;
 
 /// Why a transaction cannot go on. Whoever owns the memory rolls it back, so pass this up with `?`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! A memory with no stripe behind it.
 
-use crate::{FreeMap, KeyAccess, TransactionSize, TxnAbort, TxnMemory};
+use crate::free_map::FreeMap;
+use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 
 const PAGE_BYTES: u32 = 1024;
 

@@ -1,8 +1,9 @@
 //! Looking at keys without knowing their names.
 
 use crate::block::HeapRecord;
+use crate::entry::ValueKind;
+use crate::memory::TxnAbort;
 use crate::table::HashTable;
-use crate::{TxnAbort, ValueKind};
 
 /// How many buckets a search for any key reads before it concludes that all have expired.
 const RANDOM_KEY_BUCKETS: u32 = 4096;

@@ -1,9 +1,11 @@
 //! Adding, replacing and deleting records, with the index and the counts kept in step.
 
 use crate::block::{HeapRecord, RecordMeta};
+use crate::entry::KeyEntry;
 use crate::heap::Heap;
 use crate::index::{KeyHash, KeyLocation};
-use crate::{KeyAccess, KeyEntry, Superblock, TxnAbort, TxnMemory};
+use crate::memory::{KeyAccess, TxnAbort, TxnMemory};
+use crate::superblock::Superblock;
 
 /// The heap and its index, for the span of one operation.
 pub struct HashTable<'t> {

@@ -5,12 +5,9 @@ use std::collections::BTreeSet;
 use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
-use crate::ClientId;
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::{CommandResult, SYNTAX, fail};
-use crate::session::ClientSession;
-use crate::table::{CommandSpec, container, node};
+use crate::request::{ClientId, ClientSession, CommandSpec, RequestContext, container, node};
 
 pub const COMMANDS: &[CommandSpec] = &[container("client", SUBCOMMANDS, "Describes connections.")];
 

@@ -6,11 +6,10 @@ use resp::{RequestArgs, parse_integer};
 use super::introspection::help;
 use super::scan::{count_keys_in_slot, list_keys_in_slot};
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::{CommandResult, fail};
-use crate::slot_of;
-use crate::table::CommandFlag::{Fast, NoMulti};
-use crate::table::{CommandSpec, container, node};
+use crate::request::CommandFlag::{Fast, NoMulti};
+use crate::request::{CommandSpec, RequestContext, container, node};
+use crate::slot::slot_of;
 use crate::topology::{TopologyReply, masters, node_name};
 
 pub const COMMANDS: &[CommandSpec] = &[

@@ -3,14 +3,12 @@
 use resp::{RequestArgs, RespVersion, parse_integer};
 use subtle::ConstantTimeEq;
 
-use super::REDIS_VERSION;
 use super::client::parse_name;
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::{CommandResult, SYNTAX, fail, wrong_arity};
-use crate::table::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
-use crate::table::{CommandSpec, data, node};
-use crate::txn::CommandTxn;
+use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
+use crate::request::{CommandSpec, CommandTxn, RequestContext, data, node};
+use crate::settings::REDIS_VERSION;
 
 // AUTH and HELLO carry the password. Being fast keeps them out of the slow log.
 pub const COMMANDS: &[CommandSpec] = &[

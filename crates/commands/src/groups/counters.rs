@@ -6,9 +6,8 @@ use resp::RequestArgs;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, NOT_FLOAT, OVERFLOW};
 use crate::long_double::LongDouble;
-use crate::table::CommandFlag::{Fast, Grows, Write};
-use crate::table::{CommandSpec, data};
-use crate::txn::CommandTxn;
+use crate::request::CommandFlag::{Fast, Grows, Write};
+use crate::request::{CommandSpec, CommandTxn, data};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("incr", 2, &[Write, Grows, Fast], |txn, args| add(txn, &args[1], 1), "Adds one."),

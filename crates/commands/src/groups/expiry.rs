@@ -4,9 +4,8 @@ use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, fail};
-use crate::table::CommandFlag::{Fast, Read, Write};
-use crate::table::{CommandSpec, data};
-use crate::txn::CommandTxn;
+use crate::request::CommandFlag::{Fast, Read, Write};
+use crate::request::{CommandSpec, CommandTxn, data};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data(

@@ -6,9 +6,8 @@ use super::scan::{ScanOptions, parse_cursor};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, NOT_FLOAT, OVERFLOW, SYNTAX, fail, wrong_arity};
 use crate::long_double::LongDouble;
-use crate::table::CommandFlag::{Fast, Grows, Read, Write};
-use crate::table::{CommandSpec, data};
-use crate::txn::CommandTxn;
+use crate::request::CommandFlag::{Fast, Grows, Read, Write};
+use crate::request::{CommandSpec, CommandTxn, data};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("hset", -4, &[Write, Grows, Fast], hset, "Sets fields, and counts the new ones."),

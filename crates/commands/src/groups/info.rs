@@ -5,12 +5,11 @@ use std::fmt::{Display, Write};
 use cluster::NodeStats;
 use resp::RequestArgs;
 
-use super::REDIS_VERSION;
 use super::server::max_memory;
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::CommandResult;
-use crate::table::{CommandSpec, node};
+use crate::request::{CommandSpec, RequestContext, node};
+use crate::settings::REDIS_VERSION;
 use crate::topology::{node_name, split_address};
 
 pub const COMMANDS: &[CommandSpec] = &[node("info", -1, &[], info, "Describes the node.")

@@ -2,12 +2,10 @@
 
 use resp::{ReplyWriter, RequestArgs};
 
-use super::GROUPS;
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::glob::GlobPattern;
-use crate::table::{self, CommandFlag, CommandSpec, KeySpec, node};
+use crate::request::{CommandFlag, CommandSpec, CommandTable, KeySpec, RequestContext, node};
 
 pub const COMMANDS: &[CommandSpec] =
     &[node("command", -1, &[], info, "Describes every command.").subcommands(SUBCOMMANDS)];
@@ -35,7 +33,7 @@ const FLAG_NAMES: &[(CommandFlag, &str)] = &[
 
 /// The `HELP` of any container.
 pub fn help(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
-    let container = table::find(&args[0]).expect("its subcommand is running");
+    let container = context.shared.table.find(&args[0]).expect("its subcommand is running");
     context.reply.array(1 + 2 * container.subcommands.len());
     let name = container.name.to_uppercase();
     context
@@ -49,13 +47,13 @@ pub fn help(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 }
 
 fn count(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
-    context.reply.count(table::all().count());
+    context.reply.count(context.shared.table.all().count());
     Ok(())
 }
 
 fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let mut commands: Vec<_> =
-        table::all().flat_map(|top| top.subcommands.iter().chain([top])).collect();
+        context.shared.table.all().flat_map(|top| top.subcommands.iter().chain([top])).collect();
     if args.len() > 2 {
         if args.len() != 5 || !args[2].is_keyword("filterby") {
             return fail(SYNTAX);
@@ -82,8 +80,11 @@ fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 
 fn getkeys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let request = args.skip(2);
-    table::find(&request[0]).ok_or("ERR Invalid command specified")?;
-    let command = table::resolve(request)
+    context.shared.table.find(&request[0]).ok_or("ERR Invalid command specified")?;
+    let command = context
+        .shared
+        .table
+        .resolve(request)
         .or(fail("ERR Invalid number of arguments specified for command"))?;
     if command.keys == KeySpec::None {
         return fail("ERR The command has no key arguments");
@@ -93,20 +94,20 @@ fn getkeys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 }
 
 /// The commands that `names` asks for, or all of them.
-fn named(names: RequestArgs) -> Vec<Option<&'static CommandSpec>> {
+fn named(table: &CommandTable, names: RequestArgs) -> Vec<Option<&'static CommandSpec>> {
     let find = |name: &[u8]| match name.iter().position(|byte| *byte == b'|') {
-        Some(bar) => table::find_subcommand(table::find(&name[..bar])?, &name[bar + 1..]),
-        None => table::find(name),
+        Some(bar) => table.find(&name[..bar])?.find_subcommand(&name[bar + 1..]),
+        None => table.find(name),
     };
     if names.is_empty() {
-        table::all().map(Some).collect()
+        table.all().map(Some).collect()
     } else {
         names.iter().map(find).collect()
     }
 }
 
 fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
-    let commands = named(args.skip(2));
+    let commands = named(context.shared.table, args.skip(2));
     context.reply.array(commands.len());
     for command in commands {
         match command {
@@ -200,23 +201,25 @@ fn write_search(reply: &mut ReplyWriter, kind: &str, spec: &[(&str, i64)]) {
 }
 
 fn docs(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
-    let commands: Vec<_> = named(args.skip(2)).into_iter().flatten().collect();
+    let commands: Vec<_> =
+        named(context.shared.table, args.skip(2)).into_iter().flatten().collect();
     context.reply.map(commands.len());
     for command in commands {
-        write_docs(command, &mut context.reply);
+        let top = command.name.split('|').next();
+        let mut groups = context.shared.table.groups.iter();
+        let group = groups.find(|group| group.commands().any(|known| Some(known.name) == top));
+        write_docs(command, group.expect("every command is in a group").group, &mut context.reply);
         context.meter.charge_reply_item(&context.reply)?;
     }
     Ok(())
 }
 
-fn write_docs(command: &CommandSpec, reply: &mut ReplyWriter) {
-    let top = command.name.split('|').next();
-    let group = GROUPS.iter().find(|group| group.commands().any(|known| Some(known.name) == top));
+fn write_docs(command: &CommandSpec, group: &str, reply: &mut ReplyWriter) {
     reply.key(command.name).map(if command.subcommands.is_empty() { 2 } else { 3 });
     reply.key("summary").bulk(command.summary);
-    reply.key("group").bulk(group.expect("every command has a family").group);
+    reply.key("group").bulk(group);
     if !command.subcommands.is_empty() {
         reply.key("subcommands").map(command.subcommands.len());
-        command.subcommands.iter().for_each(|subcommand| write_docs(subcommand, reply));
+        command.subcommands.iter().for_each(|subcommand| write_docs(subcommand, group, reply));
     }
 }

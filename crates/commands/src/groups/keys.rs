@@ -5,9 +5,9 @@ use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
-use crate::table::CommandFlag::{Fast, Grows, Read, Write};
-use crate::table::{CommandSpec, KeySpec, data};
-use crate::txn::{CommandTxn, TypedKeyspace};
+use crate::request::CommandFlag::{Fast, Grows, Read, Write};
+use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
+use crate::typed_keyspace::TypedKeyspace;
 
 const SUM_REPLIES_TIPS: &[&str] = &["request_policy:multi_shard", "response_policy:agg_sum"];
 

@@ -6,9 +6,8 @@ use resp::{ReplyWriter, RequestArgs};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::meter::RequestMeter;
-use crate::table::CommandFlag::Read;
-use crate::table::{CommandSpec, KeySpec, data};
-use crate::txn::CommandTxn;
+use crate::request::CommandFlag::Read;
+use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 
 pub const COMMANDS: &[CommandSpec] =
     &[data("lcs", -3, &[Read], lcs, "Finds what two strings have in common.")

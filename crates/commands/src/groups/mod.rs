@@ -18,15 +18,15 @@ mod strings;
 mod stripewell;
 mod transactions;
 
-pub use scan::ScanProgress;
+use std::sync::LazyLock;
+
 pub use transactions::{enqueue, mark_dirty};
 
-use crate::table::CommandGroup;
+use crate::request::{CommandGroup, CommandTable};
 
-/// The version of Redis whose replies these are.
-const REDIS_VERSION: &str = "7.0.15";
+pub static COMMAND_TABLE: LazyLock<CommandTable> = LazyLock::new(|| CommandTable::new(GROUPS));
 
-pub static GROUPS: &[CommandGroup] = &[
+static GROUPS: &[CommandGroup] = &[
     CommandGroup {
         title: "Strings",
         group: "string",

@@ -10,12 +10,13 @@ use resp::{OwnedArgs, ReplyWriter, RequestArgs};
 
 use super::keys::kind_name;
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, fail};
 use crate::glob::GlobPattern;
-use crate::table::CommandFlag::{Fast, NoMulti, Read, Write};
-use crate::table::{CommandSpec, node};
-use crate::{HostError, slot_of};
+use crate::host::HostError;
+use crate::request::CommandFlag::{Fast, NoMulti, Read, Write};
+use crate::request::{CommandSpec, RequestContext, node};
+use crate::scan_progress::{ScanCursor, ScanProgress};
+use crate::slot::slot_of;
 
 const FLUSH_NOTE: &str = "Empties this node's lanes one by one. If it fails midway, it says `UNCERTAIN`. A lane that moves away first is not emptied.";
 const ALL_NODES_TIPS: &[&str] = &["request_policy:all_shards", "response_policy:all_succeeded"];
@@ -40,75 +41,6 @@ const MAX_SCAN_COUNT: usize = 10_000;
 const MAX_SCAN_BYTES: usize = 1 << 20;
 const KEYS_PER_TRANSACTION: usize = 256;
 const LANE_MOVED: &str = "TRYAGAIN A lane is moving to another node";
-
-/// How far a request has got, and what it has gathered.
-#[derive(Default)]
-pub struct ScanProgress {
-    cursor: ScanCursor,
-    /// The keys of the latest transaction. One key can take milliseconds to match with a pattern,
-    /// so that is done afterwards, when the request can yield between any two.
-    batch: OwnedArgs,
-    /// How many of those have been matched.
-    matched: usize,
-    visited: usize,
-    /// The keys that were found, or whatever else the command counts.
-    count: usize,
-    /// The reply so far, without its header.
-    found: Vec<u8>,
-    /// The random number of `RANDOMKEY`.
-    draw: Option<u64>,
-}
-
-impl ScanProgress {
-    pub fn held_bytes(&self) -> usize {
-        self.batch.held_bytes() + self.found.capacity()
-    }
-
-    fn write_found(&mut self, reply: &mut ReplyWriter) {
-        reply.array(self.count);
-        reply.adopt(std::mem::take(&mut self.found));
-    }
-}
-
-/// A place among the keys of all lanes. It names its lane, so it stays good as lanes come and go.
-/// As a number it fits in 53 bits, for clients that keep it in a float.
-#[derive(Clone, Copy)]
-struct ScanCursor {
-    lane: LaneId,
-    within: u32,
-}
-
-impl Default for ScanCursor {
-    fn default() -> Self {
-        Self::from_number(0)
-    }
-}
-
-impl ScanCursor {
-    fn from_number(number: u64) -> Self {
-        let lane =
-            LaneId { stripe: StripeId((number >> 37) as u16), place: (number >> 32) as u8 & 31 };
-        Self { lane, within: number as u32 }
-    }
-
-    fn number(self) -> u64 {
-        u64::from(self.lane.stripe.0) << 37
-            | u64::from(self.lane.place) << 32
-            | u64::from(self.within)
-    }
-
-    /// The first place at or after this that is in one of `lanes`, which are in order.
-    fn next_in_lanes(self, lanes: &[LaneId]) -> Option<Self> {
-        let lane = *lanes.get(lanes.partition_point(|lane| *lane < self.lane))?;
-        Some(if lane == self.lane { self } else { Self { lane, within: 0 } })
-    }
-
-    /// Moves to `within` in the same lane, where 0 means its end.
-    fn advance(self, within: u32) -> Self {
-        let place = self.lane.place + u8::from(within == 0);
-        Self { lane: LaneId { place, ..self.lane }, within }
-    }
-}
 
 /// The data lanes that this node serves, in order.
 fn own_lanes(context: &RequestContext) -> CommandResult<Vec<LaneId>> {

@@ -1,15 +1,14 @@
-//! `EVAL` and `SCRIPT`. The scripts are kept and run by [`crate::lua`].
+//! `EVAL` and `SCRIPT`. See `script_cache` and `script_runner` for the work behind them.
 
 use resp::RequestArgs;
 
 use super::introspection::help;
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::{CommandResult, fail};
-use crate::lua::{ScriptAccess, ScriptCall, ScriptDigest};
-use crate::table::CommandFlag::{NoMulti, NoScript, Read};
-use crate::table::{CommandSpec, KeySpec, container, data, node};
-use crate::txn::CommandTxn;
+use crate::request::CommandFlag::{NoMulti, NoScript, Read};
+use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
+use crate::script_runner::{self, ScriptCall};
+use crate::script_source::{ScriptAccess, ScriptDigest};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data(
@@ -69,14 +68,13 @@ const SUBCOMMANDS: &[CommandSpec] = &[
 
 fn eval(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
     let call = parse_call(args, access)?;
-    let mut scripts = txn.scripts.borrow_mut();
-    let digest = scripts.load(&args[1], txn)?;
-    scripts.run(digest, call, txn)
+    let digest = script_runner::load(&args[1], txn)?;
+    script_runner::run(digest, call, txn)
 }
 
 fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
     let digest = ScriptDigest::parse(&args[1])?;
-    txn.scripts.borrow_mut().run(digest, parse_call(args, access)?, txn)
+    script_runner::run(digest, parse_call(args, access)?, txn)
 }
 
 fn parse_call(args: RequestArgs<'_>, access: ScriptAccess) -> CommandResult<ScriptCall<'_>> {
@@ -91,7 +89,7 @@ fn parse_call(args: RequestArgs<'_>, access: ScriptAccess) -> CommandResult<Scri
 }
 
 fn load(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let digest = txn.scripts.borrow_mut().load(&args[2], txn)?;
+    let digest = script_runner::load(&args[2], txn)?;
     txn.reply.bulk(digest.as_str());
     Ok(())
 }

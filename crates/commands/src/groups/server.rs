@@ -4,13 +4,11 @@ use resp::RequestArgs;
 
 use super::introspection::help;
 use crate::arg::ArgExt;
-use crate::context::RequestContext;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::glob::GlobPattern;
+use crate::request::CommandFlag::{Fast, Read};
+use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 use crate::slowlog;
-use crate::table::CommandFlag::{Fast, Read};
-use crate::table::{CommandSpec, KeySpec, container, data, node};
-use crate::txn::CommandTxn;
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("time", 1, &[Fast], time, "Returns the node's clock.").keyless(),

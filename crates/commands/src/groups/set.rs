@@ -7,9 +7,8 @@ use super::expiry::TimeFormat;
 use super::strings::get;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, fail};
-use crate::table::CommandFlag::{Fast, Grows, Write};
-use crate::table::{CommandSpec, data};
-use crate::txn::CommandTxn;
+use crate::request::CommandFlag::{Fast, Grows, Write};
+use crate::request::{CommandSpec, CommandTxn, data};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data(

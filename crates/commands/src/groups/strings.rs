@@ -5,9 +5,9 @@ use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, fail, wrong_arity};
-use crate::table::CommandFlag::{Fast, Grows, Read, Write};
-use crate::table::{CommandSpec, KeySpec, data};
-use crate::txn::{CommandTxn, check_value_length};
+use crate::request::CommandFlag::{Fast, Grows, Read, Write};
+use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
+use crate::typed_keyspace::check_value_length;
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("get", 2, &[Read, Fast], get, "Returns a string."),

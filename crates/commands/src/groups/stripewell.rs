@@ -4,10 +4,9 @@ use resp::RequestArgs;
 use status::ClusterStatus;
 
 use super::introspection::help;
-use crate::context::RequestContext;
 use crate::failure::{CommandResult, NOT_FORMED};
-use crate::table::CommandFlag::NoAuth;
-use crate::table::{CommandSpec, container, node};
+use crate::request::CommandFlag::NoAuth;
+use crate::request::{CommandSpec, RequestContext, container, node};
 
 pub const COMMANDS: &[CommandSpec] = &[
     container("stripewell", SUBCOMMANDS, "Serves the `stripewell` tool."),
@@ -17,7 +16,7 @@ pub const COMMANDS: &[CommandSpec] = &[
         &[node(
             "debug|flip",
             3,
-            &[crate::table::CommandFlag::NoMulti],
+            &[crate::request::CommandFlag::NoMulti],
             flip,
             "Flips a bit of a data or parity lane.",
         )],

@@ -3,15 +3,16 @@
 use cluster::HashSlot;
 use resp::{OwnedArgs, ReplyWriter, RequestArgs};
 
-use crate::context::RequestContext;
 use crate::failure::{CommandFailure, CommandResult, fail};
-use crate::session::{ClientSession, MultiQueue};
+use crate::request::CommandFlag::{Fast, NoMulti, Unqueued};
+use crate::request::{
+    ClientSession, CommandHandler, CommandSpec, CommandTxn, KeySpec, MultiQueue, RequestContext,
+    node, same_slot,
+};
+use crate::settings::MAX_REQUEST_BYTES;
+use crate::slot::slot_of;
 use crate::slowlog::SlowLog;
-use crate::table::CommandFlag::{Fast, NoMulti, Unqueued};
-use crate::table::{self, CommandHandler, CommandSpec, KeySpec, node, same_slot};
-use crate::txn::CommandTxn;
 use crate::watch::SessionWatches;
-use crate::{MAX_REQUEST_BYTES, slot_of};
 
 pub const COMMANDS: &[CommandSpec] = &[
     node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").with_difference("The queue may take 16 MiB. `EXEC` is one request, with one request's limits."),
@@ -56,7 +57,8 @@ fn unwatch(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
 }
 
 fn watch(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
-    let slot = table::resolve(args)?.slot(args).inspect_err(|_| mark_dirty(context))?;
+    let slot =
+        context.shared.table.resolve(args)?.slot(args).inspect_err(|_| mark_dirty(context))?;
     let (keys, session) = (args.skip(1), context.session());
     if session.queue.is_some() {
         return fail("ERR WATCH inside MULTI is not allowed");

@@ -7,17 +7,12 @@
 //!
 //! The slots in use come first, and no overflow piece is empty.
 
-use super::directory::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel};
-use crate::TxnAbort;
 use crate::heap::Heap;
-
-pub const HOME_ENTRIES: u32 = 16;
-pub const OVERFLOW_ENTRIES: u32 = 8;
-const ENTRY_BYTES: usize = 5;
-
-pub const fn link_bytes(entries: u32) -> u32 {
-    4 + entries * ENTRY_BYTES as u32
-}
+use crate::index_layout::{
+    BUCKETS_PER_SEGMENT, ENTRY_BYTES, HOME_ENTRIES, IndexBlockId, IndexLevel, OVERFLOW_ENTRIES,
+    link_bytes,
+};
+use crate::memory::TxnAbort;
 
 /// How many overflow pieces a bucket of so many keys has.
 pub fn overflows_for(keys: usize) -> usize {

@@ -4,56 +4,18 @@
 //! that leads to it. The first pieces of each level are named in the header, and the rest in pieces
 //! of the level above: a small lane has no directory to read, and a growing one never copies it.
 
-use super::bucket::{HOME_ENTRIES, OVERFLOW_ENTRIES, link_bytes};
-use crate::TxnAbort;
-use crate::block::{ByteRange, INDEX_TRAILER_BYTES, index_trailer};
+use crate::block::{ByteRange, index_trailer};
 use crate::header::ROOTS_OFFSET;
 use crate::heap::Heap;
-
-pub const BUCKETS_PER_SEGMENT: u32 = 16;
-const ROOTS_PER_LEVEL: u32 = 32;
-const FAN_OUT: u32 = 256;
-
-/// How many pieces the header can name.
-pub const ROOT_COUNT: u32 = 3 * ROOTS_PER_LEVEL;
-/// The most buckets that the directory has room for. They suit 470 million keys.
-pub const MAX_BUCKETS: u32 = ROOTS_PER_LEVEL * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IndexLevel {
-    /// The homes of some buckets.
-    Segment,
-    /// Pointers to segments.
-    Directory1,
-    /// Pointers to twigs.
-    Directory2,
-    /// More slots for the bucket whose number it bears, which alone points to it.
-    Overflow,
-}
+use crate::index_layout::{
+    BUCKETS_PER_SEGMENT, FAN_OUT, INDEX_TRAILER_BYTES, IndexBlockId, IndexLevel, ROOTS_PER_LEVEL,
+};
+use crate::memory::TxnAbort;
 
 impl IndexLevel {
-    pub const ALL: [Self; 4] = [Self::Segment, Self::Directory1, Self::Directory2, Self::Overflow];
-
-    /// The size of a block of this level.
-    pub fn size(self) -> u32 {
-        INDEX_TRAILER_BYTES
-            + match self {
-                Self::Segment => BUCKETS_PER_SEGMENT * link_bytes(HOME_ENTRIES),
-                Self::Directory1 | Self::Directory2 => 4 * FAN_OUT,
-                Self::Overflow => link_bytes(OVERFLOW_ENTRIES),
-            }
-    }
-
     fn span(self, start: u32) -> ByteRange {
         ByteRange::starting_at(start, self.size())
     }
-}
-
-/// The name of a block of the index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IndexBlockId {
-    pub level: IndexLevel,
-    pub number: u32,
 }
 
 impl IndexBlockId {

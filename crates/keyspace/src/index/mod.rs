@@ -5,13 +5,13 @@ mod directory;
 mod prefetch;
 
 pub use bucket::{BucketContents, EntryOffset, IndexEntry, overflows_for};
-pub use directory::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel, MAX_BUCKETS, ROOT_COUNT};
 pub use prefetch::PrefetchProbe;
 use siphasher::sip::SipHasher13;
 
-use crate::TxnAbort;
 use crate::block::{HeapBlock, HeapRecord, TRAILER_BYTES};
 use crate::heap::Heap;
+use crate::index_layout::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel, MAX_BUCKETS};
+use crate::memory::TxnAbort;
 
 /// A bucket is added when the mean bucket has more keys than this.
 const SPLIT_LOAD_FACTOR: u32 = 14;

@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
-use super::bucket::{BucketLink, HOME_ENTRIES, OVERFLOW_ENTRIES, home_start, link_bytes};
+use super::bucket::{BucketLink, home_start};
 use super::{KeyHash, bucket_address};
-use crate::TxnAbort;
 use crate::block::{BlockContent, HeapBlock, TRAILER_BYTES};
 use crate::header::KeyspaceHeader;
+use crate::index_layout::{HOME_ENTRIES, OVERFLOW_ENTRIES, link_bytes};
+use crate::memory::TxnAbort;
 
 /// How many of a record's last bytes hold its trailer and, most often, its key.
 const KEY_AND_TRAILER_BYTES: u32 = 48;

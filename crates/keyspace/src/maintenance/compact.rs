@@ -4,11 +4,11 @@
 //! goes down the heap and gathers the holes that it meets into one, until that is wide enough.
 
 use super::StepBudget;
-use crate::TxnAbort;
 use crate::block::{BlockContent, ByteRange, HeapBlock, HeapRecord};
 use crate::header::HEAP_START;
 use crate::heap::HoleSide;
-use crate::index::{IndexBlockId, IndexLevel};
+use crate::index_layout::{IndexBlockId, IndexLevel};
+use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
 /// With more than one byte in this many free, the topmost block moves if a hole fits it.

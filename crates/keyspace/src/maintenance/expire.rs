@@ -5,9 +5,9 @@
 //! its luck. A few keys are looked at on every call, and each expired one pays for looking at more.
 
 use super::StepBudget;
-use crate::TxnAbort;
 use crate::block::HeapRecord;
 use crate::index::KeyLocation;
+use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
 /// The looks that an expired key pays for: above one such key in this many, the sweep hurries.

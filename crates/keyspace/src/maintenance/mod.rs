@@ -4,7 +4,7 @@ mod compact;
 mod expire;
 mod rebuild_free_map;
 
-use crate::TxnAbort;
+use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
 /// The most that one step takes off the length.

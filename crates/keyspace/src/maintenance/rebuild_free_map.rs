@@ -1,9 +1,9 @@
 //! Finding the free bytes of a lane whose chart was forgotten.
 
 use super::StepBudget;
-use crate::TxnAbort;
 use crate::block::ByteRange;
 use crate::header::HEAP_START;
+use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
 impl HashTable<'_> {

@@ -1,13 +1,13 @@
-//! What the interpreter sees of a request: its meter, its reply, and `redis.call`, which runs a data
-//! command within the script's own transaction.
+//! Compiling and running a script within a transaction. The interpreter is the crate `lua`, and
+//! [`ScriptBridge`] gives it the request's meter, the reply and `redis.call`.
 
-use lua::StopReason;
+use lua::{CHUNK_NAME, CompiledScript, Invocation, StopReason};
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
-use super::ScriptAccess;
 use crate::failure::{CommandFailure, CommandResult, fail};
-use crate::table::{self, CommandFlag, CommandHandler, CommandSpec};
-use crate::txn::CommandTxn;
+use crate::meter::RequestMeter;
+use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTable, CommandTxn};
+use crate::script_source::{ScriptAccess, ScriptDigest, ScriptSource};
 
 /// About what one of the interpreter's steps takes. It only decides how often the clock is read.
 const STEP_NS: usize = 8;
@@ -16,7 +16,71 @@ const FREE_NS: usize = 100;
 const OUT_OF_MEMORY: &str = "ERR the script needed a string of over 4 MiB, or over 32 MiB in all \
                              (less on a node with under 512 MiB), and was rolled back";
 
-pub struct ScriptBridge<'b, 't, 'm> {
+/// One call of a script.
+pub struct ScriptCall<'a> {
+    /// `KEYS`, then `ARGV`.
+    pub words: RequestArgs<'a>,
+    pub keys: usize,
+    pub access: ScriptAccess,
+}
+
+/// Compiles a script and caches it, unless the cache already has it.
+pub fn load(text: &[u8], txn: &mut CommandTxn<'_, '_>) -> CommandResult<ScriptDigest> {
+    let mut cache = txn.scripts.borrow_mut();
+    cache.check_enabled()?;
+    let ScriptSource { code, access } = ScriptSource::parse(text)?;
+    let digest = ScriptDigest::of(text, txn.meter)?;
+    if cache.has(digest) {
+        return Ok(digest);
+    }
+    let mut bridge = ScriptBridge::new(txn, ScriptAccess::Read);
+    let script = CompiledScript::compile(code, &mut bridge).map_err(|error| match error {
+        lua::ScriptError::Script { message, .. } => {
+            format!("ERR Error compiling script (new function): {message}").into()
+        }
+        lua::ScriptError::Stopped(stop) => bridge.explain(stop),
+    })?;
+    cache.insert(digest, script, access, txn.meter)?;
+    Ok(digest)
+}
+
+pub fn run(
+    digest: ScriptDigest,
+    call: ScriptCall<'_>,
+    txn: &mut CommandTxn<'_, '_>,
+) -> CommandResult {
+    let mut cache = txn.scripts.borrow_mut();
+    cache.check_enabled()?;
+    let (cached, library) = cache.get_for_run(digest)?;
+    if (cached.access, call.access) == (Some(ScriptAccess::Write), ScriptAccess::Read) {
+        return fail("ERR Can not execute a script with write flag using *_ro command.");
+    }
+    let invocation = Invocation {
+        words: call.words,
+        keys: call.keys,
+        seed: txn.random.next(),
+        memory_bytes: max_memory_bytes(txn.meter),
+    };
+    let mut bridge = ScriptBridge::new(txn, cached.access.unwrap_or(call.access));
+    let outcome = cached.script.run(library, invocation, &mut bridge);
+    // Its blocks have been freed, in time that the clock has counted.
+    lua::ScriptHost::reserve_cleanup(&mut bridge, 0);
+    match outcome {
+        Ok(()) => Ok(()),
+        Err(lua::ScriptError::Script { message, line: None }) => fail(message),
+        Err(lua::ScriptError::Script { message, line: Some(line) }) => {
+            fail(format!("{message} script: {}, on @{CHUNK_NAME}:{line}.", digest.as_str()))
+        }
+        Err(lua::ScriptError::Stopped(stop)) => Err(bridge.explain(stop)),
+    }
+}
+
+/// What one run may take: a sixteenth of the node's memory, from 12 to 32 MiB.
+fn max_memory_bytes(meter: &RequestMeter) -> usize {
+    (4 * meter.max_bytes()).min(32 << 20)
+}
+
+struct ScriptBridge<'b, 't, 'm> {
     txn: &'b mut CommandTxn<'t, 'm>,
     access: ScriptAccess,
     /// Why the script was stopped: a limit of the request, or a page that is absent.
@@ -24,12 +88,12 @@ pub struct ScriptBridge<'b, 't, 'm> {
 }
 
 impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
-    pub fn new(txn: &'b mut CommandTxn<'t, 'm>, access: ScriptAccess) -> Self {
+    fn new(txn: &'b mut CommandTxn<'t, 'm>, access: ScriptAccess) -> Self {
         Self { txn, access, failure: None }
     }
 
     /// The failure behind an interpreter's [`StopReason`].
-    pub fn explain(self, stop: StopReason) -> CommandFailure {
+    fn explain(self, stop: StopReason) -> CommandFailure {
         match stop {
             StopReason::Host => self.failure.expect("the bridge notes why it stops a script"),
             StopReason::OutOfMemory => CommandFailure::LimitExceeded(OUT_OF_MEMORY),
@@ -45,7 +109,7 @@ impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
     fn capture(&mut self, args: RequestArgs<'_>) -> CommandResult<Vec<u8>> {
         let start = self.txn.reply.mark();
         // The script must have room for the reply, and for the values that it becomes.
-        let most_bytes = super::max_memory_bytes(self.txn.meter) / 2;
+        let most_bytes = max_memory_bytes(self.txn.meter) / 2;
         let request_limit = *self.txn.reply.limit_mut();
         *self.txn.reply.limit_mut() = request_limit.min(start + most_bytes);
         let outcome = self.run(args);
@@ -69,7 +133,7 @@ impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
     }
 
     fn run(&mut self, args: RequestArgs<'_>) -> CommandResult {
-        let command = resolve(args)?;
+        let command = resolve(self.txn.table, args)?;
         let (CommandHandler::Data(handler), false) =
             (command.handler, command.has_flag(CommandFlag::NoScript))
         else {
@@ -118,9 +182,9 @@ impl lua::ScriptHost for ScriptBridge<'_, '_, '_> {
     }
 }
 
-fn resolve(args: RequestArgs<'_>) -> CommandResult<&'static CommandSpec> {
+fn resolve(table: &CommandTable, args: RequestArgs<'_>) -> CommandResult<&'static CommandSpec> {
     let name =
         args.get(0).ok_or("ERR Please specify at least one argument for this redis lib call")?;
-    table::find(name).ok_or("ERR Unknown Redis command called from script")?;
-    table::resolve(args).or(fail("ERR Wrong number of args calling Redis command from script"))
+    table.find(name).ok_or("ERR Unknown Redis command called from script")?;
+    table.resolve(args).or(fail("ERR Wrong number of args calling Redis command from script"))
 }

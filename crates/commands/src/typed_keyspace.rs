@@ -1,41 +1,15 @@
-//! What a data command sees: one transaction on the keys of one slot.
+//! The keys of one lane, as commands reach them: type-checked, metered and watched.
 
-use std::cell::RefCell;
-
-use cluster::HashSlot;
 use keyspace::{HashView, KeyEntry, Keyspace, MAX_VALUE_BYTES, ValueKind};
-use resp::ReplyWriter;
 
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, fail};
-use crate::lua::ScriptCache;
 use crate::meter::RequestMeter;
-use crate::random::SplitMix64;
 use crate::watch::WatchTable;
 
 /// About what a look-up takes when it misses the processor's caches.
 const KEY_ACCESS_NS: usize = 1_000;
 /// About what a transaction remembers of each key that it has looked up or changed.
 const KEY_ACCESS_BYTES: usize = 32;
-
-/// One transaction. It may be rolled back at any point, so it must affect nothing outside this.
-pub struct CommandTxn<'t, 'm> {
-    pub keys: TypedKeyspace<'t, 'm>,
-    pub reply: ReplyWriter<'t>,
-    pub meter: &'t RequestMeter,
-    /// The slot that the request named, if any. No key of another may be touched.
-    pub slot: Option<HashSlot>,
-    pub now_us: u64,
-    pub random: &'t mut SplitMix64,
-    /// Only a cache, so it need not be rolled back.
-    pub scripts: &'t RefCell<ScriptCache>,
-}
-
-impl CommandTxn<'_, '_> {
-    #[inline]
-    pub fn now_ms(&self) -> i64 {
-        (self.now_us / 1000) as i64
-    }
-}
 
 /// The lane's keys, with Redis's rules on types and our limits on size.
 pub struct TypedKeyspace<'t, 'm> {

@@ -4,10 +4,10 @@ use cluster::HashSlot;
 use keyspace::MAX_KEY_BYTES;
 use resp::{RequestArgs, parse_integer};
 
-use crate::context::RequestContext;
+use super::{CommandTxn, RequestContext};
+use crate::arg::ArgExt;
 use crate::failure::{CROSS_SLOT, CommandResult, fail};
-use crate::slot_of;
-use crate::txn::CommandTxn;
+use crate::slot::slot_of;
 
 type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
 type NodeFn = fn(&mut RequestContext<'_>, RequestArgs<'_>) -> CommandResult;
@@ -180,6 +180,12 @@ impl CommandSpec {
     #[inline]
     pub fn has_flag(&self, flag: CommandFlag) -> bool {
         self.flags & 1 << flag as u16 != 0
+    }
+
+    pub fn find_subcommand(&self, name: &[u8]) -> Option<&'static Self> {
+        self.subcommands
+            .iter()
+            .find(|command| name.is_keyword(&command.name[self.name.len() + 1..]))
     }
 
     #[inline]

@@ -4,10 +4,14 @@ use std::ops::Range;
 
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
+use super::CommandSpec;
 use crate::cost::RecentRuns;
-use crate::groups::ScanProgress;
-use crate::table::CommandSpec;
+use crate::scan_progress::ScanProgress;
 use crate::watch::SessionWatches;
+
+/// Names a client's connection, for as long as the process lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
 
 #[derive(Default)]
 pub struct ClientSession {

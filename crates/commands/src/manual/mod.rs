@@ -1,13 +1,13 @@
 //! `docs/commands.md`.
 
-use super::unsupported::UNSUPPORTED;
-use super::{CommandFlag, CommandHandler, CommandSpec};
-use crate::groups::GROUPS;
+use crate::groups::COMMAND_TABLE;
+use crate::request::{CommandFlag, CommandHandler, CommandSpec};
+use crate::unsupported::UNSUPPORTED;
 
 /// The manual of commands, in Markdown.
 pub fn manual() -> String {
     let mut text = include_str!("preface.md").to_owned();
-    for group in GROUPS {
+    for group in COMMAND_TABLE.groups {
         text += &format!("\n## {}\n\n", group.title);
         text += "| command | what it does | works in | how it differs from Redis |\n|---|---|---|---|\n";
         // DEBUG is in no release build.

@@ -1,4 +1,5 @@
-//! What a node command sees: its session, what sessions share, and the host.
+//! What a running command sees: a transaction for a data command, and the whole request for a node
+//! command.
 
 use std::cell::RefCell;
 
@@ -8,21 +9,23 @@ use probes::{RarePath, reach};
 use resp::ReplyWriter;
 use rustc_hash::FxHashMap;
 
+use super::{ClientId, ClientSession, CommandTable};
 use crate::cost::CommandCosts;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED};
-use crate::lua::ScriptCache;
+use crate::host::CommandHost;
 use crate::meter::RequestMeter;
 use crate::random::SplitMix64;
-use crate::session::ClientSession;
+use crate::script_cache::ScriptCache;
+use crate::settings::CommandSettings;
 use crate::slowlog::SlowLog;
 use crate::topology::TopologyCache;
-use crate::txn::{CommandTxn, TypedKeyspace};
+use crate::typed_keyspace::TypedKeyspace;
 use crate::watch::{SessionWatches, WatchTable};
-use crate::{ClientId, CommandHost, CommandSettings};
 
 /// All that outlives a request.
 pub struct SharedState {
     pub settings: CommandSettings,
+    pub table: &'static CommandTable,
     pub sessions: FxHashMap<ClientId, ClientSession>,
     pub watches: WatchTable,
     pub scripts: RefCell<ScriptCache>,
@@ -51,8 +54,30 @@ pub struct RequestContext<'c> {
     pub closing: bool,
 }
 
+/// One transaction. It may be rolled back at any point, so it must affect nothing outside this.
+pub struct CommandTxn<'t, 'm> {
+    pub keys: TypedKeyspace<'t, 'm>,
+    pub reply: ReplyWriter<'t>,
+    pub meter: &'t RequestMeter,
+    /// The slot that the request named, if any. No key of another may be touched.
+    pub slot: Option<HashSlot>,
+    pub now_us: u64,
+    pub random: &'t mut SplitMix64,
+    /// Only a cache, so it need not be rolled back.
+    pub scripts: &'t RefCell<ScriptCache>,
+    /// For `redis.call`.
+    pub table: &'static CommandTable,
+}
+
+impl CommandTxn<'_, '_> {
+    #[inline]
+    pub fn now_ms(&self) -> i64 {
+        (self.now_us / 1000) as i64
+    }
+}
+
 impl SharedState {
-    pub fn new(settings: CommandSettings) -> Self {
+    pub fn new(settings: CommandSettings, table: &'static CommandTable) -> Self {
         Self {
             sessions: FxHashMap::default(),
             watches: WatchTable::new(settings.seed),
@@ -67,6 +92,7 @@ impl SharedState {
             requests: 0,
             errors: 0,
             settings,
+            table,
         }
     }
 
@@ -114,6 +140,7 @@ impl RequestContext<'_> {
                 now_us: *now_us,
                 random: &mut shared.random,
                 scripts: &shared.scripts,
+                table: shared.table,
             });
             if let Ok(()) | Err(CommandFailure::Reply(_)) = outcome
                 && let Err(excess) = meter.reserve_for_commit(space.transaction_size())

@@ -1,13 +1,20 @@
 //! A script's text, and its name.
 
-use super::{NO_SCRIPT, ScriptAccess};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, fail};
 use crate::meter::RequestMeter;
 
 /// A script of this length compiles within a request's time, and fits in the cache.
 const MAX_SCRIPT_BYTES: usize = 64 << 10;
+pub const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 const DIGEST_NS_PER_BYTE: usize = 4;
+
+/// What a script may do to keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ScriptAccess {
+    Read,
+    Write,
+}
 
 /// A script's SHA-1, in lower-case hexadecimal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,0 +1,76 @@
+//! The state of all clients of one node. `dispatch`, `dry_run` and `screening` run requests on it.
+
+use crate::groups::COMMAND_TABLE;
+use crate::meter::RequestMeter;
+use crate::request::{ClientId, ClientSession, SharedState};
+use crate::settings::CommandSettings;
+
+const RELEASED_BYTES_PER_CALL: usize = 1 << 20;
+
+/// Every client of one node, and what they share: scripts, watches and cached replies.
+pub struct CommandEngine {
+    pub(crate) parser: resp::RequestParser,
+    pub(crate) meter: RequestMeter,
+    pub(crate) shared: SharedState,
+}
+
+impl CommandEngine {
+    /// No clients yet.
+    pub fn new(settings: CommandSettings) -> Self {
+        let meter = RequestMeter::new(&settings);
+        Self {
+            parser: resp::RequestParser::default(),
+            shared: SharedState::new(settings, &COMMAND_TABLE),
+            meter,
+        }
+    }
+
+    /// Admits a client that connected from `address`.
+    pub fn open(&mut self, address: &str, unix_us: u64) -> ClientId {
+        let shared = &mut self.shared;
+        shared.connections += 1;
+        let client = ClientId(shared.connections);
+        let authenticated = shared.settings.password.is_none();
+        shared.sessions.insert(client, ClientSession::new(address, unix_us, authenticated));
+        client
+    }
+
+    /// Forgets a client. Its watches may take milliseconds to drop, and thousands of clients may
+    /// close at once, so that is left to [`Self::release_closed`].
+    pub fn close(&mut self, client: ClientId) {
+        let Some(session) = self.shared.sessions.remove(&client) else { return };
+        self.shared.session_bytes -= session.held_bytes();
+        self.shared.closed.extend(Some(session.watches).filter(|it| it.held_bytes() > 0));
+    }
+
+    /// Whether [`Self::release_closed`] has anything to do.
+    pub fn has_closed(&self) -> bool {
+        !self.shared.closed.is_empty()
+    }
+
+    /// Drops some of what closed clients held: a few milliseconds' worth at most.
+    pub fn release_closed(&mut self) {
+        let mut released_bytes = 0;
+        while released_bytes < RELEASED_BYTES_PER_CALL
+            && let Some(watches) = self.shared.closed.pop()
+        {
+            released_bytes += watches.held_bytes();
+            self.shared.watches.end_all(watches);
+        }
+    }
+
+    /// Whether a client's first request is a scan over many keys that has begun and not ended.
+    pub fn is_sweeping(&self, client: ClientId) -> bool {
+        self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
+    }
+
+    /// The bytes held for clients between requests: queues, watches and sweeps.
+    pub fn held_bytes(&self) -> usize {
+        self.shared.session_bytes
+    }
+
+    /// One client's part of [`Self::held_bytes`].
+    pub fn held_by(&self, client: ClientId) -> usize {
+        self.shared.sessions.get(&client).map_or(0, ClientSession::held_bytes)
+    }
+}

@@ -1,0 +1,18 @@
+//! What a command is, and what it is given to work on.
+//!
+//! These types are one module because they are mutually recursive: a command's handler takes a
+//! context, the context holds sessions, and a session queues commands after `MULTI`. None of them
+//! names a particular command. `COMMAND` and `redis.call` find others through the table that their
+//! context carries.
+
+mod context;
+mod session;
+mod spec;
+mod table;
+
+pub use context::{CommandTxn, RequestContext, SharedState};
+pub use session::{ClientId, ClientSession, MultiQueue};
+pub use spec::{
+    CommandFlag, CommandHandler, CommandSpec, KeySpec, container, data, node, same_slot,
+};
+pub use table::{CommandGroup, CommandTable};

@@ -1,0 +1,84 @@
+//! The table of commands, and how a request finds its command in it.
+
+use resp::RequestArgs;
+use rustc_hash::FxHashMap;
+
+use super::CommandSpec;
+use crate::arg::ArgExt;
+use crate::failure::{CommandResult, fail, wrong_arity};
+use crate::unsupported;
+
+/// Commands that belong together.
+pub struct CommandGroup {
+    /// Its heading in the manual.
+    pub title: &'static str,
+    /// Its group in `COMMAND DOCS`.
+    pub group: &'static str,
+    pub parts: &'static [&'static [CommandSpec]],
+}
+
+impl CommandGroup {
+    pub fn commands(&self) -> impl Iterator<Item = &'static CommandSpec> + use<> {
+        self.parts.iter().copied().flatten()
+    }
+}
+
+pub struct CommandTable {
+    pub groups: &'static [CommandGroup],
+    by_name: FxHashMap<u128, &'static CommandSpec>,
+}
+
+impl CommandTable {
+    pub fn new(groups: &'static [CommandGroup]) -> Self {
+        let by_name = groups
+            .iter()
+            .flat_map(CommandGroup::commands)
+            .map(|command| (pack_name(command.name.as_bytes()).expect("names are short"), command))
+            .collect();
+        Self { groups, by_name }
+    }
+
+    /// Every command, without the subcommands.
+    pub fn all(&self) -> impl Iterator<Item = &'static CommandSpec> + use<> {
+        self.groups.iter().flat_map(CommandGroup::commands)
+    }
+
+    #[inline]
+    pub fn find(&self, name: &[u8]) -> Option<&'static CommandSpec> {
+        self.by_name.get(&pack_name(name)?).copied()
+    }
+
+    /// The command or subcommand that a request names, if it has the right number of words.
+    #[inline]
+    pub fn resolve(&self, args: RequestArgs<'_>) -> CommandResult<&'static CommandSpec> {
+        let Some(mut command) = self.find(&args[0]) else { return unknown(args) };
+        if let ([_, ..], Some(name)) = (command.subcommands, args.get(1)) {
+            command = command.find_subcommand(name).ok_or_else(|| {
+                let container = command.name.to_uppercase();
+                format!("ERR unknown subcommand '{}'. Try {container} HELP.", name.excerpt())
+            })?;
+        }
+        if command.accepts_arity(args.len()) { Ok(command) } else { wrong_arity(command.name) }
+    }
+}
+
+/// A name in lower case as one integer, which is quick to hash. The leading 1 marks its length.
+#[inline]
+fn pack_name(name: &[u8]) -> Option<u128> {
+    let push = |packed, byte: &u8| packed << 8 | u128::from(byte.to_ascii_lowercase());
+    (name.len() < size_of::<u128>()).then(|| name.iter().fold(1, push))
+}
+
+#[cold]
+fn unknown<T>(args: RequestArgs<'_>) -> CommandResult<T> {
+    let name = args[0].excerpt();
+    if let Some(what) = unsupported::feature_of(&args[0]) {
+        return fail(format!("ERR unknown command '{name}': Stripewell has no {what}"));
+    }
+    let mut quoted = String::new();
+    for word in args.skip(1).iter() {
+        let Some(room @ 1..) = 128usize.checked_sub(quoted.len()) else { break };
+        quoted += &format!("'{}' ", word[..word.len().min(room)].excerpt());
+    }
+    fail(format!("ERR unknown command '{name}', with args beginning with: {quoted}"))
+}

@@ -1,0 +1,73 @@
+//! What a session remembers of a command that goes over many keys, while the command waits or yields.
+
+use cluster::{LaneId, StripeId};
+use resp::{OwnedArgs, ReplyWriter};
+
+/// How far a request has got, and what it has gathered.
+#[derive(Default)]
+pub struct ScanProgress {
+    pub cursor: ScanCursor,
+    /// The keys of the latest transaction. One key can take milliseconds to match with a pattern,
+    /// so that is done afterwards, when the request can yield between any two.
+    pub batch: OwnedArgs,
+    /// How many of those have been matched.
+    pub matched: usize,
+    pub visited: usize,
+    /// The keys that were found, or whatever else the command counts.
+    pub count: usize,
+    /// The reply so far, without its header.
+    pub found: Vec<u8>,
+    /// The random number of `RANDOMKEY`.
+    pub draw: Option<u64>,
+}
+
+impl ScanProgress {
+    pub fn held_bytes(&self) -> usize {
+        self.batch.held_bytes() + self.found.capacity()
+    }
+
+    pub fn write_found(&mut self, reply: &mut ReplyWriter) {
+        reply.array(self.count);
+        reply.adopt(std::mem::take(&mut self.found));
+    }
+}
+
+/// A place among the keys of all lanes. It names its lane, so it stays good as lanes come and go.
+/// As a number it fits in 53 bits, for clients that keep it in a float.
+#[derive(Clone, Copy)]
+pub struct ScanCursor {
+    pub lane: LaneId,
+    pub within: u32,
+}
+
+impl Default for ScanCursor {
+    fn default() -> Self {
+        Self::from_number(0)
+    }
+}
+
+impl ScanCursor {
+    pub fn from_number(number: u64) -> Self {
+        let lane =
+            LaneId { stripe: StripeId((number >> 37) as u16), place: (number >> 32) as u8 & 31 };
+        Self { lane, within: number as u32 }
+    }
+
+    pub fn number(self) -> u64 {
+        u64::from(self.lane.stripe.0) << 37
+            | u64::from(self.lane.place) << 32
+            | u64::from(self.within)
+    }
+
+    /// The first place at or after this that is in one of `lanes`, which are in order.
+    pub fn next_in_lanes(self, lanes: &[LaneId]) -> Option<Self> {
+        let lane = *lanes.get(lanes.partition_point(|lane| *lane < self.lane))?;
+        Some(if lane == self.lane { self } else { Self { lane, within: 0 } })
+    }
+
+    /// Moves to `within` in the same lane, where 0 means its end.
+    pub fn advance(self, within: u32) -> Self {
+        let place = self.lane.place + u8::from(within == 0);
+        Self { lane: LaneId { place, ..self.lane }, within }
+    }
+}

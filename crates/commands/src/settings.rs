@@ -1,0 +1,54 @@
+//! What the process tells the commands at its start, and the limits that follow from that.
+
+use keyspace::MAX_VALUE_BYTES;
+
+/// The version of Redis whose replies these are.
+pub const REDIS_VERSION: &str = "7.0.15";
+
+/// The longest request. It is far above the longest value, so that a client that sends too large
+/// a value gets an error and keeps its connection.
+pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+
+/// What the commands need to know of their process.
+#[derive(Clone)]
+pub struct CommandSettings {
+    /// What clients must give to `AUTH`, if anything.
+    pub password: Option<String>,
+    /// How much one request may handle.
+    pub limits: RequestLimits,
+    /// Whether clients may load and run scripts.
+    pub scripts_enabled: bool,
+    /// For `INFO`.
+    pub process_id: u32,
+    /// For `RANDOMKEY` and the like.
+    pub seed: u64,
+    /// Microseconds from any start, for `SLOWLOG` and to share the thread fairly. It must be cheap
+    /// to read.
+    pub stopwatch_us: fn() -> u64,
+    /// The microseconds for which this thread has run, to stop a request that takes too many.
+    pub cpu_time_us: fn() -> u64,
+}
+
+/// The limits on one request that differ between nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestLimits {
+    /// The most memory that a request may hold in each of its delta, its reply and its scratch space.
+    pub(crate) bytes: usize,
+    /// How much work may be charged between two readings of the clock.
+    pub(crate) unchecked_work_ns: usize,
+}
+
+impl RequestLimits {
+    /// For a node with no bound on its memory.
+    pub const MAX: Self = Self { bytes: 64 << 20, unchecked_work_ns: 32_000 };
+
+    /// For the simulator, whose small requests must meet the clock at every step.
+    pub const MINIATURE: Self = Self { unchecked_work_ns: 0, ..Self::MAX };
+
+    /// For a node with this much memory. A write takes several times its size while it is being
+    /// saved, and there must always be enough to rewrite the longest value.
+    pub fn for_memory(memory_bytes: u64) -> Self {
+        let bytes = ((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::MAX.bytes);
+        Self { bytes, ..Self::MAX }
+    }
+}

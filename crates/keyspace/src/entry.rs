@@ -1,0 +1,26 @@
+//! What a key can hold.
+
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The longest value.
+pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
+
+/// What a value's bytes mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueKind {
+    /// Plain bytes.
+    String,
+    /// Fields and their values. Read and change them through the hash operations of `Keyspace`.
+    Hash,
+}
+
+/// What a key holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyEntry<'a> {
+    /// What the bytes mean.
+    pub kind: ValueKind,
+    /// The key is gone once the Unix time in milliseconds is beyond this.
+    pub expires_at_ms: Option<u64>,
+    /// The bytes.
+    pub value: &'a [u8],
+}
