@@ -15,8 +15,7 @@
 //! The dialer goes first, so a stranger who dials is given nothing to try guesses against. The layout
 //! of a hello never changes: any two releases can read each other's.
 
-use std::fmt;
-
+use cluster::{ProtocolVersion, VersionRange};
 use ring::{digest, hmac};
 use runtime::process;
 
@@ -32,38 +31,6 @@ const DENIED: u8 = 0;
 const MISDIRECTED: u8 = 2;
 /// Takes the place of a [`HandshakeSide`] in the HMAC that makes the session's key.
 const SESSION_KEY: u8 = 3;
-
-/// The versions that this release speaks, of peer, control and operator messages alike. A release
-/// that changes any of them raises `newest` and keeps the version before, so that it can be rolled out.
-const SUPPORTED_VERSIONS: VersionRange = VersionRange { oldest: 3, newest: 3 };
-
-/// In builds with debug assertions, this environment variable has a process announce other
-/// versions, such as `1-2`, and so stand for another release.
-const FAKE_VERSIONS_VAR: &str = "STRIPEWELL_PRETEND_VERSIONS";
-
-/// A range of protocol versions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct VersionRange {
-    oldest: u16,
-    newest: u16,
-}
-
-impl VersionRange {
-    fn announced() -> Self {
-        let pretended = || {
-            let range = std::env::var(FAKE_VERSIONS_VAR).ok()?;
-            let (oldest, newest) = range.split_once('-')?;
-            Some(Self { oldest: oldest.parse().ok()?, newest: newest.parse().ok()? })
-        };
-        probes::ENABLED.then(pretended).flatten().unwrap_or(SUPPORTED_VERSIONS)
-    }
-}
-
-impl fmt::Display for VersionRange {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{} to {}", self.oldest, self.newest)
-    }
-}
 
 /// What a process is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +83,7 @@ pub struct AuthenticatedPeer {
     /// What the other end is.
     pub role: ProcessRole,
     /// The highest version that both speak.
-    pub version: u16,
+    pub version: ProtocolVersion,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -138,6 +105,7 @@ pub struct Handshake {
     role: ProcessRole,
     accepted_roles: &'static [ProcessRole],
     versions: VersionRange,
+    nonce: [u8; 32],
     secret: hmac::Key,
     /// The address that a dialer dialled, or the one that a listener insists on.
     address: Option<digest::Digest>,
@@ -200,7 +168,8 @@ impl Handshake {
             side,
             role,
             accepted_roles,
-            versions: VersionRange::announced(),
+            versions: process::protocol_versions(),
+            nonce: process::random(),
             secret,
             address: None,
             needs_tls: false,
@@ -212,8 +181,11 @@ impl Handshake {
 
     /// Once it has passed: the key with which to start TLS, before anything else is believed.
     pub fn session_key(&self) -> Option<SessionKey> {
-        let seed = || hmac::sign(&self.secret, &[&[SESSION_KEY], &self.transcript[..]].concat());
-        self.needs_tls.then(|| SessionKey::from_seed(seed().as_ref()))
+        self.needs_tls.then(|| SessionKey::from_seed(self.session_seed().as_ref()))
+    }
+
+    fn session_seed(&self) -> hmac::Tag {
+        hmac::sign(&self.secret, &[&[SESSION_KEY], &self.transcript[..]].concat())
     }
 
     /// How many more bytes complete the message that is awaited.
@@ -274,9 +246,8 @@ impl Handshake {
 
     fn send_hello(&mut self, output: &mut Vec<u8>) {
         let VersionRange { oldest, newest } = self.versions;
-        let (oldest, newest) = (oldest.to_le_bytes(), newest.to_le_bytes());
-        let nonce = process::random::<32>();
-        let hello = [&MAGIC[..], &oldest, &newest, &[self.role as u8], &nonce].concat();
+        let (oldest, newest) = (oldest.0.to_le_bytes(), newest.0.to_le_bytes());
+        let hello = [&MAGIC[..], &oldest, &newest, &[self.role as u8], &self.nonce].concat();
         self.transcript.extend(&hello);
         output.extend(hello);
     }
@@ -303,11 +274,9 @@ impl Handshake {
 
     fn negotiate_version(&self, fields: &[u8]) -> Result<AuthenticatedPeer, HandshakeError> {
         let number = |at: usize| u16::from_le_bytes([fields[at], fields[at + 1]]);
-        let (ours, theirs) = (self.versions, VersionRange { oldest: number(0), newest: number(2) });
-        let version = ours.newest.min(theirs.newest);
-        if version < ours.oldest.max(theirs.oldest) {
-            return Err(HandshakeError::Incompatible { ours, theirs });
-        }
+        let (ours, theirs) = (self.versions, VersionRange::new(number(0), number(2)));
+        let version =
+            ours.negotiate(theirs).ok_or(HandshakeError::Incompatible { ours, theirs })?;
         let roles = [ProcessRole::Node, ProcessRole::Controller, ProcessRole::Operator];
         match roles.into_iter().find(|&role| role as u8 == fields[4]) {
             Some(role) if self.accepted_roles.contains(&role) => {

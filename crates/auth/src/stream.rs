@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Mutex;
 
 use anyhow::Context;
+use cluster::ProtocolVersion;
 use runtime::clock;
+use runtime::frames::FramedStream;
 use runtime::logging::LogThrottle;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -32,6 +34,8 @@ pub struct AuthenticatedConn {
     pub role: ProcessRole,
     /// Where it came from.
     pub address: SocketAddr,
+    /// The version that the handshake chose.
+    pub version: ProtocolVersion,
     /// What follows the handshake.
     pub stream: BoxedStream,
 }
@@ -95,16 +99,20 @@ async fn authenticate(
         None => (Vec::new(), Box::new(socket)),
     };
     let mut handshake = Handshake::accept(ProcessRole::Controller, None, credentials, &binding);
-    let role = finish(&mut handshake, Vec::new(), &mut stream).await?;
+    let AuthenticatedPeer { role, version } =
+        finish(&mut handshake, Vec::new(), &mut stream).await?;
     if let Some(key) = handshake.session_key() {
         stream =
             Box::new(TlsAcceptor::from(key.server()).accept(stream).await.map_err(intercepted)?);
     }
-    Ok(AuthenticatedConn { role, address, stream })
+    Ok(AuthenticatedConn { role, address, version, stream })
 }
 
 /// Connects to a controller, as an operator.
-pub async fn connect(address: &str, credentials: &Credentials) -> anyhow::Result<BoxedStream> {
+pub async fn connect(
+    address: &str,
+    credentials: &Credentials,
+) -> anyhow::Result<FramedStream<BoxedStream>> {
     let connected = with_handshake_timeout(async {
         let (binding, mut stream) = dial(address, credentials).await?;
         let mut hello = Vec::new();
@@ -116,12 +124,12 @@ pub async fn connect(address: &str, credentials: &Credentials) -> anyhow::Result
             &binding,
             &mut hello,
         );
-        finish(&mut handshake, hello, &mut stream).await?;
+        let peer = finish(&mut handshake, hello, &mut stream).await?;
         if let Some((config, name)) = handshake.session_key().map(|key| key.client()) {
             let secured = TlsConnector::from(config).connect(name, stream).await;
             stream = Box::new(secured.map_err(intercepted)?);
         }
-        Ok(stream)
+        Ok(FramedStream::new(stream, peer.version))
     });
     connected.await.with_context(|| format!("cannot talk to the controller at {address}"))
 }
@@ -161,7 +169,7 @@ async fn finish(
     handshake: &mut Handshake,
     mut output: Vec<u8>,
     stream: &mut BoxedStream,
-) -> anyhow::Result<ProcessRole> {
+) -> anyhow::Result<AuthenticatedPeer> {
     let mut outcome = Ok(None);
     loop {
         let sent = async { stream.write_all(&output).await.and(stream.flush().await) }.await;
@@ -169,7 +177,7 @@ async fn finish(
         let pass: Option<AuthenticatedPeer> = outcome?;
         sent?;
         if let Some(pass) = pass {
-            return Ok(pass.role);
+            return Ok(pass);
         }
         let mut input = vec![0; handshake.bytes_needed()];
         let length = stream.read(&mut input).await?;

@@ -97,6 +97,7 @@ impl ClusterMap {
         require(self.code.is_supported())?;
         require(self.stripes.len() <= usize::from(HashSlot::COUNT))?;
         require(self.members.values().all(|member| member.profile.validate().is_ok()))?;
+        require(self.members.values().all(|member| member.supports(&self.settings)))?;
         self.validate_slots()?;
         let is_member = |node| self.members.contains_key(&node);
         self.stripes.iter().try_for_each(|it| self.validate_stripe(it, self.version(), is_member))
@@ -117,8 +118,15 @@ impl ClusterMap {
     fn validate_change(&self, change: &MapChange) -> Result<(), UpdateError> {
         require(change.members.is_sorted_by(|a, b| a.0 < b.0))?;
         require(change.stripes.is_sorted_by(|a, b| a.0 < b.0))?;
+        let settings = change.settings.unwrap_or(self.settings);
         let mut listed = change.members.iter().filter_map(|(_, member)| member.as_ref());
-        require(listed.all(|member| member.profile.validate().is_ok()))?;
+        require(listed.all(|it| it.profile.validate().is_ok() && it.supports(&settings)))?;
+        if settings.cluster_version != self.settings.cluster_version {
+            let is_listed = |node| change.members.binary_search_by_key(node, |&(id, _)| id).is_ok();
+            require(
+                self.members.iter().all(|(node, it)| is_listed(node) || it.supports(&settings)),
+            )?;
+        }
 
         let is_member = |node| match change.members.binary_search_by_key(&node, |&(id, _)| id) {
             Ok(at) => change.members[at].1.is_some(),

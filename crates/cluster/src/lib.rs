@@ -10,7 +10,6 @@ mod map;
 mod stats;
 mod time;
 pub mod timeouts;
-pub mod wire;
 
 pub use change::{MapChange, UpdateError};
 pub use control::{FromNode, Heartbeat, PeerFailure, ToNode};
@@ -25,3 +24,4 @@ pub use map::{
 };
 pub use stats::{LatencyHistogram, MemoryUsage, NodeStats};
 pub use time::{ClockReading, MonoTime};
+pub use wire::{self, ProtocolVersion, UnsupportedClusterVersion, VersionRange};

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId, StripeId, VersionHistory,
+    ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId, ProtocolVersion, StripeId,
+    VersionHistory, VersionRange,
 };
 
 /// All that a cluster agrees on. It changes only by compare-and-swap in the store.
@@ -37,6 +38,10 @@ pub struct ClusterSettings {
     pub repair_bytes_per_s: u64,
     /// Raising this makes every parity lane check itself afresh, at once.
     pub scrub_round: u64,
+    /// The protocol version that every member supports. The map is stored in this version, and holds
+    /// nothing that a later one added, so any member or controller can relay it without loss. It
+    /// only rises, and only at an operator's request.
+    pub cluster_version: ProtocolVersion,
 }
 
 /// Neighbouring slots of one data lane.
@@ -63,6 +68,8 @@ pub struct NodeProfile {
     pub rack: Option<String>,
     /// The bound on its resident memory.
     pub memory_bytes: Option<u64>,
+    /// The protocol versions of its release.
+    pub versions: VersionRange,
 }
 
 /// A node in the map.
@@ -162,6 +169,11 @@ impl NodeProfile {
 }
 
 impl Member {
+    /// Whether the node's release supports the cluster version in `settings`.
+    pub fn supports(&self, settings: &ClusterSettings) -> bool {
+        self.profile.versions.contains(settings.cluster_version)
+    }
+
     /// Whether it is up, and not draining.
     pub fn accepts_lanes(&self) -> bool {
         self.state == MemberState::Up && !self.draining
@@ -184,6 +196,16 @@ impl ClusterMap {
     /// Its version.
     pub fn version(&self) -> MapVersion {
         self.history.latest()
+    }
+
+    /// Resets every field that is newer than the cluster version. A controller does this to each map
+    /// that it makes, or copies that had passed through an older release would differ from its own.
+    pub fn restrict_to_cluster_version(&mut self) {
+        let version = self.settings.cluster_version;
+        if version < ProtocolVersion::NEWEST {
+            *self =
+                wire::restrict(self, version).expect("a new variant waits for the cluster version");
+        }
     }
 
     /// Whether it is `other`, or a later version on the same timeline.

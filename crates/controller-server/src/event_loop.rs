@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use auth::{self, AuthenticatedConn, ProcessRole};
-use cluster::{ClockReading, MapUpdate, MonoTime, ToNode};
+use cluster::wire::NotInVersion;
+use cluster::{ClockReading, MapUpdate, MonoTime, ProtocolVersion, ToNode};
 use controller::{AdminReply, AdminRequestId, Controller, ControllerOutput, SessionId};
 use runtime::clock;
-use runtime::frames::{self, EncodedFrame};
+use runtime::frames::{self, EncodedFrame, FramedStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;
@@ -31,7 +32,7 @@ pub struct ControllerLoop {
     /// The next id for a session or an admin request.
     next_id: u64,
     /// An update goes to every node, so it is encoded once and its bytes are shared.
-    last_update: Option<(ToNode, EncodedFrame)>,
+    last_update: Option<(ToNode, ProtocolVersion, EncodedFrame)>,
 }
 
 impl ControllerLoop {
@@ -57,6 +58,9 @@ impl ControllerLoop {
         tokio::spawn(session::accept_loop(listener, events));
         loop {
             self.turn();
+            if let Some(error) = self.controller.fatal_error() {
+                return Err(error.into());
+            }
             let idle = (self.controller.deadline() - clock::instant()).min(PUBLISH_INTERVAL);
             tokio::select! {
                 reply = self.store.reply() => self.controller.handle_store(reply, clock::now()),
@@ -71,15 +75,16 @@ impl ControllerLoop {
 
     fn admit(
         &mut self,
-        AuthenticatedConn { role, address, stream }: AuthenticatedConn,
+        AuthenticatedConn { role, address, version, stream }: AuthenticatedConn,
         events: mpsc::Sender<SessionEvent>,
     ) {
         if role == ProcessRole::Operator {
-            tokio::spawn(session::serve_operator(stream, events));
+            tokio::spawn(session::serve_operator(FramedStream::new(stream, version), events));
         } else {
             self.next_id += 1;
             let session = SessionId(self.next_id);
-            self.sessions.insert(session, SessionHandle::open(session, address, stream, events));
+            self.sessions
+                .insert(session, SessionHandle::open(session, address, version, stream, events));
         }
     }
 
@@ -124,8 +129,10 @@ impl ControllerLoop {
         }
     }
 
+    /// A message that the node's version lacks is not sent.
     fn send(&mut self, session: SessionId, message: ToNode) {
-        let frame = self.encode(message);
+        let Some(version) = self.sessions.get(&session).map(SessionHandle::version) else { return };
+        let Ok(frame) = self.encode(message, version) else { return };
         if self.sessions.get(&session).is_some_and(|handle| !handle.try_send(frame)) {
             let handle = self.sessions.remove(&session).expect("it was just there");
             warn!("hanging up on the node at {}, which has stopped reading", handle.abort());
@@ -133,17 +140,22 @@ impl ControllerLoop {
         }
     }
 
-    fn encode(&mut self, message: ToNode) -> EncodedFrame {
-        if let Some((last, frame)) = &self.last_update
+    fn encode(
+        &mut self,
+        message: ToNode,
+        version: ProtocolVersion,
+    ) -> Result<EncodedFrame, NotInVersion> {
+        if let Some((last, last_version, frame)) = &self.last_update
+            && *last_version == version
             && is_same(last, &message)
         {
-            return frame.clone();
+            return Ok(frame.clone());
         }
-        let frame = frames::encode(&message);
+        let frame = frames::encode(&message, version)?;
         if matches!(message, ToNode::Update(_)) {
-            self.last_update = Some((message, frame.clone()));
+            self.last_update = Some((message, version, frame.clone()));
         }
-        frame
+        Ok(frame)
     }
 }
 

@@ -98,7 +98,8 @@ fn runtime() -> std::io::Result<Runtime> {
 /// Runs until the process is killed, which is always safe: the map is in the store.
 pub fn run(args: ControllerArgs) -> anyhow::Result<()> {
     runtime()?.block_on(async {
-        let controller = Controller::new(args.bootstrap.check()?, process::seed(), clock::now());
+        let controller = Controller::new(args.bootstrap.check()?, process::seed(), clock::now())
+            .with_versions(process::protocol_versions());
         let listener = auth::AuthListener::bind(args.listen, args.auth.load()?)?;
         let store = if args.etcd.etcd.is_empty() {
             StoreHandle::open(FileStore::open(&args.dir.unwrap_or("stripewell-map".into()))?)

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use auth::{AuthListener, AuthenticatedConn, BoxedStream};
-use cluster::FromNode;
+use cluster::{FromNode, ProtocolVersion};
 use controller::{AdminReply, AdminRequest, SessionId};
 use runtime::frames::{EncodedFrame, FramedStream};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
@@ -35,6 +35,7 @@ pub enum SessionEvent {
 /// Sends to one node. Dropping the handle closes the connection, once the queued frames are sent.
 pub struct SessionHandle {
     address: SocketAddr,
+    version: ProtocolVersion,
     queue: mpsc::Sender<EncodedFrame>,
     task: AbortHandle,
 }
@@ -43,6 +44,7 @@ impl SessionHandle {
     pub fn open(
         session: SessionId,
         address: SocketAddr,
+        version: ProtocolVersion,
         stream: BoxedStream,
         events: mpsc::Sender<SessionEvent>,
     ) -> Self {
@@ -50,13 +52,18 @@ impl SessionHandle {
         let task = tokio::spawn(async move {
             let (input, output) = tokio::io::split(stream);
             let ending = tokio::select! {
-                ending = read_messages(session, input, &events) => ending,
+                ending = read_messages(session, FramedStream::new(input, version), &events) => ending,
                 ending = write_messages(output, frames) => ending,
             };
             tracing::debug!("the connection from {address} has ended: {ending:?}");
             let _ = events.send(SessionEvent::Closed(session)).await;
         });
-        Self { address, queue, task: task.abort_handle() }
+        Self { address, version, queue, task: task.abort_handle() }
+    }
+
+    /// The version that frames for this node must be in.
+    pub fn version(&self) -> ProtocolVersion {
+        self.version
     }
 
     /// Queues a frame, unless the node is too far behind.
@@ -73,10 +80,9 @@ impl SessionHandle {
 
 async fn read_messages(
     session: SessionId,
-    input: impl AsyncRead + Unpin,
+    mut input: FramedStream<impl AsyncRead + Unpin>,
     events: &mpsc::Sender<SessionEvent>,
 ) -> io::Result<()> {
-    let mut input = FramedStream::new(input);
     while events.send(SessionEvent::Message(session, input.receive().await?)).await.is_ok() {}
     Ok(())
 }
@@ -110,10 +116,9 @@ pub async fn accept_loop(listener: AuthListener, events: mpsc::Sender<SessionEve
 
 /// Serves an operator's admin requests, one at a time.
 pub async fn serve_operator(
-    stream: BoxedStream,
+    mut operator: FramedStream<BoxedStream>,
     events: mpsc::Sender<SessionEvent>,
 ) -> anyhow::Result<()> {
-    let mut operator = FramedStream::new(stream);
     loop {
         let (sender, reply) = oneshot::channel();
         events.send(SessionEvent::AdminRequest(operator.receive().await?, sender)).await?;
@@ -132,7 +137,13 @@ mod tests {
     fn connected() -> (SessionHandle, DuplexStream, mpsc::Receiver<SessionEvent>) {
         let ((near, far), (events, inbox)) = (duplex(64), mpsc::channel(1));
         (
-            SessionHandle::open(SessionId(1), ([127, 0, 0, 1], 1).into(), Box::new(near), events),
+            SessionHandle::open(
+                SessionId(1),
+                ([127, 0, 0, 1], 1).into(),
+                ProtocolVersion::NEWEST,
+                Box::new(near),
+                events,
+            ),
             far,
             inbox,
         )
@@ -151,9 +162,9 @@ mod tests {
     async fn last_words_arrive_before_the_close() {
         let (handle, node, _inbox) = connected();
         let words = ToNode::Rejected("no ".repeat(100));
-        assert!(handle.try_send(encode(&words)));
+        assert!(handle.try_send(encode(&words, ProtocolVersion::NEWEST).unwrap()));
         drop(handle);
-        let mut node = FramedStream::new(node);
+        let mut node = FramedStream::new(node, ProtocolVersion::NEWEST);
         assert_eq!(node.receive::<ToNode>().await.unwrap(), words);
         assert!(node.receive::<ToNode>().await.is_err());
     }

@@ -84,11 +84,12 @@ async fn act_as_node(
     socket: TcpStream,
     counters: Arc<FakeNodeCounters>,
 ) -> anyhow::Result<()> {
+    let version = cluster::ProtocolVersion::NEWEST;
     let (input, mut output) = socket.into_split();
-    let (mut map, mut input) = (None, FramedStream::new(input));
+    let (mut map, mut input) = (None, FramedStream::new(input, version));
     let hello =
         FromNode::Hello { node: samples::node_id(index), profile: samples::member(index).profile };
-    output.write_all(&encode(&hello)).await?;
+    output.write_all(&encode(&hello, version)?).await?;
     sleep(HEARTBEAT_INTERVAL * index as u32 / NODES as u32).await;
     let mut heartbeats = interval(HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -96,7 +97,7 @@ async fn act_as_node(
         tokio::select! {
             _ = heartbeats.tick() => {
                 let heartbeat = Heartbeat { map, whole: vec![], suspects: vec![] };
-                output.write_all(&encode(&FromNode::Heartbeat(heartbeat))).await?;
+                output.write_all(&encode(&FromNode::Heartbeat(heartbeat), version)?).await?;
                 counters.heartbeats.fetch_add(1, Relaxed);
             }
             message = input.receive() => match message? {

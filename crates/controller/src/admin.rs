@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cluster::{ClusterMap, MemberState, MonoTime, NodeId};
+use cluster::{ClusterMap, MemberState, MonoTime, NodeId, ProtocolVersion, VersionRange};
 
 use crate::plan::{self, MapBuilder, PlanInput};
 use crate::store_sync::StoreRound;
@@ -62,10 +62,10 @@ impl AdminQueue {
     }
 
     /// Applies every ready request to the next map. A refused request leaves the map untouched.
-    pub fn apply(&mut self, builder: &mut MapBuilder, input: &PlanInput) {
+    pub fn apply(&mut self, builder: &mut MapBuilder, input: &PlanInput, versions: VersionRange) {
         for pending in self.pending.iter_mut().filter(|it| it.round <= self.confirmed_round) {
             let mut trial = builder.clone();
-            pending.reply = Some(match pending.apply(&mut trial, input) {
+            pending.reply = Some(match pending.apply(&mut trial, input, versions) {
                 Ok(reply) => {
                     *builder = trial;
                     reply
@@ -104,7 +104,12 @@ impl AdminQueue {
 impl PendingAdminRequest {
     /// Applies the request idempotently, since an earlier attempt may have been stored without the
     /// store confirming it.
-    fn apply(&self, builder: &mut MapBuilder, input: &PlanInput) -> Result<AdminReply, String> {
+    fn apply(
+        &self,
+        builder: &mut MapBuilder,
+        input: &PlanInput,
+        versions: VersionRange,
+    ) -> Result<AdminReply, String> {
         match &self.request {
             AdminRequest::Status => unreachable!("the status is given at once"),
             AdminRequest::Scrub => {
@@ -121,6 +126,9 @@ impl PendingAdminRequest {
                 builder.map.settings.repair_bytes_per_s = *bytes_per_s;
                 Ok(AdminReply::Done)
             }
+            AdminRequest::SetClusterVersion(version) => {
+                raise_cluster_version(&mut builder.map, *version, versions)
+            }
             AdminRequest::Drain { address } => drain(address, builder, input),
             AdminRequest::CancelDrain { address } => {
                 set_draining(&mut builder.map, address, false).map(|_| AdminReply::Done)
@@ -134,6 +142,29 @@ impl PendingAdminRequest {
             },
         }
     }
+}
+
+fn raise_cluster_version(
+    map: &mut ClusterMap,
+    version: ProtocolVersion,
+    own_versions: VersionRange,
+) -> Result<AdminReply, String> {
+    let current = map.settings.cluster_version;
+    if version < current {
+        return Err(format!("the cluster is at version {current}, which cannot be lowered"));
+    }
+    if !own_versions.contains(version) {
+        return Err(format!("this controller supports versions {own_versions}: upgrade it first"));
+    }
+    let mut profiles = map.members.values().map(|member| &member.profile);
+    if let Some(old) = profiles.find(|profile| !profile.versions.contains(version)) {
+        return Err(format!(
+            "the node at {} supports versions {}: upgrade every node first",
+            old.client_address, old.versions
+        ));
+    }
+    map.settings.cluster_version = version;
+    Ok(AdminReply::Done)
 }
 
 fn drain(address: &str, builder: &mut MapBuilder, input: &PlanInput) -> Result<AdminReply, String> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{NodeId, NodeProfile};
+use cluster::{NodeId, NodeProfile, UnsupportedClusterVersion};
 
 use crate::Controller;
 use crate::plan::Liveness;
@@ -38,7 +38,9 @@ impl Controller {
             MapRelation::Ahead(_) | MapRelation::Forked => false,
         };
         let mut by_address = BTreeMap::new();
-        for (node, record) in self.non_members().filter(|(_, it)| may_join(it)) {
+        for (node, record) in
+            self.non_members().filter(|(_, it)| may_join(it) && self.check_versions(it).is_ok())
+        {
             if self.member_at_same_address(&record.profile).is_none() {
                 let rival =
                     by_address.entry(&record.profile.peer_address).or_insert((node, record));
@@ -64,11 +66,17 @@ impl Controller {
         same.find(|&node| !matches!(self.detector.liveness(node), Liveness::Dead { .. }))
     }
 
-    /// Forgets departed non-members, schedules joins, and rejects duplicates.
+    /// Forgets departed non-members, schedules joins, and rejects nodes that can never join.
     pub(crate) fn review_non_members(&mut self) {
         self.nodes.forget_departed(self.store.map().map(Arc::as_ref), self.now);
         if !self.join_candidates().is_empty() {
             self.plan_timer.plan_soon(self.batch_delay());
+        }
+        let incompatible = self
+            .non_members()
+            .filter_map(|(_, it)| Some((it.session?.session, self.check_versions(it).err()?)));
+        for (session, error) in incompatible.collect::<Vec<_>>() {
+            self.reject(session, error.to_string());
         }
         let duplicates = self.non_members().filter(|(_, record)| self.is_duplicate(record));
         let duplicates = duplicates
@@ -79,6 +87,11 @@ impl Controller {
                 format!("another node has the address {address}: set --peer-advertise"),
             );
         }
+    }
+
+    /// Checks that the node's release can hold the map.
+    fn check_versions(&self, record: &NodeRecord) -> Result<(), UnsupportedClusterVersion> {
+        self.map().map_or(Ok(()), |map| record.profile.versions.check(map.settings.cluster_version))
     }
 
     /// Whether the node has no map, and claims an address from which a member still sends

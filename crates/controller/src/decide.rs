@@ -101,7 +101,9 @@ impl Controller {
                 stable_hash(self.seed),
                 self.store.next_version(now),
             );
-            let map = map.expect("the nodes have been checked");
+            let mut map = map.expect("the nodes have been checked");
+            map.settings.cluster_version = map.settings.cluster_version.min(self.versions.newest);
+            map.restrict_to_cluster_version();
             self.outputs.push_back(ControllerOutput::Store(self.store.swap(map, None, self.now)));
         }
     }
@@ -154,7 +156,7 @@ impl Controller {
             return if is_accepted { builder } else { MapBuilder::new(map.clone(), version) };
         }
         plan::repair(&mut builder, &input, &mut self.timers);
-        self.admin_requests.apply(&mut builder, &input);
+        self.admin_requests.apply(&mut builder, &input, self.versions);
         plan::drop_departed(&mut builder, &input);
         plan::regroup(&mut builder.map, self.bootstrap_config.pod_hosts);
         plan::migrate(&mut builder, &input);

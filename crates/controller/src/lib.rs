@@ -34,7 +34,7 @@ use cluster::timeouts::{
 };
 use cluster::{
     ClockReading, ClusterMap, FromNode, Heartbeat, MapVersion, MonoTime, NodeId, NodeProfile,
-    ToNode,
+    ToNode, UnsupportedClusterVersion, VersionRange,
 };
 use decide::PlanTimer;
 use detector::{FailureDetector, Severity};
@@ -84,6 +84,9 @@ enum MapQuorum {
 pub struct Controller {
     bootstrap_config: BootstrapConfig,
     seed: u64,
+    versions: VersionRange,
+    /// Set once the store or a node has shown a map that this release cannot hold.
+    fatal_error: Option<UnsupportedClusterVersion>,
     /// Why the connected nodes cannot form a cluster.
     bootstrap_error: Option<BootstrapError>,
     now: MonoTime,
@@ -114,6 +117,8 @@ impl Controller {
         Self {
             bootstrap_config,
             seed,
+            versions: VersionRange::SUPPORTED,
+            fatal_error: None,
             bootstrap_error: None,
             now: now.instant,
             awake_since: now.instant,
@@ -134,6 +139,17 @@ impl Controller {
             is_store_writable: true,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Gives the controller other protocol versions than this release's.
+    pub fn with_versions(self, versions: VersionRange) -> Self {
+        Self { versions, ..self }
+    }
+
+    /// Why the process must end, if it must. From then on the controller has no output: it would
+    /// drop whatever it does not understand from any map that it wrote or relayed.
+    pub fn fatal_error(&self) -> Option<UnsupportedClusterVersion> {
+        self.fatal_error
     }
 
     /// Handles a message from a node. A session begins with its first message.
@@ -161,6 +177,9 @@ impl Controller {
     /// Handles the store's reply to the request in flight.
     pub fn handle_store(&mut self, reply: StoreReply, now: ClockReading) {
         self.advance(now);
+        if let StoreReply::Unsupported(error) = reply {
+            self.fatal_error = Some(error);
+        }
         let (before, resync_count) = (self.map().cloned(), self.store.resync_count());
         let outcome = self.store.handle_reply(reply, self.now);
         self.catch_up_with_store(before.as_deref(), resync_count);
@@ -221,7 +240,7 @@ impl Controller {
 
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<ControllerOutput> {
-        self.outputs.pop_front()
+        self.outputs.pop_front().filter(|_| self.fatal_error.is_none())
     }
 
     /// When to call [`Self::handle_turn`] if nothing happens.
@@ -305,6 +324,20 @@ impl Controller {
     /// Handles a map that a node sent on request: adopts it if it descends from this controller's,
     /// and otherwise records a fork.
     fn handle_node_map(&mut self, node: NodeId, shown: Arc<ClusterMap>) {
+        let cluster_version = shown.settings.cluster_version;
+        if let Err(error) = self.versions.check(cluster_version) {
+            self.fatal_error = Some(error);
+            return;
+        }
+        // A node that was dropped before the version was raised has been sent only part of the map.
+        if self
+            .nodes
+            .records
+            .get(&node)
+            .is_none_or(|it| !it.profile.versions.contains(cluster_version))
+        {
+            return;
+        }
         let (before, resync_count) = (self.map().cloned(), self.store.resync_count());
         if self.store.adopt(shown.clone()).is_err() {
             self.nodes.records.entry(node).and_modify(|record| record.is_forked = true);

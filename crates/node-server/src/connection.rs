@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use auth::{
     Credentials, Handshake, HandshakeError, MAX_UNAUTHENTICATED_BYTES, ProcessRole, SessionKey,
 };
-use cluster::MonoTime;
+use cluster::{MonoTime, ProtocolVersion};
 use mio::net::TcpStream;
 use node::{ConnId, ConnKind};
 use rustls::{ClientConnection, ServerConnection};
@@ -55,6 +55,8 @@ pub struct SocketConn {
     pub id: Option<ConnId>,
     /// The connection's progress towards open, or towards closed.
     pub stage: ConnStage,
+    /// The version that the handshake chose.
+    pub version: Option<ProtocolVersion>,
     /// The entry in `PendingConns`, for a dial that is not yet open or a client that is closing.
     pub pending: Option<PendingKey>,
     /// Whether the connection is in a read queue.
@@ -66,7 +68,16 @@ impl SocketConn {
     pub fn accepted(socket: TcpStream, from: SocketAddr, kind: ConnKind) -> Self {
         let (channel, address, stage) =
             (SocketChannel::new(socket), from.to_string(), ConnStage::Accepted);
-        Self { channel, kind, address, id: None, stage, pending: None, queued: false }
+        Self {
+            channel,
+            kind,
+            address,
+            id: None,
+            stage,
+            version: None,
+            pending: None,
+            queued: false,
+        }
     }
 
     /// Starts to connect to `target`, which is `dial.address` resolved.
@@ -84,7 +95,16 @@ impl SocketConn {
         if let Some(session) = tls {
             channel.start_tls(session);
         }
-        Ok(Self { channel, kind, address, id: Some(id), stage, pending: None, queued: false })
+        Ok(Self {
+            channel,
+            kind,
+            address,
+            id: Some(id),
+            stage,
+            version: None,
+            pending: None,
+            queued: false,
+        })
     }
 
     /// The node's id for the connection, if it is open.
@@ -166,9 +186,9 @@ impl SocketConn {
         if let ConnStage::SecretHandshake(handshake) = &mut self.stage {
             let outcome = handshake.handle_bytes(input, &mut output);
             let sent = self.channel.send_all(&output);
-            let has_passed = outcome?.is_some();
+            self.version = outcome?.map(|peer| peer.version);
             sent?;
-            if has_passed {
+            if self.version.is_some() {
                 let key = handshake.session_key();
                 self.stage = ConnStage::Encrypting;
                 key.map_or(Ok(()), |key| self.encrypt(key, input))?;

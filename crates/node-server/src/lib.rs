@@ -120,6 +120,7 @@ impl NodeArgs {
             host: self.host.clone().unwrap_or_else(process::host_name),
             rack: self.rack.clone(),
             memory_bytes: self.memory,
+            versions: process::protocol_versions(),
         })
     }
 

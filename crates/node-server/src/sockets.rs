@@ -310,6 +310,11 @@ impl SocketTable {
             Some(key) => self.pending.remove(key, token),
             None => self.unauthenticated.remove(connection.kind, token),
         }
+        if let (ConnKind::Controller, Some(id), Some(version)) =
+            (connection.kind, connection.id, connection.version)
+        {
+            node.handle_controller_handshake(id, version);
+        }
         self.errors.handle_open(connection.kind, &connection.address);
         self.writable.push(token);
     }

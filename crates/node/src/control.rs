@@ -1,7 +1,7 @@
 //! A node's connections to the controllers.
 
 use cluster::timeouts::{CONTROLLER_IDLE_TIMEOUT, CONTROLLER_REDIAL_DELAY};
-use cluster::{FromNode, MonoTime, ToNode, wire};
+use cluster::{FromNode, MonoTime, ProtocolVersion, ToNode, wire};
 
 use crate::buffer::ByteQueue;
 use crate::io::ActionQueue;
@@ -18,6 +18,8 @@ pub struct ControllerConns {
 struct ControllerConn {
     address: String,
     conn: Option<ConnId>,
+    /// The version that the handshake chose. Nothing is encoded until there is one.
+    version: Option<ProtocolVersion>,
     /// When the connection is next to be made or replaced.
     dial_at: MonoTime,
     has_spoken: bool,
@@ -35,21 +37,19 @@ impl ControllerConns {
         self.conns.iter().filter(|controller| controller.has_spoken).count()
     }
 
-    /// Connects where it is time to, and says `hello` there. Tells whether it was time anywhere.
-    pub fn dial(
-        &mut self,
-        hello: impl Fn() -> FromNode,
-        now: MonoTime,
-        actions: &mut ActionQueue,
-    ) -> bool {
-        let is_due = self.conns.iter().any(|controller| controller.dial_at <= now);
+    /// Makes or replaces the connections that are due.
+    pub fn dial(&mut self, now: MonoTime, actions: &mut ActionQueue) {
         for controller in self.conns.iter_mut().filter(|controller| controller.dial_at <= now) {
             controller.close(actions);
             controller.conn = Some(actions.dial(ConnKind::Controller, &controller.address));
             controller.dial_at = now + CONTROLLER_IDLE_TIMEOUT;
-            controller.send(&hello(), actions);
         }
-        is_due
+    }
+
+    pub fn handle_handshake(&mut self, conn: ConnId, version: ProtocolVersion) {
+        if let Some(controller) = self.conn_mut(conn) {
+            controller.version = Some(version);
+        }
     }
 
     /// Closes every connection.
@@ -84,11 +84,12 @@ impl ControllerConns {
     ) -> Vec<ToNode> {
         let (mut messages, mut malformed) = (Vec::new(), false);
         let Some(controller) = self.conn_mut(conn) else { return messages };
+        let Some(version) = controller.version else { return messages };
         (controller.dial_at, controller.has_spoken) = (now + CONTROLLER_IDLE_TIMEOUT, true);
         controller.input.feed(bytes, |input| {
             let mut used = 0;
             while let Ok(Some((message, length))) =
-                wire::decode(&input[used..]).inspect_err(|_| malformed = true)
+                wire::decode_frame(&input[used..], version).inspect_err(|_| malformed = true)
             {
                 messages.push(message);
                 used += length;
@@ -130,12 +131,22 @@ impl ControllerConns {
 impl ControllerConn {
     fn new(address: String) -> Self {
         let (input, output) = Default::default();
-        Self { address, conn: None, dial_at: MonoTime(0), has_spoken: false, input, output }
+        Self {
+            address,
+            conn: None,
+            version: None,
+            dial_at: MonoTime(0),
+            has_spoken: false,
+            input,
+            output,
+        }
     }
 
+    /// A message that the controller's version lacks is not sent.
     fn send(&mut self, message: &FromNode, actions: &mut ActionQueue) {
-        if let Some(conn) = self.conn {
-            wire::encode(message, self.output.tail_mut());
+        if let (Some(conn), Some(version)) = (self.conn, self.version)
+            && wire::encode_frame(message, version, self.output.tail_mut()).is_ok()
+        {
             actions.push(IoAction::Write(conn));
         }
     }

@@ -3,7 +3,8 @@
 //! Whatever runs it goes round this loop:
 //!
 //! 1. Wait for the sockets, or until [`Node::deadline`].
-//! 2. Pass on what happened, by `handle_accept`, `handle_bytes` and `handle_close`.
+//! 2. Pass on what happened, by `handle_accept`, `handle_controller_handshake`, `handle_bytes` and
+//!    `handle_close`.
 //! 3. Call [`Node::handle_turn`].
 //! 4. Carry out each [`Node::poll_action`].
 //!
@@ -84,7 +85,7 @@ impl Node {
             actions: ActionQueue::default(),
             membership: Membership::default(),
             controllers: ControllerConns::new(&settings.controllers),
-            transport: Transport::new(id, limits, now.instant),
+            transport: Transport::new(id, settings.profile.versions, limits, now.instant),
             lanes: Lanes::new(id, lease_mode, limits, settings.commands.stopwatch_us, now.instant),
             clients: ClientConns::new(&settings, limits),
             settings,
@@ -288,7 +289,7 @@ impl Node {
     fn tick(&mut self) {
         self.next_tick = self.now.instant + HEARTBEAT_INTERVAL;
         self.ticks += 1;
-        self.dial_controllers();
+        self.controllers.dial(self.now.instant, &mut self.actions);
         self.transport.tick(self.lanes.outbox_mut(), &mut self.actions);
         self.lanes.tick(self.now.instant);
         self.clients.wake_all();

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cluster::{ClusterMap, FromNode, Heartbeat, MapLog, MapUpdate, MapVersion, NodeId, ToNode};
+use cluster::{
+    ClusterMap, FromNode, Heartbeat, MapLog, MapUpdate, MapVersion, NodeId, ProtocolVersion, ToNode,
+};
 use probes::{RarePath, reach};
 use twox_hash::XxHash3_64;
 
@@ -120,12 +122,13 @@ impl Node {
         self.controllers.reset(&mut self.actions);
     }
 
-    pub(crate) fn dial_controllers(&mut self) {
-        let (node, profile) = (self.id, &self.settings.profile);
-        let hello = || FromNode::Hello { node, profile: profile.clone() };
-        if self.controllers.dial(hello, self.now.instant, &mut self.actions) {
-            self.report_stats();
-        }
+    /// A connection to a controller has passed its handshake, which chose `version`.
+    pub fn handle_controller_handshake(&mut self, conn: ConnId, version: ProtocolVersion) {
+        self.controllers.handle_handshake(conn, version);
+        let hello = FromNode::Hello { node: self.id, profile: self.settings.profile.clone() };
+        self.controllers.reply(conn, &hello, &mut self.actions);
+        self.report_stats();
+        self.send_heartbeat();
     }
 
     pub(crate) fn report_stats(&mut self) {

@@ -49,7 +49,8 @@ impl Node {
                     self.transport.take_deferred(peer, map, self.lanes.outbox_mut())
             {
                 let (message, _) =
-                    PeerMessage::decode_first(&mut &*bytes).expect("it was read once before");
+                    PeerMessage::decode_first(&mut &*bytes, self.lanes.outbox().protocol(peer))
+                        .expect("it was read once before");
                 self.handle_peer_message(peer, message);
             }
             self.transport.handle_caught_up(peer, self.lanes.outbox_mut(), &mut self.actions);
@@ -86,9 +87,10 @@ impl Node {
         peer: NodeId,
         mut messages: &[u8],
     ) -> Result<(), MalformedMessage> {
+        let protocol = self.lanes.outbox().protocol(peer);
         while !messages.is_empty() {
             if let (message @ (PeerMessage::WantMap(_) | PeerMessage::Map(_)), _) =
-                PeerMessage::decode_first(&mut messages)?
+                PeerMessage::decode_first(&mut messages, protocol)?
             {
                 self.handle_peer_message(peer, message);
             }
@@ -97,8 +99,9 @@ impl Node {
     }
 
     fn read_messages(&mut self, peer: NodeId, mut messages: &[u8]) -> Result<(), MalformedMessage> {
+        let protocol = self.lanes.outbox().protocol(peer);
         while !messages.is_empty() {
-            let (message, bytes) = PeerMessage::decode_first(&mut messages)?;
+            let (message, bytes) = PeerMessage::decode_first(&mut messages, protocol)?;
             if !self.defer_if_ahead(peer, &message, bytes) {
                 self.handle_peer_message(peer, message);
             }

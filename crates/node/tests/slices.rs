@@ -25,7 +25,14 @@ fn node() -> Node {
 fn node_with_memory(memory_bytes: Option<u64>) -> Node {
     let [client_address, peer_address, host] = ["host:1", "host:2", "host"].map(String::from);
     let settings = NodeSettings {
-        profile: NodeProfile { client_address, peer_address, host, rack: None, memory_bytes },
+        profile: NodeProfile {
+            client_address,
+            peer_address,
+            host,
+            rack: None,
+            memory_bytes,
+            versions: cluster::VersionRange::SUPPORTED,
+        },
         controllers: vec!["controller:1".to_owned()],
         seed: 0,
         confirm_reads: false,

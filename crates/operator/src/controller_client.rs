@@ -129,7 +129,7 @@ impl AdminConn {
     ) -> anyhow::Result<(Self, ClusterStatus)> {
         let late = format!("the controller at {address} gave no answer in {STATUS_TIMEOUT:?}");
         let call = async {
-            let frames = FramedStream::new(auth::connect(&address, &credentials).await?);
+            let frames = auth::connect(&address, &credentials).await?;
             let mut conn = Self { address, frames };
             let status = conn.status().await?;
             Ok((conn, status))

@@ -2,6 +2,8 @@
 
 use std::process::ExitCode;
 
+use anyhow::Context;
+use cluster::ProtocolVersion;
 use controller::AdminRequest;
 use runtime::settings::values;
 use status::format;
@@ -11,9 +13,8 @@ use crate::{TargetArgs, print_line};
 #[derive(clap::Args)]
 pub struct SetArgs {
     setting: SettingName,
-    /// Such as 200MiB
-    #[arg(value_parser = values::bytes)]
-    value: u64,
+    /// Such as 200MiB for the rate, or 2 for the version
+    value: String,
     #[command(flatten)]
     target: TargetArgs,
 }
@@ -22,19 +23,29 @@ pub struct SetArgs {
 enum SettingName {
     /// The most that one node sends in a second for rebuilds, moves and scrubs
     RepairRate,
+    /// The protocol version of the whole cluster. Raising it ends an upgrade, and cannot be undone
+    ClusterVersion,
 }
 
-pub async fn run(
-    SetArgs { setting: SettingName::RepairRate, value, target }: SetArgs,
-) -> anyhow::Result<ExitCode> {
-    target
-        .controller_client()
-        .await?
-        .request(AdminRequest::SetRepairRate { bytes_per_s: value })
-        .await?;
-    print_line(format!(
-        "Each node now sends up to {}/s for rebuilds, moves and scrubs.",
-        format::bytes(value)
-    ));
+pub async fn run(SetArgs { setting, value, target }: SetArgs) -> anyhow::Result<ExitCode> {
+    let (request, confirmation) = match setting {
+        SettingName::RepairRate => {
+            let bytes_per_s = values::bytes(&value).map_err(anyhow::Error::msg)?;
+            let rate = format::bytes(bytes_per_s);
+            (
+                AdminRequest::SetRepairRate { bytes_per_s },
+                format!("Each node now sends up to {rate}/s for rebuilds, moves and scrubs."),
+            )
+        }
+        SettingName::ClusterVersion => {
+            let version = value.parse().context("write the version as a number, such as 2")?;
+            (
+                AdminRequest::SetClusterVersion(ProtocolVersion(version)),
+                format!("The cluster is at version {version}. A release without it cannot join."),
+            )
+        }
+    };
+    target.controller_client().await?.request(request).await?;
+    print_line(confirmation);
     Ok(ExitCode::SUCCESS)
 }

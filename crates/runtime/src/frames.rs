@@ -3,7 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
-use cluster::wire;
+use cluster::ProtocolVersion;
+use cluster::wire::{self, NotInVersion};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -15,28 +16,34 @@ const IDLE_BUFFER_BYTES: usize = 1024;
 pub type EncodedFrame = Arc<[u8]>;
 
 /// Encodes a message once, to be sent any number of times.
-pub fn encode(message: &impl Serialize) -> EncodedFrame {
+pub fn encode(
+    message: &impl Serialize,
+    version: ProtocolVersion,
+) -> Result<EncodedFrame, NotInVersion> {
     let mut bytes = Vec::new();
-    wire::encode(message, &mut bytes);
-    bytes.into()
+    wire::encode_frame(message, version, &mut bytes)?;
+    Ok(bytes.into())
 }
 
 /// A stream that carries length-prefixed messages.
 pub struct FramedStream<S> {
     stream: S,
+    version: ProtocolVersion,
     input: Vec<u8>,
 }
 
 impl<S: AsyncRead + Unpin> FramedStream<S> {
-    /// Wraps a stream on which no message has begun.
-    pub fn new(stream: S) -> Self {
-        Self { stream, input: Vec::new() }
+    /// Wraps a stream on which no message has begun. `version` is the one that its handshake chose.
+    pub fn new(stream: S, version: ProtocolVersion) -> Self {
+        Self { stream, version, input: Vec::new() }
     }
 
     /// The next message. The end of the stream is an error like any other.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
-            if let Some((message, length)) = wire::decode(&self.input).map_err(io::Error::other)? {
+            if let Some((message, length)) =
+                wire::decode_frame(&self.input, self.version).map_err(io::Error::other)?
+            {
                 self.input.drain(..length);
                 if self.input.is_empty() {
                     self.input.shrink_to(IDLE_BUFFER_BYTES);
@@ -54,7 +61,8 @@ impl<S: AsyncRead + Unpin> FramedStream<S> {
 impl<S: AsyncWrite + Unpin> FramedStream<S> {
     /// Sends one message, and flushes it.
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        self.stream.write_all(&encode(message)).await?;
+        let frame = encode(message, self.version).map_err(io::Error::other)?;
+        self.stream.write_all(&frame).await?;
         self.stream.flush().await
     }
 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
+use cluster::VersionRange;
 use ring::rand::{SecureRandom, SystemRandom};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
@@ -12,6 +13,20 @@ use rustix::process::{Pid, Resource, Rlimit, Signal};
 pub const PARENT_PID_VAR: &str = "STRIPEWELL_PARENT";
 /// The environment variable that plants a bug, in builds with debug assertions.
 pub const PLANT_BUG_VAR: &str = "STRIPEWELL_PLANT";
+
+/// In builds with debug assertions, this environment variable makes a process stand for another
+/// release, by giving it other protocol versions, such as `1-2`.
+const PRETEND_VERSIONS_VAR: &str = "STRIPEWELL_PRETEND_VERSIONS";
+
+/// The protocol versions that this process speaks.
+pub fn protocol_versions() -> VersionRange {
+    let pretended = || {
+        let range = std::env::var(PRETEND_VERSIONS_VAR).ok()?;
+        let (oldest, newest) = range.split_once('-')?;
+        Some(VersionRange::new(oldest.parse().ok()?, newest.parse().ok()?))
+    };
+    probes::ENABLED.then(pretended).flatten().unwrap_or(VersionRange::SUPPORTED)
+}
 
 /// Readies the process for any command. Bugs are planted on the calling thread alone.
 pub fn prepare() -> anyhow::Result<()> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use cluster::{ClockReading, ClusterMap, ErasureCode, FromNode, MonoTime, wire};
+use cluster::{ClockReading, ClusterMap, ErasureCode, FromNode, MonoTime, ProtocolVersion, wire};
 use controller::{
     AdminRequest, AdminRequestId, BootstrapConfig, Controller, ControllerOutput, SessionId,
     StoreReply, StoreRequest,
@@ -239,7 +239,8 @@ impl InProcessCluster {
             is_due |= socket.is_readable() || socket.has_hung_up();
             socket.read(|bytes| input.extend(bytes));
             while let Some((message, length)) =
-                wire::decode::<FromNode>(input).expect("a node sends only messages")
+                wire::decode_frame::<FromNode>(input, ProtocolVersion::NEWEST)
+                    .expect("a node sends only messages")
             {
                 input.drain(..length);
                 self.controller.handle_message(session, message, self.now);
@@ -257,7 +258,8 @@ impl InProcessCluster {
                 ControllerOutput::Send(session, message) => {
                     let Some((socket, _)) = self.sessions.get(&session) else { continue };
                     let mut bytes = Vec::new();
-                    wire::encode(&message, &mut bytes);
+                    wire::encode_frame(&message, ProtocolVersion::NEWEST, &mut bytes)
+                        .expect("the newest version has every message");
                     assert_eq!(socket.write(&bytes), bytes.len(), "a node reads every round");
                 }
                 ControllerOutput::Close(session) => _ = self.sessions.remove(&session),

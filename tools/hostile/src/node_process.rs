@@ -52,6 +52,7 @@ impl NodeProcess {
             host: format!("node{index}"),
             rack: None,
             memory_bytes: Some(memory_bytes),
+            versions: cluster::VersionRange::SUPPORTED,
         };
         let settings = NodeSettings {
             profile: profile.clone(),
@@ -165,7 +166,17 @@ impl NodeProcess {
         std::mem::take(&mut self.unsent).into_iter().for_each(|conn| self.write(conn));
         while let Some(action) = self.heap.count(|| self.node.poll_action()) {
             match &action {
-                IoAction::Dial { conn, address, .. } => self.dials.push((*conn, address.clone())),
+                IoAction::Dial { conn, kind, address } => {
+                    self.dials.push((*conn, address.clone()));
+                    if *kind == ConnKind::Controller {
+                        self.heap.count(|| {
+                            self.node.handle_controller_handshake(
+                                *conn,
+                                cluster::ProtocolVersion::NEWEST,
+                            )
+                        });
+                    }
+                }
                 IoAction::Write(conn) => self.write(*conn),
                 IoAction::Read(_) => {}
                 IoAction::Close(conn) => _ = self.sockets.remove(conn),

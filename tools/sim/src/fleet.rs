@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use cluster::NodeId;
+use cluster::{NodeId, VersionRange};
 use node::{Node, SizeProfile};
 
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::network::{MachineState, SimNetwork};
 use crate::process::{ControllerProcess, NodeProcess, stopwatch};
 use crate::rng::SimRng;
-use crate::scenario::Scenario;
+use crate::scenario::{ReleaseMix, Scenario};
 use crate::time::MachineClock;
 
 pub struct ProcessTable {
@@ -19,13 +19,14 @@ pub struct ProcessTable {
     /// The seats where a node has ever run.
     pub used_addresses: BTreeSet<NodeAddress>,
     pub scenario: Rc<Scenario>,
+    pub releases: ReleaseMix,
     rng: SimRng,
 }
 
 impl ProcessTable {
     pub fn new(scenario: Rc<Scenario>, rng: SimRng) -> Self {
         let (nodes, controllers, used_addresses) = Default::default();
-        Self { nodes, controllers, used_addresses, scenario, rng }
+        Self { nodes, controllers, used_addresses, releases: scenario.releases, scenario, rng }
     }
 
     /// Starts an empty process at `actor`, unless one runs there.
@@ -36,10 +37,12 @@ impl ProcessTable {
         network.set_machine_state(actor, MachineState::Running);
         network.wake(actor, network.now);
         let (seed, clock) = (self.rng.seed(), self.new_clock());
+        let versions = self.release(actor, seed);
+        network.releases.insert(actor, versions);
         match actor {
             ActorId::Node(node_address) => {
                 self.used_addresses.insert(node_address);
-                let settings = self.settings(node_address, seed);
+                let settings = self.settings(node_address, versions, seed);
                 self.nodes.insert(node_address, NodeProcess::new(actor, settings, clock, network));
             }
             ActorId::Controller(index) => {
@@ -87,6 +90,17 @@ impl ProcessTable {
         self.nodes.iter().map(|(node_address, process)| (*node_address, &process.node))
     }
 
+    fn release(&self, actor: ActorId, seed: u64) -> VersionRange {
+        let is_next = match self.releases {
+            ReleaseMix::This => false,
+            ReleaseMix::Mixed => actor != ActorId::Node(NodeAddress(0)) && seed.is_multiple_of(2),
+            #[cfg(test)]
+            ReleaseMix::Next => true,
+        };
+        let VersionRange { oldest, newest } = VersionRange::SUPPORTED;
+        VersionRange::new(oldest.0, newest.0 + u16::from(is_next))
+    }
+
     fn new_clock(&mut self) -> MachineClock {
         let most_us = self.scenario.skew.as_micros() as i64;
         let rates = if self.scenario.drift {
@@ -101,10 +115,15 @@ impl ProcessTable {
         }
     }
 
-    fn settings(&self, node_address: NodeAddress, seed: u64) -> node::NodeSettings {
+    fn settings(
+        &self,
+        node_address: NodeAddress,
+        versions: VersionRange,
+        seed: u64,
+    ) -> node::NodeSettings {
         let controllers = (0..self.scenario.controllers).map(ActorId::Controller);
         node::NodeSettings {
-            profile: self.scenario.profile(node_address),
+            profile: self.scenario.profile(node_address, versions),
             controllers: controllers.map(|actor| actor.address(PortKind::Control)).collect(),
             seed,
             confirm_reads: self.scenario.confirm_reads,

@@ -22,6 +22,8 @@ mod stream;
 mod sweep;
 mod time;
 mod trace;
+#[cfg(test)]
+mod upgrades;
 mod world;
 
 pub use actor::NodeAddress;

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::hash::Hasher;
 use std::time::Duration;
 
+use cluster::{ProtocolVersion, VersionRange};
 use node::CloseReason;
 use rustc_hash::{FxHashMap, FxHasher};
 
@@ -72,6 +73,7 @@ enum SocketState {
 struct SocketEnd {
     actor: ActorId,
     state: SocketState,
+    version: ProtocolVersion,
     /// What the other end has written and this one has not read.
     input: VecDeque<u8>,
     /// How much of it is here.
@@ -103,6 +105,8 @@ pub struct SimNetwork {
     machines: FxHashMap<ActorId, Machine>,
     stalled_until: FxHashMap<(ActorId, ActorId), TrueTime>,
     digest: FxHasher,
+    /// The protocol versions of the process that last started at each actor.
+    pub releases: FxHashMap<ActorId, VersionRange>,
 }
 
 impl SimNetwork {
@@ -117,6 +121,7 @@ impl SimNetwork {
             machines: FxHashMap::default(),
             stalled_until: FxHashMap::default(),
             digest: FxHasher::default(),
+            releases: FxHashMap::default(),
         }
     }
 
@@ -158,9 +163,11 @@ impl SimNetwork {
 
     pub fn dial(&mut self, from: ActorId, to: ActorId, port: PortKind) -> SocketId {
         let socket = SocketId(self.ends.len());
+        let version = self.release_at(from).newest.min(self.release_at(to).newest);
         self.ends.extend([from, to].map(|actor| SocketEnd {
             actor,
             state: SocketState::Connecting,
+            version,
             input: VecDeque::new(),
             arrived: 0,
             coming: None,
@@ -171,6 +178,16 @@ impl SimNetwork {
         self.events
             .add(due, NetworkEvent::Connect { socket, port, give_up: self.now + DIAL_TIMEOUT });
         socket
+    }
+
+    /// The version that the connection's handshake chooses. It is fixed at the dial, so an acceptor
+    /// that has since been restarted with another release must check that it supports the version.
+    pub fn version(&self, socket: SocketId) -> ProtocolVersion {
+        self.ends[socket.0].version
+    }
+
+    pub fn release_at(&self, actor: ActorId) -> VersionRange {
+        self.releases.get(&actor).copied().unwrap_or(VersionRange::SUPPORTED)
     }
 
     pub fn remote(&self, socket: SocketId) -> ActorId {

@@ -9,7 +9,7 @@ use probes::{RarePath, Rule};
 
 use crate::checks::{CallOutcome, Violation};
 use crate::rng::SimRng;
-use crate::scenario::Scenario;
+use crate::scenario::{ReleaseMix, Scenario};
 use crate::world::World;
 
 /// What came of one seed.
@@ -36,7 +36,8 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     probes::plant_bug(bug);
     probes::take_reached();
     let mut rng = SimRng::new(seed);
-    let mut world = World::new(Scenario::new(&mut rng.fork()), rng);
+    let releases = if seed.is_multiple_of(3) { ReleaseMix::Mixed } else { ReleaseMix::This };
+    let mut world = World::new(Scenario { releases, ..Scenario::new(&mut rng.fork()) }, rng);
     let verdict =
         catch_panic(|| world.run_phases()).unwrap_or_else(|text| Err(Violation::Panic(text)));
     probes::plant_bug(None);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cluster::{ErasureCode, NodeProfile};
+use cluster::{ErasureCode, NodeProfile, VersionRange};
 use controller::BootstrapConfig;
 use probes::RarePath;
 
@@ -42,6 +42,20 @@ pub struct Scenario {
     pub triggers: Vec<RarePath>,
     /// Whether crashes go on when a stripe has no slack left.
     pub merciless: bool,
+    pub releases: ReleaseMix,
+}
+
+/// Which release a process runs when it starts. The next release is pretended: it has one more
+/// protocol version, in which every message has one more field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReleaseMix {
+    This,
+    /// This release or the next, at random, so that processes are upgraded and rolled back all the
+    /// time. The first node always runs this one, which keeps the cluster version within its reach.
+    Mixed,
+    /// The next release only.
+    #[cfg(test)]
+    Next,
 }
 
 /// The machines, and the shape of the cluster on them.
@@ -121,6 +135,7 @@ impl Scenario {
             targeting: rng.pick(&[0.0, 0.3, 0.6, 0.9]),
             triggers: (0..rng.between(0, 3)).map(|_| rng.pick(RarePath::ALL)).collect(),
             merciless: rng.chance(0.15),
+            releases: ReleaseMix::This,
         }
     }
 
@@ -130,13 +145,14 @@ impl Scenario {
         BootstrapConfig { code, nodes, stripes: Some(stripes), pod_hosts, hash_key }
     }
 
-    pub fn profile(&self, node_address: NodeAddress) -> NodeProfile {
+    pub fn profile(&self, node_address: NodeAddress, versions: VersionRange) -> NodeProfile {
         NodeProfile {
             client_address: ActorId::Node(node_address).address(PortKind::Client),
             peer_address: ActorId::Node(node_address).address(PortKind::Peer),
             host: format!("host{:02}", self.layout.host(node_address)),
             rack: self.layout.rack(node_address).map(|rack| format!("rack{rack:02}")),
             memory_bytes: self.memory_bytes,
+            versions,
         }
     }
 }

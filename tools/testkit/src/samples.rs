@@ -42,7 +42,11 @@ pub fn map(nodes: usize, stripes: usize) -> ClusterMap {
         history: VersionHistory::starting_at(FIRST_VERSION),
         code,
         seed: 1,
-        settings: ClusterSettings { repair_bytes_per_s: 256 << 20, scrub_round: 0 },
+        settings: ClusterSettings {
+            repair_bytes_per_s: 256 << 20,
+            scrub_round: 0,
+            cluster_version: cluster::ProtocolVersion::NEWEST,
+        },
         members: (0..nodes).map(|index| (node_id(index), member(index))).collect(),
         stripes: (0..stripes).map(stripe).collect(),
         slots: (0..4 * stripes).map(range).collect(),
@@ -58,6 +62,7 @@ pub fn member(index: usize) -> Member {
         host: format!("host-{index:04}"),
         rack: None,
         memory_bytes: None,
+        versions: cluster::VersionRange::SUPPORTED,
     };
     let pod = PodId((index / POD_NODES) as u16);
     Member { profile, pod, state: MemberState::Up, draining: false }

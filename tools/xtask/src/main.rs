@@ -21,6 +21,8 @@ enum Task {
     Test,
     /// Check the formatting, and run clippy
     Lint,
+    /// Rewrite the golden files that pin every message, after a deliberate change of format
+    Golden,
     /// Install the programs and the clients that the tests need
     Install,
     /// Measure memory, speed and failover beside Redis, and draw the results
@@ -60,6 +62,7 @@ fn run(chore: Task) -> anyhow::Result<()> {
     match chore {
         Task::Test => test(),
         Task::Lint => lint(),
+        Task::Golden => golden(),
         Task::Install => install(),
         Task::Measure { words } => measure(&words),
         Task::Sim { words } => run_checker("stripewell-sim", &words),
@@ -81,6 +84,13 @@ fn test() -> anyhow::Result<()> {
     cargo("test --workspace --locked --no-fail-fast")?;
     eprintln!("\nEvery check passed.");
     Ok(())
+}
+
+fn golden() -> anyhow::Result<()> {
+    let packages = ["auth", "controller-server", "golden", "node"];
+    let mut command = Command::new("cargo");
+    command.arg("test").args(packages.map(|name| format!("--package=stripewell-{name}")));
+    shell::run(command.args(["--tests", "golden_"]).env("STRIPEWELL_UPDATE_GOLDEN", "1"))
 }
 
 fn lint() -> anyhow::Result<()> {

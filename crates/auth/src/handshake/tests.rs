@@ -22,7 +22,7 @@ impl TestEndpoint {
         let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let mut handshake =
             Handshake::new(side, ProcessRole::Node, &[ProcessRole::Node], secret, binding);
-        handshake.versions = VersionRange { oldest, newest };
+        handshake.versions = VersionRange::new(oldest, newest);
         handshake.address = Some(digest_of("node:1"));
         let mut said = Vec::new();
         if side == HandshakeSide::Dialer {
@@ -60,14 +60,14 @@ fn with_versions(dialer: (u16, u16), listener: (u16, u16)) -> [HandshakeResult; 
 
 #[test]
 fn the_highest_common_version_is_chosen() {
-    let pass = Ok(Some(AuthenticatedPeer { role: ProcessRole::Node, version: 3 }));
+    let pass = Ok(Some(AuthenticatedPeer { role: ProcessRole::Node, version: ProtocolVersion(3) }));
     assert_eq!(with_versions((2, 3), (1, 5)), [pass; 2]);
     assert_eq!(with_versions((3, 4), (2, 3)), [pass; 2]);
 }
 
 #[test]
 fn both_ends_learn_that_no_version_is_common() {
-    let (old, new) = (VersionRange { oldest: 1, newest: 2 }, VersionRange { oldest: 3, newest: 4 });
+    let (old, new) = (VersionRange::new(1, 2), VersionRange::new(3, 4));
     let refused = |ours, theirs| Err(HandshakeError::Incompatible { ours, theirs });
     assert_eq!(with_versions((1, 2), (3, 4)), [refused(old, new), refused(new, old)]);
 }
@@ -172,4 +172,39 @@ fn an_operator_has_no_business_at_a_peer_port() {
     operator.said[MAGIC.len() + 4] = ProcessRole::Operator as u8;
     let [_, listener] = converse(&mut operator, &mut TestEndpoint::honest(HandshakeSide::Listener));
     assert_eq!(listener, Err(HandshakeError::WrongRole(ProcessRole::Operator)));
+}
+
+#[test]
+fn golden_handshake() {
+    golden::check_text("handshake", |ProtocolVersion(version)| {
+        let endpoint = |side, role, secret, address| {
+            let mut endpoint = TestEndpoint::new(side, secret, b"binding", (version, version));
+            let handshake = &mut endpoint.handshake;
+            (handshake.role, handshake.nonce) = (role, [side as u8; 32]);
+            handshake.accepted_roles =
+                &[ProcessRole::Node, ProcessRole::Controller, ProcessRole::Operator];
+            handshake.address = Some(digest_of(address));
+            if side == HandshakeSide::Dialer {
+                (handshake.transcript, endpoint.said) = (b"binding".to_vec(), Vec::new());
+                handshake.send_hello(&mut endpoint.said);
+            }
+            endpoint
+        };
+        let cases = [
+            ("admitted", ProcessRole::Operator, SECRET, "here:1"),
+            ("denied", ProcessRole::Node, b"wrong", "here:1"),
+            ("misdirected", ProcessRole::Node, SECRET, "there:1"),
+        ];
+        let texts = cases.map(|(name, role, secret, address)| {
+            let mut dialer = endpoint(HandshakeSide::Dialer, role, secret, address);
+            let mut listener =
+                endpoint(HandshakeSide::Listener, ProcessRole::Controller, SECRET, "here:1");
+            _ = converse(&mut dialer, &mut listener);
+            let [dialer_said, listener_said, seed] =
+                [&dialer.said, &listener.said, dialer.handshake.session_seed().as_ref()]
+                    .map(golden::hex);
+            format!("{name}\ndialer {dialer_said}\nlistener {listener_said}\nsession seed {seed}\n")
+        });
+        texts.join("\n")
+    });
 }

@@ -79,7 +79,11 @@ pub fn map() -> ClusterMap {
         history: VersionHistory::starting_at(MapVersion(1)),
         code: ErasureCode { k: 2, m: 1 },
         seed: 0x5ec2e7,
-        settings: cluster::ClusterSettings { repair_bytes_per_s: 1, scrub_round: 0 },
+        settings: cluster::ClusterSettings {
+            repair_bytes_per_s: 1,
+            scrub_round: 0,
+            cluster_version: cluster::ProtocolVersion::NEWEST,
+        },
         members: (1..=3).map(|node| (NodeId(node), member(node))).collect(),
         stripes: vec![stripe; 2],
         slots: (0..4).map(range).collect(),
@@ -93,6 +97,7 @@ fn member(node: u64) -> Member {
         host: format!("host{node}"),
         rack: None,
         memory_bytes: None,
+        versions: cluster::VersionRange::SUPPORTED,
     };
     Member { profile, pod: PodId(0), state: MemberState::Up, draining: false }
 }

@@ -37,11 +37,12 @@ impl FileStore {
     /// Locks `dir`, which is made if need be, and loads its map.
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let lock = lock(dir).with_context(|| format!("cannot use {}", dir.display()))?;
-        let saved = load(dir).with_context(|| {
-            format!(
+        let saved = load(dir).map_err(|error| {
+            let advice = format!(
                 "cannot read {} (remove it, and any nodes that still run will supply theirs)",
                 dir.join(MAP_FILE).display()
-            )
+            );
+            record::with_advice(error, advice)
         })?;
         let dir = dir.to_owned();
         let save = move |name: &str, bytes: &[u8]| {
@@ -88,7 +89,7 @@ impl MapStore for FileStore {
         }
         let save = self.save.clone();
         self.saving = Some(tokio::task::spawn_blocking(move || {
-            save(MAP_FILE, &record::pack(&map)).map(|()| map)
+            save(MAP_FILE, &record::pack(&map, map.settings.cluster_version)).map(|()| map)
         }));
         self.finish_saving(deadline).await?;
         Ok(true)
@@ -96,7 +97,10 @@ impl MapStore for FileStore {
 
     fn trial_write(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
         let (save, map) = (self.save.clone(), self.saved.clone());
-        let write = move || save(TRIAL_FILE, &record::pack(&map));
+        let write = move || {
+            let record = map.map(|map| record::pack(&map, map.settings.cluster_version));
+            save(TRIAL_FILE, &record.unwrap_or_else(|| b"no map yet".to_vec()))
+        };
         async move { Ok(tokio::task::spawn_blocking(write).await??) }
     }
 }

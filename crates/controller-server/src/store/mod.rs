@@ -107,10 +107,11 @@ impl StoreHandle {
 
 async fn execute(store: &mut impl MapStore, request: StoreRequest) -> anyhow::Result<StoreReply> {
     Ok(match request {
-        StoreRequest::Read { known } => match store.read().await? {
-            Some(map) if Some(map.version()) == known => StoreReply::Unchanged,
-            Some(map) => StoreReply::Found(map),
-            None => StoreReply::Empty,
+        StoreRequest::Read { known } => match store.read().await {
+            Ok(Some(map)) if Some(map.version()) == known => StoreReply::Unchanged,
+            Ok(Some(map)) => StoreReply::Found(map),
+            Ok(None) => StoreReply::Empty,
+            Err(error) => StoreReply::Unsupported(error.downcast()?),
         },
         StoreRequest::Swap { expected, map, change } => {
             if store.swap(expected, map, change).await? {

@@ -1,41 +1,46 @@
 //! The stored form of a map or of a change.
 //!
 //! ```text
-//! | "stripewell" | format: u16, little-endian | gzip of postcard |
+//! | "stripewell" | cluster version: u16, little-endian | gzip of the value in that version |
 //! ```
 //!
 //! The gzip brings a checksum, and keeps the largest map within one request to etcd.
 
 use std::io::{Read, Write};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
+use cluster::{ProtocolVersion, UnsupportedClusterVersion, wire};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use runtime::process;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8] = b"stripewell";
-/// Raise this whenever the encoding of `ClusterMap` or `MapChange` changes.
-const FORMAT: u16 = 1;
 const MAX_UNPACKED_BYTES: u64 = 64 << 20;
 
-pub fn pack(value: &impl Serialize) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("maps and changes can be encoded");
-    let mut packer = GzEncoder::new([MAGIC, &FORMAT.to_le_bytes()].concat(), Compression::fast());
+/// `version` is the cluster version of the map, or of the map that the change leads to.
+pub fn pack(value: &impl Serialize, version: ProtocolVersion) -> Vec<u8> {
+    let mut plain = Vec::new();
+    wire::encode(value, version, &mut plain).expect("a map fits its cluster version");
+    let mut packer =
+        GzEncoder::new([MAGIC, &version.0.to_le_bytes()].concat(), Compression::fast());
     packer.write_all(&plain).and_then(|()| packer.finish()).expect("a vector takes any bytes")
 }
 
 pub fn unpack<T: DeserializeOwned>(record: &[u8]) -> anyhow::Result<T> {
-    let (format, packed) = (record.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
+    let (version, packed) = (record.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
         .context("it was not written by Stripewell")?;
-    let format = u16::from_le_bytes(*format);
-    ensure!(
-        format == FORMAT,
-        "it has format {format}, and this release reads format {FORMAT}: run the release that wrote it"
-    );
+    let version = ProtocolVersion(u16::from_le_bytes(*version));
+    process::protocol_versions().check(version)?;
     let mut plain = Vec::new();
     (GzDecoder::new(packed).take(MAX_UNPACKED_BYTES).read_to_end(&mut plain))
         .context("it is damaged")?;
-    postcard::from_bytes(&plain).context("it is damaged")
+    wire::decode(&plain, version).context("it is damaged")
+}
+
+/// Adds `advice`, which tells how to discard the map, unless the map is sound but of another release.
+pub fn with_advice(error: anyhow::Error, advice: String) -> anyhow::Error {
+    if error.is::<UnsupportedClusterVersion>() { error } else { error.context(advice) }
 }

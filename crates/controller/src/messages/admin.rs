@@ -1,6 +1,6 @@
 //! What operators ask of a controller, and what it answers.
 
-use cluster::{NodeId, SlotRange};
+use cluster::{NodeId, ProtocolVersion, SlotRange};
 use serde::{Deserialize, Serialize};
 use status::ClusterStatus;
 
@@ -33,6 +33,8 @@ pub enum AdminRequest {
         /// The rate, which must be above zero.
         bytes_per_s: u64,
     },
+    /// Raises the cluster version, if every member supports the new one.
+    SetClusterVersion(ProtocolVersion),
 }
 
 /// What came of an [`AdminRequest`].

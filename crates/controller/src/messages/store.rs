@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cluster::{ClusterMap, MapChange, MapVersion};
+use cluster::{ClusterMap, MapChange, MapVersion, UnsupportedClusterVersion};
 
 /// A linearizable operation on the store. A controller has one under way at a time.
 #[derive(Clone, Debug)]
@@ -39,4 +39,6 @@ pub enum StoreReply {
     Conflict,
     /// No answer came in time. A swap may have taken place, or may yet.
     Failed,
+    /// The store holds a map in a format that this release does not know.
+    Unsupported(UnsupportedClusterVersion),
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use cluster::{
     ClusterId, ClusterMap, ClusterSettings, ErasureCode, HashSlot, Holder, LaneId, MapVersion,
-    Member, MemberState, NodeId, NodeProfile, PodId, SlotRange, Stripe, StripeId, VersionHistory,
+    Member, MemberState, NodeId, NodeProfile, PodId, ProtocolVersion, SlotRange, Stripe, StripeId,
+    VersionHistory,
 };
 
 use super::domains::lanes_per_rack;
@@ -51,12 +52,15 @@ pub enum BootstrapError {
     Racks { code: ErasureCode, racks: usize, places: usize },
     #[error("every data lane needs a slot, so --stripes must be from 1 to {most}")]
     Stripes { most: usize },
+    #[error("the nodes have no protocol version in common: run the same release on all")]
+    Versions,
 }
 
 impl BootstrapConfig {
     /// Whether these nodes can make a cluster.
     pub fn check(&self, nodes: &BTreeMap<NodeId, NodeProfile>) -> Result<(), BootstrapError> {
         lanes_per_rack(nodes.values(), self.code)?;
+        common_version(nodes).ok_or(BootstrapError::Versions)?;
         self.stripe_count(nodes.len()).map(drop)
     }
 
@@ -77,6 +81,7 @@ impl BootstrapConfig {
             state: MemberState::Up,
             draining: false,
         };
+        let cluster_version = common_version(nodes).expect("the nodes have been checked");
         let places = vec![None; self.code.width()];
         let vacant =
             Stripe { epoch: version, pod: PodId(0), places, incoming: None, halted: false };
@@ -85,7 +90,11 @@ impl BootstrapConfig {
             history: VersionHistory::starting_at(version),
             code: self.code,
             seed: self.hash_key,
-            settings: ClusterSettings { repair_bytes_per_s: REPAIR_BYTES_PER_S, scrub_round: 0 },
+            settings: ClusterSettings {
+                repair_bytes_per_s: REPAIR_BYTES_PER_S,
+                scrub_round: 0,
+                cluster_version,
+            },
             members: nodes.iter().map(|(&node, profile)| (node, member(profile))).collect(),
             stripes: vec![vacant; stripes],
             slots: assign_slots(slots_per_stripe(stripes, self.code.k)),
@@ -108,6 +117,12 @@ impl BootstrapConfig {
         let stripes = self.stripes.map_or(most / slots_per_lane, usize::from);
         (1..=most).contains(&stripes).then_some(stripes).ok_or(BootstrapError::Stripes { most })
     }
+}
+
+/// The newest protocol version that all the nodes support.
+fn common_version(nodes: &BTreeMap<NodeId, NodeProfile>) -> Option<ProtocolVersion> {
+    let version = nodes.values().map(|profile| profile.versions.newest).min()?;
+    nodes.values().all(|profile| profile.versions.contains(version)).then_some(version)
 }
 
 /// Each data lane's number of slots. Those left over go to whole stripes, since a parity lane is as

@@ -56,6 +56,7 @@ impl MapBuilder {
     /// The new map and the change that leads to it, or `None` if it does not differ from `old`.
     pub fn finish(self, old: &ClusterMap) -> Option<(ClusterMap, MapChange)> {
         let mut map = self.map;
+        map.restrict_to_cluster_version();
         if (map.settings, &map.members, &map.stripes) == (old.settings, &old.members, &old.stripes)
         {
             return None;

@@ -58,6 +58,7 @@ impl TimelineMerge<'_> {
             // A node ignores a scrub round that is not above the last one that it ran.
             settings: ClusterSettings {
                 scrub_round: ours.settings.scrub_round.max(theirs.settings.scrub_round),
+                cluster_version: ours.settings.cluster_version.max(theirs.settings.cluster_version),
                 ..ours.settings
             },
             ..ours.clone()

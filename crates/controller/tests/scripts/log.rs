@@ -81,11 +81,12 @@ fn a_damaged_update_is_rejected_or_leaves_a_sound_map() {
         let change = MapChange::diff(&maps[step - 1], &maps[step]);
         let update = if whole { MapUpdate::Snapshot(maps[step].clone()) } else { MapUpdate::Changes(vec![change.into()]) };
         let mut bytes = Vec::new();
-        wire::encode(&update, &mut bytes);
+        let version = cluster::ProtocolVersion::NEWEST;
+        wire::encode_frame(&update, version, &mut bytes).unwrap();
         damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes[4..]) = byte);
 
         let mut log = log_of(&maps[step - 1..step]);
-        if let Ok(Some((update, _))) = wire::decode(&bytes) && log.apply(update) == Ok(true) {
+        if let Ok(Some((update, _))) = wire::decode_frame(&bytes, version) && log.apply(update) == Ok(true) {
             let map = log.map().unwrap();
             prop_assert_eq!(map.validate(), Ok(()));
             prop_assert_eq!(ClusterStatus::of_map(map).stripes.len(), 2);

@@ -224,8 +224,14 @@ impl World {
 
 fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
     let [client_address, peer_address, host] = [(); 3].map(|()| String::new());
-    let profile =
-        NodeProfile { client_address, peer_address, host, rack: None, memory_bytes: None };
+    let profile = NodeProfile {
+        client_address,
+        peer_address,
+        host,
+        rack: None,
+        memory_bytes: None,
+        versions: cluster::VersionRange::SUPPORTED,
+    };
     let member = Member { profile, pod: PodId(0), state: MemberState::Up, draining: false };
     let holder = |node| Holder { node, incarnation: MapVersion(0), whole: true, stand_in: false };
     let places = (0..code.width() as u64).map(|node| Some(holder(NodeId(node)))).collect();
@@ -234,7 +240,11 @@ fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
         history: VersionHistory::starting_at(MapVersion(0)),
         code,
         seed: 0,
-        settings: ClusterSettings { repair_bytes_per_s: 1, scrub_round: 0 },
+        settings: ClusterSettings {
+            repair_bytes_per_s: 1,
+            scrub_round: 0,
+            cluster_version: cluster::ProtocolVersion::NEWEST,
+        },
         members: (0..nodes as u64).map(|node| (NodeId(node), member.clone())).collect(),
         stripes: vec![Stripe {
             epoch: MapVersion(0),

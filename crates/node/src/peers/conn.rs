@@ -169,7 +169,7 @@ impl Transport {
         };
         let conn = actions.dial(ConnKind::Peer, address);
         self.conns.insert(conn, PeerConn::new(PeerConnState::Dialled(peer)));
-        self.send_preamble(conn, peer, Some(map), actions);
+        self.send_preamble(conn, peer, Some(map), outbox, actions);
         self.adopt(conn, peer, outbox, actions);
     }
 
@@ -210,17 +210,20 @@ impl Transport {
             }
             PeerConnState::Dialled(_) => PeerConnState::Open(peer),
             PeerConnState::Accepted(since) if preamble.to != self.local => {
-                self.send_preamble(conn, peer, map, actions);
+                self.send_preamble(conn, peer, map, outbox, actions);
                 PeerConnState::Misdirected(since)
             }
             _ => {
                 let ours =
                     |map: &&ClusterMap| map.cluster == preamble.cluster && peer != self.local;
                 let map = map.filter(ours).ok_or(MalformedMessage)?;
-                if !self.ensure_link(peer, preamble.version, map, outbox) {
+                if !self.versions.contains(preamble.protocol)
+                    || !self.ensure_link(peer, preamble.version, preamble.protocol, map, outbox)
+                    || outbox.protocol(peer) != preamble.protocol
+                {
                     return Err(MalformedMessage);
                 }
-                self.send_preamble(conn, peer, Some(map), actions);
+                self.send_preamble(conn, peer, Some(map), outbox, actions);
                 self.adopt(conn, peer, outbox, actions);
                 PeerConnState::Open(peer)
             }
@@ -238,12 +241,15 @@ impl Transport {
         conn: ConnId,
         to: NodeId,
         map: Option<&ClusterMap>,
+        outbox: &Outbox,
         actions: &mut ActionQueue,
     ) {
         let Some(peer_conn) = self.conns.get_mut(&conn) else { return };
+        let protocol = outbox.protocol(to);
         let nowhere = (cluster::ClusterId(0), cluster::MapVersion(0));
         let (cluster, version) = map.map_or(nowhere, |map| (map.cluster, map.version()));
-        Preamble { cluster, from: self.local, to, version }.encode(peer_conn.preamble.tail_mut());
+        Preamble { cluster, from: self.local, to, version, protocol }
+            .encode(peer_conn.preamble.tail_mut());
         actions.push(IoAction::Write(conn));
     }
 

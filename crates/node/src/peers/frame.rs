@@ -1,7 +1,7 @@
 //! The bytes of a connection between two nodes: a greeting each way, then frames.
 //!
 //! ```text
-//! greeting  | cluster: u64 | from: u64 | to: u64 | version of the sender's map: u64 |
+//! greeting  | cluster: u64 | from: u64 | to: u64 | version of the sender's map: u64 | protocol: u16 |
 //! frame     | checksum: u32 | length: u32 | offset: u64 | received: u64 | letters ... |
 //! ```
 //!
@@ -10,10 +10,10 @@
 //! little-endian.
 
 use cluster::wire::MalformedMessage;
-use cluster::{ClusterId, MapVersion, NodeId};
+use cluster::{ClusterId, MapVersion, NodeId, ProtocolVersion};
 use twox_hash::XxHash3_64;
 
-pub const PREAMBLE_BYTES: usize = 32;
+pub const PREAMBLE_BYTES: usize = 34;
 pub const HEADER_BYTES: usize = 24;
 /// Room for the largest delta, with all that is unsaved before it.
 const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -25,18 +25,23 @@ pub struct Preamble {
     pub to: NodeId,
     /// A version of the map that has the sender as a member.
     pub version: MapVersion,
+    /// The version of the link's messages. The receiver's map may not yet list the sender's versions.
+    pub protocol: ProtocolVersion,
 }
 
 impl Preamble {
     pub fn encode(self, out: &mut Vec<u8>) {
         let words = [self.cluster.0, self.from.0, self.to.0, self.version.0];
         out.extend(words.into_iter().flat_map(u64::to_le_bytes));
+        out.extend(self.protocol.0.to_le_bytes());
     }
 
     pub fn decode(input: &[u8]) -> Option<Self> {
-        let [cluster, from, to, version] = words(input.get(..PREAMBLE_BYTES)?);
+        let [head @ .., low, high] = input.first_chunk::<PREAMBLE_BYTES>()?;
+        let [cluster, from, to, version] = words(head);
+        let protocol = ProtocolVersion(u16::from_le_bytes([*low, *high]));
         let (from, to) = (NodeId(from), NodeId(to));
-        Some(Self { cluster: ClusterId(cluster), from, to, version: MapVersion(version) })
+        Some(Self { cluster: ClusterId(cluster), from, to, version: MapVersion(version), protocol })
     }
 }
 

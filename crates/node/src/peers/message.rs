@@ -1,9 +1,8 @@
 //! What one node says to another.
 
-use cluster::wire::MalformedMessage;
-use cluster::{MapUpdate, MapVersion, StripeId};
+use cluster::wire::{self, MalformedMessage};
+use cluster::{MapUpdate, MapVersion, ProtocolVersion, StripeId};
 use lease::LeaseMessage;
-use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use stripe::{HolderId, Incarnation, LaneMessage};
 
@@ -83,37 +82,18 @@ impl LaneAddress {
     }
 }
 
-/// Writes to the end of a vector, at less cost for each byte than `io::Write` has.
-struct VecAppender<'v>(&'v mut Vec<u8>);
-
-impl Flavor for VecAppender<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
 impl<'a> PeerMessage<'a> {
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        postcard::serialize_with_flavor(self, VecAppender(out)).expect("a vector takes any letter");
+    /// Appends the message, unless `version` lacks it.
+    pub fn encode(&self, version: ProtocolVersion, out: &mut Vec<u8>) {
+        _ = wire::encode(self, version, out);
     }
 
     /// Takes the first letter off `input`, and gives its bytes too.
-    pub fn decode_first(input: &mut &'a [u8]) -> Result<(Self, &'a [u8]), MalformedMessage> {
-        let (message, rest) = postcard::take_from_bytes(input).map_err(|_| MalformedMessage)?;
+    pub fn decode_first(
+        input: &mut &'a [u8],
+        version: ProtocolVersion,
+    ) -> Result<(Self, &'a [u8]), MalformedMessage> {
+        let (message, rest) = wire::decode_first(input, version)?;
         let bytes = &input[..input.len() - rest.len()];
         *input = rest;
         Ok((message, bytes))

@@ -8,6 +8,8 @@ mod coalescer;
 mod conn;
 mod deferred;
 mod frame;
+#[cfg(test)]
+mod golden;
 mod link;
 mod message;
 mod outbox;
@@ -16,7 +18,7 @@ mod stream;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use cluster::{ClusterMap, MapVersion, MonoTime, NodeId};
+use cluster::{ClusterMap, MapVersion, MonoTime, NodeId, ProtocolVersion, VersionRange};
 use probes::{RarePath, reach};
 use rustc_hash::FxHashMap;
 
@@ -34,6 +36,7 @@ use crate::{CloseReason, ConnId, IoAction};
 
 pub struct Transport {
     local: NodeId,
+    versions: VersionRange,
     now: MonoTime,
     limits: NodeLimits,
     /// The outbox has a queue for exactly these peers.
@@ -52,9 +55,10 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(local: NodeId, limits: NodeLimits, now: MonoTime) -> Self {
+    pub fn new(local: NodeId, versions: VersionRange, limits: NodeLimits, now: MonoTime) -> Self {
         Self {
             local,
+            versions,
             now,
             limits,
             links: FxHashMap::default(),
@@ -89,7 +93,7 @@ impl Transport {
             self.discard(link.previous_conn, actions);
         }
         for &peer in stripe_peers {
-            self.ensure_link(peer, map.version(), map, outbox);
+            self.ensure_link_to_member(peer, map, outbox);
         }
         for (peer, link) in &mut self.links {
             link.is_stripe_peer = stripe_peers.contains(peer);
@@ -101,7 +105,7 @@ impl Transport {
     /// Closes every connection, forgets every stream, and goes on as the node `local`.
     pub fn reset(&mut self, local: NodeId, outbox: &mut Outbox, actions: &mut ActionQueue) {
         self.conns.keys().for_each(|&conn| actions.push(IoAction::Close(conn)));
-        *self = Self::new(local, self.limits, self.now);
+        *self = Self::new(local, self.versions, self.limits, self.now);
         *outbox = Outbox::new(local, self.limits, self.now);
     }
 
@@ -112,8 +116,7 @@ impl Transport {
 
     /// Pings a member, so that it becomes a suspect if it does not answer.
     pub fn probe(&mut self, peer: NodeId, map: &ClusterMap, outbox: &mut Outbox) {
-        if self.ensure_link(peer, map.version(), map, outbox)
-            && outbox.queue(peer).stalls_at().is_none()
+        if self.ensure_link_to_member(peer, map, outbox) && outbox.queue(peer).stalls_at().is_none()
         {
             outbox.send(peer, &PeerMessage::Ping);
         }
@@ -300,12 +303,26 @@ impl Transport {
         self.review_at = times.flatten().filter(|&at| at > now).min().unwrap_or(MonoTime(u64::MAX));
     }
 
+    /// Makes sure that there is a link to a member, in the version that a handshake with it chooses.
+    fn ensure_link_to_member(
+        &mut self,
+        peer: NodeId,
+        map: &ClusterMap,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let protocol =
+            map.members.get(&peer).and_then(|it| self.versions.negotiate(it.profile.versions));
+        protocol
+            .is_some_and(|protocol| self.ensure_link(peer, map.version(), protocol, map, outbox))
+    }
+
     /// Makes sure that there is a link to a node that was a member at version `member_at`. Returns
     /// false if the map has dropped that node since.
     fn ensure_link(
         &mut self,
         peer: NodeId,
         member_at: MapVersion,
+        protocol: ProtocolVersion,
         map: &ClusterMap,
         outbox: &mut Outbox,
     ) -> bool {
@@ -313,7 +330,7 @@ impl Transport {
             return false;
         }
         self.links.entry(peer).or_insert_with(|| {
-            outbox.add_peer(peer);
+            outbox.add_peer(peer, protocol);
             let mut link = PeerLink::new(member_at, self.local < peer, self.now);
             link.address = map.members.get(&peer).map(|member| member.profile.peer_address.clone());
             link

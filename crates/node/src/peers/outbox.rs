@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use cluster::timeouts::ACK_TIMEOUT;
-use cluster::{MonoTime, NodeId, PeerFailure};
+use cluster::{MonoTime, NodeId, PeerFailure, ProtocolVersion};
 use rustc_hash::FxHashMap;
 
 use super::message::PeerMessage;
@@ -36,9 +36,11 @@ pub struct Outbox {
     stalled_at: Option<MonoTime>,
 }
 
-#[derive(Default)]
 pub(super) struct PeerQueue {
     pub stream: SendStream,
+    /// The version of the messages in both directions. A node id names one process, whose versions
+    /// never change, so this is known before the first connection and holds for all of them.
+    protocol: ProtocolVersion,
     /// Whether the last dial proved the peer dead.
     pub is_gone: bool,
     /// Whether the peer is in [`Outbox::unflushed`].
@@ -79,20 +81,29 @@ impl Outbox {
     }
 
     /// Queues a message, and returns its size. A message to a peer that the map has dropped is
-    /// discarded.
+    /// discarded, and so is one that the peer's version lacks.
     pub fn send(&mut self, to: NodeId, message: &PeerMessage<'_>) -> usize {
         if to == self.local {
             let before = self.loopback.len();
-            message.encode(&mut self.loopback);
+            message.encode(ProtocolVersion::NEWEST, &mut self.loopback);
             return self.loopback.len() - before;
         }
         let full_bytes = self.limits.frame_bytes;
-        let Some(stream) = self.open_frame(to, !message.can_coalesce()) else { return 0 };
+        let Some(PeerQueue { stream, protocol, .. }) = self.open_frame(to, !message.can_coalesce())
+        else {
+            return 0;
+        };
         let before = stream.unacknowledged_bytes();
-        stream.push(message, full_bytes);
+        stream.push(message, *protocol, full_bytes);
         let bytes = stream.unacknowledged_bytes() - before;
         self.backlog_bytes += bytes;
         bytes
+    }
+
+    /// The version of the messages to and from a peer, or from this node to itself.
+    #[inline]
+    pub fn protocol(&self, peer: NodeId) -> ProtocolVersion {
+        self.queues.get(&peer).map_or(ProtocolVersion::NEWEST, |queue| queue.protocol)
     }
 
     /// Whether a peer is neither stalled nor known to be dead.
@@ -153,8 +164,9 @@ impl Outbox {
         self.now = now;
     }
 
-    pub(super) fn add_peer(&mut self, peer: NodeId) {
-        self.queues.insert(peer, PeerQueue::default());
+    pub(super) fn add_peer(&mut self, peer: NodeId, protocol: ProtocolVersion) {
+        let (stream, is_gone, is_listed, is_urgent) = Default::default();
+        self.queues.insert(peer, PeerQueue { stream, protocol, is_gone, is_listed, is_urgent });
     }
 
     pub(super) fn remove_peer(&mut self, peer: NodeId) {
@@ -172,14 +184,14 @@ impl Outbox {
     }
 
     /// Makes sure that a frame will go to a peer: in this turn, if it `is_urgent`.
-    pub(super) fn open_frame(&mut self, peer: NodeId, is_urgent: bool) -> Option<&mut SendStream> {
+    pub(super) fn open_frame(&mut self, peer: NodeId, is_urgent: bool) -> Option<&mut PeerQueue> {
         let queue = self.queues.get_mut(&peer)?;
         queue.is_urgent |= is_urgent;
         queue.stream.open();
         if !std::mem::replace(&mut queue.is_listed, true) {
             self.unflushed.push(peer);
         }
-        Some(&mut queue.stream)
+        Some(queue)
     }
 
     pub(super) fn has_open_frames(&self) -> bool {

@@ -11,7 +11,7 @@
 //! headers of the frames that go the other way, so a [`ReceiveStream`] is passed that [`SendStream`].
 
 use cluster::wire::MalformedMessage;
-use cluster::{ClusterMap, MapVersion, MonoTime};
+use cluster::{ClusterMap, MapVersion, MonoTime, ProtocolVersion};
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::deferred::DeferredMessages;
@@ -64,9 +64,14 @@ pub enum FrameReceipt {
 
 impl SendStream {
     /// Adds a message. A frame is sealed once it has `full_bytes`, so that the receiver can begin.
-    pub fn push(&mut self, message: &PeerMessage<'_>, full_bytes: usize) {
+    pub fn push(
+        &mut self,
+        message: &PeerMessage<'_>,
+        protocol: ProtocolVersion,
+        full_bytes: usize,
+    ) {
         self.open();
-        message.encode(self.frames.tail_mut());
+        message.encode(protocol, self.frames.tail_mut());
         self.awaited = self.end();
         if self.end() - self.sealed >= full_bytes as u64 {
             self.seal();
@@ -259,7 +264,7 @@ mod tests {
             let receipt = to.inbound.receive(&frame, true, &mut to.outbound, MonoTime(0)).unwrap();
             while receipt == FrameReceipt::New && !frame.messages.is_empty() {
                 notices.extend(
-                    PeerMessage::decode_first(&mut frame.messages)
+                    PeerMessage::decode_first(&mut frame.messages, ProtocolVersion::NEWEST)
                         .unwrap()
                         .0
                         .min_map_version()
@@ -280,7 +285,7 @@ mod tests {
             for (step, count) in steps {
                 match step % 4 {
                     0 => {
-                        here.outbound.push(&PeerMessage::EpochNotice(MapVersion(sent)), 30);
+                        here.outbound.push(&PeerMessage::EpochNotice(MapVersion(sent)), ProtocolVersion::NEWEST, 30);
                         sent += 1;
                     }
                     1 => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cluster::{MapUpdate, MapVersion, NodeId, VersionHistory};
+use cluster::{MapUpdate, MapVersion, NodeId, ProtocolVersion, VersionHistory, wire};
 use stripewell_node::{ConnId, ConnKind, IoAction};
 
 use crate::fuzz_node::{FuzzNode, InputFraming, frame};
@@ -12,7 +12,7 @@ const NOTICE: [u8; 2] = [1, 2];
 /// A request for the map, from a node that has version 1.
 const WANT_MAP: [u8; 2] = [2, 1];
 const MAP_TAG: u8 = 3;
-const GREETING_BYTES: usize = 32;
+const GREETING_BYTES: usize = 34;
 
 /// Many frames of letters from the future, and then one with the map that they presume.
 fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
@@ -20,7 +20,9 @@ fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
     map.history = VersionHistory::try_from(vec![(MapVersion(1), MapVersion(2))]).unwrap();
     let peer = NodeId(u64::from_le_bytes(target.preamble()[8..16].try_into().unwrap()));
     map.members.insert(peer, map.members[&NodeId(1)].clone());
-    let update = postcard::to_stdvec(&MapUpdate::Snapshot(Arc::new(map))).unwrap();
+    let mut update = Vec::new();
+    wire::encode(&MapUpdate::Snapshot(Arc::new(map)), ProtocolVersion::NEWEST, &mut update)
+        .unwrap();
 
     let mut notices = Vec::new();
     for _ in 0..10_000 {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cluster::{
     ClockReading, ClusterId, ClusterMap, ErasureCode, HashSlot, Holder, LaneId, MapUpdate,
-    MapVersion, Member, MemberState, MonoTime, NodeId, NodeProfile, PodId, SlotRange, Stripe,
-    StripeId, ToNode, VersionHistory, wire,
+    MapVersion, Member, MemberState, MonoTime, NodeId, NodeProfile, PodId, ProtocolVersion,
+    SlotRange, Stripe, StripeId, ToNode, VersionHistory, wire,
 };
 use stripewell_node::{ConnId, ConnKind, IoAction, Node, NodeSettings, SizeProfile};
 use twox_hash::XxHash3_64;
@@ -43,10 +43,12 @@ impl FuzzNode {
         let mut target = Self { node: Node::new(settings(), now), now, controller: None, blows: 0 };
         target.turn();
         let mut update = Vec::new();
-        wire::encode(
+        wire::encode_frame(
             &ToNode::Update(MapUpdate::Snapshot(Arc::new(map(target.node.id())))),
+            ProtocolVersion::NEWEST,
             &mut update,
-        );
+        )
+        .unwrap();
         target.feed(InputFraming::Controller, &update);
         assert!(target.node.map().is_some());
         target
@@ -82,7 +84,8 @@ impl FuzzNode {
     /// What the latest peer says first.
     pub fn preamble(&self) -> Vec<u8> {
         let words = [CLUSTER.0, 100 + self.blows, self.node.id().0, VERSION.0 + 1];
-        words.map(u64::to_le_bytes).concat()
+        [words.map(u64::to_le_bytes).as_flattened(), &ProtocolVersion::NEWEST.0.to_le_bytes()]
+            .concat()
     }
 
     pub fn accept(&mut self, kind: ConnKind) -> ConnId {
@@ -97,6 +100,7 @@ impl FuzzNode {
         while let Some(action) = self.node.poll_action() {
             match action {
                 IoAction::Dial { conn, kind: ConnKind::Controller, .. } => {
+                    self.node.handle_controller_handshake(conn, ProtocolVersion::NEWEST);
                     self.controller = Some(conn)
                 }
                 IoAction::Write(conn) => {
@@ -124,6 +128,7 @@ fn profile(name: u64) -> NodeProfile {
         host: format!("host{name}"),
         rack: None,
         memory_bytes: None,
+        versions: cluster::VersionRange::SUPPORTED,
     }
 }
 
@@ -172,7 +177,11 @@ fn map(besieged: NodeId) -> ClusterMap {
         history: VersionHistory::starting_at(VERSION),
         code: ErasureCode { k: 2, m: 1 },
         seed: 0,
-        settings: cluster::ClusterSettings { repair_bytes_per_s: 1 << 20, scrub_round: 0 },
+        settings: cluster::ClusterSettings {
+            repair_bytes_per_s: 1 << 20,
+            scrub_round: 0,
+            cluster_version: ProtocolVersion::NEWEST,
+        },
         members: [NodeId(1), NodeId(2), NodeId(3), besieged].map(member).into(),
         stripes: vec![Stripe {
             epoch: VERSION,

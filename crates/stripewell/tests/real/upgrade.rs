@@ -1,5 +1,5 @@
 //! Rolling upgrades, as docs/operations.md tells them. There is one release, which stands for
-//! others by announcing their protocol versions.
+//! others by pretending to their protocol versions. Each of those has a layout of its own.
 
 use anyhow::{Result, ensure};
 use status::{ClusterStatus, Health, NodeStatus};
@@ -24,6 +24,7 @@ fn a_cluster_is_upgraded_twice_under_load_and_then_turns_its_first_release_away(
     };
     under_load(plan, |cluster, load| {
         roll_out("1-2", cluster, load)?;
+        cluster.run(&["set", "cluster-version", "2"])?;
         roll_out("2-3", cluster, load)?;
         for controller in [0, 1].map(ProcessId::Controller) {
             let log = cluster.supervised(controller).process().log();

@@ -34,7 +34,8 @@ impl ControllerProcess {
         network: &SimNetwork,
     ) -> Self {
         Self {
-            controller: Controller::new(bootstrap, seed, clock.read(network.now)),
+            controller: Controller::new(bootstrap, seed, clock.read(network.now))
+                .with_versions(network.release_at(actor)),
             clock,
             actor,
             streams: BTreeMap::new(),
@@ -64,6 +65,9 @@ impl ControllerProcess {
             if matches!(readiness, Readiness::Accepted(..)) {
                 self.streams.insert(session_of(socket), BufferedSocket::new(socket));
             }
+            if !network.release_at(self.actor).contains(network.version(socket)) {
+                self.close(session_of(socket), network);
+            }
             self.serve(session_of(socket), network, now);
         }
         if let Some(reply) = self.asked.and_then(|id| store.take_reply(id)) {
@@ -85,7 +89,8 @@ impl ControllerProcess {
         let Some(stream) = self.streams.get_mut(&session) else { return };
         let open = stream.fill(network);
         while let Some((message, length)) =
-            wire::decode::<FromNode>(&stream.input).expect("a node sends only messages")
+            wire::decode_frame::<FromNode>(&stream.input, network.version(stream.socket))
+                .expect("a node sends only messages")
         {
             stream.input.drain(..length);
             self.controller.handle_message(session, message, now);
@@ -100,7 +105,11 @@ impl ControllerProcess {
         match output {
             ControllerOutput::Send(session, message) => {
                 if let Some(stream) = self.streams.get_mut(&session) {
-                    wire::encode(&message, &mut stream.output);
+                    _ = wire::encode_frame(
+                        &message,
+                        network.version(stream.socket),
+                        &mut stream.output,
+                    );
                 }
             }
             ControllerOutput::Close(session) => self.close(session, network),

@@ -118,9 +118,13 @@ impl NodeProcess {
 
     fn act(&mut self, action: IoAction, network: &mut SimNetwork) {
         match action {
-            IoAction::Dial { conn, address, .. } => {
+            IoAction::Dial { conn, kind, address } => {
                 let (to, port) = ActorId::at(&address);
-                self.adopt(conn, network.dial(self.actor, to, port));
+                let socket = network.dial(self.actor, to, port);
+                self.adopt(conn, socket);
+                if kind == ConnKind::Controller {
+                    self.node.handle_controller_handshake(conn, network.version(socket));
+                }
             }
             IoAction::Write(conn) => {
                 if let Some(&socket) = self.sockets.get(&conn) {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{ClusterMap, MapVersion};
+use cluster::{ClusterMap, MapVersion, VersionRange};
 use controller::{StoreReply, StoreRequest};
 use rustc_hash::FxHashMap;
 
@@ -28,7 +28,7 @@ pub struct CommittedSwap {
 
 enum StoreStep {
     /// The request takes effect. Its asker hears of that, unless it has been given up on.
-    Apply(StoreRequest, Option<(ActorId, StoreRequestId)>),
+    Apply(StoreRequest, VersionRange, Option<(ActorId, StoreRequestId)>),
     Reply(ActorId, StoreRequestId, StoreReply),
 }
 
@@ -78,6 +78,7 @@ impl SimStore {
         let (id, now) = (StoreRequestId(self.request_ids), network.now);
         let arrival = network.stall_ends(asker, ActorId::Store).unwrap_or(now)
             + self.rng.within(self.latency);
+        let release = network.release_at(asker);
         let flaky = now < self.flaky_until && self.rng.chance(0.5);
         if now < self.frozen_until && matches!(request, StoreRequest::Swap { .. }) {
             self.steps.add(now + millis(100), StoreStep::Reply(asker, id, StoreReply::Failed));
@@ -85,10 +86,13 @@ impl SimStore {
             let failure = now + if flaky { self.rng.millis(1, 1000) } else { TIMEOUT };
             self.steps.add(failure, StoreStep::Reply(asker, id, StoreReply::Failed));
             if self.rng.chance(0.5) {
-                self.steps.add(arrival + self.rng.millis(1, 1500), StoreStep::Apply(request, None));
+                self.steps.add(
+                    arrival + self.rng.millis(1, 1500),
+                    StoreStep::Apply(request, release, None),
+                );
             }
         } else {
-            self.steps.add(arrival, StoreStep::Apply(request, Some((asker, id))));
+            self.steps.add(arrival, StoreStep::Apply(request, release, Some((asker, id))));
         }
         self.set_alarm(network);
         id
@@ -102,8 +106,8 @@ impl SimStore {
         let mut commits = Vec::new();
         while let Some((_, step)) = self.steps.take_due(network.now) {
             match step {
-                StoreStep::Apply(request, asker) => {
-                    let reply = self.apply(request, &mut commits);
+                StoreStep::Apply(request, release, asker) => {
+                    let reply = self.apply(request, release, &mut commits);
                     let Some((asker, id)) = asker else { continue };
                     let sent = network.stall_ends(ActorId::Store, asker).unwrap_or(network.now);
                     let arrival = sent + self.rng.within(self.latency);
@@ -134,9 +138,18 @@ impl SimStore {
         (self.map, self.has_forgotten) = (None, true);
     }
 
-    fn apply(&mut self, request: StoreRequest, commits: &mut Vec<CommittedSwap>) -> StoreReply {
+    fn apply(
+        &mut self,
+        request: StoreRequest,
+        release: VersionRange,
+        commits: &mut Vec<CommittedSwap>,
+    ) -> StoreReply {
         let version = self.map.as_ref().map(|map| map.version());
+        let is_readable = self.map.as_ref().map(|map| release.check(map.settings.cluster_version));
         match request {
+            StoreRequest::Read { .. } if let Some(Err(error)) = is_readable => {
+                StoreReply::Unsupported(error)
+            }
             StoreRequest::Read { known } => match &self.map {
                 None => StoreReply::Empty,
                 Some(_) if version == known => StoreReply::Unchanged,
@@ -144,6 +157,10 @@ impl SimStore {
             },
             StoreRequest::Swap { expected, .. } if expected != version => StoreReply::Conflict,
             StoreRequest::Swap { map, change, .. } => {
+                assert!(
+                    is_readable.is_none_or(|it| it.is_ok()),
+                    "a newer map is never overwritten"
+                );
                 if let (Some(change), Some(stored)) = (change, &self.map) {
                     let mut stepped = ClusterMap::clone(stored);
                     stepped.apply(&change).expect("a change applies to the map that it expects");

@@ -115,9 +115,12 @@ impl EtcdStore {
         (snapshot.kvs().first().context("its snapshot is missing"))
             .and_then(|snapshot| record::unpack(snapshot.value()))
             .and_then(|map| self.replay(map, ChangeBacklog::default(), changes.kvs(), version))
-            .with_context(|| {
+            .map_err(|error| {
                 let key = self.key("version");
-                format!("cannot read the map (delete {key}, and running nodes will supply theirs)")
+                let advice = format!(
+                    "cannot read the map (delete {key}, and running nodes will supply theirs)"
+                );
+                record::with_advice(error, advice)
             })
     }
 
@@ -142,8 +145,14 @@ impl EtcdStore {
 
     /// The operations that store one change, or `None` if a snapshot must be written instead.
     fn put_change(&self, change: &MapChange) -> Option<(Vec<TxnOp>, ChangeBacklog)> {
-        self.seen.as_ref().filter(|seen| seen.version() == change.from)?;
-        let record = record::pack(change);
+        let seen = self.seen.as_ref().filter(|seen| seen.version() == change.from)?;
+        // A change of the cluster version rewrites the snapshot, so that a later release, which may
+        // have dropped the old version, finds no record in it.
+        let version = seen.settings.cluster_version;
+        if change.settings.is_some_and(|settings| settings.cluster_version != version) {
+            return None;
+        }
+        let record = record::pack(change, version);
         let backlog = Some(self.backlog.with(&record)).filter(|backlog| backlog.is_short())?;
         Some((vec![TxnOp::put(self.change_key(change.from), record, None)], backlog))
     }
@@ -153,7 +162,9 @@ impl EtcdStore {
         &self,
         map: Arc<ClusterMap>,
     ) -> anyhow::Result<(Vec<TxnOp>, ChangeBacklog)> {
-        let record = tokio::task::spawn_blocking(move || record::pack(&map)).await?;
+        let record =
+            tokio::task::spawn_blocking(move || record::pack(&map, map.settings.cluster_version))
+                .await?;
         let operations = vec![
             TxnOp::get(self.key("snapshot"), Some(GetOptions::new().with_keys_only())),
             TxnOp::put(self.key("snapshot"), record, None),

@@ -162,3 +162,24 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
         assert!(open_with(&flags).read().await.is_err(), "{flags}");
     }
 }
+
+#[tokio::test]
+async fn a_map_of_a_newer_release_is_refused_and_not_overwritten() {
+    let etcd = etcd();
+    let (mut old, mut new) = (open(&etcd), open(&etcd));
+    let first = found(&mut old).await;
+    read(&mut new).await;
+    let (mut raised, mut change) = samples::step(&first, 1);
+    Arc::make_mut(&mut raised).settings.cluster_version = NEWER;
+    change.settings = Some(raised.settings);
+    let ask = StoreRequest::Read { known: Some(first.version()) };
+    for attempt in 0.. {
+        _ = new.swap(Some(first.version()), raised.clone(), Some(change.clone())).await;
+        if let Ok(StoreReply::Unsupported(_)) = execute(&mut old, ask.clone()).await {
+            break;
+        }
+        assert!(attempt < 100, "the newer map was never refused");
+    }
+    let (rival, change) = samples::step(&first, 2);
+    assert!(!matches!(old.swap(Some(first.version()), rival, Some(change)).await, Ok(true)));
+}

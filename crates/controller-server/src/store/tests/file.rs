@@ -23,7 +23,7 @@ fn a_second_controller_is_turned_away() {
 #[tokio::test]
 async fn a_torn_draft_is_passed_over_and_a_damaged_map_is_refused() {
     let map = samples::map(8, 16);
-    let record = record::pack(&map);
+    let record = record::pack(&map, map.settings.cluster_version);
     let open = |bytes: &[u8]| {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join("map"), bytes).unwrap();
@@ -32,7 +32,9 @@ async fn a_torn_draft_is_passed_over_and_a_damaged_map_is_refused() {
     };
     assert_eq!(read(&mut open(&record).unwrap()).await.as_deref(), Some(&map));
 
-    for (at, complaint) in [(0, "not written by"), (10, "has format"), (99, "damaged")] {
+    for (at, complaint) in
+        [(0, "not written by"), (10, "format of cluster version 5"), (99, "damaged")]
+    {
         let mut damaged = record.clone();
         damaged[at] ^= 4;
         assert!(open(&damaged).err().unwrap().contains(complaint));
@@ -62,4 +64,25 @@ async fn a_map_that_the_disk_refused_is_never_read() {
     let mut store = FileStore::on(|_| Err(io::ErrorKind::StorageFull.into()));
     assert!(store.swap(None, Arc::new(samples::map(8, 16)), None).await.is_err());
     assert_eq!(read(&mut store).await, None);
+}
+
+#[test]
+fn a_map_of_a_newer_release_is_refused_with_no_advice_to_remove_it() {
+    let (dir, record) = (tempfile::tempdir().unwrap(), record::pack(&samples::map(8, 16), NEWER));
+    fs::write(dir.path().join("map"), &record).unwrap();
+    let error = format!("{:#}", FileStore::open(dir.path()).err().unwrap());
+    assert!(error.ends_with("run a newer release") && !error.contains("remove"), "{error}");
+    assert_eq!(fs::read(dir.path().join("map")).unwrap(), record);
+}
+
+/// The compressed bytes may differ between versions of the library, so the record is pinned unzipped.
+#[test]
+fn golden_store_record() {
+    golden::check_text("store-record", |version| {
+        let record = record::pack(&"value", version);
+        let (header, zipped) = record.split_at(12);
+        let plain = io::read_to_string(flate2::read::GzDecoder::new(zipped)).unwrap();
+        assert_eq!(record::unpack::<String>(&record).unwrap(), "value");
+        format!("{} then the gzip of {}\n", golden::hex(header), golden::hex(plain.as_bytes()))
+    });
 }

@@ -6,9 +6,13 @@ mod timings;
 
 use std::time::Duration;
 
+use cluster::ProtocolVersion;
 use testkit::samples;
 
 use super::*;
+
+/// A version that this release does not support.
+const NEWER: ProtocolVersion = ProtocolVersion(ProtocolVersion::NEWEST.0 + 1);
 
 /// Reads until the store answers, as a controller does.
 async fn read(store: &mut impl MapStore) -> Option<Arc<ClusterMap>> {

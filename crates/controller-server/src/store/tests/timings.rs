@@ -45,9 +45,11 @@ async fn time_swaps(what: &str, store: &mut impl MapStore, as_changes: bool) {
 #[ignore = "a measurement"]
 async fn swaps() {
     let map = samples::map(1000, 4096);
-    let sizes = [postcard::to_stdvec(&map).unwrap(), record::pack(&map)].map(|bytes| bytes.len());
+    let (version, mut plain) = (map.settings.cluster_version, Vec::new());
+    cluster::wire::encode(&map, version, &mut plain).unwrap();
+    let sizes = [plain, record::pack(&map, version)].map(|bytes| bytes.len());
     println!("the map, plain and packed: {sizes:?} B");
-    println!("a change, packed: {} B", record::pack(&samples::step(&map, 1).1).len());
+    println!("a change, packed: {} B", record::pack(&samples::step(&map, 1).1, version).len());
     let (etcd, dir) = (etcd(), tempfile::tempdir().unwrap());
     time_swaps("etcd, changes", &mut open(&etcd), true).await;
     time_swaps("etcd, whole maps", &mut open(&etcd), false).await;

@@ -33,6 +33,7 @@ pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> NodeProfile {
         host: format!("h{}", n / per_host),
         rack: racks.map(|racks| format!("r{}", n / per_host % racks)),
         memory_bytes: None,
+        versions: cluster::VersionRange::SUPPORTED,
     }
 }
 

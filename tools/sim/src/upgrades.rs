@@ -1,0 +1,108 @@
+//! Rolling upgrades and rollbacks, as docs/operations.md describes them.
+
+use cluster::{ErasureCode, ProtocolVersion};
+use controller::{AdminReply, AdminRequest};
+
+use crate::actor::{ActorId, NodeAddress};
+use crate::clients::LoadLevel;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::rng::SimRng;
+use crate::scenario::{ClusterLayout, ReleaseMix, Scenario};
+use crate::time::millis;
+use crate::world::World;
+
+const NODES: usize = 5;
+const CONTROLLERS: [ActorId; 2] = [ActorId::Controller(0), ActorId::Controller(1)];
+const THIS: ProtocolVersion = ProtocolVersion::NEWEST;
+const NEXT: ProtocolVersion = ProtocolVersion(THIS.0 + 1);
+
+fn cluster() -> World {
+    let mut rng = SimRng::new(0);
+    let scenario = Scenario {
+        layout: ClusterLayout::of_one_stripe(ErasureCode { k: 2, m: 2 }, NODES),
+        controllers: CONTROLLERS.len(),
+        keys: 20,
+        memory_bytes: None,
+        merciless: true,
+        ..Scenario::new(&mut rng)
+    };
+    let mut world = World::new(scenario, rng);
+    world.bootstrap().unwrap();
+    world
+}
+
+fn nodes() -> impl Iterator<Item = ActorId> {
+    (0..NODES).map(|index| ActorId::Node(NodeAddress(index)))
+}
+
+fn wait(world: &mut World) {
+    world.run_until(world.network.now + millis(2000)).unwrap();
+}
+
+fn restart(world: &mut World, actor: ActorId, release: ReleaseMix) {
+    world.processes.releases = release;
+    world.inject(Fault::End(actor, MachineState::Stopped));
+    world.inject(Fault::Start(actor));
+    wait(world);
+}
+
+/// Restarts each process in turn under load, and checks every key and every parity after each.
+fn roll_out(world: &mut World, actors: impl IntoIterator<Item = ActorId>, release: ReleaseMix) {
+    for actor in actors {
+        world.set_load_level(LoadLevel::Steady);
+        restart(world, actor, release);
+        world.await_recovery().unwrap();
+        world.audit().unwrap();
+    }
+}
+
+/// Asks the first controller, and returns the reason if it refuses.
+fn set_cluster_version(world: &mut World, version: ProtocolVersion) -> Result<(), String> {
+    let process = world.processes.controllers.get_mut(&0).unwrap();
+    let id = process.admin_request(AdminRequest::SetClusterVersion(version), &mut world.network);
+    wait(world);
+    match &world.processes.controllers[&0].replies[&id] {
+        AdminReply::Refused(reason) => Err(reason.clone()),
+        _ => Ok(()),
+    }
+}
+
+#[test]
+fn a_cluster_is_upgraded_and_rolled_back_until_its_version_is_raised() {
+    let mut world = cluster();
+    roll_out(&mut world, CONTROLLERS.into_iter().chain(nodes()), ReleaseMix::Next);
+    assert_eq!(world.map().settings.cluster_version, THIS);
+    roll_out(&mut world, nodes().chain(CONTROLLERS), ReleaseMix::This);
+
+    assert!(set_cluster_version(&mut world, NEXT).unwrap_err().contains("this controller"));
+    roll_out(&mut world, CONTROLLERS.into_iter().chain(nodes().skip(1)), ReleaseMix::Next);
+    assert!(set_cluster_version(&mut world, NEXT).unwrap_err().contains("upgrade every node"));
+    roll_out(&mut world, nodes().take(1), ReleaseMix::Next);
+    assert_eq!(set_cluster_version(&mut world, NEXT), Ok(()));
+    assert!(set_cluster_version(&mut world, THIS).unwrap_err().contains("cannot be lowered"));
+    world.audit().unwrap();
+
+    world.processes.releases = ReleaseMix::This;
+    world.inject(Fault::Start(ActorId::Node(NodeAddress(NODES))));
+    let rejection = world.run_until(world.network.now + millis(2000)).unwrap_err();
+    assert!(rejection.to_string().contains("run a newer release"));
+}
+
+#[test]
+fn an_old_controller_stops_at_a_newer_map_whether_the_store_or_a_node_shows_it() {
+    let mut world = cluster();
+    roll_out(&mut world, CONTROLLERS.into_iter().take(1).chain(nodes()), ReleaseMix::Next);
+    assert_eq!(set_cluster_version(&mut world, NEXT), Ok(()));
+    let has_stopped =
+        |world: &World| world.processes.controllers[&1].controller.fatal_error().is_some();
+    assert!(has_stopped(&world));
+
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::EmptyStore);
+    restart(&mut world, CONTROLLERS[1], ReleaseMix::This);
+    assert!(has_stopped(&world) && world.store.map().is_none());
+
+    roll_out(&mut world, CONTROLLERS.into_iter().rev(), ReleaseMix::Next);
+    assert_eq!(world.map().settings.cluster_version, NEXT);
+}
