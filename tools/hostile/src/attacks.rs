@@ -1,4 +1,4 @@
-//! The course of one seed: which requests are sent, how often, and by how many clients.
+//! Runs one seed: chooses which requests are sent, how often, and by how many clients.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::{lua, usage};
 const ATTACKS_PER_SEED: usize = 60;
 /// An attack's clients hang up once the nodes have spent this much CPU time on it.
 const ATTACK_CPU_TIME: Duration = Duration::from_millis(150);
-/// Filling a node is not cut short so soon, or no keyspace would be large.
+/// Filling a node gets longer than [`ATTACK_CPU_TIME`], or no keyspace would be large.
 const FILL_CPU_TIME: Duration = Duration::from_secs(2);
 
 /// Narrows a search, so that one bug does not hide the next.
@@ -45,7 +45,8 @@ struct Attacker<'a> {
     log: &'a mut dyn FnMut(&str),
 }
 
-/// Runs the attacks of one seed, and tells `log` of each before it begins. Returns the longest turn.
+/// Runs the attacks of one seed, and passes a description of each to `log` before it begins.
+/// Returns the longest turn.
 pub fn run_seed(
     seed: u64,
     options: AttackOptions,
@@ -97,7 +98,8 @@ impl Attacker<'_> {
         if self.only == Some(RequestKind::Scripts) {
             return self.script(most_bytes);
         }
-        // Those that take any number of arguments have more ways to be costly.
+        // Prefer commands that take any number of arguments, since they have more ways to be
+        // costly.
         let draws = [(); 2].map(|()| &self.signatures[self.random.below(self.signatures.len())]);
         let is_plain = draws[0].repeated.is_empty() && draws[0].options.is_empty();
         requests::command(&mut self.random, draws[usize::from(is_plain)], most_bytes)
@@ -134,7 +136,7 @@ impl Attacker<'_> {
     fn mixed_requests(&mut self) -> anyhow::Result<()> {
         let count = self.random.size(2000);
         self.batch(&format!("{count} requests of all kinds"), |attacker, pipeline| {
-            // One that is refused would spoil a transaction, so most medleys have few kinds.
+            // One refused request would abort a transaction, so most batches have few kinds.
             let kinds = attacker.random.size(count);
             for _ in 0..kinds {
                 pipeline.push(&attacker.any_request(2 << 10), count / kinds);
@@ -167,7 +169,8 @@ impl Attacker<'_> {
         self.send(&what, &pipeline, 1, ReadPolicy::Discards, 3 * ATTACK_CPU_TIME)
     }
 
-    /// Many clients that do the same, and may hold on to watches, transactions or half a request.
+    /// Many clients that send the same requests, and may leave watches, transactions or half a
+    /// request open.
     fn many_clients(&mut self) -> anyhow::Result<()> {
         let clients = self.random.size(9000);
         let most_bytes = self.random.size(MAX_REQUEST_BYTES.min((2 << 30) / clients));

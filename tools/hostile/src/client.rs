@@ -61,7 +61,7 @@ impl PipelineClient {
         Self { socket, pipeline: pipeline.clone(), sent_bytes, reading, counter, kept }
     }
 
-    /// Sends and reads what it can, and tells whether that was anything.
+    /// Sends and reads what it can. Returns whether any bytes moved.
     pub fn exchange(&mut self) -> anyhow::Result<bool> {
         let sent = self.socket.write(&self.pipeline.bytes[self.sent_bytes..]);
         self.sent_bytes += sent;
@@ -74,7 +74,7 @@ impl PipelineClient {
             }
             self.counter.feed(bytes)
         })?;
-        // A request that is too large is answered before it is whole.
+        // A request that is too large is answered before all of it has arrived.
         ensure!(self.counter.replies <= self.pipeline.requests + 1, "too many replies came");
         Ok(true)
     }
@@ -97,7 +97,7 @@ impl PipelineClient {
     }
 }
 
-/// Counts whole replies without keeping them, since they may come to gigabytes.
+/// Counts complete replies without keeping them, since they may total gigabytes.
 #[derive(Default)]
 struct ReplyCounter {
     replies: usize,

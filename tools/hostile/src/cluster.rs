@@ -1,7 +1,7 @@
 //! A few nodes and their controller, in one thread.
 //!
-//! The cluster's clock runs by the CPU time of the nodes' turns, as if each had a core of its own, and
-//! skips over idle spells. So a loaded machine changes nothing in it.
+//! The cluster's clock advances by the CPU time of the nodes' turns, as if each had a core of its
+//! own, and skips idle periods. So load on the machine does not affect it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ const SHORTEST_ROUND: Duration = Duration::from_micros(20);
 /// Several times the longest that a request and its reply may wait.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// What differs between clusters.
+/// The parameters that vary between clusters.
 #[derive(Clone, Copy, Debug)]
 pub struct ClusterShape {
     /// Each node's `--memory`.
@@ -77,12 +77,12 @@ impl InProcessCluster {
         Ok(cluster)
     }
 
-    /// The time on its own clock.
+    /// The cluster's steady clock.
     pub fn now(&self) -> MonoTime {
         self.now.instant
     }
 
-    /// The time of day on its own clock.
+    /// The cluster's wall clock.
     pub fn unix_ms(&self) -> u64 {
         self.now.unix_us / 1000
     }
@@ -107,7 +107,8 @@ impl InProcessCluster {
         self.owner_index(one) == self.owner_index(other)
     }
 
-    /// Ends a key's owner, and waits for the next. Its rebuild is slow, so that requests meet it.
+    /// Kills a key's owner, and waits for its successor. The rebuild is slowed, so that requests
+    /// meet absent pages.
     pub fn crash_owner(&mut self, key: &[u8]) -> anyhow::Result<()> {
         let order = AdminRequest::SetRepairRate { bytes_per_s: 1 << 20 };
         self.controller.handle_admin_request(AdminRequestId(0), order, self.now);
@@ -121,7 +122,7 @@ impl InProcessCluster {
         Ok(())
     }
 
-    /// Sends requests to a key's owner on a new connection, and gives the bytes of the replies.
+    /// Sends requests to a key's owner on a new connection, and returns the bytes of the replies.
     pub fn call(&mut self, key: &[u8], requests: &[Request]) -> anyhow::Result<Vec<u8>> {
         Ok(self.call_at_once(key, &[requests])?.remove(0))
     }
@@ -194,7 +195,8 @@ impl InProcessCluster {
         self.nodes.iter().position(|process| process.node.id() == owner)
     }
 
-    /// Gives a turn to everyone who has work. Unless there `is_more`, an idle round skips ahead.
+    /// Gives a turn to every process that has work. If none has, and `is_more` is false, the clock
+    /// skips ahead.
     fn round(&mut self, mut is_more: bool) -> anyhow::Result<()> {
         let mut took = SHORTEST_ROUND;
         for index in 0..self.nodes.len() {
@@ -232,7 +234,7 @@ impl InProcessCluster {
         }
     }
 
-    /// Tells whether the controller did anything.
+    /// Gives the controller a turn if it has work. Returns whether it did.
     fn controller_turn(&mut self) -> bool {
         let mut is_due = self.controller.deadline() <= self.now.instant;
         self.sessions.retain(|&session, (socket, input)| {

@@ -112,7 +112,7 @@ const TABLES: &[&str] = &[
     "{[$n]=1}",
     // These numbers collide in one hash function or another.
     "build(function(t) for i=1,$c do t[i*2^32]=1 t[i*65535*32767]=1 t[2^40+i/4096]=1 end end)",
-    // It is large but empty, so `next` has far to look.
+    // This table is large but empty, so `next` has far to look.
     "build(function(t) for i=1,1e5 do t[-i]=1 end for i=1,1e5 do t[-i]=nil end end)",
     "build(function(t) for i=1,$c do t[1]={} t=t[1] end end)",
     "build(function(t) for i=1,60 do local u={} t[1],t[2],t=u,u,u end end)",
@@ -155,7 +155,7 @@ const CALLBACKS: &[&str] = &[
     "function(...) local function f(...) return f(1,...) end return f(...) end",
     "function(...) local function f() table.sort({1,2,3},f) end return f() end",
 ];
-/// These work on two values that have been made beforehand.
+/// Operations on two values that have been made beforehand.
 const OPERATIONS: &[(&str, &str)] = &[
     ("ss", "a<a"),
     ("ss", "a<=b"),

@@ -22,7 +22,7 @@ struct Args {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// Replays this one seed, and tells of each attack.
+    /// Replays this one seed, and prints each attack.
     #[arg(long, conflicts_with_all = ["seeds", "minutes", "from"])]
     seed: Option<u64>,
     /// How many seeds to run at once. Each may take 2 GiB [default: one for each core, up to 6].
@@ -34,7 +34,7 @@ struct Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let passed = args.seed.map_or_else(|| survey(&args), |seed| replay(seed, args.options));
+    let passed = args.seed.map_or_else(|| run_seeds(&args), |seed| replay(seed, args.options));
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
@@ -48,7 +48,7 @@ fn replay(seed: u64, options: AttackOptions) -> bool {
     outcome.is_ok()
 }
 
-fn survey(args: &Args) -> bool {
+fn run_seeds(args: &Args) -> bool {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let (start, next, failures) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
     let flags = flags(args.options);
@@ -82,7 +82,7 @@ fn flags(AttackOptions { only, max_turn_ms }: AttackOptions) -> Vec<String> {
     only.into_iter().chain([format!("--max-turn-ms={max_turn_ms}")]).collect()
 }
 
-/// Runs a seed in a process that may crash, and tells of its last attack if it fails.
+/// Runs a seed in a child process, which may crash, and prints its last attack if it fails.
 fn passes(seed: u64, flags: &[String]) -> bool {
     let program = std::env::current_exe().expect("a process knows its program");
     let output = Command::new(program).args(flags).args(["--seed", &seed.to_string()]).output();

@@ -15,7 +15,7 @@ use crate::usage::{HeapUse, measure_turn, thread_cpu_time};
 /// and for the largest request with what is made from it.
 const HEAP_MARGIN_BYTES: u64 = 64 << 20;
 
-/// These are as in the real loop.
+/// These constants match those of the real event loop.
 const CLIENT_READ_SLICE_US: u64 = 2_000;
 const ACCEPTS_PER_TURN: usize = 64;
 pub const CLIENT_READ_BYTES: usize = 64 << 10;
@@ -27,9 +27,9 @@ pub struct NodeProcess {
     pub node: Node,
     pub profile: NodeProfile,
     heap: HeapUse,
-    /// The connections that it has yet to accept.
+    /// The connections that the node has yet to accept.
     pub arrivals: Vec<(ConnKind, Socket)>,
-    /// Those that it has asked for, and their addresses.
+    /// The connections that the node has asked to open, with their addresses.
     pub dials: Vec<(ConnId, String)>,
     sockets: BTreeMap<ConnId, (ConnKind, Socket)>,
     /// The connections that may have output.
@@ -87,7 +87,7 @@ impl NodeProcess {
         }
     }
 
-    /// One of its dials has been answered, or refused.
+    /// Completes a connection that the node asked to open. `None` means that it was refused.
     pub fn handle_dialled(&mut self, conn: ConnId, socket: Option<Socket>, now: ClockReading) {
         match socket {
             Some(socket) => _ = self.sockets.insert(conn, (ConnKind::Peer, socket)),
@@ -103,7 +103,7 @@ impl NodeProcess {
             || self.sockets.iter().any(|(&conn, (_, socket))| self.has_news(conn, socket))
     }
 
-    /// Takes a turn, and tells how long it was. It fails if that used too much time or memory.
+    /// Runs a turn, and returns its CPU time. Fails if the turn used too much time or memory.
     pub fn turn(&mut self, now: ClockReading, max_turn: Duration) -> anyhow::Result<Duration> {
         self.heap.peak_bytes = self.heap.bytes;
         let cost = measure_turn(|| {

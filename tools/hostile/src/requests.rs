@@ -32,19 +32,19 @@ impl Request {
         Self(line.split_whitespace().map(Vec::from).collect())
     }
 
-    /// The same, with one more word.
+    /// Appends one more word.
     pub fn with(mut self, word: impl Into<Vec<u8>>) -> Self {
         self.0.push(word.into());
         self
     }
 
-    /// About how long it is on the wire.
+    /// The request's approximate size on the wire.
     pub fn size_bytes(&self) -> usize {
         self.0.iter().map(|word| word.len() + 8).sum()
     }
 }
 
-/// Shows its start, which is enough to tell what it does.
+/// Shows only the start of the request, which is enough to identify it.
 impl fmt::Display for Request {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (index, word) in self.0.iter().enumerate().take(8) {

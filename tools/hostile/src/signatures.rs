@@ -35,7 +35,7 @@ pub fn learn(cluster: &mut InProcessCluster) -> anyhow::Result<Vec<Signature>> {
     let (table, _) = RespReply::parse(&table)?.context("the reply is whole")?;
     let mut signatures = Vec::new();
     declare(&table, &mut signatures).context("the reply to COMMAND has another form")?;
-    // It damages a lane on purpose, and release builds lack it.
+    // `DEBUG` damages a lane on purpose, and release builds lack it.
     signatures.retain(|signature| signature.name[0] != "debug");
     signatures.iter_mut().try_for_each(|signature| signature.refine(cluster))?;
     Ok(signatures)

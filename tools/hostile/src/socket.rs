@@ -19,7 +19,7 @@ impl Socket {
         (one, Self { input: forth, output: back, buffer_bytes })
     }
 
-    /// Sends as much as there is room for, and tells how much that was.
+    /// Sends as many bytes as there is room for, and returns how many.
     pub fn write(&self, bytes: &[u8]) -> usize {
         let count = bytes.len().min(self.room());
         self.output.borrow_mut().extend(&bytes[..count]);

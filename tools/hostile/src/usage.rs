@@ -10,17 +10,17 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A turn that has used this much CPU time is not waited for.
+/// A turn that has used this much CPU time counts as a hang.
 const HANG_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Rises as each turn begins and as it ends, so it is odd during one.
+/// Incremented at the start and the end of each turn, so it is odd during one.
 static TURN_EDGES: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static HEAP: Cell<HeapUse> = const { Cell::new(HeapUse { bytes: 0, peak_bytes: 0 }) };
 }
 
-/// What some code has allocated and not freed, and the most that this has been.
+/// The bytes that some code has allocated and not freed, and their peak.
 #[derive(Clone, Copy, Default)]
 pub struct HeapUse {
     pub bytes: isize,
@@ -37,7 +37,7 @@ impl HeapUse {
     }
 }
 
-/// The script interpreter allocates through this too.
+/// A global allocator that counts bytes. The script interpreter allocates through it too.
 struct CountingAllocator;
 
 #[global_allocator]
@@ -78,8 +78,8 @@ unsafe impl GlobalAlloc for CountingAllocator {
 /// What one turn of a node's loop used.
 pub struct TurnCost {
     pub cpu_time: Duration,
-    /// How far it raised the process's peak of resident memory. This sees what C or C++ code gets
-    /// from `malloc`, which [`HeapUse`] does not.
+    /// How far the turn raised the process's peak resident size. This includes what C or C++ code
+    /// gets from `malloc`, which [`HeapUse`] does not.
     pub resident_bytes: u64,
 }
 
@@ -93,7 +93,7 @@ pub fn measure_turn(turn: impl FnOnce()) -> TurnCost {
     TurnCost { cpu_time, resident_bytes: peak_resident_bytes().saturating_sub(resident_bytes) }
 }
 
-/// Has the process exit with a complaint if some turn does not end. Only one thread may take turns.
+/// Starts a watchdog that exits the process if a turn does not end. Only one thread may take turns.
 pub fn exit_on_hang() {
     thread::spawn(|| {
         let (mut edges, mut since) = (0, Duration::ZERO);
@@ -110,7 +110,7 @@ pub fn exit_on_hang() {
     });
 }
 
-/// Gives free memory back to the system now. A crowd's sockets take hundreds of megabytes, and
+/// Returns free memory to the kernel now. Many clients' sockets take hundreds of megabytes, and
 /// `free` would otherwise do this in the middle of some node's turn.
 pub fn trim_heap() {
     #[cfg(target_env = "gnu")]

@@ -1,8 +1,8 @@
-//! The share of the fuzzing that every test run can afford.
+//! The part of the fuzzing that is short enough for every test run.
 
 use std::process::Command;
 
-/// Runs the fuzzer, and gives what it said if it failed.
+/// Runs the fuzzer, and returns its output if it failed.
 fn complaint(flags: &str) -> Option<String> {
     let output =
         Command::new(env!("CARGO_BIN_EXE_hostile")).args(flags.split(' ')).output().unwrap();

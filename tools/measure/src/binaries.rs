@@ -11,7 +11,7 @@ pub fn current() -> anyhow::Result<PathBuf> {
     build(Path::new("."), &target())
 }
 
-/// A program as it is, or else a commit, built under `target/` by its hash.
+/// The program at this path if it is a file. Otherwise builds that commit under `target/`.
 pub fn earlier(commit_or_file: &str) -> anyhow::Result<PathBuf> {
     if Path::new(commit_or_file).is_file() {
         return Ok(fs::canonicalize(commit_or_file)?);

@@ -13,7 +13,7 @@ pub struct TestEnvironment {
     pub cores: CoreSet,
     /// When, on what machine, and with which programs.
     pub setting: String,
-    /// Makes the load for every contender.
+    /// The program that generates the load for every contender.
     bench: PathBuf,
     stripewell: PathBuf,
     baseline: Option<PathBuf>,
@@ -23,7 +23,7 @@ pub struct TestEnvironment {
     quick: bool,
 }
 
-/// One contender's turn in the lab.
+/// The settings for one run of one contender.
 pub struct Trial<'a> {
     pub contender: Contender,
     pub pinning: CorePinning,
@@ -76,12 +76,12 @@ impl TestEnvironment {
 }
 
 impl Trial<'_> {
-    /// This many keys, unless in a hurry.
+    /// `keys`, or a tenth of it with `--quick`.
     pub fn keys(&self, keys: u64) -> u64 {
         if self.quick { keys / 10 } else { keys }
     }
 
-    /// This long, unless in a hurry.
+    /// `seconds`, or a third of it with `--quick`.
     pub fn seconds(&self, seconds: u64) -> Duration {
         Duration::from_secs(seconds) / if self.quick { 3 } else { 1 }
     }

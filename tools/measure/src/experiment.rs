@@ -1,4 +1,4 @@
-//! What is measured, of whom, and against what goal.
+//! Experiments, their contenders and their goals.
 
 use serde::{Deserialize, Serialize};
 
@@ -47,14 +47,14 @@ pub struct Suite {
     pub experiments: Vec<Experiment>,
 }
 
-/// How the machine is shared out.
+/// How the machine's cores are divided.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CorePinning {
     /// One cluster at a time on the servers' cores, and the load on the others.
     Pinned,
     /// One cluster at a time, sharing every core with the load.
     WholeMachine,
-    /// Speed is not at stake, so contenders run at once if each can have this much memory.
+    /// Speed is not measured, so contenders run concurrently if each can have this much memory.
     SideBySide { bytes: u64 },
 }
 
@@ -76,7 +76,7 @@ impl Experiment {
         Self { name: name.into(), contenders, rows: Vec::new(), procedure: Box::new(procedure) }
     }
 
-    /// Shows one of its figures in the table.
+    /// Adds a row to the table, for one of the experiment's figures.
     pub fn row(mut self, figure: Figure, case: &str, goals: &[Goal]) -> Self {
         self.rows.push(ResultRow { figure, case: case.to_owned(), goals: goals.to_vec() });
         self

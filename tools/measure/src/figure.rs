@@ -30,7 +30,7 @@ pub enum Figure {
 }
 
 impl Figure {
-    /// What it is called, and what follows its value.
+    /// The figure's title, and its unit.
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::MemoryRatio => ("Resident memory over raw data", "x"),
@@ -67,7 +67,7 @@ impl Figure {
     }
 }
 
-/// To about three figures.
+/// Formats a value to about three significant digits.
 pub fn rounded(value: f64) -> String {
     match value {
         0.0 => "0".to_owned(),

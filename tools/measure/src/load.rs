@@ -13,7 +13,7 @@ use crate::servers::RunningCluster;
 
 /// Kestrel's requests a second for each node.
 pub const NODE_RATE: usize = 22_000;
-/// A 24 B key, and a value whose length is log-uniform from 100 B to 4 KB.
+/// The mean size of a pair: a 24 B key, and a value whose length is log-uniform from 100 B to 4 KB.
 pub const MEAN_PAIR_BYTES: u64 = 1100;
 /// How many such pairs surely make a gigabyte.
 pub const KEYS_PER_GB: u64 = 1_005_000_000 / MEAN_PAIR_BYTES;
@@ -36,7 +36,7 @@ impl RunningBench {
             servers.spread_out()?;
         }
         let threads = match trial.pinning {
-            // Threads that spin on a schedule need only be enough to keep it.
+            // In open loop the threads spin, so use only enough to keep the schedule.
             _ if is_open_loop => cores.div_ceil(4).min(4),
             CorePinning::Pinned => cores,
             CorePinning::WholeMachine => cores.div_ceil(4),

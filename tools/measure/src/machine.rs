@@ -1,4 +1,4 @@
-//! The machine: its cores, and what its kernel says of our processes.
+//! The machine's cores, and the kernel's statistics on the measured processes.
 
 use std::path::Path;
 use std::process::Command;
@@ -13,7 +13,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 pub struct CoreSet(Vec<usize>);
 
 impl CoreSet {
-    /// All that this process may use.
+    /// Every core that this process may use.
     pub fn allowed() -> anyhow::Result<Self> {
         let set = sched_getaffinity(None)?;
         Ok(Self((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()))
@@ -29,7 +29,7 @@ impl CoreSet {
         (!first.is_empty() && !rest.is_empty()).then(|| (Self(first.into()), Self(rest.into())))
     }
 
-    /// A command that keeps to these cores, as do its children.
+    /// A command that is pinned to these cores, with its children.
     pub fn command(&self, program: impl AsRef<Path>) -> Command {
         let list: Vec<_> = self.0.iter().map(usize::to_string).collect();
         let mut command = Command::new("taskset");
@@ -38,7 +38,7 @@ impl CoreSet {
     }
 }
 
-/// Every process of one cluster. Those that have ended count for nothing.
+/// Every process of one cluster. Those that have exited count as zero.
 pub struct ProcessGroup(Vec<Process>);
 
 impl ProcessGroup {
@@ -60,7 +60,7 @@ impl ProcessGroup {
         self.0.iter().flat_map(Process::statm).map(|it| it.resident * procfs::page_size()).sum()
     }
 
-    /// Deals the members that serve requests to `cores`, one each and then round again.
+    /// Pins the processes that serve requests to `cores`, round-robin.
     pub fn pin_to(&self, cores: &CoreSet) -> anyhow::Result<()> {
         let is_idler = |words: Vec<String>| words.iter().any(|it| it == "up" || it == "controller");
         let servers = self.0.iter().filter(|it| it.cmdline().is_ok_and(|words| !is_idler(words)));

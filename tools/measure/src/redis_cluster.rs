@@ -1,4 +1,4 @@
-//! Starts Redis as a cluster, with no persistence and otherwise as it comes.
+//! Starts Redis as a cluster, with no persistence and otherwise mostly default settings.
 
 use std::path::Path;
 

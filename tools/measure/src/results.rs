@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::experiment::Contender;
 use crate::figure::Figure;
 
-/// By experiment.
+/// The results of a suite, by the name of the experiment.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SuiteResults(pub BTreeMap<String, ExperimentResults>);
 
@@ -49,7 +49,7 @@ impl RunResult {
 }
 
 impl SuiteResults {
-    /// Nothing, if the suite was never measured.
+    /// Loads a suite's saved results, which are empty if it was never measured.
     pub fn load(folder: &Path, suite: &str) -> anyhow::Result<Self> {
         let path = folder.join(format!("{suite}.json"));
         if !path.exists() {

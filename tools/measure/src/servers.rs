@@ -19,7 +19,7 @@ use crate::redis_cluster;
 const PORTS: Range<u16> = 18_000..20_000;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 
-/// Redis takes only the number of nodes from this.
+/// The shape of a cluster. Redis uses only the number of nodes.
 #[derive(Clone, Copy)]
 pub struct ClusterShape {
     pub nodes: usize,
@@ -32,7 +32,7 @@ impl ClusterShape {
     pub const USUAL: Self = Self { nodes: 8, code: "4+2", stripes: None, pod_hosts: None };
 }
 
-/// Dropping it ends every process.
+/// A running cluster. Dropping it kills every process.
 pub struct RunningCluster<'a> {
     pub trial: &'a Trial<'a>,
     pub process_group: ProcessGroup,
@@ -42,7 +42,7 @@ pub struct RunningCluster<'a> {
     shape: ClusterShape,
     operator: OperatorCli,
     processes: Vec<ChildProcess>,
-    /// The first is always a living master's, since it is never a victim.
+    /// The first port always belongs to a living master, since that node is never a victim.
     ports: Vec<ReservedPort>,
     pub dir: TempDir,
 }
@@ -119,7 +119,8 @@ impl<'a> RunningCluster<'a> {
 }
 
 impl Drop for RunningCluster<'_> {
-    /// Children die a moment after their parent, and the next run should have their memory.
+    /// Waits for the children, which die a moment after their parent, so that the next run has
+    /// their memory.
     fn drop(&mut self) {
         self.processes.clear();
         let ended =
@@ -150,7 +151,7 @@ fn start_up(
     Ok(process)
 }
 
-/// Writes a certificate for loopback that is its own authority, with its key beside it.
+/// Writes a self-signed certificate for loopback, with its key beside it.
 fn certify(dir: &Path) -> anyhow::Result<PathBuf> {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
     let path = dir.join("loopback.pem");

@@ -1,14 +1,14 @@
-//! The places where things run.
+//! The identities and addresses of the simulation's participants.
 
 use std::fmt;
 
 use cluster::{ClusterMap, NodeId};
 
-/// The place of one node: an address, on a host. Each process that starts there is a new node.
+/// The address at which a node runs. Each process that starts there is a new node.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeAddress(pub usize);
 
-/// Anything that takes turns.
+/// A participant that the scheduler gives turns to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ActorId {
     Node(NodeAddress),
@@ -18,7 +18,7 @@ pub enum ActorId {
     Nemesis,
 }
 
-/// Which of a site's listening sockets.
+/// Which of an actor's listening ports a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PortKind {
     Client = 7000,
@@ -31,7 +31,7 @@ impl ActorId {
         format!("{self:?}:{}", port as u16)
     }
 
-    /// The reverse of [`Self::address`].
+    /// Parses an address that [`Self::address`] made.
     pub fn at(address: &str) -> (Self, PortKind) {
         let parse = || {
             let (name, port) = address.split_once(':')?;
@@ -55,7 +55,7 @@ impl NodeAddress {
         Self::at(&map.members[&node].profile.client_address)
     }
 
-    /// The seat that has this client or peer address.
+    /// The node address that has this client or peer address.
     pub fn at(address: &str) -> Self {
         match ActorId::at(address) {
             (ActorId::Node(node_address), _) => node_address,

@@ -1,4 +1,5 @@
-//! What is asked of a cluster that has mended: to answer everyone, and to add up.
+//! The checks on a recovered cluster: it must answer every request, and its parities must match its
+//! data.
 
 use std::time::Duration;
 
@@ -24,14 +25,14 @@ impl World {
             let idle = world.clients.iter().all(SimClient::is_idle);
             idle.then_some(()).ok_or("a request is never answered".into())
         })?;
-        let mut errands: Vec<_> =
+        let mut requests: Vec<_> =
             (0..self.workload.keys.len()).map(|i| (KeyId(i), Op::Get)).collect();
         for key in self.rng.some(self.workload.current().to_vec(), 0.3) {
             if self.workload.takes_writes(key) {
-                errands.push((key, self.workload.pick_write(key, self.network.now)));
+                requests.push((key, self.workload.pick_write(key, self.network.now)));
             }
         }
-        self.run_errands(errands)?;
+        self.run_requests(requests)?;
         self.run_to(RECOVERY_TIMEOUT, |world| {
             let map = world.map();
             recovered(&map, &world.processes, &world.loss_oracle)?;
@@ -40,9 +41,10 @@ impl World {
         })?
     }
 
-    /// Has the auditor make each request, again and again while it is refused without good reason.
-    fn run_errands(&mut self, errands: Vec<(KeyId, Op)>) -> Result<(), Violation> {
-        let mut open: Vec<_> = errands.into_iter().map(|(key, op)| self.ask(key, op)).collect();
+    /// Has the auditing client make each request, and repeat it until it is answered or its refusal
+    /// is excused.
+    fn run_requests(&mut self, requests: Vec<(KeyId, Op)>) -> Result<(), Violation> {
+        let mut open: Vec<_> = requests.into_iter().map(|(key, op)| self.ask(key, op)).collect();
         self.run_to(ANSWER_TIMEOUT, |world| {
             let mut verdict = Ok(());
             for (id, index) in std::mem::take(&mut open) {
@@ -79,12 +81,13 @@ impl World {
         Err(Violation::NotLinearizable(format!("{} in lane {lane}: {call:?}", key.name)))
     }
 
-    /// Whether a cluster that has mended as far as it can may refuse this.
+    /// Whether a cluster that has recovered as far as it can may still refuse `op` with `error`.
     fn is_excused(&self, key: &KeyUnderTest, op: &Op, error: &str) -> bool {
         let map = self.map();
         let lane = map.lane_of(key.slot);
         let (stripe, owner) = (map.stripe(lane.stripe), map.owner(lane));
-        // The heir of a planned move is whole in the map a moment before it has the lane.
+        // After a planned move, the map calls the new owner whole a moment before it has taken the
+        // lane over.
         let mut views = self.processes.living().flat_map(|(_, node)| node.lanes());
         let is_intact = views.any(|view| {
             (view.lane, view.incarnation) == (lane, owner.incarnation) && view.whole && owner.whole
@@ -97,7 +100,8 @@ impl World {
         });
         let lacks_lease_quorum = living.count() < map.code.lease_quorum(stripe.placed().count());
         match op {
-            // The deletion of a key that has expired could not be saved.
+            // A halted stripe cannot save the deletion of an expired key, so it may refuse to read
+            // a session.
             Op::Get => {
                 stripe.halted && (!is_intact || lacks_lease_quorum || key.kind == KeyKind::Session)
             }

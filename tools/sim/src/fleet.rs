@@ -16,7 +16,7 @@ use crate::time::MachineClock;
 pub struct ProcessTable {
     pub nodes: BTreeMap<NodeAddress, NodeProcess>,
     pub controllers: BTreeMap<usize, ControllerProcess>,
-    /// The seats where a node has ever run.
+    /// The addresses at which a node has ever run.
     pub used_addresses: BTreeSet<NodeAddress>,
     pub scenario: Rc<Scenario>,
     pub releases: ReleaseMix,
@@ -54,7 +54,7 @@ impl ProcessTable {
         }
     }
 
-    /// Ends the process at `actor`, and leaves its machine with this `power`.
+    /// Ends the process at `actor`, and leaves its machine in the state `power`.
     pub fn end(&mut self, actor: ActorId, power: MachineState, network: &mut SimNetwork) {
         network.set_machine_state(actor, power);
         match actor {
@@ -81,7 +81,7 @@ impl ProcessTable {
         }
     }
 
-    /// The seat of the node with this name, if it lives.
+    /// The address of the node with this id, if it is running.
     pub fn address_of(&self, id: NodeId) -> Option<NodeAddress> {
         self.living().find(|(_, node)| node.id() == id).map(|(node_address, _)| node_address)
     }

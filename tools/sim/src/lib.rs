@@ -1,7 +1,10 @@
-//! Whole clusters in one thread: the real nodes and controllers, on a network, clocks and a store
-//! that a seed makes up and then breaks. The same seed always gives the same run.
+//! Deterministic simulation of whole clusters in one thread, in the style of FoundationDB. The real
+//! nodes and controllers run on a simulated network, clocks and store, into which a seed injects
+//! faults. The same seed always gives the same run.
 //!
-//! `phases` is the course of a run, `faults` what goes wrong in it, and `checks` what must hold.
+//! A run alternates *storms*, in which faults are injected and only safety is checked, with
+//! *calms*, in which the cluster must recover. `phases` drives that sequence, `faults` has the
+//! nemesis that chooses the faults, and `checks` has the properties that must hold.
 
 mod actor;
 mod audit;

@@ -18,13 +18,13 @@ struct SimArgs {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first of them.
+    /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// Replays this one seed, and tells what happens.
+    /// Replays this one seed, and prints its log.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
-    /// Tells more in a replay: each request and rare path, or if given twice, everything.
+    /// Logs more in a replay: each request and rare path, or if given twice, everything.
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
     /// Breaks this rule of the design, so that seeds should fail.
@@ -43,7 +43,7 @@ fn rules() -> impl TypedValueParser<Value = Rule> {
         .map(|name| Rule::named(&name).expect("it is one of the names"))
 }
 
-/// The sum of some reports.
+/// The totals of the seeds that have run so far.
 #[derive(Default)]
 struct SweepTotals {
     seeds: u64,
@@ -51,7 +51,7 @@ struct SweepTotals {
     answers: u64,
     turns: u64,
     simulated: Duration,
-    /// For each rare path, the seeds that reached it and their visits.
+    /// For each rare path: how many seeds reached it, and how many times in all.
     reached: Vec<(u64, u64)>,
 }
 
@@ -63,7 +63,7 @@ fn main() -> ExitCode {
     }
     let passed = match args.seed {
         Some(seed) => replay(seed, &args),
-        None => survey(&args),
+        None => run_seeds(&args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -78,19 +78,19 @@ fn replay(seed: u64, args: &SimArgs) -> bool {
     report.violation.is_none()
 }
 
-fn survey(args: &SimArgs) -> bool {
+fn run_seeds(args: &SimArgs) -> bool {
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left");
     let progress = ProgressBar::new(args.seeds).with_style(style.expect("the template is valid"));
-    let (start, mut tally) = (Instant::now(), SweepTotals::default());
+    let (start, mut totals) = (Instant::now(), SweepTotals::default());
     sweep(args.from..args.from.saturating_add(args.seeds), args.plant, threads, |report| {
         progress.inc(1);
-        tally.add(&report);
+        totals.add(&report);
         if let Some(violation) = report.violation {
             progress.suspend(|| println!("seed {}: {violation}", report.seed));
         }
-        if tally.failures < args.max_failures {
+        if totals.failures < args.max_failures {
             ControlFlow::Continue(())
         } else {
             ControlFlow::Break(())
@@ -98,14 +98,14 @@ fn survey(args: &SimArgs) -> bool {
     });
     progress.finish_and_clear();
     if args.plant.is_none() {
-        tally.print_rare_paths();
+        totals.print_rare_paths();
     }
-    tally.print_verdict(start.elapsed(), threads);
-    if tally.failures > 0 {
+    totals.print_verdict(start.elapsed(), threads);
+    if totals.failures > 0 {
         let plant = args.plant.map(|rule| format!(" --plant {}", rule.name())).unwrap_or_default();
         println!("Replay one with: cargo xtask sim{plant} --seed N");
     }
-    tally.failures == 0
+    totals.failures == 0
 }
 
 impl SweepTotals {

@@ -1,8 +1,8 @@
-//! Connections that behave as TCP's do, on a bad day.
+//! Simulated TCP connections, with faults.
 //!
 //! Bytes arrive in order, late and in arbitrary pieces, or else the connection breaks and loses the
 //! rest. A stalled path loses nothing. The machine of a paused process still accepts connections
-//! and buffers their bytes; a dark machine says nothing at all.
+//! and buffers their bytes. A machine that is powered off sends nothing, not even a reset.
 
 use std::collections::VecDeque;
 use std::hash::Hasher;
@@ -20,16 +20,17 @@ use crate::time::{EventQueue, TrueTime, millis};
 const DIAL_TIMEOUT: Duration = millis(5000);
 const RETRANSMIT_DELAY: Duration = millis(200);
 
-/// What the network is like when nothing is wrong.
+/// The network's parameters when there is no fault.
 #[derive(Clone, Copy, Debug)]
 pub struct NetworkProfile {
     /// The longest that bytes take to arrive.
     pub latency: Duration,
-    /// The longest that a process takes to notice them. The longer, the more it sees in one turn.
+    /// The longest that a process takes to notice new input. A longer time batches more into one
+    /// turn.
     pub reaction: Duration,
     /// How many unread bytes a connection holds, each way.
     pub buffer_bytes: usize,
-    /// How often only some of the bytes under way arrive.
+    /// The probability that a delivery includes only some of the bytes in flight.
     pub fragmentation: f64,
 }
 
@@ -43,7 +44,7 @@ impl SocketId {
     }
 }
 
-/// Who would answer a dial.
+/// The state of a machine, which decides how a connection attempt to it ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum MachineState {
     Running,
@@ -53,11 +54,11 @@ pub enum MachineState {
     PoweredOff,
 }
 
-/// Something for a process to look at.
+/// An event on one of a process's sockets, as epoll would report it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Readiness {
     Accepted(SocketId, PortKind),
-    /// It may have input, room for output, or an ending.
+    /// The socket may have input or room for output, or may have been closed.
     Ready(SocketId),
 }
 
@@ -65,7 +66,7 @@ pub enum Readiness {
 enum SocketState {
     Connecting,
     Open,
-    /// Its process has yet to hear of this, after any input that has arrived.
+    /// The connection has ended. The process learns that after reading the input that has arrived.
     Ended(CloseReason),
     Closed,
 }
@@ -76,11 +77,11 @@ struct SocketEnd {
     version: ProtocolVersion,
     /// What the other end has written and this one has not read.
     input: VecDeque<u8>,
-    /// How much of it is here.
+    /// How many bytes of `input` have been delivered.
     arrived: usize,
-    /// An ending that follows the input.
+    /// How the connection will end, once all of `input` is delivered.
     coming: Option<CloseReason>,
-    carrying: bool,
+    delivery_scheduled: bool,
     wants_room: bool,
 }
 
@@ -98,7 +99,7 @@ enum NetworkEvent {
 pub struct SimNetwork {
     pub now: TrueTime,
     pub scheduler: Scheduler,
-    wiring: NetworkProfile,
+    profile: NetworkProfile,
     rng: SimRng,
     events: EventQueue<NetworkEvent>,
     ends: Vec<SocketEnd>,
@@ -114,7 +115,7 @@ impl SimNetwork {
         Self {
             now: TrueTime::ZERO,
             scheduler: Scheduler::default(),
-            wiring: profile,
+            profile,
             rng,
             events: EventQueue::default(),
             ends: Vec::new(),
@@ -125,7 +126,7 @@ impl SimNetwork {
         }
     }
 
-    /// Lets time pass until it is some site's turn, or until `limit`.
+    /// Advances time until it is some actor's turn, or until `limit`.
     pub fn next_turn(&mut self, limit: TrueTime) -> Option<ActorId> {
         loop {
             let horizon = self.events.next_due().map_or(limit, |due| due.min(limit));
@@ -138,14 +139,14 @@ impl SimNetwork {
                 NetworkEvent::Connect { socket, port, give_up } => {
                     self.connect(socket, port, give_up)
                 }
-                NetworkEvent::Deliver { to } => self.carry(to),
+                NetworkEvent::Deliver { to } => self.try_deliver(to),
             }
         }
     }
 
     /// Gives `actor` a turn at `at`, or a moment later.
     pub fn wake(&mut self, actor: ActorId, at: TrueTime) {
-        let delay = Duration::from_micros(1) + self.rng.within(self.wiring.reaction);
+        let delay = Duration::from_micros(1) + self.rng.within(self.profile.reaction);
         self.scheduler.wake(actor, at.max(self.now) + delay);
     }
 
@@ -154,7 +155,7 @@ impl SimNetwork {
         self.digest.finish()
     }
 
-    /// What has happened to the sockets of `actor` since it last asked, in no particular order.
+    /// The events on the sockets of `actor` since its last poll, in random order.
     pub fn poll(&mut self, actor: ActorId) -> Vec<Readiness> {
         let mut ready = std::mem::take(&mut self.machine(actor).ready);
         self.rng.shuffle(&mut ready);
@@ -171,7 +172,7 @@ impl SimNetwork {
             input: VecDeque::new(),
             arrived: 0,
             coming: None,
-            carrying: false,
+            delivery_scheduled: false,
             wants_room: false,
         }));
         let due = self.now + self.latency() + self.latency();
@@ -194,7 +195,7 @@ impl SimNetwork {
         self.ends[socket.other().0].actor
     }
 
-    /// Sends what there is room for, and tells how much that was.
+    /// Sends as many bytes as there is room for, and returns how many.
     pub fn write(&mut self, socket: SocketId, bytes: &[u8]) -> usize {
         let other = &self.ends[socket.other().0];
         let room = match self.ends[socket.0].state {
@@ -202,7 +203,7 @@ impl SimNetwork {
             SocketState::Open | SocketState::Ended(CloseReason::Finished)
                 if other.coming.is_none() =>
             {
-                self.wiring.buffer_bytes - other.input.len()
+                self.profile.buffer_bytes - other.input.len()
             }
             _ => 0,
         };
@@ -212,19 +213,19 @@ impl SimNetwork {
             self.digest.write_u128(self.now.as_micros());
             self.digest.write(sent);
             self.ends[socket.other().0].input.extend(sent);
-            self.start_carrying(socket.other());
+            self.schedule_delivery(socket.other());
         }
         sent.len()
     }
 
-    /// Appends all that has arrived, and tells how the connection ended if it has.
+    /// Appends the bytes that have arrived to `into`. Returns how the connection ended, if it has.
     pub fn read(&mut self, socket: SocketId, into: &mut Vec<u8>) -> Option<CloseReason> {
         let end = &mut self.ends[socket.0];
         let arrived = std::mem::take(&mut end.arrived);
         into.extend(&end.input.make_contiguous()[..arrived]);
         end.input.drain(..arrived);
         if arrived > 0 && self.ends[socket.other().0].wants_room {
-            self.stir(socket.other());
+            self.notify_ready(socket.other());
         }
         match self.ends[socket.0].state {
             SocketState::Ended(ending) => Some(ending),
@@ -238,7 +239,7 @@ impl SimNetwork {
             self.sever(socket.other(), Some(CloseReason::Broken));
         } else if self.ends[socket.other().0].coming.is_none() {
             self.ends[socket.other().0].coming = Some(CloseReason::Finished);
-            self.start_carrying(socket.other());
+            self.schedule_delivery(socket.other());
         }
         self.release(socket);
     }
@@ -247,24 +248,24 @@ impl SimNetwork {
         self.machines.get(&actor).map_or(MachineState::Stopped, |machine| machine.power)
     }
 
-    /// Starts or ends the process at `actor`. Any that ran there loses its connections.
+    /// Sets the state of the machine of `actor`. A process that ran there loses its connections.
     pub fn set_machine_state(&mut self, actor: ActorId, power: MachineState) {
         for socket in self.sockets(actor) {
-            let farewell = self.rng.pick(&[CloseReason::Finished, CloseReason::Broken]);
-            self.sever(socket.other(), (power != MachineState::PoweredOff).then_some(farewell));
+            let reason = self.rng.pick(&[CloseReason::Finished, CloseReason::Broken]);
+            self.sever(socket.other(), (power != MachineState::PoweredOff).then_some(reason));
             self.release(socket);
         }
         *self.machine(actor) = Machine { power, ready: Vec::new() };
         self.scheduler.forget(actor);
     }
 
-    /// Holds back all that `from` sends `to`.
+    /// Delays everything that `from` sends to `to`, until `until`.
     pub fn stall(&mut self, from: ActorId, to: ActorId, until: TrueTime) {
         let stall = self.stalled_until.entry((from, to)).or_default();
         *stall = until.max(*stall);
     }
 
-    /// Breaks every connection between two sites.
+    /// Resets every connection between two actors.
     pub fn reset(&mut self, one: ActorId, other: ActorId) {
         for socket in self.sockets(one) {
             if self.remote(socket) == other {
@@ -274,7 +275,7 @@ impl SimNetwork {
         }
     }
 
-    /// When the path from one site to another is clear again, if it is stalled.
+    /// When the stall of the path from one actor to another ends, if there is one.
     pub fn stall_ends(&self, from: ActorId, to: ActorId) -> Option<TrueTime> {
         self.stalled_until.get(&(from, to)).copied().filter(|until| *until > self.now)
     }
@@ -316,17 +317,17 @@ impl SimNetwork {
             self.ends[socket.other().0].state = SocketState::Open;
             self.notify(to, Readiness::Accepted(socket.other(), port));
         }
-        self.stir(socket);
+        self.notify_ready(socket);
     }
 
-    fn start_carrying(&mut self, to: SocketId) {
-        if !std::mem::replace(&mut self.ends[to.0].carrying, true) {
+    fn schedule_delivery(&mut self, to: SocketId) {
+        if !std::mem::replace(&mut self.ends[to.0].delivery_scheduled, true) {
             let due = self.now + self.latency();
             self.events.add(due, NetworkEvent::Deliver { to });
         }
     }
 
-    fn carry(&mut self, to: SocketId) {
+    fn try_deliver(&mut self, to: SocketId) {
         let actor = self.ends[to.0].actor;
         if let Some(until) = self.stall_ends(self.remote(to), actor) {
             let due = until + self.latency();
@@ -336,7 +337,7 @@ impl SimNetwork {
         if sender_waits && self.machine_state(actor) == MachineState::PoweredOff {
             return self.events.add(self.now + RETRANSMIT_DELAY, NetworkEvent::Deliver { to });
         }
-        self.ends[to.0].carrying = false;
+        self.ends[to.0].delivery_scheduled = false;
         match self.ends[to.0].state {
             SocketState::Open => self.deliver(to),
             SocketState::Closed if sender_waits => {
@@ -348,32 +349,33 @@ impl SimNetwork {
 
     fn deliver(&mut self, to: SocketId) {
         let end = &mut self.ends[to.0];
-        end.arrived = if self.rng.chance(self.wiring.fragmentation) {
+        end.arrived = if self.rng.chance(self.profile.fragmentation) {
             self.rng.between(end.arrived, end.input.len())
         } else {
             end.input.len()
         };
         if end.arrived < end.input.len() {
-            self.start_carrying(to);
+            self.schedule_delivery(to);
         } else if let Some(ending) = end.coming {
             end.state = SocketState::Ended(ending);
         }
-        self.stir(to);
+        self.notify_ready(to);
     }
 
-    /// Loses some of what is on its way to a socket. The socket then learns of `ending`, if any.
+    /// Drops a random suffix of the bytes in flight to a socket. The socket then sees `ending`, if
+    /// any.
     fn sever(&mut self, to: SocketId, ending: Option<CloseReason>) {
         let end = &mut self.ends[to.0];
         if end.state == SocketState::Ended(CloseReason::Finished)
             && ending == Some(CloseReason::Broken)
         {
             end.state = SocketState::Ended(CloseReason::Broken);
-            return self.stir(to);
+            return self.notify_ready(to);
         }
         if end.state == SocketState::Open {
             end.input.truncate(self.rng.between(end.arrived, end.input.len()));
             end.coming = ending.or(end.coming);
-            self.start_carrying(to);
+            self.schedule_delivery(to);
         }
     }
 
@@ -382,7 +384,7 @@ impl SimNetwork {
         (end.state, end.input, end.arrived) = (SocketState::Closed, VecDeque::new(), 0);
     }
 
-    fn stir(&mut self, socket: SocketId) {
+    fn notify_ready(&mut self, socket: SocketId) {
         if self.ends[socket.0].state != SocketState::Closed {
             self.notify(self.ends[socket.0].actor, Readiness::Ready(socket));
         }
@@ -415,6 +417,6 @@ impl SimNetwork {
     }
 
     fn latency(&mut self) -> Duration {
-        self.wiring.latency / 4 + self.rng.within(self.wiring.latency * 3 / 4)
+        self.profile.latency / 4 + self.rng.within(self.profile.latency * 3 / 4)
     }
 }

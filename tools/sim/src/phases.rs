@@ -1,6 +1,7 @@
-//! The course of every run: a cluster forms, and storms and calms follow each other.
+//! The phases of a run: a cluster forms, and then storms and calms alternate.
 //!
-//! In a storm only safety is asked for. In a calm the cluster must mend, answer and add up.
+//! In a storm, faults are injected and only safety is checked. In a calm the cluster must recover,
+//! answer every request, and have parities that match its data.
 
 use std::time::Duration;
 
@@ -20,9 +21,10 @@ use crate::world::World;
 
 /// Several times the longest wait in the design, which is 10 s of silence.
 pub const RECOVERY_TIMEOUT: Duration = millis(40_000);
-/// A little under those 10 s, as the fastest clock counts them.
+/// A little under that 10 s, as the fastest clock counts it. Shorter silence must never cost a
+/// stripe its last slack.
 const TOLERATED_SILENCE: Duration = millis(8500);
-/// Two passes of a miniature node's check of its pages, and the same margin as a real node has.
+/// Two passes of a miniature node's page check, plus the same margin that a real node has.
 const TIME_TO_NOTICE_DAMAGE: Duration = millis(2500);
 
 impl World {
@@ -30,8 +32,8 @@ impl World {
         info!("{:#?}", self.scenario);
         self.bootstrap()?;
         for storm in self.scenario.storms.clone() {
-            self.weather(storm)?;
-            self.calm(storm)?;
+            self.run_storm(storm)?;
+            self.run_calm(storm)?;
         }
         if self.is_degraded() {
             self.start_nodes(1.0);
@@ -57,9 +59,9 @@ impl World {
         self.run_until(self.network.now + warm_up)
     }
 
-    fn weather(&mut self, storm: FaultPhase) -> Result<(), Violation> {
+    fn run_storm(&mut self, storm: FaultPhase) -> Result<(), Violation> {
         if storm == FaultPhase::Decay && self.is_degraded() {
-            // A flipped bit would be one failure too many.
+            // In a degraded stripe, a flipped bit could be more failures than the code tolerates.
             return Ok(());
         }
         info!("a storm begins: {storm:?}");
@@ -75,7 +77,7 @@ impl World {
         self.run_until(self.nemesis.all_clear())
     }
 
-    fn calm(&mut self, storm: FaultPhase) -> Result<(), Violation> {
+    fn run_calm(&mut self, storm: FaultPhase) -> Result<(), Violation> {
         info!("the storm is over");
         if storm == FaultPhase::Decay {
             self.await_page_checks()?;
@@ -88,7 +90,7 @@ impl World {
             self.audit()?;
             self.start_nodes(1.0);
             self.await_recovery()?;
-            self.insist(&AdminRequest::AcceptLoss)?;
+            self.repeat_admin_request(&AdminRequest::AcceptLoss)?;
             self.await_recovery()?;
         }
         if storm == FaultPhase::Decay || self.rng.chance(0.1) {
@@ -114,8 +116,9 @@ impl World {
         }
     }
 
-    /// A controller that hears no majority cannot tell that it is not the one who is cut off. It
-    /// waits, by design, until the machines are back or an operator gives them up.
+    /// Whether the controllers can hear a majority of the members. Without one, a controller cannot
+    /// rule out that it is itself cut off, and waits until the machines return or an operator gives
+    /// them up.
     fn has_quorum(&self) -> bool {
         let map = self.map();
         let expected = map.members.iter().filter(|(_, member)| member.state != MemberState::Dead);
@@ -129,7 +132,7 @@ impl World {
         heard.len() > unheard.len() + dead
     }
 
-    /// Starts about this share of the nodes that have run and are down.
+    /// Restarts each node that is down with probability `share`.
     fn start_nodes(&mut self, share: f64) {
         for node_address in self.rng.some(self.processes.used_addresses.clone(), share) {
             self.inject(Fault::Start(ActorId::Node(node_address)));
@@ -147,7 +150,7 @@ impl World {
             if world.network.now > overdue {
                 world.restart_strays(&map);
             }
-            world.hurry();
+            world.restore_repair_rate();
             world.loss_oracle.fall_back(&map, &world.processes);
             if map.version() != world.map().version() {
                 return Err("the store keeps an old map".into());
@@ -156,16 +159,17 @@ impl World {
         })
     }
 
-    /// An operator who had slowed repair down now wants it done.
-    fn hurry(&mut self) {
+    /// Raises the repair rate again if a fault had lowered it, as an operator would.
+    fn restore_repair_rate(&mut self) {
         let bytes_per_s = 1 << 20;
         if self.map().settings.repair_bytes_per_s < bytes_per_s {
             self.admin_request(AdminRequest::SetRepairRate { bytes_per_s });
         }
     }
 
-    /// A store that forgets can leave a few nodes with a map that nobody else will ever take. The
-    /// status tells the operator to restart them, which must cost no stripe that is still there.
+    /// A store that loses data can leave a few nodes on a fork of the map that will never be
+    /// merged. The status tells the operator to restart them, so this does, unless that would lose
+    /// a stripe.
     fn restart_strays(&mut self, map: &ClusterMap) {
         let has_forked = |own: &ClusterMap| !map.descends_from(own) && !own.descends_from(map);
         let is_stray = |node: &Node| node.map().is_some_and(has_forked);
@@ -179,18 +183,18 @@ impl World {
         }
     }
 
-    /// Repeats an order until it is carried out.
-    fn insist(&mut self, order: &AdminRequest) -> Result<AdminReply, Violation> {
-        info!("{order:?}");
+    /// Repeats an admin request until a controller carries it out.
+    fn repeat_admin_request(&mut self, request: &AdminRequest) -> Result<AdminReply, Violation> {
+        info!("{request:?}");
         let mut given = None;
         self.run_to(RECOVERY_TIMEOUT, |world| {
-            given = given.or_else(|| world.admin_request(order.clone()));
+            given = given.or_else(|| world.admin_request(request.clone()));
             let (index, id) = given.expect("controllers run in a calm");
             match world.processes.controllers[&index].replies.get(&id) {
-                None => Err(format!("{order:?} is not answered")),
+                None => Err(format!("{request:?} is not answered")),
                 Some(AdminReply::Refused(reason)) => {
                     given = None;
-                    Err(format!("{order:?} is refused: {reason}"))
+                    Err(format!("{request:?} is refused: {reason}"))
                 }
                 Some(reply) => Ok(reply.clone()),
             }
@@ -198,11 +202,12 @@ impl World {
     }
 
     pub fn scrub(&mut self) -> Result<(), Violation> {
-        let AdminReply::Scrubbing { round } = self.insist(&AdminRequest::Scrub)? else {
+        let AdminReply::Scrubbing { round } = self.repeat_admin_request(&AdminRequest::Scrub)?
+        else {
             return Err(Violation::Stuck("the scrub does not begin".into()));
         };
         self.run_to(RECOVERY_TIMEOUT, |world| {
-            world.hurry();
+            world.restore_repair_rate();
             let status = world.processes.controllers[&0].controller.status();
             let over = status.scrub.finished_round >= round;
             over.then_some(()).ok_or_else(|| format!("the scrub does not end: {:?}", status.scrub))

@@ -1,5 +1,5 @@
-//! Bugs that seeds have found, as short scripts. A seed would stop showing its bug at the next
-//! change to anything.
+//! Bugs that seeds have found, as short scripts. The seed itself would stop showing its bug at the
+//! next change to the code.
 
 use cluster::{ErasureCode, LaneId, StripeId};
 use controller::AdminRequest;
@@ -14,7 +14,7 @@ use crate::scenario::{ClusterLayout, Scenario};
 use crate::time::millis;
 use crate::world::World;
 
-/// One 2+2 stripe with keys in it, on so many nodes.
+/// A cluster of `nodes` nodes, with one 2+2 stripe that has keys in it.
 fn cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
     let mut rng = SimRng::new(0);
     let layout = ClusterLayout::of_one_stripe(ErasureCode { k: 2, m: 2 }, nodes);
@@ -46,7 +46,8 @@ impl World {
     }
 }
 
-/// Kills all but `survivors` holders of a 4+2 stripe, and gives the answers to reads of the first lane.
+/// Kills all but `survivors` holders of a 4+2 stripe, and returns the outcomes of reads of the
+/// first lane.
 fn reads_of_a_halted_stripe(survivors: u8) -> Vec<CallOutcome> {
     let adjust = |it: &mut Scenario| (it.confirm_reads, it.layout.code.k) = (true, 4);
     let mut world = cluster(8, adjust);
@@ -70,7 +71,7 @@ fn a_halted_stripe_is_read_though_every_read_is_confirmed() {
 }
 
 #[test]
-fn an_owner_with_fewer_than_m_living_mates_refuses_reads() {
+fn an_owner_with_fewer_than_m_living_peers_refuses_reads() {
     let reads = reads_of_a_halted_stripe(2);
     let is_refused = |it: &CallOutcome| matches!(it, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN"));
     assert!(!reads.is_empty() && reads.iter().all(is_refused));
@@ -95,8 +96,8 @@ fn the_slow_scrub_does_not_starve_a_slow_rebuild() {
     assert!(world.map().stripes[0].places[2].unwrap().whole);
 }
 
-/// The first owner dies. Only the other owner and one parity hear of its heir before the store forgets
-/// it, and they are cut off for three seconds.
+/// The first owner dies. Only the other owner and one parity learn of its successor before the
+/// store loses that change, and they are cut off for three seconds.
 fn forked(m: u8) -> World {
     let mut world = cluster(8, |scenario| (scenario.controllers, scenario.layout.code.m) = (1, m));
     let (controller, backup) = (ActorId::Controller(0), world.map().version());
@@ -142,8 +143,8 @@ fn timelines_merge_though_one_has_halted_with_an_owner_of_its_own() {
     assert_resumes(world);
 }
 
-/// One controller replaces a cut-off owner. The store is put back before the other controller has
-/// read that, and the other then hears only the old owner.
+/// One controller replaces a cut-off owner. The store is restored before the other controller has
+/// read that change, and that controller then hears only the old owner.
 fn assert_no_stale_read_after_a_restore(confirm_reads: bool) {
     let mut world = cluster(7, |it| (it.controllers, it.confirm_reads) = (2, confirm_reads));
     let (backup, owner) = (world.map().version(), world.holder(0));

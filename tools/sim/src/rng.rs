@@ -1,8 +1,8 @@
-//! The only source of chance in a run.
+//! The only source of randomness in a run.
 
 use std::time::Duration;
 
-/// Random choices that follow from a seed.
+/// A seeded random number generator.
 pub struct SimRng(fastrand::Rng);
 
 impl SimRng {
@@ -11,7 +11,8 @@ impl SimRng {
         Self(fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..)))
     }
 
-    /// Dice for another part of the world, so that its choices leave ours alone.
+    /// An independent generator for another part of the simulation, whose draws do not shift this
+    /// one's.
     pub fn fork(&mut self) -> Self {
         Self::new(self.seed())
     }
@@ -24,28 +25,28 @@ impl SimRng {
         self.0.f64() < probability
     }
 
-    /// A number from `low` to `high`, both included.
+    /// A uniform number from `low` to `high`, inclusive.
     pub fn between(&mut self, low: usize, high: usize) -> usize {
         self.0.u64(low as u64..=high as u64) as usize
     }
 
-    /// Like [`Self::between`], but each order of magnitude is about as likely as the next.
+    /// Like [`Self::between`], but roughly log-uniform.
     pub fn magnitude(&mut self, low: usize, high: usize) -> usize {
         let bits = self.between(low.max(1).ilog2() as usize, high.max(1).ilog2() as usize);
         self.between(low.max(1 << bits).min(high), high.min((2 << bits) - 1))
     }
 
-    /// A span of any magnitude from `low` to `high` microseconds.
+    /// A roughly log-uniform duration from `low` to `high` microseconds.
     pub fn micros(&mut self, low: usize, high: usize) -> Duration {
         Duration::from_micros(self.magnitude(low, high) as u64)
     }
 
-    /// A span of any magnitude from `low` to `high` milliseconds.
+    /// A roughly log-uniform duration from `low` to `high` milliseconds.
     pub fn millis(&mut self, low: usize, high: usize) -> Duration {
         self.micros(low * 1000, high * 1000)
     }
 
-    /// A span from nothing to `most`.
+    /// A uniform duration from zero to `most`.
     pub fn within(&mut self, most: Duration) -> Duration {
         Duration::from_micros(self.0.u64(..=most.as_micros() as u64))
     }
@@ -61,7 +62,7 @@ impl SimRng {
         (!choices.is_empty()).then(|| self.pick(&choices))
     }
 
-    /// Each of `choices` with the given probability.
+    /// Keeps each of `choices` with the given probability.
     pub fn some<T>(&mut self, choices: impl IntoIterator<Item = T>, probability: f64) -> Vec<T> {
         choices.into_iter().filter(|_| self.chance(probability)).collect()
     }

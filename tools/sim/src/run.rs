@@ -1,4 +1,4 @@
-//! One seed, from start to verdict.
+//! Runs one seed, and reports its outcome.
 
 use std::cell::RefCell;
 use std::panic::{self, AssertUnwindSafe};
@@ -12,16 +12,16 @@ use crate::rng::SimRng;
 use crate::scenario::{ReleaseMix, Scenario};
 use crate::world::World;
 
-/// What came of one seed.
+/// The outcome of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SeedReport {
     /// The seed.
     pub seed: u64,
-    /// The first promise that was broken, if any was.
+    /// The first violation, or `None` if the seed passed.
     pub violation: Option<Violation>,
     /// A hash of every byte that was sent, and when.
     pub digest: u64,
-    /// How long the run was in its own time.
+    /// The simulated time that the run covered.
     pub simulated: Duration,
     /// How many turns its processes took.
     pub turns: u64,
@@ -31,7 +31,7 @@ pub struct SeedReport {
     pub reached: [u64; RarePath::ALL.len()],
 }
 
-/// Runs the cluster, the load and the faults of `seed`, with a planted bug or without.
+/// Runs the cluster, the load and the faults of `seed`. `bug` is a rule to switch off.
 pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     probes::plant_bug(bug);
     probes::take_reached();
@@ -54,7 +54,8 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     }
 }
 
-/// Gives a panic's message and place instead of printing them. Other threads panic as ever.
+/// Runs `work`, and returns a panic's message and location instead of printing them. Other threads
+/// are not affected.
 fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     thread_local! {
         static CAUGHT: RefCell<Option<String>> = const { RefCell::new(None) };

@@ -1,7 +1,7 @@
-//! What a seed decides before the run starts.
+//! The parameters that a seed chooses before the run starts.
 //!
-//! Each seed switches on only some kinds of trouble. A run with every kind spends its time
-//! recovering, and never gets far enough to meet a rare order of events.
+//! Each seed enables only some fault patterns, which is known as swarm testing. A run with every
+//! pattern spends its time recovering, and never gets far enough to meet a rare order of events.
 
 use std::time::Duration;
 
@@ -27,20 +27,20 @@ pub struct Scenario {
     pub store_latency: Duration,
     /// Whether steady clocks run as fast and as slowly as leases allow.
     pub drift: bool,
-    /// How far a wall clock may be from the truth.
+    /// The maximum error of a wall clock.
     pub skew: Duration,
     pub clients: usize,
     pub keys: usize,
     pub largest_value: usize,
     pub storms: Vec<FaultPhase>,
     pub fault_patterns: Vec<FaultPattern>,
-    /// The longest lull between troubles.
+    /// The longest gap between two random fault patterns.
     pub fault_interval: Duration,
-    /// How likely a change of holder is to draw trouble to its stripe.
+    /// The probability that a change to a stripe triggers a targeted fault.
     pub targeting: f64,
-    /// Rare paths that draw trouble to the node that takes them.
+    /// The rare paths that may trigger a targeted fault at the node that takes them.
     pub triggers: Vec<RarePath>,
-    /// Whether crashes go on when a stripe has no slack left.
+    /// Whether nodes may crash even when that makes a stripe unrecoverable.
     pub merciless: bool,
     pub releases: ReleaseMix,
 }
@@ -67,20 +67,21 @@ pub struct ClusterLayout {
     pub pod_hosts: usize,
     pub nodes_per_host: usize,
     pub racks: Option<usize>,
-    /// Hosts that are not there at first, and may join.
+    /// How many hosts are absent at first, and may join later.
     pub late_hosts: usize,
 }
 
-/// A time of trouble. A calm follows each, in which the cluster must mend.
+/// A storm: a period of faults. A calm follows each, in which the cluster must recover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultPhase {
-    /// Over before silence may cost a stripe its last slack.
+    /// Ends before silence may cost a stripe its last slack.
     Brief(Duration),
     /// Outlasts every timeout.
     Long,
     /// Bits flip in one lane of each stripe, and up to m - 1 nodes crash.
     Decay,
-    /// Only ever the first, when the cluster is still as it was formed.
+    /// A scripted scenario. It can only be the first storm, since it needs the cluster as it was
+    /// formed.
     Scripted(ScriptedScenario),
 }
 
@@ -93,7 +94,8 @@ impl Scenario {
         scenario
     }
 
-    /// Makes room for a plot: parities and spares to lose, and a network that lets it keep time.
+    /// Adapts the parameters to a scripted scenario, which needs parities and spares to lose, and
+    /// predictable latency.
     fn stage(&mut self, scripted: ScriptedScenario, rng: &mut SimRng) {
         let code = ErasureCode { k: rng.pick(&[2, 2, 3]), m: rng.pick(&[2, 2, 2, 3]) };
         self.layout = ClusterLayout::of_one_stripe(code, code.width() + 3);
@@ -179,7 +181,7 @@ impl ClusterLayout {
         Self { code, stripes: 1, pods: 1, pod_hosts, nodes_per_host: 1, racks: None, late_hosts: 1 }
     }
 
-    /// The seats whose nodes form the cluster.
+    /// The addresses of the nodes that form the cluster.
     pub fn initial_nodes(self) -> impl Iterator<Item = NodeAddress> {
         (0..self.pods * self.pod_hosts * self.nodes_per_host).map(NodeAddress)
     }

@@ -1,4 +1,4 @@
-//! A connection with buffers, for those who need no backpressure.
+//! A socket with unbounded buffers, for actors that need no backpressure.
 
 use crate::network::{SimNetwork, SocketId};
 
@@ -13,7 +13,7 @@ impl BufferedSocket {
         Self { socket, input: Vec::new(), output: Vec::new() }
     }
 
-    /// Takes in what has arrived, and tells whether more may come.
+    /// Reads what has arrived. Returns whether the connection is still open.
     pub fn fill(&mut self, network: &mut SimNetwork) -> bool {
         network.read(self.socket, &mut self.input).is_none()
     }

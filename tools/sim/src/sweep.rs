@@ -1,4 +1,4 @@
-//! Many seeds, on many threads.
+//! Runs many seeds on many threads.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,7 +9,7 @@ use probes::Rule;
 
 use crate::{SeedReport, run};
 
-/// Runs `seeds` and shows each report to `visit`, in about their order, until it breaks off.
+/// Runs `seeds` and passes each report to `visit`, roughly in order, until `visit` breaks.
 pub fn sweep<T>(
     seeds: Range<u64>,
     bug: Option<Rule>,

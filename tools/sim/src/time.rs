@@ -1,4 +1,4 @@
-//! True time, what is due when, and the imperfect clocks that processes read.
+//! Simulated time, the event queue, and the imperfect clocks that processes read.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -21,27 +21,28 @@ pub fn unix_ms(time: TrueTime) -> u128 {
     (START + time).as_millis()
 }
 
-/// Things to come. Those due at once keep the order in which they were added.
+/// A priority queue of future events. Events that are due at the same time keep their order of
+/// insertion.
 pub struct EventQueue<T> {
     order: BinaryHeap<Reverse<(TrueTime, u64, usize)>>,
-    things: Vec<Option<T>>,
+    events: Vec<Option<T>>,
     vacant: Vec<usize>,
     added: u64,
 }
 
 impl<T> Default for EventQueue<T> {
     fn default() -> Self {
-        Self { order: BinaryHeap::new(), things: Vec::new(), vacant: Vec::new(), added: 0 }
+        Self { order: BinaryHeap::new(), events: Vec::new(), vacant: Vec::new(), added: 0 }
     }
 }
 
 impl<T> EventQueue<T> {
-    pub fn add(&mut self, due: TrueTime, thing: T) {
+    pub fn add(&mut self, due: TrueTime, event: T) {
         let place = self.vacant.pop().unwrap_or_else(|| {
-            self.things.push(None);
-            self.things.len() - 1
+            self.events.push(None);
+            self.events.len() - 1
         });
-        self.things[place] = Some(thing);
+        self.events[place] = Some(event);
         self.added += 1;
         self.order.push(Reverse((due, self.added, place)));
     }
@@ -50,21 +51,21 @@ impl<T> EventQueue<T> {
         self.order.peek().map(|Reverse((due, ..))| *due)
     }
 
-    /// The first thing, if it is due by `limit`.
+    /// Removes the earliest event, if it is due by `limit`.
     pub fn take_due(&mut self, limit: TrueTime) -> Option<(TrueTime, T)> {
         self.next_due().filter(|due| *due <= limit)?;
         let Reverse((due, _, place)) = self.order.pop()?;
         self.vacant.push(place);
-        Some((due, self.things[place].take()?))
+        Some((due, self.events[place].take()?))
     }
 }
 
-/// One machine's two clocks.
+/// One machine's steady clock and wall clock.
 #[derive(Clone, Copy, Debug)]
 pub struct MachineClock {
     /// What the steady clock shows when the run starts.
     pub origin_us: u64,
-    /// How far it moves in a true millisecond.
+    /// How far the steady clock advances in a true millisecond.
     pub us_per_ms: u64,
     /// How far ahead the wall clock is.
     pub skew_us: i64,

@@ -1,4 +1,4 @@
-//! A run told as a story: every log line, with the true time and who said it.
+//! The log of a replay: every line has the simulated time and the actor that wrote it.
 
 use std::cell::Cell;
 use std::fmt::{self, Write};
@@ -12,13 +12,13 @@ use crate::process::CommittedSwap;
 use crate::time::TrueTime;
 
 thread_local! {
-    static SPEAKER: Cell<(TrueTime, Option<ActorId>)> = const { Cell::new((TrueTime::ZERO, None)) };
+    static CURRENT_ACTOR: Cell<(TrueTime, Option<ActorId>)> = const { Cell::new((TrueTime::ZERO, None)) };
 }
 
 /// Prints what is logged at `level` or above while `run` runs on this thread.
 pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
     let stamp: fn(&mut Writer<'_>) -> fmt::Result = |out| {
-        let (time, actor) = SPEAKER.get();
+        let (time, actor) = CURRENT_ACTOR.get();
         let name = actor.map(|actor| format!("{actor:?}")).unwrap_or_default();
         write!(out, "{:10.6} {name:11}", time.as_secs_f64())
     };
@@ -28,12 +28,12 @@ pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
     tracing::subscriber::with_default(printer.finish(), run)
 }
 
-/// Puts this time and name on the lines that follow.
+/// Sets the time and the actor for the lines that follow.
 pub fn enter(time: TrueTime, actor: Option<ActorId>) {
-    SPEAKER.set((time, actor));
+    CURRENT_ACTOR.set((time, actor));
 }
 
-/// Tells what a swap changed.
+/// Logs what a swap of the map changed.
 pub fn commit(CommittedSwap { before, after }: &CommittedSwap) {
     if !tracing::enabled!(Level::INFO) {
         return;
@@ -54,7 +54,8 @@ pub fn commit(CommittedSwap { before, after }: &CommittedSwap) {
     }
 }
 
-/// The holders by place: `?` marks one that is not whole, `~` a stand-in, and `*` a new tenure.
+/// The holders by place: `?` marks one that is not whole, `~` a stand-in, and `*` a new
+/// incarnation.
 fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     let name = |holder: Holder| {
         let new = holder.incarnation == map.version();

@@ -1,4 +1,4 @@
-//! Everything in a run, and the loop that gives each part its turns.
+//! The state of a whole run, and the loop that gives each actor its turns.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -20,10 +20,11 @@ use crate::scenario::Scenario;
 use crate::time::{TrueTime, millis};
 use crate::trace;
 
-/// No sound run comes near this many turns.
+/// A run with this many turns is in a livelock. No correct run comes near it.
 const MAX_TURNS: u64 = 5_000_000;
 
-/// Checksums would quietly mend a page that the protocol had garbled. Only a flip may lead here.
+/// Checksums would silently repair a page that a protocol bug had corrupted. So these paths may be
+/// reached only after a bit flip.
 const SIGNS_OF_DAMAGE: [RarePath; 3] =
     [RarePath::DecodedPageCorrupt, RarePath::DataPageDamaged, RarePath::ParityPageCorrected];
 
@@ -33,7 +34,7 @@ pub struct World {
     pub network: SimNetwork,
     pub processes: ProcessTable,
     pub store: SimStore,
-    /// The last is the auditor.
+    /// The last client is the auditor.
     pub clients: Vec<SimClient>,
     pub workload: Workload,
     pub nemesis: Nemesis,
@@ -78,7 +79,7 @@ impl World {
         self.clients.iter_mut().for_each(|client| client.wake(&mut self.network));
     }
 
-    /// Gives an order to any controller that runs.
+    /// Sends an admin request to a random running controller.
     pub fn admin_request(&mut self, order: AdminRequest) -> Option<(usize, AdminRequestId)> {
         let index = self.rng.any(self.processes.controllers.keys().copied())?;
         Some((
@@ -101,7 +102,8 @@ impl World {
         Ok(())
     }
 
-    /// Runs until `goal` is met. If that takes longer than `limit`, its complaint is a violation.
+    /// Runs until `goal` succeeds. If that takes longer than `limit`, its last error becomes a
+    /// violation.
     pub fn run_to<T>(
         &mut self,
         limit: Duration,
@@ -153,7 +155,8 @@ impl World {
         if !self.store.has_forgotten {
             return Err(Violation::Stuck(format!("{node_address:?} was turned away: {reason}")));
         }
-        // It is on a timeline that the store has lost. Its process ends, and is started again.
+        // The node is on a fork of the map that the store has lost. Its process exits, and is
+        // restarted.
         self.processes.end(ActorId::Node(node_address), MachineState::Stopped, &mut self.network);
         self.processes.start(ActorId::Node(node_address), &mut self.network);
         Ok(())
@@ -164,7 +167,8 @@ impl World {
         let now = self.network.now;
         check_spread(&commit.after)?;
         let follows = self.loss_oracle.map.as_ref().is_none_or(|it| commit.after.descends_from(it));
-        // The ledger excuses much after a fork, which only a store that forgets may cause.
+        // The loss oracle excuses much after a fork, so check that only a store that lost data
+        // causes one.
         assert!(follows || self.store.has_forgotten, "the map has forked by itself");
         let forfeits = self.loss_oracle.record(commit, &self.processes, now)?;
         for key in &mut self.workload.keys {

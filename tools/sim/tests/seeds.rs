@@ -1,4 +1,4 @@
-//! The share of the simulation that every test run can afford.
+//! The part of the simulation that is short enough for every test run.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -10,8 +10,8 @@ const SEED_COUNT: u64 = 1000;
 /// A search that finds nothing in this many seeds has failed.
 const MAX_SEARCH_SEEDS: u64 = 20_000;
 
-/// Seeds that once caught the shyer bugs. A change to the code may move them, which only costs
-/// time: the test prints the new ones.
+/// Seeds that once caught the bugs that are hardest to find. If a change to the code invalidates
+/// one, the search only takes longer, and the test prints the new seed.
 const CAUGHT_BY: &[(Rule, u64)] =
     &[(Rule::CutConfirmed, 126), (Rule::OneEpoch, 68), (Rule::WholeWhenStable, 684)];
 
@@ -61,7 +61,7 @@ fn is_caught(rule: Rule) -> bool {
         known.map(|&(_, seed)| seed..seed + 1).into_iter().chain(Some(0..MAX_SEARCH_SEEDS));
     searches.into_iter().any(|seeds| {
         let catch = sweep(seeds, Some(rule), threads(), |report| match report.violation {
-            // A seed that fails anyway proves nothing of the bug.
+            // A seed that also fails without the planted bug proves nothing.
             Some(violation) if run(report.seed, None).violation.is_none() => {
                 ControlFlow::Break((report.seed, violation))
             }

@@ -1,7 +1,8 @@
 //! A cluster client that never sends anything twice.
 //!
-//! The connections are the stock `redis` crate's. The routing is here, because a history must say
-//! whether a request may have arrived, and because some clients must cling to an old map.
+//! The connections come from the stock `redis` crate. The routing is done here, because a history
+//! must record whether a request may have arrived, and because some clients must keep using an old
+//! map.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,7 +12,7 @@ use redis::{Cmd, Connection, IntoConnectionInfo, RedisConnectionInfo, RedisResul
 
 use crate::{Slot, SlotSet};
 
-/// The errors that promise that a request was not applied.
+/// The errors that guarantee that a request was not applied.
 const NOT_APPLIED: [&str; 6] =
     ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "EXECABORT"];
 
@@ -32,7 +33,7 @@ impl ClusterTarget {
 
     /// A connection to one node, on which every step gives up after `timeout`.
     pub fn connect(&self, address: &str, timeout: Duration) -> RedisResult<Connection> {
-        // With no greeting, a request can be left waiting at a frozen node.
+        // Skipping `CLIENT SETINFO` lets a request be sent to a frozen node and wait there.
         let mut settings = RedisConnectionInfo::default().set_skip_set_lib_name();
         if let Some(password) = &self.password {
             settings = settings.set_password(password);
@@ -49,13 +50,13 @@ impl ClusterTarget {
 /// Why a request has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
-    /// It was never sent.
+    /// The request was never sent.
     #[error("not sent: {0}")]
     Unsent(String),
-    /// The node promised that it was not applied.
+    /// The node's error guarantees that the request was not applied.
     #[error("refused: {0}")]
     Refused(String),
-    /// The node said that it may or may not be applied, or the connection broke.
+    /// The node answered `UNCERTAIN`, or the connection broke.
     #[error("unknown: {0}")]
     Unknown(String),
     /// No reply came in time.
@@ -70,7 +71,7 @@ impl RequestError {
     }
 }
 
-/// Who owns each slot, as `CLUSTER SLOTS` told it.
+/// The owner of each slot, as `CLUSTER SLOTS` reported it.
 #[derive(Clone, Debug, Default)]
 pub struct SlotRoutes(Vec<(RangeInclusive<Slot>, String)>);
 
@@ -105,24 +106,24 @@ pub struct ClusterClient {
     target: ClusterTarget,
     timeout: Duration,
     routes: SlotRoutes,
-    /// What `MOVED` has said since the routes were fetched.
-    detours: BTreeMap<Slot, String>,
+    /// The redirections that `MOVED` has given since the routes were fetched.
+    redirects: BTreeMap<Slot, String>,
     connections: BTreeMap<String, Connection>,
 }
 
 impl ClusterClient {
     /// A client that waits `timeout` for each reply.
     pub fn new(target: &ClusterTarget, timeout: Duration) -> Self {
-        let (routes, detours, connections) = Default::default();
-        Self { target: target.clone(), timeout, routes, detours, connections }
+        let (routes, redirects, connections) = Default::default();
+        Self { target: target.clone(), timeout, routes, redirects, connections }
     }
 
-    /// Where it would send a request for `slot`.
+    /// The address to which a request for `slot` would be sent.
     pub fn route(&mut self, slot: Slot) -> String {
         if self.routes.0.is_empty() {
             self.refresh();
         }
-        let owner = self.detours.get(&slot).map(String::as_str).or(self.routes.owner(slot));
+        let owner = self.redirects.get(&slot).map(String::as_str).or(self.routes.owner(slot));
         owner.map_or_else(|| self.any_node(), str::to_owned)
     }
 
@@ -137,11 +138,11 @@ impl ClusterClient {
     pub fn refresh(&mut self) {
         if let Ok(routes) = self.routes_at(&self.any_node()) {
             self.routes = routes;
-            self.detours.clear();
+            self.redirects.clear();
         }
     }
 
-    /// Sends one command to the slot's owner. After a miss, it learns new routes for next time.
+    /// Sends one command to the slot's owner. After a failure, refreshes the routes for next time.
     pub fn ask(&mut self, slot: Slot, command: &Cmd) -> Result<Value, RequestError> {
         self.send(slot, std::slice::from_ref(command)).inspect_err(|miss| {
             if !matches!(miss, RequestError::Refused(why) if why.starts_with("MOVED")) {
@@ -156,8 +157,8 @@ impl ClusterClient {
         self.send_to(&address, commands)
     }
 
-    /// Sends `commands` in one write, and returns the last reply. An error that promises nothing
-    /// about the outcome is a reply like any other.
+    /// Sends `commands` in one write, and returns the last reply. An error that says nothing about
+    /// whether the request was applied is returned as an ordinary reply.
     pub fn send_to(&mut self, address: &str, commands: &[Cmd]) -> Result<Value, RequestError> {
         let (address, mut connection) = match self.connections.remove_entry(address) {
             Some(open) => open,
@@ -192,7 +193,7 @@ impl ClusterClient {
             && let Some((slot, address)) = error.details().and_then(|it| it.split_once(' '))
             && let Ok(slot) = slot.parse()
         {
-            self.detours.insert(Slot(slot), address.to_owned());
+            self.redirects.insert(Slot(slot), address.to_owned());
         }
     }
 
@@ -208,7 +209,7 @@ fn exchange(connection: &mut Connection, commands: &[Cmd]) -> RedisResult<Vec<Va
     commands.iter().map(|_| connection.recv_response()).collect()
 }
 
-/// Sorts a reply by what it promises.
+/// Turns the errors that say whether a request was applied into a [`RequestError`].
 pub fn classify_reply(reply: Value) -> Result<Value, RequestError> {
     let Value::ServerError(error) = &reply else { return Ok(reply) };
     let text = format!("{} {}", error.code(), error.details().unwrap_or_default());

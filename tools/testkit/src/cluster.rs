@@ -1,4 +1,4 @@
-//! A cluster of real processes, and what can be done to them.
+//! A cluster of real processes, with methods to kill, pause and restart them.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -41,10 +41,10 @@ impl TestCluster {
             .chain((0..plan.nodes).map(ProcessId::Node))
             .collect();
         let gated = |process| plan.breakable_links && !matches!(process, ProcessId::Etcd(_));
-        let seats =
+        let supervised =
             processes.iter().map(|&process| Ok((process, SupervisedProcess::new(gated(process))?)));
         let mut cluster = Self {
-            processes: seats.collect::<Result<_>>()?,
+            processes: supervised.collect::<Result<_>>()?,
             network: plan.breakable_links.then(FaultProxy::new).transpose()?,
             dir: TempDir::with_prefix("stripewell-")?,
             plan,
@@ -53,7 +53,7 @@ impl TestCluster {
         Ok(cluster)
     }
 
-    /// What it was started from.
+    /// The plan that the cluster was started from.
     pub fn plan(&self) -> &ClusterPlan {
         &self.plan
     }
@@ -74,12 +74,12 @@ impl TestCluster {
         &self.processes[&process]
     }
 
-    /// Every part that there has been.
+    /// Every process that the cluster has had, including dead ones.
     pub fn parts(&self) -> Vec<ProcessId> {
         self.processes.keys().copied().collect()
     }
 
-    /// Every node that there has been.
+    /// The number of every node that the cluster has had, including dead ones.
     pub fn nodes(&self) -> std::ops::Range<usize> {
         0..self.processes.keys().filter(|process| matches!(process, ProcessId::Node(_))).count()
     }
@@ -106,7 +106,7 @@ impl TestCluster {
         self.nodes().find(|&node| self.address(node) == address)
     }
 
-    /// How clients reach it.
+    /// The addresses and the password that clients need.
     pub fn target(&self) -> ClusterTarget {
         let password = self.plan.env.iter().find(|(name, _)| name == "STRIPEWELL_PASSWORD");
         ClusterTarget {
@@ -115,12 +115,12 @@ impl TestCluster {
         }
     }
 
-    /// The links, which the plan must have made breakable.
+    /// The fault proxy. Panics unless the plan has `breakable_links`.
     pub fn network(&self) -> &FaultProxy {
         self.network.as_ref().expect("the plan asks for breakable links")
     }
 
-    /// The member of etcd that leads, if any does.
+    /// The leader of etcd, if there is one.
     pub fn etcd_leader(&self) -> Option<ProcessId> {
         let mut members =
             self.processes.iter().filter(|(process, _)| matches!(process, ProcessId::Etcd(_)));
@@ -164,7 +164,7 @@ impl TestCluster {
         Ok(())
     }
 
-    /// Starts one more node, with `flags` beside the plan's, and returns its number.
+    /// Starts one more node, with `flags` in addition to the plan's, and returns its number.
     pub fn add_node(&mut self, flags: &[&str]) -> Result<usize> {
         let node = self.nodes().end;
         let mut supervised = SupervisedProcess::new(self.plan.breakable_links)?;
@@ -191,7 +191,7 @@ impl TestCluster {
         self.operator().run(words, &self.any_address()?)
     }
 
-    /// What a running node says to `status --json`.
+    /// The output of `status --json` at a running node.
     pub fn status(&self) -> Result<Value> {
         self.operator().status(&self.any_address()?)
     }
@@ -200,13 +200,13 @@ impl TestCluster {
         Ok(self.address(*self.running_nodes().first().context("no node runs")?))
     }
 
-    /// The same, as far as the rig understands it.
+    /// Like [`Self::status`], but parsed into the fields that tests use.
     pub fn statuses(&self) -> Result<StatusJson> {
         Ok(serde_json::from_value(self.status()?)?)
     }
 
-    /// Waits until `status` reports this health. `protected` counts only once it is news: when no
-    /// lane is still put down to a process that was killed or paused.
+    /// Waits until `status` reports this health. A stale `protected` does not count: no lane may
+    /// still be assigned to a process that was killed or paused.
     pub fn wait_until(&mut self, health: &str) -> Result<()> {
         self.watch(&format!("the cluster to be {health}"), TEST_TIMEOUT, |cluster| {
             cluster.check_health(health).map(drop)
@@ -227,7 +227,7 @@ impl TestCluster {
         .context("stall")?
     }
 
-    /// The status, if it has this health now, as [`Self::wait_until`] means it.
+    /// Returns the status if it has this health now, in the sense of [`Self::wait_until`].
     pub fn check_health(&self, health: &str) -> Result<StatusJson> {
         let status = self.statuses()?;
         ensure!(status.health == health, "it is {}. {}", status.health, status.summary);
@@ -301,7 +301,7 @@ impl Drop for TestCluster {
     }
 }
 
-/// The end of a log, without the backtrace that would crowd out the reason for it.
+/// The last lines of a log, without the backtrace that would hide the panic's message.
 fn tail(log: &str) -> String {
     let lines: Vec<_> = log.lines().filter(|line| !line.starts_with("  ")).collect();
     lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")

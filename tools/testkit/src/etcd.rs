@@ -1,4 +1,4 @@
-//! A real etcd.
+//! Runs a real etcd cluster.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -10,10 +10,10 @@ use anyhow::Result;
 
 use crate::supervised::SupervisedProcess;
 
-/// How many members it has.
+/// The number of members in the etcd cluster.
 pub const MEMBERS: usize = 3;
 
-/// The command that runs one of `members`, or runs it again on the data that it left.
+/// The command that starts one of `members`, or restarts it on its existing data.
 pub fn command(index: usize, members: &[&SupervisedProcess], dir: &Path) -> Command {
     let url = |supervised: &SupervisedProcess| format!("http://{}", supervised.peer);
     let all: Vec<_> = members
@@ -31,7 +31,7 @@ pub fn command(index: usize, members: &[&SupervisedProcess], dir: &Path) -> Comm
     command
 }
 
-/// Whether this member says that it leads.
+/// Whether this member reports that it is the leader.
 pub fn leads(member: &SupervisedProcess) -> Result<bool> {
     let mut stream = TcpStream::connect(member.client.address())?;
     stream.set_read_timeout(Some(Duration::from_secs(1)))?;

@@ -15,7 +15,7 @@ impl TestCluster {
         command
     }
 
-    /// The client URLs of etcd's members, with commas between.
+    /// The client URLs of etcd's members, separated by commas.
     pub fn etcd_urls(&self) -> String {
         let urls = self
             .etcd_members()

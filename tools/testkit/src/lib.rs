@@ -1,8 +1,8 @@
-//! What the tests of real processes, `torture` and `measure` share. Linux only.
+//! The test kit shared by the tests of real processes, `torture` and `measure`. Linux only.
 //!
-//! There are two clients: [`ClusterClient`] follows a cluster's routes and says whether a request may have
-//! been applied, and [`raw_client`] speaks to one socket. A [`TestCluster`] is a cluster of real
-//! processes, which can be broken on request:
+//! There are two clients: [`ClusterClient`] follows a cluster's routes and reports whether a
+//! request may have been applied, and [`raw_client`] uses one socket. A [`TestCluster`] is a
+//! cluster of real processes, into which a test can inject faults:
 //!
 //! ```no_run
 //! use stripewell_testkit::{ClusterPlan, ProcessId, TestCluster};
@@ -49,7 +49,7 @@ pub use slot::{Slot, SlotSet};
 pub use status::{LaneJson, NodeJson, StatusJson, StripeJson};
 pub use supervised::{ProcessId, ProcessState, SupervisedProcess};
 
-/// How long to wait for what should take moments, on a machine that may be very busy.
+/// The timeout for steps that should take moments, on a machine that may be very busy.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Tries `attempt` until it succeeds. After `limit`, fails with its latest error.

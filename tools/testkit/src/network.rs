@@ -1,8 +1,9 @@
-//! A network that can be broken for each pair of processes and each direction, without root.
+//! A fault proxy that can break the link between any two processes, in each direction, without
+//! root.
 //!
-//! Each process is reached through a *gate*: a proxy on the address that it advertises, which asks
-//! the kernel who is calling. Nodes take a refused port as proof of death, so a gate listens
-//! exactly while its process lives.
+//! Each process is reached through a *gate*: a proxy on the address that the process advertises,
+//! which asks the kernel which process is connecting. Nodes take a refused connection as proof of
+//! death, so a gate listens exactly while its process lives.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -25,27 +26,27 @@ use crate::socket_owner::SocketInode;
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 256;
 
-/// What becomes of the bytes that one process sends another.
+/// How the proxy treats the bytes that one process sends another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LinkMode {
-    /// They pass.
+    /// Bytes are forwarded at once.
     #[default]
     Clear,
-    /// They pass this much later.
+    /// Bytes are forwarded after this delay.
     Lagging(Duration),
-    /// They wait until the link heals, as TCP makes them when every packet is dropped.
+    /// Bytes are held until the link heals, as TCP holds them when every packet is dropped.
     Cut,
 }
 
 /// One direction between two processes.
 #[derive(Clone, Copy, Default)]
 struct DirectedLink {
-    passage: LinkMode,
-    /// Raising this breaks the connections that are open.
+    mode: LinkMode,
+    /// Incrementing this resets the connections that are open.
     resets: u64,
 }
 
-/// What the gates share.
+/// The state that all gates share.
 #[derive(Default)]
 struct ProxyState {
     links: Mutex<BTreeMap<(ProcessId, ProcessId), watch::Sender<DirectedLink>>>,
@@ -54,7 +55,7 @@ struct ProxyState {
 
 /// The links between nodes, and between nodes and controllers. Clients bypass it.
 pub struct FaultProxy {
-    wiring: Arc<ProxyState>,
+    state: Arc<ProxyState>,
     gates: BTreeMap<ProcessId, JoinHandle<()>>,
     runtime: Runtime,
 }
@@ -63,30 +64,31 @@ impl FaultProxy {
     pub(crate) fn new() -> Result<Self> {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
-        Ok(Self { wiring: Arc::default(), gates: BTreeMap::new(), runtime })
+        Ok(Self { state: Arc::default(), gates: BTreeMap::new(), runtime })
     }
 
-    /// Sets what becomes of all that `from` sends to `to`, whichever of them dialled.
+    /// Sets the mode for everything that `from` sends to `to`, whichever of them opened the
+    /// connection.
     pub fn set(&self, from: ProcessId, to: ProcessId, mode: LinkMode) {
-        self.wiring.link(from, to).send_modify(|link| link.passage = mode);
+        self.state.link(from, to).send_modify(|link| link.mode = mode);
     }
 
     /// Breaks the connections between two processes, and loses whatever was in flight.
     pub fn reset(&self, one: ProcessId, other: ProcessId) {
         for (from, to) in [(one, other), (other, one)] {
-            self.wiring.link(from, to).send_modify(|link| link.resets += 1);
+            self.state.link(from, to).send_modify(|link| link.resets += 1);
         }
     }
 
     /// Clears every link.
     pub fn heal(&self) {
-        for link in self.wiring.links.lock().unwrap().values() {
-            link.send_modify(|link| link.passage = LinkMode::Clear);
+        for link in self.state.links.lock().unwrap().values() {
+            link.send_modify(|link| link.mode = LinkMode::Clear);
         }
     }
 
-    /// Opens a gate at `front` for a process that is about to listen at `back`. The
-    /// gate comes first, or the process could advertise a port that refuses.
+    /// Opens a gate at `front` for a process that is about to listen at `back`. The gate must open
+    /// first, or the process could advertise a port that refuses connections.
     pub(crate) fn open_gate(
         &mut self,
         process: ProcessId,
@@ -94,19 +96,19 @@ impl FaultProxy {
         back: SocketAddr,
     ) -> Result<()> {
         let listener = self.runtime.block_on(TcpListener::bind(front))?;
-        let gate = self.runtime.spawn(keep_gate(self.wiring.clone(), process, listener, back));
+        let gate = self.runtime.spawn(run_gate(self.state.clone(), process, listener, back));
         self.gates.insert(process, gate);
         Ok(())
     }
 
-    /// Learns which process plays `process`.
+    /// Records the operating system's id for `process`.
     pub(crate) fn admit(&self, process: ProcessId, pid: u32) {
-        self.wiring.pids.lock().unwrap().insert(process, pid);
+        self.state.pids.lock().unwrap().insert(process, pid);
     }
 
     /// Closes the gate of a process that has died. What it sent before may still arrive.
     pub(crate) fn close_gate(&mut self, process: ProcessId) {
-        self.wiring.pids.lock().unwrap().remove(&process);
+        self.state.pids.lock().unwrap().remove(&process);
         if let Some(gate) = self.gates.remove(&process) {
             gate.abort();
             self.runtime.block_on(gate).ok();
@@ -125,41 +127,42 @@ impl ProxyState {
         pids.into_iter().find(|&(_, pid)| socket.is_held_by(pid)).map(|(process, _)| process)
     }
 
-    /// Whether the process has ended by itself, and nobody has noticed yet.
+    /// Whether the process has exited by itself, before the test has noticed.
     fn has_ended(&self, process: ProcessId) -> bool {
         let Some(pid) = self.pids.lock().unwrap().get(&process).copied() else { return false };
         fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
     }
 }
 
-async fn keep_gate(
-    wiring: Arc<ProxyState>,
+async fn run_gate(
+    state: Arc<ProxyState>,
     process: ProcessId,
     listener: TcpListener,
     back: SocketAddr,
 ) {
     loop {
         let accepted = listener.accept().await;
-        if wiring.has_ended(process) {
+        if state.has_ended(process) {
             return;
         }
         match accepted {
-            Ok((near, _)) => drop(task::spawn(relay(wiring.clone(), process, near, back))),
+            Ok((near, _)) => drop(task::spawn(relay(state.clone(), process, near, back))),
             Err(_) => sleep(Duration::from_millis(10)).await,
         }
     }
 }
 
-/// Carries one connection. That of a stranger, such as an operator's command, is never disturbed.
+/// Relays one connection. One from an unknown process, such as an operator's command, gets no
+/// faults.
 async fn relay(
-    wiring: Arc<ProxyState>,
+    state: Arc<ProxyState>,
     callee: ProcessId,
     mut near: TcpStream,
     back: SocketAddr,
 ) -> io::Result<()> {
-    let (from, to, finder) = (near.peer_addr()?, near.local_addr()?, wiring.clone());
+    let (from, to, finder) = (near.peer_addr()?, near.local_addr()?, state.clone());
     let (there, home) = match task::spawn_blocking(move || finder.caller(from, to)).await? {
-        Some(caller) => (wiring.link(caller, callee), wiring.link(callee, caller)),
+        Some(caller) => (state.link(caller, callee), state.link(callee, caller)),
         None => Default::default(),
     };
     let (mut resets, opened) = (there.subscribe(), there.borrow().resets);
@@ -177,7 +180,7 @@ async fn relay(
     Ok(())
 }
 
-/// Carries one direction. The end of the stream is an empty chunk, and is delayed like any other.
+/// Relays one direction. The end of the stream is an empty chunk, and is delayed like any other.
 async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &watch::Sender<DirectedLink>) {
     let (flight, mut arrivals) = mpsc::channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT);
     let take = async move {
@@ -206,7 +209,7 @@ async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, link: &watch::Sende
 /// Waits until bytes that were sent at `sent` may arrive.
 async fn hold(link: &mut watch::Receiver<DirectedLink>, sent: Instant) {
     loop {
-        let mode = link.borrow_and_update().passage;
+        let mode = link.borrow_and_update().mode;
         match mode {
             LinkMode::Clear => return,
             LinkMode::Cut => drop(link.changed().await),

@@ -18,12 +18,12 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
 pub struct OperatorCli {
     /// The `stripewell` program.
     pub binary: PathBuf,
-    /// More environment for it.
+    /// Extra environment variables for the program.
     pub env: Vec<(String, String)>,
 }
 
 impl OperatorCli {
-    /// What the node at `at` says to `status --json`, whatever the exit code.
+    /// The output of `status --json` for the node at `at`, whatever the exit code.
     pub fn status(&self, at: &str) -> Result<Value> {
         let (_, text) = self.finish(&["status", "--json"], at, STATUS_TIMEOUT)?;
         let json = text.lines().find(|line| line.starts_with('{')).unwrap_or_default();

@@ -1,4 +1,4 @@
-//! What to start.
+//! The configuration of a test cluster.
 
 use std::path::PathBuf;
 
@@ -14,12 +14,13 @@ pub enum StoreKind {
     },
 }
 
-/// What to start. Begin with [`ClusterPlan::new`], and change what the test is about.
+/// The configuration of a test cluster. Start from [`ClusterPlan::new`], and change what the test
+/// needs.
 #[derive(Clone, Debug)]
 pub struct ClusterPlan {
     /// The `stripewell` program.
     pub binary: PathBuf,
-    /// How many nodes found the cluster.
+    /// How many nodes the cluster is formed with.
     pub nodes: usize,
     /// Data lanes in a stripe.
     pub k: usize,
@@ -27,11 +28,11 @@ pub struct ClusterPlan {
     pub m: usize,
     /// Where the map is kept.
     pub store: StoreKind,
-    /// How many nodes in a row share a host label.
+    /// How many consecutive nodes share a host label.
     pub nodes_per_host: usize,
-    /// How many racks the hosts are dealt to, in turn.
+    /// How many racks the hosts are assigned to, round-robin.
     pub racks: Option<usize>,
-    /// Whether nodes and controllers talk through a [`Network`](crate::FaultProxy).
+    /// Whether nodes and controllers talk through a [`FaultProxy`](crate::FaultProxy).
     pub breakable_links: bool,
     /// More flags for every node.
     pub node_flags: Vec<String>,

@@ -1,4 +1,4 @@
-//! Ports that no other rig on this machine will take.
+//! Reserves ports that no other test on this machine will take.
 
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
@@ -8,7 +8,7 @@ use std::os::unix::net::{self, UnixDatagram};
 
 use anyhow::{Context, Result};
 
-/// Below the ports that the kernel gives to outgoing connections.
+/// This range is below the kernel's ephemeral ports.
 const RANGE: Range<u16> = 26_000..32_700;
 
 /// A loopback port, reserved for as long as this lives. It prints as `host:port`.
@@ -27,12 +27,13 @@ impl ReservedPort {
         Ok(Self::reserve_run(1)?.remove(0))
     }
 
-    /// Reserves `count` free ports in a row.
+    /// Reserves `count` consecutive free ports.
     pub fn reserve_run(count: u16) -> Result<Vec<Self>> {
         Self::reserve_run_within(RANGE, count)
     }
 
-    /// The same from another range, for runs too long to find among the tests' scattered ports.
+    /// Like [`Self::reserve_run`], but within `range`. Long runs cannot be found among the tests'
+    /// scattered ports.
     pub fn reserve_run_within(range: Range<u16>, count: u16) -> Result<Vec<Self>> {
         let firsts = std::iter::repeat_with(|| fastrand::u16(range.start..range.end - count));
         firsts
@@ -44,17 +45,18 @@ impl ReservedPort {
     fn claim(number: u16) -> Option<Self> {
         let name = net::SocketAddr::from_abstract_name(format!("stripewell-port-{number}")).ok()?;
         let port = Self { number, _claim: UnixDatagram::bind_addr(&name).ok()? };
-        // A listener would answer a dial; binding to find out could leak into a forked child.
+        // Connect to see whether the port is in use. A socket bound to find out could leak into a
+        // forked child.
         let taken = TcpStream::connect(port.address()).is_ok();
         (!taken).then_some(port)
     }
 
-    /// Its number.
+    /// The port number.
     pub fn number(&self) -> u16 {
         self.number
     }
 
-    /// Its address.
+    /// The port's address on loopback.
     pub fn address(&self) -> SocketAddr {
         (Ipv4Addr::LOCALHOST, self.number).into()
     }

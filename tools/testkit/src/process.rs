@@ -21,58 +21,59 @@ pub struct ChildProcess {
 }
 
 impl ChildProcess {
-    /// Runs `command`, and adds all that it prints to the file `log`.
+    /// Runs `command`, and appends its output to the file `log`.
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
-        // Ctrl-C is for this process, which may want a last word with its children.
+        // A process group of its own keeps Ctrl-C from the child, which this process may still
+        // need.
         command.process_group(0);
         let program = command.get_program().to_owned();
         let child = spawn_tied(command).with_context(|| format!("cannot run {program:?}"))?;
         Ok(Self { child, log: log.to_owned() })
     }
 
-    /// Its process id.
+    /// The operating system's id for the process.
     pub fn id(&self) -> u32 {
         self.child.id()
     }
 
-    /// Freezes it, and returns when every thread has stopped. Its ports stay open.
+    /// Freezes the process, and returns when every thread has stopped. Its ports stay open.
     pub fn pause(&mut self) {
         self.signal(Signal::STOP);
         let states = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
         waitid(WaitId::Pid(Pid::from_child(&self.child)), states).ok();
     }
 
-    /// Lets it run again.
+    /// Lets a frozen process run again.
     pub fn resume(&mut self) {
         self.signal(Signal::CONT);
     }
 
-    /// Sends it a signal, unless it has ended.
+    /// Sends the process a signal, unless it has exited.
     pub fn signal(&mut self, signal: Signal) {
         if self.ended().is_none() {
             kill_process(Pid::from_child(&self.child), signal).expect("a child takes signals");
         }
     }
 
-    /// Kills it, and returns when its ports are closed.
+    /// Kills the process, and returns when its ports are closed.
     pub fn kill(&mut self) {
         self.signal(Signal::KILL);
         self.child.wait().expect("a child can be waited for");
     }
 
-    /// How it ended, if it has.
+    /// The exit status, if the process has exited.
     pub fn ended(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().expect("a child can be waited for")
     }
 
-    /// All that it has printed.
+    /// Everything that the process has printed.
     pub fn log(&self) -> String {
         String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
     }
 
-    /// The most memory that it has ever had resident.
+    /// The peak resident size of the process.
     pub fn peak_resident_bytes(&self) -> Result<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.id()))?;
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
@@ -87,7 +88,8 @@ impl Drop for ChildProcess {
     }
 }
 
-/// The kernel ties a child to the *thread* that made it, so one lasting thread makes them all.
+/// Spawns a child that is killed when this process dies. The kernel ties that signal to the parent
+/// *thread*, so one permanent thread spawns every child.
 fn spawn_tied(mut command: Command) -> io::Result<Child> {
     type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
     static PARENT: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {

@@ -1,4 +1,4 @@
-//! Runs one program at a time, and keeps what it prints.
+//! Runs a program and captures its output.
 
 use std::process::{Command, ExitStatus};
 
@@ -7,7 +7,7 @@ use tempfile::NamedTempFile;
 
 use crate::{ChildProcess, TEST_TIMEOUT, wait_for};
 
-/// A process, and all that it prints.
+/// A process whose output is captured.
 pub struct CapturedRun {
     /// The process, whose log is what it has printed.
     pub process: ChildProcess,
@@ -26,7 +26,7 @@ impl CapturedRun {
         wait_to_print(&self.process, text)
     }
 
-    /// Waits until it ends.
+    /// Waits until the process exits.
     pub fn finish(&mut self) -> Result<ExitStatus> {
         wait_for("the process to end", TEST_TIMEOUT, || {
             self.process.ended().with_context(|| self.process.log())
@@ -43,7 +43,7 @@ pub fn wait_to_print(process: &ChildProcess, text: &str) -> Result<String> {
     })
 }
 
-/// Runs a command that must end in an error, not a crash, and give this advice.
+/// Runs a command that must fail with an error, not a crash, and must print `advice`.
 pub fn expect_failure(command: Command, advice: &str) -> Result<String> {
     let mut run = CapturedRun::start(command)?;
     let (status, printed) = (run.finish()?, run.process.log());

@@ -1,4 +1,4 @@
-//! A client with nothing between it and the socket, for tests of the socket itself.
+//! A minimal RESP client on a bare socket, for tests of how a node handles connections.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -8,7 +8,7 @@ use resp::RespReply;
 
 use crate::TEST_TIMEOUT;
 
-/// A connection on which no read or write waits for ever.
+/// Opens a connection with timeouts on reads and writes.
 pub fn connect(address: impl ToSocketAddrs) -> Result<TcpStream> {
     let socket = TcpStream::connect(address)?;
     socket.set_read_timeout(Some(TEST_TIMEOUT))?;
@@ -16,7 +16,7 @@ pub fn connect(address: impl ToSocketAddrs) -> Result<TcpStream> {
     Ok(socket)
 }
 
-/// All that comes until the other end closes the connection, which it must.
+/// Reads until the other end closes the connection, and fails if it does not.
 pub fn read_until_closed(mut socket: impl Read) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     match socket.read_to_end(&mut bytes) {

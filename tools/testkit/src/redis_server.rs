@@ -1,4 +1,4 @@
-//! A real Redis, to compare replies and figures with.
+//! Runs a real Redis, to compare replies and performance with.
 
 use std::net::TcpStream;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! Made-up maps and statuses, of any size, for tests that need no running cluster.
+//! Synthetic maps and statuses of any size, for tests that need no running cluster.
 
 use std::sync::Arc;
 
@@ -86,7 +86,7 @@ pub fn step(map: &ClusterMap, mark: u64) -> (Arc<ClusterMap>, MapChange) {
     (Arc::new(next), change)
 }
 
-/// Kills the first `dead` nodes, and has a rebuild under way on the last.
+/// Marks the first `dead` nodes as dead, and starts a rebuild on the last node.
 pub fn troubled(mut map: ClusterMap, dead: usize) -> ClusterMap {
     for index in 0..dead {
         map.members.get_mut(&node_id(index)).unwrap().state = MemberState::Dead;

@@ -11,7 +11,7 @@ use serde::Deserialize;
 pub struct Slot(pub u16);
 
 impl Slot {
-    /// How many there are.
+    /// The number of hash slots.
     pub const COUNT: u16 = 16_384;
 
     /// `count` slots, evenly spaced.
@@ -34,7 +34,7 @@ impl Slot {
     }
 }
 
-/// Some slots.
+/// A set of slots, as ranges.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SlotSet(pub Vec<RangeInclusive<Slot>>);
 
@@ -44,12 +44,12 @@ impl SlotSet {
         Self(vec![Slot(0)..=Slot(Slot::COUNT - 1)])
     }
 
-    /// Whether `slot` is one of them.
+    /// Whether the set contains `slot`.
     pub fn contains(&self, slot: Slot) -> bool {
         self.0.iter().any(|range| range.contains(&slot))
     }
 
-    /// Each of them.
+    /// Every slot in the set.
     pub fn iter(&self) -> impl Iterator<Item = Slot> {
         self.0.iter().flat_map(|range| range.start().0..=range.end().0).map(Slot)
     }

@@ -18,7 +18,7 @@ const INODE_OFFSET: usize = 84;
 pub struct SocketInode(PathBuf);
 
 impl SocketInode {
-    /// The socket that dialled port `to` from port `from`.
+    /// The socket that connected to port `to` from port `from`.
     ///
     /// This asks the kernel for that one socket: reading `/proc/net/tcp` takes 16 ms.
     pub fn that_dialled(from: u16, to: u16) -> Option<Self> {
@@ -34,7 +34,7 @@ impl SocketInode {
         found.then(|| Self(format!("socket:[{inode}]").into()))
     }
 
-    /// Whether process `pid` holds it.
+    /// Whether process `pid` has the socket open.
     pub fn is_held_by(&self, pid: u32) -> bool {
         let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
         files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target == self.0))

@@ -1,15 +1,15 @@
-//! As much of `status --json` as the faults need.
+//! The parts of `status --json` that tests need.
 
 use serde::Deserialize;
 
 use crate::{Slot, SlotSet};
 
-/// How the cluster says that it is.
+/// The cluster's status.
 #[derive(Clone, Debug, Deserialize)]
 pub struct StatusJson {
     /// `protected`, or something worse.
     pub health: String,
-    /// The reason for it.
+    /// A sentence that explains the health.
     pub summary: String,
     /// The controller that answered, if one did.
     pub controller: Option<String>,
@@ -24,7 +24,7 @@ pub struct StatusJson {
 /// A node in the map.
 #[derive(Clone, Debug, Deserialize)]
 pub struct NodeJson {
-    /// Its name, which no other process has had.
+    /// The node's id, which no other process has had.
     pub id: String,
     /// Its client address.
     pub address: String,
@@ -39,14 +39,14 @@ pub struct NodeJson {
     stats: Option<NodeStatsJson>,
 }
 
-/// Who holds one stripe.
+/// The holders of one stripe.
 #[derive(Clone, Debug, Deserialize)]
 pub struct StripeJson {
     /// The data places, then the parity places.
     pub places: Vec<Option<LaneJson>>,
 }
 
-/// Who holds one lane.
+/// The holder of one lane.
 #[derive(Clone, Debug, Deserialize)]
 pub struct LaneJson {
     /// The holder's client address.

@@ -1,4 +1,4 @@
-//! A place for a process: the addresses stay while processes come and go.
+//! A process with reserved addresses, which it keeps across restarts.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use anyhow::Result;
 
 use crate::{ChildProcess, ReservedPort};
 
-/// Names one process of a cluster, and whichever follows it after a restart.
+/// Identifies one process of a cluster, and its replacements after restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProcessId {
     /// A node.
@@ -18,7 +18,7 @@ pub enum ProcessId {
 }
 
 impl ProcessId {
-    /// Its number, if it is a node.
+    /// The node's number, if this is a node.
     pub fn node(self) -> Option<usize> {
         match self {
             Self::Node(index) => Some(index),
@@ -37,33 +37,33 @@ impl fmt::Display for ProcessId {
     }
 }
 
-/// What the rig last did to a process.
+/// The state that the test last put a process in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProcessState {
-    /// Started or resumed it.
+    /// The process was started or resumed.
     Running,
-    /// Paused it.
+    /// The process was frozen with `SIGSTOP`.
     Paused,
-    /// Killed it.
+    /// The process was killed.
     Killed,
 }
 
 /// A process and its addresses.
 #[derive(Debug)]
 pub struct SupervisedProcess {
-    /// Where a node or a member of etcd takes clients.
+    /// The client port of a node or a member of etcd.
     pub client: ReservedPort,
-    /// Where it takes its peers; for a controller, the nodes.
+    /// The port for peers. A controller's peers are the nodes.
     pub peer: ReservedPort,
     /// Where a node or a controller serves HTTP.
     pub http: ReservedPort,
-    /// What stands in front of `peer`, when links are breakable.
+    /// The fault proxy's port in front of `peer`, if links are breakable.
     pub(crate) gate: Option<ReservedPort>,
-    /// More flags for this one alone.
+    /// Extra flags for this process alone.
     pub(crate) flags: Vec<String>,
     pub(crate) process: Option<ChildProcess>,
     pub(crate) state: ProcessState,
-    /// How many processes it has had.
+    /// How many times the process has been started.
     pub(crate) starts: usize,
 }
 
@@ -81,18 +81,18 @@ impl SupervisedProcess {
         })
     }
 
-    /// Where its peers are told to find it.
+    /// The address that peers are told to connect to.
     pub fn advertised(&self) -> &ReservedPort {
         self.gate.as_ref().unwrap_or(&self.peer)
     }
 
-    /// What the rig last did to it.
+    /// The state that the test last put the process in.
     pub fn state(&self) -> ProcessState {
         self.state
     }
 
-    /// Its latest process.
+    /// The most recently started process.
     pub fn process(&self) -> &ChildProcess {
-        self.process.as_ref().expect("a seat is filled when it is made")
+        self.process.as_ref().expect("a process is started as soon as it is added")
     }
 }

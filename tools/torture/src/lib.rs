@@ -1,8 +1,9 @@
 //! Real processes under real faults, with every answer checked.
 //!
-//! It knows a cluster only from outside: by the command line, `status --json` and the Redis
-//! protocol. The `testkit` runs the processes, `faults` hurts them, the [`RunningLoad`] records what
-//! clients see, `history` judges it, and [`run`] puts the four together.
+//! Torture sees a cluster only from outside: through the command line, `status --json` and the
+//! Redis protocol. The `testkit` runs the processes, `faults` injects the faults, the
+//! [`RunningLoad`] records what clients see, `history` checks that record, and [`run`] puts the
+//! four together.
 
 mod args;
 mod faults;

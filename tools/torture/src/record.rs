@@ -9,13 +9,13 @@ use testkit::{Slot, SlotSet};
 use crate::history::{HistoryEntry, NEVER};
 use crate::timeline::Timeline;
 
-/// More than this many failures tell nothing new.
+/// Further failures would add no information, and are dropped.
 const MAX_FAILURES: usize = 20;
 
 /// A broken promise.
 #[derive(Clone, Debug)]
 pub struct BrokenPromise {
-    /// When it was found, in the time of the run.
+    /// When the failure was found, measured from the start of the run.
     pub at: Duration,
     /// What went wrong.
     pub headline: String,
@@ -46,12 +46,12 @@ impl Default for RunRecord {
 }
 
 impl RunRecord {
-    /// The time of the run.
+    /// The time since the run started.
     pub fn now(&self) -> Duration {
         self.start.elapsed()
     }
 
-    /// Its requests and faults, over time.
+    /// The run's requests and faults over time.
     pub fn timeline(&self) -> MutexGuard<'_, Timeline> {
         self.timeline.lock().unwrap()
     }
@@ -65,7 +65,7 @@ impl RunRecord {
         self.findings().failures.clone()
     }
 
-    /// Whether any was.
+    /// Whether any promise was broken.
     pub fn has_failed(&self) -> bool {
         !self.findings().failures.is_empty()
     }
@@ -79,7 +79,7 @@ impl RunRecord {
         self.findings().checked_keys += 1;
     }
 
-    /// Takes a step that must succeed, unless the run has failed already.
+    /// Runs `step` and records its error as a failure. Does nothing if the run has already failed.
     pub(crate) fn require(&self, step: impl FnOnce() -> anyhow::Result<()>) {
         if !self.has_failed()
             && let Err(error) = step()
@@ -89,17 +89,17 @@ impl RunRecord {
     }
 
     pub(crate) fn fail(&self, headline: String) {
-        self.fail_with_story(headline, "");
+        self.fail_with_details(headline, "");
     }
 
-    pub(crate) fn fail_with_story(&self, headline: String, details: &str) {
+    pub(crate) fn fail_with_details(&self, headline: String, details: &str) {
         let failures = &mut self.findings().failures;
         if failures.len() < MAX_FAILURES {
             failures.push(BrokenPromise { at: self.now(), headline, details: details.to_owned() });
         }
     }
 
-    /// Notes a request that outlasted the most patient client.
+    /// Records a request that outlasted the longest client timeout.
     pub(crate) fn add_hang(&self, entry: HistoryEntry) {
         self.findings().hangs.push(entry);
     }

@@ -1,4 +1,4 @@
-//! Progress and the verdict, for people.
+//! Prints the run's progress and its verdict.
 
 use std::fs;
 use std::path::Path;

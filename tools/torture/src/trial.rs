@@ -52,7 +52,7 @@ struct TortureRun {
 }
 
 impl TortureRun {
-    /// Starts a cluster and hurts it. Returns a description of the cluster.
+    /// Starts a cluster and injects faults into it. Returns a description of the cluster.
     fn torture(&self) -> Result<String> {
         let (seed, plan) = (self.workload.seed, self.args.plan(self.workload.seed)?);
         let flags: String = plan.node_flags.iter().map(|flag| format!(" {flag}")).collect();
@@ -93,7 +93,8 @@ impl TortureRun {
         Ok(())
     }
 
-    /// Loads a cluster while someone else hurts it. Returns a description of the cluster.
+    /// Loads an existing cluster while someone else injects the faults. Returns a description of
+    /// the cluster.
     fn watch(&self, target: ClusterTarget) -> Result<String> {
         let mut workload = self.workload.clone();
         let is_stripewell = self.is_stripewell(&target)?;

@@ -1,4 +1,4 @@
-//! The project's chores.
+//! The project's development tasks.
 
 mod clients;
 mod install;
@@ -13,7 +13,7 @@ use clap::Parser;
 
 use crate::shell::cargo;
 
-/// The project's chores.
+/// The project's development tasks.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
@@ -57,9 +57,9 @@ fn main() -> ExitCode {
     ExitCode::FAILURE
 }
 
-fn run(chore: Task) -> anyhow::Result<()> {
+fn run(task: Task) -> anyhow::Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))?;
-    match chore {
+    match task {
         Task::Test => test(),
         Task::Lint => lint(),
         Task::Golden => golden(),
@@ -79,7 +79,7 @@ fn install() -> anyhow::Result<()> {
 fn test() -> anyhow::Result<()> {
     install()?;
     lint()?;
-    // The tests would build it themselves, but while others of them are timing real processes.
+    // The tests would build torture themselves, but while other tests are timing real processes.
     cargo("build --locked --package stripewell-torture")?;
     cargo("test --workspace --locked --no-fail-fast")?;
     eprintln!("\nEvery check passed.");
@@ -99,7 +99,8 @@ fn lint() -> anyhow::Result<()> {
     cargo("clippy --workspace --all-targets --locked -- --deny warnings")
 }
 
-/// A program of its own, so that the other chores need not wait for it to be built.
+/// Runs `measure`, which is a separate program so that the other tasks need not wait for it to
+/// build.
 fn measure(words: &[String]) -> anyhow::Result<()> {
     install::programs_named(&["redis-server"])?;
     let run = ["run", "--quiet", "--package", "stripewell-measure", "--"];
@@ -107,7 +108,7 @@ fn measure(words: &[String]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// In the dev profile, which is optimised and has the probes.
+/// Runs the simulator or the fuzzer in the dev profile, which is optimised and has the probes.
 fn run_checker(package: &str, words: &[String]) -> anyhow::Result<()> {
     let mut command = Command::new("cargo");
     let status = command.args(["run", "--package", package, "--"]).args(words).status()?;
@@ -115,8 +116,8 @@ fn run_checker(package: &str, words: &[String]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// In the dev profile, in which bits can be flipped. Torture takes this process's place, so that it
-/// can answer Ctrl-C with a verdict before the shell's prompt returns.
+/// Runs torture in the dev profile, in which bits can be flipped. It replaces this process, so that
+/// after Ctrl-C it can print its verdict before the shell's prompt returns.
 fn torture(words: &[String]) -> anyhow::Result<()> {
     cargo("build --package stripewell")?;
     let run = ["run", "--quiet", "--package", "stripewell-torture", "--"];

@@ -1,4 +1,4 @@
-//! Running other programs, in view.
+//! Runs other programs, and shows the commands.
 
 use std::process::{Command, Stdio};
 use std::time::Instant;

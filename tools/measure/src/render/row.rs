@@ -13,7 +13,7 @@ pub struct RowSummary<'a> {
     failed: bool,
 }
 
-/// The values of one contender's runs: sorted, and never none.
+/// The values of one contender's runs. They are sorted, and there is at least one.
 pub struct RunValues(pub Vec<f64>);
 
 /// The rows of the experiments that were run, grouped by figure.
@@ -28,7 +28,7 @@ pub fn row_summaries<'a>(suite: &'a Suite, results: &SuiteResults) -> Vec<RowSum
     lines
 }
 
-/// Those who appear in any line.
+/// The contenders that appear in any row.
 pub fn contenders(lines: &[RowSummary]) -> Vec<Contender> {
     let mut all: Vec<_> = lines.iter().flat_map(|line| line.samples.keys().copied()).collect();
     all.sort();
@@ -58,7 +58,7 @@ impl<'a> RowSummary<'a> {
         Self { row, samples: samples.collect(), failed: ours.any(|run| run.failure.is_some()) }
     }
 
-    /// The value of a goal's bound, if whoever sets it was measured.
+    /// The value of a goal's bound, or `None` if it depends on a contender that was not measured.
     pub fn limit(&self, goal: Goal) -> Option<f64> {
         match goal.bound() {
             GoalBound::Fixed(limit) => Some(limit),
@@ -66,7 +66,7 @@ impl<'a> RowSummary<'a> {
         }
     }
 
-    /// Each goal, and how it fared.
+    /// Each goal, and whether it was met.
     pub fn verdicts(&self) -> Vec<String> {
         self.row.goals.iter().map(|&goal| self.verdict(goal)).collect()
     }

@@ -64,7 +64,7 @@ impl Svg {
         }
     }
 
-    /// On white, so that it reads the same on a dark page.
+    /// Returns the SVG, with a white background so that it reads the same on a dark page.
     pub fn finish(self, height: f64) -> String {
         let shapes = self.shapes.join("\n");
         format!(

@@ -14,7 +14,8 @@ use crate::load::RunningBench;
 use crate::results::{LatencyTimeline, RunResult};
 use crate::servers::RunningCluster;
 
-/// For the benchmark to connect, before the load and again before it counts as calm.
+/// The time allowed for the benchmark to connect, and again for the load to settle before it counts
+/// as calm.
 const LEAD_MS: u64 = 1000;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(180);
 const SECOND_KILL_DELAY: Duration = Duration::from_millis(750);
@@ -24,9 +25,10 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 pub enum NodeFault {
     Kill,
     Freeze,
-    /// Of two owners in one stripe, at once.
+    /// Two owners in one stripe are killed at once.
     TwoKills,
-    /// The same, but the second waits until the first one's lanes are being rebuilt.
+    /// Two owners in one stripe are killed, the second while the first one's lanes are being
+    /// rebuilt.
     KillInRebuild,
 }
 
@@ -136,7 +138,8 @@ pub fn watch_repair(servers: &RunningCluster, victims: &[String]) -> anyhow::Res
     }
 }
 
-/// From a second after reads are back. `None` if the rebuild was over by then.
+/// Read p99 during the rebuild over its calm value, from a second after reads are back. `None` if
+/// the rebuild was over by then.
 fn rebuild_over_calm(traffic: &PhaseReport, struck: u64, repaired: u64) -> Option<f64> {
     let taken_over = struck + traffic.between(struck - 100, repaired).read_outage_ms as u64;
     let p99 =

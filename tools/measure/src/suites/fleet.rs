@@ -64,7 +64,7 @@ fn fleet(trial: &Trial, nodes: usize) -> anyhow::Result<RunResult> {
     let (fault, calm, aftermath) = (NodeFault::TwoKills, trial.seconds(3), trial.seconds(6));
     let run = FailoverRun { fault, keys, rate: RATE, calm, aftermath }.run(&servers)?;
 
-    // An evicted node comes back under a new name, so it is missing here too.
+    // An evicted node comes back with a new id, so it is missing here too.
     let survivors = living(&servers)?.into_iter().filter(|id| founders.contains(id)).count();
     Ok(run
         .with(Figure::ReadySeconds, servers.took_to_start.as_secs_f64())

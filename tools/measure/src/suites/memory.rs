@@ -74,7 +74,7 @@ fn churn(trial: &Trial) -> anyhow::Result<RunResult> {
     peak_under(&servers, &flags, keys)
 }
 
-/// All of Kestrel's load, but nothing in it except writes, for about four to each key.
+/// Writes only, at Kestrel's full request rate, for about four writes to each key.
 fn steady(trial: &Trial) -> anyhow::Result<RunResult> {
     let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(KEYS));
     let (rate, duration_ms) =
@@ -100,7 +100,7 @@ fn delete(trial: &Trial) -> anyhow::Result<RunResult> {
 fn expire(trial: &Trial) -> anyhow::Result<RunResult> {
     let (servers, keys) = (RunningCluster::start(trial, ClusterShape::USUAL)?, trial.keys(KEYS));
     let life = trial.seconds(12);
-    // Loaded together, so that the doomed lie among the others.
+    // Both sets are loaded together, so that the expiring keys lie among the others.
     let flags = format!("--phases load --keys {keys}");
     let others = RunningBench::start(&servers, &flags)?;
     servers.bench(&format!("{flags} --prefix doomed: --expiry {}ms", life.as_millis()))?;

@@ -181,7 +181,7 @@ fn tail(stats: &RequestStats) -> RunResult {
         .with(Figure::MaxMs, all.max_us / 1e3)
 }
 
-/// Reads and writes, but for those of the hot key.
+/// The latencies of reads and writes together, except those of the hot key.
 fn both(stats: &RequestStats) -> LatencyRecorder {
     let mut both = stats.reads.clone();
     both.add(&stats.writes);

@@ -1,8 +1,8 @@
-//! Looks for one order of a key's calls that explains every answer.
+//! A linearizability checker: it searches for an order of a key's calls that explains every answer.
 //!
-//! This is Wing and Gong's search, with Lowe's memory of the states already tried. A call that was
-//! refused is left out, so an answer that shows its effect has no explanation. A call of unknown
-//! fate may take effect at any time after it was made, or never.
+//! This is Wing and Gong's search, with Lowe's memoization of the states already tried. A refused
+//! call is left out, so an answer that shows its effect has no explanation. A call with an unknown
+//! outcome may take effect at any time after it was made, or never.
 
 use std::fmt;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::model::{ModelAnswer, ModelRecord, Op};
 use crate::time::TrueTime;
 
-/// One request, and what came of it.
+/// One request and its outcome.
 #[derive(Clone)]
 pub struct RecordedCall {
     pub op: Op,
@@ -26,7 +26,7 @@ pub struct RecordedCall {
 pub enum CallOutcome {
     Pending,
     Answered(ModelAnswer, TrueTime),
-    /// It was not applied, for this reason.
+    /// The request was not applied, and got this error.
     Refused(String),
     Unknown,
 }
@@ -35,17 +35,17 @@ struct AnsweredCall<'a> {
     call: &'a RecordedCall,
     answer: &'a ModelAnswer,
     returned: TrueTime,
-    /// The last answered call of its connection.
+    /// The previous answered call on the same connection, which must be ordered first.
     follows: Option<usize>,
 }
 
-/// A start of an order.
+/// A state of the search: the set of calls ordered so far, and the record that they leave.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct OrderPrefix {
-    /// The answered calls before this one are in it, but for those `skipped`.
+    /// The prefix has every answered call below this index, except those in `skipped`.
     next: usize,
     skipped: Vec<usize>,
-    /// A bit for each unknown call that is in it.
+    /// A bit for each call with an unknown outcome that the prefix includes.
     guessed: u64,
     record: Option<ModelRecord>,
 }
@@ -53,12 +53,12 @@ struct OrderPrefix {
 struct OrderSearch<'a> {
     answered: Vec<AnsweredCall<'a>>,
     unknown: Vec<&'a RecordedCall>,
-    /// How far any wall clock may be from the truth.
+    /// The maximum error of any wall clock.
     skew: Duration,
 }
 
 /// Checks `calls`, which are in the order in which they were made. If no order explains them,
-/// gives the call that the best attempt could not get past.
+/// returns the call that the longest attempt could not get past.
 pub fn linearize(calls: &[RecordedCall], skew: Duration) -> Result<(), &RecordedCall> {
     let search = OrderSearch::new(calls, skew);
     let mut tried = FxHashSet::default();
@@ -97,7 +97,8 @@ impl<'a> OrderSearch<'a> {
         Self { answered, unknown, skew }
     }
 
-    /// The calls that were made before any outside `prefix` returned, the first to return first.
+    /// The calls that may come next: those made before any call outside `prefix` returned. Sorted
+    /// by when they returned.
     fn ready(&self, prefix: &OrderPrefix) -> Vec<usize> {
         let mut ready = Vec::new();
         let mut horizon = TrueTime::MAX;
@@ -112,9 +113,9 @@ impl<'a> OrderSearch<'a> {
         ready
     }
 
-    /// Pushes each way to go on from `prefix`, the likeliest last.
+    /// Pushes each possible extension of `prefix`, with the likeliest on top.
     fn extend(&self, prefix: &OrderPrefix, ready: &[usize], stack: &mut Vec<OrderPrefix>) {
-        // A read that fits now can only be harder to fit later.
+        // A read that fits now changes nothing, so no other choice needs to be tried.
         let is_read = |&&i: &&usize| self.answered[i].call.op.only_read(self.answered[i].answer);
         if let Some(longer) = ready.iter().filter(is_read).find_map(|&i| self.with(prefix, i)) {
             return stack.push(longer);
@@ -135,7 +136,7 @@ impl<'a> OrderSearch<'a> {
         stack.extend(ready.iter().rev().filter_map(|&index| self.with(prefix, index)));
     }
 
-    /// `prefix` and then an answered call, if that would give its answer.
+    /// Extends `prefix` with an answered call, if the model then gives that call's answer.
     fn with(&self, prefix: &OrderPrefix, index: usize) -> Option<OrderPrefix> {
         let AnsweredCall { call, answer, follows, .. } = self.answered[index];
         if follows.is_some_and(|first| first >= prefix.next || prefix.skipped.contains(&first)) {
@@ -152,7 +153,8 @@ impl<'a> OrderSearch<'a> {
         })
     }
 
-    /// Runs `call` after `prefix`, unless the key must expire first by every clock.
+    /// Applies `call` to the model after `prefix`. Returns `None` if the key must have expired
+    /// first by every clock.
     fn run(
         &self,
         call: &RecordedCall,
@@ -251,7 +253,7 @@ mod tests {
         assert!(!holds(&[set(1, 0, 5), RecordedCall { connection: 0, ..get(None, 1, 6) }]));
     }
 
-    /// Tries every order.
+    /// The reference checker, which tries every order.
     fn holds_naively(calls: &[RecordedCall], record: &Option<ModelRecord>) -> bool {
         let returned = |call: &RecordedCall| match call.outcome {
             CallOutcome::Answered(_, at) => at,

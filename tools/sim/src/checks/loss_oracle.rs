@@ -1,4 +1,5 @@
-//! Follows the map, knowing which nodes truly live, and so which losses are excused.
+//! An oracle for data loss. It follows the map and knows which nodes are really alive, so it can
+//! tell which losses were unavoidable.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,11 +15,12 @@ use crate::time::TrueTime;
 
 #[derive(Default)]
 pub struct LossOracle {
-    /// The last map that was written to the store, whatever became of the store since.
+    /// The last map that was written to the store, even if the store has since lost it.
     pub map: Option<Arc<ClusterMap>>,
-    /// Until then, no living node has been silent for long enough to cost a stripe its last slack.
+    /// Until this time, no living node has been silent for long enough to cost a stripe its last
+    /// slack.
     pub slack_kept_until: TrueTime,
-    /// Stripes that have truly had more than m failures at once.
+    /// Stripes that have really had more than m failures at once.
     doomed: BTreeSet<StripeId>,
     /// The places that have ever had an incoming holder.
     moved: BTreeSet<LaneId>,
@@ -34,7 +36,8 @@ impl LossOracle {
         self.moved.contains(&lane)
     }
 
-    /// Whether every stripe that can be rebuilt now could still be without the node at `node_address`.
+    /// Whether every stripe that is recoverable now would still be if the node at `node_address`
+    /// died.
     pub fn can_spare(&self, node_address: NodeAddress, processes: &ProcessTable) -> bool {
         let Some(map) = &self.map else { return false };
         let remains = |holder: &Holder| {
@@ -46,8 +49,8 @@ impl LossOracle {
         })
     }
 
-    /// Notes the stripes that deaths have doomed. Evictions alone are no excuse: a map with under
-    /// k whole lanes is the controller's doing.
+    /// Records the stripes that deaths have made unrecoverable. Evictions do not count: a map with
+    /// fewer than k whole lanes is the controller's fault.
     pub fn count_deaths(&mut self, processes: &ProcessTable) {
         let Some(map) = &self.map else { return };
         let k = usize::from(map.code.k);
@@ -59,7 +62,7 @@ impl LossOracle {
         }
     }
 
-    /// Judges a change of the map, and gives the lanes whose loss it accepted.
+    /// Checks a change of the map, and returns the lanes whose loss it accepted.
     pub fn record(
         &mut self,
         commit: &CommittedSwap,
@@ -74,10 +77,12 @@ impl LossOracle {
         if let Some(former) = self.map.take_if(|known| known.cluster != after.cluster) {
             forfeits = self.forgotten(&former, processes)?;
         }
-        // A swap that puts a restored store right repeats changes that were judged at the time.
+        // A swap that repairs a restored store repeats changes that were checked when they were
+        // first made.
         let before = self.map.replace(after.clone()).filter(|known| after.descends_from(known));
         if before.is_none() {
-            // The map has forked. Stranded nodes are as good as dead, and a merge costs slack.
+            // The map has forked. Nodes on the other fork count as failed, and a merge may spend
+            // slack.
             self.slack_kept_until = TrueTime::ZERO;
         }
         for (id, old) in before.iter().flat_map(|before| before.stripes_with_ids()) {
@@ -93,7 +98,8 @@ impl LossOracle {
         Ok(forfeits)
     }
 
-    /// Goes back to the `stored` map, if the store has lost later ones and nobody else has any.
+    /// Goes back to the `stored` map, if the store has lost the later ones and no process has them
+    /// either.
     pub fn fall_back(&mut self, stored: &Arc<ClusterMap>, processes: &ProcessTable) {
         if self.map.as_ref().is_none_or(|latest| latest.version() == stored.version()) {
             return;
@@ -118,8 +124,9 @@ impl LossOracle {
         }
     }
 
-    /// The data lanes of a cluster that a new one has replaced. That happens when the store is
-    /// emptied after the nodes have died, for then nothing remembers it.
+    /// The data lanes of a cluster that a new one has replaced, all of which must really be lost.
+    /// That happens when the store is emptied after the nodes have died, so that nothing remembers
+    /// the old cluster.
     fn forgotten(
         &mut self,
         former: &ClusterMap,

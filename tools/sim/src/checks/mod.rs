@@ -1,4 +1,4 @@
-//! What must hold, and how it is judged.
+//! The properties that a run must satisfy, and their checkers.
 
 mod linearizable;
 mod loss_oracle;
@@ -18,13 +18,13 @@ use crate::actor::NodeAddress;
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
-    /// A write was lost or came back, or an answer was stale or made up.
+    /// A write was lost or came back, or an answer was stale or invented.
     #[error("not linearizable: {0}")]
     NotLinearizable(String),
     /// A reply that its request could never get. This covers torn transactions and lost items.
-    #[error("senseless reply: {0:?} said {1}")]
+    #[error("malformed reply: {0:?} said {1}")]
     MalformedReply(NodeAddress, String),
-    /// At rest, a parity lane is not the code of the data lanes.
+    /// With no write in flight, a parity lane does not match its data lanes.
     #[error("torn stripe: lane {0} is wrong at byte {1}")]
     Torn(LaneId, usize),
     /// A page was found damaged although no bit was flipped, so a checksum hid a bug.
@@ -39,10 +39,10 @@ pub enum Violation {
     /// A lane was emptied although it could have been kept or rebuilt.
     #[error("lane given up: {0}")]
     GivenUp(LaneId),
-    /// A node took a map that does not descend from its last.
+    /// A node accepted a map that does not descend from its previous one.
     #[error("map went backwards: at {0:?}")]
     WentBackwards(NodeAddress),
-    /// With every fault over, something still did not happen.
+    /// A liveness failure: something still did not happen after every fault had ended.
     #[error("stuck: {0}")]
     Stuck(String),
     /// An assertion failed.

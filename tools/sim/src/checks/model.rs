@@ -1,11 +1,14 @@
-//! What one key would do on a single, faultless server.
+//! The sequential specification: what one key would do on a single server with no faults.
+//!
+//! A *vault* is a pair of keys, its two *purses*, between which items are moved. It is modelled as
+//! one value.
 
 use std::fmt;
 use std::rc::Rc;
 
 use crate::time::TrueTime;
 
-/// Parts the two purses of a vault, whose value is both at once.
+/// Separates the two purses in a vault's value.
 pub const DIVIDER: u8 = b'|';
 /// The length of an item in a vault.
 pub const ITEM_BYTES: usize = 12;
@@ -24,18 +27,19 @@ pub struct ModelRecord {
 pub enum Op {
     Get,
     Set(Value, Option<TrueTime>),
-    /// Sets, and gives the former value.
+    /// Sets the value, and returns the former one.
     Swap(Value),
-    /// Sets, and tells whether the key is new.
+    /// Sets the value, and returns whether the key is new.
     Put(Value),
-    /// Sets the second, if the key holds the first.
+    /// Compare-and-set: sets the second value if the key holds the first.
     SetIf(Option<Value>, Value),
     Delete,
     Append(Value),
     Add(i64),
     ExpireAt(TrueTime),
     Persist,
-    /// Moves the first item of one purse of a vault to the end of the other, and gives both.
+    /// Moves the first item of one purse of a vault to the end of the other, and returns both
+    /// purses.
     Trade(VaultSide),
 }
 
@@ -49,12 +53,12 @@ pub enum VaultSide {
 pub enum ModelAnswer {
     Value(Option<Value>),
     Number(i64),
-    /// Whether it did what it might not have.
+    /// Whether a conditional operation took effect.
     Did(bool),
 }
 
 impl Op {
-    /// Runs it on `record`.
+    /// Applies the operation to `record`, and returns its answer.
     pub fn apply(&self, record: &mut Option<ModelRecord>) -> ModelAnswer {
         let former = record.as_ref().map(|record| record.value.clone());
         let expires = record.as_ref().and_then(|record| record.expires);
@@ -97,7 +101,7 @@ impl Op {
         }
     }
 
-    /// Whether giving `answer` shows that it changed nothing.
+    /// Whether `answer` shows that the operation changed nothing.
     pub fn only_read(&self, answer: &ModelAnswer) -> bool {
         match self {
             Self::Get => true,
@@ -107,12 +111,12 @@ impl Op {
     }
 }
 
-/// Every item there is. A vault that does not exist yet has them all in its left purse.
+/// All the items. A vault that does not exist yet counts as having them in its left purse.
 pub fn initial_items() -> Vec<u8> {
     (b'A'..=b'H').flat_map(|item| [item; ITEM_BYTES]).collect()
 }
 
-/// A vault after an item has left the purse `from`, if it had one.
+/// The vault after the first item of purse `from`, if any, has moved to the other purse.
 pub fn traded(vault: Option<&Value>, from: VaultSide) -> Value {
     let (mut left, mut right) = vault.map_or((initial_items(), Vec::new()), |vault| {
         let (left, right) = vault.sides();

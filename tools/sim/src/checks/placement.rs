@@ -1,4 +1,4 @@
-//! What no version of the map may do, whatever has failed.
+//! The placement rules that every version of the map must obey, whatever has failed.
 
 use cluster::{ClusterMap, NodeProfile};
 

@@ -1,4 +1,4 @@
-//! What a cluster must look like once it has been left in peace.
+//! The checks on a cluster that has had time to recover from every fault.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use super::{LossOracle, Violation};
 use crate::actor::NodeAddress;
 use crate::fleet::ProcessTable;
 
-/// Whether repair has gone as far as it can. If not, says what is left.
+/// Succeeds if repair has gone as far as it can. Otherwise the error says what is left.
 pub fn recovered(
     map: &ClusterMap,
     processes: &ProcessTable,
@@ -105,7 +105,7 @@ fn has_room(node: NodeId, member: &Member, stripe: StripeId, processes: &Process
     needed as u64 <= bound
 }
 
-/// Whether every controller tells operators the truth of a cluster that has mended.
+/// Checks that every controller reports the true health of a recovered cluster.
 pub fn check_status(map: &ClusterMap, processes: &ProcessTable) -> Result<(), String> {
     let truth = if map.stripes.iter().any(|stripe| stripe.halted) {
         Health::Degraded..=Health::Unavailable
@@ -121,12 +121,13 @@ pub fn check_status(map: &ClusterMap, processes: &ProcessTable) -> Result<(), St
     }
 }
 
-/// Whether a stripe lacks a proper holder for some lane.
+/// Whether a stripe has a vacant place or a stand-in.
 pub fn is_short(stripe: &Stripe) -> bool {
     stripe.places.iter().any(|place| place.is_none_or(|holder| holder.stand_in))
 }
 
-/// The bytes of every lane of the stripes that are not halted, if nothing is on its way to any.
+/// The bytes of every lane of the stripes that are not halted. Fails while any lane has a delta in
+/// flight.
 pub fn quiescent_lanes<'a>(
     map: &ClusterMap,
     processes: &'a ProcessTable,

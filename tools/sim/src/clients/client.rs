@@ -1,4 +1,4 @@
-//! A cluster client. It pipelines, and never resends.
+//! A simulated cluster client. It pipelines, and never resends.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,52 +18,53 @@ use crate::rng::SimRng;
 use crate::stream::BufferedSocket;
 use crate::time::{TrueTime, millis};
 
-/// The most requests that wait on one connection.
+/// The maximum number of requests in flight on one connection.
 const PIPELINE: usize = 6;
 /// About one read in this many is queued behind a `KEYS`.
-const READS_PER_SWEEP: usize = 64;
+const READS_PER_SCAN: usize = 64;
 
-/// How a client behaves.
+/// The parameters of one client.
 #[derive(Clone, Copy, Debug)]
 pub struct ClientBehaviour {
     routing: RoutingPolicy,
     writes: f64,
-    /// The most requests that it sends at once.
+    /// The maximum number of requests that the client sends at once.
     burst: usize,
-    /// When it hangs up on a node that does not answer. If never, it must get every answer.
+    /// How long the client waits before it disconnects. With `None`, every request must be
+    /// answered.
     timeout: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum RoutingPolicy {
-    /// Knows the map as soon as the store does.
+    /// Sees each map as soon as the store has it.
     KnowsMap,
-    /// Follows `MOVED`, and tries any node when one fails it.
+    /// Follows `MOVED`, and picks any node after a failure.
     FollowsRedirects,
     /// Stays with a node for as long as it answers, and for a while after it says `MOVED`.
     Sticky,
-    /// Tries a lane's former owner as often as its present one.
+    /// Sends half its requests to a lane's former owner.
     FormerOwners,
 }
 
 impl ClientBehaviour {
-    /// Sends only what it is told to.
+    /// The auditing client, which sends only the requests that the audit gives it.
     pub const AUDITOR: Self =
         Self { routing: RoutingPolicy::KnowsMap, writes: 0.0, burst: 0, timeout: None };
 
-    /// The first two are the pair that shows a stale read: one writes to a new owner at once, and
-    /// one reads from the old, and hangs up rather than wait behind a read that is held.
+    /// The first two clients together expose stale reads. One writes to a new owner at once. The
+    /// other reads from the old owner, and disconnects rather than wait behind a held read.
     pub fn new(index: usize, rng: &mut SimRng) -> Self {
         let any_routing = rng.pick(&[
             RoutingPolicy::KnowsMap,
             RoutingPolicy::FollowsRedirects,
             RoutingPolicy::Sticky,
         ]);
-        let any_patience = rng.chance(0.5).then(|| rng.millis(200, 3000));
+        let any_timeout = rng.chance(0.5).then(|| rng.millis(200, 3000));
         let (routing, writes, timeout) = match index {
             0 => (RoutingPolicy::KnowsMap, 0.7, None),
             1 => (RoutingPolicy::FormerOwners, 0.0, Some(rng.millis(20, 60))),
-            _ => (any_routing, rng.pick(&[0.0, 0.3, 0.6, 0.9]), any_patience),
+            _ => (any_routing, rng.pick(&[0.0, 0.3, 0.6, 0.9]), any_timeout),
         };
         Self { routing, writes, burst: rng.pick(&[1, 2, 4]), timeout }
     }
@@ -92,11 +93,11 @@ struct PendingRequest {
     watch: WatchState,
 }
 
-/// A request's part in a transaction. A connection has one under way at most.
+/// A request's role in a transaction. A connection has at most one transaction under way.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WatchState {
     None,
-    /// It watches a vault and reads it. A trade follows.
+    /// The request watches a vault and reads it. A trade follows.
     Reading,
 }
 
@@ -106,12 +107,12 @@ impl SimClient {
         Self { actor, behaviour, rng, conns, routes, next_burst: TrueTime::ZERO }
     }
 
-    /// Whether it waits for no answer.
+    /// Whether no request is in flight.
     pub fn is_idle(&self) -> bool {
-        self.conns.values().all(|line| line.waiting.is_empty())
+        self.conns.values().all(|conn| conn.waiting.is_empty())
     }
 
-    /// The pace has changed: stop waiting.
+    /// Gives the client a turn at once, because the load level has changed.
     pub fn wake(&mut self, network: &mut SimNetwork) {
         self.next_burst = network.now;
         network.wake(self.actor, network.now);
@@ -125,23 +126,23 @@ impl SimClient {
     ) -> Result<(), Violation> {
         network.poll(self.actor);
         for node_address in self.conns.keys().copied().collect::<Vec<_>>() {
-            self.listen(node_address, network, workload)?;
+            self.read_replies(node_address, network, workload)?;
         }
         if self.next_burst <= network.now {
             let pause = workload.pause(network.now).filter(|_| self.behaviour.burst > 0);
             if pause.is_some() {
                 for _ in 0..self.rng.between(1, self.behaviour.burst) {
-                    self.improvise(network, workload, map);
+                    self.send_random_request(network, workload, map);
                 }
             }
             self.next_burst = network.now + pause.unwrap_or(millis(500));
         }
-        self.conns.values_mut().for_each(|line| line.stream.flush(network));
+        self.conns.values_mut().for_each(|conn| conn.stream.flush(network));
         network.wake(self.actor, self.next_burst);
         Ok(())
     }
 
-    /// Sends one request in its next turn, and gives its place in the key's history.
+    /// Queues one request for the next turn, and returns its index in the key's history.
     pub fn ask(
         &mut self,
         key: KeyId,
@@ -155,22 +156,27 @@ impl SimClient {
         self.conn(node_address, network).send(key, op, WatchState::None, workload, network.now)
     }
 
-    fn improvise(&mut self, network: &mut SimNetwork, workload: &mut Workload, map: &ClusterMap) {
+    fn send_random_request(
+        &mut self,
+        network: &mut SimNetwork,
+        workload: &mut Workload,
+        map: &ClusterMap,
+    ) {
         let key = workload.pick_key();
         let node_address = self.route(key, workload, map);
         let writes = self.rng.chance(self.behaviour.writes) && workload.takes_writes(key);
         let transacts = workload.keys[key.0].kind == KeyKind::Vault && self.rng.chance(0.7);
-        let line = self.conn(node_address, network);
-        if line.waiting.len() >= PIPELINE {
+        let conn = self.conn(node_address, network);
+        if conn.waiting.len() >= PIPELINE {
             return;
         }
-        let watching = line.waiting.iter().any(|request| request.watch == WatchState::Reading);
+        let watching = conn.waiting.iter().any(|request| request.watch == WatchState::Reading);
         let (op, watch) = match writes {
             true if transacts && !watching => (Op::Get, WatchState::Reading),
             true => (workload.pick_write(key, network.now), WatchState::None),
             false => (Op::Get, WatchState::None),
         };
-        line.send(key, op, watch, workload, network.now);
+        conn.send(key, op, watch, workload, network.now);
     }
 
     fn route(&mut self, key: KeyId, workload: &Workload, map: &ClusterMap) -> NodeAddress {
@@ -201,33 +207,33 @@ impl SimClient {
         })
     }
 
-    /// Takes in a node's replies, and hangs up if there will be no more.
-    fn listen(
+    /// Reads a node's replies, and disconnects if the connection has ended or timed out.
+    fn read_replies(
         &mut self,
         node_address: NodeAddress,
         network: &mut SimNetwork,
         workload: &mut Workload,
     ) -> Result<(), Violation> {
-        let line = self.conns.get_mut(&node_address).expect("only this hangs up");
-        let open = line.stream.fill(network);
+        let conn = self.conns.get_mut(&node_address).expect("only this hangs up");
+        let open = conn.stream.fill(network);
         while let Some((request, outcome)) =
-            self.conns.get_mut(&node_address).map_or(Ok(None), |line| {
-                line.next_outcome(workload, network.now)
+            self.conns.get_mut(&node_address).map_or(Ok(None), |conn| {
+                conn.next_outcome(workload, network.now)
                     .map_err(|reply| Violation::MalformedReply(node_address, reply))
             })?
         {
-            self.conclude(node_address, &request, outcome, workload, network.now);
+            self.record_outcome(node_address, &request, outcome, workload, network.now);
         }
-        let line = &self.conns[&node_address];
-        let orphaned = network.is_orphan(line.stream.socket).then_some(millis(1000));
-        let waited = line.waiting.front().map(|request| network.now - request.sent);
+        let conn = &self.conns[&node_address];
+        let orphaned = network.is_orphan(conn.stream.socket).then_some(millis(1000));
+        let waited = conn.waiting.front().map(|request| network.now - request.sent);
         if !open || self.behaviour.timeout.or(orphaned).is_some_and(|most| waited > Some(most)) {
             self.hang_up(node_address, network, workload);
         }
         Ok(())
     }
 
-    fn conclude(
+    fn record_outcome(
         &mut self,
         node_address: NodeAddress,
         request: &PendingRequest,
@@ -245,8 +251,8 @@ impl SimClient {
             {
                 let after =
                     traded(vault.as_ref(), self.rng.pick(&[VaultSide::Left, VaultSide::Right]));
-                let line = self.conns.get_mut(&node_address).expect("it has just answered");
-                line.send(request.key, Op::SetIf(vault, after), WatchState::None, workload, now);
+                let conn = self.conns.get_mut(&node_address).expect("it has just answered");
+                conn.send(request.key, Op::SetIf(vault, after), WatchState::None, workload, now);
             }
             CallOutcome::Refused(_)
                 if self.behaviour.routing == RoutingPolicy::Sticky && self.rng.chance(0.7) => {}
@@ -267,10 +273,10 @@ impl SimClient {
         network: &mut SimNetwork,
         workload: &mut Workload,
     ) {
-        let Some(line) = self.conns.remove(&node_address) else { return };
-        for request in line.waiting {
+        let Some(conn) = self.conns.remove(&node_address) else { return };
+        for request in conn.waiting {
             let key = &mut workload.keys[request.key.0];
-            let unsent = network.was_refused(line.stream.socket);
+            let unsent = network.was_refused(conn.stream.socket);
             let outcome = if unsent {
                 CallOutcome::Refused("no connection".into())
             } else {
@@ -279,7 +285,7 @@ impl SimClient {
             key.end(request.call, outcome);
             debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         }
-        network.close(line.stream.socket);
+        network.close(conn.stream.socket);
         self.routes.retain(|_, route| *route != node_address);
     }
 }
@@ -299,10 +305,10 @@ impl NodeConn {
             commands.watch(key);
         }
         if watch == WatchState::None
-            && key.calls.len() % READS_PER_SWEEP == READS_PER_SWEEP - 1
+            && key.calls.len() % READS_PER_SCAN == READS_PER_SCAN - 1
             && op == Op::Get
         {
-            commands.sweep();
+            commands.scan();
         }
         commands.op(key, &op);
         let (replies_to_come, call) = (commands.count, key.begin(op, self.stream.socket.0, now));
@@ -310,7 +316,8 @@ impl NodeConn {
         call
     }
 
-    /// The first request and its fate, once all its replies are here. Or else a senseless reply.
+    /// The oldest request and its outcome, once all its replies have arrived. The error quotes a
+    /// malformed reply.
     fn next_outcome(
         &mut self,
         workload: &Workload,

@@ -1,4 +1,4 @@
-//! One thing that must be linearizable, and its history.
+//! A key under test, and its history.
 
 use cluster::HashSlot;
 
@@ -8,7 +8,7 @@ use crate::time::TrueTime;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyId(pub usize);
 
-/// What stands for a key in the store.
+/// How a key of the model is represented in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyKind {
     /// A string.
@@ -27,7 +27,7 @@ pub enum KeyKind {
 
 pub struct KeyUnderTest {
     pub kind: KeyKind,
-    /// Its hash tag, with the braces.
+    /// The key's hash tag, with the braces.
     pub tag: String,
     pub name: String,
     pub slot: HashSlot,
@@ -52,7 +52,7 @@ impl KeyUnderTest {
         }
     }
 
-    /// Records a request, and gives its place in the history.
+    /// Records a request, and returns its index in the history.
     pub fn begin(&mut self, op: Op, connection: usize, now: TrueTime) -> usize {
         self.pending_writes += usize::from(op != Op::Get);
         self.calls.push(RecordedCall { op, connection, made: now, outcome: CallOutcome::Pending });
@@ -78,7 +78,7 @@ impl KeyUnderTest {
         call.outcome = outcome;
     }
 
-    /// An operator has given up its lane, so it may vanish, once.
+    /// Allows the key to vanish once, because an operator has accepted the loss of its lane.
     pub fn forfeit(&mut self, now: TrueTime) {
         let call = self.begin(Op::Delete, usize::MAX, now);
         self.end(call, CallOutcome::Unknown);

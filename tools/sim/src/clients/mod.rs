@@ -1,4 +1,4 @@
-//! Redis clients, what they ask for, and the record of what they were told.
+//! The simulated Redis clients, their workload, and the histories that they record.
 
 mod client;
 mod key;

@@ -1,4 +1,4 @@
-//! Operations as Redis commands, and replies as fates.
+//! Encodes the model's operations as Redis commands, and decodes replies into outcomes.
 
 use resp::{RespReply, encode_request};
 
@@ -6,7 +6,7 @@ use super::key::{KeyKind, KeyUnderTest};
 use crate::checks::{CallOutcome, ITEM_BYTES, ModelAnswer, Op, Value, VaultSide, initial_items};
 use crate::time::{TrueTime, unix_ms};
 
-/// The errors that promise that nothing was done.
+/// The errors that guarantee that a request was not applied.
 const REFUSALS: [&str; 6] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "EXECABORT"];
 
 const TRADE: &str = "\
@@ -16,28 +16,28 @@ const TRADE: &str = "\
     redis.call('SET', KEYS[3 - from], purses[3 - from] .. purses[from]:sub(1, size))
     return redis.call('MGET', KEYS[1], KEYS[2])";
 
-/// Writes commands, and counts them.
+/// Encodes commands, and counts them.
 pub struct CommandWriter<'a> {
     pub output: &'a mut Vec<u8>,
     pub count: usize,
 }
 
 impl CommandWriter<'_> {
-    fn say(&mut self, words: &[&[u8]]) {
+    fn write(&mut self, words: &[&[u8]]) {
         encode_request(self.output, words);
         self.count += 1;
     }
 
-    /// Forgets any earlier watch, and watches a vault.
+    /// Clears any earlier watch, and watches a vault.
     pub fn watch(&mut self, vault: &KeyUnderTest) {
         let [left, right] = halves(vault);
-        self.say(&[b"UNWATCH"]);
-        self.say(&[b"WATCH", &left, &right]);
+        self.write(&[b"UNWATCH"]);
+        self.write(&[b"WATCH", &left, &right]);
     }
 
-    /// Has the node go over all its keys. Nothing is made of the reply.
-    pub fn sweep(&mut self) {
-        self.say(&[b"KEYS", b"*:*"]);
+    /// Makes the node scan all its keys. The reply is ignored.
+    pub fn scan(&mut self) {
+        self.write(&[b"KEYS", b"*:*"]);
     }
 
     pub fn op(&mut self, key: &KeyUnderTest, op: &Op) {
@@ -53,47 +53,49 @@ impl CommandWriter<'_> {
     fn on_string(&mut self, key: &[u8], op: &Op) {
         let stamp = |time: &TrueTime| unix_ms(*time).to_string().into_bytes();
         match op {
-            Op::Get => self.say(&[b"GET", key]),
-            Op::Set(value, None) => self.say(&[b"SET", key, &value.0]),
-            Op::Set(value, Some(time)) => self.say(&[b"SET", key, &value.0, b"PXAT", &stamp(time)]),
-            Op::Swap(value) => self.say(&[b"SET", key, &value.0, b"GET"]),
-            Op::SetIf(None, value) => self.say(&[b"SET", key, &value.0, b"NX"]),
-            Op::SetIf(Some(old), value) => self.say(&[b"SET", key, &value.0, b"IFEQ", &old.0]),
-            Op::Delete => self.say(&[b"DEL", key]),
-            Op::Append(suffix) => self.say(&[b"APPEND", key, &suffix.0]),
-            Op::Add(amount) => self.say(&[b"INCRBY", key, amount.to_string().as_bytes()]),
-            Op::ExpireAt(time) => self.say(&[b"PEXPIREAT", key, &stamp(time)]),
-            Op::Persist => self.say(&[b"PERSIST", key]),
+            Op::Get => self.write(&[b"GET", key]),
+            Op::Set(value, None) => self.write(&[b"SET", key, &value.0]),
+            Op::Set(value, Some(time)) => {
+                self.write(&[b"SET", key, &value.0, b"PXAT", &stamp(time)])
+            }
+            Op::Swap(value) => self.write(&[b"SET", key, &value.0, b"GET"]),
+            Op::SetIf(None, value) => self.write(&[b"SET", key, &value.0, b"NX"]),
+            Op::SetIf(Some(old), value) => self.write(&[b"SET", key, &value.0, b"IFEQ", &old.0]),
+            Op::Delete => self.write(&[b"DEL", key]),
+            Op::Append(suffix) => self.write(&[b"APPEND", key, &suffix.0]),
+            Op::Add(amount) => self.write(&[b"INCRBY", key, amount.to_string().as_bytes()]),
+            Op::ExpireAt(time) => self.write(&[b"PEXPIREAT", key, &stamp(time)]),
+            Op::Persist => self.write(&[b"PERSIST", key]),
             Op::Put(_) | Op::Trade(_) => unreachable!("{op:?} is not for strings"),
         }
     }
 
     fn on_field(&mut self, hash: &[u8], field: &[u8], op: &Op) {
         match op {
-            Op::Get => self.say(&[b"HGET", hash, field]),
-            Op::Put(value) => self.say(&[b"HSET", hash, field, &value.0]),
-            Op::SetIf(None, value) => self.say(&[b"HSETNX", hash, field, &value.0]),
-            Op::Delete => self.say(&[b"HDEL", hash, field]),
+            Op::Get => self.write(&[b"HGET", hash, field]),
+            Op::Put(value) => self.write(&[b"HSET", hash, field, &value.0]),
+            Op::SetIf(None, value) => self.write(&[b"HSETNX", hash, field, &value.0]),
+            Op::Delete => self.write(&[b"HDEL", hash, field]),
             _ => unreachable!("{op:?} is not for fields"),
         }
     }
 
     fn on_halves(&mut self, [left, right]: &[Vec<u8>; 2], op: &Op) {
         match op {
-            Op::Get => self.say(&[b"MGET", left, right]),
-            Op::Set(value, None) => self.say(&[b"MSET", left, &value.0, right, &value.0]),
-            Op::Delete => self.say(&[b"DEL", left, right]),
+            Op::Get => self.write(&[b"MGET", left, right]),
+            Op::Set(value, None) => self.write(&[b"MSET", left, &value.0, right, &value.0]),
+            Op::Delete => self.write(&[b"DEL", left, right]),
             // The condition is the watch that was set when the expected value was read.
             Op::SetIf(_, vault) => {
-                self.say(&[b"MULTI"]);
-                self.say(&[b"SET", left, vault.sides().0]);
-                self.say(&[b"SET", right, vault.sides().1]);
-                self.say(&[b"EXEC"]);
+                self.write(&[b"MULTI"]);
+                self.write(&[b"SET", left, vault.sides().0]);
+                self.write(&[b"SET", right, vault.sides().1]);
+                self.write(&[b"EXEC"]);
             }
             Op::Trade(from) => {
                 let from = if *from == VaultSide::Left { b"1" } else { b"2" };
                 let (script, size) = (TRADE.as_bytes(), ITEM_BYTES.to_string());
-                self.say(&[
+                self.write(&[
                     b"EVAL",
                     script,
                     b"2",
@@ -113,7 +115,8 @@ fn halves(key: &KeyUnderTest) -> [Vec<u8>; 2] {
     ["left", "right"].map(|side| format!("{}:{side}", key.name).into_bytes())
 }
 
-/// What the last reply to an operation says of it, if it is a reply that it could get.
+/// The outcome that an operation's last reply implies, or `None` if the operation could never get
+/// that reply.
 pub fn outcome(
     kind: KeyKind,
     op: &Op,
@@ -124,7 +127,7 @@ pub fn outcome(
         (_, RespReply::Error(error)) => return failure(&String::from_utf8_lossy(error)),
         (Op::Get | Op::Swap(_) | Op::Trade(_), _) => ModelAnswer::Value(value(kind, reply)?),
         (Op::Append(_) | Op::Add(_), RespReply::Integer(number)) => ModelAnswer::Number(*number),
-        // A watch may go off for no reason, so this shows nothing of the vault.
+        // A watch may fire spuriously, so an aborted transaction says nothing about the vault.
         (Op::SetIf(..), RespReply::Null) if kind == KeyKind::Vault => {
             return Some(CallOutcome::Refused("the watch went off".into()));
         }
@@ -153,7 +156,8 @@ fn failure(error: &str) -> Option<CallOutcome> {
     }
 }
 
-/// The value in a reply. Twins must be alike, and a vault must have each item once.
+/// The value in a reply, or `None` if it is impossible: twins must be equal, and a vault must have
+/// each item once.
 fn value(kind: KeyKind, reply: &RespReply<'_>) -> Option<Option<Value>> {
     let halves = reply.as_array().unwrap_or_default();
     match (kind, reply, halves) {

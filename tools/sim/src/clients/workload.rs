@@ -1,4 +1,4 @@
-//! What clients ask for, and how often.
+//! Chooses the clients' keys, operations and request rates.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,10 +12,10 @@ use crate::rng::SimRng;
 use crate::scenario::Scenario;
 use crate::time::{TrueTime, millis};
 
-/// The search for an order grows exponentially with the writes that may or may not have happened.
-/// So a key with this many gets no more for now,
+/// A key with this many unresolved writes gets no more for now, because the linearizability search
+/// is exponential in their number.
 const MAX_OPEN_WRITES: usize = 9;
-/// and one with this many that will never be settled is only read from then on.
+/// A key with this many writes whose outcome will never be known is only read from then on.
 const MAX_UNKNOWN_WRITES: usize = 5;
 
 const KINDS: &[KeyKind] = &[
@@ -31,7 +31,7 @@ const KINDS: &[KeyKind] = &[
     KeyKind::Vault,
 ];
 
-/// How busy the clients are, outside a rush.
+/// How busy the clients are, outside a burst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LoadLevel {
     Idle,
@@ -42,18 +42,19 @@ pub enum LoadLevel {
 pub struct Workload {
     pub keys: Vec<KeyUnderTest>,
     pub load_level: LoadLevel,
-    /// Until then, clients send as fast as the network carries, so that faults find work under way.
+    /// Until this time, clients send as fast as the network allows, so that faults hit work in
+    /// flight.
     pub burst_until: TrueTime,
     /// Where each lane was before its last change of owner.
     pub former_owners: BTreeMap<LaneId, NodeAddress>,
     /// The keys that are still written, the hottest first.
     current: Vec<KeyId>,
-    /// The places in `current` of a few keys that get most requests for now.
-    spotlit: Vec<usize>,
+    /// The indexes in `current` of the few keys that get most requests for now.
+    focused: Vec<usize>,
     latency: Duration,
     largest_value: usize,
-    /// In an ebb, values are small and deletions common, so that lanes shrink.
-    ebb: bool,
+    /// While this is set, values are small and deletions common, so that lanes shrink.
+    is_shrinking: bool,
     rng: SimRng,
 }
 
@@ -71,16 +72,16 @@ impl Workload {
             load_level: LoadLevel::Idle,
             burst_until: TrueTime::ZERO,
             current: (0..scenario.keys).map(KeyId).collect(),
-            spotlit: Vec::new(),
+            focused: Vec::new(),
             former_owners: BTreeMap::new(),
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
-            ebb: false,
+            is_shrinking: false,
             rng,
         }
     }
 
-    /// How long a client waits before its next requests, if there will be any.
+    /// How long a client waits before its next requests, or `None` if clients are idle.
     pub fn pause(&mut self, now: TrueTime) -> Option<Duration> {
         let longest = match self.load_level {
             LoadLevel::Idle => return None,
@@ -95,28 +96,29 @@ impl Workload {
         &self.current
     }
 
-    /// A stale read shows only if the same key is written at one owner and then read at another.
+    /// Concentrates the load on a few keys of `lane`. A stale read shows only if the same key is
+    /// written at one owner and then read at another.
     pub fn focus_on(&mut self, lane: LaneId, map: &ClusterMap) {
         let in_lane = |rank: &usize| map.lane_of(self.keys[self.current[*rank].0].slot) == lane;
-        self.spotlit = (0..self.current.len()).filter(in_lane).collect();
-        self.rng.shuffle(&mut self.spotlit);
-        self.spotlit.truncate(3);
+        self.focused = (0..self.current.len()).filter(in_lane).collect();
+        self.rng.shuffle(&mut self.focused);
+        self.focused.truncate(3);
     }
 
     pub fn pick_key(&mut self) -> KeyId {
         if self.rng.chance(0.002) {
-            self.ebb = !self.ebb;
+            self.is_shrinking = !self.is_shrinking;
         }
         let count = self.current.len();
         let rank = match self.rng.between(1, 5) {
-            1..=3 if !self.spotlit.is_empty() => self.rng.pick(&self.spotlit),
+            1..=3 if !self.focused.is_empty() => self.rng.pick(&self.focused),
             1 | 4 => self.rng.magnitude(1, count) - 1,
             _ => self.rng.between(0, count - 1),
         };
-        let worn = &self.keys[self.current[rank].0];
-        if worn.unknown_writes >= MAX_UNKNOWN_WRITES {
+        let key = &self.keys[self.current[rank].0];
+        if key.unknown_writes >= MAX_UNKNOWN_WRITES {
             self.current[rank] = KeyId(self.keys.len());
-            self.keys.push(KeyUnderTest::new(self.current[rank], worn.kind, worn.tag.clone()));
+            self.keys.push(KeyUnderTest::new(self.current[rank], key.kind, key.tag.clone()));
         }
         self.current[rank]
     }
@@ -129,10 +131,11 @@ impl Workload {
     pub fn pick_write(&mut self, id: KeyId, now: TrueTime) -> Op {
         let key = &self.keys[id.0];
         let (kind, known) = (key.kind, key.last_known.clone());
-        // Each order of some appends gives another value, which the search would have to try.
+        // Each order of concurrent appends gives a different value, which the search would have to
+        // try.
         let may_append = key.pending_writes + key.unknown_writes < 3;
         let expiry = millis((now + self.rng.millis(5, 2000)).as_millis() as u64);
-        let delete = self.rng.chance(if self.ebb { 0.4 } else { 0.05 });
+        let delete = self.rng.chance(if self.is_shrinking { 0.4 } else { 0.05 });
         match (kind, self.rng.between(1, 8)) {
             (KeyKind::Counter, _) => Op::Add(self.rng.magnitude(1, 1000) as i64),
             (KeyKind::Vault, _) => Op::Trade(self.rng.pick(&[VaultSide::Left, VaultSide::Right])),
@@ -152,7 +155,7 @@ impl Workload {
     }
 
     fn value(&mut self) -> Value {
-        let length = self.rng.magnitude(6, if self.ebb { 12 } else { self.largest_value });
+        let length = self.rng.magnitude(6, if self.is_shrinking { 12 } else { self.largest_value });
         self.rng.letters(length).into()
     }
 }

@@ -1,4 +1,4 @@
-//! The single things that can be done to a cluster.
+//! The primitive faults, and how each is injected.
 
 use std::time::Duration;
 
@@ -12,26 +12,26 @@ use crate::world::World;
 
 #[derive(Clone, Debug)]
 pub enum Fault {
-    /// Ends a process, and leaves its machine stopped or dark.
+    /// Ends a process, and leaves its machine running or powered off.
     End(ActorId, MachineState),
     Start(ActorId),
     Pause(Vec<ActorId>, Duration),
-    /// Holds back all that any of the first send to any of the second.
+    /// Delays everything that any actor in the first list sends to any in the second.
     Stall(Vec<ActorId>, Vec<ActorId>, Duration),
     Reset(ActorId, ActorId),
     StepClock(ActorId),
     FlakyStore(Duration),
     /// The store answers reads, and fails every swap.
     FreezeStore(Duration),
-    /// Puts back this version of the map, or any earlier one.
+    /// Restores this version of the map, or with `None` a random earlier one.
     RestoreStore(Option<MapVersion>),
     EmptyStore,
     /// Flips a bit somewhere in a lane.
     Flip(LaneId),
     AdminRequest(AdminRequest),
-    /// Has the clients send all they can, so that the next fault finds work under way.
+    /// Has the clients send as fast as they can, so that the next fault hits work in flight.
     LoadBurst(Duration),
-    /// Draws the clients to a few keys of this lane.
+    /// Concentrates the load on a few keys of this lane.
     FocusLoad(LaneId),
 }
 

@@ -1,4 +1,5 @@
-//! What goes wrong, and when.
+//! Fault injection: primitive faults, patterns and scripts of them, and the nemesis that schedules
+//! them.
 
 mod fault;
 mod nemesis;

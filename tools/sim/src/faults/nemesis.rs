@@ -1,7 +1,8 @@
-//! Chooses when trouble comes, and to whom.
+//! The nemesis, as Jepsen calls it: it chooses when faults happen, and to which processes.
 //!
-//! Random timing seldom hits a takeover that lasts two round trips. So besides striking at random,
-//! the nemesis watches the map and the rare paths, and strikes just after something has happened.
+//! Random timing seldom hits a takeover that lasts two round trips. So besides random faults, the
+//! nemesis watches the map and the rare paths, and injects targeted faults just after something has
+//! happened.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,7 +21,8 @@ use crate::rng::SimRng;
 use crate::scenario::{FaultPhase, Scenario};
 use crate::time::{EventQueue, TrueTime, millis};
 
-/// The most aimed strikes in a storm. Each may cause the change that draws the next.
+/// The limit on targeted faults in a storm. Each may cause the change of map that triggers the
+/// next.
 const MAX_TARGETED_FAULTS: usize = 10;
 
 pub struct Nemesis {
@@ -28,17 +30,17 @@ pub struct Nemesis {
     rng: SimRng,
     agenda: EventQueue<PlannedFault>,
     storm: FaultPhase,
-    /// No trouble starts after this,
+    /// No fault starts after this time.
     storm_ends: TrueTime,
-    /// and all of it is over by this.
+    /// Every fault has ended by this time.
     all_clear: TrueTime,
     strikes_left: usize,
-    /// Of the plot whose second act is yet to come.
-    cast: Option<ScenarioRoles>,
+    /// The roles of the scripted scenario whose second stage is yet to come.
+    roles: Option<ScenarioRoles>,
 }
 
 enum PlannedFault {
-    /// The victim is any holder, if none is named.
+    /// A pattern and its victim. With `None`, the victim is a random holder.
     Pattern(FaultPattern, Option<NodeAddress>),
     Fault(Fault),
 }
@@ -53,7 +55,7 @@ impl Nemesis {
             storm_ends: TrueTime::ZERO,
             all_clear: TrueTime::MAX,
             strikes_left: 0,
-            cast: None,
+            roles: None,
         }
     }
 
@@ -69,7 +71,7 @@ impl Nemesis {
         self.agenda.next_due()
     }
 
-    /// Starts a storm. A plot turns on `busy_lane`.
+    /// Starts a storm. A scripted scenario is aimed at `busy_lane`.
     pub fn begin(&mut self, storm: FaultPhase, busy_lane: LaneId, map: &ClusterMap, now: TrueTime) {
         let (length, longest) = match storm {
             FaultPhase::Brief(length) => (length, length + self.rng.millis(200, 2000)),
@@ -78,14 +80,14 @@ impl Nemesis {
             FaultPhase::Scripted(scripted) => scripted.lengths(),
         };
         (self.storm, self.storm_ends, self.all_clear) = (storm, now + length, now + longest);
-        (self.strikes_left, self.cast) = (0, None);
+        (self.strikes_left, self.roles) = (0, None);
         match storm {
             FaultPhase::Brief(_) | FaultPhase::Long => self.plan_patterns(now),
             FaultPhase::Decay => self.plan_decay(map, now),
             FaultPhase::Scripted(scripted) => {
                 let roles = ScenarioRoles::new(busy_lane, map, &mut self.rng);
                 self.stage(map, now, |script| scripted.first_stage(&roles, script));
-                self.cast = Some(roles);
+                self.roles = Some(roles);
                 if self.rng.chance(0.2) {
                     self.plan_patterns(now);
                 }
@@ -98,40 +100,42 @@ impl Nemesis {
         loop {
             match self.agenda.take_due(now)?.1 {
                 PlannedFault::Fault(fault) => return Some(fault),
-                PlannedFault::Pattern(pattern, victim) => self.unfold(pattern, victim, map, now),
+                PlannedFault::Pattern(pattern, victim) => {
+                    self.expand_pattern(pattern, victim, map, now)
+                }
             }
         }
     }
 
-    /// Sees a change of the map, before any node does.
+    /// Observes a change of the map, before any node learns of it.
     pub fn handle_change(&mut self, before: &ClusterMap, after: &ClusterMap, now: TrueTime) {
-        let has_heir = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
+        let has_new_owner = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
         if let FaultPhase::Scripted(scripted) = self.storm {
-            if let Some(roles) = self.cast.take_if(|roles| has_heir(roles.lane)) {
+            if let Some(roles) = self.roles.take_if(|roles| has_new_owner(roles.lane)) {
                 self.stage(after, now, |script| scripted.next_stage(&roles, script));
             }
             return;
         }
         let lanes = after.slots.iter().map(|range| range.lane);
-        if let Some(lane) = self.rng.any(lanes.filter(|lane| has_heir(*lane))) {
+        if let Some(lane) = self.rng.any(lanes.filter(|lane| has_new_owner(*lane))) {
             self.agenda.add(now, PlannedFault::Fault(Fault::FocusLoad(lane)));
         }
         for (old, new) in before.stripes.iter().zip(&after.stripes) {
-            if old != new && self.takes_aim(self.scenario.targeting, now) {
+            if old != new && self.should_target(self.scenario.targeting, now) {
                 self.strike_stripe((old, before), (new, after), now);
             }
         }
     }
 
-    /// Sees a node take a rare path.
+    /// Observes a node taking a rare path.
     pub fn handle_rare(&mut self, path: RarePath, node_address: NodeAddress, now: TrueTime) {
-        if self.scenario.triggers.contains(&path) && self.takes_aim(0.3, now) {
+        if self.scenario.triggers.contains(&path) && self.should_target(0.3, now) {
             let (delay, pattern) = (self.trips(2), self.rng.pick(FaultPattern::TARGETED));
             self.plan(now + delay, pattern, Some(node_address));
         }
     }
 
-    fn takes_aim(&mut self, probability: f64, now: TrueTime) -> bool {
+    fn should_target(&mut self, probability: f64, now: TrueTime) -> bool {
         let aims = self.strikes_left > 0 && now < self.storm_ends && self.rng.chance(probability);
         self.strikes_left -= usize::from(aims);
         aims
@@ -146,11 +150,11 @@ impl Nemesis {
         let [old, new] = [old, new].map(|(stripe, map)| -> Vec<_> {
             stripe.holders().map(|(_, h)| (NodeAddress::of(h.node, map), h.incarnation)).collect()
         });
-        let leavers = old.iter().filter(|tenure| !new.contains(tenure));
+        let leavers = old.iter().filter(|holder| !new.contains(holder));
         for &(node_address, _) in self.rng.some(leavers, 0.6) {
-            self.deceive(node_address, now);
+            self.hide_replacement(node_address, now);
         }
-        let newcomers = new.iter().filter(|tenure| !old.contains(tenure));
+        let newcomers = new.iter().filter(|holder| !old.contains(holder));
         for _ in 0..self.rng.between(1, 3) {
             let newcomer = self.rng.any(newcomers.clone()).filter(|_| self.rng.chance(0.6));
             let (node_address, _) = *newcomer.unwrap_or(&self.rng.pick(&new));
@@ -165,8 +169,9 @@ impl Nemesis {
         }
     }
 
-    /// Keeps a replaced holder from learning of it, while clients try both it and its heir.
-    fn deceive(&mut self, node_address: NodeAddress, now: TrueTime) {
+    /// Keeps a replaced holder from learning of its replacement, while clients try both it and its
+    /// successor.
+    fn hide_replacement(&mut self, node_address: NodeAddress, now: TrueTime) {
         let controllers = (0..self.scenario.controllers).map(ActorId::Controller);
         let peers = self.rng.some(self.scenario.layout.node_addresses().map(ActorId::Node), 0.9);
         let span = self.rng.millis(100, 1500);
@@ -177,11 +182,11 @@ impl Nemesis {
         );
         self.agenda.add(now, PlannedFault::Fault(stall));
         let takeover = now + self.scenario.store_latency + self.trips(6);
-        self.rush(takeover);
+        self.plan_load_burst(takeover);
     }
 
     fn first_writes(&mut self) -> Duration {
-        // A new owner waits for its predecessor only if that has lately had a lease.
+        // A new owner waits for its predecessor only if the predecessor had a lease recently.
         let wait = self.rng.pick(&[Duration::ZERO, MIN_LEASE * 7 / 6]);
         let drift = if self.scenario.drift { self.rng.pick(&[0.928, 1.082]) } else { 1.0 };
         wait.mul_f64(drift) + self.rng.within(self.scenario.store_latency) + self.trips(10)
@@ -190,17 +195,17 @@ impl Nemesis {
     fn plan(&mut self, due: TrueTime, pattern: FaultPattern, victim: Option<NodeAddress>) {
         if self.rng.chance(0.6) {
             let lead = self.trips(4);
-            self.rush(due.saturating_sub(lead));
+            self.plan_load_burst(due.saturating_sub(lead));
         }
         self.agenda.add(due, PlannedFault::Pattern(pattern, victim));
     }
 
-    fn rush(&mut self, due: TrueTime) {
+    fn plan_load_burst(&mut self, due: TrueTime) {
         let span = self.scenario.network.latency * 5 + self.trips(15);
         self.agenda.add(due, PlannedFault::Fault(Fault::LoadBurst(span)));
     }
 
-    fn unfold(
+    fn expand_pattern(
         &mut self,
         pattern: FaultPattern,
         victim: Option<NodeAddress>,
@@ -234,7 +239,8 @@ impl Nemesis {
         }
     }
 
-    /// A damaged lane is one failure, which leaves room for m - 1 more.
+    /// Plans bit flips and crashes. A damaged lane counts as one failure, which leaves room for m -
+    /// 1 crashes.
     fn plan_decay(&mut self, map: &ClusterMap, now: TrueTime) {
         let mut faults = Vec::new();
         for (stripe, _) in map.stripes_with_ids() {
@@ -256,7 +262,7 @@ impl Nemesis {
         NodeAddress::of(holder.node, map)
     }
 
-    /// The time of up to `count` trips across the network.
+    /// A random duration of up to `count` network latencies.
     fn trips(&mut self, count: u32) -> Duration {
         self.rng.within(self.scenario.network.latency * count)
     }

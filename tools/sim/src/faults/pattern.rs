@@ -1,4 +1,4 @@
-//! Kinds of trouble, each a little script of faults around a victim.
+//! Fault patterns: short random sequences of faults around one victim node.
 
 use std::time::Duration;
 
@@ -14,26 +14,26 @@ use crate::time::millis;
 pub enum FaultPattern {
     /// The process dies, and may start again.
     Crash,
-    /// The machine goes dark, and may come back.
+    /// The machine loses power, and may come back.
     PowerCut,
     /// The node dies or is cut off while one peer lags behind what it has sent the others.
     Tear,
     Pause,
-    /// It is cut off from its peers, or the controllers, or both; perhaps in one direction.
+    /// The node is cut off from its peers, the controllers or both, perhaps in only one direction.
     Isolation,
-    /// Its host, its rack or its pod dies, or falls silent.
+    /// The node's host, rack or pod dies or falls silent.
     Outage,
-    /// Every node is paused, or if the seed is merciless, may be restarted.
+    /// Many or all nodes are paused. In a `merciless` scenario they may crash instead.
     Blackout,
-    /// Nodes, controllers, clients and the store fall into two sides.
+    /// Nodes, controllers, clients and the store are partitioned into two sides.
     Split,
-    /// Some paths around it stall.
+    /// Some network paths near the node stall.
     Lag,
     /// Paths all over the cluster stall for a moment, again and again.
     Congestion,
-    /// Its connections break.
+    /// The node's connections are reset.
     Resets,
-    /// It does not hear from the controllers.
+    /// The node hears nothing from the controllers.
     LateMap,
     ClockStep,
     ControllerCrash,
@@ -43,7 +43,7 @@ pub enum FaultPattern {
     StoreDataLoss,
     Join,
     Drain,
-    /// Rebuilds and moves take long enough for other things to happen in them.
+    /// The repair rate is lowered, so that other faults can hit a rebuild or a move.
     SlowRepair,
     Scrub,
 }
@@ -73,10 +73,10 @@ impl FaultPattern {
         Self::Scrub,
     ];
 
-    /// Every seed has one of these, so that lanes change hands.
+    /// Every seed has one of these patterns, so that some lane changes owner.
     pub const EVICTING: &[Self] = &[Self::Crash, Self::Tear, Self::Tear, Self::Isolation];
 
-    /// What strikes a stripe at a delicate moment.
+    /// The patterns for targeted faults, which hit a stripe just after it has changed.
     pub const TARGETED: &[Self] = &[
         Self::Crash,
         Self::Tear,
@@ -90,11 +90,11 @@ impl FaultPattern {
     ];
 }
 
-/// Writes the faults of one trouble.
+/// Expands one pattern into primitive faults.
 pub struct PatternWriter<'a, 's> {
     pub script: &'a mut FaultScript<'s>,
     pub victim: NodeAddress,
-    /// Whether a fault may outlast the controller's longest patience.
+    /// Whether a fault may outlast the controller's longest timeout.
     pub long: bool,
 }
 
@@ -149,7 +149,7 @@ impl PatternWriter<'_, '_> {
         }
     }
 
-    /// How long a fault lasts: often just either side of some timeout.
+    /// A random duration for a fault, often just above or below one of the system's timeouts.
     fn span(&mut self) -> Duration {
         if self.long && self.script.rng.chance(0.3) {
             millis(9000) + self.script.rng.within(millis(3000))
@@ -239,7 +239,7 @@ impl PatternWriter<'_, '_> {
         }
     }
 
-    /// Pauses nodes together. They wake one by one, which tempts a controller to evict the last.
+    /// Pauses nodes together. They resume one by one, so a controller may wrongly evict the last.
     fn silence(&mut self, actors: Vec<ActorId>, span: Duration) {
         let spread = self.script.rng.millis(1, 800);
         for actor in actors {
@@ -306,7 +306,8 @@ impl PatternWriter<'_, '_> {
         }
     }
 
-    /// A node that shares a stripe with the victim, if there is one; more often a parity.
+    /// A random node that shares a stripe with the victim, weighted towards parities. Any node if
+    /// there is none.
     fn partner(&mut self) -> ActorId {
         let mut partners = Vec::new();
         for stripe in &self.script.map.stripes {

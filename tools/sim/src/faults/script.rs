@@ -1,4 +1,4 @@
-//! Faults in the making, each with its delay.
+//! A builder for a list of faults, each with its delay.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ impl FaultScript<'_> {
         self.faults.push((delay, fault));
     }
 
-    /// Has the clients send all they can, for the time of so many `trips` across the network.
+    /// Has the clients send as fast as they can, for `trips` network latencies.
     pub fn load_burst(&mut self, delay: Duration, trips: u32) {
         self.at(delay, Fault::LoadBurst(self.scenario.network.latency * trips));
     }
@@ -36,7 +36,7 @@ impl FaultScript<'_> {
         self.now(Fault::Stall(other, one, span));
     }
 
-    /// The time of between `fewest` and `most` trips across the network.
+    /// A random duration of between `fewest` and `most` network latencies.
     pub fn trips(&mut self, fewest: u32, most: u32) -> Duration {
         let trip = self.scenario.network.latency;
         trip * fewest + self.rng.within(trip * (most - fewest))

@@ -1,7 +1,8 @@
-//! Schedules that chance would take millions of seeds to find.
+//! Scripted scenarios: schedules that random faults would take millions of seeds to find.
 //!
-//! Each leads a stripe to where one rule alone stands between it and a wrong answer. A plot only
-//! sets the stage: its times are drawn like any others, and the usual checks are the judges.
+//! Each brings a stripe to a state in which one rule alone prevents a wrong answer. A scenario only
+//! injects faults. Its timing is still partly random, and the usual checks decide whether it
+//! passes.
 
 use std::time::Duration;
 
@@ -26,15 +27,16 @@ pub enum ScriptedScenario {
     LookBackPastCut,
     /// An owner is cut off together with a controller, which cannot reach the store.
     LeaseWithoutStore,
-    /// An owner is replaced unawares. Then the store forgets that, and a new controller hears the
-    /// old owner alone.
+    /// An owner is replaced without learning of it. Then the store loses that change, and a new
+    /// controller hears only the old owner.
     StoreForgetsEviction,
     /// A few nodes hear of a change that the store then loses, and the rest hear of another.
     ForkedMap,
-    /// A halted owner retracts a write that its parities hold. The store takes no swap until
-    /// the halt is over and the owner is due for eviction.
+    /// A halted owner retracts a write that its parities hold. The store accepts no swap until the
+    /// halt is over and the owner is due for eviction.
     EvictAfterHalt,
-    /// A new owner's cut reaches only the parity that has nothing to undo. It writes, and dies.
+    /// A new owner's cut reaches only the parity that has nothing to undo. The owner then writes,
+    /// and dies.
     HalfCut,
     /// Two lanes are being rebuilt. One waits for a residual, while the other writes and is lost
     /// once more.
@@ -45,15 +47,15 @@ pub enum ScriptedScenario {
     DroppedNodeReturns,
 }
 
-/// Who plays which part.
+/// The nodes that a scenario acts on.
 #[derive(Clone)]
 pub struct ScenarioRoles {
-    /// The lane that the plot is about.
+    /// The lane that the scenario is aimed at.
     pub lane: LaneId,
-    /// Another data lane of its stripe.
+    /// Another data lane of the same stripe.
     sibling: LaneId,
     owner: ActorId,
-    /// The other owners, the sibling's first.
+    /// The stripe's other owners, starting with the sibling's.
     others: Vec<ActorId>,
     parities: Vec<ActorId>,
 }
@@ -78,7 +80,7 @@ impl ScenarioRoles {
 }
 
 impl ScriptedScenario {
-    /// Some are listed twice, because they succeed less often.
+    /// Some scenarios are listed twice, because they reach their goal less often.
     pub const ALL: &[Self] = &[
         Self::EvictLeasedOwner,
         Self::LateGrant,
@@ -106,7 +108,7 @@ impl ScriptedScenario {
         }
     }
 
-    /// The first act.
+    /// Adds the faults with which the scenario starts.
     pub fn first_stage(self, roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         script.now(Fault::FocusLoad(roles.lane));
         let (owner, whole_run) = (roles.owner, self.lengths().1);
@@ -137,20 +139,24 @@ impl ScriptedScenario {
                 script.at(death, Fault::End(owner, MachineState::Stopped));
             }
             Self::StaleResidual => {
-                // So slow that an owner answers one parity's question, and then none for a second.
+                // At this rate, an owner answers one parity's request for pages, and then none for
+                // a second.
                 script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s: 200 }));
                 let lead = script.trips(0, 3);
                 script.at(millis(100), Fault::End(roles.others[0], MachineState::Stopped));
                 script.at(millis(100) + lead, Fault::End(owner, MachineState::Stopped));
             }
             Self::EvictedParityAsks => {
-                // Its questions arrive after its eviction, and the answers ahead of the news.
-                let (ghost, span) =
+                // The parity's requests arrive after its eviction, and the replies reach it before
+                // the new map does.
+                let (evicted, span) =
                     (roles.parities[0], millis(850) + script.rng.within(millis(100)));
-                script.now(Fault::Stall(vec![ghost], script.nodes(), span));
-                script.now(Fault::Stall(script.controllers(), vec![ghost], whole_run));
-                script
-                    .at(millis(600), Fault::Stall(script.nodes(), vec![ghost], span - millis(570)));
+                script.now(Fault::Stall(vec![evicted], script.nodes(), span));
+                script.now(Fault::Stall(script.controllers(), vec![evicted], whole_run));
+                script.at(
+                    millis(600),
+                    Fault::Stall(script.nodes(), vec![evicted], span - millis(570)),
+                );
                 script.load_burst(millis(760), 30);
             }
             Self::DroppedNodeReturns => {
@@ -160,7 +166,7 @@ impl ScriptedScenario {
         }
     }
 
-    /// The second act, at the moment when the store gives the lane a new owner.
+    /// Adds the faults that follow when the store gives the lane a new owner.
     pub fn next_stage(self, roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         let heir = owner_of(roles.lane, script.map);
         match self {
@@ -174,7 +180,8 @@ impl ScriptedScenario {
                 script.load_burst(Duration::ZERO, 40);
             }
             Self::HalfCut => {
-                // Held up in its fence, the heir has no time to find the other parity silent.
+                // Delaying the fence leaves the successor no time to notice that the other parity
+                // is silent.
                 let held_up = millis(150) + script.rng.within(millis(200));
                 script.now(Fault::Stall(vec![roles.parities[0]], vec![heir], held_up));
                 script.at(
@@ -184,7 +191,7 @@ impl ScriptedScenario {
                 die_after_first_writes(heir, script);
             }
             Self::StaleResidual => {
-                // Clients would have the sibling's pages decoded at once.
+                // Otherwise clients' requests would get the sibling's pages decoded at once.
                 let clients = (0..script.scenario.clients).map(ActorId::Client).collect();
                 let sibling = owner_of(roles.sibling, script.map);
                 script.now(Fault::Stall(clients, vec![sibling], millis(800)));
@@ -200,7 +207,8 @@ impl ScriptedScenario {
     }
 }
 
-/// The store takes no swap until the owner is back, and its peers' word of that is held up.
+/// Partitions the owner. The store accepts no swap until the partition heals, and the peers'
+/// reports that it has healed are delayed.
 fn blame_late(owner: ActorId, script: &mut FaultScript<'_>) {
     let back = millis(800) + script.rng.within(millis(100));
     let peers: Vec<ActorId> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
@@ -211,23 +219,23 @@ fn blame_late(owner: ActorId, script: &mut FaultScript<'_>) {
 }
 
 fn restore(owner: ActorId, whole_run: Duration, script: &mut FaultScript<'_>) {
-    let (amnesia, controllers) = (millis(1700), script.controllers());
+    let (restore_at, controllers) = (millis(1700), script.controllers());
     let others: Vec<ActorId> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
     script.partition(vec![owner], others.clone(), whole_run);
-    script.partition(vec![owner], controllers.clone(), amnesia);
-    script.at(amnesia, Fault::Stall(others, controllers.clone(), millis(1500)));
+    script.partition(vec![owner], controllers.clone(), restore_at);
+    script.at(restore_at, Fault::Stall(others, controllers.clone(), millis(1500)));
     for controller in controllers {
         script.now(Fault::Reset(owner, controller));
     }
-    forget(amnesia, script);
+    forget(restore_at, script);
 }
 
 fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
     let (mut many, controllers) = (script.nodes(), script.controllers());
     script.rng.shuffle(&mut many);
     let few = many.split_off(many.len() - script.rng.between(1, 3));
-    let (amnesia, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
-    script.now(Fault::Stall(controllers.clone(), many.clone(), amnesia));
+    let (restore_at, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
+    script.now(Fault::Stall(controllers.clone(), many.clone(), restore_at));
     script.partition(few.clone(), many.clone(), apart);
     let victim = script.rng.pick(&[roles.owner, roles.parities[0]]);
     let drain = AdminRequest::Drain { address: victim.address(PortKind::Client) };
@@ -236,15 +244,16 @@ fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         Fault::AdminRequest(drain),
         Fault::AdminRequest(AdminRequest::Scrub),
     ];
-    for delay in [Duration::ZERO, amnesia + millis(20)] {
+    for delay in [Duration::ZERO, restore_at + millis(20)] {
         let cause = causes[script.rng.between(0, causes.len() - 1)].clone();
         script.at(delay, cause);
     }
-    script.at(amnesia, Fault::Stall(few, controllers, apart));
-    forget(amnesia, script);
+    script.at(restore_at, Fault::Stall(few, controllers, apart));
+    forget(restore_at, script);
 }
 
-/// Restores the store to its present map after `delay`, and has new controllers find it so.
+/// After `delay`, restores the store to its present map and restarts the controllers, so that none
+/// remembers a later one.
 fn forget(delay: Duration, script: &mut FaultScript<'_>) {
     script.at(delay, Fault::RestoreStore(Some(script.map.version())));
     for controller in script.controllers() {

@@ -1,4 +1,4 @@
-//! A controller, joined to the simulated network and store.
+//! A controller, connected to the simulated network and store.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ pub struct ControllerProcess {
     streams: BTreeMap<SessionId, BufferedSocket>,
     asked: Option<StoreRequestId>,
     admin_requests: Vec<(controller::AdminRequestId, AdminRequest)>,
-    /// What it has answered operators.
+    /// The controller's replies to admin requests.
     pub replies: BTreeMap<controller::AdminRequestId, AdminReply>,
     request_ids: u64,
 }
@@ -46,14 +46,14 @@ impl ControllerProcess {
         }
     }
 
-    /// Gives it an operator's order, to read in its next turn.
+    /// Queues an admin request for the controller's next turn.
     pub fn admin_request(
         &mut self,
-        order: AdminRequest,
+        request: AdminRequest,
         network: &mut SimNetwork,
     ) -> controller::AdminRequestId {
         self.request_ids += 1;
-        self.admin_requests.push((controller::AdminRequestId(self.request_ids), order));
+        self.admin_requests.push((controller::AdminRequestId(self.request_ids), request));
         network.wake(self.actor, network.now);
         controller::AdminRequestId(self.request_ids)
     }
@@ -74,8 +74,8 @@ impl ControllerProcess {
             self.asked = None;
             self.controller.handle_store(reply, now);
         }
-        for (id, order) in self.admin_requests.drain(..) {
-            self.controller.handle_admin_request(id, order, now);
+        for (id, request) in self.admin_requests.drain(..) {
+            self.controller.handle_admin_request(id, request, now);
         }
         self.controller.handle_turn(now);
         while let Some(output) = self.controller.poll_output() {

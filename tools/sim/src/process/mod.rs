@@ -1,4 +1,5 @@
-//! What runs the real code: each of these does for the simulator what the binary does for a machine.
+//! Drivers for the real sans-IO code. Each does in the simulator what a server crate does on a
+//! machine.
 
 mod controller;
 mod node;

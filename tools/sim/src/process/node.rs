@@ -1,4 +1,4 @@
-//! A node, joined to the simulated network.
+//! A node, connected to the simulated network.
 
 use cluster::{ClockReading, MonoTime};
 use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings};
@@ -12,14 +12,14 @@ use crate::time::MachineClock;
 pub struct NodeProcess {
     pub node: Node,
     pub clock: MachineClock,
-    /// Absent during a turn, when the node has it.
+    /// `None` during a turn, while the thread-local clock functions have it.
     stopwatch: Option<Stopwatch>,
     actor: ActorId,
-    /// When its last turn was, if it is one of those that claim to have no time to spare.
+    /// The time of the last turn, for the third of nodes that report themselves fully busy.
     busy_since: Option<MonoTime>,
     conns: FxHashMap<SocketId, Conn>,
     sockets: FxHashMap<ConnId, SocketId>,
-    /// Sockets to look at in the next turn, though nothing new may have happened to them.
+    /// Sockets to serve in the next turn, even if they have no new event.
     backlog: Vec<SocketId>,
     input: Vec<u8>,
 }
@@ -63,10 +63,10 @@ impl NodeProcess {
         for readiness in network.poll(self.actor) {
             match readiness {
                 Readiness::Accepted(socket, port) => {
-                    let party =
+                    let kind =
                         if port == PortKind::Client { ConnKind::Client } else { ConnKind::Peer };
                     let address = network.remote(socket).address(port);
-                    let conn = self.node.handle_accept(party, &address, now);
+                    let conn = self.node.handle_accept(kind, &address, now);
                     self.adopt(conn, socket);
                     self.serve(socket, network, now);
                 }

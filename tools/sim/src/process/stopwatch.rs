@@ -1,7 +1,7 @@
 //! A node's stopwatch and CPU clock, which move only when they are read.
 //!
-//! A turn takes no simulated time, but the node believes that it does. So slices end, sweeps yield,
-//! and requests run out of time at any step, the same way in every run of a seed.
+//! A turn takes no simulated time, but to the node it appears to. So slices end, scans yield, and
+//! requests run out of time at any step, the same way in every run of a seed.
 
 use std::cell::RefCell;
 
@@ -15,7 +15,7 @@ thread_local! {
 pub struct Stopwatch {
     now_us: u64,
     cpu_time_us: u64,
-    /// How likely a long gap is between two readings.
+    /// The probability of a long gap between two readings.
     gap_chance: f64,
     /// For how many more readings the node is slow at every step.
     slow_readings: usize,

@@ -1,5 +1,5 @@
-//! The place where the map is kept: linearizable, but slow, forgetful of its answers, and at the
-//! mercy of whoever has its backups.
+//! The simulated store of the map. It is linearizable, but it can be slow, lose its replies, and be
+//! emptied or restored from a backup.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,31 +13,32 @@ use crate::network::SimNetwork;
 use crate::rng::SimRng;
 use crate::time::{EventQueue, TrueTime, millis};
 
-/// How long a controller's shell waits for the store.
+/// How long a controller's server waits for the store.
 const TIMEOUT: Duration = millis(1000);
 
-/// Names one request.
+/// Identifies one request to the store.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct StoreRequestId(u64);
 
-/// One swap that took place.
+/// A compare-and-swap that succeeded.
 pub struct CommittedSwap {
     pub before: Option<Arc<ClusterMap>>,
     pub after: Arc<ClusterMap>,
 }
 
 enum StoreStep {
-    /// The request takes effect. Its asker hears of that, unless it has been given up on.
+    /// The request takes effect. Its sender gets a reply, unless it has already been told that the
+    /// request failed.
     Apply(StoreRequest, VersionRange, Option<(ActorId, StoreRequestId)>),
     Reply(ActorId, StoreRequestId, StoreReply),
 }
 
 pub struct SimStore {
-    /// Until then, half of all requests fail.
+    /// Until this time, half of all requests fail.
     pub flaky_until: TrueTime,
-    /// Until then, every swap fails, as on a disk that has stalled.
+    /// Until this time, every swap fails, as on a disk that has stalled.
     pub frozen_until: TrueTime,
-    /// Whether it has ever been restored or emptied.
+    /// Whether the store has ever been restored or emptied.
     pub has_forgotten: bool,
     map: Option<Arc<ClusterMap>>,
     backups: Vec<Arc<ClusterMap>>,
@@ -123,7 +124,7 @@ impl SimStore {
         commits
     }
 
-    /// Goes back to a copy of some earlier map.
+    /// Restores the backup with `version`, or else a random one.
     pub fn restore(&mut self, version: Option<MapVersion>) {
         self.has_forgotten = true;
         if let Some(copy) = self.backups.iter().find(|map| Some(map.version()) == version) {

@@ -23,7 +23,7 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    /// m+1 nodes of a stripe die. Their slots stay shut, even when empty nodes take their
+    /// m+1 nodes of a stripe die. Their slots stay refused, even when empty nodes take their
     /// addresses, until the operator accepts the loss.
     pub fn too_many_dead(&mut self) -> Result<()> {
         let victims = self.stripe_peers(self.m() + 1);
@@ -37,7 +37,8 @@ impl FaultInjector<'_> {
         })
     }
 
-    /// Strikes, and sees that only the victims' slots are lost. Returns those that they owned.
+    /// Applies `strike` to the victims, and checks that only their slots are lost. Returns the
+    /// slots that they owned.
     fn beyond_repair(
         &mut self,
         victims: &[ProcessId],
@@ -71,7 +72,7 @@ impl FaultInjector<'_> {
         let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
             let status = cluster.statuses()?;
             let lost = status.lost_slots();
-            // A planned move may have taken a lane from a victim just before the blow.
+            // A planned move may have taken a lane from a victim just before the fault.
             let is_decided = !lost.0.is_empty() || status.health == "protected";
             ensure!(is_decided, "it is {}. {}", status.health, status.summary);
             while let Some(&batch) = unread.last() {

@@ -13,13 +13,13 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    /// Every controller does.
+    /// Every controller dies or freezes.
     pub fn control_plane_loss(&mut self) -> Result<()> {
         self.amid_a_failover(&self.controllers());
         Ok(())
     }
 
-    /// The leader of etcd does, or now and then all of etcd.
+    /// The leader of etcd dies or freezes, or occasionally all of etcd does.
     pub fn etcd_loss(&mut self) -> Result<()> {
         let leader =
             self.cluster.watch("etcd to have a leader", self.stall_limit(), |cluster| {

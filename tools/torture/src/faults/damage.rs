@@ -1,5 +1,5 @@
-//! The pages that nodes have found damaged. One that no flip explains is a torn stripe, even
-//! though it has been repaired.
+//! Accounts for the pages that nodes have found damaged. A page that no bit flip explains is
+//! evidence of a torn stripe, even though it has been repaired.
 
 use std::collections::BTreeMap;
 
@@ -11,12 +11,12 @@ use testkit::{StatusJson, TestCluster};
 pub struct ExcusedDamage(BTreeMap<String, u64>);
 
 impl ExcusedDamage {
-    /// Excuses all that has been found so far.
+    /// Excuses all the damage that has been found so far.
     pub fn excuse(&mut self, status: &StatusJson) {
         self.0 = status.nodes.iter().map(|it| (it.id.clone(), it.damaged_pages())).collect();
     }
 
-    /// Fails if any more has been found.
+    /// Fails if any damage has been found beyond what is excused.
     pub fn check(&self, status: &StatusJson) -> Result<()> {
         for member in &status.nodes {
             let (found, excused) =

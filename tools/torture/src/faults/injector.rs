@@ -16,10 +16,10 @@ use crate::RunningLoad;
 use crate::history::NEVER;
 use crate::timeline::{FaultCategory, FaultMark};
 
-/// How long the stage's own requests wait.
+/// The timeout of the injector's own requests.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A cluster under load, and the means to hurt it.
+/// A cluster under load, and the methods that inject faults into it.
 pub struct FaultInjector<'a> {
     pub cluster: &'a mut TestCluster,
     pub load: &'a RunningLoad,
@@ -29,7 +29,7 @@ pub struct FaultInjector<'a> {
     pub healthy_status: StatusJson,
     /// The node that has been drained and stopped, and is the next to join.
     pub spare: Option<usize>,
-    /// The rate of repair to go back to, while repair is slowed.
+    /// The repair rate to restore, while an episode has lowered it.
     pub usual_repair_rate: Option<u64>,
     pub excused_damage: ExcusedDamage,
 }
@@ -48,7 +48,7 @@ impl FaultInjector<'_> {
         self.cluster.running_nodes().into_iter().map(ProcessId::Node).collect()
     }
 
-    /// `count` running nodes, as far as possible owners of data lanes.
+    /// Picks `count` running nodes, preferring owners of data lanes.
     pub fn victims(&mut self, count: usize) -> Vec<ProcessId> {
         let mut nodes = self.cluster.running_nodes();
         self.rng.shuffle(&mut nodes);
@@ -79,7 +79,7 @@ impl FaultInjector<'_> {
         stripe_peers
     }
 
-    /// The nodes, but for `these`.
+    /// Every node except `these`.
     pub fn nodes_but(&self, these: &[ProcessId]) -> Vec<ProcessId> {
         self.cluster
             .nodes()
@@ -96,7 +96,7 @@ impl FaultInjector<'_> {
         self.cluster.supervised(process).client.to_string()
     }
 
-    /// Who owns each slot, as `witness` has it.
+    /// The owner of each slot, according to `witness`.
     pub fn routes_at(&mut self, witness: ProcessId) -> Result<SlotRoutes> {
         let (address, what) = (self.address(witness), format!("{witness} to tell its routes"));
         self.cluster.watch(&what, self.stall_limit(), |_| self.client.routes_at(&address))
@@ -108,10 +108,10 @@ impl FaultInjector<'_> {
     }
 
     pub fn kill(&mut self, processes: &[ProcessId]) {
-        // Frozen first, so that they fail at one moment.
+        // Freeze them all first, so that they fail at the same moment.
         processes.iter().for_each(|&process| self.cluster.pause(process));
         self.mark(
-            self.family_of(processes, FaultCategory::Kill),
+            self.category_of(processes, FaultCategory::Kill),
             format!("kill {}", list(processes)),
         );
         processes.iter().for_each(|&process| self.cluster.kill(process));
@@ -120,12 +120,12 @@ impl FaultInjector<'_> {
     pub fn pause(&mut self, processes: &[ProcessId]) {
         processes.iter().for_each(|&process| self.cluster.pause(process));
         self.mark(
-            self.family_of(processes, FaultCategory::Pause),
+            self.category_of(processes, FaultCategory::Pause),
             format!("pause {}", list(processes)),
         );
     }
 
-    /// Disturbs all that `senders` send to `receivers`.
+    /// Sets the mode of every link from `senders` to `receivers`.
     pub fn set_links(&mut self, senders: &[ProcessId], receivers: &[ProcessId], mode: LinkMode) {
         for (from, to) in pairs(senders, receivers) {
             self.cluster.network().set(from, to, mode);
@@ -142,12 +142,12 @@ impl FaultInjector<'_> {
             self.cluster.network().set(from, to, LinkMode::Cut);
         }
         self.mark(
-            self.family_of(these, FaultCategory::Link),
+            self.category_of(these, FaultCategory::Link),
             format!("part {} from {}", list(these), list(those)),
         );
     }
 
-    /// Cuts `these` off from all but the clients.
+    /// Cuts `these` off from everything except the clients.
     pub fn isolate(&mut self, these: &[ProcessId]) {
         self.cut_between(these, &[self.nodes_but(these), self.controllers()].concat());
     }
@@ -158,7 +158,7 @@ impl FaultInjector<'_> {
         self.mark(FaultCategory::Link, format!("reset {} to {}", list(these), list(those)));
     }
 
-    /// Undoes every fault: links clear, the frozen run, and the killed start again, empty.
+    /// Undoes every fault: clears the links, resumes frozen processes, and restarts killed ones.
     pub fn heal(&mut self) -> Result<()> {
         self.cluster.network().heal();
         for process in self.cluster.parts() {
@@ -185,7 +185,7 @@ impl FaultInjector<'_> {
         open.for_each(|mark| mark.span.end = now);
     }
 
-    fn family_of(&self, processes: &[ProcessId], usual: FaultCategory) -> FaultCategory {
+    fn category_of(&self, processes: &[ProcessId], usual: FaultCategory) -> FaultCategory {
         let racks =
             || processes.iter().filter_map(|process| self.cluster.plan().rack_of(process.node()?));
         let is_one_rack = racks().min().is_some() && racks().min() == racks().max();

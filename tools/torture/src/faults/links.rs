@@ -20,7 +20,7 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    /// A node is deaf or mute: to its peers, to the controllers, or to both.
+    /// A node cannot send, or cannot receive: with its peers, the controllers, or both.
     pub fn one_way(&mut self) -> Result<()> {
         let victim = [self.victim()];
         let (peers, controllers) = (self.nodes_but(&victim), self.controllers());
@@ -49,7 +49,7 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    /// What a node sends or hears is slow, and meanwhile another may die.
+    /// A node's outgoing or incoming links are slow, and meanwhile another node may die.
     pub fn slow_links(&mut self) -> Result<()> {
         let (victims, lag) = (self.victims(2), Duration::from_millis(2 << self.rng.u8(..9)));
         let (slow, others) =

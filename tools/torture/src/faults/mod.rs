@@ -1,6 +1,6 @@
-//! The faults. They come in *episodes*: each starts from a protected cluster, strikes a few times,
-//! heals, and waits for protection again. So a failure counts until its lane is rebuilt, and an
-//! episode knows whether it stays within m.
+//! Fault injection, in *episodes*. Each starts from a protected cluster, injects a few faults,
+//! heals them, and waits for protection again. So a failure counts until its lane is rebuilt, and
+//! an episode knows whether it stays within m failures.
 
 mod beyond_parity;
 mod control;
@@ -25,11 +25,11 @@ use injector::{FaultInjector, PROBE_TIMEOUT};
 /// One kind of episode.
 #[derive(Clone, Copy, Debug)]
 pub struct Episode {
-    /// Its name on the command line.
+    /// The episode's name on the command line.
     pub name: &'static str,
-    /// How many times it comes up in one pass through the deck.
-    cards: usize,
-    suits: fn(&ClusterPlan) -> bool,
+    /// How many times the episode comes up in each round.
+    weight: usize,
+    applies_to: fn(&ClusterPlan) -> bool,
     play: fn(&mut FaultInjector<'_>) -> Result<()>,
 }
 
@@ -69,32 +69,33 @@ pub const EPISODES: &[Episode] = &[
 
 const fn episode(
     name: &'static str,
-    cards: usize,
-    suits: fn(&ClusterPlan) -> bool,
+    weight: usize,
+    applies_to: fn(&ClusterPlan) -> bool,
     play: fn(&mut FaultInjector<'_>) -> Result<()>,
 ) -> Episode {
-    Episode { name, cards, suits, play }
+    Episode { name, weight, applies_to, play }
 }
 
-/// Deals episodes from a shuffled deck, so that even a short run sees every kind.
+/// Runs episodes in shuffled rounds, so that even a short run includes every kind.
 pub struct Nemesis<'a> {
-    stage: FaultInjector<'a>,
-    repertoire: Vec<Episode>,
-    deck: Vec<Episode>,
-    /// Deals the deck, and seeds each episode: so a seed gives the same episodes whatever the timing.
+    injector: FaultInjector<'a>,
+    episodes: Vec<Episode>,
+    round: Vec<Episode>,
+    /// Shuffles the rounds and seeds each episode, so that a seed gives the same episodes whatever
+    /// the timing.
     rng: Rng,
 }
 
 impl<'a> Nemesis<'a> {
-    /// Takes those of `episodes` that suit the cluster.
+    /// Keeps those of `episodes` that apply to the cluster's plan.
     pub fn new(
         cluster: &'a mut TestCluster,
         load: &'a RunningLoad,
         episodes: &[Episode],
     ) -> Result<Self> {
-        let repertoire: Vec<_> =
-            episodes.iter().filter(|it| (it.suits)(cluster.plan())).copied().collect();
-        ensure!(!repertoire.is_empty(), "none of those faults suits this cluster");
+        let episodes: Vec<_> =
+            episodes.iter().filter(|it| (it.applies_to)(cluster.plan())).copied().collect();
+        ensure!(!episodes.is_empty(), "none of those faults applies to this cluster");
         let mut rng = Rng::with_seed(!load.workload().seed);
         let injector = FaultInjector {
             healthy_status: cluster.watch(
@@ -110,35 +111,35 @@ impl<'a> Nemesis<'a> {
             cluster,
             load,
         };
-        Ok(Self { stage: injector, repertoire, deck: Vec::new(), rng })
+        Ok(Self { injector, episodes, round: Vec::new(), rng })
     }
 
-    /// Plays one episode. Returns its name, and how long the cluster took to recover once healed.
+    /// Runs one episode. Returns its name, and how long the cluster took to recover once healed.
     pub fn run_next_episode(&mut self) -> Result<(&'static str, Duration)> {
-        let Episode { name, play, .. } = self.deal();
-        self.stage.rng = self.rng.fork();
-        // Its connections may be to processes that have since been killed.
-        self.stage.client = ClusterClient::new(self.stage.load.target(), PROBE_TIMEOUT);
-        let recovery = play(&mut self.stage).and_then(|()| self.stage.recover());
-        self.stage.end_marks();
+        let Episode { name, play, .. } = self.next_episode();
+        self.injector.rng = self.rng.fork();
+        // The old client may have connections to processes that have since been killed.
+        self.injector.client = ClusterClient::new(self.injector.load.target(), PROBE_TIMEOUT);
+        let recovery = play(&mut self.injector).and_then(|()| self.injector.recover());
+        self.injector.end_marks();
         Ok((name, recovery.with_context(|| format!("in {name}"))?))
     }
 
-    /// Ends the faults, and tells what damage they account for.
+    /// Stops injecting faults, and returns the page damage that they account for.
     pub fn into_excused_damage(self) -> ExcusedDamage {
-        self.stage.excused_damage
+        self.injector.excused_damage
     }
 
-    /// Each pass starts with one card of every kind.
-    fn deal(&mut self) -> Episode {
-        if self.deck.is_empty() {
-            let mut firsts = self.repertoire.clone();
-            self.deck =
-                firsts.iter().flat_map(|&it| std::iter::repeat_n(it, it.cards - 1)).collect();
-            self.rng.shuffle(&mut self.deck);
+    /// The next episode. Each round starts with one of every kind.
+    fn next_episode(&mut self) -> Episode {
+        if self.round.is_empty() {
+            let mut firsts = self.episodes.clone();
+            self.round =
+                firsts.iter().flat_map(|&it| std::iter::repeat_n(it, it.weight - 1)).collect();
+            self.rng.shuffle(&mut self.round);
             self.rng.shuffle(&mut firsts);
-            self.deck.extend(firsts);
+            self.round.extend(firsts);
         }
-        self.deck.pop().expect("the repertoire is not empty")
+        self.round.pop().expect("there is at least one episode")
     }
 }

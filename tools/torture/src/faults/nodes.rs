@@ -23,7 +23,7 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    /// A node dies, and is back at its addresses before anyone can have noticed.
+    /// A node dies, and is restarted at the same addresses before its death can have been noticed.
     pub fn restart(&mut self) -> Result<()> {
         let victim = self.victim();
         self.kill(&[victim]);
@@ -77,7 +77,7 @@ impl FaultInjector<'_> {
             self.let_run(50..400);
             self.kill(&[owner, laggard]);
         } else {
-            // Too brief for anyone to be blamed: an eviction would be a third failure.
+            // The lag is too short to get a node evicted, which would be a third failure.
             self.set_links(&[owner], &[laggard], LinkMode::Lagging(Duration::from_millis(60)));
             self.let_run(60..150);
             let leader = holders[k..].iter().find(|&&parity| parity != laggard);

@@ -10,7 +10,8 @@ use super::injector::FaultInjector;
 use crate::timeline::FaultCategory;
 
 impl FaultInjector<'_> {
-    /// A node joins, and one of its rack is drained and stopped. Either may die in mid-move.
+    /// A node joins, and another in its rack is drained and stopped. Either may die during the
+    /// move.
     pub fn replace_node(&mut self) -> Result<()> {
         let newcomer = self.join()?;
         let (plan, mut others) = (self.cluster.plan(), self.cluster.running_nodes());

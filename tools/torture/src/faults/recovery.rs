@@ -17,8 +17,8 @@ const PROBED_SLOTS: u16 = 128;
 const SLOTS_PER_PROBER: usize = 16;
 
 impl FaultInjector<'_> {
-    /// Half the time, slows repair for this episode, so that later blows and much of the load
-    /// meet lanes that are still being rebuilt.
+    /// Half the time, slows repair for this episode, so that later faults and much of the load meet
+    /// lanes that are still being rebuilt.
     pub fn perhaps_slow_repair(&mut self) -> Result<()> {
         if self.rng.bool() {
             return Ok(());
@@ -72,7 +72,7 @@ impl FaultInjector<'_> {
     }
 }
 
-/// Strikes off each slot that serves `command`, up to the first that does not.
+/// Removes each slot that serves `command` from `slots`, and stops at the first that does not.
 fn probe(client: &mut ClusterClient, command: &str, slots: &mut Vec<Slot>) -> Result<()> {
     while let Some(&slot) = slots.last() {
         let reply = client.ask(slot, cmd(command).arg(slot.key("torture:probe")));

@@ -8,13 +8,13 @@ use testkit::{LinkMode, ProcessId};
 use super::injector::FaultInjector;
 
 impl FaultInjector<'_> {
-    /// Any number of nodes freeze and lose links, and one may die. No data may be lost however
-    /// these fall, since mere suspicion never spends a stripe's last slack.
+    /// Any number of nodes freeze and lose links, and one may die. No data may be lost in any
+    /// combination, because silence this short never spends a stripe's last slack.
     pub fn storm(&mut self) -> Result<()> {
         self.perhaps_slow_repair()?;
-        let blows = self.rng.usize(4..9);
-        let lethal = self.rng.usize(..2 * blows);
-        for blow in 0..blows {
+        let fault_count = self.rng.usize(4..9);
+        let lethal = self.rng.usize(..2 * fault_count);
+        for blow in 0..fault_count {
             if self.rng.u8(..3) == 0 || self.running().len() <= self.cluster.plan().k {
                 self.heal()?;
             }

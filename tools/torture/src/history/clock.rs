@@ -1,15 +1,16 @@
 //! The model as Porcupine searches it: one key, and the passing of time.
 //!
-//! An expiry is known only to fall within a window. Were it an event as long as its window, those
-//! that were overtaken could come in any order, and the search would try them all. So only the
-//! window's two ends are events, which leave no choice, and the answers tell when the key went.
+//! A key's expiry is known only to fall within a window. If it were an operation as long as that
+//! window, overwritten expiries could be ordered in any way, and the search would try every one. So
+//! only the window's two ends are events, which leave no choice, and the answers decide when the
+//! key expired.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use super::model::{KeyState, ModelAnswer, Op, WriteStamp};
 
-/// When the life that one `LogIn` or `Renew` gave may run out.
+/// The window in which the expiry set by one `LogIn` or `Renew` may take effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ExpiryWindow {
     pub stamp: WriteStamp,
@@ -19,9 +20,9 @@ pub struct ExpiryWindow {
 /// One step of a history.
 #[derive(Clone, Debug)]
 pub enum HistoryEvent {
-    /// This time has come.
+    /// The clock has reached this time.
     Tick(Duration),
-    /// Without an answer, any will do.
+    /// A request. If it has no answer, any result is allowed.
     Request { op: Op, answer: Option<ModelAnswer>, expiry: Option<ExpiryWindow> },
 }
 
@@ -30,7 +31,7 @@ pub enum HistoryEvent {
 pub struct TimedState {
     key: KeyState,
     now: Duration,
-    /// The last that was set.
+    /// The latest expiry that was set.
     expiry: Option<ExpiryWindow>,
 }
 
@@ -46,8 +47,9 @@ impl TimedState {
         Self { key: later.expired(|window| window.end).unwrap_or(self.key), ..later }
     }
 
-    /// The key is taken to have expired only if nothing else explains the answer. An open write is
-    /// made to take effect if it can, since the search also tries it last, where it has none.
+    /// Applies a request. The key is assumed to have expired only if nothing else explains the
+    /// answer. A write with an unknown outcome takes effect if it can, since the search also tries
+    /// ordering it last, where it has no effect.
     fn serve(
         &self,
         op: Op,

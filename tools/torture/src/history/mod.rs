@@ -1,4 +1,4 @@
-//! One key's history, and whether it is linearizable. Porcupine decides.
+//! One key's history, and a check of its linearizability with Porcupine.
 
 mod clock;
 mod model;
@@ -20,19 +20,21 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// The end of an operation that may take effect at any later time.
 pub const NEVER: Duration = Duration::from_secs(1 << 30);
 
-/// One request and what came of it.
+/// One request and its outcome.
 #[derive(Clone, Debug)]
 pub struct HistoryEntry {
-    /// From before it was sent until after the reply came, in the time of the run.
+    /// From before the request was sent until after its reply came, measured from the start of the
+    /// run.
     pub span: Range<Duration>,
-    /// The address that it was sent to.
+    /// The address that the request was sent to.
     pub node: String,
     pub op: Op,
     pub outcome: Result<ModelAnswer, RequestError>,
 }
 
 impl HistoryEntry {
-    /// Whether it is a write that may take effect at any time after it was sent, or never.
+    /// Whether this is an *open* write: one that may take effect at any time after it was sent, or
+    /// never.
     pub fn is_open(&self) -> bool {
         !self.op.is_read() && self.outcome.as_ref().is_err_and(RequestError::is_open)
     }
@@ -49,12 +51,12 @@ impl fmt::Display for HistoryEntry {
     }
 }
 
-/// All that happened to one key.
+/// Every request to one key.
 #[derive(Clone, Debug, Default)]
 pub struct KeyHistory {
-    /// In order of their ends.
+    /// Sorted by the time at which each ended.
     pub entries: Vec<HistoryEntry>,
-    /// The spans in which the loss of its slot was accepted.
+    /// The periods in which an operator was accepting the loss of the key's slot.
     pub wipes: Vec<Range<Duration>>,
     /// How far the nodes' clocks may be from each other.
     pub clock_error: Duration,
@@ -66,7 +68,7 @@ pub enum HistoryVerdict {
     Linearizable,
     /// No order of the requests explains the answers, up to that of the entry with this index.
     Wrong(usize),
-    /// The search ran out of time. That is no pass.
+    /// The search ran out of time, which counts as a failure.
     Undecided,
 }
 

@@ -1,8 +1,8 @@
-//! What one key must do, if requests came one at a time.
+//! The sequential specification: what one key must do if requests came one at a time.
 
 use std::time::Duration;
 
-/// Names a value, or an expiry. Each write has its own, so a read shows which write it saw.
+/// Identifies a value or an expiry. Each write has its own, so a read shows which write it saw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct WriteStamp(pub u64);
 
@@ -11,10 +11,10 @@ pub struct WriteStamp(pub u64);
 pub struct Item(pub u8);
 
 impl Item {
-    /// How many there are.
+    /// The number of items.
     pub const COUNT: u8 = 8;
 
-    /// Its place in a bag's set of bits.
+    /// The item's bit in a bag's mask.
     pub fn bit(self) -> u8 {
         1 << self.0
     }
@@ -65,14 +65,14 @@ pub enum Op {
     /// Reads both bags at once.
     Look,
 
-    /// The time that this `LogIn` or `Renew` gave has run out.
+    /// The expiry that this `LogIn` or `Renew` set takes effect.
     Expire(WriteStamp),
     /// The operator has accepted the loss of the key's slot.
     Wipe,
 }
 
 impl Op {
-    /// Whether it can change nothing.
+    /// Whether the operation never changes the key.
     pub fn is_read(self) -> bool {
         matches!(self, Self::Get | Self::Count | Self::Look)
     }
@@ -81,7 +81,7 @@ impl Op {
 /// What a reply means.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ModelAnswer {
-    /// Whether its condition held.
+    /// Whether the operation's condition held.
     Done(bool),
     Value(Option<WriteStamp>),
     Number(i64),
@@ -93,7 +93,7 @@ pub enum ModelAnswer {
     Malformed(String),
 }
 
-/// All that a key can hold. Each kind of key uses its own fields.
+/// The state of a key in the model. Each kind of key uses only some fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct KeyState {
     value: Option<WriteStamp>,

@@ -1,7 +1,7 @@
-//! A crew: four clients of different tempers, who contend for one key at a time.
+//! A client group: four clients with different retry policies, which contend for one key at a time.
 //!
-//! Crews share nothing, so a frozen node holds up only those whose keys are on it, and the other
-//! lanes keep writing. A key retires while its history is still small enough to search.
+//! Groups share nothing, so a frozen node holds up only those whose keys are on it, and the other
+//! lanes keep writing. A key is retired while its history is still small enough to search.
 
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -19,24 +19,25 @@ const MAX_ENTRIES: usize = 400;
 const MAX_OPEN_WRITES: usize = 4;
 /// How long most clients wait for a reply.
 pub const SHORT_TIMEOUT: Duration = Duration::from_millis(400);
-/// How long a patient one does.
+/// How long a [`RetryPolicy::LongTimeout`] client waits for a reply.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 
-/// How a client behaves when its node fails it.
+/// How a client behaves when its node does not answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RetryPolicy {
-    /// Soon gives up and asks for new routes: the first to reach a new owner.
+    /// Gives up soon and refreshes its routes, so it is the first to reach a new owner.
     ShortTimeout,
-    /// Keeps its request waiting: a former owner that wakes finds a write that it must not save.
+    /// Keeps its request waiting, so a former owner that resumes finds a write that it must not
+    /// save.
     LongTimeout,
-    /// Only reads, and leaves a node only when sent away: a former owner that wakes finds a read
-    /// that began after its successor's writes.
+    /// Only reads, and leaves a node only when redirected. So a former owner that resumes finds a
+    /// read that began after its successor's writes.
     Sticky,
 }
 
 impl RetryPolicy {
-    /// The members of a crew.
+    /// The policies of a group's four clients.
     pub const GROUP: [Self; 4] =
         [Self::ShortTimeout, Self::ShortTimeout, Self::LongTimeout, Self::Sticky];
 }
@@ -55,7 +56,7 @@ impl KeyUnderTest {
         Arc::new(Self { key: Key { slot, name }, kind, entries: Mutex::default() })
     }
 
-    /// Performs `op`, and records what came of it.
+    /// Performs `op`, and records its outcome.
     pub fn perform(
         &self,
         context: &LoadContext,
@@ -83,7 +84,8 @@ impl KeyUnderTest {
         })?
     }
 
-    /// Where the crew goes next, if this key is spent. It stays in a slot that is in trouble.
+    /// The slot for the group's next key, if this key must be retired. The group stays in a slot
+    /// that is having failures.
     fn next_slot(&self, rng: &mut Rng) -> Option<Slot> {
         let entries = self.entries.lock().unwrap();
         if entries.iter().filter(|entry| entry.is_open()).count() >= MAX_OPEN_WRITES {
@@ -93,7 +95,7 @@ impl KeyUnderTest {
     }
 }
 
-/// The key that a crew is working on.
+/// A client group, and the key that it is working on.
 pub struct ClientGroup(Mutex<Arc<KeyUnderTest>>);
 
 impl ClientGroup {
@@ -102,7 +104,7 @@ impl ClientGroup {
         Self(Mutex::new(KeyUnderTest::new(context, rng, slot)))
     }
 
-    /// Plays one member until the load stops.
+    /// Runs one of the group's clients until the load stops.
     pub fn work(&self, context: &LoadContext, policy: RetryPolicy, mut rng: Rng) {
         let wait = if policy == RetryPolicy::LongTimeout { LONG_TIMEOUT } else { SHORT_TIMEOUT };
         let mut client = ClusterClient::new(&context.target, wait);
@@ -148,7 +150,7 @@ impl ClientGroup {
         Some(current.clone())
     }
 
-    /// Retires its last key.
+    /// Retires the group's last key.
     pub fn finish(&self, context: &LoadContext) {
         context.retired.push(self.0.lock().unwrap().clone(), context.record.now());
     }

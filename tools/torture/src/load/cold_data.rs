@@ -1,4 +1,5 @@
-//! Cold data. It makes rebuilds take real time, and shows any damage that they do to bystanders.
+//! Cold data, which is written once. It makes rebuilds take real time, and shows any damage that
+//! they do to other keys.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -22,7 +23,7 @@ const THREADS: usize = 8;
 const BULK_TIMEOUT: Duration = Duration::from_secs(2);
 const SPOT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Some keys of the ballast, in one slot.
+/// A few keys of the cold data, all in one slot.
 #[derive(Clone, Copy, Debug)]
 pub struct ColdBatch(u64);
 
@@ -42,7 +43,7 @@ impl ColdBatch {
 pub struct ColdData<'a>(pub(super) &'a LoadContext);
 
 impl ColdData<'_> {
-    /// All of it. Any run of batches is spread over the slots.
+    /// Every batch. Consecutive batches are spread over the slots.
     pub fn batches(self) -> impl Iterator<Item = ColdBatch> {
         (0..self.batch_count()).map(ColdBatch)
     }
@@ -51,10 +52,11 @@ impl ColdData<'_> {
         (self.0.workload.cold_data_bytes / MEAN_BATCH_BYTES).max(1)
     }
 
-    /// Writes what belongs in `slots`. Writing it twice does no harm, so this alone resends.
+    /// Writes the batches that belong in `slots`. These writes are idempotent, so they alone are
+    /// resent.
     pub fn fill(self, slots: &SlotSet) -> Result<()> {
         let batches: Vec<_> = self.batches().filter(|batch| slots.contains(batch.slot())).collect();
-        self.for_each("the ballast to be written", &batches, |client, batch| {
+        self.for_each("the cold data to be written", &batches, |client, batch| {
             let mut write = cmd("MSET");
             for stamp in batch.stamps() {
                 write.arg(self.key(batch, stamp)).arg(encode(stamp));
@@ -65,24 +67,24 @@ impl ColdData<'_> {
         })
     }
 
-    /// Reads all of it.
+    /// Reads and verifies all the cold data.
     pub fn read_back(self) -> Result<()> {
         let batches: Vec<_> = self.batches().collect();
-        self.for_each("the ballast to be read back", &batches, |client, batch| {
+        self.for_each("the cold data to be read back", &batches, |client, batch| {
             Ok(self.inspect(client, batch)?)
         })
     }
 
-    /// Deletes all of it.
+    /// Deletes all the cold data.
     pub fn remove(self) -> Result<()> {
         let batches: Vec<_> = self.batches().collect();
-        self.for_each("the ballast to be deleted", &batches, |client, batch| {
+        self.for_each("the cold data to be deleted", &batches, |client, batch| {
             Ok(client.ask(batch.slot(), &self.on_keys("DEL", batch)).map(drop)?)
         })
     }
 
-    /// Reads here and there until the load stops. In a rebuild, these reads are degraded.
-    pub(super) fn patrol(self, mut rng: Rng) {
+    /// Reads random batches until the load stops. During a rebuild, these are degraded reads.
+    pub(super) fn spot_check(self, mut rng: Rng) {
         let mut client = ClusterClient::new(&self.0.target, SHORT_TIMEOUT);
         while self.0.is_running() {
             self.inspect(&mut client, ColdBatch(rng.u64(..self.batch_count()))).ok();
@@ -90,7 +92,8 @@ impl ColdData<'_> {
         }
     }
 
-    /// Reads a batch. A wrong answer fails the run; only the lack of one is an error.
+    /// Reads a batch. A wrong answer is recorded as a failure of the run. An `Err` means only that
+    /// no answer came.
     pub fn inspect(self, client: &mut ClusterClient, batch: ColdBatch) -> Result<(), RequestError> {
         let (record, slot) = (&self.0.record, batch.slot());
         let (node, start) = (client.route(slot), record.now());

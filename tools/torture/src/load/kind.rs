@@ -22,7 +22,7 @@ pub enum KeyKind {
 }
 
 impl KeyKind {
-    /// The request that shows all of such a key.
+    /// The request that reads the whole state of such a key.
     pub(super) fn read(self) -> Op {
         match self {
             Self::Value | Self::Guarded | Self::Session => Op::Get,
@@ -31,7 +31,8 @@ impl KeyKind {
         }
     }
 
-    /// Any write. `stamp` is fresh, and `latest` is the value that the key was last seen to have.
+    /// A random write. `stamp` is unused so far, and `latest` is the value that the key was last
+    /// seen to have.
     pub(super) fn write(self, rng: &mut Rng, stamp: WriteStamp, latest: Option<WriteStamp>) -> Op {
         let life = Duration::from_millis(rng.u64(10..200));
         let (item, from) = (Item(rng.u8(..Item::COUNT)), rng.usize(..2));

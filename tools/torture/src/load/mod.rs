@@ -27,10 +27,10 @@ use retired::RetiredKeys;
 
 const SPOT_CHECKERS: usize = 2;
 
-/// How much load, and of what.
+/// The amount and the mix of load.
 #[derive(Clone, Debug)]
 pub struct Workload {
-    /// Picks the requests.
+    /// Seeds the choice of requests.
     pub seed: u64,
     /// How many keys are in use at once, each by four clients.
     pub client_groups: usize,
@@ -38,11 +38,11 @@ pub struct Workload {
     pub rate: u32,
     /// The kinds of key.
     pub kinds: Vec<KeyKind>,
-    /// How much cold data lies beside them.
+    /// How much cold data is stored.
     pub cold_data_bytes: u64,
     /// How far the nodes' clocks may be from each other, for judging expiry.
     pub clock_error: Duration,
-    /// How long a cluster with no fault in force may keep a key from its clients.
+    /// How long a key may be unavailable once every fault is healed.
     pub stall_limit: Duration,
 }
 
@@ -88,15 +88,15 @@ impl LoadContext {
     }
 }
 
-/// Clients at work on a cluster.
+/// The clients that are loading a cluster.
 pub struct RunningLoad {
-    scene: Arc<LoadContext>,
+    context: Arc<LoadContext>,
     client_groups: Vec<Arc<ClientGroup>>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl RunningLoad {
-    /// Writes the ballast, and sets the clients going.
+    /// Writes the cold data, and starts the clients.
     pub fn start(target: ClusterTarget, workload: Workload, record: RunRecord) -> Result<Self> {
         allow_many_connections()?;
         let mut rng = Rng::with_seed(workload.seed);
@@ -105,11 +105,11 @@ impl RunningLoad {
         let context =
             LoadContext { target, workload, record, prefix, stamps, retired, running: true.into() };
         let mut load =
-            Self { scene: Arc::new(context), client_groups: Vec::new(), threads: Vec::new() };
+            Self { context: Arc::new(context), client_groups: Vec::new(), threads: Vec::new() };
         load.cold_data().fill(&SlotSet::all())?;
 
         for _ in 0..load.workload().client_groups {
-            let group = Arc::new(ClientGroup::new(&load.scene, &mut rng));
+            let group = Arc::new(ClientGroup::new(&load.context, &mut rng));
             for policy in RetryPolicy::GROUP {
                 let (group, rng) = (group.clone(), rng.fork());
                 load.spawn(move |context| group.work(context, policy, rng));
@@ -117,52 +117,52 @@ impl RunningLoad {
             load.client_groups.push(group);
         }
         for rng in [(); SPOT_CHECKERS].map(|()| rng.fork()) {
-            load.spawn(|context| ColdData(context).patrol(rng));
+            load.spawn(|context| ColdData(context).spot_check(rng));
         }
         load.spawn(|context| context.retired.check_as_due(context));
         Ok(load)
     }
 
     fn spawn(&mut self, work: impl FnOnce(&LoadContext) + Send + 'static) {
-        let context = self.scene.clone();
+        let context = self.context.clone();
         self.threads.push(thread::spawn(move || work(&context)));
     }
 
-    /// The cluster that it loads.
+    /// The cluster under load.
     pub fn target(&self) -> &ClusterTarget {
-        &self.scene.target
+        &self.context.target
     }
 
-    /// What it was started with.
+    /// The workload that the load was started with.
     pub fn workload(&self) -> &Workload {
-        &self.scene.workload
+        &self.context.workload
     }
 
-    /// What has happened so far.
+    /// The record of the run so far.
     pub fn record(&self) -> &RunRecord {
-        &self.scene.record
+        &self.context.record
     }
 
-    /// Its cold data.
+    /// The load's cold data.
     pub fn cold_data(&self) -> ColdData<'_> {
-        ColdData(&self.scene)
+        ColdData(&self.context)
     }
 
     /// Stops the clients, reads every key back and checks what is left. The record has the verdict.
     pub fn finish(&mut self) {
-        self.scene.running.store(false, Ordering::Relaxed);
+        self.context.running.store(false, Ordering::Relaxed);
         for thread in self.threads.drain(..) {
             thread.join().expect("a client panicked");
         }
-        self.client_groups.drain(..).for_each(|group| group.finish(&self.scene));
-        self.scene.retired.check_the_rest(&self.scene);
+        self.client_groups.drain(..).for_each(|group| group.finish(&self.context));
+        self.context.retired.check_the_rest(&self.context);
         self.record().require(|| self.cold_data().read_back().context("stall"));
     }
 }
 
 impl Drop for RunningLoad {
     fn drop(&mut self) {
-        self.scene.running.store(false, Ordering::Relaxed);
+        self.context.running.store(false, Ordering::Relaxed);
     }
 }
 

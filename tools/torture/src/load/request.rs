@@ -27,7 +27,7 @@ impl Key {
         format!("{}:{index}", self.name)
     }
 
-    /// The command that deletes all that there is of it.
+    /// The command that deletes the key and its bags.
     pub fn removal(&self) -> Cmd {
         cmd("DEL").arg(&self.name).arg(self.bag(0)).arg(self.bag(1)).clone()
     }
@@ -44,7 +44,7 @@ pub fn perform(
         return trade(client, node, key, item, from).inspect_err(|_| client.disconnect(node));
     }
     let reply = client.send_to(node, &commands(key, op))?;
-    Ok(understand(op, &reply).unwrap_or_else(|| nonsense(&reply)))
+    Ok(understand(op, &reply).unwrap_or_else(|| malformed(&reply)))
 }
 
 fn commands(key: &Key, op: Op) -> Vec<Cmd> {
@@ -95,7 +95,7 @@ fn trade(
         (Value::Okay, Value::Int(0)) => {
             return prepare(&mut cmd("UNWATCH")).map(|_| ModelAnswer::Done(false));
         }
-        (watch, exists) => return Ok(nonsense(&Value::Array(vec![watch, exists]))),
+        (watch, exists) => return Ok(malformed(&Value::Array(vec![watch, exists]))),
     }
     let take = cmd("HDEL").arg(&source).arg(item.0).clone();
     let give = cmd("HSET").arg(&sink).arg(item.0).arg(body(item)).clone();
@@ -104,7 +104,7 @@ fn trade(
         Value::Array(replies) if replies == [Value::Int(1), Value::Int(1)] => {
             Ok(ModelAnswer::Done(true))
         }
-        reply => Ok(nonsense(&reply)),
+        reply => Ok(malformed(&reply)),
     }
 }
 
@@ -130,7 +130,7 @@ fn understand(op: Op, reply: &Value) -> Option<ModelAnswer> {
     })
 }
 
-/// The items in a bag, unless one is corrupt.
+/// The items in a bag as a mask, or `None` if one is corrupt.
 fn items(bag: &Value) -> Option<u8> {
     bag.as_map_iter()?.try_fold(0, |bits, pair| {
         let (Value::BulkString(field), Value::BulkString(bytes)) = pair else { return None };
@@ -143,6 +143,6 @@ fn number<N: std::str::FromStr>(digits: &[u8]) -> Option<N> {
     str::from_utf8(digits).ok()?.parse().ok()
 }
 
-fn nonsense(reply: &Value) -> ModelAnswer {
+fn malformed(reply: &Value) -> ModelAnswer {
     ModelAnswer::Malformed(format!("{reply:?}").chars().take(200).collect())
 }

@@ -1,5 +1,5 @@
-//! Keys that their crews have left. Each rests while more faults pass, is read a last time, and is
-//! checked and forgotten, so that a run of any length needs the same memory.
+//! Keys that their client groups have finished with. Each waits while more faults pass, is read a
+//! last time, and is then checked and dropped, so that memory stays bounded in a run of any length.
 
 use std::collections::VecDeque;
 use std::fmt::Write;
@@ -48,7 +48,8 @@ impl RetiredKeys {
         }
     }
 
-    /// Checks all that are left. Those that stay unreadable fail, and are checked as they are.
+    /// Checks all the remaining keys. One that stays unreadable fails the run, and its history is
+    /// checked as it stands.
     pub fn check_the_rest(&self, context: &LoadContext) {
         let mut client = ClusterClient::new(&context.target, SHORT_TIMEOUT);
         let mut left = std::mem::take(&mut *self.0.lock().unwrap());
@@ -63,7 +64,7 @@ impl RetiredKeys {
                 thread::sleep(POLL_INTERVAL);
             } else {
                 let details = tell(&key_under_test.entries.lock().unwrap());
-                context.record.fail_with_story(
+                context.record.fail_with_details(
                     format!("stall: {} cannot be read", key_under_test.key.name),
                     &details,
                 );
@@ -113,7 +114,7 @@ fn check(context: &LoadContext, key_under_test: &KeyUnderTest) -> bool {
             format!("not linearizable: no order explains the last answer here, of {name}\n{shown}")
         }
     };
-    context.record.fail_with_story(headline, &tell(&history.entries));
+    context.record.fail_with_details(headline, &tell(&history.entries));
     false
 }
 

@@ -10,12 +10,12 @@ const LARGEST_BYTES: f64 = 4096.0;
 const GIANT_RARITY: u64 = 32;
 const GIANT_BYTES: Range<usize> = 64 << 10..160 << 10;
 
-/// The `index`th of some stamps whose values are all of the usual sizes.
+/// The `index`th stamp in a series that has no giant values.
 pub fn ordinary(index: u64) -> WriteStamp {
     WriteStamp(index * GIANT_RARITY)
 }
 
-/// The stamp, then noise whose length and bytes follow from it.
+/// The value for a stamp: the stamp itself, then pseudo-random bytes that are seeded by it.
 pub fn encode(stamp: WriteStamp) -> Vec<u8> {
     let mut noise = fastrand::Rng::with_seed(stamp.0);
     let length = match stamp.0 % GIANT_RARITY {

@@ -13,7 +13,7 @@ const FIRST_COLUMN_SPAN: Duration = Duration::from_millis(100);
 const BUCKETS_PER_DOUBLING: f64 = 4.0;
 const BUCKETS: usize = 104;
 
-/// A family of faults: one row of the picture.
+/// A category of faults, which is one row of the picture.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FaultCategory {
     /// A node is killed.
@@ -33,7 +33,7 @@ pub enum FaultCategory {
 }
 
 impl FaultCategory {
-    /// Every one.
+    /// Every category.
     pub const ALL: [Self; 7] = [
         Self::Kill,
         Self::Pause,
@@ -44,7 +44,7 @@ impl FaultCategory {
         Self::Flip,
     ];
 
-    /// Its name, for people.
+    /// The category's label in the picture.
     pub fn name(self) -> &'static str {
         match self {
             Self::Kill => "kill",
@@ -61,15 +61,15 @@ impl FaultCategory {
 /// One fault.
 #[derive(Clone, Debug)]
 pub struct FaultMark {
-    /// From when it struck until it was healed.
+    /// From when the fault was injected until it was healed.
     pub span: Range<Duration>,
-    /// Its family.
+    /// The fault's category.
     pub category: FaultCategory,
     /// What was done to whom.
     pub label: String,
 }
 
-/// What came of some requests.
+/// Counts of requests, by outcome.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestCounts {
     /// Reads that were answered.
@@ -113,7 +113,7 @@ impl TimelineColumn {
         })
     }
 
-    /// The latency in microseconds that `share` of the answers kept to.
+    /// The `share` quantile of the answered requests' latencies, in microseconds.
     fn quantile_us(&self, share: f64) -> Option<f64> {
         let rank = (((self.counts.reads + self.counts.writes) as f64 * share).ceil() as u32).max(1);
         let mut seen = 0;
@@ -165,7 +165,7 @@ impl Timeline {
         &mut self.columns[index]
     }
 
-    /// What came of all requests so far.
+    /// The counts of all requests so far.
     pub fn total(&self) -> RequestCounts {
         self.columns.iter().fold(RequestCounts::default(), |mut sum, column| {
             sum += column.counts;
