@@ -4,15 +4,15 @@ use std::borrow::Cow;
 
 use crate::failure::{CommandResult, NOT_INTEGER};
 
-/// What commands ask of their words.
+/// Ways to interpret one word of a request.
 pub trait ArgExt {
-    /// Whether it is this keyword, in either case.
+    /// Whether the word is this keyword, ignoring case.
     fn is_keyword(&self, keyword: &str) -> bool;
 
-    /// Its value, or Redis's usual error.
+    /// The word as an integer, or Redis's usual error.
     fn integer(&self) -> CommandResult<i64>;
 
-    /// Its start, for quoting in an error.
+    /// The first 128 bytes of the word, for quoting in an error.
     fn excerpt(&self) -> Cow<'_, str>;
 }
 

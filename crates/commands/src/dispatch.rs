@@ -15,7 +15,7 @@ pub const AUTHENTICATED_LIMITS: ParseLimits =
     ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: 1 << 20 };
 const UNAUTHENTICATED_LIMITS: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
 
-/// What came of offering a client's input.
+/// The result of offering a client's input to [`CommandEngine::step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepResult {
     /// The input holds no whole request yet. Offer it again when there is more.
@@ -127,7 +127,8 @@ fn run(
     }
 }
 
-/// Two readings of a clock cost as much as the rest of a `GET`, so fast commands go without.
+/// Runs a command and times it. Two readings of a clock cost as much as the rest of a `GET`, so
+/// `Fast` commands skip this.
 fn run_timed(
     context: &mut RequestContext<'_>,
     command: &CommandSpec,
@@ -144,6 +145,7 @@ fn run_timed(
     outcome
 }
 
+/// Handles a request that names no command that the client may run.
 #[cold]
 fn reject(
     context: &mut RequestContext<'_>,
@@ -180,7 +182,7 @@ fn finish_request(
             CommandFailure::Yield => return StepResult::Yielded,
             CommandFailure::Reply(error) => context.reply.error(&*error),
             CommandFailure::LimitExceeded(error) => context.reply.error(error),
-            CommandFailure::Abort(_) => unreachable!("a halt ends with its transaction"),
+            CommandFailure::Abort(_) => unreachable!("an abort is handled by its transaction"),
         }
         context.shared.errors += 1;
     }

@@ -1,4 +1,5 @@
-//! Looking at requests ahead of their turn, so that the node learns which pages they will need.
+//! Looking ahead in a client's pipeline, so that the node can request or prefetch the pages that
+//! later requests will need.
 
 use std::ops::ControlFlow;
 
@@ -17,10 +18,11 @@ use crate::slot::slot_of;
 use crate::typed_keyspace::TypedKeyspace;
 use crate::watch::WatchTable;
 
-/// Requests without keys never reach the visitor, which therefore cannot bound the work.
+/// Bounds the look-ahead. The visitor cannot, since it never sees requests that have no keys.
 const MAX_SKIMMED_REQUESTS: usize = 512;
 
-/// Runs some work on the lane of a slot, rolls it back, and tells whether to go on to the next.
+/// Runs a transaction on the lane of a slot, rolls it back, and returns whether to go on to the
+/// next request.
 pub type DryRunFn<'a> = &'a mut dyn FnMut(HashSlot, TxnBody<'_>) -> ControlFlow<()>;
 
 impl CommandEngine {
@@ -34,8 +36,8 @@ impl CommandEngine {
         });
     }
 
-    /// Shows the keys of the requests in `input`, and whether each may be written, until `visit`
-    /// has had enough. Tells the length of the requests that it has been through.
+    /// Calls `visit` with each key of the requests in `input`, and whether the key may be written,
+    /// until `visit` breaks. Returns the length of the requests that were examined.
     #[inline]
     pub fn peek_keys(
         &mut self,
@@ -72,8 +74,9 @@ fn for_each_request(
     skimmed
 }
 
-/// A write needs more than its keys' pages: those of the room that it takes and leaves. Only running
-/// it can tell which. A script may run for long, so like a read it only has its keys looked up.
+/// A write needs the pages that it allocates and frees as well as those of its keys, and only
+/// running it can tell which they are. A script may run for long, so like a read it only has its
+/// keys looked up.
 fn dry_run_request(
     shared: &mut SharedState,
     meter: &RequestMeter,

@@ -15,7 +15,7 @@ pub struct CommandEngine {
 }
 
 impl CommandEngine {
-    /// No clients yet.
+    /// An engine with no clients.
     pub fn new(settings: CommandSettings) -> Self {
         let meter = RequestMeter::new(&settings);
         Self {
@@ -48,7 +48,7 @@ impl CommandEngine {
         !self.shared.closed.is_empty()
     }
 
-    /// Drops some of what closed clients held: a few milliseconds' worth at most.
+    /// Drops some of the watches of closed clients: a few milliseconds' worth at most.
     pub fn release_closed(&mut self) {
         let mut released_bytes = 0;
         while released_bytes < RELEASED_BYTES_PER_CALL
@@ -64,7 +64,7 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 
-    /// The bytes held for clients between requests: queues, watches and sweeps.
+    /// The bytes held for clients between requests: queues, watches and unfinished scans.
     pub fn held_bytes(&self) -> usize {
         self.shared.session_bytes
     }

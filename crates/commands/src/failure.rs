@@ -15,7 +15,8 @@ pub enum CommandFailure {
     /// An error for the client, starting with its code. As in Redis, the transaction goes on, so a
     /// command checks everything before it changes anything.
     Reply(Cow<'static, str>),
-    /// The transaction asked too much. All of it is rolled back, and this error is its reply.
+    /// The request passed a limit. The whole transaction is rolled back, and this error is the
+    /// reply.
     LimitExceeded(&'static str),
     /// The lane cannot go on. The host rolls the transaction back, and says what happens next.
     Abort(TxnAbort),
@@ -48,7 +49,7 @@ impl CommandFailure {
         format!("ERR a value or a whole hash may take at most {MAX_VALUE_BYTES} bytes").into()
     }
 
-    /// What a client hears when the host stops a transaction on `slot`.
+    /// The failure for a transaction on `slot` that the host did not run.
     pub fn from_host_error(stop: HostError, slot: cluster::HashSlot) -> Self {
         match stop {
             HostError::Wait => Self::Wait,

@@ -23,11 +23,13 @@ impl<'a> GlobPattern<'a> {
     }
 
     pub fn matches(self, mut text: &[u8], meter: &RequestMeter) -> CommandResult<bool> {
-        // Each attempt goes over the pattern once at most.
+        // An attempt is one try at matching what follows the latest star. It goes over the pattern
+        // at most once.
         let attempt_ns = ATTEMPT_NS_PER_BYTE * self.0.len();
         meter.charge(attempt_ns)?;
         let mut pattern = self.0;
-        // Only the latest star ever needs to take more.
+        // Backtracking to the latest star alone is enough, which avoids exponential time. This
+        // holds the pattern after that star, and the text that it was last tried against.
         let mut star: Option<(&[u8], &[u8])> = None;
         loop {
             (pattern, text) = match (pattern, text) {
@@ -63,6 +65,7 @@ fn take_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
     matched.then_some(rest)
 }
 
+/// Whether `byte` is in the class that starts at `members`, and the pattern after the class.
 fn class(mut members: &[u8], byte: u8) -> (bool, &[u8]) {
     let mut found = false;
     loop {

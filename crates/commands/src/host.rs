@@ -6,7 +6,7 @@ use keyspace::{Keyspace, TxnAbort};
 /// Why a transaction did not happen. Nothing has changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HostError {
-    /// Not yet. The node will offer the same request again.
+    /// The transaction cannot run yet. The node will offer the same request again.
     Wait,
     /// Another node serves the lane: the client goes to this address.
     Moved(String),
@@ -58,7 +58,8 @@ pub trait CommandHost {
     /// The Unix time in microseconds. It stands still during a request.
     fn unix_us(&self) -> u64;
 
-    /// Damages a parity lane or a data lane, to test the scrub. Tells whether there was one.
+    /// Corrupts a parity lane or a data lane, to test the scrub. Returns whether the node had such
+    /// a lane.
     fn flip_bit(&mut self, _parity: bool) -> bool {
         false
     }

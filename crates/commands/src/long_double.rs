@@ -22,7 +22,7 @@ const DECIMAL_SCALE: u128 = 10u128.pow(DECIMALS as u32);
 pub struct LongDouble(X87DoubleExtended);
 
 impl LongDouble {
-    /// Reads what C's `strtold` does, bar NaN and what overflows or vanishes.
+    /// Accepts what C's `strtold` does, except NaN and numbers that overflow or underflow to zero.
     pub fn parse(text: &[u8], meter: &RequestMeter) -> CommandResult<Option<Self>> {
         if text.len() > MAX_TEXT_BYTES {
             return Ok(None);
@@ -39,7 +39,7 @@ impl LongDouble {
         self.0.is_finite()
     }
 
-    /// The sum, spelled as Redis stores it.
+    /// The sum, formatted as Redis stores it.
     pub fn sum(self, other: Self, meter: &RequestMeter) -> CommandResult<String> {
         let sum = Self((self.0 + other.0).value);
         if !sum.is_finite() {

@@ -1,13 +1,14 @@
 //! The time and memory that one request has used.
 //!
-//! A node has one thread, so a request that runs for long keeps the node from its peers, which then
-//! take it for dead. Every request therefore runs against one [`RequestMeter`], which an `EXEC`
-//! shares with all the commands and scripts in it. A request that passes a limit is rolled back.
+//! A node has one thread, so a long request keeps the node from answering its peers, which then
+//! suspect that it has died. Every request therefore runs against one [`RequestMeter`], which an
+//! `EXEC` shares with all the commands and scripts in it. A request that passes a limit is rolled
+//! back.
 //!
 //! The meter is charged where all commands must pass: when a command starts and ends
 //! (`MeteredHandler`), at each access to a key (`TypedKeyspace`), and before a commit
-//! (`RequestContext::transact`). The reply's `ReplyWriter` takes nothing beyond the limit. A command charges
-//! for itself only in a loop that touches no key and may take over a millisecond.
+//! (`RequestContext::transact`). The `ReplyWriter` drops whatever is over the limit. A command
+//! charges for itself only for work that accesses no key and may take over a millisecond.
 //!
 //! Time is measured, and not estimated. A charge of work only decides when the clock is next read,
 //! so a `GET` reads none, and a charge that is too high costs no more than an early reading.
@@ -23,8 +24,8 @@ use crate::failure::{CommandFailure, CommandResult};
 use crate::settings::{CommandSettings, RequestLimits};
 
 const MAX_CPU_TIME_US: u64 = MAX_REQUEST_CPU_TIME.as_micros() as u64;
-/// A request that can stop and go on later does so after this long. One that cannot is not run a
-/// second time if it took longer.
+/// A request that can yield does so after this long. One that cannot yield, and took longer, is not
+/// run a second time to look back.
 const SHORT_RUN_US: u64 = 2_000;
 /// A commit cannot be stopped, so its time is set aside beforehand: to check and seal each page,
 /// to copy each changed byte for every follower, and to note each key as unsaved. Journal 040 has the
@@ -34,10 +35,11 @@ const COMMIT_NS_PER_KIB: usize = 512;
 const COMMIT_NS_PER_KEY_ACCESS: usize = 150;
 /// Each follower applies a delta in one turn, which no meter times.
 const MAX_CHANGED_BYTES: usize = 9 << 20;
-/// The CPU clock is unfair to two kinds of request, which therefore get further attempts, each in a
-/// turn of its own. One met a stall: no step takes this long, but a hypervisor that takes the
-/// processor away may count that as the thread's time. The other is a large write, which spends most
-/// of its time on its first touch of fresh memory, and finds that memory ready the next time.
+/// Two kinds of request can run out of time through no fault of their own, and so are retried, each
+/// time in a new turn. The first has seen a gap this long between two readings: no step takes that
+/// long, but a hypervisor's pause may be counted as the thread's CPU time. The second is a large
+/// write, which spends most of its time on page faults in fresh memory, and finds that memory
+/// mapped on the next attempt.
 const STALL_US: u64 = 10_000;
 const LARGE_WRITE_BYTES: usize = 1 << 20;
 const MAX_RETRIES: u8 = 3;
@@ -60,7 +62,7 @@ const TOO_LARGE: &str = "ERR a request may hold at most 64 MiB of changes, reply
 
 /// Measures the running request. A node has one.
 ///
-/// A failure must end the request.
+/// When any method fails, the request must end.
 pub struct RequestMeter {
     limits: RequestLimits,
     stopwatch_us: fn() -> u64,
@@ -79,7 +81,8 @@ pub struct RequestMeter {
     /// How many attempts the request has lost for lack of time.
     retries: Cell<u8>,
     deserves_retry: Cell<bool>,
-    /// Both clocks, shortly before that.
+    /// Both clocks, at most [`CPU_READING_LIFETIME_US`] before the request first read the
+    /// stopwatch.
     baseline: Cell<Option<MeterReading>>,
     /// Both clocks, when the CPU clock was last read.
     latest: Cell<MeterReading>,
@@ -111,7 +114,7 @@ impl RequestMeter {
         }
     }
 
-    /// Begins an attempt at a request, which has had so many [`Self::retries`].
+    /// Begins an attempt at a request that has already been retried `retries` times.
     #[inline]
     pub fn start(&self, retries: u8) {
         self.retries.set(retries);
@@ -235,10 +238,10 @@ impl RequestMeter {
         self.charge(REPLY_ITEM_NS)
     }
 
-    /// Fails if the request has used up its time. It costs about 25 ns.
+    /// Fails if the request has used up its time. The check costs about 25 ns.
     ///
     /// The limit is on the thread's CPU time, so a pause of the process fails no request. CPU time
-    /// never runs faster than the stopwatch, so it is read only when the stopwatch leaves a doubt.
+    /// never runs faster than the stopwatch, so it is read only when the stopwatch is over the limit.
     pub fn check_time(&self) -> CommandResult {
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
         let now_us = self.read_stopwatch();
@@ -263,7 +266,7 @@ impl RequestMeter {
         self.started_us.get().is_some() && self.elapsed_us() > SHORT_RUN_US
     }
 
-    /// For a request that has noted its progress: ends its turn, if it has had enough of one.
+    /// Yields if the request has run for long enough. The caller must have saved its progress.
     pub fn yield_if_due(&self) -> CommandResult {
         if self.elapsed_us() <= SHORT_RUN_US {
             return Ok(());

@@ -1,6 +1,6 @@
-//! Choices that look random, and follow from a seed.
+//! A seeded pseudo-random generator, so that the simulator's runs repeat.
 
-/// SplitMix64.
+/// The SplitMix64 generator of Steele, Lea and Flood.
 pub struct SplitMix64(pub u64);
 
 impl SplitMix64 {

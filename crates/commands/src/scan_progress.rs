@@ -7,10 +7,11 @@ use resp::{OwnedArgs, ReplyWriter};
 #[derive(Default)]
 pub struct ScanProgress {
     pub cursor: ScanCursor,
-    /// The keys of the latest transaction. One key can take milliseconds to match with a pattern,
-    /// so that is done afterwards, when the request can yield between any two.
+    /// The keys that the latest transaction read. Matching one key against a pattern can take
+    /// milliseconds, so matching is done outside the transaction, where the request can yield
+    /// between any two keys.
     pub batch: OwnedArgs,
-    /// How many of those have been matched.
+    /// How many keys of `batch` have been matched against the pattern.
     pub matched: usize,
     pub visited: usize,
     /// The keys that were found, or whatever else the command counts.
@@ -32,8 +33,8 @@ impl ScanProgress {
     }
 }
 
-/// A place among the keys of all lanes. It names its lane, so it stays good as lanes come and go.
-/// As a number it fits in 53 bits, for clients that keep it in a float.
+/// A position among the keys of all lanes. It names its lane, so it stays valid as lanes arrive and
+/// leave. As a number it fits in 53 bits, for clients that keep it in a float.
 #[derive(Clone, Copy)]
 pub struct ScanCursor {
     pub lane: LaneId,
@@ -59,7 +60,7 @@ impl ScanCursor {
             | u64::from(self.within)
     }
 
-    /// The first place at or after this that is in one of `lanes`, which are in order.
+    /// The first position at or after this one that is in one of `lanes`, which must be sorted.
     pub fn next_in_lanes(self, lanes: &[LaneId]) -> Option<Self> {
         let lane = *lanes.get(lanes.partition_point(|lane| *lane < self.lane))?;
         Some(if lane == self.lane { self } else { Self { lane, within: 0 } })

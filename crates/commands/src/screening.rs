@@ -1,7 +1,8 @@
 //! Requests from clients that have yet to give the password.
 //!
-//! No command that such a client may run leaves anything in its session. So it has none, and takes
-//! none of the places or the memory that are for clients: each request runs in a passing session.
+//! No command that such a client may run leaves anything in its session. So the client has no
+//! session, and counts against neither the limit on clients nor their memory. Each request runs in
+//! a temporary session.
 
 use crate::dispatch::StepResult;
 use crate::engine::CommandEngine;
@@ -9,9 +10,9 @@ use crate::host::CommandHost;
 use crate::request::{ClientId, ClientSession};
 
 /// No open client has this id.
-const STRANGER: ClientId = ClientId(0);
+const TEMPORARY_CLIENT: ClientId = ClientId(0);
 
-/// What came of a request from a client that has yet to give the password.
+/// The result of a request from a client that has yet to give the password.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScreeningResult {
     /// The input holds no whole request yet.
@@ -42,9 +43,9 @@ impl CommandEngine {
         reply: &mut Vec<u8>,
     ) -> ScreeningResult {
         let start = reply.len();
-        self.shared.sessions.insert(STRANGER, ClientSession::default());
-        let step = self.step(STRANGER, input, host, reply);
-        let session = self.shared.sessions.remove(&STRANGER).expect("it was just inserted");
+        self.shared.sessions.insert(TEMPORARY_CLIENT, ClientSession::default());
+        let step = self.step(TEMPORARY_CLIENT, input, host, reply);
+        let session = self.shared.sessions.remove(&TEMPORARY_CLIENT).expect("it was just inserted");
         match step {
             _ if session.authenticated => {
                 reply.truncate(start);

@@ -13,8 +13,8 @@ const MAX_SCRIPTS: usize = 1000;
 const ENTRY_BYTES: usize = 2 * size_of::<(ScriptDigest, CachedScript)>();
 const TURNED_OFF: &str = "ERR scripts are turned off on this node, by --no-scripts";
 
-/// The compiled scripts that a node knows. They are all that scripting holds between requests, and
-/// the stalest make way for new ones, so they are never a reason to close a client.
+/// The cache is all that scripting holds between requests. The least recently used scripts make way
+/// for new ones, so the cache is never a reason to close a client.
 pub struct ScriptCache {
     is_enabled: bool,
     cache: BTreeMap<ScriptDigest, CachedScript>,
@@ -26,7 +26,7 @@ pub struct ScriptCache {
 
 pub struct CachedScript {
     pub script: CompiledScript,
-    /// What its `#!lua` line declares, if it has one.
+    /// The access that the script's `#!lua` line declares, if it has one.
     pub access: Option<ScriptAccess>,
     bytes: usize,
     last_use: u64,
@@ -88,8 +88,8 @@ impl ScriptCache {
         };
         while self.cache.len() >= MAX_SCRIPTS || self.cached_bytes > most_bytes {
             meter.charge(self.cache.len() * 10)?;
-            let stalest = self.cache.iter().min_by_key(|(_, cached)| cached.last_use);
-            let (&digest, cached) = stalest.expect("an empty cache has room");
+            let oldest = self.cache.iter().min_by_key(|(_, cached)| cached.last_use);
+            let (&digest, cached) = oldest.expect("an empty cache has room");
             self.cached_bytes -= cached.bytes;
             self.cache.remove(&digest);
         }

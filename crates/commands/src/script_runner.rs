@@ -11,7 +11,8 @@ use crate::script_source::{ScriptAccess, ScriptDigest, ScriptSource};
 
 /// About what one of the interpreter's steps takes. It only decides how often the clock is read.
 const STEP_NS: usize = 8;
-/// To free one of the interpreter's blocks, and for the allocator to merge it (journal 044).
+/// The time to free one of the interpreter's allocations, including the allocator's coalescing
+/// (journal 044).
 const FREE_NS: usize = 100;
 const OUT_OF_MEMORY: &str = "ERR the script needed a string of over 4 MiB, or over 32 MiB in all \
                              (less on a node with under 512 MiB), and was rolled back";
@@ -63,7 +64,7 @@ pub fn run(
     };
     let mut bridge = ScriptBridge::new(txn, cached.access.unwrap_or(call.access));
     let outcome = cached.script.run(library, invocation, &mut bridge);
-    // Its blocks have been freed, in time that the clock has counted.
+    // The script's memory has been freed by now, and the clock has counted that time.
     lua::ScriptHost::reserve_cleanup(&mut bridge, 0);
     match outcome {
         Ok(()) => Ok(()),
@@ -163,7 +164,8 @@ impl lua::ScriptHost for ScriptBridge<'_, '_, '_> {
         self.txn.meter.reserve_cleanup(blocks * FREE_NS);
     }
 
-    /// The command writes after the client's reply so far, and that is then taken back.
+    /// The command appends to the client's reply buffer, which is rewound once the reply has been
+    /// copied.
     fn call(
         &mut self,
         command: RequestArgs<'_>,

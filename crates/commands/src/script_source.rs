@@ -1,4 +1,4 @@
-//! A script's text, and its name.
+//! A script's text: its limit, its `#!lua` line, and the digest that names it.
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, fail};
@@ -41,7 +41,7 @@ impl ScriptDigest {
 
 pub struct ScriptSource<'t> {
     pub code: &'t [u8],
-    /// What its `#!lua` line declares, if it has one.
+    /// The access that the script's `#!lua` line declares, if it has one.
     pub access: Option<ScriptAccess>,
 }
 

@@ -18,9 +18,9 @@ pub struct CommandSettings {
     pub limits: RequestLimits,
     /// Whether clients may load and run scripts.
     pub scripts_enabled: bool,
-    /// For `INFO`.
+    /// The process id that `INFO` reports.
     pub process_id: u32,
-    /// For `RANDOMKEY` and the like.
+    /// Seeds `RANDOMKEY` and the other random choices.
     pub seed: u64,
     /// Microseconds from any start, for `SLOWLOG` and to share the thread fairly. It must be cheap
     /// to read.
@@ -42,7 +42,7 @@ impl RequestLimits {
     /// For a node with no bound on its memory.
     pub const MAX: Self = Self { bytes: 64 << 20, unchecked_work_ns: 32_000 };
 
-    /// For the simulator, whose small requests must meet the clock at every step.
+    /// For the simulator, whose requests are small and must read the clock at every charge.
     pub const MINIATURE: Self = Self { unchecked_work_ns: 0, ..Self::MAX };
 
     /// For a node with this much memory. A write takes several times its size while it is being

@@ -8,7 +8,7 @@ use std::fmt::Write;
 use cluster::{ClusterId, ClusterMap, HashSlot, LaneRoute, MapVersion, MemberState, NodeId};
 use resp::{ReplyWriter, RespVersion};
 
-/// The replies that are cached.
+/// The `CLUSTER` subcommands whose replies are cached.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TopologyReply {
     Slots,
@@ -18,7 +18,7 @@ pub enum TopologyReply {
 
 #[derive(Default)]
 pub struct TopologyCache {
-    basis: Option<(ClusterId, MapVersion, NodeId)>,
+    valid_for: Option<(ClusterId, MapVersion, NodeId)>,
     replies: Vec<(TopologyReply, RespVersion, Vec<u8>)>,
 }
 
@@ -39,9 +39,9 @@ impl TopologyCache {
         myself: NodeId,
         reply: &mut ReplyWriter<'_>,
     ) {
-        let basis = map.map(|map| (map.cluster, map.version(), myself));
-        if basis.is_none() || basis != self.basis {
-            *self = Self { basis, replies: Vec::new() };
+        let valid_for = map.map(|map| (map.cluster, map.version(), myself));
+        if valid_for.is_none() || valid_for != self.valid_for {
+            *self = Self { valid_for, replies: Vec::new() };
         }
         let protocol = reply.protocol;
         let known = self.replies.iter().position(|known| (known.0, known.1) == (view, protocol));
@@ -71,13 +71,13 @@ pub fn node_name(node: NodeId) -> String {
 /// shown at a living node, which refuses their keys and lets the client use the rest.
 pub fn masters(map: &ClusterMap) -> Vec<MasterNode<'_>> {
     let living = || map.members.iter().filter(|(_, member)| member.state == MemberState::Up);
-    let refuge = living().next().map(|(node, _)| *node);
+    let fallback = living().next().map(|(node, _)| *node);
     let mut ranges: BTreeMap<_, Vec<(HashSlot, HashSlot)>> =
         living().map(|(node, _)| (*node, vec![])).collect();
     for range in &map.slots {
         let node = match map.route(range.lane) {
             LaneRoute::Owner(node) => node,
-            LaneRoute::Lost => refuge.unwrap_or(map.owner(range.lane).node),
+            LaneRoute::Lost => fallback.unwrap_or(map.owner(range.lane).node),
         };
         let ranges = ranges.entry(node).or_default();
         match ranges.last_mut() {

@@ -95,7 +95,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         Ok(())
     }
 
-    /// Tells whether the key existed.
+    /// Returns whether the key existed.
     pub fn remove(&mut self, key: &[u8]) -> CommandResult<bool> {
         let existed = self.access(key)?.remove(key)?;
         if existed {

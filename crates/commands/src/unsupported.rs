@@ -2,7 +2,7 @@
 
 use crate::arg::ArgExt;
 
-/// What there is none of, and the commands that go with it.
+/// Each missing feature, and its commands.
 pub const UNSUPPORTED: &[(&str, &str)] = &[
     (
         "lists",
@@ -47,7 +47,7 @@ pub const UNSUPPORTED: &[(&str, &str)] = &[
     ("such tool; see `stripewell status`", "debug latency lolwut monitor object shutdown"),
 ];
 
-/// What is lacking, if `name` is one of these commands.
+/// The missing feature that the command `name` belongs to, if any.
 pub fn feature_of(name: &[u8]) -> Option<&'static str> {
     let lists_it = |names: &str| names.split(' ').any(|absent| name.is_keyword(absent));
     UNSUPPORTED.iter().find(|(_, names)| lists_it(names)).map(|(feature, _)| *feature)

@@ -1,8 +1,8 @@
 //! `WATCH`: whether a key may have changed since a client looked.
 //!
-//! Three things can change it. A transaction on this node is counted here. A move of the lane, or
-//! the undoing of unsaved writes, ends the lane's tenure. Expiry and `FLUSHALL` only ever remove
-//! keys, so they show as a key that was there and is gone.
+//! A key can change in three ways. A write by a transaction on this node is counted here. A move of
+//! the lane, or a retraction of unsaved writes, changes the lane's generation. Expiry and
+//! `FLUSHALL` only ever remove keys, so they show as a key that existed and no longer does.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -49,12 +49,13 @@ struct WatchedKey {
 
 /// Every key that some client of this node watches.
 ///
-/// Keys go by their hashes, so that long keys with a common prefix are no slower to find. If two
-/// collide, a watch breaks needlessly, and that is all. A tree never pauses to rehash.
+/// Keys are identified by their hashes, so that long keys with a common prefix are no slower to
+/// find. A collision only breaks a watch needlessly. The table is a tree, since a hash table would
+/// pause to rehash.
 pub struct WatchTable {
     hasher: SipHasher13,
     keys: BTreeMap<u64, WatchedKey>,
-    /// Those that the running transaction wrote. It may yet be rolled back.
+    /// The watched keys that the running transaction wrote. They count only if it commits.
     uncommitted: Vec<u64>,
 }
 
@@ -64,7 +65,7 @@ impl WatchTable {
         Self { hasher, keys: BTreeMap::new(), uncommitted: Vec::new() }
     }
 
-    /// Adds a watch to a client's, unless it has one on that key.
+    /// Adds a watch to a client's watches, unless the client already watches that key.
     pub fn begin(
         &mut self,
         own: &mut SessionWatches,

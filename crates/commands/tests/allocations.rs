@@ -32,20 +32,20 @@ fn common_requests_allocate_nothing() {
     }
 }
 
-/// An error handler that raised the halt again was once called two hundred deep, with a traceback
-/// at each level. Allocations stand in for the time that this took.
+/// Guards against an error handler that raises the abort again, two hundred calls deep and with a
+/// traceback at each level. Allocations are counted in place of time.
 #[test]
-fn a_halted_script_unwinds_cheaply() {
+fn an_aborted_script_unwinds_cheaply() {
     let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(host::SETTINGS));
     let client = clients.open("", 0);
     let request = b"eval \"return redis.call('incr', KEYS[1])\" 1 k\r\n";
     clients.step(client, request, &mut host, &mut Vec::new());
 
     host.faults = vec![host::HostFault::AbsentAfter(0)];
-    let halted = allocation_counter::measure(|| {
+    let aborted = allocation_counter::measure(|| {
         assert_eq!(clients.step(client, request, &mut host, &mut Vec::new()), StepResult::Waiting);
     });
-    assert!(halted.count_total < 200, "{} allocations", halted.count_total);
+    assert!(aborted.count_total < 200, "{} allocations", aborted.count_total);
 }
 
 #[test]

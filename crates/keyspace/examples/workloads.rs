@@ -18,11 +18,11 @@ fn main() {
     let keys = std::env::args().nth(1).map_or(3500, |keys| keys.parse().expect("a number of keys"));
     println!("{keys} keys. Delta, extents, pages and time are means for a request, and the time");
     println!(
-        "includes this program's accounting. `tend` is the background's share of all deltas.\n"
+        "includes this program's accounting. `maintain` is the background's share of all deltas.\n"
     );
     println!(
         "{:36}{:>7}{:>9}{:>9}{:>7}{:>7}{:>7}{:>13}{:>13}",
-        "", "ratio", "delta B", "extents", "pages", "ns", "tend", "B a B won", "p99 step us"
+        "", "ratio", "delta B", "extents", "pages", "ns", "maintain", "B a B won", "p99 step us"
     );
 
     let empty = TestLane::loaded(0, MIX, None);
@@ -74,7 +74,7 @@ fn row(name: &str, lane: &TestLane, work: impl FnOnce(&mut TestLane)) -> TestLan
     lane
 }
 
-/// Tends until nothing presses, and returns the 99th percentile of the steps' times.
+/// Runs maintenance until none is urgent, and returns the 99th percentile of the steps' times.
 fn settle(lane: &mut TestLane) -> Duration {
     lane.now_ms += 1;
     let mut steps = Vec::new();

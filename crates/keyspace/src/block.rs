@@ -1,15 +1,16 @@
 //! The blocks of the heap. They have no alignment and no padding.
 //!
-//! A block is described by its *last* bytes and is known by where it ends. So the heap reads from
-//! the top down, which is the order in which compaction wants it.
+//! A block is either a *record*, which holds one key and its value, or an *index block*. Its
+//! description is in a trailer, and pointers to a record give the offset where it ends. So the heap
+//! can be read from the top down, which is the order that compaction needs.
 //!
 //! ```text
 //! record      | value | key | expiry: 0, 6 or 8 | lengths: 2, 3 or 4 | tag |
-//! piece       | part of the index               | number: 4          | tag |
+//! index block | part of the index               | number: 4          | tag |
 //!
 //! tag's bits  7 6 5 4   3            2         1 0
 //! record      kind      compressed   expires   form of the lengths
-//! piece       0         0            0         level
+//! index block 0         0            0         level
 //! ```
 //!
 //! Format 1 has two kinds of record, and never sets the bit for compression. The other thirteen kinds
@@ -26,7 +27,7 @@ const STRING_KIND: u8 = 1;
 const HASH_KIND: u8 = 2;
 const EXPIRES_FLAG: u8 = 1 << 2;
 
-/// How many bits a record has for each of its numbers.
+/// The widths of the variable-size fields in a record's trailer.
 #[derive(Clone, Copy)]
 struct LengthForm {
     key_bits: u32,
@@ -34,8 +35,8 @@ struct LengthForm {
     expiry_bytes: u32,
 }
 
-/// A record takes the first form that it fits, so a small one has only three bytes beside its key,
-/// value and expiry. Six bytes of milliseconds last beyond the year 10000.
+/// A record uses the first form that it fits, so a small record has only three bytes of overhead
+/// besides its expiry. Six bytes of milliseconds last beyond the year 10000.
 const LENGTH_FORMS: [LengthForm; 4] = [
     LengthForm { key_bits: 7, value_bits: 9, expiry_bytes: 6 },
     LengthForm { key_bits: 8, value_bits: 16, expiry_bytes: 6 },
@@ -50,10 +51,10 @@ impl LengthForm {
     }
 }
 
-/// How many of a block's last bytes are enough to describe it.
+/// Reading this many bytes from the end of a block always covers its trailer.
 pub const TRAILER_BYTES: usize = 16;
 
-/// The bytes from `start` up to `end`.
+/// A half-open range of offsets in a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ByteRange {
     pub start: u32,
@@ -115,7 +116,7 @@ impl HeapBlock {
         BlockContent::Index(IndexBlockId { level, number: bits.take(32) as u32 })
     }
 
-    /// This block, which a slot of the index led to.
+    /// This block as a record. An index entry must have pointed to it.
     #[inline]
     pub fn record(self) -> HeapRecord {
         let BlockContent::Record(meta) = self.content else {
@@ -125,7 +126,7 @@ impl HeapBlock {
     }
 }
 
-/// The bits of a trailer, taken from the tag backwards.
+/// Reads the fields of a trailer backwards, starting with the tag.
 struct TrailerReader(u128);
 
 impl TrailerReader {
@@ -136,7 +137,7 @@ impl TrailerReader {
     }
 }
 
-/// All of a record but the bytes of its key and value.
+/// What a record's trailer says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordMeta {
     pub kind: ValueKind,
@@ -168,7 +169,7 @@ impl RecordMeta {
         self.expires_at_ms.is_some_and(|at_ms| now_ms > at_ms)
     }
 
-    /// The index of its form in [`LENGTH_FORMS`].
+    /// The index in [`LENGTH_FORMS`] of the form that this record uses.
     #[inline]
     fn form(self) -> usize {
         let fits = |form: LengthForm| {
@@ -181,7 +182,7 @@ impl RecordMeta {
         }
     }
 
-    /// All that follows the value.
+    /// The bytes that follow the value in the record: the key and the trailer.
     pub fn encode(self, key: &[u8]) -> ArrayVec<u8, { MAX_KEY_BYTES + 13 }> {
         let form = LENGTH_FORMS[self.form()];
         let kind = match self.kind {
@@ -214,7 +215,7 @@ impl RecordMeta {
     }
 }
 
-/// A key and its value, as they lie in the heap.
+/// The position of a record in the heap, with its decoded trailer.
 #[derive(Clone, Copy, Debug)]
 pub struct HeapRecord {
     pub span: ByteRange,
@@ -231,7 +232,7 @@ impl HeapRecord {
     }
 }
 
-/// The last bytes of a piece.
+/// Encodes the trailer of an index block.
 pub fn index_trailer(index_block: IndexBlockId) -> [u8; INDEX_TRAILER_BYTES as usize] {
     let [a, b, c, d] = index_block.number.to_le_bytes();
     [a, b, c, d, index_block.level as u8]

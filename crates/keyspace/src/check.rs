@@ -36,13 +36,17 @@ impl HashTable<'_> {
         counted: &mut KeyspaceHeader,
     ) -> Result<(), TxnAbort> {
         let block = self.heap.block(span.end)?;
-        assert_eq!(block.span, span, "a block tells its own size");
+        assert_eq!(block.span, span, "a block's trailer gives its size");
         match block.content {
             BlockContent::Record(meta) => {
                 let record = HeapRecord { span, meta };
                 let found =
                     self.heap.find(self.heap.bytes(record.key())?, self.hash_of(record)?)?;
-                assert_eq!(found.map(|found| found.record.span), Some(span), "its key finds it");
+                assert_eq!(
+                    found.map(|found| found.record.span),
+                    Some(span),
+                    "the index finds every record"
+                );
                 counted.keys += 1;
                 counted.expiring_keys += u32::from(meta.expires_at_ms.is_some());
                 counted.raw_bytes += meta.raw_bytes();
@@ -60,7 +64,7 @@ impl HashTable<'_> {
         Ok(())
     }
 
-    /// Every byte under the top is in one block, or in one hole, or is uncharted and free.
+    /// Every byte under the top is in one block, or in one hole, or is free and in an unknown range.
     fn check_free_map(&mut self, mut blocks: Vec<ByteRange>) {
         let length = self.heap.memory.length();
         let free_map = self.heap.free_map();
@@ -79,13 +83,13 @@ impl HashTable<'_> {
 
         blocks.extend(holes.iter().chain([ByteRange::starting_at(top, 0)]));
         blocks.sort_unstable_by_key(|span| span.start);
-        let (mut reached, mut uncharted) = (HEAP_START, free_map.unknown_ranges().peekable());
+        let (mut reached, mut unknown) = (HEAP_START, free_map.unknown_ranges().peekable());
         for span in blocks {
             assert!(reached <= span.start, "{span:?} overlaps nothing");
-            while uncharted.next_if(|run| run.end <= reached).is_some() {}
-            let run = uncharted.peek();
-            let is_uncharted = run.is_some_and(|run| run.start <= reached && span.start <= run.end);
-            assert!(reached == span.start || is_uncharted, "the bytes below {span:?} are lost");
+            while unknown.next_if(|run| run.end <= reached).is_some() {}
+            let run = unknown.peek();
+            let is_unknown = run.is_some_and(|run| run.start <= reached && span.start <= run.end);
+            assert!(reached == span.start || is_unknown, "the bytes below {span:?} are lost");
             reached = span.end;
         }
         assert_eq!(reached, top, "nothing lies above the top");

@@ -5,7 +5,7 @@ pub const MAX_KEY_BYTES: usize = 1024;
 /// The longest value.
 pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
 
-/// What a value's bytes mean.
+/// The type of a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ValueKind {
     /// Plain bytes.
@@ -17,10 +17,10 @@ pub enum ValueKind {
 /// What a key holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyEntry<'a> {
-    /// What the bytes mean.
+    /// The type of the value.
     pub kind: ValueKind,
     /// The key is gone once the Unix time in milliseconds is beyond this.
     pub expires_at_ms: Option<u64>,
-    /// The bytes.
+    /// The value as it is stored.
     pub value: &'a [u8],
 }

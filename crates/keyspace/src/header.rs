@@ -1,12 +1,12 @@
-//! The start of a lane. It fits in one page, and everything else is found from it.
+//! The header of a lane. It fits in the first page, and everything else is found from it.
 //!
 //! ```text
 //! | Superblock | Header | roots of the directory | blocks and holes ... | slack |
-//! 0            HEADER   ROOTS                    FLOOR                  top     length
+//! 0     HEADER_OFFSET   ROOTS_OFFSET             HEAP_START             top     length
 //! ```
 //!
-//! A root means something only while the [`KeyspaceHeader`] says so. Rewriting that alone therefore empties
-//! the keyspace.
+//! A root pointer is valid only if the bucket count in the [`KeyspaceHeader`] says that its block
+//! exists. Resetting the header alone therefore empties the keyspace.
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -14,7 +14,7 @@ use crate::index_layout::{MAX_BUCKETS, ROOT_COUNT};
 use crate::superblock::Superblock;
 
 pub const HEADER_OFFSET: u32 = size_of::<Superblock>() as u32;
-/// Where the first pieces of each level of the index are named.
+/// Where the root pointers are: those to the first blocks of each level of the index.
 pub const ROOTS_OFFSET: u32 = HEADER_OFFSET + size_of::<KeyspaceHeader>() as u32;
 /// Where the heap begins.
 pub const HEAP_START: u32 = ROOTS_OFFSET + 4 * ROOT_COUNT;
@@ -22,11 +22,12 @@ pub const HEAP_START: u32 = ROOTS_OFFSET + 4 * ROOT_COUNT;
 const _: () = assert!(ROOTS_OFFSET == 56 && HEAP_START <= 1024);
 const _: () = assert!(cfg!(target_endian = "little"), "lanes move between machines as they are");
 
-/// The counts. Those that most writes change are together, to make one short extent.
+/// The keyspace's counters. The ones that most writes change are adjacent, so that they make one
+/// short extent in a delta.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 pub struct KeyspaceHeader {
-    /// No expiry that was set since this was last reset is earlier.
+    /// A lower bound on every expiry that has been set since the expiry scan last reset this field.
     pub soonest_expiry_ms: u64,
     /// Zero exactly when there are no keys.
     pub buckets: u32,
@@ -58,7 +59,8 @@ impl KeyspaceHeader {
         (1..=MAX_BUCKETS).contains(&self.buckets)
     }
 
-    /// The header of some bytes that nothing has vouched for.
+    /// Reads the header without checking the superblock or any checksum. Only prefetching may use
+    /// it.
     #[inline]
     pub fn peek(lane: &[u8]) -> Option<Self> {
         Self::read_from_prefix(lane.get(HEADER_OFFSET as usize..)?).ok().map(|(header, _)| header)

@@ -1,4 +1,5 @@
-//! A best-fit heap. Its blocks are in the memory that it divides, and its holes on the chart.
+//! A best-fit allocator of blocks within a lane. Free ranges below the top of the heap are *holes*.
+//! They are recorded only in the free map, and adjacent holes are always coalesced.
 
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -8,11 +9,12 @@ use crate::header::{HEADER_OFFSET, HEAP_START, KeyspaceHeader, ROOTS_OFFSET};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::superblock::Superblock;
 
-/// A block whose size changes by no more than this share keeps its start if it can, so that
-/// appending to a value or adding a field is a small delta.
+/// A block whose size changes by at most one part in this many keeps its start if it can, so that
+/// appending to a value or adding a field makes a small delta.
 const IN_PLACE_RATIO: u32 = 16;
-/// A hole under this share of the mean record is not listed. It is seldom wanted, and is still won
-/// back when a neighbour goes.
+/// A hole smaller than the mean record divided by this is not *listed*, that is, offered for
+/// allocation. Such a hole would seldom fit anything, and is still reclaimed when a neighbouring
+/// block is freed.
 const MIN_HOLE_RATIO: u32 = 8;
 /// A hole this large is listed however large the records are.
 const ALWAYS_LISTED_BYTES: u32 = 128;
@@ -20,21 +22,21 @@ const ALWAYS_LISTED_BYTES: u32 = 128;
 /// The heap, for the span of one operation.
 pub struct Heap<'t> {
     pub memory: &'t mut dyn TxnMemory,
-    /// The working copy, which [`Self::close`] stores.
+    /// A working copy of the header, which [`Self::close`] writes back.
     pub header: KeyspaceHeader,
     stored_header: KeyspaceHeader,
     superblock: &'t Superblock,
 }
 
-/// Which end of some free bytes a block is put at.
+/// Which end of a free range a block is placed at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HoleSide {
     Low,
     High,
 }
 
-/// Bytes that are neither a block nor a hole, with no hole on either side. Whoever has them must
-/// pass them to [`Heap::carve`] or [`Heap::release_range`].
+/// A range that is temporarily neither a block nor a hole, and that has no hole on either side. It
+/// must be passed to [`Heap::carve`] or [`Heap::release_range`], or its bytes leak.
 #[must_use]
 struct ReservedRange(ByteRange);
 
@@ -53,7 +55,7 @@ impl<'t> Heap<'t> {
         self.header.store(&self.stored_header, self.superblock, self.memory)
     }
 
-    /// The memory's chart, which is begun if it has been forgotten.
+    /// The memory's free map, which is initialized first if it has been reset.
     pub fn free_map(&mut self) -> &mut FreeMap {
         let top = if self.stored_header.keys == 0 { HEAP_START } else { self.memory.length() };
         let free_map = self.memory.free_map();
@@ -114,7 +116,8 @@ impl<'t> Heap<'t> {
         self.free_map().holes().fitting(size).next()
     }
 
-    /// A place for a new block, which the caller must write. With none, nothing has changed.
+    /// Allocates a block, which the caller must then write. Returns `None`, with nothing changed,
+    /// if there is no room.
     pub fn allocate(&mut self, size: u32) -> Result<Option<ByteRange>, TxnAbort> {
         match self.best_fit(size) {
             Some(hole) => Ok(Some(self.occupy(hole, size, HoleSide::Low))),
@@ -123,11 +126,15 @@ impl<'t> Heap<'t> {
     }
 
     pub fn release(&mut self, block: ByteRange) {
-        let vacancy = self.vacate(block);
-        self.release_range(vacancy);
+        let reserved = self.vacate(block);
+        self.release_range(reserved);
     }
 
-    /// A place for a block that replaces `old`. A block that gets no larger needs no room.
+    /// Allocates a block in place of `old`. This never fails for lack of room if the block gets no
+    /// larger.
+    ///
+    /// In order of preference, the new block keeps its start (if its size changes little), takes
+    /// the best fit among the listed holes and the range that `old` frees, or extends the heap.
     pub fn reallocate(&mut self, old: ByteRange, size: u32) -> Result<ByteRange, TxnAbort> {
         if size == old.size() {
             return Ok(old);
@@ -155,7 +162,7 @@ impl<'t> Heap<'t> {
         Ok(place)
     }
 
-    /// Moves a block to one side of `hole`, which either has room for it or is its neighbour.
+    /// Moves a block to one end of `hole`, which must either be large enough or adjoin the block.
     pub fn relocate(
         &mut self,
         old: ByteRange,
@@ -164,8 +171,8 @@ impl<'t> Heap<'t> {
     ) -> Result<ByteRange, TxnAbort> {
         let bytes = self.bytes(old)?.to_vec();
         let place = if hole.end == old.start || hole.start == old.end {
-            let vacancy = self.vacate(old);
-            self.carve_side(vacancy, old.size(), side)
+            let reserved = self.vacate(old);
+            self.carve_side(reserved, old.size(), side)
         } else {
             let place = self.occupy(hole, old.size(), side);
             self.release(old);
@@ -202,7 +209,7 @@ impl<'t> Heap<'t> {
         }
     }
 
-    /// Takes a block out of use, together with the holes beside it.
+    /// Frees a block, and coalesces it with the holes on either side.
     fn vacate(&mut self, block: ByteRange) -> ReservedRange {
         let free_map = self.free_map();
         free_map.mark_used(block);
@@ -223,15 +230,16 @@ impl<'t> Heap<'t> {
         }
     }
 
-    fn carve_side(&mut self, vacancy: ReservedRange, size: u32, side: HoleSide) -> ByteRange {
+    fn carve_side(&mut self, reserved: ReservedRange, size: u32, side: HoleSide) -> ByteRange {
         let taken = match side {
-            HoleSide::Low => ByteRange::starting_at(vacancy.0.start, size),
-            HoleSide::High => ByteRange::ending_at(vacancy.0.end, size),
+            HoleSide::Low => ByteRange::starting_at(reserved.0.start, size),
+            HoleSide::High => ByteRange::ending_at(reserved.0.end, size),
         };
-        self.carve(vacancy, taken)
+        self.carve(reserved, taken)
     }
 
-    /// Makes holes of what `taken` leaves of a vacancy. At the top, it may reach beyond.
+    /// Allocates `taken` from a reserved range, and makes holes of the rest. At the top of the
+    /// heap, `taken` may extend beyond the range.
     fn carve(&mut self, ReservedRange(free): ReservedRange, taken: ByteRange) -> ByteRange {
         if free.start < taken.start {
             self.add_hole(ByteRange { start: free.start, end: taken.start });
@@ -264,7 +272,8 @@ impl KeyspaceHeader {
         Ok(Self::read_from_bytes(header).expect("a read is as long as was asked"))
     }
 
-    /// Writes the words from the first to the last that differ from `stored`.
+    /// Writes the header back: only the span of words that differ from `stored`, to keep the delta
+    /// small.
     #[inline]
     fn store(
         &self,

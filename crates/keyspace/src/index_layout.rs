@@ -1,34 +1,39 @@
-//! The kinds and sizes of the blocks that the index is made of. `index` tells how they are used.
+//! The kinds and sizes of index blocks. The `index` module explains how they are used.
 
+/// The capacity of a bucket's first link, its *home*, which lies in a segment.
 pub const HOME_ENTRIES: u32 = 16;
+/// The capacity of each further link, which is an overflow block.
 pub const OVERFLOW_ENTRIES: u32 = 8;
 pub const ENTRY_BYTES: usize = 5;
 
+/// The size of one link in a bucket's chain: a pointer to the next link, and then the entries.
 pub const fn link_bytes(entries: u32) -> u32 {
     4 + entries * ENTRY_BYTES as u32
 }
 
-/// How many bytes follow the contents of a piece.
+/// The size of an index block's trailer.
 pub const INDEX_TRAILER_BYTES: u32 = 5;
 
 pub const BUCKETS_PER_SEGMENT: u32 = 16;
+/// The lane's first page points directly to this many blocks of each level.
 pub const ROOTS_PER_LEVEL: u32 = 32;
+/// The number of pointers in a directory block.
 pub const FAN_OUT: u32 = 256;
 
-/// How many pieces the header can name.
+/// The number of root pointers in the lane's first page.
 pub const ROOT_COUNT: u32 = 3 * ROOTS_PER_LEVEL;
-/// The most buckets that the directory has room for. They suit 470 million keys.
+/// The most buckets that the directory can address, which is enough for 470 million keys.
 pub const MAX_BUCKETS: u32 = ROOTS_PER_LEVEL * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexLevel {
-    /// The homes of some buckets.
+    /// The home links of [`BUCKETS_PER_SEGMENT`] consecutive buckets.
     Segment,
     /// Pointers to segments.
     Directory1,
-    /// Pointers to twigs.
+    /// Pointers to `Directory1` blocks.
     Directory2,
-    /// More slots for the bucket whose number it bears, which alone points to it.
+    /// Further entries of one bucket. The block's number is that of the bucket.
     Overflow,
 }
 
@@ -46,7 +51,7 @@ impl IndexLevel {
     }
 }
 
-/// The name of a block of the index.
+/// Identifies an index block. The block stores this in its own trailer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IndexBlockId {
     pub level: IndexLevel,

@@ -1,11 +1,11 @@
-//! What the keyspace needs of the bytes that it lives in.
+//! The interface to the transactional memory that a keyspace is stored in.
 
 use crate::free_map::FreeMap;
 
-/// Why a transaction cannot go on. Whoever owns the memory rolls it back, so pass this up with `?`.
+/// Why a transaction cannot go on. Pass it up with `?`, and the memory's owner will roll back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TxnAbort {
-    /// The bytes are not here yet. The transaction will run again when they are.
+    /// A page is absent. The transaction will run again when the page has been decoded.
     Absent,
     /// There is no room to grow, or the transaction has changed too much.
     Full,
@@ -13,9 +13,10 @@ pub enum TxnAbort {
     WrongSuperblock,
 }
 
-/// What a transaction's answer depends on, or what it altered. Keys go by their hashes.
+/// A key that a transaction's answer depends on, or that the transaction changed. Keys are
+/// identified by their hashes.
 ///
-/// Moving a record alters no key. Reclaiming an expired one does.
+/// Moving a record changes no key, but reclaiming an expired record does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyAccess {
     /// The answer depends on this key, or on its absence.
@@ -33,20 +34,20 @@ pub enum KeyAccess {
 /// How large a transaction has grown. That decides how long it will take to commit or roll back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransactionSize {
-    /// The different pages that it has read or written.
+    /// The number of distinct pages that the transaction has read or written.
     pub touched_pages: usize,
-    /// The bytes that it has changed, as often as it changed them.
+    /// The number of bytes changed. A byte that is changed twice counts twice.
     pub changed_bytes: usize,
-    /// How many [`KeyAccess`]es it has noted.
+    /// The number of [`KeyAccess`]es recorded.
     pub key_accesses: usize,
 }
 
 /// One transaction on a flat range of bytes, which starts out empty.
 ///
-/// Every byte that changes is sent over the network, and every page that is touched may have to
-/// be decoded first: touch few places.
+/// Every changed byte is sent over the network, and every page that is accessed may have to be
+/// decoded first. Callers should therefore access as few pages as they can.
 pub trait TxnMemory {
-    /// How many bytes there are.
+    /// The length of the memory in bytes.
     fn length(&self) -> u32;
 
     /// The bytes at `offset`, which must lie within the length.
@@ -58,11 +59,12 @@ pub trait TxnMemory {
     /// Grows by zeros, or shrinks. Shrinking costs as much as writing the bytes that go.
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort>;
 
-    /// What is known of the free bytes. It is rolled back with the rest, and must be forgotten if
-    /// the bytes change in any other way.
+    /// The memory's free map. It is rolled back with the transaction, and must be reset if the
+    /// bytes change outside a transaction.
     fn free_map(&mut self) -> &mut FreeMap;
 
-    /// Notes what the transaction meant by its reads and writes.
+    /// Records an access to a key, from which the node decides which unsaved writes the reply must
+    /// wait for.
     fn record_access(&mut self, access: KeyAccess);
 
     /// How large the transaction has grown. A memory whose commits are free need not count.

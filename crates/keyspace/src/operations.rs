@@ -8,16 +8,16 @@ use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 use crate::superblock::Superblock;
 use crate::table::HashTable;
 
-/// Where a keyspace's bytes go. The last three add up to its length.
+/// How a keyspace uses its bytes. The last three fields add up to the lane's length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeyspaceUsage {
     /// Keys, with those that have expired but are not yet reclaimed.
     pub keys: u64,
-    /// Those of them that have an expiry.
+    /// The keys that have an expiry.
     pub expiring_keys: u64,
-    /// The bytes of their keys and values.
+    /// The bytes of all keys and values.
     pub raw_bytes: u64,
-    /// The bytes of their records, with lengths and expiries.
+    /// The bytes of all records, including their trailers.
     pub record_bytes: u64,
     /// The bytes of the index and other bookkeeping.
     pub index_bytes: u64,
@@ -41,7 +41,7 @@ impl<'m> Keyspace<'m> {
         Self { memory, superblock, now_ms }
     }
 
-    /// What `key` holds. A key that has expired is removed on the way.
+    /// What `key` holds. An expired key is removed, and reads as missing.
     pub fn get(&mut self, key: &[u8]) -> Result<Option<KeyEntry<'_>>, TxnAbort> {
         let found = self.with_table(|table| table.look_up_live(key))?;
         let Some((_, KeyLocation { record, .. })) = found else { return Ok(None) };
@@ -96,7 +96,7 @@ impl<'m> Keyspace<'m> {
         })
     }
 
-    /// Removes every key by a small change. [`Self::maintain`] gives the room back.
+    /// Removes every key by resetting the header. [`Self::maintain`] then shrinks the lane.
     pub fn clear(&mut self) -> Result<(), TxnAbort> {
         self.memory.record_access(KeyAccess::ReadAll);
         self.memory.record_access(KeyAccess::ChangedAll);
@@ -117,8 +117,8 @@ impl<'m> Keyspace<'m> {
         self.open_for_full_read()?.scan(cursor, count, visit)
     }
 
-    /// Some key, chosen by `random`. The search is bounded, so it may miss the last few keys of a
-    /// large lane until [`Self::maintain`] has cleared up after the rest.
+    /// A key chosen by `random`. The search is bounded, so it may miss the last few live keys of a
+    /// large lane until [`Self::maintain`] has reclaimed the expired ones.
     pub fn random_key(&mut self, random: u64) -> Result<Option<Vec<u8>>, TxnAbort> {
         self.open_for_full_read()?.random_key(random)
     }
@@ -133,7 +133,7 @@ impl<'m> Keyspace<'m> {
         })
     }
 
-    /// Where the bytes go. Reads only the header.
+    /// How the keyspace uses its bytes. Reads only the header.
     pub fn usage(&mut self) -> Result<KeyspaceUsage, TxnAbort> {
         let heap = self.open_for_full_read()?.heap;
         let (header, length, hole_bytes) = (heap.header, heap.memory.length(), heap.free_bytes());
@@ -152,7 +152,7 @@ impl<'m> Keyspace<'m> {
         &mut self,
         maintenance: &mut MaintenanceState,
     ) -> Result<MaintenanceBacklog, TxnAbort> {
-        // A step that halts will run again, so it must not have moved the chores on.
+        // A step that aborts will run again, so it works on a copy of the progress.
         let mut advanced = maintenance.clone();
         let backlog = self.open()?.maintain(&mut advanced)?;
         *maintenance = advanced;
@@ -162,7 +162,7 @@ impl<'m> Keyspace<'m> {
     /// Reads the whole lane to see that its structure is sound.
     ///
     /// # Panics
-    /// If it is not, saying what is wrong.
+    /// If an invariant is broken, with a message that names it.
     pub fn check(&mut self) -> Result<(), TxnAbort> {
         self.open()?.check()
     }

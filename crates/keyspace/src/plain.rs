@@ -1,22 +1,22 @@
-//! A memory with no stripe behind it.
+//! A [`TxnMemory`] without erasure coding, for tests and for requests that have no keys.
 
 use crate::free_map::FreeMap;
 use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 
 const PAGE_BYTES: u32 = 1024;
 
-/// A memory that is an ordinary vector, for tests.
+/// A memory that is an ordinary vector with an undo log.
 ///
 /// Everything since the last [`commit`](Self::commit) or [`roll_back`](Self::roll_back) is one
 /// transaction.
 #[derive(Clone, Debug, Default)]
 pub struct PlainMemory {
-    /// The length beyond which it refuses to grow.
+    /// The length beyond which the memory refuses to grow.
     pub limit: Option<u32>,
     bytes: Vec<u8>,
     free_map: FreeMap,
     undo_log: Vec<MemoryUndo>,
-    /// The bytes that `undo_log` restores, in its order.
+    /// The old bytes of each write in `undo_log`, concatenated in the same order.
     former_bytes: Vec<u8>,
     accesses: Vec<KeyAccess>,
 }
@@ -30,11 +30,12 @@ enum MemoryUndo {
 /// What a transaction would have cost a stripe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TxnCost {
-    /// The bytes of each write from the first that changed to the last, and those shrunk away.
+    /// For each write, the bytes from the first that changed to the last. Bytes removed by
+    /// shrinking count too.
     pub changed_bytes: u64,
     /// The separate runs that those bytes make.
     pub extents: u64,
-    /// The 1 KiB pages that they lie in.
+    /// The number of 1 KiB pages that those bytes lie in.
     pub touched_pages: u64,
 }
 
@@ -44,12 +45,12 @@ impl PlainMemory {
         Self { limit: Some(limit), ..Self::default() }
     }
 
-    /// All its bytes.
+    /// The whole memory.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
 
-    /// What the transaction has noted so far.
+    /// The key accesses that the transaction has recorded so far.
     pub fn accesses(&self) -> &[KeyAccess] {
         &self.accesses
     }

@@ -1,4 +1,4 @@
-//! Looking at keys without knowing their names.
+//! Iterating over keys, and choosing one at random.
 
 use crate::block::HeapRecord;
 use crate::entry::ValueKind;
@@ -25,7 +25,8 @@ impl HashTable<'_> {
             let records = self.records_in(bucket)?;
             looked_at += records.len().max(1);
             for record in records.iter().filter(|record| !record.meta.has_expired(self.now_ms)) {
-                // A cursor is a bucket's number, unless that has been merged with one before it.
+                // The cursor differs from the bucket's number only if its own bucket has since been
+                // merged into this one. The keys that were already here have then been shown.
                 if cursor != bucket && self.hash_of(*record)?.is_before(cursor) {
                     continue;
                 }

@@ -1,10 +1,11 @@
-//! The first bytes of every lane that is not empty, which say what the rest is.
+//! The superblock: the first bytes of every non-empty lane, which identify its format and contents.
 //!
 //! ```text
 //! | "stripewl" | format: u32 | first slot: u16 | last slot: u16 | hash seed: u64 |
 //! ```
 //!
-//! With it, a lane's bytes can be read on their own: in a file, in a backup, or by another release.
+//! The superblock lets a lane's bytes be read on their own: in a file, in a backup, or by another
+//! release.
 
 use std::ops::RangeInclusive;
 
@@ -30,18 +31,18 @@ pub struct Superblock {
 /// Why some bytes cannot be opened as a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
-    /// They do not start with a superblock.
+    /// The bytes do not start with a superblock.
     #[error("these bytes are not a lane")]
     NotALane,
-    /// Another release wrote them.
+    /// A release with another format wrote the lane.
     #[error("this lane has format {0}, and this release reads only format {LANE_FORMAT}")]
     UnknownFormat(u32),
 }
 
 impl Superblock {
     /// The superblock of a lane of the present format.
-    pub fn new(entries: RangeInclusive<u16>, hash_seed: u64) -> Self {
-        let (first_slot, last_slot) = entries.into_inner();
+    pub fn new(slots: RangeInclusive<u16>, hash_seed: u64) -> Self {
+        let (first_slot, last_slot) = slots.into_inner();
         Self { magic: MAGIC, format: LANE_FORMAT, first_slot, last_slot, hash_seed }
     }
 

@@ -79,7 +79,7 @@ impl<'t> HashTable<'t> {
         Ok(())
     }
 
-    /// Gives a record another shape of the same lengths. Only its last bytes change.
+    /// Rewrites a record's trailer with another of the same size and the same lengths.
     pub fn rewrite_meta(
         &mut self,
         hash: KeyHash,
@@ -118,6 +118,8 @@ impl<'t> HashTable<'t> {
         self.heap.memory.write(record.key().start, &record.meta.encode(key))
     }
 
+    /// Records the access to a key, and updates the header's counters for a record that was added,
+    /// replaced or removed.
     fn count_change(&mut self, hash: KeyHash, old: Option<RecordMeta>, new: Option<RecordMeta>) {
         let expired = new.is_none() && old.is_some_and(|old| old.has_expired(self.now_ms));
         self.heap.memory.record_access(if expired {

@@ -14,14 +14,14 @@ use crate::value::LuaString;
 pub const MAX_STRING_BYTES: usize = 4 << 20;
 
 const STEPS_PER_BATCH: usize = 256;
-/// For copying, comparing and hashing.
+/// One step pays for copying, comparing or hashing this many bytes.
 const BYTES_PER_STEP: usize = 16;
-/// For asking the allocator, and for giving the block back at the end.
+/// Pays for both allocating a block and freeing it.
 const STEPS_PER_ALLOCATION: usize = 12;
 /// What the allocator adds to a block.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
-/// An end that the script cannot catch.
+/// Why a script was stopped. `pcall` cannot catch this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StopReason {
     /// The host ended the script, and knows why.
@@ -30,12 +30,14 @@ pub enum StopReason {
     OutOfMemory,
 }
 
-/// What a run holds. Reservations share it with their budget.
+/// The memory accounts of a run, shared between its budget and its reservations.
 struct HeldMemory {
     free_bytes: Cell<usize>,
     blocks: Cell<usize>,
 }
 
+/// Meters one run. Every operation "pays" here before it works or allocates, and fails if the run
+/// must stop.
 pub struct RunBudget<'a> {
     pub host: &'a mut dyn ScriptHost,
     unreported_steps: usize,
@@ -64,7 +66,7 @@ impl<'a> RunBudget<'a> {
     #[inline]
     pub fn spend(&mut self, steps: usize) -> Result<(), StopReason> {
         self.unreported_steps += steps;
-        if self.unreported_steps < STEPS_PER_BATCH { Ok(()) } else { self.settle() }
+        if self.unreported_steps < STEPS_PER_BATCH { Ok(()) } else { self.report_steps() }
     }
 
     /// Pays for one fast pass over this many bytes.
@@ -73,9 +75,9 @@ impl<'a> RunBudget<'a> {
         self.spend(1 + bytes / BYTES_PER_STEP)
     }
 
-    /// Reports the steps that the host has not yet heard of.
+    /// Reports the steps spent since the last report to the host, which may stop the script.
     #[cold]
-    pub fn settle(&mut self) -> Result<(), StopReason> {
+    pub fn report_steps(&mut self) -> Result<(), StopReason> {
         self.host.reserve_cleanup(self.holdings.blocks.get());
         self.host.charge(std::mem::take(&mut self.unreported_steps))
     }
@@ -88,13 +90,15 @@ impl<'a> RunBudget<'a> {
         self.spend(STEPS_PER_ALLOCATION + bytes / BYTES_PER_STEP)
     }
 
-    /// Pays for making such a block larger. While it moves, the old one must fit as well.
+    /// Pays for enlarging a block from [`Self::allocate`]. Reallocation may copy, so the old block
+    /// must fit in the budget as well.
     pub fn grow(&mut self, bytes: usize, added_bytes: usize) -> Result<(), StopReason> {
         self.allocate(added_bytes)?;
         if bytes > self.holdings.free_bytes.get() { Err(StopReason::OutOfMemory) } else { Ok(()) }
     }
 
-    /// Pays for a block that may go sooner.
+    /// Pays for a block that may be freed before the run ends. Dropping the reservation refunds its
+    /// memory.
     pub fn reserve(&mut self, bytes: usize) -> Result<MemoryReservation, StopReason> {
         self.allocate(bytes)?;
         let bytes = bytes + ALLOCATION_OVERHEAD_BYTES;

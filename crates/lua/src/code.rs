@@ -1,9 +1,9 @@
-//! A compiled script: instructions for a machine with one stack.
+//! Bytecode for a stack machine.
 //!
-//! A function's locals are the first slots of its part of the stack, and the operands of its
-//! expressions lie above them. The compiler knows the stack's height at every instruction, except
-//! just after one that gives all of its results. The next instruction then names a slot, and takes
-//! everything above it.
+//! A function's locals are the first slots of its stack frame, and the operands of its expressions
+//! lie above them. The compiler knows the stack's height at every instruction, except just after
+//! one that pushes a variable number of results. The next instruction then names a slot, and
+//! consumes everything above it.
 
 use crate::value::{LuaString, Value};
 
@@ -16,7 +16,8 @@ pub type InstructionIndex = u32;
 
 /// A compiled script. Running it does not change it.
 pub struct CompiledScript {
-    /// Each function comes after those within it, so the script's own body is the last.
+    /// Nested functions come before the function that contains them, so the script's own body is
+    /// the last.
     pub(crate) functions: Box<[Function]>,
     pub(crate) constants: Box<[Value]>,
 }
@@ -26,7 +27,7 @@ pub struct Function {
     pub instructions: Vec<Instruction>,
     /// The line of each instruction.
     pub lines: Vec<u32>,
-    /// The operands that have a name, in the order of their instructions.
+    /// The variable names of operands, for error messages, sorted by instruction.
     pub operand_names: Vec<OperandName>,
     /// Where each upvalue is found when a closure is made.
     pub captures: Vec<UpvalueSource>,
@@ -145,7 +146,8 @@ pub enum Instruction {
 
     /// Calls the function in this slot with everything above it.
     Call(StackSlot, ResultCount),
-    /// Likewise, but a Lua function takes over the frame. A `Return` follows, for other functions.
+    /// Like `Call`, but a Lua callee reuses the frame. A `Return` follows, in case the callee is a
+    /// native function.
     TailCall(StackSlot),
     /// Returns everything from this slot up.
     Return(StackSlot),

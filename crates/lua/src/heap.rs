@@ -6,8 +6,9 @@ use crate::number;
 use crate::table::Table;
 use crate::value::{ClosureId, LuaString, TableId, Value};
 
-/// The library's tables have the first ids, and are only borrowed, so no script can change them.
-/// The run's own follow, starting with its globals, which are read-only too.
+/// An arena of tables. The library's tables have the first ids, and are only borrowed, so no script
+/// can change them. The run's own tables follow, starting with its globals, which are read-only
+/// too.
 pub struct TableHeap<'a> {
     pub budget: RunBudget<'a>,
     pub library: &'a Library,
@@ -104,11 +105,11 @@ impl<'a> TableHeap<'a> {
         value.is_text().then(|| self.display(value)).transpose()
     }
 
-    /// `tostring`, without metamethods. Tables and functions show an id, and never an address.
+    /// `tostring`, without metamethods. Tables and functions show an id, never an address.
     pub fn display(&mut self, value: &Value) -> Result<LuaString, StopReason> {
         let text = match value {
             Value::String(text) => return Ok(text.clone()),
-            Value::Number(number) => number::spell(*number, 14, &mut self.budget)?,
+            Value::Number(number) => number::format_general(*number, 14, &mut self.budget)?,
             Value::Nil => "nil".to_owned(),
             Value::Boolean(truth) => truth.to_string(),
             Value::Table(TableId(id)) | Value::Closure(ClosureId(id)) => {

@@ -4,13 +4,13 @@
 //! is all that they can call. These rules hold throughout:
 //!
 //! - **No `unsafe`**, so no script can touch memory that is not its own.
-//! - **Work and memory are paid for before they are used**, through `budget`. No string is longer
+//! - **Work and memory are paid for before they are used**, by charging the `budget`. No string is longer
 //!   than [`MAX_STRING_BYTES`], which bounds the work between two payments.
-//! - **A script cannot catch its end.** That is a variant of a Rust error, and not a Lua value.
+//! - **A script cannot catch being stopped.** A stop is a variant of a Rust error, and not a Lua value.
 //! - **Nothing outlives a run.** Tables and closures sit in arenas that are dropped at its end, so
 //!   there is no collector, finalizer or weak table. Runs share only an immutable [`Library`].
 //! - **Every recursion has a depth limit**, and calls between Lua functions do not recurse at all.
-//! - **Hashes are keyed**, and tables keep the order of insertion, so the key shows in no answer.
+//! - **Hashes are keyed**, and tables keep the order of insertion, so no result reveals the key.
 
 #![forbid(unsafe_code)]
 
@@ -43,7 +43,8 @@ pub trait ScriptHost {
     /// Counts work that is about to be done. A step is one simple instruction: a few nanoseconds.
     fn charge(&mut self, steps: usize) -> Result<(), StopReason>;
 
-    /// Says how many blocks the run holds now. Freeing them at its end cannot be interrupted.
+    /// Reports how many allocations the run holds. Freeing them at its end cannot be interrupted,
+    /// so the host must set time aside.
     fn reserve_cleanup(&mut self, blocks: usize);
 
     /// Runs a command for the script, and returns its reply, or its error, in this protocol.
@@ -60,14 +61,14 @@ pub trait ScriptHost {
 /// Why a script did not compile, or did not return.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ScriptError {
-    /// An error of the script's own.
+    /// A syntax error, or an error that the script raised and did not catch.
     Script {
         /// What went wrong. For a run, it starts with a code such as `ERR`.
         message: String,
         /// The line that was running, if one was.
         line: Option<u32>,
     },
-    /// The script was ended, and part of its result may have been written.
+    /// The script was stopped, and part of its result may have been written.
     Stopped(StopReason),
 }
 
@@ -113,7 +114,7 @@ impl CompiledScript {
             }),
             Err(Unwind::Stopped(stop)) => return Err(stop.into()),
         };
-        vm.heap.budget.settle()?;
+        vm.heap.budget.report_steps()?;
         outcome
     }
 }

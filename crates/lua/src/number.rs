@@ -1,11 +1,11 @@
-//! Lua's numbers, read and written as the C of Redis does.
+//! Parses and formats Lua's numbers as Redis does through the C library.
 
 use crate::budget::{RunBudget, StopReason};
 
 /// Parsing cannot be interrupted, so a longer text is not taken for a number.
 const MAX_NUMBER_BYTES: usize = 64 << 10;
 
-/// A cast on x86, where all that does not fit becomes the least integer.
+/// Converts as a C cast does on x86, where any value that does not fit becomes the least integer.
 pub fn truncate(value: f64) -> i64 {
     if value.abs() < i64::MAX as f64 { value as i64 } else { i64::MIN }
 }
@@ -63,13 +63,17 @@ pub fn pay_for_digits(
 }
 
 /// `%g` with this many significant digits, which must be at least one.
-pub fn spell(value: f64, digits: usize, budget: &mut RunBudget<'_>) -> Result<String, StopReason> {
+pub fn format_general(
+    value: f64,
+    digits: usize,
+    budget: &mut RunBudget<'_>,
+) -> Result<String, StopReason> {
     if digits >= 14 && value.fract() == 0.0 && (1.0..1e14).contains(&value.abs()) {
         budget.spend(8)?;
         return Ok(itoa::Buffer::new().format(value as i64).to_owned());
     }
     pay_for_digits(value, digits, budget)?;
-    let padded = spell_padded(value, digits);
+    let padded = format_padded(value, digits);
     let (mantissa, exponent) = padded.split_at(padded.find('e').unwrap_or(padded.len()));
     if !mantissa.contains('.') {
         return Ok(padded);
@@ -78,27 +82,27 @@ pub fn spell(value: f64, digits: usize, budget: &mut RunBudget<'_>) -> Result<St
 }
 
 /// `%#g`, which keeps the zeros at the end.
-pub fn spell_padded(value: f64, digits: usize) -> String {
-    let scientific = spell_scientific(value, digits - 1);
+pub fn format_padded(value: f64, digits: usize) -> String {
+    let scientific = format_scientific(value, digits - 1);
     let exponent = scientific.split_once('e').and_then(|(_, exponent)| exponent.parse().ok());
     match exponent {
         Some(exponent) if (-4..digits as i32).contains(&exponent) => {
-            spell_fixed(value, (digits as i32 - 1 - exponent) as usize)
+            format_fixed(value, (digits as i32 - 1 - exponent) as usize)
         }
         _ => scientific,
     }
 }
 
 /// `%e`.
-pub fn spell_scientific(value: f64, decimals: usize) -> String {
+pub fn format_scientific(value: f64, decimals: usize) -> String {
     let text = format!("{value:.decimals$e}");
-    let Some((mantissa, exponent)) = text.split_once('e') else { return spell_fixed(value, 0) };
+    let Some((mantissa, exponent)) = text.split_once('e') else { return format_fixed(value, 0) };
     let exponent: i32 = exponent.parse().expect("an exponent is a number");
     format!("{mantissa}e{exponent:+03}")
 }
 
 /// `%f`.
-pub fn spell_fixed(value: f64, decimals: usize) -> String {
+pub fn format_fixed(value: f64, decimals: usize) -> String {
     match (value.is_nan(), value.is_sign_negative()) {
         (true, true) => "-nan".to_owned(),
         (true, false) => "nan".to_owned(),

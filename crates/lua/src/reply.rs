@@ -1,4 +1,4 @@
-//! Replies to Lua values and back, by Redis's rules.
+//! Converts command replies to Lua values, and a script's result to a reply, by Redis's rules.
 
 use resp::{ReplyWriter, RespVersion};
 
@@ -8,14 +8,14 @@ use crate::number;
 use crate::table::Table;
 use crate::value::{TableId, Value};
 
-/// A table may contain itself.
+/// Bounds the recursion, since a table may contain itself.
 const MAX_DEPTH: usize = 100;
 const STEPS_PER_VALUE: usize = 8;
 /// About what a value takes in a reply, beside the bytes of a string.
 const FRAMING_BYTES: usize = 16;
 
-/// Takes one reply of the host's from the start of `bytes`. It is converted as it is read, and not
-/// parsed first, so that a long one can be stopped at any element.
+/// Takes one of the host's replies off the front of `bytes`. The reply is converted as it is read,
+/// rather than parsed first, so that a long one can be stopped at any element.
 pub fn read(heap: &mut TableHeap<'_>, bytes: &mut &[u8]) -> Result<Value, StopReason> {
     heap.budget.spend(STEPS_PER_VALUE)?;
     let end = memchr::memchr(b'\r', bytes).expect("the host writes whole replies");
@@ -67,9 +67,9 @@ pub fn write(
     ResultWriter { heap, protocol }.value(value, 0)
 }
 
-/// Tables are read raw, so none of the script's code runs, and nothing changes between counting the
-/// members of a table and writing them. Values can share parts, so a reply can be far larger than
-/// they are: it counts as the script's memory too.
+/// Tables are read without metamethods, so none of the script's code runs, and nothing changes
+/// between counting a table's members and writing them. A value may appear many times in a result,
+/// so the reply can be far larger than the values. It therefore counts as the script's memory too.
 struct ResultWriter<'h, 'a> {
     heap: &'h mut TableHeap<'a>,
     /// The script's protocol.
@@ -106,7 +106,7 @@ impl ResultWriter<'_, '_> {
             [Value::String(error), ..] => self.reply(error.len())?.error(error),
             [_, Value::String(status), ..] => self.reply(status.len())?.simple(status),
             [_, _, Value::Number(value), ..] => {
-                let text = number::spell(value, 17, &mut self.heap.budget)?;
+                let text = number::format_general(value, 17, &mut self.heap.budget)?;
                 self.reply(0)?.double(&text);
             }
             [.., Value::Table(map), _] => {

@@ -16,12 +16,12 @@ const NIL: &Value = &Value::Nil;
 /// The keys `1..=array.len()` are in `array`, and the rest in `entries`, in the order of insertion.
 ///
 /// - Either part may hold `nil`. A removed key keeps its place, so that `next` can go on from it.
-/// - `entries` has no value for the key `array.len() + 1`. So there is always a border within
+/// - `entries` has no value for the key `array.len() + 1`. So `#t` is always found within
 ///   `array`, and `#t` never exceeds the number of slots that have been paid for.
 #[derive(Clone, Default)]
 pub struct Table {
     array: Vec<Value>,
-    /// The keys bring their own keyed hashes, which this hasher only passes on.
+    /// A [`Value`] computes its own keyed hash, so this hasher need not resist collisions.
     entries: IndexMap<Value, Value, FxBuildHasher>,
     pub metatable: Option<TableId>,
 }
@@ -100,7 +100,8 @@ impl Table {
         Ok(())
     }
 
-    /// Extends the array by `value`, and then by the entries that have come to follow it.
+    /// Appends `value` to the array, and then migrates any entries whose keys now continue the
+    /// array.
     pub fn push(&mut self, mut value: Value, budget: &mut RunBudget<'_>) -> Result<(), StopReason> {
         loop {
             budget.push(&mut self.array, value)?;
@@ -132,7 +133,7 @@ impl Table {
         Ok(())
     }
 
-    /// `#t`: an index that has a value while the next has none.
+    /// `#t`: a binary search for an index that has a value while the next has none.
     pub fn length(&self) -> usize {
         let (mut present, mut absent) = (0, self.array.len());
         if self.array.last().is_none_or(|last| !last.is_nil()) {
@@ -201,7 +202,7 @@ fn pay_for_lookup(key: &Value, budget: &mut RunBudget<'_>) -> Result<(), StopRea
     budget.spend(STEPS_PER_LOOKUP + key.compared_bytes() / 4)
 }
 
-/// Stands for a string as a key, without allocating one.
+/// Looks a string key up without allocating a Lua string.
 struct FieldName(&'static str);
 
 impl Hash for FieldName {

@@ -8,8 +8,8 @@ use std::rc::Rc;
 use crate::budget::MemoryReservation;
 use crate::library::NativeFunction;
 
-/// Tables and closures are named by their place in an arena, so dropping a value never recurses,
-/// and a cycle leaks nothing. Equality is that of `rawequal`.
+/// Tables and closures are indexes into an arena, so dropping a value never recurses, and a cycle
+/// leaks nothing. Equality is that of `rawequal`.
 #[derive(Clone, Default, PartialEq)]
 pub enum Value {
     #[default]
@@ -45,7 +45,7 @@ impl Value {
         matches!(self, Self::Closure(_) | Self::Native(_))
     }
 
-    /// Whether Lua takes this where it wants a string.
+    /// Whether Lua accepts this value where it expects a string.
     pub fn is_text(&self) -> bool {
         matches!(self, Self::String(_) | Self::Number(_))
     }
@@ -138,16 +138,17 @@ impl From<TableId> for Value {
     }
 }
 
-/// Immutable bytes. Their memory goes back to the run with the last reference, so that a loop which
-/// builds a string piece by piece needs no collector.
+/// An immutable, reference-counted string. Its memory is refunded to the run when the last
+/// reference is dropped, so a loop that builds a string piece by piece needs no collector.
 #[derive(Clone)]
 pub struct LuaString(Rc<StringData>);
 
 struct StringData {
     bytes: Vec<u8>,
-    /// Zero until it is first needed.
+    /// The cached hash, or zero until it is first needed.
     hash: Cell<u64>,
-    /// The constants of a script or of the library have none, since they belong to no run.
+    /// The constants of a script or of the library have no reservation, since they belong to no
+    /// run.
     _reservation: Option<MemoryReservation>,
 }
 

@@ -1,8 +1,8 @@
-//! The words of a request, left where they arrived.
+//! The words (arguments) of a request, borrowed from the buffer that they arrived in.
 
 use std::ops::{Index, Range};
 
-/// Where one word lies.
+/// The offsets of one word in its buffer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ArgRange {
     start: u32,
@@ -34,7 +34,7 @@ impl<'a> RequestArgs<'a> {
         self.spans.len()
     }
 
-    /// Whether there are none.
+    /// Whether there are no words.
     #[inline]
     pub fn is_empty(self) -> bool {
         self.spans.is_empty()
@@ -79,7 +79,7 @@ impl Index<usize> for RequestArgs<'_> {
     }
 }
 
-/// Words that outlive the input that they came in.
+/// A list of words in a buffer of its own, so that it can outlive the input.
 #[derive(Clone, Debug, Default)]
 pub struct OwnedArgs {
     pub(crate) bytes: Vec<u8>,
@@ -98,13 +98,13 @@ impl OwnedArgs {
         RequestArgs { bytes: &self.bytes, spans: &self.spans }
     }
 
-    /// Gives back its spare room.
+    /// Frees unused capacity.
     pub fn shrink_to_fit(&mut self) {
         self.bytes.shrink_to_fit();
         self.spans.shrink_to_fit();
     }
 
-    /// The memory that they take.
+    /// The memory that the words take, including unused capacity.
     pub fn held_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.capacity() + self.spans.capacity() * size_of::<ArgRange>()
     }

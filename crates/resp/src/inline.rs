@@ -1,4 +1,4 @@
-//! Requests as people type them: one line of words, with quotes and escapes.
+//! Inline requests, as people type them: one line of words, with quotes and escapes.
 
 use crate::args::{ArgRange, OwnedArgs};
 

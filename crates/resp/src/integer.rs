@@ -1,4 +1,4 @@
-//! Integers, spelled as Redis insists.
+//! Parsing integers as strictly as Redis does.
 
 /// Reads a decimal integer that has no sign but `-`, no leading zero and no spaces.
 #[inline]

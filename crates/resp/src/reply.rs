@@ -14,13 +14,13 @@ pub enum RespReply<'a> {
     Error(&'a [u8]),
     /// An integer.
     Integer(i64),
-    /// Any bytes. Verbatim text comes as this too, without its format.
+    /// A bulk string. A verbatim string is read as this too, without its format prefix.
     Bulk(&'a [u8]),
     /// Any of the nulls.
     Null,
     /// True or false.
     Boolean(bool),
-    /// A floating-point number, as it was spelled.
+    /// A floating-point number, as the text that the server sent.
     Double(&'a [u8]),
     /// An array or a set.
     Array(Vec<RespReply<'a>>),
@@ -44,7 +44,7 @@ impl<'a> RespReply<'a> {
         }
     }
 
-    /// Its bytes, if it is a bulk or a status.
+    /// The reply's bytes, if it is a bulk string or a status.
     pub fn as_bytes(&self) -> Option<&'a [u8]> {
         match *self {
             Self::Bulk(bytes) | Self::Simple(bytes) => Some(bytes),
@@ -52,12 +52,12 @@ impl<'a> RespReply<'a> {
         }
     }
 
-    /// Its value, if it is an integer.
+    /// The reply's value, if it is an integer.
     pub fn as_integer(&self) -> Option<i64> {
         if let Self::Integer(value) = *self { Some(value) } else { None }
     }
 
-    /// Its items, if it is an array.
+    /// The reply's items, if it is an array.
     pub fn as_array(&self) -> Option<&[Self]> {
         if let Self::Array(items) = self { Some(items) } else { None }
     }

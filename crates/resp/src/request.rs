@@ -1,7 +1,8 @@
 //! Finding requests in a client's bytes.
 //!
-//! Nothing is copied, and nothing is sized by what the client claims. A request that trickles in
-//! is skimmed once as it comes, by [`ParseProgress`], and read a second time when it is whole.
+//! Nothing is copied, and no allocation is sized by a length that the client claims. A request that
+//! arrives in parts is scanned incrementally, by [`ParseProgress`], and parsed a second time when
+//! it is complete.
 
 use crate::args::{ArgRange, OwnedArgs, RequestArgs};
 use crate::{inline, parse_integer};
@@ -10,15 +11,15 @@ use crate::{inline, parse_integer};
 const MAX_INLINE_BYTES: usize = 64 * 1024;
 /// A header is a marker, a sign, nineteen digits and a line end.
 const MAX_HEADER_BYTES: usize = 23;
-/// Room for this many words is kept between requests.
+/// The parser keeps capacity for this many words between requests.
 const KEPT_SPANS: usize = 1024;
 
 /// How large a request may be.
 #[derive(Clone, Copy, Debug)]
 pub struct ParseLimits {
-    /// Its length on the wire.
+    /// The most bytes that a request may take on the wire.
     pub bytes: u32,
-    /// Its words.
+    /// The most words that a request may have.
     pub words: u32,
 }
 
@@ -31,16 +32,16 @@ pub enum BadRequest {
     /// A word's length is not a number, or is not its length.
     #[error("invalid bulk length")]
     Length,
-    /// Something else stands where a word should.
+    /// This byte stands where the `$` of a word should.
     #[error("expected '$', got '{}'", .0.escape_ascii())]
     Marker(u8),
     /// A quote is left open.
     #[error("unbalanced quotes in request")]
     Quotes,
-    /// It is longer than this.
+    /// The request is longer than this limit.
     #[error("a request may take at most {0} bytes")]
     TooLong(usize),
-    /// It has more words than this.
+    /// The request has more words than this limit.
     #[error("a request may have at most {0} arguments")]
     TooManyWords(u32),
 }
@@ -48,20 +49,21 @@ pub enum BadRequest {
 /// A whole request. It has no words if it was a blank line.
 #[derive(Clone, Copy, Debug)]
 pub struct ParsedRequest<'a> {
-    /// Its words.
+    /// The command's name and its arguments.
     pub args: RequestArgs<'a>,
-    /// Its length on the wire.
+    /// The bytes that the request took on the wire.
     pub length: usize,
 }
 
-/// How much of one connection's unfinished request has been skimmed.
+/// How much of one connection's incomplete request has been scanned.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ParseProgress {
     offset: usize,
     words_left: usize,
 }
 
-/// Room for the words of one request at a time. Many connections can share it.
+/// Parses one request at a time, into a buffer that it reuses. Many connections can share one
+/// parser.
 #[derive(Debug, Default)]
 pub struct RequestParser {
     words: OwnedArgs,
@@ -130,7 +132,7 @@ impl RequestParser {
 }
 
 impl ParseProgress {
-    /// Passes over the words that are whole, and tells whether that was all of them.
+    /// Skips the words that have arrived completely, and returns whether that was all of them.
     #[inline]
     fn advance(
         &mut self,

@@ -15,7 +15,8 @@ pub enum RespVersion {
     Resp3 = 3,
 }
 
-/// Appends replies to a buffer. What RESP2 lacks is written as Redis writes it there.
+/// Appends replies to a buffer. In RESP2, the types that only RESP3 has are written as Redis writes
+/// them.
 #[derive(Debug)]
 pub struct ReplyWriter<'a> {
     out: &'a mut Vec<u8>,
@@ -37,25 +38,26 @@ impl<'a> ReplyWriter<'a> {
         Self { out, protocol, limit: usize::MAX }
     }
 
-    /// Makes it drop whatever is written once it has taken over `bytes`, so that a loop that
-    /// writes without end takes no more memory. The reply is then not well formed.
+    /// Makes the writer drop everything beyond `bytes` more, so that an endless loop of writes
+    /// takes bounded memory. The reply is then malformed, so the caller must check
+    /// [`Self::has_overflowed`].
     #[inline]
     pub fn limited_to(self, bytes: usize) -> Self {
         Self { limit: self.out.len() + bytes, ..self }
     }
 
-    /// The length beyond which the buffer takes nothing more, for one who needs it lower for a while.
+    /// The length beyond which nothing more is written. A caller may lower it temporarily.
     pub fn limit_mut(&mut self) -> &mut usize {
         &mut self.limit
     }
 
-    /// Whether it has passed its limit. Rewinding mends that.
+    /// Whether the buffer has passed the limit. [`Self::rewind`] can bring it back under.
     #[inline]
     pub fn has_overflowed(&self) -> bool {
         self.out.len() > self.limit
     }
 
-    /// The same writer, for a shorter while.
+    /// A writer to the same buffer, with a shorter lifetime.
     #[inline]
     pub fn reborrow(&mut self) -> ReplyWriter<'_> {
         ReplyWriter { out: self.out, protocol: self.protocol, limit: self.limit }
@@ -97,8 +99,9 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// Bytes that are already encoded. If they are the greater part, their buffer takes the place of
-    /// the writer's, since filling fresh memory costs several times as much as moving them up.
+    /// Appends bytes that are already encoded. If they would not fit in the writer's buffer, their
+    /// own buffer replaces it, since filling fresh memory costs several times as much as shifting
+    /// them to make room for the earlier replies.
     pub fn adopt(&mut self, mut bytes: Vec<u8>) {
         if bytes.len() <= self.out.capacity() || self.has_overflowed() {
             return self.raw(&bytes);
@@ -139,7 +142,7 @@ impl<'a> ReplyWriter<'a> {
         self.number(b':', value);
     }
 
-    /// Any bytes.
+    /// A bulk string.
     #[inline]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
@@ -149,7 +152,7 @@ impl<'a> ReplyWriter<'a> {
         self.raw(b"\r\n");
     }
 
-    /// Any bytes, or null.
+    /// A bulk string, or null.
     #[inline]
     pub fn optional_bulk(&mut self, bytes: Option<impl AsRef<[u8]>>) {
         match bytes {
@@ -204,7 +207,7 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// A floating-point number, already spelled.
+    /// A floating-point number that is already formatted.
     pub fn double(&mut self, text: &str) {
         match self.protocol {
             RespVersion::Resp2 => self.bulk(text),
@@ -212,7 +215,7 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// Text for people to read as it is.
+    /// A verbatim string: text that a client should show without quoting.
     pub fn verbatim(&mut self, text: &str) {
         match self.protocol {
             RespVersion::Resp2 => self.bulk(text),

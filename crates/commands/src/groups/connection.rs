@@ -1,4 +1,4 @@
-//! Opening, proving and closing a connection.
+//! Commands that set up, authenticate and close a connection.
 
 use resp::{RequestArgs, RespVersion, parse_integer};
 use subtle::ConstantTimeEq;
@@ -10,7 +10,7 @@ use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
 use crate::request::{CommandSpec, CommandTxn, RequestContext, data, node};
 use crate::settings::REDIS_VERSION;
 
-// AUTH and HELLO carry the password. Being fast keeps them out of the slow log.
+// AUTH and HELLO carry the password. The `Fast` flag keeps them out of the slow log.
 pub const COMMANDS: &[CommandSpec] = &[
     node("auth", -2, &[Fast, NoAuth], auth, "Gives the password.")
         .with_difference("The only user is `default`."),

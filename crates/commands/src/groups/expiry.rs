@@ -67,7 +67,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("persist", 2, &[Write, Fast], persist, "Removes an expiry."),
 ];
 
-/// A way to spell a time.
+/// How a command gives a time: in seconds or milliseconds, and relative or absolute.
 #[derive(Clone, Copy, PartialEq)]
 pub struct TimeFormat {
     unit_ms: i64,
@@ -80,7 +80,7 @@ impl TimeFormat {
     const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
     const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
 
-    /// The clock that an option of `SET` names.
+    /// The format that an option of `SET` names, such as `EX` or `PXAT`.
     pub fn of_option(word: &[u8]) -> Option<Self> {
         let options = [
             ("ex", Self::SECONDS),

@@ -83,7 +83,7 @@ fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     held.map_or(Ok(()), |held| held.put(&mut txn.keys, to))
 }
 
-/// Tells whether `REPLACE` was given.
+/// Returns whether `REPLACE` was given.
 fn parse_copy_options(args: RequestArgs) -> CommandResult<bool> {
     let (mut replaces, mut database) = (false, 0);
     let mut words = args.iter();
@@ -129,7 +129,7 @@ impl OwnedEntry {
         )
     }
 
-    /// The old record goes first, so that the new one can take its room.
+    /// Removes the old record first, so that the new one can reuse its space.
     fn relocate(&self, keys: &mut TypedKeyspace, from: &[u8], to: &[u8]) -> CommandResult {
         keys.remove(from)?;
         self.put(keys, to)

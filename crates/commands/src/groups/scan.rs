@@ -51,7 +51,7 @@ fn own_lanes(context: &RequestContext) -> CommandResult<Vec<LaneId>> {
     Ok(lanes.filter(|lane| map.route(*lane) == here).collect())
 }
 
-/// What one transaction found.
+/// Runs `work` as one transaction on `lane`, and returns its result.
 fn on_lane<T>(
     context: &mut RequestContext,
     lane: LaneId,
@@ -84,7 +84,7 @@ fn resume(
     outcome
 }
 
-/// Takes one `step` for each of this node's lanes that the sweep has yet to pass.
+/// Takes one `step` for each of this node's lanes that the scan has yet to pass.
 fn each_lane(
     context: &mut RequestContext,
     scan: &mut ScanProgress,
@@ -99,7 +99,7 @@ fn each_lane(
     Ok(())
 }
 
-/// Which keys a sweep looks for, and when it has seen enough.
+/// Which keys a scan looks for, and when it has seen enough.
 #[derive(Clone, Copy)]
 struct ScanQuery<'a> {
     pattern: GlobPattern<'a>,
@@ -107,7 +107,8 @@ struct ScanQuery<'a> {
     slot: Option<HashSlot>,
     counts_only: bool,
     max_found: usize,
-    /// Only `SCAN` has this. It may also stop short, since its client goes on from its cursor.
+    /// Only `SCAN` sets this. `SCAN` may also return early, since its client continues from the
+    /// cursor.
     max_visited: Option<usize>,
 }
 
@@ -121,7 +122,7 @@ impl ScanQuery<'_> {
         max_visited: None,
     };
 
-    /// Goes through `lanes` from the sweep's cursor.
+    /// Goes through `lanes` from the scan's cursor.
     fn run(
         self,
         context: &mut RequestContext,
@@ -280,7 +281,8 @@ fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 fn randomkey(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     resume(context, ScanCursor::default(), |context, scan| {
         each_lane(context, scan, |context, scan, lane| {
-            // A fresh draw at each offer could need a fresh page each time, and never finish.
+            // A new random number at each offer could need another absent page each time, and never
+            // finish.
             let random = *scan.draw.get_or_insert_with(|| context.shared.random.next());
             if let Some(key) = on_lane(context, lane, |space| space.random_key(random))? {
                 scan.batch.push(&key);

@@ -1,4 +1,4 @@
-//! Small questions for the node.
+//! Commands that report on the node: its time, role, configuration, memory and slow log.
 
 use resp::RequestArgs;
 

@@ -1,4 +1,4 @@
-//! Commands of our own.
+//! The `STRIPEWELL` command, which Redis does not have.
 
 use resp::RequestArgs;
 use status::ClusterStatus;
@@ -26,7 +26,7 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 const OWN_COMMAND_NOTE: &str = "Stripewell's own.";
 
-// An operator need not have the clients' password, and a controller has a lock of its own.
+// An operator need not have the clients' password, and controllers do their own authentication.
 const SUBCOMMANDS: &[CommandSpec] = &[
     node(
         "stripewell|controllers",

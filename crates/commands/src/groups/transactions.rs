@@ -26,9 +26,10 @@ pub const COMMANDS: &[CommandSpec] = &[
     node("unwatch", 1, &[Fast], unwatch, "Drops the watches."),
 ];
 
-/// Beginning and ending watches cannot be stopped midway, so these bound how long that takes.
-/// To find a queued command's slot, beside a nanosecond for each of its bytes.
+/// The time to find a queued command's slot, besides a nanosecond for each of its bytes.
 const QUEUED_COMMAND_NS: usize = 50;
+/// Adding and dropping watches cannot be interrupted, so these two limits bound how long that
+/// takes.
 const MAX_WATCHES: usize = 10_000;
 const MAX_WATCHED_BYTES: usize = 1 << 20;
 
@@ -48,8 +49,8 @@ fn discard(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     unwatch(context, args)
 }
 
-/// There is no queue by now: after `MULTI`, this is queued itself. `EXEC` has then put the watches
-/// out of its reach.
+/// A direct `UNWATCH` never sees a queue, since after `MULTI` it is queued itself. When `EXEC` runs
+/// it, the queue and the watches have been taken out of the session, so it changes nothing.
 fn unwatch(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.end_transaction(context.client);
     context.reply.ok();
@@ -96,7 +97,7 @@ fn lane_generation(context: &RequestContext, slot: Option<HashSlot>) -> CommandR
     Ok(context.host.lane_generation(context.lane_of(slot)?))
 }
 
-/// Queues a command for `EXEC`, or spoils the transaction.
+/// Queues a command for `EXEC`. If that fails, the transaction is marked dirty.
 pub fn enqueue(
     context: &mut RequestContext,
     command: &'static CommandSpec,
@@ -129,7 +130,7 @@ fn try_enqueue(
     }
     let is_too_large = queue.held_bytes() > MAX_REQUEST_BYTES;
     if is_too_large {
-        // The error spoils the transaction, so none of it will run.
+        // The error marks the transaction dirty, so none of the queue will run.
         *queue = MultiQueue::default();
     }
     let after = queue.held_bytes();
@@ -252,8 +253,9 @@ fn expectations_hold(
     Ok(expected.is_some())
 }
 
-/// The replies of the queue's node commands. Those touch no key, so no client can tell that they
-/// run first. Nothing is then left to do after the commit, when it would be too late to fail.
+/// Runs the queue's node commands, and returns their replies. They access no key, so no client can
+/// tell that they run first. That leaves nothing to do after the commit, when it would be too late
+/// to fail.
 fn run_node_commands(context: &mut RequestContext, queue: &MultiQueue) -> CommandResult<OwnedArgs> {
     let (mut replies, start) = (OwnedArgs::default(), context.reply.mark());
     for (command, args) in queue.iter() {
@@ -278,7 +280,7 @@ fn run_data_commands(
         let start = txn.reply.mark();
         match command.handler {
             CommandHandler::Node(_) => {
-                txn.reply.raw(node_replies.next().expect("each has had its reply"))
+                txn.reply.raw(node_replies.next().expect("every node command has run"))
             }
             CommandHandler::Data(handler) => {
                 let outcome = handler.run(txn, args);

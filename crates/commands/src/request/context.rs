@@ -22,7 +22,7 @@ use crate::topology::TopologyCache;
 use crate::typed_keyspace::TypedKeyspace;
 use crate::watch::{SessionWatches, WatchTable};
 
-/// All that outlives a request.
+/// The state that outlives a request.
 pub struct SharedState {
     pub settings: CommandSettings,
     pub table: &'static CommandTable,
@@ -42,7 +42,7 @@ pub struct SharedState {
     pub errors: u64,
 }
 
-/// One request.
+/// What a node command works on.
 pub struct RequestContext<'c> {
     pub shared: &'c mut SharedState,
     pub meter: &'c RequestMeter,
@@ -54,7 +54,8 @@ pub struct RequestContext<'c> {
     pub closing: bool,
 }
 
-/// One transaction. It may be rolled back at any point, so it must affect nothing outside this.
+/// What a data command works on. The transaction may be rolled back at any point, so a command must
+/// change nothing outside this struct.
 pub struct CommandTxn<'t, 'm> {
     pub keys: TypedKeyspace<'t, 'm>,
     pub reply: ReplyWriter<'t>,
@@ -63,7 +64,7 @@ pub struct CommandTxn<'t, 'm> {
     pub slot: Option<HashSlot>,
     pub now_us: u64,
     pub random: &'t mut SplitMix64,
-    /// Only a cache, so it need not be rolled back.
+    /// This is only a cache, so it need not be rolled back.
     pub scripts: &'t RefCell<ScriptCache>,
     /// For `redis.call`.
     pub table: &'static CommandTable,
@@ -117,7 +118,8 @@ impl RequestContext<'_> {
 
     /// Runs `body` as one transaction on the lane of `slot`. Without a slot, it sees no keys.
     ///
-    /// `body` may run more than once. What it leaves in its captures counts only if this succeeds.
+    /// `body` may run more than once. Whatever it stores in captured variables is valid only if
+    /// this succeeds.
     #[inline]
     pub fn transact(
         &mut self,
@@ -147,7 +149,8 @@ impl RequestContext<'_> {
             {
                 outcome = Err(excess);
             }
-            // The host may run a read again, to show what is saved. A slow one would then fail.
+            // The host may run a read a second time, to look back. A slow read would then run out
+            // of time, so it waits for the unsaved writes instead.
             if meter.has_run_long() {
                 space.depend_on_all();
             }
@@ -174,7 +177,8 @@ impl RequestContext<'_> {
                 shared.watches.commit();
                 outcome
             }
-            // If the host wants another try, the excess may have come of a stale view.
+            // If the host wants another try, a limit may have been passed only because of a stale
+            // view of the lane.
             (Err(CommandFailure::Wait), _) => Err(CommandFailure::Wait),
             (Err(_), Err(failure @ (CommandFailure::LimitExceeded(_) | CommandFailure::Yield))) => {
                 if let Some((map, (_, lane))) = host.map().zip(place).filter(|_| has_changed) {

@@ -19,10 +19,10 @@ pub struct ClientSession {
     pub protocol: RespVersion,
     pub authenticated: bool,
     pub gave_wrong_password: bool,
-    /// From `MULTI` until `EXEC` or `DISCARD`.
+    /// The queue, from `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,
-    /// How far a request over many lanes had got when it had to wait or yield.
+    /// The progress of a request over many lanes, while it waits or yields.
     pub scan: Option<Box<ScanProgress>>,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
@@ -46,7 +46,7 @@ pub struct MultiQueue {
     full_bytes: usize,
     open: QueueChunk,
     len: usize,
-    /// One was refused, so none may run.
+    /// A command was refused, so `EXEC` must run none. Redis calls this state dirty too.
     pub dirty: bool,
 }
 
@@ -107,7 +107,7 @@ impl ClientSession {
         }
     }
 
-    /// The bytes that it holds between requests.
+    /// The bytes that the session holds between requests.
     pub fn held_bytes(&self) -> usize {
         self.queue.as_ref().map_or(0, MultiQueue::held_bytes)
             + self.watches.held_bytes()

@@ -12,21 +12,22 @@ use crate::slot::slot_of;
 type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
 type NodeFn = fn(&mut RequestContext<'_>, RequestArgs<'_>) -> CommandResult;
 
-/// All that is known of one command. Dispatch, `COMMAND` and the manual come from this.
+/// The declaration of one command. Dispatch, `COMMAND` and the manual all come from it.
 pub struct CommandSpec {
-    /// In lower case. A subcommand is `container|name`.
+    /// The name in lower case. A subcommand is `container|name`.
     pub name: &'static str,
-    /// How many words it takes, with its name; if negative, the least.
+    /// The number of words, including the name. A negative arity is a minimum, as in Redis.
     pub arity: i8,
     flags: u16,
     pub keys: KeySpec,
     pub handler: CommandHandler,
-    /// If there are any, the second word picks one.
+    /// The subcommands. If there are any, the request's second word picks one.
     pub subcommands: &'static [CommandSpec],
     pub summary: &'static str,
-    /// How it differs from Redis 7.0.
+    /// How the command differs from that of Redis 7.0.
     pub difference: Option<&'static str>,
-    /// How a cluster client should spread it over nodes, and gather the replies.
+    /// Redis's command tips: how a cluster client should fan the command out, and combine the
+    /// replies.
     pub tips: &'static [&'static str],
 }
 
@@ -62,21 +63,21 @@ impl MeteredHandler<NodeFn> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CommandFlag {
-    /// It may change keys.
+    /// The command may change keys.
     Write,
-    /// It reads keys and changes none.
+    /// The command reads keys and changes none.
     Read,
-    /// It may need room.
+    /// The command may need more memory.
     Grows,
-    /// Scripts may not call it.
+    /// Scripts may not call the command.
     NoScript,
-    /// Its time hardly depends on the data. It is never in the slow log.
+    /// The command's time hardly depends on the data, so it is not timed for the slow log.
     Fast,
-    /// It works before `AUTH`.
+    /// The command works before `AUTH`.
     NoAuth,
-    /// It may not be queued.
+    /// The command is refused after `MULTI`.
     NoMulti,
-    /// It runs at once, even after `MULTI`.
+    /// The command runs at once, even after `MULTI`.
     Unqueued,
 }
 
@@ -194,7 +195,7 @@ impl CommandSpec {
         words == arity || (self.arity < 0 && words > arity)
     }
 
-    /// The keys in a request that [`Self::accepts_arity`] its length.
+    /// The keys in a request, whose arity must have been checked.
     pub fn keys_in<'a>(&self, args: RequestArgs<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let (first, count, step) = match self.keys {
             KeySpec::None => (0, 0, 1),
@@ -227,7 +228,7 @@ fn checked_slot(key: &[u8]) -> CommandResult<HashSlot> {
     Ok(slot_of(key))
 }
 
-/// The slot that two parts of a request agree on.
+/// The common slot of two parts of a request, or a `CROSSSLOT` error.
 pub fn same_slot(
     one: Option<HashSlot>,
     other: Option<HashSlot>,

@@ -10,9 +10,9 @@ use crate::unsupported;
 
 /// Commands that belong together.
 pub struct CommandGroup {
-    /// Its heading in the manual.
+    /// The group's heading in the manual.
     pub title: &'static str,
-    /// Its group in `COMMAND DOCS`.
+    /// The group's name in `COMMAND DOCS`.
     pub group: &'static str,
     pub parts: &'static [&'static [CommandSpec]],
 }

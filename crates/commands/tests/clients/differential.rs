@@ -1,5 +1,5 @@
 //! The same requests go to a real Redis and to us, and the replies must be the same bytes, though
-//! our transactions keep being halted, rolled back and offered again.
+//! our transactions keep being aborted, rolled back and offered again.
 
 use std::os::unix::net::UnixStream;
 use std::process::Command;
@@ -94,8 +94,8 @@ impl DifferentialPair {
             _ => HostFault::AbsentAfter(random.u32(..40)),
         };
         // A SCAN that must wait rightly returns early, with a cursor that Redis has no need of.
-        let upsets = if words[0] == b"scan" { 0 } else { random.u8(..4) };
-        self.ours.host.faults = (0..upsets).map(|_| fault(random)).collect();
+        let faults = if words[0] == b"scan" { 0 } else { random.u8(..4) };
+        self.ours.host.faults = (0..faults).map(|_| fault(random)).collect();
         let shown: Vec<_> =
             words.iter().map(|word| format!("\"{}\"", word.escape_ascii())).collect();
         self.recent.drain(..self.recent.len().saturating_sub(8));
@@ -202,7 +202,7 @@ fn sorted(reply: RespReply<'_>) -> RespReply<'_> {
 }
 
 fn replies_match(protocol: u8) {
-    let mut twins = DifferentialPair::new(protocol);
+    let mut pair = DifferentialPair::new(protocol);
     let shebangs = [
         "#!lua\nerror('x')",
         "#!lua flags=no-writes\nreturn redis.call('del', KEYS[1])",
@@ -212,10 +212,10 @@ fn replies_match(protocol: u8) {
         "#!lua",
     ];
     for script in include_str!("same_as_redis.lua").lines().chain(shebangs) {
-        twins.compare(0, &["eval", script, "1", "{a}0", "x", "10"].map(Vec::from).into());
-        twins.compare(0, &["script", "load", script].map(Vec::from).into());
+        pair.compare(0, &["eval", script, "1", "{a}0", "x", "10"].map(Vec::from).into());
+        pair.compare(0, &["script", "load", script].map(Vec::from).into());
     }
-    (0..ROUNDS).for_each(|_| twins.round());
+    (0..ROUNDS).for_each(|_| pair.round());
 }
 
 #[test]

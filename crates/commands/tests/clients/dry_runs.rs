@@ -22,7 +22,7 @@ fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
 }
 
 #[test]
-fn a_rehearsal_breaks_no_watch() {
+fn a_dry_run_breaks_no_watch() {
     let mut clients = TestClients::new();
     clients.ask("WATCH a");
     clients.clients.dry_run(b"SET a 1\r\n", 0, &mut |_, work| {

@@ -85,6 +85,6 @@ fn plain(reply: &RespReply<'_>) -> String {
 
 /// Asserts that a reply holds some text.
 #[track_caller]
-pub fn format_reply(reply: String, text: &str) {
+pub fn assert_contains(reply: String, text: &str) {
     assert!(reply.contains(text), "expected {text:?} in {reply:.300}");
 }

@@ -1,4 +1,4 @@
-//! The fuzz target's twin, which runs with the ordinary tests.
+//! Runs the fuzz target's check as a property test.
 
 use proptest::collection::vec;
 use proptest::prelude::*;

@@ -1,4 +1,4 @@
-//! A host without a cluster behind it, as awkward as its contract allows.
+//! A host with no cluster behind it, which injects every fault that its contract allows.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ pub struct TestHost {
     pub lanes: BTreeMap<LaneId, PlainMemory>,
     pub generation: u64,
     pub unix_us: u64,
-    /// How coming transactions are upset, the next one last.
+    /// The faults for the coming transactions, with the next one last.
     pub faults: Vec<HostFault>,
     /// What the latest transaction would have sent to each parity.
     pub changed_bytes: u64,
@@ -42,13 +42,14 @@ pub struct TestHost {
 
 #[derive(Clone, Copy, Debug)]
 pub enum HostFault {
-    /// It goes well.
+    /// The transaction runs normally.
     Nothing,
-    /// It does not start.
+    /// The transaction does not start.
     Wait,
-    /// It finds a page absent after this many accesses, or else is rolled back at its end.
+    /// The transaction finds a page absent after this many accesses, or else is rolled back at its
+    /// end.
     AbsentAfter(u32),
-    /// It runs, and is then refused.
+    /// The transaction runs, and is then refused.
     Refuse(&'static str),
 }
 
@@ -135,15 +136,15 @@ impl CommandHost for TestHost {
             HostFault::Nothing | HostFault::Refuse(_) => u32::MAX,
         };
         let memory = self.lanes.entry(lane).or_default();
-        let mut patchy = FaultyMemory { memory, accesses_left: Cell::new(Some(accesses)) };
+        let mut faulty = FaultyMemory { memory, accesses_left: Cell::new(Some(accesses)) };
         let outcome = work(&mut Keyspace::new(
-            &mut patchy,
+            &mut faulty,
             Superblock::new(0..=0, map.seed),
             self.unix_us / 1000,
         ));
         assert!(
-            patchy.accesses_left.get().is_some() || outcome == Err(TxnAbort::Absent),
-            "a halt was swallowed"
+            faulty.accesses_left.get().is_some() || outcome == Err(TxnAbort::Absent),
+            "an abort was swallowed"
         );
 
         let stop = match (fault, outcome) {
@@ -201,7 +202,7 @@ struct FaultyMemory<'a> {
 
 impl FaultyMemory<'_> {
     fn access(&self) -> Result<(), TxnAbort> {
-        let left = self.accesses_left.get().expect("work went on after a halt");
+        let left = self.accesses_left.get().expect("work went on after an abort");
         self.accesses_left.set(left.checked_sub(1));
         if left == 0 { Err(TxnAbort::Absent) } else { Ok(()) }
     }
@@ -230,8 +231,8 @@ impl TxnMemory for FaultyMemory<'_> {
         self.memory.free_map()
     }
 
-    fn record_access(&mut self, touch: KeyAccess) {
-        self.memory.record_access(touch);
+    fn record_access(&mut self, access: KeyAccess) {
+        self.memory.record_access(access);
     }
 
     fn transaction_size(&self) -> TransactionSize {

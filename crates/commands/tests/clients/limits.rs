@@ -3,7 +3,7 @@
 use keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use stripewell_commands::{CommandSettings, RequestLimits};
 
-use crate::fixture::{TestClients, format_reply};
+use crate::fixture::{TestClients, assert_contains};
 use crate::host::SETTINGS;
 
 #[test]
@@ -11,7 +11,7 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
     let mut clients = TestClients::new();
     let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
     assert_eq!(clients.send(&["set", &key, &value]), "OK");
-    format_reply(clients.send(&["get", &format!("{key}k")]), "at most 1024 bytes");
+    assert_contains(clients.send(&["get", &format!("{key}k")]), "at most 1024 bytes");
 
     let larger = format!("{value}v");
     for words in [
@@ -21,7 +21,7 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
         &["mset", "{k}1", "v", "{k}2", &larger],
         &["hset", "{k}3", "field", &value],
     ] {
-        format_reply(clients.send(words), "at most 1048576 bytes");
+        assert_contains(clients.send(words), "at most 1048576 bytes");
     }
     assert_eq!(clients.ask("dbsize"), "1");
     assert!(clients.send(&["get", &key]) == value);
@@ -39,9 +39,9 @@ fn a_short_request_cannot_ask_for_a_vast_reply() {
         "hrandfield {k}h -999999999999 withvalues",
         "lcs k k",
     ] {
-        format_reply(clients.ask(request), "at most 64 MiB");
+        assert_contains(clients.ask(request), "at most 64 MiB");
     }
-    format_reply(
+    assert_contains(
         clients.ask(&format!("multi; set {{k}}2 v; {} exec", "get k;".repeat(100))),
         "at most 64 MiB",
     );
@@ -56,7 +56,7 @@ fn a_small_node_allows_a_request_less_but_still_the_longest_value() {
     });
     clients.ask(&format!("setrange k {} v", MAX_VALUE_BYTES - 2));
     assert_eq!(clients.ask("append k v"), MAX_VALUE_BYTES.to_string());
-    format_reply(clients.ask("mget k k k k"), "less on a node with under 4 GiB");
+    assert_contains(clients.ask("mget k k k k"), "less on a node with under 4 GiB");
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_queue_is_bounded() {
     clients.ask("multi");
     (0..40).for_each(|_| drop(clients.send(&["set", "k", &value])));
     assert!(clients.clients.held_bytes() <= stripewell_commands::MAX_REQUEST_BYTES);
-    format_reply(clients.ask("exec"), "EXECABORT");
+    assert_contains(clients.ask("exec"), "EXECABORT");
 }
 
 #[test]
@@ -95,5 +95,5 @@ fn the_limit_counts_memory_held_and_not_how_often_a_value_is_used() {
     assert_eq!(clients.send(&["eval", script, "1", "h"]), "100000");
 
     let rewrite = "for i = 1, 9 do redis.call('set', KEYS[1], tostring(i):rep(1e6)) end";
-    format_reply(clients.send(&["eval", rewrite, "1", "k"]), "less on a node with under 4 GiB");
+    assert_contains(clients.send(&["eval", rewrite, "1", "k"]), "less on a node with under 4 GiB");
 }

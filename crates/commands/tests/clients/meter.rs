@@ -9,7 +9,7 @@ use resp::{RespReply, encode_request};
 use stripewell_commands::{CommandSettings, RequestLimits, StepResult};
 
 use crate::clocks;
-use crate::fixture::{TestClients, format_reply};
+use crate::fixture::{TestClients, assert_contains};
 use crate::host::{HostFault, SETTINGS};
 
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
@@ -117,10 +117,13 @@ fn a_transaction_that_does_not_run_leaves_its_connection_as_it_was() {
 #[test]
 fn a_command_with_too_many_words_is_refused_before_it_looks_at_them() {
     let mut clients = TestClients::new();
-    format_reply(clients.send(&request("mset", pairs(524_000 / 2))), "at most 100,000 arguments");
+    assert_contains(
+        clients.send(&request("mset", pairs(524_000 / 2))),
+        "at most 100,000 arguments",
+    );
     clients.ask("multi");
-    format_reply(clients.send(&request("info", keys(100_000))), "at most 100,000 arguments");
-    format_reply(clients.ask("exec"), "EXECABORT");
+    assert_contains(clients.send(&request("info", keys(100_000))), "at most 100,000 arguments");
+    assert_contains(clients.ask("exec"), "EXECABORT");
 }
 
 /// Queues writes of so many megabytes, and then commands that only take time.
@@ -149,7 +152,7 @@ fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
 fn a_write_too_large_for_a_followers_turn_is_refused() {
     let mut clients = TestClients::new();
     queue_large_write(&mut clients, 10);
-    format_reply(clients.ask("exec"), "may change at most 9 MiB");
+    assert_contains(clients.ask("exec"), "may change at most 9 MiB");
     assert_eq!(clients.ask("dbsize"), "0");
 }
 
@@ -200,7 +203,7 @@ fn no_reply_outgrows_the_limit_whichever_command_writes_it() {
     let (mut input, mut reply) = (Vec::new(), Vec::new());
     encode_request(&mut input, &words);
     clients.clients.step(clients.ids[0], &input, &mut clients.host, &mut reply);
-    format_reply(String::from_utf8_lossy(&reply).into(), "less on a node with under 4 GiB");
+    assert_contains(String::from_utf8_lossy(&reply).into(), "less on a node with under 4 GiB");
     assert!(reply.capacity() <= 6 << 20);
 }
 
@@ -268,7 +271,7 @@ fn a_scan_with_a_slow_pattern_yields_between_keys() {
 }
 
 #[test]
-fn sweeps_of_whole_lanes_yield_between_lanes() {
+fn scans_of_whole_lanes_yield_between_lanes() {
     let mut clients =
         timed(|clients| (0..100).for_each(|n| _ = clients.ask(&format!("set {n} v"))));
     clocks::set_steps(3_000, 3_000);
@@ -290,8 +293,8 @@ fn keys_does_not_return_part_of_a_lane_that_has_moved_away() {
 #[test]
 fn the_queue_of_a_closed_client_is_dropped_at_once() {
     let mut clients = TestClients::new();
-    format_reply(clients.ask("multi"), "OK");
-    format_reply(clients.ask("set k v"), "QUEUED");
+    assert_contains(clients.ask("multi"), "OK");
+    assert_contains(clients.ask("set k v"), "QUEUED");
     clients.clients.close(clients.ids[0]);
     assert!(clients.clients.held_bytes() == 0 && !clients.clients.has_closed());
 }
@@ -308,7 +311,7 @@ fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
 #[test]
 fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
     let mut clients = TestClients::new();
-    format_reply(
+    assert_contains(
         clients.send(&request("watch", keys(2_000).map(|key| key + &"k".repeat(1000)))),
         "at most",
     );

@@ -81,7 +81,7 @@ impl RequestGenerator {
         ]);
         let mut call = self.data();
         // Redis lets such a script stray into other slots.
-        while call.get(1).is_none_or(|key| !key.starts_with(b"{a}")) || strays(&call) {
+        while call.get(1).is_none_or(|key| !key.starts_with(b"{a}")) || uses_other_slot(&call) {
             call = self.data();
         }
         let name = self.pick(&["eval", "eval", "eval", "eval_ro"]);
@@ -132,7 +132,7 @@ impl RequestGenerator {
     }
 }
 
-fn strays(call: &Words) -> bool {
+fn uses_other_slot(call: &Words) -> bool {
     let is_junk = |word: &Vec<u8>| JUNK.iter().any(|junk| word == junk.as_bytes());
     call.iter().any(|word| word.starts_with(b"{b}") || is_junk(word))
 }

@@ -3,26 +3,26 @@
 use stripewell_commands::{CommandSettings, RequestLimits};
 
 use crate::clocks;
-use crate::fixture::{TestClients, format_reply};
+use crate::fixture::{TestClients, assert_contains};
 use crate::host::{HostFault, SETTINGS};
 
 fn eval(clients: &mut TestClients, script: &str) -> String {
     clients.send(&["eval", script, "1", "k"])
 }
 
-/// The script writes, and then does `mischief`.
+/// The script writes, and then does `misbehaviour`.
 #[track_caller]
-fn is_rolled_back(clients: &mut TestClients, mischief: &str, limit: &str) {
+fn is_rolled_back(clients: &mut TestClients, misbehaviour: &str, limit: &str) {
     let reply =
-        eval(clients, &format!("redis.call('set', KEYS[1], 1) {mischief} return 'survived'"));
-    assert!(reply.contains(limit), "{mischief} gave {reply:.200}");
+        eval(clients, &format!("redis.call('set', KEYS[1], 1) {misbehaviour} return 'survived'"));
+    assert!(reply.contains(limit), "{misbehaviour} gave {reply:.200}");
     assert_eq!(clients.ask("exists k"), "0");
     assert_eq!(eval(clients, "return 1"), "1");
 }
 
 #[test]
 fn a_runaway_script_is_rolled_back_whatever_it_catches() {
-    for mischief in [
+    for misbehaviour in [
         "while true do end",
         "while true do pcall(function() while true do end end) end",
         "xpcall(function() while true do end end, function() while true do end end)",
@@ -35,7 +35,7 @@ fn a_runaway_script_is_rolled_back_whatever_it_catches() {
         "local t = {} for i = 1, 50 do t = {t, t} end if t then return t end",
         "while true do redis.pcall('get', KEYS[1]) end",
     ] {
-        is_rolled_back(&mut TestClients::with(clocks::stepping(100, 100)), mischief, "25 ms");
+        is_rolled_back(&mut TestClients::with(clocks::stepping(100, 100)), misbehaviour, "25 ms");
     }
 }
 
@@ -45,7 +45,7 @@ fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
     let load = (0..20).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
     for requests in [run, load.collect()] {
         let mut clients = TestClients::with(clocks::stepping(100, 100));
-        format_reply(clients.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
+        assert_contains(clients.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
         assert_eq!(clients.ask("exists k"), "0");
         for alone in requests.split_terminator(';') {
             assert!(!clients.ask(alone).starts_with("ERR"));
@@ -55,7 +55,7 @@ fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
 
 #[test]
 fn a_greedy_script_is_rolled_back() {
-    for mischief in [
+    for misbehaviour in [
         "pcall(string.rep, 'a', 1e9)",
         "local s = 'a' while true do s = s .. s end",
         "pcall(function() local s = 'a' while true do s = s .. s end end)",
@@ -63,7 +63,7 @@ fn a_greedy_script_is_rolled_back() {
         "redis.call('set', '{k}2', ('a'):rep(1e6)) local t = {} while true do redis.call('append', '{k}2', 'a') \
          t[#t + 1] = redis.pcall('get', '{k}2') t[#t + 1] = t[#t] .. 1 t[#t + 1] = t[#t] .. 1 end",
     ] {
-        is_rolled_back(&mut TestClients::new(), mischief, "32 MiB");
+        is_rolled_back(&mut TestClients::new(), misbehaviour, "32 MiB");
     }
 }
 
@@ -73,7 +73,7 @@ fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
     let mut time_us = |strings| {
         let started_us = clocks::cpu_time_us();
         let hoard = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
-        format_reply(eval(&mut clients, &format!("{hoard} while true do end")), "25 ms");
+        assert_contains(eval(&mut clients, &format!("{hoard} while true do end")), "25 ms");
         clocks::cpu_time_us() - started_us
     };
     assert!(time_us(60_000) < 20_000 && time_us(0) > 25_000);
@@ -99,7 +99,7 @@ fn scripts_can_be_turned_off() {
         "script flush; script load 'return 1'",
         "multi; eval 'return 1' 0; exec",
     ] {
-        format_reply(clients.ask(request), "scripts are turned off");
+        assert_contains(clients.ask(request), "scripts are turned off");
     }
 }
 
@@ -108,7 +108,7 @@ fn slow_instructions_stop_a_script_but_pauses_of_the_process_do_not() {
     let busy = "for i = 1, 100000 do end";
     let mut slow = TestClients::with(clocks::stepping(1_000, 1_000));
     is_rolled_back(&mut slow, busy, "25 ms");
-    format_reply(slow.ask("slowlog get -1"), "[eval redis.call('set'");
+    assert_contains(slow.ask("slowlog get -1"), "[eval redis.call('set'");
     assert_eq!(eval(&mut TestClients::with(clocks::stepping(5_000_000, 0)), busy), "nil");
 }
 
@@ -133,10 +133,10 @@ fn nothing_passes_from_one_script_to_the_next() {
         "rawset(math, 'leak', 1)",
         "table.insert(redis, 1)",
     ] {
-        format_reply(eval(&mut clients, attempt), "readonly table");
+        assert_contains(eval(&mut clients, attempt), "readonly table");
     }
-    format_reply(eval(&mut clients, "setmetatable(_G, nil)"), "protected metatable");
-    format_reply(eval(&mut clients, "getmetatable('').__index.leak = 1"), "readonly table");
+    assert_contains(eval(&mut clients, "setmetatable(_G, nil)"), "protected metatable");
+    assert_contains(eval(&mut clients, "getmetatable('').__index.leak = 1"), "readonly table");
     eval(&mut clients, "KEYS.leak = 1 redis.setresp(3)");
     assert_eq!(
         eval(&mut clients, "return {type(KEYS.leak), type(redis.call('get', 'k'))}"),
@@ -145,25 +145,31 @@ fn nothing_passes_from_one_script_to_the_next() {
 }
 
 #[test]
-fn there_is_no_way_out() {
+fn no_function_escapes_the_sandbox() {
     let mut clients = TestClients::new();
     for name in "os io debug package require dofile loadfile load loadstring getfenv setfenv newproxy coroutine".split(' ') {
-        format_reply(eval(&mut clients, &format!("return {name}")), "nonexistent global");
+        assert_contains(eval(&mut clients, &format!("return {name}")), "nonexistent global");
     }
     let bytecode_header = "\x1bLuaQ\0\x01\x04\x08\x04\x08\0";
-    format_reply(clients.send(&["eval", bytecode_header, "0"]), "unexpected symbol");
+    assert_contains(clients.send(&["eval", bytecode_header, "0"]), "unexpected symbol");
 }
 
 #[test]
 fn extremes_are_errors_rather_than_crashes() {
     let mut clients = TestClients::new();
-    format_reply(eval(&mut clients, "return unpack({}, 0, 2^31 - 1)"), "too many results");
-    format_reply(eval(&mut clients, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"), "too complex");
-    format_reply(eval(&mut clients, "table.insert({}, -2^31, 1)"), "out of range");
-    format_reply(eval(&mut clients, "local function f() return 1 + f() end f()"), "stack overflow");
-    format_reply(eval(&mut clients, "local t = {} t[1] = t return t"), "stack limit");
-    format_reply(eval(&mut clients, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
-    format_reply(eval(&mut clients, "return cjson.decode(('['):rep(1e5))"), "too many nested");
+    assert_contains(eval(&mut clients, "return unpack({}, 0, 2^31 - 1)"), "too many results");
+    assert_contains(
+        eval(&mut clients, "return ('a'):rep(1e5):match(('a?'):rep(1e5))"),
+        "too complex",
+    );
+    assert_contains(eval(&mut clients, "table.insert({}, -2^31, 1)"), "out of range");
+    assert_contains(
+        eval(&mut clients, "local function f() return 1 + f() end f()"),
+        "stack overflow",
+    );
+    assert_contains(eval(&mut clients, "local t = {} t[1] = t return t"), "stack limit");
+    assert_contains(eval(&mut clients, "local t = {} t[1] = t return cjson.encode(t)"), "nesting");
+    assert_contains(eval(&mut clients, "return cjson.decode(('['):rep(1e5))"), "too many nested");
     // `unpack` gives at most 8,000 values.
     for count in 7950..8010 {
         for function in ["redis.call", "redis.pcall", "redis.sha1hex", "string.find", "bit.bor"] {
@@ -182,8 +188,8 @@ fn extremes_are_errors_rather_than_crashes() {
 fn a_script_has_every_key_of_its_slot_and_no_other() {
     let mut clients = TestClients::new();
     assert_eq!(eval(&mut clients, "return redis.call('incr', '{k}undeclared')"), "1");
-    format_reply(eval(&mut clients, "return redis.call('incr', 'elsewhere')"), "same slot");
-    format_reply(clients.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
+    assert_contains(eval(&mut clients, "return redis.call('incr', 'elsewhere')"), "same slot");
+    assert_contains(clients.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
 }
 
 #[test]
@@ -195,10 +201,10 @@ fn the_cache_keeps_the_scripts_in_use() {
         clients.send(&["script", "load", &format!("return '{number}'")]);
         assert_eq!(clients.ask(&format!("evalsha {} 0", used.to_uppercase())), "1");
     }
-    format_reply(clients.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
+    assert_contains(clients.ask(&format!("evalsha {unused} 0")), "NOSCRIPT");
     // A node closes clients to bring this down, which would free no script.
     assert_eq!(clients.clients.held_bytes(), 0);
-    format_reply(clients.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
+    assert_contains(clients.ask(&format!("script flush; evalsha {used} 0")), "NOSCRIPT");
 }
 
 #[test]
@@ -209,5 +215,5 @@ fn a_number_or_a_set_in_a_pattern_may_take_64_kib() {
     assert_eq!(eval(&mut clients, &number(65_537)), "nil");
     let set = |bytes: usize| format!("return ('a'):match('[' .. ('a'):rep({bytes} - 2) .. ']')");
     assert_eq!(eval(&mut clients, &set(65_536)), "a");
-    format_reply(eval(&mut clients, &set(65_540)), "pattern too complex");
+    assert_contains(eval(&mut clients, &set(65_540)), "pattern too complex");
 }

@@ -2,7 +2,7 @@
 
 use stripewell_commands::{CommandSettings, ScreeningResult, StepResult};
 
-use crate::fixture::{TestClients, format_reply};
+use crate::fixture::{TestClients, assert_contains};
 use crate::host::SETTINGS;
 
 fn locked() -> TestClients {
@@ -10,7 +10,7 @@ fn locked() -> TestClients {
 }
 
 #[test]
-fn without_the_password_only_the_door_answers() {
+fn without_the_password_only_no_auth_commands_run() {
     let names = TestClients::new().ask("command list").replace(['[', ']'], "");
     let open = ["auth", "hello", "quit", "reset", "stripewell|controllers"];
     for name in names.split(' ').filter(|name| !open.contains(name)) {
@@ -28,19 +28,19 @@ fn without_the_password_only_the_door_answers() {
 fn the_password_opens_one_connection_until_it_is_reset() {
     let mut clients = locked();
     for wrong in ["auth sesam", "auth ''", "auth root sesame", "hello 3 auth default open"] {
-        format_reply(clients.ask(wrong), "WRONGPASS");
+        assert_contains(clients.ask(wrong), "WRONGPASS");
     }
-    format_reply(clients.ask("hello 3"), "NOAUTH");
-    format_reply(clients.ask("get k"), "NOAUTH");
+    assert_contains(clients.ask("hello 3"), "NOAUTH");
+    assert_contains(clients.ask("get k"), "NOAUTH");
     assert_eq!(clients.ask("auth sesame; get k"), "nil");
-    format_reply(clients.other_asks("get k"), "NOAUTH");
-    format_reply(clients.other_asks("hello 3 auth default sesame setname second"), "proto=3");
-    format_reply(clients.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
-    format_reply(clients.ask("reset; get k"), "NOAUTH");
+    assert_contains(clients.other_asks("get k"), "NOAUTH");
+    assert_contains(clients.other_asks("hello 3 auth default sesame setname second"), "proto=3");
+    assert_contains(clients.ask("client list"), "id=2 addr=10.1.1.2:2 name=second ");
+    assert_contains(clients.ask("reset; get k"), "NOAUTH");
 }
 
 #[test]
-fn screening_answers_a_stranger_and_leaves_the_right_password_to_be_run() {
+fn screening_answers_an_unauthenticated_client_and_leaves_the_right_password_to_be_run() {
     let mut clients = locked();
     for (request, screening, reply) in [
         ("auth ses", ScreeningResult::Incomplete, ""),
@@ -66,7 +66,7 @@ fn screening_answers_a_stranger_and_leaves_the_right_password_to_be_run() {
 }
 
 #[test]
-fn a_stranger_cannot_make_the_node_buffer_much() {
+fn an_unauthenticated_client_cannot_make_the_node_buffer_much() {
     let (mut clients, request) = (locked(), b"*2\r\n$4\r\nauth\r\n$100000\r\n");
     clients.other_asks("auth sesame");
     let steps =
@@ -93,11 +93,11 @@ fn quitting_and_speaking_http_close_the_connection() {
 #[test]
 fn the_table_tells_clients_where_keys_are() {
     let mut clients = TestClients::new();
-    format_reply(clients.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
-    format_reply(clients.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
-    format_reply(clients.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
+    assert_contains(clients.ask("command info mset"), "[[mset -3 [write denyoom] 1 -1 2 ");
+    assert_contains(clients.ask("command info EVAL"), "[[eval -3 [noscript movablekeys] 0 0 0 ");
+    assert_contains(clients.ask("command"), "[memory|usage -3 [readonly] 2 2 1 ");
     assert_eq!(clients.ask("command getkeys evalsha x 2 a b c"), "[a b]");
-    format_reply(
+    assert_contains(
         clients.ask("hello 3; command docs"),
         "get=[summary=Returns a string. group=string]",
     );

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cluster::{ClusterMap, MapVersion, MemberState, NodeId, VersionHistory};
 
-use crate::fixture::{TestClients, format_reply};
+use crate::fixture::{TestClients, assert_contains};
 use crate::host::HostFault;
 
 fn change_map(clients: &mut TestClients, change: impl FnOnce(&mut ClusterMap)) {
@@ -36,10 +36,10 @@ fn ranges_are_merged_and_follow_the_map() {
     give_away(&mut clients, 1, NodeId(3));
     let ranges = [range("0 4095", 1), range("4096 8191", 3), range("8192 16383", 1)];
     assert_eq!(clients.ask("cluster slots"), format!("[{}]", ranges.join(" ")));
-    format_reply(clients.ask("cluster shards"), "[slots [0 4095 8192 16383] nodes [[id 0000");
-    format_reply(clients.ask("hello 3; cluster shards"), "[slots=[4096 8191] nodes=[[id=0000");
+    assert_contains(clients.ask("cluster shards"), "[slots [0 4095 8192 16383] nodes [[id 0000");
+    assert_contains(clients.ask("hello 3; cluster shards"), "[slots=[4096 8191] nodes=[[id=0000");
     let myself = " 10.0.0.1:7000@17000 myself,master - 0 0 1 connected 0-4095 8192-16383\n";
-    format_reply(clients.ask("cluster nodes"), &(name(1) + myself));
+    assert_contains(clients.ask("cluster nodes"), &(name(1) + myself));
 }
 
 #[test]
@@ -50,10 +50,10 @@ fn lost_slots_are_shown_at_a_living_node_which_refuses_them() {
         map.stripes[0].halted = true;
         map.members.get_mut(&NodeId(3)).unwrap().state = MemberState::Dead;
     });
-    format_reply(clients.ask("cluster slots"), "[[0 16383 [10.0.0.1 ");
+    assert_contains(clients.ask("cluster slots"), "[[0 16383 [10.0.0.1 ");
     assert!(!clients.ask("cluster nodes").contains("10.0.0.3"));
-    format_reply(clients.ask("cluster info"), "cluster_slots_fail:4096");
-    format_reply(clients.ask("get k"), "CLUSTERDOWN");
+    assert_contains(clients.ask("cluster info"), "cluster_slots_fail:4096");
+    assert_contains(clients.ask("get k"), "CLUSTERDOWN");
 }
 
 #[test]
@@ -61,14 +61,14 @@ fn before_the_map_only_keys_are_refused() {
     let mut clients = TestClients::new();
     let map = clients.host.map.take();
     for request in ["get k", "dbsize", "watch k", "eval 'return 1' 1 k", "stripewell status"] {
-        format_reply(clients.ask(request), "CLUSTERDOWN");
+        assert_contains(clients.ask(request), "CLUSTERDOWN");
     }
     assert_eq!(clients.ask("ping"), "PONG");
     assert_eq!(clients.ask("cluster slots"), "[]");
-    format_reply(clients.ask("cluster info"), "cluster_state:fail");
-    format_reply(clients.ask("info"), "process_id:42");
+    assert_contains(clients.ask("cluster info"), "cluster_state:fail");
+    assert_contains(clients.ask("info"), "process_id:42");
     clients.host.map = map;
-    format_reply(clients.ask("cluster slots"), "16383");
+    assert_contains(clients.ask("cluster slots"), "16383");
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_scan_shows_every_key_of_the_lanes_that_stay() {
 }
 
 #[test]
-fn a_sweep_that_waits_goes_on_where_it_was() {
+fn a_scan_that_waits_goes_on_where_it_was() {
     let mut clients = filled(100);
     clients.host.faults = [HostFault::Nothing, HostFault::AbsentAfter(0)].repeat(4);
     assert_eq!(clients.ask("dbsize"), "100");

@@ -2,7 +2,7 @@
 
 use cluster::NodeId;
 
-use crate::fixture::{TestClients, format_reply};
+use crate::fixture::{TestClients, assert_contains};
 use crate::host::HostFault;
 use crate::topology::give_away;
 
@@ -18,8 +18,8 @@ fn compare_and_set_and_delete_need_the_old_value() {
     assert_eq!(clients.ask("set k c ifeq b nx"), "ERR syntax error");
     assert_eq!(clients.ask("delifeq k a"), "0");
     assert_eq!(clients.ask("delifeq k b"), "1");
-    format_reply(clients.ask("hset k f v; set k b ifeq a"), "WRONGTYPE");
-    format_reply(clients.ask("delifeq k a"), "WRONGTYPE");
+    assert_contains(clients.ask("hset k f v; set k b ifeq a"), "WRONGTYPE");
+    assert_contains(clients.ask("delifeq k a"), "WRONGTYPE");
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn watches_and_transactions_never_look_back() {
 }
 
 #[test]
-fn a_watch_breaks_when_the_tenure_ends() {
+fn a_watch_breaks_when_the_lane_generation_changes() {
     let mut clients = TestClients::new();
     clients.ask("watch k");
     clients.host.generation += 1;
@@ -65,7 +65,7 @@ fn a_write_that_was_rolled_back_breaks_no_watch() {
 fn a_watch_in_another_slot_is_never_ignored() {
     let mut clients = TestClients::new();
     clients.ask("watch elsewhere");
-    format_reply(clients.ask(WRITE), "CROSSSLOT");
+    assert_contains(clients.ask(WRITE), "CROSSSLOT");
     assert_eq!(clients.ask("get k"), "nil");
 }
 
@@ -83,7 +83,7 @@ fn a_refused_transaction_leaves_no_trace() {
 #[test]
 fn a_runaway_script_takes_its_whole_transaction_with_it() {
     let mut clients = TestClients::with(crate::clocks::stepping(100, 100));
-    format_reply(clients.ask("multi; set k v; eval 'while true do end' 0; exec"), "rolled back");
+    assert_contains(clients.ask("multi; set k v; eval 'while true do end' 0; exec"), "rolled back");
     assert_eq!(clients.ask("get k"), "nil");
 }
 
@@ -95,7 +95,7 @@ fn a_transaction_on_a_lane_that_moved_is_redirected() {
     give_away(&mut clients, 1, NodeId(3));
     assert_eq!(clients.ask("exec"), "MOVED 7629 10.0.0.3:7000");
     assert_eq!(clients.other_asks("set k v"), "MOVED 7629 10.0.0.3:7000");
-    format_reply(clients.other_asks("exec"), "EXECABORT");
+    assert_contains(clients.other_asks("exec"), "EXECABORT");
 }
 
 #[test]

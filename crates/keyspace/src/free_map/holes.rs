@@ -4,29 +4,32 @@ use std::collections::BTreeSet;
 
 use crate::block::ByteRange;
 
-/// A district is a few dozen records wide, so that the edges of its holes fill about a cache line.
+/// The lane is divided into chunks of this size. A chunk holds a few dozen records, so the edges of
+/// its holes fill about one cache line.
 const CHUNK_BYTES: u32 = 1 << 15;
-/// A district's list grows by so many edges at a time.
+/// A chunk's list of edges grows by this many at a time, since doubling would waste memory.
 const EDGE_LIST_GROWTH: usize = 16;
-/// No record is smaller than this, or none that is worth a search.
+/// Smaller holes are never listed, since hardly any record would fit one.
 pub const MIN_LISTED_BYTES: u32 = 18;
 
-/// Holes that neither overlap nor touch. Most are crumbs, and cost four bytes here.
+/// Holes that neither overlap nor touch. Most are too small to be listed by size, and those cost
+/// only four bytes each.
 #[derive(Clone, Debug, Default)]
 pub struct HoleSet {
-    /// For each district of the lane, the edges in it, in order.
+    /// For each chunk of the lane, the edges in it, in ascending order.
     chunks: Vec<Vec<HoleEdge>>,
-    /// The size and then the start of each hole that is offered for use.
+    /// The listed holes, each as its size in the high half and its start in the low half.
     by_size: BTreeSet<u64>,
     bytes: u32,
 }
 
-/// Where a hole starts or ends: an offset in a district, and then a bit that is set for a start.
+/// The start or the end of a hole: an offset within a chunk, followed by a bit that is set for a
+/// start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct HoleEdge(u16);
 
 impl HoleEdge {
-    /// The district of `at`, and an edge there.
+    /// The chunk that contains `at`, and the edge at that offset.
     fn at(at: u32, is_start: bool) -> (usize, Self) {
         let offset = (at % CHUNK_BYTES) as u16;
         ((at / CHUNK_BYTES) as usize, Self(offset << 1 | u16::from(is_start)))
@@ -50,7 +53,7 @@ fn size_key(hole: ByteRange) -> u64 {
 }
 
 impl HoleSet {
-    /// Their total size.
+    /// The total size of the holes.
     pub fn bytes(&self) -> u32 {
         self.bytes
     }
@@ -79,7 +82,7 @@ impl HoleSet {
         Some(ByteRange { end: edges.next()?.0, start: edges.next()?.0 })
     }
 
-    /// The listed holes of at least `size`: the smallest first, and of equals the lowest.
+    /// The listed holes of at least `size`, ordered by size and then by offset.
     pub fn fitting(&self, size: u32) -> impl Iterator<Item = ByteRange> {
         let listings = self.by_size.range(u64::from(size) << 32..);
         listings.map(|&listing| ByteRange::starting_at(listing as u32, (listing >> 32) as u32))
@@ -102,11 +105,11 @@ impl HoleSet {
         self.bytes += hole.size();
     }
 
-    /// Tells whether it was listed.
+    /// Returns whether the hole was listed.
     pub fn remove(&mut self, hole: ByteRange) -> bool {
         for (chunk, edge) in HoleEdge::both_of(hole) {
             let edges = &mut self.chunks[chunk];
-            edges.remove(edges.binary_search(&edge).expect("it is a hole"));
+            edges.remove(edges.binary_search(&edge).expect("the hole is in the set"));
             if edges.capacity() > edges.len() + 3 * EDGE_LIST_GROWTH {
                 edges.shrink_to(edges.len() + EDGE_LIST_GROWTH);
             }
@@ -120,7 +123,7 @@ impl HoleSet {
         std::iter::successors(self.below(u32::MAX), |hole| self.below(hole.start))
     }
 
-    /// The district of an edge and its rank there, if there is such an edge.
+    /// The chunk of an edge and its index in that chunk, if the edge exists.
     fn find(&self, at: u32, is_start: bool) -> Option<(usize, usize)> {
         let (chunk, edge) = HoleEdge::at(at, is_start);
         Some((chunk, self.chunks.get(chunk)?.binary_search(&edge).ok()?))
@@ -128,8 +131,8 @@ impl HoleSet {
 
     /// The edges below the one at `rank` in `chunk`, going down, with their positions.
     fn down_from(&self, chunk: usize, rank: usize) -> impl Iterator<Item = (u32, HoleEdge)> {
-        let districts = self.chunks.iter().enumerate().take(chunk + 1).rev();
-        districts.flat_map(move |(number, edges)| {
+        let chunks = self.chunks.iter().enumerate().take(chunk + 1).rev();
+        chunks.flat_map(move |(number, edges)| {
             let below = if number == chunk { &edges[..rank] } else { edges };
             below.iter().rev().map(move |&edge| (edge.position(number), edge))
         })
@@ -146,18 +149,18 @@ mod tests {
         #[test]
         fn holes_are_found_as_a_plain_search_finds_them(
             mut edges in prop::collection::vec((0..6u32, -2..3i32), 0..24),
-            doomed: u16,
+            removed: u16,
         ) {
-            let position = |(district, offset): (u32, i32)| ((district + 1) * CHUNK_BYTES).wrapping_add_signed(offset);
+            let position = |(chunk, offset): (u32, i32)| ((chunk + 1) * CHUNK_BYTES).wrapping_add_signed(offset);
             edges.sort_unstable();
             edges.dedup();
             let all = edges.chunks_exact(2).map(|pair| ByteRange { start: position(pair[0]), end: position(pair[1]) });
             let (mut holes, mut plain) = (HoleSet::default(), Vec::new());
             all.clone().rev().for_each(|hole| holes.insert(hole, false));
             for (rank, hole) in all.enumerate() {
-                if doomed >> rank & 1 == 1 { _ = holes.remove(hole) } else { plain.push(hole) }
+                if removed >> rank & 1 == 1 { _ = holes.remove(hole) } else { plain.push(hole) }
             }
-            for at in (0..7).flat_map(|district| (-3..4).map(move |offset| position((district, offset)))) {
+            for at in (0..7).flat_map(|chunk| (-3..4).map(move |offset| position((chunk, offset)))) {
                 let find = |test: &dyn Fn(ByteRange) -> bool| plain.iter().copied().rfind(|&it| test(it));
                 prop_assert_eq!(holes.starting_at(at), find(&|hole| hole.start == at));
                 prop_assert_eq!(holes.ending_at(at), find(&|hole| hole.end == at));

@@ -1,9 +1,11 @@
-//! Which of a lane's bytes are free. This alone is kept outside the lane.
+//! The free map records which of a lane's bytes are free. It is the only state kept outside the
+//! lane.
 //!
-//! Free bytes bear no marks, so taking and freeing room changes no page and sends no delta. The
-//! chart is never needed to serve, and may be forgotten between any two transactions. The whole
-//! lane is then *uncharted*: new blocks go on top or where others have since been freed, while a
-//! survey strikes off every block that the index leads to. What it leaves is free.
+//! Free bytes carry no markers, so allocating and freeing change no page and send no delta. The
+//! free map is never needed to serve, and may be reset between any two transactions. The whole heap
+//! is then *unknown*: new blocks go on top, or into ranges that have been freed since. Meanwhile a
+//! background survey marks every block that the index points to as used, and whatever is still
+//! unknown after that is free.
 
 mod holes;
 
@@ -13,12 +15,12 @@ pub(crate) use self::holes::{HoleSet, MIN_LISTED_BYTES};
 use crate::block::ByteRange;
 use crate::header::HEAP_START;
 
-/// What the holder of a memory knows of its free bytes. The default knows nothing.
+/// What a lane's owner knows of its free bytes. The default value knows nothing.
 ///
-/// It is part of each transaction: commit it or roll it back along with the bytes.
+/// The free map keeps an undo log. Commit it or roll it back together with the lane's bytes.
 #[derive(Clone, Debug, Default)]
 pub struct FreeMap {
-    /// No block or hole ends above this. Zero until the chart is begun.
+    /// The top of the heap: no block or hole ends above it. Zero until the map is initialized.
     top: u32,
     holes: HoleSet,
     /// The start and end of each run of bytes that may or may not be free.
@@ -27,7 +29,7 @@ pub struct FreeMap {
     undo_log: Vec<FreeMapUndo>,
 }
 
-/// A change that the transaction has made.
+/// An entry of the undo log.
 #[derive(Clone, Debug)]
 enum FreeMapUndo {
     MovedTop { from: u32 },
@@ -59,7 +61,7 @@ impl FreeMap {
         self.top != 0
     }
 
-    /// Starts afresh, with all below `top` uncharted.
+    /// Resets the map, so that everything below `top` is unknown.
     pub(crate) fn initialize(&mut self, top: u32) {
         let unknown = (top > HEAP_START).then_some((HEAP_START, top)).into_iter().collect();
         let fresh = Self { top, unknown, unknown_bytes: top - HEAP_START, ..Self::default() };
@@ -97,7 +99,7 @@ impl FreeMap {
         self.undo_log.push(FreeMapUndo::Removed { hole, was_listed });
     }
 
-    /// Accounts for `block`, if it is uncharted.
+    /// Removes `block` from the unknown ranges, if it lies in one.
     #[inline]
     pub(crate) fn mark_used(&mut self, block: ByteRange) {
         let run = self.unknown.range(..=block.start).next_back();

@@ -1,11 +1,11 @@
-//! A bucket is a chain of links: its home in a segment, then overflow pieces if it needs them.
+//! A bucket is a chain of links: its *home* link in a segment, and then overflow blocks as needed.
 //!
 //! ```text
-//! link   | start of the next link, or 0: 4 | slot | slot | ... |
-//! slot   | tag: 1 | end of the record, or 0: 4 |
+//! link   | start of the next link, or 0: 4 | entry | entry | ... |
+//! entry  | tag: 1 | end of the record, or 0: 4 |
 //! ```
 //!
-//! The slots in use come first, and no overflow piece is empty.
+//! The entries in use come first, and no overflow block is empty.
 
 use crate::heap::Heap;
 use crate::index_layout::{
@@ -14,7 +14,7 @@ use crate::index_layout::{
 };
 use crate::memory::TxnAbort;
 
-/// How many overflow pieces a bucket of so many keys has.
+/// The number of overflow blocks in a bucket with this many keys.
 pub fn overflows_for(keys: usize) -> usize {
     keys.saturating_sub(HOME_ENTRIES as usize).div_ceil(OVERFLOW_ENTRIES as usize)
 }
@@ -38,7 +38,7 @@ impl IndexEntry {
     }
 }
 
-/// Where a slot is.
+/// The offset of an index entry in the lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EntryOffset(u32);
 
@@ -49,7 +49,8 @@ pub struct BucketLink<'h> {
     entries: &'h [[u8; ENTRY_BYTES]],
 }
 
-/// Where the home of `bucket` starts, by way of a reader of words.
+/// The offset of the home link of `bucket`. `word` reads four bytes of the lane, so that
+/// prefetching can use this without a transaction.
 #[inline]
 pub fn home_start(
     bucket: u32,
@@ -66,8 +67,8 @@ impl<'h> BucketLink<'h> {
         Self { start, next: u32::from_le_bytes(*next), entries: entries.as_chunks().0 }
     }
 
-    /// The seats that bear `tag`, with the ends of their records. The tags are compared without a
-    /// branch, since nothing could predict one.
+    /// The offset and the record's end for each entry with `tag`. The tags are compared into a bit
+    /// mask, since a branch on each would be unpredictable.
     #[inline]
     pub fn entries_with_tag(self, tag: u8) -> impl Iterator<Item = (EntryOffset, u32)> {
         let mut ranks =
@@ -89,7 +90,7 @@ impl<'h> BucketLink<'h> {
     }
 }
 
-/// All that a bucket holds, and the starts of its overflow pieces.
+/// A bucket's entries, and the offsets of its overflow blocks.
 #[derive(Default)]
 pub struct BucketContents {
     pub entries: Vec<IndexEntry>,
@@ -97,7 +98,7 @@ pub struct BucketContents {
 }
 
 impl Heap<'_> {
-    /// The first slot of `bucket` with `tag` for which `accept` finds something.
+    /// The first entry of `bucket` that has `tag` and for whose record `accept` returns a value.
     pub fn search<T>(
         &self,
         bucket: u32,
@@ -130,16 +131,16 @@ impl Heap<'_> {
         }
     }
 
-    /// Notes that the record of a slot has moved.
+    /// Points an entry at the new end of its record, after the record has moved.
     pub fn repoint(&mut self, entry_offset: EntryOffset, record_end: u32) -> Result<(), TxnAbort> {
         self.set_word(entry_offset.0 + 1, record_end)
     }
 
-    /// Where `bucket` keeps the pointer to its overflow piece at `start`.
+    /// The offset of the pointer to the overflow block at `start`, in the chain of `bucket`.
     pub fn pointer_to_overflow(&self, bucket: u32, start: u32) -> Result<u32, TxnAbort> {
         let mut link = self.home_link(bucket)?;
         while link.next != start {
-            link = self.next_link(link)?.expect("an overflow piece is in its bucket's chain");
+            link = self.next_link(link)?.expect("an overflow block is in its bucket's chain");
         }
         Ok(link.start)
     }
@@ -156,7 +157,7 @@ impl Heap<'_> {
         self.set_word(pointer, start)
     }
 
-    /// Fills the seat with the bucket's last slot.
+    /// Removes an entry by moving the bucket's last entry into its place.
     pub(super) fn remove_entry(
         &mut self,
         bucket: u32,
@@ -164,21 +165,22 @@ impl Heap<'_> {
     ) -> Result<(), TxnAbort> {
         let link = self.last_link(bucket)?;
         let (start, rank) = (link.start, link.used_entries() - 1);
-        let (last_seat, last_slot) = (link.entry_offset(rank), link.entries[rank]);
+        let (last_offset, last_entry) = (link.entry_offset(rank), link.entries[rank]);
         let empties_overflow = rank == 0 && link.entries.len() == OVERFLOW_ENTRIES as usize;
 
-        if entry_offset != last_seat {
-            self.memory.write(entry_offset.0, &last_slot)?;
+        if entry_offset != last_offset {
+            self.memory.write(entry_offset.0, &last_entry)?;
         }
         if !empties_overflow {
-            return self.memory.write(last_seat.0, &IndexEntry::default().encode());
+            return self.memory.write(last_offset.0, &IndexEntry::default().encode());
         }
         self.set_word(self.pointer_to_overflow(bucket, start)?, 0)?;
         self.release_index_block(IndexLevel::Overflow, start);
         Ok(())
     }
 
-    /// Makes `bucket` hold just `entries`, taking the overflow pieces that it needs from `spares`.
+    /// Rewrites `bucket` to hold exactly `entries`. The overflow blocks that it needs are popped
+    /// from `spares`.
     pub(super) fn fill_bucket(
         &mut self,
         bucket: u32,
@@ -202,16 +204,16 @@ impl Heap<'_> {
     fn write_link(
         &mut self,
         start: u32,
-        room: u32,
+        capacity: u32,
         entries: &[IndexEntry],
         next: u32,
     ) -> Result<(), TxnAbort> {
         let mut bytes = [0; link_bytes(HOME_ENTRIES) as usize];
         bytes[..4].copy_from_slice(&next.to_le_bytes());
-        for (entry_offset, entry) in bytes[4..].as_chunks_mut().0.iter_mut().zip(entries) {
-            *entry_offset = entry.encode();
+        for (encoded, entry) in bytes[4..].as_chunks_mut().0.iter_mut().zip(entries) {
+            *encoded = entry.encode();
         }
-        self.memory.write(start, &bytes[..link_bytes(room) as usize])
+        self.memory.write(start, &bytes[..link_bytes(capacity) as usize])
     }
 
     fn home_start(&self, bucket: u32) -> Result<u32, TxnAbort> {
@@ -234,7 +236,7 @@ impl Heap<'_> {
         Ok(link)
     }
 
-    fn read_link(&self, start: u32, room: u32) -> Result<BucketLink<'_>, TxnAbort> {
-        Ok(BucketLink::decode(start, self.memory.read(start, link_bytes(room))?))
+    fn read_link(&self, start: u32, capacity: u32) -> Result<BucketLink<'_>, TxnAbort> {
+        Ok(BucketLink::decode(start, self.memory.read(start, link_bytes(capacity))?))
     }
 }

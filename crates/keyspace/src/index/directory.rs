@@ -1,8 +1,9 @@
-//! The blocks that the index is made of, and the directory that finds them.
+//! The directory: a radix tree that finds the segment of any bucket.
 //!
-//! Every piece is small and bears its own name, so compaction can move it and mend the one pointer
-//! that leads to it. The first pieces of each level are named in the header, and the rest in pieces
-//! of the level above: a small lane has no directory to read, and a growing one never copies it.
+//! Every index block is small and stores its own id, so compaction can move it and update the one
+//! pointer to it. The lane's first page points to the first blocks of each level, and the level
+//! above points to the rest. So a small lane has no directory to read, and a growing lane never
+//! copies one.
 
 use crate::block::{ByteRange, index_trailer};
 use crate::header::ROOTS_OFFSET;
@@ -23,7 +24,7 @@ impl IndexBlockId {
         Self { level: IndexLevel::Segment, number: bucket / BUCKETS_PER_SEGMENT }
     }
 
-    /// The piece that points to this one, and with which of its pointers. A root has none.
+    /// The block that points to this one, and the index of that pointer. A root has no parent.
     fn parent(self) -> Option<(Self, u32)> {
         let rank = self.number.checked_sub(ROOTS_PER_LEVEL)?;
         let level = match self.level {
@@ -36,7 +37,7 @@ impl IndexBlockId {
         Some((Self { level, number: rank / FAN_OUT }, rank % FAN_OUT))
     }
 
-    /// Where the directory keeps its start, by way of a reader of words.
+    /// The offset of the pointer to this block. `word` reads four bytes of the lane.
     #[inline]
     pub(super) fn pointer(
         self,
@@ -48,14 +49,15 @@ impl IndexBlockId {
         }
     }
 
-    /// The parent, if it comes and goes with this piece.
+    /// The parent, if this is its first child. A parent is allocated and freed together with its
+    /// first child.
     pub fn parent_if_first_child(self) -> Option<Self> {
         self.parent().and_then(|(parent, pointer)| (pointer == 0).then_some(parent))
     }
 }
 
 impl Heap<'_> {
-    /// Where the directory keeps the start of `index_block`.
+    /// The offset of the pointer to `index_block`.
     pub fn pointer_to(&self, index_block: IndexBlockId) -> Result<u32, TxnAbort> {
         index_block.pointer(&|at| self.word(at))
     }
@@ -64,8 +66,8 @@ impl Heap<'_> {
         self.word(self.pointer_to(index_block)?)
     }
 
-    /// Adds the next piece of a level to the directory, if there is room. It holds whatever bytes
-    /// were there before.
+    /// Appends a block to its level, and returns whether there was room. The block's contents are
+    /// uninitialized.
     pub(super) fn add_index_block(&mut self, index_block: IndexBlockId) -> Result<bool, TxnAbort> {
         let Some(start) = self.allocate_index_block(index_block)? else { return Ok(false) };
         if let Some(parent) = index_block.parent_if_first_child()
@@ -78,13 +80,14 @@ impl Heap<'_> {
         Ok(true)
     }
 
-    /// Removes the last piece of a level from the directory.
+    /// Removes the last block of a level.
     pub(super) fn remove_index_block(&mut self, index_block: IndexBlockId) -> Result<(), TxnAbort> {
         self.release_index_block(index_block.level, self.start_of(index_block)?);
         index_block.parent_if_first_child().map_or(Ok(()), |parent| self.remove_index_block(parent))
     }
 
-    /// The pieces that belong to `bucket`: its `overflows`, and what came into the directory with it.
+    /// The index blocks that belong to `bucket`: its `overflows`, and any segment and directory
+    /// blocks that were allocated when it was added.
     pub fn index_blocks_of(
         &self,
         bucket: u32,

@@ -1,4 +1,5 @@
-//! From keys to records, by linear hashing: the index grows and shrinks one bucket at a time.
+//! The index from keys to records. It uses linear hashing, so it grows and shrinks one bucket at a
+//! time and never pauses to rehash.
 
 mod bucket;
 mod directory;
@@ -15,7 +16,7 @@ use crate::memory::TxnAbort;
 
 /// A bucket is added when the mean bucket has more keys than this.
 const SPLIT_LOAD_FACTOR: u32 = 14;
-/// A bucket is taken away when the mean bucket would still have no more keys than this.
+/// A bucket is removed when the mean bucket would still have no more keys than this.
 const MERGE_LOAD_FACTOR: u32 = 12;
 
 /// A key's hash. The low bits choose its bucket, and the highest are its tag.
@@ -23,7 +24,7 @@ const MERGE_LOAD_FACTOR: u32 = 12;
 pub struct KeyHash(pub u64);
 
 impl KeyHash {
-    /// Clients choose the keys, so it must be hard to make them collide without the seed.
+    /// Uses keyed SipHash, since clients choose the keys and must not be able to make them collide.
     #[inline]
     pub fn of(key: &[u8], seed: u64) -> Self {
         Self(SipHasher13::new_with_keys(seed, !seed).hash(key))
@@ -33,7 +34,7 @@ impl KeyHash {
         (self.0 >> 56) as u8
     }
 
-    /// Whether a scan that has come to `cursor` has passed this hash.
+    /// Whether a scan that has reached `cursor` has already passed this hash.
     pub fn is_before(self, cursor: u32) -> bool {
         (self.0 as u32).reverse_bits() < cursor.reverse_bits()
     }
@@ -66,8 +67,9 @@ impl Heap<'_> {
 
     /// The bucket at `cursor`, and the cursor after it, which is 0 after the last.
     ///
-    /// A cursor counts with its bits reversed. In that order a bucket's hashes are one run, which
-    /// splits and merges only divide and join, so no key is passed over whatever happens between.
+    /// The cursor is incremented with its bits reversed, as in Redis's `SCAN`. In that order, the
+    /// hashes of a bucket form one contiguous run. Splits and merges only divide and join runs, so
+    /// a scan skips no key however the index changes between calls.
     pub fn bucket_at(&self, cursor: u32) -> (u32, u32) {
         let (bucket, bits) = bucket_address(cursor, self.header.buckets);
         let last_of_run = cursor.reverse_bits() | u32::MAX >> bits;
@@ -85,15 +87,15 @@ impl Heap<'_> {
         Ok(found.map(|(entry_offset, record)| KeyLocation { entry_offset, record }))
     }
 
-    /// The seat of a record that is known to be there. It reads no record.
+    /// The offset of the entry for a record that is known to exist. No record is read.
     pub fn entry_offset_of(&self, hash: KeyHash, record_end: u32) -> Result<EntryOffset, TxnAbort> {
-        let is_it = |end| Ok((end == record_end).then_some(()));
-        let found = self.search(self.bucket_of(hash), hash.tag(), is_it)?;
+        let is_wanted = |end| Ok((end == record_end).then_some(()));
+        let found = self.search(self.bucket_of(hash), hash.tag(), is_wanted)?;
         Ok(found.expect("every record is in the index").0)
     }
 
-    /// The records of some slots. All are fetched before any is decoded, so that the processor
-    /// waits for their cache misses together.
+    /// The records that `entries` point to. All trailers are loaded before any is decoded, so that
+    /// their cache misses overlap.
     pub fn records(&self, entries: &[IndexEntry]) -> Result<Vec<HeapRecord>, TxnAbort> {
         let mut trailers = vec![[0; TRAILER_BYTES]; entries.len()];
         for (trailer, entry) in trailers.iter_mut().zip(entries) {
@@ -139,7 +141,8 @@ impl Heap<'_> {
         self.remove_entry(self.bucket_of(hash), entry_offset)
     }
 
-    /// Adds a bucket, if there is room. Without it chains are longer, and that is all.
+    /// Adds a bucket by splitting its parent. If there is no room, the split is skipped, which only
+    /// makes chains longer.
     fn split_bucket(&mut self, seed: u64) -> Result<(), TxnAbort> {
         let new = self.header.buckets;
         if new.is_multiple_of(BUCKETS_PER_SEGMENT)
@@ -161,11 +164,13 @@ impl Heap<'_> {
         Ok(())
     }
 
+    /// Whether the index has few enough keys that a bucket should be merged.
     pub fn is_sparse(&self) -> bool {
         self.header.buckets > 1 && self.header.keys <= MERGE_LOAD_FACTOR * (self.header.buckets - 1)
     }
 
-    /// Takes the last bucket away, unless there is no room for the longer chain that this makes.
+    /// Merges the last bucket into its parent. Returns `false` if there is no room for the longer
+    /// chain.
     pub fn merge_bucket(&mut self) -> Result<bool, TxnAbort> {
         let last = self.header.buckets - 1;
         let BucketContents { mut entries, mut overflows } =

@@ -1,7 +1,7 @@
-//! Finding out where a look-up will go, so that those bytes can be on their way to the processor.
+//! Software prefetching for look-ups.
 //!
-//! A look-up waits for memory three times, each wait telling where to read next. Several trails
-//! that take their steps in turn share those waits.
+//! A look-up misses the CPU cache three times, and each miss yields the address of the next.
+//! Advancing the probes of several keys in turn makes their misses overlap.
 
 use std::ops::Range;
 
@@ -15,7 +15,8 @@ use crate::memory::TxnAbort;
 /// How many of a record's last bytes hold its trailer and, most often, its key.
 const KEY_AND_TRAILER_BYTES: u32 = 48;
 
-/// The way to one key. It is only a hint: the lane may change between its steps.
+/// Follows the path of one key's look-up. It is only a hint, so the lane may change between its
+/// steps.
 #[derive(Clone, Copy, Debug)]
 pub struct PrefetchProbe {
     hash: KeyHash,
@@ -31,14 +32,14 @@ enum ProbeStage {
 }
 
 impl PrefetchProbe {
-    /// It ends at the key, unless it `wants_value`.
+    /// A probe for `key`. It stops at the record's key unless `wants_value` is set.
     #[inline]
     pub fn new(key: &[u8], seed: u64, wants_value: bool) -> Self {
         Self { hash: KeyHash::of(key, seed), next: ProbeStage::Header, wants_value }
     }
 
-    /// Reads what the last step fetched of `lane`, and has `fetch` start on what comes next. Tells
-    /// whether there is a further step.
+    /// Reads the bytes of `lane` that the previous step prefetched, and calls `fetch` with the
+    /// range to prefetch next. Returns whether there is a further step.
     #[inline]
     pub fn step(&mut self, lane: &[u8], fetch: impl FnOnce(Range<u32>)) -> bool {
         let Some((bytes, next)) = self.follow(lane) else { return false };

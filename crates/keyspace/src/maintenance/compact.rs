@@ -1,7 +1,8 @@
-//! Lowering the top, by moving the blocks there into holes.
+//! Compaction lowers the top of the heap by moving the topmost blocks into holes.
 //!
-//! That is cheap while the topmost block fits a hole. When it fits none and much is free, a *broom*
-//! goes down the heap and gathers the holes that it meets into one, until that is wide enough.
+//! That is cheap while the topmost block fits some hole. When it fits none and much is free, a
+//! cursor moves down the heap and *widens* a hole: it moves the block below the hole out of the
+//! way, so that the hole coalesces with the next one, until the topmost block fits.
 
 use super::StepBudget;
 use crate::block::{BlockContent, ByteRange, HeapBlock, HeapRecord};
@@ -15,22 +16,22 @@ use crate::table::HashTable;
 const COMPACT_RATIO: u32 = 60;
 /// With more than one byte in this many free, holes are widened too, which costs several times more.
 const WIDEN_RATIO: u32 = 36;
-/// Less than a page is not worth winning.
+/// Less than a page is not worth reclaiming.
 const NEGLIGIBLE_BYTES: u32 = 1024;
 
-/// How many holes that fit a search turns down before it gives up.
+/// A search gives up after rejecting this many holes that are large enough.
 const MAX_HOLE_PROBES: usize = 8;
 
-/// What stands between the free bytes and the top.
+/// The block that keeps compaction from lowering the top.
 enum BlockingBlock {
-    /// A block for which the holes below it have room, if they are gathered.
+    /// A block that would fit in the holes below it, if they were coalesced.
     Movable(HeapBlock),
-    /// A block too large for that, above a hole that is worth sliding it into.
+    /// A block that is larger than that, with the hole just below it, into which it should slide.
     Oversized(HeapBlock, ByteRange),
 }
 
 impl HashTable<'_> {
-    /// Does a little towards a lower top, unless nothing is worth doing.
+    /// Does one unit of compaction. Returns `false` if none is worth doing.
     pub(super) fn compact(
         &mut self,
         cursor: &mut u32,
@@ -69,8 +70,8 @@ impl HashTable<'_> {
         self.heap.block(top)
     }
 
-    /// Looks down from the top, past blocks of more than half the free bytes. So much is free that
-    /// there are at most `2 * WASTEFUL` of those.
+    /// Walks down from the top, past blocks that are larger than half the free bytes. The caller
+    /// has checked how much is free, so there are at most `2 * WIDEN_RATIO` such blocks.
     fn blocking_block(&mut self) -> Result<BlockingBlock, TxnAbort> {
         let half = self.heap.free_map().holes().bytes() / 2;
         let (mut block, mut passed_bytes) = (self.topmost_block()?, 0);
@@ -88,7 +89,8 @@ impl HashTable<'_> {
         Ok(BlockingBlock::Movable(block))
     }
 
-    /// The smallest hole that has `size` bytes and `suits`, if it is among the first few.
+    /// The smallest hole of at least `size` that `suits` accepts, among the first
+    /// [`MAX_HOLE_PROBES`].
     fn find_hole(&mut self, size: u32, suits: impl Fn(&ByteRange) -> bool) -> Option<ByteRange> {
         self.heap.free_map().holes().fitting(size).take(MAX_HOLE_PROBES).find(suits)
     }
@@ -100,7 +102,8 @@ impl HashTable<'_> {
         self.move_block(block, hole, HoleSide::Low, budget).map(|()| true)
     }
 
-    /// Works the broom until `block` has moved down or the budget is spent.
+    /// Widens holes, going down from `cursor`, until `block` has moved into one or the budget is
+    /// spent.
     fn make_room(
         &mut self,
         block: HeapBlock,
@@ -123,8 +126,9 @@ impl HashTable<'_> {
         Ok(())
     }
 
-    /// Takes the block below `hole` out of its way: into another hole under `ceiling` if one fits,
-    /// which wins its bytes as well, and else across. Tells where the hole then ends.
+    /// Moves the block just below `hole` out of the way. If another hole under `ceiling` fits the
+    /// block, `hole` gains its bytes. Otherwise the block slides to the top of `hole`. Returns the
+    /// hole's new end.
     fn widen_hole(
         &mut self,
         hole: ByteRange,
@@ -142,7 +146,7 @@ impl HashTable<'_> {
         Ok(hole.end - below.span.size())
     }
 
-    /// Moves a block and mends the one pointer to it.
+    /// Moves a block and updates the one pointer to it.
     fn move_block(
         &mut self,
         HeapBlock { span, content }: HeapBlock,

@@ -1,8 +1,9 @@
-//! Reclaiming keys that have expired and that nobody asks for.
+//! Active expiry: reclaims expired keys that no request accesses.
 //!
-//! A sweep goes round the index in laps, and rests while no key can have expired: a lap notes the
-//! soonest expiry that it sees, and the header the soonest that is set meanwhile. Its pace follows
-//! its luck. A few keys are looked at on every call, and each expired one pays for looking at more.
+//! A scan makes passes over the index, and is idle while no key can have expired: each pass records
+//! the soonest expiry that it sees, and the header records the soonest that is set meanwhile.
+//! Sampling is adaptive, as in Redis. Every call examines a few keys, and each expired key that it
+//! finds earns more samples.
 
 use super::StepBudget;
 use crate::block::HeapRecord;
@@ -10,21 +11,23 @@ use crate::index::KeyLocation;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
-/// The looks that an expired key pays for: above one such key in this many, the sweep hurries.
+/// The samples that one expired key earns. The scan speeds up when more than one key in this many
+/// has expired.
 const SAMPLES_PER_HIT: u32 = 64;
-/// The most looks that luck can save up.
+/// The most samples that can be earned in advance.
 const MAX_SAMPLE_CREDIT: u32 = 64 * SAMPLES_PER_HIT;
-/// The looks of an unhurried call, in a small lane.
+/// The samples of a call that finds nothing expired, in a small lane.
 const BASE_SAMPLES: u32 = 64;
-/// The most unhurried calls that a lap takes, in a large lane.
+/// A large lane samples more keys a call, so that a pass takes at most this many calls.
 const MAX_CALLS_PER_PASS: u32 = 1024;
-/// A deletion that is rolled back may return a key that the lap did not see, so every rest ends.
+/// The longest that the scan stays idle. A rolled-back deletion may restore a key that the last
+/// pass did not see.
 const MAX_IDLE_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct ExpiryScan {
     pass: Option<ExpiryPass>,
-    /// No key that the last lap saw expires before this.
+    /// No key that the last pass saw expires before this.
     idle_until_ms: u64,
     /// How many more keys to look at before waiting for the next call.
     samples_left: u32,
@@ -33,48 +36,49 @@ pub struct ExpiryScan {
 #[derive(Clone, Copy, Debug)]
 struct ExpiryPass {
     cursor: u32,
-    /// Reclaimed keys count too: the step may yet be rolled back, so another lap must follow.
+    /// The soonest expiry seen in this pass. Reclaimed keys count too: their step may yet be rolled
+    /// back, so another pass must follow.
     soonest_ms: u64,
 }
 
 impl HashTable<'_> {
     pub(super) fn expire(
         &mut self,
-        sweep: &mut ExpiryScan,
+        scan: &mut ExpiryScan,
         budget: &mut StepBudget,
     ) -> Result<(), TxnAbort> {
-        let Some(mut pass) = sweep.pass.take().or_else(|| self.begin_expiry_pass(sweep)) else {
+        let Some(mut pass) = scan.pass.take().or_else(|| self.begin_expiry_pass(scan)) else {
             return Ok(());
         };
-        if sweep.samples_left == 0 {
-            sweep.samples_left = BASE_SAMPLES.max(self.heap.header.keys / MAX_CALLS_PER_PASS);
+        if scan.samples_left == 0 {
+            scan.samples_left = BASE_SAMPLES.max(self.heap.header.keys / MAX_CALLS_PER_PASS);
         }
-        while sweep.samples_left > 0 && !budget.is_spent() {
+        while scan.samples_left > 0 && !budget.is_spent() {
             if self.heap.header.expiring_keys > 0 {
-                self.expire_bucket(&mut pass, &mut sweep.samples_left, budget)?;
+                self.expire_bucket(&mut pass, &mut scan.samples_left, budget)?;
             }
             if pass.cursor == 0 || self.heap.header.expiring_keys == 0 {
                 let latest_ms = self.now_ms.saturating_add(MAX_IDLE_MS);
-                sweep.idle_until_ms = pass.soonest_ms.min(latest_ms);
-                if self.now_ms > sweep.idle_until_ms {
-                    // The next lap is due at once, but in a transaction of its own.
+                scan.idle_until_ms = pass.soonest_ms.min(latest_ms);
+                if self.now_ms > scan.idle_until_ms {
+                    // The next pass is due at once, but in a transaction of its own.
                     budget.spend(u32::MAX);
                 }
                 return Ok(());
             }
         }
-        sweep.pass = Some(pass);
+        scan.pass = Some(pass);
         Ok(())
     }
 
-    fn begin_expiry_pass(&mut self, sweep: &ExpiryScan) -> Option<ExpiryPass> {
+    fn begin_expiry_pass(&mut self, scan: &ExpiryScan) -> Option<ExpiryPass> {
         let header = &mut self.heap.header;
         if header.expiring_keys == 0 {
             return None;
         }
         if self.now_ms > header.soonest_expiry_ms {
             header.soonest_expiry_ms = u64::MAX;
-        } else if self.now_ms <= sweep.idle_until_ms {
+        } else if self.now_ms <= scan.idle_until_ms {
             return None;
         }
         Some(ExpiryPass { cursor: 0, soonest_ms: u64::MAX })

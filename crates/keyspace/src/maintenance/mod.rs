@@ -7,16 +7,16 @@ mod rebuild_free_map;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
-/// The most that one step takes off the length.
+/// The most that one step shrinks the lane by.
 const SHRINK_BYTES: u32 = 8 * 1024;
 
-/// Where background work had got to. Losing it costs only time.
+/// The progress of background work. Losing it costs only time.
 #[derive(Clone, Debug, Default)]
 pub struct MaintenanceState {
-    /// So many free bytes are not worth winning back, however small the lane.
+    /// Up to this many free bytes are not worth reclaiming, however small the lane is.
     pub tolerated_bytes: u32,
     expiry: expire::ExpiryScan,
-    /// Where the survey goes on in the index.
+    /// The bucket cursor of the survey that rebuilds the free map.
     rebuild_cursor: u32,
     /// Where compaction next looks for a hole to widen, going down.
     compaction_cursor: u32,
@@ -31,14 +31,14 @@ pub enum MaintenanceBacklog {
     Urgent,
 }
 
-/// What is left of a step, in bytes written or their equal in time.
+/// The work that a step may still do, in bytes written or their equivalent in time.
 struct StepBudget(u32);
 
 impl StepBudget {
     const FULL: Self = Self(6 * 1024);
     /// Reading a block that is not in the cache.
     const READ_COST: u32 = 64;
-    /// The handful of small writes that free a block or find it a place.
+    /// The handful of small writes that free or allocate a block.
     const CHANGE_COST: u32 = 512;
 
     fn spend(&mut self, cost: u32) {
@@ -51,8 +51,9 @@ impl StepBudget {
 }
 
 impl HashTable<'_> {
-    /// Expiry goes first and the index next, so that nothing is moved that is about to go. The
-    /// survey leaves no budget until it is over, so compaction knows every hole.
+    /// Expiry runs first and merging of buckets next, so that compaction moves nothing that is
+    /// about to be freed. The survey of the free map uses up the budget until it is complete, so
+    /// compaction always knows every hole.
     pub fn maintain(
         &mut self,
         maintenance: &mut MaintenanceState,
@@ -63,23 +64,23 @@ impl HashTable<'_> {
         while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
             budget.spend(2 * StepBudget::CHANGE_COST);
         }
-        let is_untidy =
+        let should_reclaim =
             self.heap.header.keys == 0 || self.heap.free_bytes() > maintenance.tolerated_bytes;
-        while is_untidy
+        while should_reclaim
             && !budget.is_spent()
             && self.compact(&mut maintenance.compaction_cursor, &mut budget)?
         {}
         self.heap.close()?;
 
-        let has_slack = is_untidy && self.shrink()?;
-        Ok(if budget.is_spent() || has_slack {
+        let can_shrink = should_reclaim && self.shrink()?;
+        Ok(if budget.is_spent() || can_shrink {
             MaintenanceBacklog::Urgent
         } else {
             MaintenanceBacklog::Clear
         })
     }
 
-    /// Gives back some of the bytes above the top, and tells whether more remain.
+    /// Shrinks the lane towards the top of the heap, and returns whether it can shrink further.
     fn shrink(&mut self) -> Result<bool, TxnAbort> {
         let (top, length) = (self.heap.free_map().top(), self.heap.memory.length());
         let mut shorter = length.saturating_sub(SHRINK_BYTES).max(top);

@@ -1,4 +1,4 @@
-//! Finding the free bytes of a lane whose chart was forgotten.
+//! The survey that rebuilds a lane's free map after it has been reset.
 
 use super::StepBudget;
 use crate::block::ByteRange;
@@ -7,7 +7,8 @@ use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
 impl HashTable<'_> {
-    /// Goes on round the index from `cursor`, until nothing is uncharted or the budget is spent.
+    /// Marks the blocks of each bucket as used, from `cursor` on, until no range is unknown or the
+    /// budget is spent.
     pub(super) fn rebuild_free_map(
         &mut self,
         cursor: &mut u32,
@@ -31,8 +32,8 @@ impl HashTable<'_> {
         Ok(())
     }
 
-    /// The header counts the bytes that are in use. Once as many are charted, no block is left in
-    /// the rest, however keys have moved between buckets meanwhile.
+    /// The header counts the bytes in use. Once the free map accounts for as many, the unknown
+    /// ranges can hold no block, however keys have moved between buckets meanwhile.
     fn has_seen_every_block(&mut self) -> bool {
         let used_bytes = self.heap.header.used_bytes();
         let free_map = self.heap.free_map();
@@ -40,7 +41,8 @@ impl HashTable<'_> {
             == used_bytes
     }
 
-    /// The records and pieces that belong to `bucket`. Every block belongs to one.
+    /// The records and index blocks that belong to `bucket`. Every block belongs to exactly one
+    /// bucket.
     pub fn blocks_of(&self, bucket: u32) -> Result<Vec<ByteRange>, TxnAbort> {
         let contents = self.heap.bucket_contents(bucket)?;
         let mut blocks = self.heap.index_blocks_of(bucket, &contents.overflows)?;

@@ -1,4 +1,4 @@
-//! What single operations read, write and note.
+//! What single operations read, write and record.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -16,7 +16,7 @@ fn string(value: &[u8]) -> KeyEntry<'_> {
     KeyEntry { kind: ValueKind::String, expires_at_ms: None, value }
 }
 
-/// Notes the pages that are read, and allows no change.
+/// A memory that records which pages are read, and panics on any change.
 struct ReadOnly<'m>(&'m PlainMemory, RefCell<BTreeSet<u32>>, FreeMap);
 
 impl TxnMemory for ReadOnly<'_> {
@@ -51,7 +51,7 @@ fn pages_read(lane: &TestLane, work: impl FnOnce(&mut Keyspace<'_>)) -> Vec<u32>
     memory.1.into_inner().into_iter().collect()
 }
 
-fn touches<T>(lane: &mut TestLane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<KeyAccess> {
+fn accesses<T>(lane: &mut TestLane, work: impl FnOnce(&mut Keyspace<'_>) -> T) -> Vec<KeyAccess> {
     work(&mut Keyspace::new(&mut lane.memory, Superblock::new(0..=0, 7), lane.now_ms));
     let accesses = lane.memory.accesses().to_vec();
     lane.memory.roll_back();
@@ -67,7 +67,7 @@ fn a_get_reads_little_more_than_the_header_a_bucket_and_the_record() {
 }
 
 #[test]
-fn a_write_at_a_new_size_changes_only_the_record_its_slot_and_the_counts() {
+fn a_write_at_a_new_size_changes_only_the_record_its_index_entry_and_the_counts() {
     let mut lane = TestLane::loaded(3500, MIX, None).fork();
     lane.churn(3, MIX, None);
     assert!(
@@ -78,28 +78,28 @@ fn a_write_at_a_new_size_changes_only_the_record_its_slot_and_the_counts() {
 }
 
 #[test]
-fn a_trail_fetches_the_value_of_nearly_every_key() {
+fn a_prefetch_probe_fetches_the_value_of_nearly_every_key() {
     let lane = TestLane::loaded(20_000, 100..=100, None);
     let bytes = lane.memory.bytes();
     let leads_to_key = |&number: &u32| {
-        let (mut trail, mut last) = (PrefetchProbe::new(&key(number), 7, true), 0..0);
-        while trail.step(bytes, |fetched| last = fetched) {}
+        let (mut probe, mut last) = (PrefetchProbe::new(&key(number), 7, true), 0..0);
+        while probe.step(bytes, |fetched| last = fetched) {}
         bytes[last.start as usize..last.end as usize].get(100..124) == Some(&key(number))
     };
     assert!((0..20_000).filter(leads_to_key).count() > 19_000);
 }
 
 #[test]
-fn a_trail_through_any_bytes_does_no_harm() {
+fn a_prefetch_probe_through_any_bytes_does_no_harm() {
     let sound = TestLane::loaded(8000, 1..=1, None).memory;
     for noise in 0..2000u32 {
         let mut bytes = sound.bytes().to_vec();
-        let spoilt = bytes.iter_mut().skip(noise as usize % 64).step_by(3 + noise as usize % 11);
-        spoilt.for_each(|byte| *byte ^= (noise.wrapping_mul(0x9e37_79b9) >> 24) as u8);
+        let damaged = bytes.iter_mut().skip(noise as usize % 64).step_by(3 + noise as usize % 11);
+        damaged.for_each(|byte| *byte ^= (noise.wrapping_mul(0x9e37_79b9) >> 24) as u8);
         bytes.truncate(bytes.len() >> (noise % 16));
-        let mut trail = PrefetchProbe::new(&key(noise), 7, true);
+        let mut probe = PrefetchProbe::new(&key(noise), 7, true);
         (0..8)
-            .for_each(|_| _ = trail.step(&bytes, |fetched| assert!(fetched.start <= fetched.end)));
+            .for_each(|_| _ = probe.step(&bytes, |fetched| assert!(fetched.start <= fetched.end)));
     }
 }
 
@@ -118,7 +118,7 @@ fn what_changes_nothing_writes_nothing() {
 }
 
 #[test]
-fn an_idle_lane_is_tended_by_reading_its_header_and_at_most_its_topmost_trailer() {
+fn an_idle_lane_is_maintained_by_reading_its_header_and_at_most_its_topmost_trailer() {
     let mut lane = TestLane::loaded(3500, MIX, TTL_MS);
     lane.churn(3, MIX, TTL_MS);
     let mut maintenance = MaintenanceState::default();
@@ -127,11 +127,11 @@ fn an_idle_lane_is_tended_by_reading_its_header_and_at_most_its_topmost_trailer(
     }
     for _ in 0..1000 {
         lane.now_ms += 100;
-        let tend = |keyspace: &mut Keyspace<'_>| {
+        let maintain = |keyspace: &mut Keyspace<'_>| {
             assert_eq!(keyspace.maintain(&mut maintenance), Ok(MaintenanceBacklog::Clear));
         };
         let top_page = (lane.memory.length() - 1) / 1024;
-        assert!(pages_read(&lane, tend).iter().all(|page| [0, top_page].contains(page)));
+        assert!(pages_read(&lane, maintain).iter().all(|page| [0, top_page].contains(page)));
     }
 }
 
@@ -153,7 +153,7 @@ fn changing_or_appending_a_little_is_a_small_delta() {
 
 #[test]
 fn a_new_key_is_taken_though_the_index_cannot_grow() {
-    // The first segment is full, so the next key would bring another.
+    // The first segment is full, so the next key would make the index allocate another.
     let mut lane = TestLane::loaded(16 * 14, 100..=100, None);
     lane.memory.limit = Some(lane.memory.length() + 1000);
     (1000..1005).for_each(|number| lane.put(number, &(100..=100), None));
@@ -174,32 +174,35 @@ fn the_largest_key_value_and_expiry_come_back() {
 
 /// The hash is pinned: nodes of different builds serve the same bytes.
 #[test]
-fn every_operation_notes_what_it_depends_on_and_what_it_changes() {
+fn every_operation_records_what_it_depends_on_and_what_it_changes() {
     const HASH: u64 = 0x2e2ca4daf2bc51f3;
     let [read, changed, expired] =
         [KeyAccess::Read, KeyAccess::Changed, KeyAccess::Expired].map(|of| of(HASH));
     let lane = &mut TestLane::loaded(3, MIX, None);
-    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
-    assert_eq!(touches(lane, |keyspace| keyspace.remove(b"k")), [read]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.remove(b"k")), [read]);
 
     let entry = KeyEntry { expires_at_ms: Some(lane.now_ms), ..string(b"v") };
-    assert_eq!(touches(lane, |keyspace| keyspace.put(b"k", entry)), [read, changed]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.put(b"k", entry)), [read, changed]);
     lane.request(|keyspace| keyspace.put(b"k", entry));
-    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
-    assert_eq!(touches(lane, |keyspace| keyspace.remove(b"k")), [read, changed]);
-    assert_eq!(touches(lane, |keyspace| keyspace.set_expiry(b"k", None)), [read, changed]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.get(b"k").is_ok()), [read]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.remove(b"k")), [read, changed]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.set_expiry(b"k", None)), [read, changed]);
 
     lane.now_ms += 1;
-    assert_eq!(touches(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, expired]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.get(b"k").is_ok()), [read, expired]);
     assert_eq!(
-        touches(lane, |keyspace| keyspace.maintain(&mut MaintenanceState::default())),
+        accesses(lane, |keyspace| keyspace.maintain(&mut MaintenanceState::default())),
         [expired]
     );
-    assert_eq!(touches(lane, |keyspace| keyspace.usage()), [KeyAccess::ReadAll]);
-    assert_eq!(touches(lane, |keyspace| keyspace.random_key(0)), [KeyAccess::ReadAll]);
-    assert_eq!(touches(lane, |keyspace| keyspace.scan(0, 1, &mut |_, _| {})), [KeyAccess::ReadAll]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.usage()), [KeyAccess::ReadAll]);
+    assert_eq!(accesses(lane, |keyspace| keyspace.random_key(0)), [KeyAccess::ReadAll]);
     assert_eq!(
-        touches(lane, |keyspace| keyspace.clear()),
+        accesses(lane, |keyspace| keyspace.scan(0, 1, &mut |_, _| {})),
+        [KeyAccess::ReadAll]
+    );
+    assert_eq!(
+        accesses(lane, |keyspace| keyspace.clear()),
         [KeyAccess::ReadAll, KeyAccess::ChangedAll]
     );
 }

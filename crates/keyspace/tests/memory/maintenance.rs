@@ -89,7 +89,7 @@ fn keys_that_expire_steadily_are_reclaimed_as_they_go() {
 }
 
 #[test]
-fn expiry_survives_lost_chores_and_rolled_back_steps() {
+fn expiry_survives_lost_progress_and_rolled_back_steps() {
     let mut lane = TestLane::loaded(1000, 100..=100, Some(HOUR_MS));
     lane.put(0, &(100..=100), Some(0));
     lane.now_ms += 1;
@@ -131,7 +131,7 @@ fn a_merge_that_runs_out_of_room_halfway_leaves_nothing_behind() {
         let mut lane = TestLane::loaded(keys, 1..=1, None);
         (0..keys).step_by(5).for_each(|number| lane.remove(number));
 
-        // Records as large as an overflow piece take every hole that would fit one. Then the lane
+        // Records as large as an overflow block take every hole that would fit one. Then the lane
         // may grow by just one more.
         lane.memory.limit = Some(lane.memory.length());
         let entry = KeyEntry { kind: ValueKind::String, expires_at_ms: None, value: &[1; 22] };

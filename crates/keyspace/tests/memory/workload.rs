@@ -18,7 +18,7 @@ pub const HOUR_MS: u64 = 3_600_000;
 /// How many writes a lane takes between two calls of `maintain`: about its share of a saturated node.
 const WRITES_PER_TICK: u32 = 100;
 const TICK_MS: u64 = 100;
-/// Values are cut from this much noise.
+/// Values are slices of a random buffer of this size.
 const NOISE_BYTES: usize = 1 << 20;
 
 /// The sum of some transactions' costs.
@@ -74,7 +74,7 @@ impl TestLane {
         lane
     }
 
-    /// The same lane, with nothing on its bills.
+    /// A copy of the lane, with its cost totals reset.
     pub fn fork(&self) -> Self {
         Self { requests: CostTotals::default(), maintenance: CostTotals::default(), ..self.clone() }
     }

@@ -40,7 +40,7 @@ pub struct KeyRun {
 pub enum ValueSize {
     Exactly(u8),
     UpTo(u8),
-    /// Only the first key of the run gets so much.
+    /// Only the first key of the run gets a value this large.
     Large(u16),
 }
 
@@ -91,7 +91,7 @@ struct Model {
     scan_cursor: u32,
     /// The keys that the scan under way must still show.
     unscanned: BTreeSet<Vec<u8>>,
-    /// Those that it has shown.
+    /// The keys that the scan has shown.
     scanned: BTreeSet<Vec<u8>>,
 }
 
@@ -105,12 +105,12 @@ pub struct DifferentialPair {
 
 /// Panics unless the keyspace behaves as the map does, and is sound after every transaction.
 pub fn run(seed: u64, script: &[ScriptedTxn]) {
-    let mut twins = DifferentialPair { seed, ..DifferentialPair::default() };
+    let mut pair = DifferentialPair { seed, ..DifferentialPair::default() };
     for transaction in script {
-        twins.transact(&transaction.operations, transaction.fault);
-        twins.keyspace().check().unwrap();
+        pair.transact(&transaction.operations, transaction.fault);
+        pair.keyspace().check().unwrap();
     }
-    twins.wind_down();
+    pair.wind_down();
 }
 
 impl DifferentialPair {
@@ -177,7 +177,7 @@ impl DifferentialPair {
         Ok(())
     }
 
-    /// What `key` should hold, minding that this very operation may have made it expire.
+    /// What `key` should hold, given that the current operation may itself have made it expire.
     fn expected(&self, key: &[u8]) -> Option<ModelEntry> {
         let is_live =
             |held: &&ModelEntry| held.expires_at_ms.is_none_or(|at| at >= self.model.now_ms);
@@ -243,12 +243,12 @@ impl DifferentialPair {
             .maintain(&mut self.maintenance)
     }
 
-    /// With no room to grow, tending must come to an end, with every key kept and little wasted.
+    /// With no room to grow, maintenance must come to an end, with every key kept and little wasted.
     fn wind_down(&mut self) {
         self.memory.plain.limit = Some(0);
         assert!(
             (0..10_000).any(|_| self.maintain() == Ok(MaintenanceBacklog::Clear)),
-            "tending never ends"
+            "maintenance never ends"
         );
         self.keyspace().check().unwrap();
 

@@ -1,4 +1,4 @@
-//! Random scripts, with halts and rollbacks, against a plain map.
+//! Random scripts, with aborts and rollbacks, against a plain map.
 
 mod differential;
 
@@ -42,7 +42,7 @@ fn operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
-fn mishap() -> impl Strategy<Value = InjectedFault> {
+fn fault() -> impl Strategy<Value = InjectedFault> {
     prop_oneof![
         6 => Just(InjectedFault::None),
         3 => prop_oneof![0..30u16, 0..3000u16].prop_map(|after| InjectedFault::Absent { after }),
@@ -54,7 +54,7 @@ fn mishap() -> impl Strategy<Value = InjectedFault> {
 }
 
 fn transaction() -> impl Strategy<Value = ScriptedTxn> {
-    (vec(operation(), 1..4), mishap())
+    (vec(operation(), 1..4), fault())
         .prop_map(|(operations, fault)| ScriptedTxn { operations, fault })
 }
 

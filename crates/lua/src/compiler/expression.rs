@@ -1,4 +1,4 @@
-//! Expressions.
+//! Compiles expressions, by precedence climbing.
 
 use super::lexer::Token;
 use super::{CompileResult, Compiler};
@@ -12,11 +12,11 @@ use crate::value::Value;
 const ITEMS_PER_BATCH: StackSlot = 32;
 const UNARY_PRIORITY: u8 = 8;
 
-/// An expression whose last instruction is still open, since it may turn out to be assigned to, or
-/// to be last in a list.
+/// An *open* expression: its last instruction has not been chosen yet, since it may turn out to be
+/// the target of an assignment, or the last in a list, where it gives all its values.
 #[derive(Clone, Copy)]
 pub enum Expression {
-    /// Its value is on the stack.
+    /// The value is on the stack. Errors name it by this variable, if any.
     Value(Option<Variable>),
     /// The last instruction is a call, which so far leaves one result.
     Call,
@@ -84,7 +84,8 @@ impl Compiler<'_> {
         Ok(last)
     }
 
-    /// Leaves the first value of an expression on the stack, and returns what errors call it.
+    /// Leaves the first value of an expression on the stack, and returns the variable that errors
+    /// should name.
     pub(super) fn push(&mut self, expression: Expression) -> CompileResult<Option<Variable>> {
         let named = |kind, name| Some(Variable { kind, name });
         let (instruction, table, variable) = match expression {
@@ -111,8 +112,8 @@ impl Compiler<'_> {
         Ok(variable)
     }
 
-    /// Leaves all the values of an expression on the stack. Tells whether their number is unknown,
-    /// in which case the next instruction must take them.
+    /// Leaves all the values of an expression on the stack. Returns whether their number is
+    /// unknown, in which case the next instruction must consume them.
     pub(super) fn push_all(&mut self, expression: Expression) -> CompileResult<bool> {
         if !matches!(expression, Expression::Call | Expression::Vararg) {
             return self.push(expression).map(|_| false);

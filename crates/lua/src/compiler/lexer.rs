@@ -6,7 +6,7 @@ const KEYWORDS: [&str; 21] = [
     "and", "break", "do", "else", "elseif", "end", "false", "for", "function", "if", "in", "local",
     "nil", "not", "or", "repeat", "return", "then", "true", "until", "while",
 ];
-/// Each comes before those that it starts with.
+/// An operator comes before any that is a prefix of it, so the first match is the longest.
 const OPERATORS: [&str; 26] = [
     "(", ")", ",", "...", "..", ".", "==", "=", "[", "]", "{", "}", "~=", "<=", "<", ">=", ">",
     "+", "-", "*", "/", "%", "^", "#", ";", ":",
@@ -157,7 +157,7 @@ impl<'t> Lexer<'t> {
             }
             [byte, ..] => {
                 self.at += 1;
-                // In ASCII these are the codes from 7 on.
+                // These escapes stand for consecutive ASCII codes, starting at 7.
                 let control = b"abtnvfr".iter().position(|letter| letter == byte);
                 Ok(control.map_or(*byte, |index| 7 + index as u8))
             }

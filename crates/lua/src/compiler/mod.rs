@@ -1,4 +1,4 @@
-//! From tokens to instructions, in one pass and with no syntax tree.
+//! A single-pass compiler from tokens to bytecode, with no syntax tree.
 //!
 //! `statement` and `expression` follow Lua's grammar by recursive descent. This file has what they
 //! share: the tokens, the variables in scope, and the function being written.
@@ -53,7 +53,7 @@ pub fn compile(text: &[u8], host: &mut dyn ScriptHost) -> CompileResult<Compiled
         return Err(compiler.lexer.error("'<eof>' expected"));
     }
     compiler.finish_function();
-    compiler.budget.settle()?;
+    compiler.budget.report_steps()?;
     Ok(CompiledScript {
         functions: compiler.functions.into(),
         constants: compiler.constants.into(),
@@ -64,14 +64,14 @@ struct Compiler<'a> {
     lexer: Lexer<'a>,
     /// The next token, which has been read but not yet taken.
     token: Token<'a>,
-    /// The line of the token before it, which is the line of the instructions being written.
+    /// The line of the previous token, which is recorded for the instructions being emitted.
     previous_line: u32,
     nesting: usize,
     current: FunctionScope,
     enclosing: Vec<FunctionScope>,
     functions: Vec<Function>,
     constants: Vec<Value>,
-    /// Every name is a constant too, so that names are compared as numbers.
+    /// Interns strings. Every name is a constant too, so names are compared by id.
     string_ids: BTreeMap<Vec<u8>, ConstantId>,
     budget: RunBudget<'a>,
 }
@@ -166,7 +166,7 @@ impl<'a> Compiler<'a> {
         id
     }
 
-    /// Gives a name to the first slot that has none.
+    /// Declares a local in the lowest slot that has no name yet.
     fn declare_local(&mut self, name: ConstantId) -> CompileResult {
         if self.current.locals.len() == MAX_LOCALS {
             return self.fail(&format!("function has more than {MAX_LOCALS} local variables"));
@@ -175,8 +175,8 @@ impl<'a> Compiler<'a> {
         Ok(())
     }
 
-    /// Finds a local or an upvalue. One of an outer function becomes an upvalue of every function
-    /// between that one and here.
+    /// Finds a local or an upvalue by name. A variable of an outer function becomes an upvalue of
+    /// every function between that one and the current one.
     fn resolve(&mut self, name: ConstantId) -> CompileResult<Option<UpvalueSource>> {
         let mut found = None;
         for (distance, scope) in
@@ -206,7 +206,7 @@ impl<'a> Compiler<'a> {
         self.current.function.instructions.len() as InstructionIndex
     }
 
-    /// Writes an instruction, and follows what it does to the height of the stack.
+    /// Appends an instruction, and tracks its effect on the height of the stack.
     fn emit(&mut self, instruction: Instruction) -> CompileResult<InstructionIndex> {
         use Instruction::*;
         let (address, height) = (self.next_address(), self.current.height);
@@ -260,7 +260,8 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    /// Ends the current function, goes back to the one around it, and returns its index.
+    /// Ends the current function, resumes the enclosing one, and returns the index of the function
+    /// that ended.
     fn finish_function(&mut self) -> u32 {
         let outer = self.enclosing.pop().unwrap_or_default();
         let FunctionScope { mut function, height, .. } =

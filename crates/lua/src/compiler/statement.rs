@@ -1,15 +1,17 @@
-//! Statements.
+//! Compiles statements.
 
 use super::expression::Expression;
 use super::lexer::Token;
 use super::{CompileResult, Compiler, HIDDEN, MAX_HEIGHT};
 use crate::code::{ConstantId, Instruction, InstructionIndex, ResultCount, StackSlot, Variable};
 
-/// What an assignment does to one of its targets, and what errors call the table, if it has one.
+/// The instruction that stores to one target of an assignment, and the variable that errors name
+/// for its table, if any.
 type AssignmentTarget = (Instruction, Option<Variable>);
 
 impl Compiler<'_> {
-    /// Compiles statements up to the end of their block. The locals that they declare stay.
+    /// Compiles statements up to the end of their block. The locals that they declare stay in
+    /// scope.
     pub(super) fn statements(&mut self) -> CompileResult {
         self.nested(|this| {
             while !this.is_at_end_of_block() {
@@ -105,8 +107,8 @@ impl Compiler<'_> {
         Ok(())
     }
 
-    /// Jumps back to the top. The exits come from any depth, so they meet where the stack is cut
-    /// back to the height that it had before the loop.
+    /// Emits the jump back to the top, and patches the loop's exits. Exits come from any depth, so
+    /// they all lead to one instruction that restores the stack to its height before the loop.
     fn end_loop(&mut self, top: InstructionIndex, height: StackSlot) -> CompileResult {
         self.emit(Instruction::Jump(top))?;
         let exits = self.current.loop_exits.pop().expect("a loop has begun");

@@ -31,7 +31,7 @@ static NEXT_ITEM: NativeFunction = native("ipairs", next_item);
 
 fn assert(call: &mut NativeCall) -> VmResult {
     if call.any(0)?.is_true() {
-        return call.give_arguments(0);
+        return call.push_arguments(0);
     }
     if call.value(1).is_nil() {
         return call.vm.fail("assertion failed!");
@@ -51,9 +51,9 @@ fn error(call: &mut NativeCall) -> VmResult {
 
 fn pcall(call: &mut NativeCall) -> VmResult {
     call.any(0)?;
-    call.give(true)?;
+    call.push_result(true)?;
     let callee = call.vm.stack.len();
-    call.give_arguments(0)?;
+    call.push_arguments(0)?;
     let Some(mut error) = call.vm.call_protected(callee)? else { return Ok(()) };
     // As in Redis 7.0, the error of a command is shown as its text.
     if let Value::Table(table) = error
@@ -62,20 +62,20 @@ fn pcall(call: &mut NativeCall) -> VmResult {
         error = text.clone();
     }
     call.vm.stack[callee - 1] = false.into();
-    call.give(error)
+    call.push_result(error)
 }
 
 /// The handler runs after the stack has been unwound. With no `debug` library, it cannot tell.
 fn xpcall(call: &mut NativeCall) -> VmResult {
     let handler = call.any(1)?;
-    call.give(true)?;
+    call.push_result(true)?;
     let callee = call.vm.stack.len();
-    call.give(call.value(0))?;
+    call.push_result(call.value(0))?;
     let Some(error) = call.vm.call_protected(callee)? else { return Ok(()) };
     call.vm.stack[callee - 1] = false.into();
     call.vm.stack.extend([handler, error]);
     if call.vm.call_protected(callee)?.is_some() {
-        call.give_string("error in error handling")?;
+        call.push_string("error in error handling")?;
     }
     call.vm.stack.resize(callee + 1, Value::Nil);
     Ok(())
@@ -90,7 +90,7 @@ fn getmetatable(call: &mut NativeCall) -> VmResult {
         (Value::String(_), _) => Library::STRING_METATABLE.into(),
         (_, substitute) => substitute,
     };
-    call.give(shown)
+    call.push_result(shown)
 }
 
 fn setmetatable(call: &mut NativeCall) -> VmResult {
@@ -105,7 +105,7 @@ fn setmetatable(call: &mut NativeCall) -> VmResult {
         Some((table, _)) if !is_protected => table.metatable = metatable,
         _ => return call.vm.fail("cannot change a protected metatable"),
     }
-    call.give(table)
+    call.push_result(table)
 }
 
 fn ipairs(call: &mut NativeCall) -> VmResult {
@@ -133,8 +133,10 @@ fn next(call: &mut NativeCall) -> VmResult {
     let (table, key) = (call.table(0)?, call.value(1));
     let (table, budget) = call.vm.heap.read(table);
     match table.next(&key, budget)? {
-        NextEntry::Entry(key, value) => call.give(key).and_then(|()| call.give(value)),
-        NextEntry::End => call.give(Value::Nil),
+        NextEntry::Entry(key, value) => {
+            call.push_result(key).and_then(|()| call.push_result(value))
+        }
+        NextEntry::End => call.push_result(Value::Nil),
         NextEntry::UnknownKey => call.vm.fail("invalid key to 'next'"),
     }
 }
@@ -142,28 +144,28 @@ fn next(call: &mut NativeCall) -> VmResult {
 fn rawequal(call: &mut NativeCall) -> VmResult {
     let (left, right) = (call.any(0)?, call.any(1)?);
     call.budget().spend_on_bytes(left.compared_bytes())?;
-    call.give(left == right)
+    call.push_result(left == right)
 }
 
 fn rawget(call: &mut NativeCall) -> VmResult {
     let (table, key) = (call.table(0)?, call.any(1)?);
     let value = call.vm.heap.get(table, &key)?;
-    call.give(value)
+    call.push_result(value)
 }
 
 fn rawset(call: &mut NativeCall) -> VmResult {
     let (table, key, value) = (call.table(0)?, call.any(1)?, call.any(2)?);
     call.vm.raw_assign(table, key, value)?;
-    call.give(table)
+    call.push_result(table)
 }
 
 fn select(call: &mut NativeCall) -> VmResult {
     if matches!(call.value(0), Value::String(text) if text.starts_with(b"#")) {
-        return call.give(call.count() - 1);
+        return call.push_result(call.count() - 1);
     }
     let wanted = call.integer(0)?;
     match if wanted < 0 { call.count() as i64 + wanted } else { wanted } {
-        first @ 1.. => call.give_arguments(first as usize),
+        first @ 1.. => call.push_arguments(first as usize),
         _ => call.refuse(0, "index out of range"),
     }
 }
@@ -181,7 +183,7 @@ fn tonumber(call: &mut NativeCall) -> VmResult {
         }
         _ => return call.refuse(1, "base out of range"),
     };
-    call.give(number.map_or(Value::Nil, Value::Number))
+    call.push_result(number.map_or(Value::Nil, Value::Number))
 }
 
 fn tostring(call: &mut NativeCall) -> VmResult {
@@ -190,12 +192,12 @@ fn tostring(call: &mut NativeCall) -> VmResult {
         Value::Nil => call.vm.heap.display(&value)?.into(),
         handler => call.vm.call(handler, [value])?,
     };
-    call.give(text)
+    call.push_result(text)
 }
 
 fn type_name(call: &mut NativeCall) -> VmResult {
     let name = call.any(0)?.type_name();
-    call.give_string(name)
+    call.push_string(name)
 }
 
 fn unpack(call: &mut NativeCall) -> VmResult {
@@ -206,7 +208,7 @@ fn unpack(call: &mut NativeCall) -> VmResult {
     }
     for index in first..=last {
         let item = call.vm.heap.get(table, &index.into())?;
-        call.give(item)?;
+        call.push_result(item)?;
     }
     Ok(())
 }

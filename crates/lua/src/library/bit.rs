@@ -24,7 +24,7 @@ fn bits(call: &mut NativeCall, index: usize) -> VmResult<i32> {
 
 fn unary(call: &mut NativeCall, operation: fn(i32) -> i32) -> VmResult {
     let result = operation(bits(call, 0)?);
-    call.give(f64::from(result))
+    call.push_result(f64::from(result))
 }
 
 fn fold(call: &mut NativeCall, operation: fn(i32, i32) -> i32) -> VmResult {
@@ -32,17 +32,17 @@ fn fold(call: &mut NativeCall, operation: fn(i32, i32) -> i32) -> VmResult {
     for index in 1..call.count() {
         result = operation(result, bits(call, index)?);
     }
-    call.give(f64::from(result))
+    call.push_result(f64::from(result))
 }
 
 fn shift(call: &mut NativeCall, operation: fn(i32, u32) -> i32) -> VmResult {
     let result = operation(bits(call, 0)?, bits(call, 1)? as u32);
-    call.give(f64::from(result))
+    call.push_result(f64::from(result))
 }
 
 fn tohex(call: &mut NativeCall) -> VmResult {
     let hex = format!("{:08x}", bits(call, 0)?);
     let digits = if call.count() > 1 { bits(call, 1)? } else { 8 };
     let hex = &hex[8 - digits.unsigned_abs().min(8) as usize..];
-    call.give_string(if digits < 0 { hex.to_uppercase() } else { hex.to_owned() })
+    call.push_string(if digits < 0 { hex.to_uppercase() } else { hex.to_owned() })
 }

@@ -8,7 +8,8 @@ use crate::vm::VmResult;
 const FLAGS: &[u8] = b"-+ #0";
 const STEPS_PER_CONVERSION: usize = 32;
 
-/// What stands between a `%` and its letter. Either number has at most two digits.
+/// The flags, width and precision between a `%` and its conversion letter. Each number has at most
+/// two digits.
 struct FormatSpec<'f> {
     flags: &'f [u8],
     width: usize,
@@ -37,10 +38,10 @@ pub fn format(call: &mut NativeCall) -> VmResult {
         specification.convert(letter, call, argument, &mut out)?;
     }
     out.append(rest, call.budget())?;
-    call.give(out.finish())
+    call.push_result(out.finish())
 }
 
-/// Takes the bytes at the start that are wanted, unless there are more than `most`.
+/// Takes the leading bytes that `wanted` accepts, or returns `None` if there are more than `most`.
 fn take<'f>(rest: &mut &'f [u8], most: usize, wanted: fn(&u8) -> bool) -> Option<&'f [u8]> {
     let count = rest.iter().take(most + 1).take_while(|byte| wanted(byte)).count();
     rest.split_off(..count).filter(|_| count <= most)
@@ -130,10 +131,10 @@ impl<'f> FormatSpec<'f> {
         let precision = self.precision.unwrap_or(6);
         number::pay_for_digits(magnitude, precision, call.budget())?;
         let mut digits = match letter {
-            b'f' => number::spell_fixed(magnitude, precision),
-            b'e' | b'E' => number::spell_scientific(magnitude, precision),
-            _ if self.has(b'#') => number::spell_padded(magnitude, precision.max(1)),
-            _ => number::spell(magnitude, precision.max(1), call.budget())?,
+            b'f' => number::format_fixed(magnitude, precision),
+            b'e' | b'E' => number::format_scientific(magnitude, precision),
+            _ if self.has(b'#') => number::format_padded(magnitude, precision.max(1)),
+            _ => number::format_general(magnitude, precision.max(1), call.budget())?,
         };
         if self.has(b'#') && magnitude.is_finite() && !digits.contains('.') {
             digits.insert(digits.find('e').unwrap_or(digits.len()), '.');

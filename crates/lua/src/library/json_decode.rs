@@ -29,7 +29,7 @@ pub fn decode(call: &mut NativeCall) -> VmResult {
     }
     let mut decoder = JsonDecoder { heap: &mut call.vm.heap, text: &text, at: 0, token_at: 0 };
     match decoder.document() {
-        Ok(value) => call.give(value),
+        Ok(value) => call.push_result(value),
         Err(DecodeError::Syntax(message)) => call.vm.fail(message),
         Err(DecodeError::Stopped(stop)) => Err(stop.into()),
     }

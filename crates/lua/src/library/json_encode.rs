@@ -17,7 +17,7 @@ pub fn encode(call: &mut NativeCall) -> VmResult {
     let mut encoder = JsonEncoder { out: StringBuilder::new(call.budget())?, vm: call.vm };
     encoder.value(&value, 0)?;
     let text = encoder.out.finish();
-    call.give(text)
+    call.push_result(text)
 }
 
 struct JsonEncoder<'v, 'a> {
@@ -39,7 +39,7 @@ impl JsonEncoder<'_, '_> {
         match value {
             Value::Nil | Value::Null => self.write("null"),
             Value::Boolean(truth) => self.write(if *truth { "true" } else { "false" }),
-            Value::Number(number) => self.spell(*number).and_then(|text| self.write(text)),
+            Value::Number(number) => self.format_number(*number).and_then(|text| self.write(text)),
             Value::String(text) => self.string(text),
             Value::Table(_) if depth == MAX_DEPTH => self.refuse("table", "excessive nesting"),
             Value::Table(table) => match self.array_length(*table)? {
@@ -50,11 +50,11 @@ impl JsonEncoder<'_, '_> {
         }
     }
 
-    fn spell(&mut self, number: f64) -> VmResult<String> {
+    fn format_number(&mut self, number: f64) -> VmResult<String> {
         if !number.is_finite() {
             return self.refuse("number", "must not be NaN or Inf");
         }
-        Ok(number::spell(number, 14, &mut self.vm.heap.budget)?)
+        Ok(number::format_general(number, 14, &mut self.vm.heap.budget)?)
     }
 
     fn string(&mut self, text: &[u8]) -> VmResult {
@@ -116,7 +116,9 @@ impl JsonEncoder<'_, '_> {
             self.write(std::mem::replace(&mut separator, ","))?;
             match key {
                 Value::String(text) => self.string(&text),
-                Value::Number(key) => self.spell(key).and_then(|key| self.string(key.as_bytes())),
+                Value::Number(key) => {
+                    self.format_number(key).and_then(|key| self.string(key.as_bytes()))
+                }
                 other => self.refuse(other.type_name(), "table key must be a number or string"),
             }?;
             self.write(":")?;

@@ -1,4 +1,4 @@
-//! `math`.
+//! The `math` table.
 
 use super::{NativeCall, NativeFunction, native};
 use crate::value::Value;
@@ -58,13 +58,13 @@ impl Lrand48 {
 
 fn unary(call: &mut NativeCall, function: fn(f64) -> f64) -> VmResult {
     let number = call.number(0)?;
-    call.give(function(number))
+    call.push_result(function(number))
 }
 
 fn binary(call: &mut NativeCall, function: fn(f64, f64) -> f64) -> VmResult {
     let (left, right) = (call.number(0)?, call.number(1)?);
     call.budget().spend(16)?;
-    call.give(function(left, right))
+    call.push_result(function(left, right))
 }
 
 fn extreme(call: &mut NativeCall, beats: fn(&f64, &f64) -> bool) -> VmResult {
@@ -75,7 +75,7 @@ fn extreme(call: &mut NativeCall, beats: fn(&f64, &f64) -> bool) -> VmResult {
             best = number;
         }
     }
-    call.give(best)
+    call.push_result(best)
 }
 
 /// `number * 2^exponent`, in parts, since the power alone may be out of range.
@@ -92,20 +92,20 @@ fn frexp(call: &mut NativeCall) -> VmResult {
         exponent = number.abs().log2().floor() as i32;
         exponent += i32::from(scale(number, -exponent).abs() >= 1.0);
     }
-    call.give(scale(number, -exponent))?;
-    call.give(f64::from(exponent))
+    call.push_result(scale(number, -exponent))?;
+    call.push_result(f64::from(exponent))
 }
 
 fn modf(call: &mut NativeCall) -> VmResult {
     let number = call.number(0)?;
-    call.give(number.trunc())?;
-    call.give(if number.is_infinite() { 0.0 } else { number.fract() }.copysign(number))
+    call.push_result(number.trunc())?;
+    call.push_result(if number.is_infinite() { 0.0 } else { number.fract() }.copysign(number))
 }
 
 fn random(call: &mut NativeCall) -> VmResult {
     let fraction = call.vm.random.next_fraction();
     let (low, high) = match call.count() {
-        0 => return call.give(fraction),
+        0 => return call.push_result(fraction),
         1 => (1.0, call.number(0)?.trunc()),
         2 => (call.number(0)?.trunc(), call.number(1)?.trunc()),
         _ => return call.vm.fail("wrong number of arguments"),
@@ -113,7 +113,7 @@ fn random(call: &mut NativeCall) -> VmResult {
     if low > high {
         return call.refuse(call.count() - 1, "interval is empty");
     }
-    call.give((fraction * (high - low + 1.0)).floor() + low)
+    call.push_result((fraction * (high - low + 1.0)).floor() + low)
 }
 
 fn randomseed(call: &mut NativeCall) -> VmResult {

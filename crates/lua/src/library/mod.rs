@@ -1,4 +1,4 @@
-//! All that a script can reach: the global functions, and one module for each table of them.
+//! The standard library: the global functions, and one module for each table of functions.
 
 mod base;
 mod bit;
@@ -29,7 +29,7 @@ const MAX_RESULTS: i64 = 8000;
 pub struct Library {
     /// The tables of [`MODULES`], and then the metatable of strings.
     pub(crate) tables: Vec<Table>,
-    /// Each run starts with a copy.
+    /// The global table, of which each run gets a copy.
     pub(crate) globals: Table,
 }
 
@@ -80,7 +80,8 @@ impl Default for Library {
     }
 }
 
-/// A function written in Rust. Its call and its arguments are paid for. It pays for the rest.
+/// A function written in Rust. The caller has paid for the call and the arguments, and the function
+/// must pay for any further work.
 pub struct NativeFunction {
     pub name: &'static str,
     pub run: fn(&mut NativeCall<'_, '_>) -> VmResult,
@@ -139,7 +140,8 @@ impl<'a> NativeCall<'_, 'a> {
         number.map_or_else(|| self.refuse_type(index, "number"), Ok)
     }
 
-    /// An index or a count. It is kept within 32 bits, so that sums of a few cannot overflow.
+    /// An argument that is an index or a count. It is clamped to 32 bits, so that sums of a few
+    /// cannot overflow.
     fn integer(&mut self, index: usize) -> VmResult<i64> {
         Ok(number::truncate(self.number(index)?).clamp(i32::MIN.into(), i32::MAX.into()))
     }
@@ -175,19 +177,18 @@ impl<'a> NativeCall<'_, 'a> {
         self.refuse(index, &format!("{wanted} expected, got {given}"))
     }
 
-    /// Adds a result.
-    fn give(&mut self, value: impl Into<Value>) -> VmResult {
+    fn push_result(&mut self, value: impl Into<Value>) -> VmResult {
         self.vm.stack.push(value.into());
         Ok(self.budget().spend(1)?)
     }
 
-    fn give_string(&mut self, bytes: impl AsRef<[u8]>) -> VmResult {
+    fn push_string(&mut self, bytes: impl AsRef<[u8]>) -> VmResult {
         let text = self.budget().string(bytes)?;
-        self.give(text)
+        self.push_result(text)
     }
 
-    /// Adds the arguments from this one on to the results.
-    fn give_arguments(&mut self, first: usize) -> VmResult {
-        (first..self.count()).try_for_each(|index| self.give(self.value(index)))
+    /// Returns the arguments from `first` on as results.
+    fn push_arguments(&mut self, first: usize) -> VmResult {
+        (first..self.count()).try_for_each(|index| self.push_result(self.value(index)))
     }
 }

@@ -1,5 +1,5 @@
-//! Lua's patterns. Matching backtracks, for years if the pattern is chosen well, so every byte that
-//! it looks at is paid for.
+//! Matches Lua's patterns. Backtracking can take exponential time on a hostile pattern, so every
+//! byte that is examined is paid for.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -27,7 +27,7 @@ impl Match {
 pub enum Capture {
     Open(usize),
     Closed(usize, usize),
-    /// `()`.
+    /// A position capture, `()`.
     Position(usize),
 }
 
@@ -59,7 +59,7 @@ type MatchResult = Result<Option<usize>, MatchError>;
 struct Matcher<'m, 'a> {
     subject: &'m [u8],
     budget: &'m mut RunBudget<'a>,
-    /// An attempt that finds nothing leaves these as they were.
+    /// A failed attempt leaves the captures as it found them.
     captures: Vec<Capture>,
 }
 
@@ -94,10 +94,10 @@ impl Matcher<'_, '_> {
                 }
                 [b'%', digit @ b'0'..=b'9', rest @ ..] => (self.repeated(at, *digit)?, rest),
                 _ => match self.split_item(pattern)? {
-                    (item, [how @ (b'?' | b'*' | b'+' | b'-'), rest @ ..]) => {
-                        return self.quantified(at, item, *how, rest, depth + 1);
+                    (item, [quantifier @ (b'?' | b'*' | b'+' | b'-'), rest @ ..]) => {
+                        return self.quantified(at, item, *quantifier, rest, depth + 1);
                     }
-                    (item, rest) => (self.takes(at, item)?.then_some(at + 1), rest),
+                    (item, rest) => (self.matches_at(at, item)?.then_some(at + 1), rest),
                 },
             };
             let Some(next) = next else { return Ok(None) };
@@ -109,23 +109,23 @@ impl Matcher<'_, '_> {
         &mut self,
         at: usize,
         item: &[u8],
-        how: u8,
+        quantifier: u8,
         rest: &[u8],
         depth: usize,
     ) -> MatchResult {
         let mut end = at;
-        if how == b'-' {
+        if quantifier == b'-' {
             loop {
                 match self.attempt(end, rest, depth)? {
-                    None if self.takes(end, item)? => end += 1,
+                    None if self.matches_at(end, item)? => end += 1,
                     found => return Ok(found),
                 }
             }
         }
-        while (how != b'?' || end == at) && self.takes(end, item)? {
+        while (quantifier != b'?' || end == at) && self.matches_at(end, item)? {
             end += 1;
         }
-        for end in (at + usize::from(how == b'+')..=end).rev() {
+        for end in (at + usize::from(quantifier == b'+')..=end).rev() {
             if let found @ Some(_) = self.attempt(end, rest, depth)? {
                 return Ok(found);
             }
@@ -133,7 +133,7 @@ impl Matcher<'_, '_> {
         Ok(None)
     }
 
-    fn takes(&mut self, at: usize, item: &[u8]) -> Result<bool, MatchError> {
+    fn matches_at(&mut self, at: usize, item: &[u8]) -> Result<bool, MatchError> {
         self.spend(1 + item.len() / 2)?;
         Ok(self.subject.get(at).is_some_and(|byte| item_matches(item, *byte)))
     }
@@ -168,7 +168,7 @@ impl Matcher<'_, '_> {
         Ok(found)
     }
 
-    /// `%1` to `%9`.
+    /// Matches a back-reference, `%1` to `%9`.
     fn repeated(&mut self, at: usize, digit: u8) -> MatchResult {
         match self.captures.get(usize::from(digit.wrapping_sub(b'1'))).copied() {
             None | Some(Capture::Open(_)) => Err(MatchError::Malformed("invalid capture index")),
@@ -182,7 +182,7 @@ impl Matcher<'_, '_> {
         }
     }
 
-    /// `%b()`.
+    /// Matches balanced delimiters, as in `%b()`.
     fn balanced(&mut self, at: usize, open: u8, close: u8) -> MatchResult {
         if self.subject.get(at) != Some(&open) {
             return Ok(None);

@@ -1,4 +1,4 @@
-//! `redis`.
+//! The `redis` table: running commands, and building replies.
 
 use resp::{OwnedArgs, RespVersion};
 
@@ -10,16 +10,18 @@ use crate::{number, reply};
 
 pub const FUNCTIONS: &[NativeFunction] = &[
     native("call", |call| {
-        command(call)?.map_or_else(|e| Err(Unwind::Raised(e)), |it| call.give(it))
+        command(call)?.map_or_else(|e| Err(Unwind::Raised(e)), |it| call.push_result(it))
     }),
-    native("pcall", |call| command(call).and_then(|(Ok(value) | Err(value))| call.give(value))),
+    native("pcall", |call| {
+        command(call).and_then(|(Ok(value) | Err(value))| call.push_result(value))
+    }),
     native("error_reply", error_reply),
     native("status_reply", status_reply),
     native("setresp", setresp),
     native("sha1hex", sha1hex),
     native("log", |_| Ok(())),
-    // Parity always follows a script's effects, whatever the script asks.
-    native("replicate_commands", |call| call.give(true)),
+    // A script's effects always reach the parities, whatever the script asks for.
+    native("replicate_commands", |call| call.push_result(true)),
     native("set_repl", set_repl),
 ];
 
@@ -49,7 +51,7 @@ fn error_table(call: &mut NativeCall, text: impl AsRef<[u8]>) -> VmResult<Value>
     Ok(call.vm.heap.single_field("err", text)?)
 }
 
-/// Runs the command that the arguments spell, and returns its reply or its error.
+/// Runs the command in the call's arguments, and returns its reply or its error.
 fn command(call: &mut NativeCall) -> VmResult<std::result::Result<Value, Value>> {
     // One long string may be given many times, so its copies are paid for before they are made.
     // The vector that takes them grows by doubling.
@@ -64,7 +66,9 @@ fn command(call: &mut NativeCall) -> VmResult<std::result::Result<Value, Value>>
                 call.budget().spend_on_bytes(text.len())?;
                 words.push(&text);
             }
-            Value::Number(value) => words.push(number::spell(value, 17, call.budget())?.as_bytes()),
+            Value::Number(value) => {
+                words.push(number::format_general(value, 17, call.budget())?.as_bytes())
+            }
             _ => {
                 let error = "ERR Lua redis lib command arguments must be strings or integers";
                 return error_table(call, error).map(Err);
@@ -83,7 +87,7 @@ fn status_reply(call: &mut NativeCall) -> VmResult {
         text @ Value::String(_) if call.count() == 1 => call.vm.heap.single_field("ok", text)?,
         _ => error_table(call, BAD_ARGUMENTS)?,
     };
-    call.give(table)
+    call.push_result(table)
 }
 
 fn error_reply(call: &mut NativeCall) -> VmResult {
@@ -99,7 +103,7 @@ fn error_reply(call: &mut NativeCall) -> VmResult {
         }
         _ => error_table(call, BAD_ARGUMENTS)?,
     };
-    call.give(table)
+    call.push_result(table)
 }
 
 fn setresp(call: &mut NativeCall) -> VmResult {
@@ -131,5 +135,5 @@ fn sha1hex(call: &mut NativeCall) -> VmResult {
         digest.update(piece);
     }
     call.budget().spend(128)?;
-    call.give_string(digest.digest().to_string())
+    call.push_string(digest.digest().to_string())
 }

@@ -20,11 +20,11 @@ pub fn find(call: &mut NativeCall) -> VmResult {
     if call.value(3).is_true() || is_plain(&pattern, call.budget())? {
         return match find_plain(&subject[start..], &pattern, call.budget())? {
             Some(offset) => give_span(call, start + offset..start + offset + pattern.len()),
-            None => call.give(Value::Nil),
+            None => call.push_result(Value::Nil),
         };
     }
     let Some(found) = search(call, &subject, Pattern::anchorable(&pattern), start)? else {
-        return call.give(Value::Nil);
+        return call.push_result(Value::Nil);
     };
     give_span(call, found.span.clone())?;
     give_captures(call, &subject, &found, found.captures.len())
@@ -40,8 +40,8 @@ fn is_plain(pattern: &[u8], budget: &mut RunBudget<'_>) -> VmResult<bool> {
     Ok(true)
 }
 
-/// A search for the whole of a long text could not be interrupted. So this looks for its first
-/// bytes, in a piece of the subject at a time, and compares the rest wherever that is found.
+/// A single `memmem` of a long needle could not be interrupted. So this searches for the needle's
+/// first bytes in one piece of the subject at a time, and compares the rest at each hit.
 fn find_plain(subject: &[u8], text: &[u8], budget: &mut RunBudget<'_>) -> VmResult<Option<usize>> {
     let (head, mut start) = (&text[..text.len().min(HEAD_BYTES)], 0);
     budget.spend(8 + head.len())?;
@@ -68,7 +68,7 @@ pub fn first_match(call: &mut NativeCall) -> VmResult {
     let (subject, pattern, start) = search_arguments(call)?;
     match search(call, &subject, Pattern::anchorable(&pattern), start)? {
         Some(found) => give_captures(call, &subject, &found, found.captures.len().max(1)),
-        None => call.give(Value::Nil),
+        None => call.push_result(Value::Nil),
     }
 }
 
@@ -80,7 +80,7 @@ pub fn gmatch(call: &mut NativeCall) -> VmResult {
     }
     let state = call.vm.heap.add_table(state)?;
     let iterator = call.vm.bind(&NEXT_MATCH, state)?;
-    call.give(iterator)
+    call.push_result(iterator)
 }
 
 fn next_match(call: &mut NativeCall) -> VmResult {
@@ -120,8 +120,8 @@ pub fn gsub(call: &mut NativeCall) -> VmResult {
         (copied, start, count) = (found.span.end, found.resume_at(), count + 1);
     }
     out.append(&subject[copied..], call.budget())?;
-    call.give(out.finish())?;
-    call.give(count)
+    call.push_result(out.finish())?;
+    call.push_result(count)
 }
 
 /// Appends a replacement in which `%0` to `%9` stand for the match and its captures.
@@ -157,7 +157,7 @@ fn substitute(
 ) -> VmResult {
     let value = if source.is_function() {
         let callee = call.vm.stack.len();
-        call.give(source.clone())?;
+        call.push_result(source.clone())?;
         give_captures(call, subject, found, found.captures.len().max(1))?;
         call.vm.call_on_stack(callee)?
     } else {
@@ -219,11 +219,12 @@ fn capture(call: &mut NativeCall, subject: &[u8], found: &Match, index: usize) -
 }
 
 fn give_captures(call: &mut NativeCall, subject: &[u8], found: &Match, count: usize) -> VmResult {
-    (0..count)
-        .try_for_each(|index| capture(call, subject, found, index).and_then(|it| call.give(it)))
+    (0..count).try_for_each(|index| {
+        capture(call, subject, found, index).and_then(|it| call.push_result(it))
+    })
 }
 
 fn give_span(call: &mut NativeCall, span: Range<usize>) -> VmResult {
-    call.give(span.start + 1)?;
-    call.give(span.end)
+    call.push_result(span.start + 1)?;
+    call.push_result(span.end)
 }

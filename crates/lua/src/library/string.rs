@@ -14,7 +14,7 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     native("gfind", search::gmatch),
     native("gmatch", search::gmatch),
     native("gsub", search::gsub),
-    native("len", |call| call.string(0).and_then(|text| call.give(text.len()))),
+    native("len", |call| call.string(0).and_then(|text| call.push_result(text.len()))),
     native("lower", |call| transform(call, <[u8]>::make_ascii_lowercase)),
     native("match", search::first_match),
     native("rep", rep),
@@ -23,7 +23,7 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     native("upper", |call| transform(call, <[u8]>::make_ascii_uppercase)),
 ];
 
-/// A position that counts from 1, given one that counts from the end if it is negative.
+/// Converts a position that may be negative, and so count from the end, to one that counts from 1.
 pub fn from_start(position: i64, length: usize) -> usize {
     if position < 0 { position + length as i64 + 1 } else { position }.max(0) as usize
 }
@@ -40,7 +40,7 @@ fn byte(call: &mut NativeCall) -> VmResult {
     if bytes.len() > MAX_RESULTS as usize {
         return call.vm.fail("stack overflow (string slice too long)");
     }
-    bytes.iter().try_for_each(|byte| call.give(f64::from(*byte)))
+    bytes.iter().try_for_each(|byte| call.push_result(f64::from(*byte)))
 }
 
 fn char(call: &mut NativeCall) -> VmResult {
@@ -51,7 +51,7 @@ fn char(call: &mut NativeCall) -> VmResult {
         };
         text.append([byte], call.budget())?;
     }
-    call.give(text.finish())
+    call.push_result(text.finish())
 }
 
 fn transform(call: &mut NativeCall, change: fn(&mut [u8])) -> VmResult {
@@ -59,10 +59,10 @@ fn transform(call: &mut NativeCall, change: fn(&mut [u8])) -> VmResult {
     let mut copy = StringBuilder::with_capacity(text.len(), call.budget())?;
     copy.append(text, call.budget())?;
     change(copy.as_mut_slice());
-    call.give(copy.finish())
+    call.push_result(copy.finish())
 }
 
-/// The result doubles, so the work follows its length and not the count.
+/// Builds the result by doubling, so the work follows its length and not the number of repeats.
 fn rep(call: &mut NativeCall) -> VmResult {
     let (text, count) = (call.string(0)?, call.integer(1)?.max(0) as usize);
     let length = text.len().saturating_mul(count);
@@ -71,10 +71,10 @@ fn rep(call: &mut NativeCall) -> VmResult {
     while repeated.len() < length {
         repeated.append_prefix(repeated.len().min(length - repeated.len()), call.budget())?;
     }
-    call.give(repeated.finish())
+    call.push_result(repeated.finish())
 }
 
 fn sub(call: &mut NativeCall) -> VmResult {
     let (text, first, last) = (call.string(0)?, call.integer(1)?, call.integer_or(2, -1)?);
-    call.give_string(&text[span(first, last, text.len())])
+    call.push_string(&text[span(first, last, text.len())])
 }

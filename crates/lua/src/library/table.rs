@@ -10,7 +10,7 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     native("concat", concat),
     native("foreach", foreach),
     native("foreachi", foreachi),
-    native("getn", |call| call.list(0).and_then(|(_, length)| call.give(length))),
+    native("getn", |call| call.list(0).and_then(|(_, length)| call.push_result(length))),
     native("insert", insert),
     native("maxn", maxn),
     native("remove", remove),
@@ -45,7 +45,7 @@ fn concat(call: &mut NativeCall) -> VmResult {
             joined.append(&separator, call.budget())?;
         }
     }
-    call.give(joined.finish())
+    call.push_result(joined.finish())
 }
 
 fn foreach(call: &mut NativeCall) -> VmResult {
@@ -53,7 +53,7 @@ fn foreach(call: &mut NativeCall) -> VmResult {
     while let Some((key, value)) = call.vm.heap.advance(table, &mut position)? {
         let result = call.vm.call(visit.clone(), [key, value])?;
         if !result.is_nil() {
-            return call.give(result);
+            return call.push_result(result);
         }
     }
     Ok(())
@@ -65,7 +65,7 @@ fn foreachi(call: &mut NativeCall) -> VmResult {
         let value = item(call.vm, table, index)?;
         let result = call.vm.call(visit.clone(), [index.into(), value])?;
         if !result.is_nil() {
-            return call.give(result);
+            return call.push_result(result);
         }
     }
     Ok(())
@@ -99,7 +99,7 @@ fn remove(call: &mut NativeCall) -> VmResult {
         move_item(call.vm, table, index + 1, index)?;
     }
     call.vm.raw_assign(table, length.into(), Value::Nil)?;
-    call.give(removed)
+    call.push_result(removed)
 }
 
 fn maxn(call: &mut NativeCall) -> VmResult {
@@ -109,7 +109,7 @@ fn maxn(call: &mut NativeCall) -> VmResult {
             highest = key.max(highest);
         }
     }
-    call.give(highest)
+    call.push_result(highest)
 }
 
 /// A merge sort of a copy. It ends after n log n comparisons, whatever the comparison answers or

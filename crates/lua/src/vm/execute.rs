@@ -1,4 +1,4 @@
-//! The loop over instructions.
+//! The interpreter's dispatch loop.
 
 use super::operators::READ_ONLY;
 use super::{CallFrame, Vm, VmResult};

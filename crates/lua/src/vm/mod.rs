@@ -1,4 +1,4 @@
-//! The machine that runs one script once: its stack, its calls and its errors.
+//! The virtual machine that runs one script once: its stack, its calls and its errors.
 //!
 //! `execute` is the loop over instructions, and `operators` gives them their meaning.
 
@@ -48,7 +48,8 @@ pub struct Vm<'a> {
     pub random: Lrand48,
     script: &'a CompiledScript,
     frame: CallFrame<'a>,
-    /// An error leaves these as they were, until `pcall` or the host has seen where it came from.
+    /// The frames of the callers. An error leaves them in place until `pcall` or the host has read
+    /// its line from them.
     callers: Vec<CallFrame<'a>>,
     closures: Vec<Closure<'a>>,
     /// For each closure in turn, the index in `upvalues` of each variable that it has captured.
@@ -61,16 +62,16 @@ pub struct Vm<'a> {
 
 #[derive(Clone, Copy)]
 struct CallFrame<'a> {
-    /// `None` for a function of the library.
+    /// `None` for a native function.
     function: Option<&'a Function>,
     instructions: &'a [Instruction],
     /// The address of the next instruction.
     next: usize,
     /// Where the function is on the stack, and where its results go.
     callee: usize,
-    /// Where its first local is. The values of `...` lie just below.
+    /// The stack index of the function's first local. The values of `...` lie just below.
     base: usize,
-    /// Where its part of [`Vm::captured`] starts.
+    /// Where the running closure's part of [`Vm::captured`] starts.
     captured: usize,
     results: ResultCount,
 }
@@ -81,13 +82,13 @@ enum Closure<'a> {
         function: &'a Function,
         captured: usize,
     },
-    /// A function of the library, which gets this table before its arguments.
+    /// A native function that gets this table, its private state, before its arguments.
     Bound(&'static NativeFunction, TableId),
 }
 
 /// A local that a closure has captured.
 enum Upvalue {
-    /// It is still in scope, at this place on the stack.
+    /// The local is still in scope, at this index of the stack.
     Open(usize),
     Closed(Value),
 }
@@ -188,7 +189,8 @@ impl<'a> Vm<'a> {
         outcome
     }
 
-    /// Enters a Lua function, for `execute` to go on with, or runs one of the library to its end.
+    /// Pushes a frame for a Lua function, which `execute` then runs, or runs a native function to
+    /// its end.
     fn begin_call(&mut self, callee: usize, results: ResultCount) -> VmResult {
         if self.callers.len() >= MAX_FRAMES || self.stack.len() > MAX_STACK_VALUES {
             return self.fail("stack overflow");
@@ -227,8 +229,9 @@ impl<'a> Vm<'a> {
         }
     }
 
-    /// Gives a function exactly its parameters, and returns where they start. Those of a function
-    /// with `...` are moved above the other arguments, which then stay where they are.
+    /// Pads or truncates the arguments to the function's parameters, and returns where those start.
+    /// In a function with `...`, the parameters are copied above the extra arguments, which stay
+    /// where they are.
     fn arrange_arguments(&mut self, function: &Function, callee: usize) -> VmResult<usize> {
         let parameters = callee + 1..callee + 1 + usize::from(function.parameters);
         self.heap.budget.spend(parameters.len())?;
@@ -346,7 +349,8 @@ impl<'a> Vm<'a> {
         }
     }
 
-    /// Moves the captured locals from `height` up off the stack, since they are about to go.
+    /// Closes the upvalues at or above `height`, by copying their values off the stack before it
+    /// shrinks.
     #[inline]
     fn close_upvalues(&mut self, height: usize) {
         while let Some((place, upvalue)) = self.open_upvalues.pop_if(|(place, _)| *place >= height)
@@ -374,7 +378,8 @@ impl<'a> Vm<'a> {
         self.frame.line().or_else(|| self.callers.iter().rev().find_map(CallFrame::line))
     }
 
-    /// Raises `message`, after the place of the function that is `level` calls up, if that is Lua.
+    /// Raises `message`, prefixed with the position in the function that is `level` calls up, if
+    /// that is a Lua function.
     #[cold]
     pub fn fail_at<T>(&mut self, level: usize, message: &[u8]) -> VmResult<T> {
         let frame = match level {
@@ -391,7 +396,8 @@ impl<'a> Vm<'a> {
         Err(Unwind::Raised(text.finish().into()))
     }
 
-    /// Raises an error in the running function, or in its caller if it is one of the library.
+    /// Raises an error at the position of the running function, or of its caller if the running
+    /// function is native.
     #[cold]
     pub fn fail<T>(&mut self, message: impl Display) -> VmResult<T> {
         self.fail_at(self.frame.function.is_none().into(), message.to_string().as_bytes())

@@ -24,7 +24,7 @@ fn steps_of(script: &str) -> usize {
     total
 }
 
-/// The smallest of these goes over 8,000 values.
+/// Even the smallest of these operations processes 8,000 values.
 #[test]
 fn an_operation_is_charged_for_the_size_of_its_operands() {
     for (setup, statement) in attacks::large_operations() {

@@ -9,8 +9,8 @@ use stripewell_lua::ScriptError;
 use crate::generator;
 use crate::host::run_with;
 
-/// Shows a value without what differs by nature: addresses, and the sign of a zero or a NaN. An
-/// error about an argument is cut short, since Lua names the function by how it was called.
+/// Formats a value without the parts that must differ: addresses, and the sign of a zero or a NaN.
+/// An error about an argument is truncated, since Lua names the function by how it was called.
 const SHOW: &str = "local function show(value) \
     if type(value) == 'table' or type(value) == 'function' then return type(value) end \
     if value == 0 then return '0' end \
