@@ -19,7 +19,7 @@ use crate::typed_keyspace::TypedKeyspace;
 use crate::watch::WatchTable;
 
 /// Bounds the look-ahead. The visitor cannot, since it never sees requests that have no keys.
-const MAX_SKIMMED_REQUESTS: usize = 512;
+const MAX_LOOKAHEAD_REQUESTS: usize = 512;
 
 /// Runs a transaction on the lane of a slot, rolls it back, and returns whether to go on to the
 /// next request.
@@ -58,12 +58,15 @@ fn for_each_request(
     input: &[u8],
     mut visit: impl FnMut(&CommandSpec, RequestArgs<'_>) -> ControlFlow<()>,
 ) -> usize {
-    let mut skimmed = 0;
-    for _ in 0..MAX_SKIMMED_REQUESTS {
-        let parsed =
-            parser.parse(&input[skimmed..], &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
+    let mut examined_bytes = 0;
+    for _ in 0..MAX_LOOKAHEAD_REQUESTS {
+        let parsed = parser.parse(
+            &input[examined_bytes..],
+            &mut ParseProgress::default(),
+            AUTHENTICATED_LIMITS,
+        );
         let Ok(Some(request)) = parsed else { break };
-        skimmed += request.length;
+        examined_bytes += request.length;
         if !request.args.is_empty()
             && let Ok(command) = COMMAND_TABLE.resolve(request.args)
             && visit(command, request.args).is_break()
@@ -71,7 +74,7 @@ fn for_each_request(
             break;
         }
     }
-    skimmed
+    examined_bytes
 }
 
 /// A write needs the pages that it allocates and frees as well as those of its keys, and only

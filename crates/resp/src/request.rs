@@ -12,7 +12,7 @@ const MAX_INLINE_BYTES: usize = 64 * 1024;
 /// A header is a marker, a sign, nineteen digits and a line end.
 const MAX_HEADER_BYTES: usize = 23;
 /// The parser keeps capacity for this many words between requests.
-const KEPT_SPANS: usize = 1024;
+const RETAINED_WORD_CAPACITY: usize = 1024;
 
 /// How large a request may be.
 #[derive(Clone, Copy, Debug)]
@@ -81,7 +81,7 @@ impl RequestParser {
         limits: ParseLimits,
     ) -> Result<Option<ParsedRequest<'a>>, BadRequest> {
         self.words.spans.clear();
-        self.words.spans.shrink_to(KEPT_SPANS);
+        self.words.spans.shrink_to(RETAINED_WORD_CAPACITY);
         match input.first() {
             None => Ok(None),
             Some(b'*') => self.multibulk(input, progress, limits),

@@ -88,10 +88,10 @@ impl TimeFormat {
             ("exat", Self::UNIX_SECONDS),
             ("pxat", Self::UNIX_MILLISECONDS),
         ];
-        options.into_iter().find(|(name, _)| word.is_keyword(name)).map(|(_, clock)| clock)
+        options.into_iter().find(|(name, _)| word.is_keyword(name)).map(|(_, format)| format)
     }
 
-    /// The Unix millisecond that `time` means, for the commands that want it above zero.
+    /// The deadline in Unix milliseconds, for commands that refuse a `time` of zero or less.
     pub fn positive_deadline(self, time: &[u8], now_ms: i64, command: &str) -> CommandResult<u64> {
         let time = time.integer()?;
         let deadline = self.deadline(time, now_ms).filter(|_| time > 0);
@@ -111,47 +111,53 @@ fn invalid_time(command: &str) -> CommandFailure {
     format!("ERR invalid expire time in '{command}' command").into()
 }
 
-/// The options NX, XX, GT and LT.
+/// The options NX, XX, GT and LT of `EXPIRE`, in that order.
 #[derive(Default)]
 struct ExpireConditions {
-    without: bool,
-    with: bool,
-    later: bool,
-    sooner: bool,
+    if_persistent: bool,
+    if_expiring: bool,
+    if_later: bool,
+    if_sooner: bool,
 }
 
 impl ExpireConditions {
     fn parse(args: RequestArgs) -> CommandResult<Self> {
-        let mut only = Self::default();
+        let mut conditions = Self::default();
         for word in args.iter() {
             match &word.to_ascii_lowercase()[..] {
-                b"nx" => only.without = true,
-                b"xx" => only.with = true,
-                b"gt" => only.later = true,
-                b"lt" => only.sooner = true,
+                b"nx" => conditions.if_persistent = true,
+                b"xx" => conditions.if_expiring = true,
+                b"gt" => conditions.if_later = true,
+                b"lt" => conditions.if_sooner = true,
                 _ => return fail(format!("ERR Unsupported option {}", word.excerpt())),
             }
         }
-        if only.without && (only.with || only.later || only.sooner) {
+        if conditions.if_persistent
+            && (conditions.if_expiring || conditions.if_later || conditions.if_sooner)
+        {
             return fail("ERR NX and XX, GT or LT options at the same time are not compatible");
         }
-        if only.later && only.sooner {
+        if conditions.if_later && conditions.if_sooner {
             return fail("ERR GT and LT options at the same time are not compatible");
         }
-        Ok(only)
+        Ok(conditions)
     }
 
     fn allow(&self, old: Option<u64>, new: i64) -> bool {
         match old.map(|old| old as i64) {
-            None => !self.with && !self.later,
-            Some(old) => !self.without && (!self.later || new > old) && (!self.sooner || new < old),
+            None => !self.if_expiring && !self.if_later,
+            Some(old) => {
+                !self.if_persistent
+                    && (!self.if_later || new > old)
+                    && (!self.if_sooner || new < old)
+            }
         }
     }
 }
 
-fn expire(txn: &mut CommandTxn, args: RequestArgs, clock: TimeFormat) -> CommandResult {
+fn expire(txn: &mut CommandTxn, args: RequestArgs, format: TimeFormat) -> CommandResult {
     let (key, conditions) = (&args[1], ExpireConditions::parse(args.skip(3))?);
-    let deadline = clock.deadline(args[2].integer()?, txn.now_ms());
+    let deadline = format.deadline(args[2].integer()?, txn.now_ms());
     let deadline = deadline.ok_or_else(|| invalid_time(&args[0].excerpt().to_lowercase()))?;
     let allowed = txn.keys.expiry(key)?.is_some_and(|old| conditions.allow(old, deadline));
     txn.reply.integer(allowed.into());
@@ -162,13 +168,13 @@ fn expire(txn: &mut CommandTxn, args: RequestArgs, clock: TimeFormat) -> Command
     }
 }
 
-fn write_expiry(txn: &mut CommandTxn, args: RequestArgs, clock: TimeFormat) -> CommandResult {
+fn write_expiry(txn: &mut CommandTxn, args: RequestArgs, format: TimeFormat) -> CommandResult {
     let time = match txn.keys.expiry(&args[1])? {
         None => -2,
         Some(None) => -1,
         Some(Some(deadline)) => {
-            let ms = (deadline as i64 - clock.origin_ms(txn.now_ms())).max(0);
-            ms.saturating_add(clock.unit_ms / 2) / clock.unit_ms
+            let ms = (deadline as i64 - format.origin_ms(txn.now_ms())).max(0);
+            ms.saturating_add(format.unit_ms / 2) / format.unit_ms
         }
     };
     txn.reply.integer(time);

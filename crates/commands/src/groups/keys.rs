@@ -59,17 +59,17 @@ fn kind(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn rename(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (from, to) = (&args[1], &args[2]);
-    let held = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
+    let entry = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
     txn.reply.ok();
-    if from == to { Ok(()) } else { held.relocate(&mut txn.keys, from, to) }
+    if from == to { Ok(()) } else { entry.relocate(&mut txn.keys, from, to) }
 }
 
 fn renamenx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (from, to) = (&args[1], &args[2]);
-    let held = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
+    let entry = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
     let free = !txn.keys.exists(to)?;
     txn.reply.integer(free.into());
-    if free { held.relocate(&mut txn.keys, from, to) } else { Ok(()) }
+    if free { entry.relocate(&mut txn.keys, from, to) } else { Ok(()) }
 }
 
 fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
@@ -78,9 +78,9 @@ fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
         return fail("ERR source and destination objects are the same");
     }
     let allowed = replaces || !txn.keys.exists(to)?;
-    let held = OwnedEntry::read(&mut txn.keys, from)?.filter(|_| allowed);
-    txn.reply.integer(held.is_some().into());
-    held.map_or(Ok(()), |held| held.put(&mut txn.keys, to))
+    let entry = OwnedEntry::read(&mut txn.keys, from)?.filter(|_| allowed);
+    txn.reply.integer(entry.is_some().into());
+    entry.map_or(Ok(()), |entry| entry.put(&mut txn.keys, to))
 }
 
 /// Returns whether `REPLACE` was given.
@@ -114,12 +114,12 @@ struct OwnedEntry {
 
 impl OwnedEntry {
     fn read(keys: &mut TypedKeyspace, key: &[u8]) -> CommandResult<Option<Self>> {
-        let hold = |KeyEntry { kind, expires_at_ms, value }| Self {
+        let to_owned = |KeyEntry { kind, expires_at_ms, value }| Self {
             kind,
             expires_at_ms,
             value: value.into(),
         };
-        Ok(keys.get(key)?.map(hold))
+        Ok(keys.get(key)?.map(to_owned))
     }
 
     fn put(&self, keys: &mut TypedKeyspace, key: &[u8]) -> CommandResult {

@@ -54,8 +54,8 @@ impl<'a> SetOptions<'a> {
         let mut options = Self::default();
         let mut words = args.iter();
         while let Some(word) = words.next() {
-            if let Some(clock) = TimeFormat::of_option(word) {
-                choose(&mut options.lifetime, ExpiryOption::Until(clock))?;
+            if let Some(format) = TimeFormat::of_option(word) {
+                choose(&mut options.lifetime, ExpiryOption::Until(format))?;
                 options.time = words.next().ok_or(SYNTAX)?;
             } else if word.is_keyword("nx") {
                 choose(&mut options.condition, SetCondition::Absent)?;
@@ -77,8 +77,8 @@ impl<'a> SetOptions<'a> {
     }
 
     fn deadline(&self, now_ms: i64, command: &str) -> CommandResult<Option<u64>> {
-        let Some(ExpiryOption::Until(clock)) = self.lifetime else { return Ok(None) };
-        clock.positive_deadline(self.time, now_ms, command).map(Some)
+        let Some(ExpiryOption::Until(format)) = self.lifetime else { return Ok(None) };
+        format.positive_deadline(self.time, now_ms, command).map(Some)
     }
 }
 
@@ -140,10 +140,10 @@ fn psetex(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 fn set_for(
     txn: &mut CommandTxn,
     args: RequestArgs,
-    clock: TimeFormat,
+    format: TimeFormat,
     command: &str,
 ) -> CommandResult {
-    let deadline = clock.positive_deadline(&args[2], txn.now_ms(), command)?;
+    let deadline = format.positive_deadline(&args[2], txn.now_ms(), command)?;
     txn.reply.ok();
     txn.keys.put_string(&args[1], &args[3], Some(deadline))
 }

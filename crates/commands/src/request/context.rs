@@ -163,7 +163,7 @@ impl RequestContext<'_> {
                 _ => Ok(()),
             }
         };
-        let ending = match place {
+        let host_result = match place {
             Some((slot, lane)) => host
                 .transact(lane, &mut work)
                 .map_err(|stop| CommandFailure::from_host_error(stop, slot)),
@@ -172,7 +172,7 @@ impl RequestContext<'_> {
                     .map_err(CommandFailure::Abort)
             }
         };
-        match (ending, outcome) {
+        match (host_result, outcome) {
             (Ok(()), outcome) => {
                 shared.watches.commit();
                 outcome

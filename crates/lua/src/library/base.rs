@@ -98,7 +98,7 @@ fn setmetatable(call: &mut NativeCall) -> VmResult {
     let metatable = match call.value(1) {
         Value::Table(metatable) => Some(metatable),
         Value::Nil if call.count() > 1 => None,
-        _ => return call.refuse(1, "nil or table expected"),
+        _ => return call.fail_on_argument(1, "nil or table expected"),
     };
     let is_protected = !call.vm.heap.metamethod(&table.into(), "__metatable")?.is_nil();
     match call.vm.heap.write(table) {
@@ -166,7 +166,7 @@ fn select(call: &mut NativeCall) -> VmResult {
     let wanted = call.integer(0)?;
     match if wanted < 0 { call.count() as i64 + wanted } else { wanted } {
         first @ 1.. => call.push_arguments(first as usize),
-        _ => call.refuse(0, "index out of range"),
+        _ => call.fail_on_argument(0, "index out of range"),
     }
 }
 
@@ -181,7 +181,7 @@ fn tonumber(call: &mut NativeCall) -> VmResult {
             call.budget().spend(text.len())?;
             number::parse_in_base(&text, base as u32)
         }
-        _ => return call.refuse(1, "base out of range"),
+        _ => return call.fail_on_argument(1, "base out of range"),
     };
     call.push_result(number.map_or(Value::Nil, Value::Number))
 }

@@ -30,7 +30,7 @@ pub fn format(call: &mut NativeCall) -> VmResult {
         }
         argument += 1;
         if argument >= call.count() {
-            return call.refuse(argument, "no value");
+            return call.fail_on_argument(argument, "no value");
         }
         call.budget().spend(STEPS_PER_CONVERSION)?;
         let specification = FormatSpec::parse(&mut rest).or_else(|error| call.vm.fail(error))?;
@@ -85,12 +85,12 @@ impl<'f> FormatSpec<'f> {
                 return self.pad("", &text[..length], false, call, out);
             }
             b'd' | b'i' | b'o' | b'u' | b'x' | b'X' => {
-                let (prefix, digits) = self.whole(letter, call.number(argument)?);
+                let (prefix, digits) = self.integer_parts(letter, call.number(argument)?);
                 (prefix, digits, self.precision.is_none())
             }
             b'e' | b'E' | b'f' | b'g' | b'G' => {
                 let value = call.number(argument)?;
-                let digits = self.fractional(letter, value.abs(), call)?;
+                let digits = self.float_digits(letter, value.abs(), call)?;
                 (self.sign(value.is_sign_negative()), digits, value.is_finite())
             }
             _ => {
@@ -112,7 +112,7 @@ impl<'f> FormatSpec<'f> {
     }
 
     /// The sign or the `0x` of a whole number, and its digits.
-    fn whole(&self, letter: u8, value: f64) -> (&'static str, String) {
+    fn integer_parts(&self, letter: u8, value: f64) -> (&'static str, String) {
         let signed = number::truncate(value);
         let unsigned = if value < 0.0 { signed as u64 } else { value as u64 };
         let least = self.precision.unwrap_or(1).max((letter == b'o' && self.has(b'#')).into());
@@ -127,7 +127,7 @@ impl<'f> FormatSpec<'f> {
         (prefix, format!("{:0>least$}", if digits == "0" { "" } else { &digits }))
     }
 
-    fn fractional(&self, letter: u8, magnitude: f64, call: &mut NativeCall) -> VmResult<String> {
+    fn float_digits(&self, letter: u8, magnitude: f64, call: &mut NativeCall) -> VmResult<String> {
         let precision = self.precision.unwrap_or(6);
         number::pay_for_digits(magnitude, precision, call.budget())?;
         let mut digits = match letter {

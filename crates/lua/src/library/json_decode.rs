@@ -20,7 +20,7 @@ const PIECE_BYTES: usize = 4 << 10;
 
 pub fn decode(call: &mut NativeCall) -> VmResult {
     if call.count() != 1 {
-        return call.refuse(0, "expected 1 argument");
+        return call.fail_on_argument(0, "expected 1 argument");
     }
     let text = call.string(0)?;
     call.budget().spend(32)?;

@@ -30,7 +30,7 @@ impl JsonEncoder<'_, '_> {
         Ok(self.out.append(bytes, &mut self.vm.heap.budget)?)
     }
 
-    fn refuse<T>(&mut self, what: &str, why: &str) -> VmResult<T> {
+    fn cannot_serialise<T>(&mut self, what: &str, why: &str) -> VmResult<T> {
         self.vm.fail(format!("Cannot serialise {what}: {why}"))
     }
 
@@ -41,18 +41,22 @@ impl JsonEncoder<'_, '_> {
             Value::Boolean(truth) => self.write(if *truth { "true" } else { "false" }),
             Value::Number(number) => self.format_number(*number).and_then(|text| self.write(text)),
             Value::String(text) => self.string(text),
-            Value::Table(_) if depth == MAX_DEPTH => self.refuse("table", "excessive nesting"),
+            Value::Table(_) if depth == MAX_DEPTH => {
+                self.cannot_serialise("table", "excessive nesting")
+            }
             Value::Table(table) => match self.array_length(*table)? {
                 0 => self.object(*table, depth + 1),
                 length => self.array(*table, length, depth + 1),
             },
-            Value::Closure(_) | Value::Native(_) => self.refuse("function", "type not supported"),
+            Value::Closure(_) | Value::Native(_) => {
+                self.cannot_serialise("function", "type not supported")
+            }
         }
     }
 
     fn format_number(&mut self, number: f64) -> VmResult<String> {
         if !number.is_finite() {
-            return self.refuse("number", "must not be NaN or Inf");
+            return self.cannot_serialise("number", "must not be NaN or Inf");
         }
         Ok(number::format_general(number, 14, &mut self.vm.heap.budget)?)
     }
@@ -95,7 +99,7 @@ impl JsonEncoder<'_, '_> {
             }
         }
         if highest > (items * 2).max(10) {
-            return self.refuse("table", "excessively sparse array");
+            return self.cannot_serialise("table", "excessively sparse array");
         }
         Ok(highest)
     }
@@ -119,7 +123,9 @@ impl JsonEncoder<'_, '_> {
                 Value::Number(key) => {
                     self.format_number(key).and_then(|key| self.string(key.as_bytes()))
                 }
-                other => self.refuse(other.type_name(), "table key must be a number or string"),
+                other => {
+                    self.cannot_serialise(other.type_name(), "table key must be a number or string")
+                }
             }?;
             self.write(":")?;
             self.value(&value, depth)?;

@@ -111,7 +111,7 @@ fn random(call: &mut NativeCall) -> VmResult {
         _ => return call.vm.fail("wrong number of arguments"),
     };
     if low > high {
-        return call.refuse(call.count() - 1, "interval is empty");
+        return call.fail_on_argument(call.count() - 1, "interval is empty");
     }
     call.push_result((fraction * (high - low + 1.0)).floor() + low)
 }

@@ -126,18 +126,18 @@ impl<'a> NativeCall<'_, 'a> {
         if index < self.count() {
             Ok(self.value(index))
         } else {
-            self.refuse(index, "value expected")
+            self.fail_on_argument(index, "value expected")
         }
     }
 
     fn string(&mut self, index: usize) -> VmResult<LuaString> {
         let text = self.vm.heap.coerce_to_string(&self.value(index))?;
-        text.map_or_else(|| self.refuse_type(index, "string"), Ok)
+        text.map_or_else(|| self.fail_on_argument_type(index, "string"), Ok)
     }
 
     fn number(&mut self, index: usize) -> VmResult<f64> {
         let number = self.vm.heap.coerce_to_number(&self.value(index))?;
-        number.map_or_else(|| self.refuse_type(index, "number"), Ok)
+        number.map_or_else(|| self.fail_on_argument_type(index, "number"), Ok)
     }
 
     /// An argument that is an index or a count. It is clamped to 32 bits, so that sums of a few
@@ -153,7 +153,7 @@ impl<'a> NativeCall<'_, 'a> {
     fn table(&mut self, index: usize) -> VmResult<TableId> {
         match self.value(index) {
             Value::Table(table) => Ok(table),
-            _ => self.refuse_type(index, "table"),
+            _ => self.fail_on_argument_type(index, "table"),
         }
     }
 
@@ -165,16 +165,16 @@ impl<'a> NativeCall<'_, 'a> {
 
     fn function(&mut self, index: usize) -> VmResult<Value> {
         let value = self.value(index);
-        if value.is_function() { Ok(value) } else { self.refuse_type(index, "function") }
+        if value.is_function() { Ok(value) } else { self.fail_on_argument_type(index, "function") }
     }
 
-    fn refuse<T>(&mut self, index: usize, reason: &str) -> VmResult<T> {
+    fn fail_on_argument<T>(&mut self, index: usize, reason: &str) -> VmResult<T> {
         self.vm.fail(format!("bad argument #{} to '{}' ({reason})", index + 1, self.name))
     }
 
-    fn refuse_type<T>(&mut self, index: usize, wanted: &str) -> VmResult<T> {
+    fn fail_on_argument_type<T>(&mut self, index: usize, wanted: &str) -> VmResult<T> {
         let given = if index < self.count() { self.value(index).type_name() } else { "no value" };
-        self.refuse(index, &format!("{wanted} expected, got {given}"))
+        self.fail_on_argument(index, &format!("{wanted} expected, got {given}"))
     }
 
     fn push_result(&mut self, value: impl Into<Value>) -> VmResult {

@@ -10,7 +10,9 @@ use crate::table::Table;
 use crate::value::{LuaString, Value};
 use crate::vm::VmResult;
 
+/// Long strings are scanned in pieces of this length, with a payment for each.
 const PIECE_BYTES: usize = 4 << 10;
+/// How much of a needle a plain search looks for before it compares the rest.
 const HEAD_BYTES: usize = 64;
 
 static NEXT_MATCH: NativeFunction = native("gmatch", next_match);
@@ -19,15 +21,15 @@ pub fn find(call: &mut NativeCall) -> VmResult {
     let (subject, pattern, start) = search_arguments(call)?;
     if call.value(3).is_true() || is_plain(&pattern, call.budget())? {
         return match find_plain(&subject[start..], &pattern, call.budget())? {
-            Some(offset) => give_span(call, start + offset..start + offset + pattern.len()),
+            Some(offset) => push_span(call, start + offset..start + offset + pattern.len()),
             None => call.push_result(Value::Nil),
         };
     }
     let Some(found) = search(call, &subject, Pattern::anchorable(&pattern), start)? else {
         return call.push_result(Value::Nil);
     };
-    give_span(call, found.span.clone())?;
-    give_captures(call, &subject, &found, found.captures.len())
+    push_span(call, found.span.clone())?;
+    push_captures(call, &subject, &found, found.captures.len())
 }
 
 fn is_plain(pattern: &[u8], budget: &mut RunBudget<'_>) -> VmResult<bool> {
@@ -67,7 +69,7 @@ fn find_plain(subject: &[u8], text: &[u8], budget: &mut RunBudget<'_>) -> VmResu
 pub fn first_match(call: &mut NativeCall) -> VmResult {
     let (subject, pattern, start) = search_arguments(call)?;
     match search(call, &subject, Pattern::anchorable(&pattern), start)? {
-        Some(found) => give_captures(call, &subject, &found, found.captures.len().max(1)),
+        Some(found) => push_captures(call, &subject, &found, found.captures.len().max(1)),
         None => call.push_result(Value::Nil),
     }
 }
@@ -93,7 +95,7 @@ fn next_match(call: &mut NativeCall) -> VmResult {
     let pattern = Pattern { text: &pattern, is_anchored: false };
     let Some(found) = search(call, &subject, pattern, start as usize)? else { return Ok(()) };
     call.vm.raw_assign(state, 3.0.into(), found.resume_at().into())?;
-    give_captures(call, &subject, &found, found.captures.len().max(1))
+    push_captures(call, &subject, &found, found.captures.len().max(1))
 }
 
 pub fn gsub(call: &mut NativeCall) -> VmResult {
@@ -101,7 +103,7 @@ pub fn gsub(call: &mut NativeCall) -> VmResult {
     let replacement = match call.value(2) {
         text if text.is_text() => call.string(2)?.into(),
         other @ (Value::Table(_) | Value::Closure(_) | Value::Native(_)) => other,
-        _ => return call.refuse(2, "string/function/table expected"),
+        _ => return call.fail_on_argument(2, "string/function/table expected"),
     };
     let (pattern, mut most) = (Pattern::anchorable(&pattern), call.integer_or(3, i64::MAX)?);
     if pattern.is_anchored {
@@ -158,7 +160,7 @@ fn substitute(
     let value = if source.is_function() {
         let callee = call.vm.stack.len();
         call.push_result(source.clone())?;
-        give_captures(call, subject, found, found.captures.len().max(1))?;
+        push_captures(call, subject, found, found.captures.len().max(1))?;
         call.vm.call_on_stack(callee)?
     } else {
         let key = capture(call, subject, found, 0)?;
@@ -218,13 +220,13 @@ fn capture(call: &mut NativeCall, subject: &[u8], found: &Match, index: usize) -
     Ok(call.budget().string(&subject[span])?.into())
 }
 
-fn give_captures(call: &mut NativeCall, subject: &[u8], found: &Match, count: usize) -> VmResult {
+fn push_captures(call: &mut NativeCall, subject: &[u8], found: &Match, count: usize) -> VmResult {
     (0..count).try_for_each(|index| {
         capture(call, subject, found, index).and_then(|it| call.push_result(it))
     })
 }
 
-fn give_span(call: &mut NativeCall, span: Range<usize>) -> VmResult {
+fn push_span(call: &mut NativeCall, span: Range<usize>) -> VmResult {
     call.push_result(span.start + 1)?;
     call.push_result(span.end)
 }

@@ -47,7 +47,7 @@ fn char(call: &mut NativeCall) -> VmResult {
     let mut text = StringBuilder::with_capacity(call.count(), call.budget())?;
     for index in 0..call.count() {
         let Ok(byte) = u8::try_from(call.integer(index)?) else {
-            return call.refuse(index, "invalid value");
+            return call.fail_on_argument(index, "invalid value");
         };
         text.append([byte], call.budget())?;
     }

@@ -80,7 +80,7 @@ fn insert(call: &mut NativeCall) -> VmResult {
     };
     // Lua 5.1 takes any position, but a negative one can only be a mistake.
     if position < 0 {
-        return call.refuse(1, "index out of range");
+        return call.fail_on_argument(1, "index out of range");
     }
     for index in (position..=length).rev() {
         move_item(call.vm, table, index, index + 1)?;
