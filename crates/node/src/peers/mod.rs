@@ -17,6 +17,7 @@ mod rtt;
 mod stream;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use cluster::{ClusterMap, MapVersion, MonoTime, NodeId, ProtocolVersion, VersionRange};
 use probes::{RarePath, reach};
@@ -34,6 +35,8 @@ use crate::limits::NodeLimits;
 use crate::load::NodeLoad;
 use crate::{CloseReason, ConnId, IoAction};
 
+const BUFFER_COUNT_INTERVAL: Duration = Duration::from_micros(500);
+
 pub struct Transport {
     local: NodeId,
     versions: VersionRange,
@@ -45,6 +48,8 @@ pub struct Transport {
     coalescer: SendCoalescer,
     /// The next time that some link may need a dial, or become a suspect.
     review_at: MonoTime,
+    /// When to add up the links' buffers again.
+    count_buffers_at: MonoTime,
     stalled_count: usize,
     /// The peers that are ahead of our map, and have yet to be asked for theirs.
     unasked: VecDeque<NodeId>,
@@ -65,6 +70,7 @@ impl Transport {
             conns: FxHashMap::default(),
             coalescer: SendCoalescer::new(now),
             review_at: now,
+            count_buffers_at: now,
             stalled_count: 0,
             unasked: VecDeque::new(),
             has_asked: false,
@@ -228,6 +234,7 @@ impl Transport {
         actions: &mut ActionQueue,
     ) {
         self.ask_for_map(map.version(), outbox);
+        self.limit_buffers(outbox);
         let is_due =
             outbox.has_open_frames() && self.coalescer.should_send(is_idle, load, self.now);
         outbox.seal_frames(is_due, |peer| match self.links[&peer].conn {
@@ -247,6 +254,17 @@ impl Transport {
         let inputs = self.conns.values().map(|peer_conn| peer_conn.input.capacity());
         let outputs = outbox.streams().map(SendStream::buffer_bytes);
         inputs.chain(outputs).sum::<usize>() + self.deferred_bytes()
+    }
+
+    /// A buffer stays as large as its longest frame until it is shrunk, and a node has two for each
+    /// peer. So they are shrunk as soon as their sum passes the links' share of memory.
+    fn limit_buffers(&mut self, outbox: &mut Outbox) {
+        if self.count_buffers_at <= self.now {
+            self.count_buffers_at = self.now + BUFFER_COUNT_INTERVAL;
+            if self.buffer_bytes(outbox) > self.limits.backlog_bytes {
+                self.shrink_buffers(outbox);
+            }
+        }
     }
 
     fn deferred_bytes(&self) -> usize {
