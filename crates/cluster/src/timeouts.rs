@@ -52,6 +52,9 @@ assert_fits!([PROBE_AFTER_SILENCE, ACK_TIMEOUT] within EVICTION_TIMEOUT);
 
 /// How long a turn may spend reading from clients.
 pub const CLIENT_READ_SLICE: Duration = Duration::from_millis(2);
+/// How long a turn may spend reading peers and controllers. One read can complete a delta of megabytes,
+/// and every peer may complete one at the same moment.
+pub const CLUSTER_READ_SLICE: Duration = Duration::from_millis(8);
 /// How long a turn may spend writing to clients.
 pub const CLIENT_WRITE_SLICE: Duration = Duration::from_millis(4);
 /// How long a turn may keep starting new requests, and again those that were waiting.

@@ -12,7 +12,7 @@ use auth::{ACCEPTS_PER_TURN, Credentials};
 use cluster::{ClusterMap, MonoTime, NodeProfile};
 use mio::{Events, Interest, Poll, Token, Waker};
 use node::{ConnKind, Node};
-use runtime::{clock, process};
+use runtime::clock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
@@ -27,7 +27,7 @@ const PEER_LISTENER_TOKEN: Token = Token(1);
 const SIGNAL_TOKEN: Token = Token(2);
 const RESOLVER_TOKEN: Token = Token(3);
 
-/// How often stats are published and free memory is given back.
+/// How often stats are published and the socket tables are shrunk.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node, and all that connects it to the world.
@@ -152,6 +152,5 @@ impl EventLoop {
             metrics.publish(self.node.stats(), ready);
         }
         self.sockets.shrink();
-        process::trim_heap();
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
 use auth::{self, Credentials};
-use cluster::timeouts::{CLIENT_READ_SLICE, CLIENT_WRITE_SLICE};
+use cluster::timeouts::{CLIENT_READ_SLICE, CLIENT_WRITE_SLICE, CLUSTER_READ_SLICE};
 use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -203,8 +203,11 @@ impl SocketTable {
     /// Reads once from each connection in a queue, as time allows.
     fn read_queue(&mut self, queue: ReadQueue, node: &mut Node) {
         let waiting = self.read_queues[queue as usize].len();
-        let until = (waiting > 1 && queue != ReadQueue::Cluster)
-            .then(|| clock::instant() + CLIENT_READ_SLICE);
+        let slice = match queue {
+            ReadQueue::Cluster => CLUSTER_READ_SLICE,
+            ReadQueue::Clients => CLIENT_READ_SLICE,
+        };
+        let until = (waiting > 1).then(|| clock::instant() + slice);
         for _ in 0..waiting {
             let token = self.read_queues[queue as usize].pop_front().expect("they were counted");
             self.read_or_fail(token, node);

@@ -109,6 +109,24 @@ fn half_sent_requests_that_fill_the_buffers_do_not_stop_another_clients_pipeline
     assert_eq!(turn(&mut node, &[client; 1000]).len(), 1000);
 }
 
+#[test]
+fn spare_buffers_are_freed_over_several_turns() {
+    let mut node = node();
+    let echo = [b"*2\r\n$4\r\nECHO\r\n$8388608\r\n", &vec![b'a'; 8 << 20][..], b"\r\n"].concat();
+    for _ in 0..10 {
+        let client = node.handle_accept(ConnKind::Client, "somewhere:1", NOW);
+        node.handle_bytes(client, &echo, NOW);
+        node.handle_written(client, node.output(client).len());
+    }
+    let mut buffer_bytes = vec![node.stats().memory.buffers];
+    for tick in 1..100 {
+        node.handle_turn(ClockReading { instant: MonoTime(tick * 100_000), ..NOW });
+        buffer_bytes.push(node.stats().memory.buffers);
+    }
+    assert!(buffer_bytes[0] >= 80 << 20 && buffer_bytes[99] < 1 << 20, "{buffer_bytes:?}");
+    assert!(buffer_bytes.windows(2).all(|pair| pair[0] < pair[1] + (50 << 20)), "{buffer_bytes:?}");
+}
+
 fn clients_take_turns(request_us: u64) {
     STEP_US.set(request_us);
     let mut node = node();

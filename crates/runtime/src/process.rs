@@ -30,6 +30,7 @@ pub fn protocol_versions() -> VersionRange {
 
 /// Readies the process for any command. Bugs are planted on the calling thread alone.
 pub fn prepare() -> anyhow::Result<()> {
+    purge_freed_pages_at_once();
     abort_on_panic();
     raise_file_limit();
     end_with_parent()?;
@@ -111,12 +112,11 @@ pub fn resident_bytes() -> u64 {
     pages().unwrap_or(0) * rustix::param::page_size() as u64
 }
 
-/// Gives the heap's free pages back to the system. Left alone, glibc returns only those at the top.
+/// Has mimalloc, the program's allocator, give each page back to the system as soon as it is free.
+/// Resident memory then follows what is in use, and the cost is spread over the calls that free it.
+/// One periodic purge of everything would stall the event loop (`journal/040`).
 #[allow(unsafe_code)]
-pub fn trim_heap() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it takes no pointer, and touches only memory that is free.
-    unsafe {
-        libc::malloc_trim(0);
-    }
+fn purge_freed_pages_at_once() {
+    // SAFETY: it takes no pointer, and no other thread is running yet.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0) }
 }

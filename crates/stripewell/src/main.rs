@@ -7,6 +7,9 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use runtime::{logging, process, settings};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// An in-memory key-value store that survives crashes with parity instead of copies.
 #[derive(Parser)]
 #[command(name = "stripewell", version, max_term_width = 100)]

@@ -29,6 +29,8 @@ const REQUEST_SLICE_US: u64 = REQUEST_SLICE.as_micros() as u64;
 const SLICE_OVERRUN_US: u64 = REQUEST_SLICE_OVERRUN.as_micros() as u64;
 /// How soon a write tries again when the links were full.
 const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// How much of the clients' spare buffers is freed at once. The system takes milliseconds to unmap it.
+const MAX_SHRUNK_BYTES: usize = 32 << 20;
 const TOO_MANY_CLIENTS_ERROR: &[u8] = b"-ERR max number of clients reached\r\n";
 
 pub struct ClientConns {
@@ -395,8 +397,12 @@ impl ClientConns {
         self.lane_waiters.retain(|_, conns| !conns.is_empty());
         self.runner.fair_queue.retain(|conn| self.conns.contains_key(&conn));
         self.conns.shrink_to(2 * self.conns.len());
+        let mut shrunk_bytes = 0;
         for (&conn, client_conn) in &mut self.conns {
-            client_conn.shrink_buffers();
+            if shrunk_bytes < MAX_SHRUNK_BYTES {
+                client_conn.shrink_buffers();
+            }
+            shrunk_bytes += client_conn.counted_bytes.saturating_sub(client_conn.buffer_bytes());
             client_conn.counted_bytes = client_conn.buffer_bytes();
             if !client_conn.is_reading {
                 client_conn.wake(conn, &mut self.woken);

@@ -188,6 +188,38 @@ fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
 }
 
 #[test]
+fn large_overwrites_keep_full_nodes_within_their_memory() {
+    overwrite(&bounded_cluster(12)).unwrap();
+}
+
+/// Every node gets large deltas from all its peers at once, and sends its own to all of them.
+fn overwrite(cluster: &TestCluster) -> Result<()> {
+    const OVERWRITE: &str = "return redis.call('set', KEYS[1], ARGV[1]:rep(125000))";
+    let write = |client: &mut ClusterClient, index, round: u64| {
+        let slot = Batch::spread(index).slot;
+        let mut request = cmd("EVAL");
+        request.arg(OVERWRITE).arg(1).arg(slot.key("large")).arg(format!("{round}").repeat(8));
+        client.ask(slot, &request).is_ok()
+    };
+    let target = cluster.target();
+    let mut client = ClusterClient::new(&target, TEST_TIMEOUT);
+    let saved: Vec<_> = (0..600).filter(|&index| write(&mut client, index, 0)).collect();
+    ensure!((200..600).contains(&saved.len()), "{} values fit", saved.len());
+    let overwritten = thread::scope(|scope| {
+        let writers = saved.chunks(saved.len() / 24).map(|indexes| {
+            scope.spawn(|| {
+                let mut client = ClusterClient::new(&target, TEST_TIMEOUT);
+                let writes = (1..5).flat_map(|round| indexes.iter().map(move |&it| (it, round)));
+                writes.filter(|&(index, round)| write(&mut client, index, round)).count()
+            })
+        });
+        writers.collect::<Vec<_>>().into_iter().map(|it| it.join().unwrap()).sum::<usize>()
+    });
+    ensure!(overwritten > saved.len(), "only {overwritten} overwrites succeeded");
+    check_memory(cluster)
+}
+
+#[test]
 fn overload_evicts_nobody() {
     let mut cluster = TestCluster::start(ClusterPlan::new(BINARY)).unwrap();
     overload(&mut cluster).unwrap();

@@ -95,6 +95,33 @@ fn hold_back(node_flags: Vec<String>, most_growth_bytes: usize) -> Result<()> {
 }
 
 #[test]
+fn what_closed_clients_held_goes_back_to_the_system() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut observer = RawClient::connect(cluster.address(0))?;
+    let tag = observer.own_key()?;
+    let mut resident_bytes = || -> Result<usize> {
+        let info = observer.call(&["INFO", "memory"])?;
+        let figure = info.lines().find_map(|line| line.strip_prefix("used_memory_rss:"));
+        Ok(figure.expect("INFO has it").parse()?)
+    };
+    let before = resident_bytes()?;
+    let mut watchers = Vec::new();
+    for watcher in 0..400 {
+        let keys: Vec<_> = (0..1000).map(|key| format!("{{{tag}}}{watcher}:{key}")).collect();
+        let watch: Vec<_> = ["WATCH"].into_iter().chain(keys.iter().map(String::as_str)).collect();
+        watchers.push(RawClient::connect(cluster.address(0))?);
+        assert_eq!(watchers[watcher].call(&watch)?, "OK");
+    }
+    assert!(resident_bytes()? > before + 40 * MIB);
+    drop(watchers);
+    wait_for("memory to go back", TEST_TIMEOUT, || {
+        let growth = resident_bytes()?.saturating_sub(before);
+        ensure!(growth < 16 * MIB, "{growth} more bytes are resident");
+        Ok(())
+    })
+}
+
+#[test]
 fn clients_beyond_the_limit_are_told_so_and_all_are_forgotten() -> Result<()> {
     let node_flags = vec!["--max-clients=200".into()];
     let cluster = TestCluster::start(ClusterPlan { node_flags, ..small_plan() })?;
