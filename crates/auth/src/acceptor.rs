@@ -29,7 +29,8 @@ pub async fn accept_all<F: Future<Output = ()>>(
     limits: PortLimits,
     serve: impl Fn(TcpStream, SocketAddr) -> F,
 ) {
-    // Tokio's own budget would wake connections that have no input. The slices take its place.
+    // Tokio's cooperative budget would wake connections that have no input. The time slices of
+    // `PendingConnections` bound the work instead.
     unconstrained(run(listener, limits, serve)).await;
 }
 
@@ -38,7 +39,7 @@ async fn run<F: Future<Output = ()>>(
     limits: PortLimits,
     serve: impl Fn(TcpStream, SocketAddr) -> F,
 ) {
-    // A future is woken once for each time that it is polled, which bounds this.
+    // A future is woken once for each time that it is polled, which bounds this channel.
     let (wakes, mut woken) = unbounded_channel();
     let mut acceptor = AsyncAcceptor {
         pending: PendingConnections::new(limits),
@@ -121,13 +122,13 @@ impl<F: Future<Output = ()>> AsyncAcceptor<F> {
     }
 
     fn poll(&mut self, id: usize) {
-        let (future, waker) = self.futures.get_mut(&id).expect("it is pending");
+        let (future, waker) = self.futures.get_mut(&id).expect("a pending connection has a future");
         if future.as_mut().poll(&mut Context::from_waker(waker)).is_ready() {
             self.remove(id);
         }
     }
 
-    /// Whether to accept again at once.
+    /// Handles an error from `accept`, and returns whether to try again at once.
     fn recovers_from(&mut self, error: &io::Error) -> bool {
         if error.kind() == io::ErrorKind::ConnectionAborted {
             return true;
@@ -174,15 +175,15 @@ mod tests {
 
     #[tokio::test]
     async fn costly_handshakes_make_way_for_other_tasks() {
-        const CALLERS: usize = 100;
+        const CLIENTS: usize = 100;
         static SERVED: AtomicUsize = AtomicUsize::new(0);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let call = |_| {
-            let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            caller.write_all(b"hello").unwrap();
-            caller
+        let connect = |_| {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(b"hello").unwrap();
+            client
         };
-        let _callers: Vec<_> = (0..CALLERS).map(call).collect();
+        let _clients: Vec<_> = (0..CLIENTS).map(connect).collect();
         let serve = |mut socket: TcpStream, _| async move {
             socket.read_u8().await.unwrap();
             std::thread::sleep(Duration::from_millis(1));
@@ -191,7 +192,7 @@ mod tests {
         tokio::spawn(accept_all(listener, PortLimits::controller_port(), serve));
 
         let mut seen = 0;
-        while seen < CALLERS {
+        while seen < CLIENTS {
             yield_now().await;
             let in_a_row = SERVED.load(Relaxed) - seen;
             assert!(in_a_row <= 4, "{in_a_row} were served in a row");

@@ -14,12 +14,12 @@ use crate::tls::TlsConfig;
 pub const SECRET_VAR: &str = "STRIPEWELL_SECRET";
 /// The environment variable that may hold the client password.
 pub const PASSWORD_VAR: &str = "STRIPEWELL_PASSWORD";
-/// Whoever overhears a handshake can try guesses against it, as fast as they like.
+/// An eavesdropper can run an offline guessing attack on a handshake, so the secret must be long.
 const MIN_SECRET_BYTES: usize = 16;
 
 /// Where the credentials are.
 #[derive(clap::Args, Clone, Debug, Default)]
-#[group(id = "door")]
+#[group(id = "auth")]
 #[command(next_help_heading = "Security", about = None, long_about = None)]
 pub struct AuthArgs {
     /// Holds the secret that nodes, controllers and operators share (or set STRIPEWELL_SECRET)
@@ -128,7 +128,7 @@ impl Credentials {
         self.tls.as_ref()
     }
 
-    /// With no secret the key is empty, so open and locked clusters share one handshake.
+    /// With no secret the key is empty, so clusters with and without one share a handshake.
     pub(crate) fn secret(&self) -> hmac::Key {
         self.secret.clone().unwrap_or_else(|| hmac::Key::new(hmac::HMAC_SHA256, b""))
     }
@@ -137,7 +137,7 @@ impl Credentials {
         self.secret.is_some()
     }
 
-    /// Fails unless a door that the cluster secret opens may be at `address`.
+    /// Checks that a peer or controller port may listen at `address` with these credentials.
     pub fn require_secret(&self, address: SocketAddr) -> anyhow::Result<()> {
         if let Some(tls) = &self.tls {
             ensure!(tls.can_accept(), "to listen with TLS, give --tls-cert and --tls-key too");
@@ -151,7 +151,7 @@ impl Credentials {
         Ok(())
     }
 
-    /// Fails unless a door that the client password opens may be at `address`.
+    /// Checks that the client port may listen at `address` with these credentials.
     pub fn require_password(&self, address: SocketAddr) -> anyhow::Result<()> {
         if self.password.is_none() && self.exposes(address) {
             bail!(

@@ -1,5 +1,5 @@
 //! How two processes agree on a protocol version, and show each other the cluster secret without
-//! sending it. It touches no socket.
+//! sending it. The handshake is sans-IO.
 //!
 //! ```text
 //! dialer                                  listener        hello:  8 B  "STRIPEWL"
@@ -10,10 +10,10 @@
 //! ```
 //!
 //! A proof is an HMAC of the prover's side, the TLS session, both hellos and the SHA-256 of the
-//! address that was dialled. The side defeats reflection, and the nonces replay. The address keeps a
-//! call that was meant for one node from being passed on to another, which answers `MISDIRECTED`.
-//! The dialer goes first, so a stranger who dials is given nothing to try guesses against. The layout
-//! of a hello never changes: any two releases can read each other's.
+//! address that was dialled. The side defeats reflection attacks, and the nonces defeat replays.
+//! The address keeps a connection that was meant for one node from being relayed to another, which
+//! answers `MISDIRECTED`. The dialer proves itself first, so an attacker who dials gets nothing to run an
+//! offline guessing attack against. The layout of a hello never changes: any two releases can read each other's.
 
 use cluster::{ProtocolVersion, VersionRange};
 use ring::{digest, hmac};
@@ -32,24 +32,24 @@ const MISDIRECTED: u8 = 2;
 /// Takes the place of a [`HandshakeSide`] in the HMAC that makes the session's key.
 const SESSION_KEY: u8 = 3;
 
-/// What a process is.
+/// The kind of process at one end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProcessRole {
-    /// It holds lanes.
+    /// A node, which holds lanes.
     Node = 1,
-    /// It keeps the map. It never dials.
+    /// A controller, which keeps the map and never dials.
     Controller = 2,
-    /// A command such as `status`. It dials only controllers.
+    /// A command such as `status`, which dials only controllers.
     Operator = 3,
 }
 
-/// Why the other end was turned away, or turned us away.
+/// Why either end rejected the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HandshakeError {
-    /// It sent something else.
+    /// The other end sent something that is not a handshake.
     #[error("it does not speak Stripewell's cluster protocol: check the port")]
     Garbage,
-    /// It sent a TLS record.
+    /// The other end sent a TLS record.
     #[error("it speaks TLS and this end does not: give both the same --tls-ca")]
     Tls,
     /// No version is common to both.
@@ -58,18 +58,18 @@ pub enum HandshakeError {
          one release at a time"
     )]
     Incompatible {
-        /// This end's.
+        /// This end's versions.
         ours: VersionRange,
-        /// The other's.
+        /// The other end's versions.
         theirs: VersionRange,
     },
-    /// It has no business at this door, or is not what was dialled.
+    /// This port does not admit the role, or the dial reached the wrong kind of process.
     #[error("it is in the wrong role ({0:?}) for this connection: check the port")]
     WrongRole(ProcessRole),
     /// One end lacks the other's secret.
     #[error("its cluster secret differs: give both the same --secret-file or STRIPEWELL_SECRET")]
     WrongSecret,
-    /// The call reached a node other than the one that advertises the address dialled.
+    /// The connection reached a node other than the one that advertises the address dialled.
     #[error("the call was for another address: check --peer-advertise, and what listens there")]
     Misdirected,
     /// The handshake went well, but what followed did not come from a holder of the secret.
@@ -77,10 +77,10 @@ pub enum HandshakeError {
     Intercepted,
 }
 
-/// Who got through.
+/// The other end of a successful handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AuthenticatedPeer {
-    /// What the other end is.
+    /// The role that the other end announced.
     pub role: ProcessRole,
     /// The highest version that both speak.
     pub version: ProtocolVersion,
@@ -107,7 +107,7 @@ pub struct Handshake {
     versions: VersionRange,
     nonce: [u8; 32],
     secret: hmac::Key,
-    /// The address that a dialer dialled, or the one that a listener insists on.
+    /// The address that a dialer dialled, or the one that a listener requires dialers to have used.
     address: Option<digest::Digest>,
     /// Whether there is a secret, and no TLS as yet, to protect what follows.
     needs_tls: bool,
@@ -127,13 +127,13 @@ impl Handshake {
         binding: &[u8],
         output: &mut Vec<u8>,
     ) -> Self {
-        let welcome = if target == ProcessRole::Node {
+        let accepted_roles = if target == ProcessRole::Node {
             &[ProcessRole::Node]
         } else {
             &[ProcessRole::Controller]
         };
         let mut dialer =
-            Self::new(HandshakeSide::Dialer, role, welcome, credentials.secret(), binding);
+            Self::new(HandshakeSide::Dialer, role, accepted_roles, credentials.secret(), binding);
         (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(credentials));
         dialer.send_hello(output);
         dialer
@@ -147,13 +147,13 @@ impl Handshake {
         credentials: &Credentials,
         binding: &[u8],
     ) -> Self {
-        let welcome: &[ProcessRole] = if role == ProcessRole::Node {
+        let accepted_roles: &[ProcessRole] = if role == ProcessRole::Node {
             &[ProcessRole::Node]
         } else {
             &[ProcessRole::Node, ProcessRole::Operator]
         };
         let listener =
-            Self::new(HandshakeSide::Listener, role, welcome, credentials.secret(), binding);
+            Self::new(HandshakeSide::Listener, role, accepted_roles, credentials.secret(), binding);
         Self { address: address.map(digest_of), needs_tls: needs_tls(credentials), ..listener }
     }
 
@@ -179,7 +179,8 @@ impl Handshake {
         }
     }
 
-    /// Once it has passed: the key with which to start TLS, before anything else is believed.
+    /// The key with which to start TLS once the handshake has passed, if TLS is still needed. No
+    /// later input may be trusted before that.
     pub fn session_key(&self) -> Option<SessionKey> {
         self.needs_tls.then(|| SessionKey::from_seed(self.session_seed().as_ref()))
     }
@@ -200,7 +201,7 @@ impl Handshake {
     }
 
     /// Takes from `input` what belongs to the handshake, and appends any answer to `output`. Send
-    /// that even after a refusal: it tells the other end why.
+    /// the output even after an error, since it tells the other end why.
     pub fn handle_bytes(
         &mut self,
         input: &mut &[u8],
@@ -219,19 +220,19 @@ impl Handshake {
             let message = std::mem::take(&mut self.partial);
             self.awaiting = match self.awaiting {
                 HandshakeStep::Hello => self.handle_hello(&message, output)?,
-                HandshakeStep::Result(pass) if message == [ADMITTED] => HandshakeStep::Proof(pass),
+                HandshakeStep::Result(peer) if message == [ADMITTED] => HandshakeStep::Proof(peer),
                 HandshakeStep::Result(_) if message == [MISDIRECTED] => {
                     return Err(HandshakeError::Misdirected);
                 }
                 HandshakeStep::Result(_) => return Err(HandshakeError::WrongSecret),
-                HandshakeStep::Proof(pass) => {
-                    return self.handle_proof(&message, output).map(|()| Some(pass));
+                HandshakeStep::Proof(peer) => {
+                    return self.handle_proof(&message, output).map(|()| Some(peer));
                 }
             };
         }
     }
 
-    /// Judges a hello by as much as has come, so that a stranger is not waited for.
+    /// Checks as much of the magic as has arrived, so that garbage is rejected at its first byte.
     fn check_magic(&self, output: &mut Vec<u8>) -> Result<(), HandshakeError> {
         match &self.partial[..] {
             [0x15 | 0x16, ..] => {
@@ -261,15 +262,15 @@ impl Handshake {
         if self.side == HandshakeSide::Listener {
             self.send_hello(output);
         }
-        let pass = self.negotiate_version(&hello[MAGIC.len()..])?;
+        let peer = self.negotiate_version(&hello[MAGIC.len()..])?;
         if self.side == HandshakeSide::Listener {
-            return Ok(HandshakeStep::Proof(pass));
+            return Ok(HandshakeStep::Proof(peer));
         }
         let address = self.address.expect("a dialer knows what it dialled");
         self.transcript.extend(address.as_ref());
         self.prove(output);
         output.extend(address.as_ref());
-        Ok(HandshakeStep::Result(pass))
+        Ok(HandshakeStep::Result(peer))
     }
 
     fn negotiate_version(&self, fields: &[u8]) -> Result<AuthenticatedPeer, HandshakeError> {

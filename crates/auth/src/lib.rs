@@ -1,14 +1,15 @@
-//! The doors: who may connect, and how they prove it. The sans-IO crates see only what got through.
+//! Who may connect to each port, and how they prove it. The sans-IO crates see only authenticated
+//! connections.
 //!
-//! | door | opens to | with |
+//! | port | admits | with |
 //! |---|---|---|
 //! | a node's client port | Redis clients | `AUTH` and the client password |
 //! | a node's peer port | nodes | the [`Handshake`] and the cluster secret |
 //! | a controller's port | nodes and operators | likewise |
 //!
-//! With a certificate, every one of them speaks TLS first. With a secret and no certificate, the last
-//! two speak it after the handshake. Until it is through, a connection is among the port's
-//! [`PendingConnections`], where it can take nothing from those that are.
+//! With a certificate, every port speaks TLS first. With a secret and no certificate, the last
+//! two speak it after the handshake. Until a connection has authenticated, it is among the port's
+//! [`PendingConnections`], whose bounds keep it from taking resources from authenticated ones.
 
 mod acceptor;
 mod credentials;
@@ -37,7 +38,7 @@ pub use tls::{channel_binding, explain};
 
 /// The most connections that one port takes in one turn of its loop.
 pub const ACCEPTS_PER_TURN: usize = 64;
-/// How long to leave arrivals in the kernel's queue, when no file can be freed for them.
+/// How long to leave new connections in the kernel's queue, when no file can be freed for them.
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(20);
 
 /// Whether closing some other socket would cure this error.
@@ -50,14 +51,14 @@ pub fn listen(address: SocketAddr, flag: &str) -> anyhow::Result<TcpListener> {
     let socket = reserve(address, flag)?;
     socket.set_nonblocking(true)?;
     socket.set_tcp_nodelay(true)?;
-    // Without this, a client whose machine has vanished would hold its place for ever.
+    // Without this, a client whose machine has vanished would count against the limit on clients for ever.
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(120)))?;
     socket.listen(i32::MAX).map_err(|error| cannot_listen(address, flag, &error))?;
     Ok(socket.into())
 }
 
-/// A socket that has the address but does not listen. While it lasts, the system gives the port
-/// only to those who ask for it by number.
+/// A socket that is bound to the address but does not listen. While it is open, the kernel will not
+/// hand the port out as an ephemeral one.
 pub fn reserve(address: SocketAddr, flag: &str) -> anyhow::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;

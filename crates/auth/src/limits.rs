@@ -1,7 +1,7 @@
-//! What strangers may take at each port.
+//! The resources that unauthenticated connections may take at each port.
 //!
-//! A node divides its files so: 1/2 for clients, 1/8 for strangers at each of its two ports, 1/16
-//! for `--http` and 1/32 for clients that are leaving. The rest are for its peers.
+//! A node divides its file descriptors: 1/2 for clients, 1/8 for unauthenticated connections at each
+//! of its two ports, 1/16 for `--http` and 1/32 for clients that are closing. The rest are for its peers.
 
 use std::time::Duration;
 
@@ -13,34 +13,34 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const AUTH_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an HTTP client has to send its request and take the response.
 const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
-/// All that a node reads from a stranger. It has room for a TLS handshake and one whole record.
+/// The most that a node reads from an unauthenticated connection: a TLS handshake and one whole record.
 pub const MAX_UNAUTHENTICATED_BYTES: usize = 24 << 10;
-/// That, and the state of TLS.
+/// The memory of one unauthenticated connection: its input, and the state of TLS.
 const UNAUTHENTICATED_MEMORY_BYTES: u64 = 32 << 10;
 const MAX_IDLE: usize = 1024;
-/// Those beyond [`MAX_IDLE`] wait to be read. Their input is still in the kernel.
+/// Connections beyond [`MAX_IDLE`] wait to be read. Their input is still in the kernel.
 const MAX_TOTAL: usize = 8192;
 
 /// The bounds of one port's [`PendingConnections`](crate::PendingConnections).
 #[derive(Clone, Copy)]
 pub struct PortLimits {
-    /// What the log calls it.
+    /// The port's name in the log.
     pub port: &'static str,
     /// The most pending connections of every kind together.
     pub total: usize,
-    /// The most that have sent nothing.
+    /// The most connections that have sent nothing.
     pub silent: usize,
-    /// The most that have been read, and so may hold memory.
+    /// The most connections that have been read, and so may hold memory.
     pub started: usize,
     /// How long a connection may stay pending.
     pub timeout: Duration,
-    /// How long strangers may be served at a time, however little else there is to do.
+    /// The shortest time slice that pending connections get in each turn of the loop.
     pub min_slice: Duration,
 }
 
 impl PortLimits {
-    /// Strangers here may also use the files of the clients' free places, since real clients can
-    /// open thousands of connections before they give the password on any.
+    /// The bounds of a node's client port. Its pending connections may also use the descriptors of
+    /// absent clients, since real clients can open thousands of connections before they give the password on any.
     pub fn client_port(memory_bytes: Option<u64>) -> Self {
         let started = started_within(memory_bytes);
         Self { started, timeout: AUTH_TIMEOUT, ..Self::within_files("the client port", 8) }
@@ -57,13 +57,13 @@ impl PortLimits {
         Self::within_files("the controller's port", 4)
     }
 
-    /// It has a thread of its own, and no other work to make way for.
+    /// The bounds of the `--http` port, which has a thread of its own and so no other work to make way for.
     pub fn http_port() -> Self {
         let min_slice = Duration::from_millis(10);
         Self { timeout: HTTP_TIMEOUT, min_slice, ..Self::within_files("--http", 16) }
     }
 
-    /// How many of a node's clients may be on their way out.
+    /// How many of a node's clients may be closing at once.
     pub fn leaving_clients() -> usize {
         MAX_IDLE.min(process::file_limit() / 32)
     }
@@ -75,7 +75,8 @@ impl PortLimits {
     }
 }
 
-/// As many as fit into a 64th of a node's memory, but enough to outlast a round trip in a flood.
+/// The number of connections that fit into a 64th of a node's memory, but enough to outlast a round
+/// trip in a flood.
 fn started_within(memory_bytes: Option<u64>) -> usize {
     let fit = memory_bytes.unwrap_or(u64::MAX) / 64 / UNAUTHENTICATED_MEMORY_BYTES;
     fit.clamp(256, MAX_TOTAL as u64) as usize

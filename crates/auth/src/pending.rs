@@ -1,16 +1,16 @@
 //! The connections at one port that have yet to show a credential, or at `--http` to be answered.
 //!
-//! Anyone can open these, so all that they take is bounded: files, memory, time at the port, and
+//! Anyone can open these, so all their resources are bounded: descriptors, memory, lifetime, and
 //! their share of the loop. A bound must not become a way to keep others out, so a newcomer is
 //! never refused because others came first. Instead the source that has the most connections loses
-//! one, and sources take turns to be read. This touches no socket, so every port can use it.
+//! one, and sources are read round robin (fair queuing). This is sans-IO, so every port can use it.
 //!
 //! ```text
 //!  insert --> silent --input--> ready --read--> started --> remove
 //!                                 ^----input-------'
 //! ```
 //!
-//! The silent and the started have separate bounds. A silent connection costs only a file, and a
+//! Silent and started connections have separate bounds. A silent connection costs only a file, and a
 //! flood of them must not displace a handshake that is under way.
 
 mod fair_queue;
@@ -27,26 +27,26 @@ use runtime::logging::LogThrottle;
 use self::fair_queue::{FairQueue, SourceAddress};
 use crate::limits::PortLimits;
 
-/// The longest slice, unless the port's shortest is longer.
+/// The longest time slice, unless the port's `min_slice` is longer.
 const MAX_SLICE: Duration = Duration::from_millis(2);
 /// A connection's next few reads after its first go ahead of its source's newcomers. Under a flood
 /// it then waits in line once, and not once for each step of its handshake.
 const PROMPT_READS: std::ops::RangeInclusive<u32> = 1..=5;
-/// Once a source's first newcomer has waited this long, its last is read instead (adaptive LIFO).
+/// Once a source's oldest unread connection has waited this long, its newest is read instead (adaptive LIFO).
 /// In order of arrival, everyone behind a standing flood would wait until they had given up.
 const MAX_WAIT_IN_ORDER: Duration = Duration::from_millis(500);
-/// Added to a position, this puts it behind all those that are prompt.
+/// Added to a position in the ready queue, this puts it behind every one of the [`PROMPT_READS`].
 const BEHIND: u64 = 1 << 63;
 
-/// Connections are named by numbers, which must rise with the time of their arrival.
+/// One port's pending connections. Each is identified by a number, which must rise with arrival time.
 pub struct PendingConnections {
     limits: PortLimits,
     entries: BTreeMap<usize, PendingEntry>,
-    /// Those that have sent nothing, oldest first.
+    /// The connections that have sent nothing, oldest first.
     silent: FairQueue,
-    /// Those that have been read, and so may hold memory, least recently read first.
+    /// The connections that have been read, and so may hold memory, least recently read first.
     started: FairQueue,
-    /// Those that have input. One that has started is in both queues.
+    /// The connections that have input. A started one stays in `started` too.
     ready: FairQueue,
     next_position: u64,
     slice_ends: Option<MonoTime>,
@@ -58,7 +58,7 @@ struct PendingEntry {
     source: SourceAddress,
     arrived: MonoTime,
     reads: u32,
-    /// Its position among the silent until it has input, and among the started once it is read.
+    /// The position in `silent` until there is input, and in `started` after the first read.
     position: Option<u64>,
     ready_position: Option<u64>,
 }
@@ -115,7 +115,7 @@ impl PendingConnections {
     /// The next connection to read. `None` ends the slice: do the loop's other work first.
     ///
     /// A slice lasts half as long as that other work did. So a flood adds little to the latency of
-    /// a loop with short turns, and one with long turns still lets many callers in at a time.
+    /// a loop with short turns, and one with long turns still lets many connections in at a time.
     pub fn next_ready(&mut self, now: MonoTime) -> Option<usize> {
         let share = ((now - self.last_slice_ended) / 2).min(MAX_SLICE).max(self.limits.min_slice);
         let has_time = now < *self.slice_ends.get_or_insert(now + share);
@@ -135,7 +135,7 @@ impl PendingConnections {
     }
 
     /// A connection to close, and then remove: it is out of time, or a bound has been passed.
-    /// `spare_files` are those that the port may use for now, beyond its own.
+    /// `spare_files` are descriptors that the port may use for now, beyond its own.
     pub fn next_to_close(&mut self, now: MonoTime, spare_files: usize) -> Option<usize> {
         let (&oldest, entry) = self.entries.first_key_value()?;
         if entry.arrived + self.limits.timeout <= now {
@@ -164,7 +164,7 @@ impl PendingConnections {
         self.most_expendable().filter(|_| self.entries.len() > fair_queue::USUAL_BURST)
     }
 
-    /// When there is next something to do. It has passed if a connection is ready.
+    /// The time of the next timeout, or a time in the past if a connection is ready.
     pub fn deadline(&self) -> Option<MonoTime> {
         let (_, oldest) = self.entries.first_key_value()?;
         Some(if self.ready.len() > 0 {
@@ -174,7 +174,8 @@ impl PendingConnections {
         })
     }
 
-    /// Among the ready it is the last that goes, since the first may be a handshake under way.
+    /// The connection to close first, from the queue with the largest source. In the ready queue that
+    /// is the last, since the first may be a handshake under way.
     fn most_expendable(&self) -> Option<usize> {
         let candidates = [
             (&self.ready, self.ready.last_of_largest()),

@@ -26,7 +26,7 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(super::tls::provider);
 
-/// The key of one connection, which is also the only one that it trusts.
+/// The key of one connection, which is also the only key that either end trusts.
 #[derive(Debug)]
 pub struct SessionKey(Arc<CertifiedKey>);
 
@@ -38,7 +38,7 @@ impl SessionKey {
         Self(Arc::new(CertifiedKey::new(vec![public.into()], key)))
     }
 
-    /// How to go on as the dialer, and a name to give, which nothing checks.
+    /// The dialer's TLS configuration, and a server name, which nothing checks.
     pub fn client(self) -> (Arc<ClientConfig>, ServerName<'static>) {
         let identity = Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.0.clone()));
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
@@ -51,7 +51,7 @@ impl SessionKey {
         (Arc::new(config), std::net::Ipv4Addr::UNSPECIFIED.into())
     }
 
-    /// How to go on as the listener.
+    /// The listener's TLS configuration.
     pub fn server(self) -> Arc<ServerConfig> {
         let identity = Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone()));
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())

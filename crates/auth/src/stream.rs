@@ -1,4 +1,4 @@
-//! The doors on tokio, for controllers and operator commands.
+//! Accepting, dialling and the handshake on tokio, for controllers and operator commands.
 
 use std::io;
 use std::net::SocketAddr;
@@ -23,7 +23,7 @@ use crate::{
 /// A connection, with or without TLS. Flush it after writing.
 pub type BoxedStream = Box<dyn DuplexIo>;
 
-/// Bytes both ways.
+/// A byte stream in both directions.
 pub trait DuplexIo: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> DuplexIo for T {}
@@ -32,7 +32,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> DuplexIo for T {}
 pub struct AuthenticatedConn {
     /// A node or an operator.
     pub role: ProcessRole,
-    /// Where it came from.
+    /// The remote address.
     pub address: SocketAddr,
     /// The version that the handshake chose.
     pub version: ProtocolVersion,
@@ -40,14 +40,14 @@ pub struct AuthenticatedConn {
     pub stream: BoxedStream,
 }
 
-/// A controller's door.
+/// A controller's listening port.
 pub struct AuthListener {
     socket: TcpListener,
     credentials: Credentials,
 }
 
 impl AuthListener {
-    /// Listens, if the credentials allow it there.
+    /// Listens, if the credentials are enough for that address.
     pub fn bind(address: SocketAddr, credentials: Credentials) -> anyhow::Result<Self> {
         credentials.require_secret(address)?;
         Ok(Self {
@@ -56,12 +56,12 @@ impl AuthListener {
         })
     }
 
-    /// Where it listens.
+    /// The bound address, which has the real port if 0 was asked for.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
 
-    /// Passes on each that gets through, for ever. The rest are logged and closed.
+    /// Gives each connection that authenticates to `pass_on`, for ever. The rest are logged and closed.
     pub async fn run<F: Future<Output = ()>>(self, pass_on: impl Fn(AuthenticatedConn) -> F) {
         let (credentials, pass_on, warnings) =
             (&self.credentials, &pass_on, &Mutex::new(LogThrottle::default()));
@@ -79,7 +79,7 @@ impl AuthListener {
     }
 }
 
-/// One that merely hangs up is a port probe, or a node that has gone.
+/// A connection that merely closes is a port probe or a node that has ended, and is not logged.
 fn has_hung_up(error: &anyhow::Error) -> bool {
     error.downcast_ref::<io::Error>().is_some_and(|error| {
         matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
@@ -164,7 +164,7 @@ fn intercepted(error: io::Error) -> anyhow::Error {
     if is_tls { HandshakeError::Intercepted.into() } else { error.into() }
 }
 
-/// Reads no further than the handshake goes, so that nothing need be handed on.
+/// Runs the handshake. It reads no byte beyond the end, so no buffered input has to be handed over.
 async fn finish(
     handshake: &mut Handshake,
     mut output: Vec<u8>,
@@ -174,10 +174,10 @@ async fn finish(
     loop {
         let sent = async { stream.write_all(&output).await.and(stream.flush().await) }.await;
         output.clear();
-        let pass: Option<AuthenticatedPeer> = outcome?;
+        let peer: Option<AuthenticatedPeer> = outcome?;
         sent?;
-        if let Some(pass) = pass {
-            return Ok(pass);
+        if let Some(peer) = peer {
+            return Ok(peer);
         }
         let mut input = vec![0; handshake.bytes_needed()];
         let length = stream.read(&mut input).await?;

@@ -12,7 +12,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::NoServerSessionStorage;
 use rustls::{ClientConfig, ConnectionCommon, RootCertStore, ServerConfig};
 
-/// How to dial, and how to accept if there is a certificate.
+/// The TLS configuration for dialling, and for accepting if there is a certificate.
 #[derive(Clone)]
 pub struct TlsConfig {
     client: Arc<ClientConfig>,
@@ -55,12 +55,12 @@ impl TlsConfig {
         self.server.is_some()
     }
 
-    /// How to accept.
+    /// The configuration for accepting.
     pub fn server(&self) -> Arc<ServerConfig> {
         self.server.clone().expect("checked before listening")
     }
 
-    /// How to dial `host:port`, and the name that its certificate must bear.
+    /// The configuration for dialling `host:port`, and the name that the server's certificate must have.
     pub fn client(&self, address: &str) -> io::Result<(Arc<ClientConfig>, ServerName<'static>)> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
@@ -81,14 +81,14 @@ fn certificates(file: &Path, flag: &str) -> anyhow::Result<Vec<CertificateDer<'s
     Ok(all)
 }
 
-/// What only the two ends of this session know (RFC 9266). A proof that covers it is of no use to
+/// A value that only the two ends of this session know (RFC 9266). A proof that covers it is of no use to
 /// someone in the middle, even one with a good certificate.
 pub fn channel_binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
     let exported = session.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
     exported.map_err(io::Error::other)
 }
 
-/// What a failure of TLS most likely means.
+/// A TLS error, with advice on its most likely cause.
 pub fn explain(error: &rustls::Error) -> String {
     let advice = match error {
         rustls::Error::InvalidMessage(_) => "both ends must speak TLS, or neither",

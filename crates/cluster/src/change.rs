@@ -10,32 +10,32 @@ use crate::{
 /// One step from a version of the map to a later one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapChange {
-    /// The cluster.
+    /// The cluster whose map this changes.
     pub cluster: ClusterId,
-    /// The version that it applies to.
+    /// The version that the change applies to.
     pub from: MapVersion,
-    /// The versions that it passes over, if it stands for several steps.
+    /// The intermediate versions, if the change combines several steps.
     pub between: Vec<VersionRun>,
-    /// The version that it makes.
+    /// The version that results.
     pub to: MapVersion,
-    /// New settings.
+    /// The new settings, if they changed.
     pub settings: Option<ClusterSettings>,
-    /// Members that are added, altered or dropped, in order.
+    /// Members that are added, changed or dropped (`None`), sorted by id.
     pub members: Vec<(NodeId, Option<Member>)>,
-    /// Stripes that are altered, in order.
+    /// Stripes that changed, sorted by id.
     pub stripes: Vec<(StripeId, Stripe)>,
 }
 
-/// Why an update was not taken.
+/// Why an update was rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpdateError {
-    /// It is of another cluster.
+    /// The update belongs to another cluster.
     #[error("the map is of another cluster")]
     OtherCluster,
-    /// It does not follow from the map at hand.
+    /// The update starts from a version that the receiver does not have.
     #[error("the map does not follow from this one")]
     Unrelated,
-    /// It breaks the map's own rules.
+    /// The update would break an invariant of the map.
     #[error("the map is malformed")]
     Malformed,
 }
@@ -45,7 +45,7 @@ fn require(rule: bool) -> Result<(), UpdateError> {
 }
 
 impl MapChange {
-    /// The step from `old` to `new`, which descends from it.
+    /// The step from `old` to `new`, which must descend from `old`.
     pub fn diff(old: &ClusterMap, new: &ClusterMap) -> Self {
         let dropped = old.members.keys().filter(|id| !new.members.contains_key(id));
         let altered = new.members.iter().filter(|&(id, now)| old.members.get(id) != Some(now));
@@ -67,7 +67,7 @@ impl MapChange {
 }
 
 impl ClusterMap {
-    /// Takes one step. A change that is rejected leaves the map as it was.
+    /// Applies one change. A change that is rejected leaves the map as it was.
     pub fn apply(&mut self, change: &MapChange) -> Result<(), UpdateError> {
         if change.cluster != self.cluster {
             return Err(UpdateError::OtherCluster);
@@ -92,7 +92,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// Checks all that the map's users take for granted.
+    /// Checks every invariant that code which reads the map relies on.
     pub fn validate(&self) -> Result<(), UpdateError> {
         require(self.code.is_supported())?;
         require(self.stripes.len() <= usize::from(HashSlot::COUNT))?;
@@ -115,6 +115,7 @@ impl ClusterMap {
         require(next == HashSlot::COUNT)
     }
 
+    /// Checks the same invariants as [`Self::validate`], but only where the change could break them.
     fn validate_change(&self, change: &MapChange) -> Result<(), UpdateError> {
         require(change.members.is_sorted_by(|a, b| a.0 < b.0))?;
         require(change.stripes.is_sorted_by(|a, b| a.0 < b.0))?;
@@ -157,7 +158,7 @@ impl ClusterMap {
             require(place < self.code.k || !holder.stand_in)?;
             let mut stripe_peers =
                 stripe.holders().take(index).filter(|(_, it)| it.node == holder.node);
-            require(holder.stand_in || stripe_peers.all(|(_, mate)| mate.stand_in))?;
+            require(holder.stand_in || stripe_peers.all(|(_, other)| other.stand_in))?;
         }
         let Some(incoming) = stripe.incoming else { return Ok(()) };
         require(matches!(stripe.places.get(usize::from(incoming.place)), Some(Some(_))))?;

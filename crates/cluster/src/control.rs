@@ -12,12 +12,13 @@ use crate::{ClusterId, ClusterMap, LaneId, MapUpdate, MapVersion, NodeId, NodePr
 pub enum FromNode {
     /// The first message of every connection. It also asks to join.
     Hello {
-        /// The node.
+        /// The sender.
         node: NodeId,
-        /// What it says of itself.
+        /// The sender's addresses, failure domains and limits.
         profile: NodeProfile,
     },
-    /// Sent every [`HEARTBEAT_INTERVAL`](crate::timeouts::HEARTBEAT_INTERVAL), and at once when there is news.
+    /// Sent every [`HEARTBEAT_INTERVAL`](crate::timeouts::HEARTBEAT_INTERVAL), and at once when a lane
+    /// becomes whole or a peer fails.
     Heartbeat(Heartbeat),
     /// Sent about once a second.
     Stats(Box<NodeStats>),
@@ -25,34 +26,34 @@ pub enum FromNode {
     Map(Arc<ClusterMap>),
 }
 
-/// A node's standing report. Each one replaces the last.
+/// A node's periodic report of its state. Each is complete, so a lost one does no harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// The node's map, if it has one.
+    /// The cluster and version of the node's map, if it has one.
     pub map: Option<(ClusterId, MapVersion)>,
-    /// Its lanes, with their incarnations, that are whole although its map does not say so yet.
+    /// The lanes, with their incarnations, that are whole although the node's map does not say so yet.
     pub whole: Vec<(LaneId, MapVersion)>,
-    /// The peers that it cannot reach.
+    /// The peers that the node cannot reach.
     pub suspects: Vec<(NodeId, PeerFailure)>,
 }
 
 /// What is wrong with a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerFailure {
-    /// It has left something unacknowledged for this long, which is at least 250 ms.
+    /// The peer has left a message unacknowledged for this long, which is at least 250 ms.
     Stalled(Duration),
-    /// Its port is closed, or another node answers there.
+    /// The peer's port is closed, or another node answers there.
     Gone,
 }
 
 /// From a controller to a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToNode {
-    /// A newer map. With no changes in it, it only shows that the controller is there.
+    /// A newer map. An update with no changes is a keepalive.
     Update(MapUpdate),
-    /// Send this peer something, so that it becomes a suspect if it does not answer.
+    /// Asks the node to ping this peer, which becomes a suspect if it does not answer.
     Probe(NodeId),
-    /// The store lacks the node's version of the map: send it.
+    /// Asks for the node's map, because the store lacks that version.
     RequestMap,
     /// The node cannot join, for this reason.
     Rejected(String),

@@ -1,4 +1,4 @@
-//! The versions that led to a map, by which its holder tells its own past from another timeline.
+//! The versions that led to a map, which tell an earlier version of it from one on another timeline.
 //!
 //! A store that is restored from an old copy could give one version number two meanings. So a
 //! controller that did not write the previous version starts a new run of numbers, beyond its Unix
@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MapVersion, UpdateError};
 
-/// Beyond this many runs the oldest two are merged, gap and all. A fork that old has long since
-/// been evicted, while a node that merely slept that long must still be able to catch up.
+/// Beyond this many runs the oldest two are merged, including the gap between them. A fork that old has
+/// long since been evicted, while a node that merely slept that long must still be able to catch up.
 const MAX_RUNS: usize = 256;
 /// Leaves room to count on from any version.
 const LAST_VERSION: MapVersion = MapVersion(u64::MAX / 2);
@@ -40,7 +40,7 @@ impl VersionHistory {
         self.runs.last().expect("a history is never empty").1
     }
 
-    /// Whether the map is at `version`, or has been.
+    /// Whether the map is at `version`, or has passed through it.
     pub fn includes(&self, version: MapVersion) -> bool {
         let run = self.runs.partition_point(|&(_, last)| last < version);
         self.runs.get(run).is_some_and(|&(first, _)| first <= version)
@@ -54,7 +54,7 @@ impl VersionHistory {
         clipped.filter(|(first, last)| first <= last).collect()
     }
 
-    /// Every version of either.
+    /// The history that includes every version of both.
     pub fn union(&self, other: &Self) -> Self {
         let mut runs = [&self.runs[..], &other.runs].concat();
         runs.sort_unstable();
@@ -68,7 +68,7 @@ impl VersionHistory {
         Self { runs }
     }
 
-    /// This history, continued by way of `between` to `latest`.
+    /// This history, extended by the runs in `between` and then by `latest`.
     pub fn continued(
         &self,
         between: &[VersionRun],
@@ -128,7 +128,7 @@ mod tests {
     }
 
     #[test]
-    fn a_long_history_stays_small_and_disowns_none_of_its_past() {
+    fn a_long_history_stays_small_and_still_includes_every_past_version() {
         let history = through((1..1000).map(|n| n * 10));
         assert_eq!(history.runs.len(), MAX_RUNS);
         assert!((1..1000).all(|n| history.includes(MapVersion(n * 10))));

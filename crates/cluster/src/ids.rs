@@ -1,4 +1,4 @@
-//! The names of things.
+//! Identifiers, and the shape of the erasure code.
 
 use std::fmt;
 use std::str::FromStr;
@@ -29,7 +29,7 @@ id! {
 }
 id! {
     /// A version of the map. It also serves as a stripe's epoch and a lane's incarnation: each is
-    /// the version that brought it about.
+    /// the version at which it began.
     MapVersion(u64), "{}"
 }
 id! {
@@ -46,16 +46,16 @@ id! {
 }
 
 impl HashSlot {
-    /// How many there are.
+    /// The number of slots, as in Redis Cluster.
     pub const COUNT: u16 = 16384;
 }
 
 /// One place in one stripe. Places below k are data lanes, and the rest parity lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LaneId {
-    /// The stripe.
+    /// The lane's stripe.
     pub stripe: StripeId,
-    /// The place in it.
+    /// The lane's index in the stripe.
     pub place: u8,
 }
 
@@ -75,9 +75,9 @@ pub struct ErasureCode {
 }
 
 impl ErasureCode {
-    /// The most data lanes.
+    /// The largest supported k.
     pub const MAX_K: u8 = 10;
-    /// The most parity lanes.
+    /// The largest supported m.
     pub const MAX_M: u8 = 3;
 
     /// How many lanes a stripe has.
@@ -85,7 +85,7 @@ impl ErasureCode {
         usize::from(self.k) + usize::from(self.m)
     }
 
-    /// How many places must grant an owner its lease, in a stripe with so many that are not vacant.
+    /// How many places must grant an owner its lease, given how many places are not vacant.
     pub fn lease_quorum(self, filled_places: usize) -> usize {
         filled_places.min(usize::from(self.m) + 1)
     }

@@ -1,4 +1,4 @@
-//! A map that only ever moves forward.
+//! A copy of the map, with a bounded log of its latest changes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,24 +9,24 @@ use crate::{ClusterMap, MapChange, MapVersion, UpdateError};
 
 /// The log keeps no more changes than this.
 const MAX_CHANGES: usize = 128;
-/// Nor do its changes, bar the latest, list more stripes and members than this.
+/// The changes in the log, apart from the latest, list no more stripes and members than this.
 const MAX_ENTRIES: usize = 1024;
 
-/// What brings a map up to date.
+/// What a process is sent to bring its map up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MapUpdate {
-    /// The steps, in order. Those already taken are passed over. They are shared, since every node
-    /// is sent the same.
+    /// Changes, in order. The receiver skips any that it has applied. Each is behind an `Arc`, since
+    /// every node is sent the same ones.
     Changes(Vec<Arc<MapChange>>),
-    /// The whole map, for one who is too far behind.
+    /// The whole map, for a receiver that the log does not reach back to.
     Snapshot(Arc<ClusterMap>),
 }
 
-/// A map that only ever moves forward, with its latest changes for those who are behind.
+/// A map that only ever moves forward, with its latest changes for receivers that are behind.
 #[derive(Debug, Default)]
 pub struct MapLog {
     map: Option<Arc<ClusterMap>>,
-    /// Each leads to the next, and the last to `map`.
+    /// Each change leads to the next, and the last to `map`.
     changes: VecDeque<Arc<MapChange>>,
 }
 
@@ -36,8 +36,8 @@ impl MapLog {
         self.map.as_ref()
     }
 
-    /// Takes an update, and tells whether the map moved. Old news is not an error, and an error
-    /// means that the map did not move.
+    /// Applies an update, and returns whether the map advanced. A stale update is not an error. After
+    /// an error the map is unchanged.
     pub fn apply(&mut self, update: MapUpdate) -> Result<bool, UpdateError> {
         let changes = match update {
             MapUpdate::Snapshot(map) => return self.replace(map),
@@ -54,7 +54,7 @@ impl MapLog {
         Ok(moved)
     }
 
-    /// What a holder of `version` lacks, if this map is its future.
+    /// The update for a process whose map is at `version`, if this map descends from that one.
     pub fn update_from(&self, version: Option<MapVersion>) -> Option<MapUpdate> {
         let map = self.map.as_ref()?;
         if version.is_some_and(|it| it == map.version() || !map.history.includes(it)) {
@@ -97,7 +97,7 @@ impl MapLog {
         if old.history.continued(&change.between, change.to).as_ref() == Ok(&new.history) {
             self.record(Arc::new(change));
         } else {
-            // Two timelines were merged, and only the whole map tells of both.
+            // Two timelines were merged, and only a snapshot carries the history of both.
             self.changes.clear();
         }
         Ok(true)
@@ -113,7 +113,7 @@ impl MapLog {
     }
 }
 
-/// Whether `new` has left alone what never changes, and gave each altered stripe a new epoch.
+/// Whether `new` keeps the immutable fields, and gives each changed stripe a new epoch.
 fn keeps_shape(old: &ClusterMap, new: &ClusterMap) -> bool {
     let mut stripes = old.stripes.iter().zip(&new.stripes);
     old.has_shape_of(new) && stripes.all(|(was, now)| was == now || now.epoch > old.version())

@@ -12,9 +12,9 @@ use crate::{
 /// All that a cluster agrees on. It changes only by compare-and-swap in the store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// The cluster that it describes.
+    /// The cluster that this map describes.
     pub cluster: ClusterId,
-    /// Its version, and all those that led to it.
+    /// The map's version, and every version that led to it.
     pub history: VersionHistory,
     /// The shape of the stripes.
     pub code: ErasureCode,
@@ -23,7 +23,7 @@ pub struct ClusterMap {
     pub seed: u64,
     /// What operators may change while the cluster runs.
     pub settings: ClusterSettings,
-    /// The nodes. One that holds a lane is never dropped.
+    /// The member nodes. A node that holds a lane is never dropped.
     pub members: BTreeMap<NodeId, Member>,
     /// The stripes, by [`StripeId`].
     pub stripes: Vec<Stripe>,
@@ -44,92 +44,92 @@ pub struct ClusterSettings {
     pub cluster_version: ProtocolVersion,
 }
 
-/// Neighbouring slots of one data lane.
+/// Consecutive slots of one data lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotRange {
-    /// The first slot.
+    /// The first slot, inclusive.
     pub first: HashSlot,
-    /// The last slot.
+    /// The last slot, inclusive.
     pub last: HashSlot,
-    /// Their lane.
+    /// The data lane that holds the slots' keys.
     pub lane: LaneId,
 }
 
-/// What a node says of itself.
+/// A node's description of itself, which is fixed for the life of its process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeProfile {
-    /// Where clients reach it, as `host:port`.
+    /// Where clients reach the node, as `host:port`.
     pub client_address: String,
-    /// Where other nodes reach it, as `host:port`.
+    /// Where other nodes reach the node, as `host:port`.
     pub peer_address: String,
     /// Nodes with the same host fail together.
     pub host: String,
-    /// So may hosts with the same rack.
+    /// Hosts with the same rack may fail together too.
     pub rack: Option<String>,
-    /// The bound on its resident memory.
+    /// The bound on the node's resident memory.
     pub memory_bytes: Option<u64>,
-    /// The protocol versions of its release.
+    /// The protocol versions of the node's release.
     pub versions: VersionRange,
 }
 
 /// A node in the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// What it says of itself.
+    /// The profile that the node sent when it joined.
     pub profile: NodeProfile,
-    /// Its pod.
+    /// The pod whose lanes the node is given.
     pub pod: PodId,
-    /// Whether the controllers can reach it.
+    /// Whether the controllers can reach the node.
     pub state: MemberState,
-    /// Whether an operator has asked for it to be emptied.
+    /// Whether an operator has asked for the node's lanes to be moved away.
     pub draining: bool,
 }
 
-/// Whether a node is there. Only advice: no answer depends on it.
+/// Whether a node seems alive. This is only a hint: the correctness of no reply depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum MemberState {
-    /// It reports, and its peers reach it.
+    /// The node sends heartbeats, and its peers reach it.
     Up,
-    /// It may come back with its data.
+    /// The node is unreachable, but may come back with its data.
     Silent,
-    /// Its port is closed, or another process has its address.
+    /// The node's port is closed, or another process has its address.
     Dead,
 }
 
 /// Who holds the lanes of one stripe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stripe {
-    /// The version at which anything here last changed.
+    /// The version at which the stripe last changed in any way.
     pub epoch: MapVersion,
-    /// The pod that its lanes belong in. Some may be elsewhere for a while.
+    /// The pod that the stripe's lanes belong in. Some may be elsewhere for a while.
     pub pod: PodId,
     /// The k data places, never vacant, then the m parity places.
     pub places: Vec<Option<Holder>>,
     /// The planned move, if one is under way.
     pub incoming: Option<PlannedMove>,
-    /// Too many lanes are away to replace any. Owners refuse writes and retract those that are
-    /// unsaved, so that all their keys stay readable.
+    /// Whether more than m lanes are missing. Owners then refuse writes and retract the unsaved
+    /// ones, so that all their keys stay readable.
     pub halted: bool,
 }
 
-/// One node's tenure of one lane.
+/// The assignment of one lane to one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
-    /// The node.
+    /// The node that holds the lane.
     pub node: NodeId,
-    /// The version at which the tenure began.
+    /// The version at which the node was given the lane.
     pub incarnation: MapVersion,
-    /// Whether it has all the lane's bytes. A tenure that is whole from its start begins empty.
+    /// Whether the holder has all the lane's bytes. A holder that is whole from the start is empty.
     pub whole: bool,
-    /// It shares a failure domain with another lane of the stripe, and so only serves reads.
+    /// Whether the node shares a failure domain with another lane of the stripe, and so only serves reads.
     pub stand_in: bool,
 }
 
 /// A copy that is being filled, to take a place over once it is whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlannedMove {
-    /// The place.
+    /// The place whose lane is being moved.
     pub place: u8,
     /// The next holder. It keeps its incarnation at the switch.
     pub holder: Holder,
@@ -138,26 +138,26 @@ pub struct PlannedMove {
 /// Where a data lane's clients belong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LaneRoute {
-    /// With its owner.
+    /// Clients are sent to the lane's owner.
     Owner(NodeId),
-    /// Its owner is away and cannot be replaced. Any node refuses its keys.
+    /// The owner is unreachable and cannot be replaced. Every node refuses the lane's keys.
     Lost,
 }
 
 impl SlotRange {
-    /// How many slots it has.
+    /// The number of slots in the range.
     pub fn count(&self) -> usize {
         usize::from(self.last.0 - self.first.0) + 1
     }
 }
 
 impl NodeProfile {
-    /// Checks that its names are fit for the map, for logs and for replies to clients.
+    /// Checks that the addresses and names are safe to put in the map, in logs and in replies to clients.
     pub fn validate(&self) -> Result<(), String> {
         let names = [&self.client_address, &self.peer_address, &self.host];
         let is_unfit = |name: &&String| {
             !(1..=300).contains(&name.len())
-                || name.contains(|letter: char| letter.is_control() || letter.is_whitespace())
+                || name.contains(|c: char| c.is_control() || c.is_whitespace())
         };
         match names.into_iter().chain(&self.rack).find(is_unfit) {
             Some(name) => Err(format!(
@@ -174,7 +174,7 @@ impl Member {
         self.profile.versions.contains(settings.cluster_version)
     }
 
-    /// Whether it is up, and not draining.
+    /// Whether the node may be given more lanes.
     pub fn accepts_lanes(&self) -> bool {
         self.state == MemberState::Up && !self.draining
     }
@@ -193,7 +193,7 @@ impl Stripe {
 }
 
 impl ClusterMap {
-    /// Its version.
+    /// The latest version in the history.
     pub fn version(&self) -> MapVersion {
         self.history.latest()
     }
@@ -208,12 +208,12 @@ impl ClusterMap {
         }
     }
 
-    /// Whether it is `other`, or a later version on the same timeline.
+    /// Whether this map is `other`, or a later version on the same timeline.
     pub fn descends_from(&self, other: &Self) -> bool {
         self.cluster == other.cluster && self.history.includes(other.version())
     }
 
-    /// Whether the two agree on all that never changes.
+    /// Whether the two maps agree on every immutable field.
     pub fn has_shape_of(&self, other: &Self) -> bool {
         (self.code, self.seed, self.stripes.len()) == (other.code, other.seed, other.stripes.len())
             && self.slots == other.slots
@@ -233,12 +233,12 @@ impl ClusterMap {
         counts
     }
 
-    /// One stripe.
+    /// The stripe with this id, which must exist.
     pub fn stripe(&self, id: StripeId) -> &Stripe {
         &self.stripes[usize::from(id.0)]
     }
 
-    /// The nodes that share a stripe with `node`, which is among them if it holds a lane.
+    /// The nodes that share a stripe with `node`, including `node` itself if it holds a lane.
     pub fn stripe_peers(&self, node: NodeId) -> BTreeSet<NodeId> {
         let shared = self.stripes.iter().filter(|it| it.holders().any(|(_, h)| h.node == node));
         shared.flat_map(Stripe::holders).map(|(_, holder)| holder.node).collect()

@@ -1,4 +1,4 @@
-//! A node's figures, for people. No answer to a client depends on them.
+//! The statistics that a node reports to the controllers, for status, metrics and placement.
 
 use std::array;
 use std::iter::Sum;
@@ -7,46 +7,46 @@ use serde::{Deserialize, Serialize};
 
 use crate::LaneId;
 
-/// A node's figures. Counts run from its start.
+/// A node's statistics. Counters run from the start of its process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeStats {
-    /// Seconds since it started.
+    /// Seconds since the node started.
     pub uptime_s: u64,
     /// Open client connections.
     pub clients: u64,
-    /// Keys in its data lanes.
+    /// Keys in the node's data lanes.
     pub keys: u64,
-    /// Those of them that have an expiry.
+    /// The keys that have an expiry.
     pub expiring_keys: u64,
-    /// Where its memory goes.
+    /// Where the node's memory goes.
     pub memory: MemoryUsage,
-    /// The length of each lane that it holds.
+    /// The length of each lane that the node holds.
     pub lane_bytes: Vec<(LaneId, u32)>,
     /// Requests on keys that changed nothing, by how long they stayed in the node.
     pub reads: LatencyHistogram,
-    /// Requests that changed something, likewise.
+    /// Requests that changed something, by how long they stayed in the node.
     pub writes: LatencyHistogram,
     /// Requests that were refused, or whose outcome is unknown.
     pub refusals: u64,
-    /// The controllers that it has lately heard from.
+    /// The controllers that the node has lately heard from.
     pub controllers_heard: u64,
-    /// Bytes that it has yet to decode, or to fold into a new parity or a planned move.
+    /// Bytes that the node has yet to decode, or to fold into a new parity or a planned move.
     pub repair_pending_bytes: u64,
-    /// Bytes that it has decoded or folded.
+    /// Bytes that the node has decoded or folded.
     pub repair_done_bytes: u64,
-    /// The latest scrub round that all its parity lanes have finished.
+    /// The latest scrub round that all the node's parity lanes have finished.
     pub scrub_round: u64,
-    /// Bytes of its parity lanes that the round under way has yet to check.
+    /// Bytes of parity that the round under way has yet to check.
     pub scrub_pending_bytes: u64,
-    /// How many times it has checked all its data pages against their checksums.
+    /// How many times the node has checked all its data pages against their checksums.
     pub page_check_passes: u64,
     /// Bytes that those passes, and the one under way, have checked.
     pub page_check_bytes: u64,
-    /// Data pages that failed their checksums, and were given up to be decoded again.
+    /// Data pages that failed their checksums, and were marked absent, to be decoded again.
     pub damaged_data_pages: u64,
     /// Parity pages that disagreed with the data, and were corrected.
     pub damaged_parity_pages: u64,
-    /// Its data lanes that have a page which no choice of parities decodes.
+    /// The data lanes with a page that no choice of parities can decode.
     pub undecodable_lanes: Vec<LaneId>,
 }
 
@@ -55,7 +55,7 @@ pub struct NodeStats {
 pub struct MemoryUsage {
     /// Live keys and values. These lie within the records.
     pub raw: u64,
-    /// Records.
+    /// Records, including their headers.
     pub records: u64,
     /// Indexes and page checksums.
     pub index: u64,
@@ -67,12 +67,12 @@ pub struct MemoryUsage {
     pub buffers: u64,
     /// The whole process, as the operating system counts it.
     pub resident: u64,
-    /// How much more its lanes could hold for a rebuild, if its memory is bounded.
+    /// How much more the node's lanes could hold for a rebuild, if its memory is bounded.
     pub room: Option<u64>,
 }
 
-/// Counts of requests: bucket `i` has those that took under 2^`i` microseconds, and no earlier
-/// bucket does. The last takes the rest.
+/// A histogram with power-of-two buckets. Bucket `i` counts the requests that took from 2^(`i`-1)
+/// up to 2^`i` microseconds, and the last bucket also counts all slower ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencyHistogram(pub [u64; 24]);
 
@@ -88,12 +88,12 @@ impl LatencyHistogram {
         self.0.iter().copied().fold(0, u64::saturating_add)
     }
 
-    /// Those that were counted after `earlier`.
+    /// The requests that were counted after the snapshot `earlier`.
     pub fn since(&self, earlier: &Self) -> Self {
         Self(array::from_fn(|bucket| self.0[bucket].saturating_sub(earlier.0[bucket])))
     }
 
-    /// A time that at least this `share` of the requests took less than, if there were any.
+    /// An upper bound on the quantile `share`, such as 0.99, if there were any requests.
     pub fn bound_us(&self, share: f64) -> Option<u64> {
         let wanted = (self.count() as f64 * share).max(1.0);
         let mut so_far = 0.0;

@@ -1,4 +1,4 @@
-//! Time, as the sans-IO crates are told it.
+//! The time, as it is passed to the sans-IO crates.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -28,7 +28,7 @@ impl Sub for MonoTime {
 /// Both clocks, read after the event that they are passed with.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClockReading {
-    /// For leases and timeouts.
+    /// The monotonic time, for leases and timeouts.
     pub instant: MonoTime,
     /// The Unix time in microseconds, for expiry. It may jump.
     pub unix_us: u64,

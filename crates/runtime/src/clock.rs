@@ -3,13 +3,13 @@
 use cluster::{ClockReading, MonoTime};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Both clocks.
+/// Reads the monotonic clock and the wall clock.
 pub fn now() -> ClockReading {
     ClockReading { instant: instant(), unix_us: micros(ClockId::Realtime) }
 }
 
-/// The clock of leases. `CLOCK_MONOTONIC` would not do: it stands still while the machine is
-/// suspended, and a lease would outlive the sleep.
+/// The monotonic clock, which leases rely on. `CLOCK_MONOTONIC` would not do: it stands still while the
+/// machine is suspended, and a lease would outlive the sleep.
 pub fn instant() -> MonoTime {
     MonoTime(micros(ClockId::Boottime))
 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// The room that a reader keeps between messages. A controller has a thousand readers.
+/// The buffer capacity that a reader keeps between messages. A controller has a thousand readers.
 const IDLE_BUFFER_BYTES: usize = 1024;
 
 /// One encoded message, which many connections may share.

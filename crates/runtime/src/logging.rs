@@ -27,7 +27,7 @@ pub fn start() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Keeps an event that strangers can cause from filling the log.
+/// Rate-limits a log message that unauthenticated connections can cause.
 #[derive(Default)]
 pub struct LogThrottle {
     quiet_until: MonoTime,

@@ -49,7 +49,7 @@ fn abort_on_panic() {
 /// Raises the limit on open files as far as the system allows.
 pub fn raise_file_limit() {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    // If this is refused, the limit at hand must do.
+    // If this is refused, the process runs with the present limit.
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
@@ -72,7 +72,7 @@ fn plant_bug() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Puts a child ahead of others when cores are short, if this user may.
+/// Raises a child's scheduling priority, if this user is allowed to.
 pub fn raise_priority(child: u32) {
     let _ = rustix::process::setpriority_process(Pid::from_raw(child as i32), -10);
 }
@@ -83,7 +83,7 @@ pub fn file_limit() -> usize {
     limit.map_or(usize::MAX, |files| files as usize)
 }
 
-/// Bytes that nobody can guess.
+/// Cryptographically secure random bytes.
 pub fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     SystemRandom::new().fill(&mut bytes).expect("the kernel gives random bytes");

@@ -4,11 +4,11 @@ type HandshakeResult = Result<Option<AuthenticatedPeer>, HandshakeError>;
 
 const SECRET: &[u8] = b"correct horse battery staple";
 
-/// One end, with all that it has said.
+/// One end, with all that it has sent.
 struct TestEndpoint {
     handshake: Handshake,
-    said: Vec<u8>,
-    heard: usize,
+    sent: Vec<u8>,
+    received: usize,
     outcome: HandshakeResult,
 }
 
@@ -24,38 +24,38 @@ impl TestEndpoint {
             Handshake::new(side, ProcessRole::Node, &[ProcessRole::Node], secret, binding);
         handshake.versions = VersionRange::new(oldest, newest);
         handshake.address = Some(digest_of("node:1"));
-        let mut said = Vec::new();
+        let mut sent = Vec::new();
         if side == HandshakeSide::Dialer {
-            handshake.send_hello(&mut said);
+            handshake.send_hello(&mut sent);
         }
-        Self { handshake, said, heard: 0, outcome: Ok(None) }
+        Self { handshake, sent, received: 0, outcome: Ok(None) }
     }
 
     fn honest(side: HandshakeSide) -> Self {
         Self::new(side, SECRET, b"", (1, 1))
     }
 
-    /// Hears what is new in `speech`, a byte at a time.
-    fn hear(&mut self, speech: &[u8]) {
-        while self.outcome == Ok(None) && self.heard < speech.len() {
-            let mut byte = &speech[self.heard..=self.heard];
-            self.outcome = self.handshake.handle_bytes(&mut byte, &mut self.said);
-            self.heard += 1;
+    /// Receives what is new in `bytes`, a byte at a time.
+    fn receive(&mut self, bytes: &[u8]) {
+        while self.outcome == Ok(None) && self.received < bytes.len() {
+            let mut byte = &bytes[self.received..=self.received];
+            self.outcome = self.handshake.handle_bytes(&mut byte, &mut self.sent);
+            self.received += 1;
         }
     }
 }
 
-fn converse(dialer: &mut TestEndpoint, listener: &mut TestEndpoint) -> [HandshakeResult; 2] {
+fn exchange(dialer: &mut TestEndpoint, listener: &mut TestEndpoint) -> [HandshakeResult; 2] {
     for _ in 0..2 {
-        listener.hear(&dialer.said);
-        dialer.hear(&listener.said);
+        listener.receive(&dialer.sent);
+        dialer.receive(&listener.sent);
     }
     [dialer.outcome, listener.outcome]
 }
 
 fn with_versions(dialer: (u16, u16), listener: (u16, u16)) -> [HandshakeResult; 2] {
     let mut dialer = TestEndpoint::new(HandshakeSide::Dialer, SECRET, b"", dialer);
-    converse(&mut dialer, &mut TestEndpoint::new(HandshakeSide::Listener, SECRET, b"", listener))
+    exchange(&mut dialer, &mut TestEndpoint::new(HandshakeSide::Listener, SECRET, b"", listener))
 }
 
 #[test]
@@ -76,9 +76,9 @@ fn both_ends_learn_that_no_version_is_common() {
 fn a_dialer_with_another_secret_is_given_no_proof() {
     let mut listener = TestEndpoint::honest(HandshakeSide::Listener);
     let outcomes =
-        converse(&mut TestEndpoint::new(HandshakeSide::Dialer, b"", b"", (1, 1)), &mut listener);
+        exchange(&mut TestEndpoint::new(HandshakeSide::Dialer, b"", b"", (1, 1)), &mut listener);
     assert_eq!(outcomes, [Err(HandshakeError::WrongSecret); 2]);
-    assert_eq!(listener.said[HELLO_BYTES..], [DENIED]);
+    assert_eq!(listener.sent[HELLO_BYTES..], [DENIED]);
 }
 
 #[test]
@@ -87,12 +87,12 @@ fn a_recorded_handshake_opens_nothing() {
         TestEndpoint::honest(HandshakeSide::Dialer),
         TestEndpoint::honest(HandshakeSide::Listener),
     );
-    assert!(matches!(converse(&mut dialer, &mut listener), [Ok(Some(_)), Ok(Some(_))]));
+    assert!(matches!(exchange(&mut dialer, &mut listener), [Ok(Some(_)), Ok(Some(_))]));
     for (side, recording) in
-        [(HandshakeSide::Listener, dialer.said), (HandshakeSide::Dialer, listener.said)]
+        [(HandshakeSide::Listener, dialer.sent), (HandshakeSide::Dialer, listener.sent)]
     {
         let mut victim = TestEndpoint::honest(side);
-        victim.hear(&recording);
+        victim.receive(&recording);
         assert_eq!(victim.outcome, Err(HandshakeError::WrongSecret));
     }
 }
@@ -100,11 +100,11 @@ fn a_recorded_handshake_opens_nothing() {
 #[test]
 fn a_dialer_is_not_fooled_by_its_own_proof() {
     let mut dialer = TestEndpoint::honest(HandshakeSide::Dialer);
-    let mut echo = dialer.said.clone();
-    dialer.hear(&echo);
+    let mut echo = dialer.sent.clone();
+    dialer.receive(&echo);
     echo.push(ADMITTED);
-    echo.extend(&dialer.said[HELLO_BYTES..]);
-    dialer.hear(&echo);
+    echo.extend(&dialer.sent[HELLO_BYTES..]);
+    dialer.receive(&echo);
     assert_eq!(dialer.outcome, Err(HandshakeError::WrongSecret));
 }
 
@@ -112,14 +112,14 @@ fn a_dialer_is_not_fooled_by_its_own_proof() {
 fn a_proof_cannot_be_relayed_between_tls_sessions() {
     let mut dialer = TestEndpoint::new(HandshakeSide::Dialer, SECRET, &[1; 32], (1, 1));
     let mut listener = TestEndpoint::new(HandshakeSide::Listener, SECRET, &[2; 32], (1, 1));
-    assert_eq!(converse(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
+    assert_eq!(exchange(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
 }
 
 #[test]
-fn a_call_cannot_be_passed_on_to_another_address() {
+fn a_connection_cannot_be_relayed_to_another_address() {
     let mut dialer = TestEndpoint::honest(HandshakeSide::Dialer);
     dialer.handshake.address = Some(digest_of("dead:1"));
-    let outcomes = converse(&mut dialer, &mut TestEndpoint::honest(HandshakeSide::Listener));
+    let outcomes = exchange(&mut dialer, &mut TestEndpoint::honest(HandshakeSide::Listener));
     assert_eq!(outcomes, [Err(HandshakeError::Misdirected); 2]);
 }
 
@@ -130,18 +130,18 @@ fn an_address_altered_on_the_way_is_noticed() {
         TestEndpoint::honest(HandshakeSide::Listener),
     );
     dialer.handshake.address = Some(digest_of("dead:1"));
-    listener.hear(&dialer.said);
-    dialer.hear(&listener.said);
-    dialer.said[HELLO_BYTES + PROOF_BYTES..].copy_from_slice(digest_of("node:1").as_ref());
-    assert_eq!(converse(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
+    listener.receive(&dialer.sent);
+    dialer.receive(&listener.sent);
+    dialer.sent[HELLO_BYTES + PROOF_BYTES..].copy_from_slice(digest_of("node:1").as_ref());
+    assert_eq!(exchange(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
 }
 
 #[test]
 fn a_version_lowered_on_the_way_is_noticed() {
     let mut dialer = TestEndpoint::new(HandshakeSide::Dialer, SECRET, b"", (1, 2));
-    dialer.said[MAGIC.len() + 2] = 1;
+    dialer.sent[MAGIC.len() + 2] = 1;
     let mut listener = TestEndpoint::new(HandshakeSide::Listener, SECRET, b"", (1, 2));
-    assert_eq!(converse(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
+    assert_eq!(exchange(&mut dialer, &mut listener), [Err(HandshakeError::WrongSecret); 2]);
 }
 
 #[test]
@@ -150,10 +150,10 @@ fn what_follows_the_handshake_is_left_in_the_input() {
         TestEndpoint::honest(HandshakeSide::Dialer),
         TestEndpoint::honest(HandshakeSide::Listener),
     );
-    listener.hear(&dialer.said);
-    dialer.hear(&listener.said);
-    listener.hear(&dialer.said);
-    let input = [&listener.said[HELLO_BYTES..], b"a delta"].concat();
+    listener.receive(&dialer.sent);
+    dialer.receive(&listener.sent);
+    listener.receive(&dialer.sent);
+    let input = [&listener.sent[HELLO_BYTES..], b"a delta"].concat();
     let mut input = &input[..];
     assert!(matches!(dialer.handshake.handle_bytes(&mut input, &mut Vec::new()), Ok(Some(_))));
     assert_eq!(input, b"a delta");
@@ -162,15 +162,15 @@ fn what_follows_the_handshake_is_left_in_the_input() {
 #[test]
 fn garbage_is_refused_at_its_first_byte() {
     let mut listener = TestEndpoint::honest(HandshakeSide::Listener);
-    listener.hear(b"*");
-    assert_eq!((listener.outcome, listener.said), (Err(HandshakeError::Garbage), vec![]));
+    listener.receive(b"*");
+    assert_eq!((listener.outcome, listener.sent), (Err(HandshakeError::Garbage), vec![]));
 }
 
 #[test]
-fn an_operator_has_no_business_at_a_peer_port() {
+fn an_operator_is_rejected_at_a_peer_port() {
     let mut operator = TestEndpoint::honest(HandshakeSide::Dialer);
-    operator.said[MAGIC.len() + 4] = ProcessRole::Operator as u8;
-    let [_, listener] = converse(&mut operator, &mut TestEndpoint::honest(HandshakeSide::Listener));
+    operator.sent[MAGIC.len() + 4] = ProcessRole::Operator as u8;
+    let [_, listener] = exchange(&mut operator, &mut TestEndpoint::honest(HandshakeSide::Listener));
     assert_eq!(listener, Err(HandshakeError::WrongRole(ProcessRole::Operator)));
 }
 
@@ -185,8 +185,8 @@ fn golden_handshake() {
                 &[ProcessRole::Node, ProcessRole::Controller, ProcessRole::Operator];
             handshake.address = Some(digest_of(address));
             if side == HandshakeSide::Dialer {
-                (handshake.transcript, endpoint.said) = (b"binding".to_vec(), Vec::new());
-                handshake.send_hello(&mut endpoint.said);
+                (handshake.transcript, endpoint.sent) = (b"binding".to_vec(), Vec::new());
+                handshake.send_hello(&mut endpoint.sent);
             }
             endpoint
         };
@@ -199,11 +199,11 @@ fn golden_handshake() {
             let mut dialer = endpoint(HandshakeSide::Dialer, role, secret, address);
             let mut listener =
                 endpoint(HandshakeSide::Listener, ProcessRole::Controller, SECRET, "here:1");
-            _ = converse(&mut dialer, &mut listener);
-            let [dialer_said, listener_said, seed] =
-                [&dialer.said, &listener.said, dialer.handshake.session_seed().as_ref()]
+            _ = exchange(&mut dialer, &mut listener);
+            let [dialer_sent, listener_sent, seed] =
+                [&dialer.sent, &listener.sent, dialer.handshake.session_seed().as_ref()]
                     .map(golden::hex);
-            format!("{name}\ndialer {dialer_said}\nlistener {listener_said}\nsession seed {seed}\n")
+            format!("{name}\ndialer {dialer_sent}\nlistener {listener_sent}\nsession seed {seed}\n")
         });
         texts.join("\n")
     });

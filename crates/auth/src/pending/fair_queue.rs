@@ -29,16 +29,17 @@ impl fmt::Display for SourceAddress {
     }
 }
 
-/// Connections, by their positions.
+/// One source's connection ids, keyed by position.
 type SourceQueue = BTreeMap<u64, usize>;
+/// Orders sources by their number of whole bursts, and then by the age of their first connection.
 type QueueRank = (usize, Reverse<u64>, SourceAddress);
 
 /// Every operation takes logarithmic time, however many sources there are.
 #[derive(Default)]
 pub struct FairQueue {
-    /// None of these is empty.
+    /// No queue is empty.
     queues: BTreeMap<SourceAddress, SourceQueue>,
-    /// One for each queue. The last is the largest.
+    /// One rank for each queue. The last belongs to the largest.
     ranks: BTreeSet<QueueRank>,
     len: usize,
     last_served: Option<SourceAddress>,

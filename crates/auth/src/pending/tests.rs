@@ -28,22 +28,22 @@ impl TestPort {
         Self { pending: PendingConnections::new(LIMITS), next_id: 0 }
     }
 
-    fn arrive(&mut self, from: &str, conduct: ConnProgress) -> usize {
+    fn arrive(&mut self, from: &str, progress: ConnProgress) -> usize {
         self.next_id += 1;
         self.pending.insert(self.next_id, from.parse().unwrap(), NOW);
-        if conduct >= ConnProgress::Unread {
+        if progress >= ConnProgress::Unread {
             self.pending.mark_ready(self.next_id);
         }
-        while conduct == ConnProgress::Started && self.pending.next_ready(NOW).is_some() {}
+        while progress == ConnProgress::Started && self.pending.next_ready(NOW).is_some() {}
         while let Some(id) = self.pending.next_to_close(NOW, 0) {
             self.pending.remove(id);
         }
         self.next_id
     }
 
-    fn flood(&mut self, from: impl Fn(usize) -> String, conduct: ConnProgress) {
+    fn flood(&mut self, from: impl Fn(usize) -> String, progress: ConnProgress) {
         for number in 0..1000 {
-            self.arrive(&from(number), conduct);
+            self.arrive(&from(number), progress);
         }
     }
 
@@ -56,11 +56,11 @@ impl TestPort {
 fn a_flood_is_bounded_and_displaces_nobody_from_another_source() {
     use ConnProgress::*;
     for (flood, most) in [(Silent, 100), (Unread, 300), (Started, 100)] {
-        for conduct in [Silent, Unread, Started] {
+        for progress in [Silent, Unread, Started] {
             let mut port = TestPort::new();
-            let client = port.arrive("10.0.0.1", conduct);
+            let client = port.arrive("10.0.0.1", progress);
             port.flood(|number| format!("2001:db8::{number:x}"), flood);
-            assert!(port.holds(client), "{flood:?} displaced {conduct:?}");
+            assert!(port.holds(client), "{flood:?} displaced {progress:?}");
             assert!(port.pending.entries.len() <= most + 1);
         }
     }

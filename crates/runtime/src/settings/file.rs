@@ -12,7 +12,7 @@ use super::{is_switch, setting_name};
 
 /// One setting, as it would be given on the command line.
 pub struct FileSetting {
-    /// The flag that it stands for.
+    /// The flag that the setting stands for.
     pub id: clap::Id,
     /// The flag and its value.
     pub words: Vec<OsString>,

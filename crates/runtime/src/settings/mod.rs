@@ -15,7 +15,7 @@ use clap::{Arg, ArgAction, ArgMatches, Command, Parser, value_parser};
 
 /// These commands take flags alone, so that a stray variable cannot alter a measurement.
 const TOOLS: [&str; 1] = ["bench"];
-/// These settings are flags alone too: consent is given each time.
+/// These settings are flags alone too: a confirmation or an output format should not be inherited.
 const FLAGS_ONLY: [&str; 2] = ["yes", "json"];
 /// What the name of every environment variable starts with.
 pub const ENV_PREFIX: &str = "STRIPEWELL_";
@@ -30,7 +30,7 @@ pub fn parse<Cli: Parser>() -> anyhow::Result<Cli> {
     {
         let unset = file::read(path, &command, name)?.into_iter();
         let unset = unset.filter(|setting| !is_given(given, &setting.id));
-        // They go straight after the command's name, ahead of any `--` or inner command.
+        // The file's settings go straight after the command's name, ahead of any `--` or inner command.
         words.splice(2..2, unset.flat_map(|setting| setting.words));
     }
     Ok(Cli::from_arg_matches(&command.get_matches_from(words))?)

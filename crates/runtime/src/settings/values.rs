@@ -29,7 +29,7 @@ pub fn memory(text: &str) -> Result<u64, String> {
     enough.ok_or_else(|| "a node needs at least 16MiB: write a size such as 2GiB".into())
 }
 
-/// A number of things, of which there must be one.
+/// A count of at least one.
 pub fn count(text: &str) -> Result<usize, String> {
     text.parse().ok().filter(|&count| count > 0).ok_or_else(|| "write a number from 1 up".into())
 }
