@@ -80,3 +80,17 @@ impl SharedEpochs {
         self.0 = XxHash3_64::oneshot(words.as_flattened());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two releases that hashed differently would refuse each other every grant.
+    #[test]
+    fn golden_shared_epochs() {
+        let mut shared = SharedEpochs::default();
+        shared.add(StripeId(1), MapVersion(2));
+        shared.add(StripeId(3), MapVersion(4));
+        golden::check_text("shared-epochs", |_| format!("{:016x}\n", shared.0));
+    }
+}

@@ -300,6 +300,28 @@ mod tests {
         pages
     }
 
+    /// Messages carry deltas and pages as opaque bytes. This pins what both ends take those to mean.
+    #[test]
+    fn golden_delta_checksum_and_coefficients() {
+        let mut pages = LanePages::new(Geometry::REAL);
+        pages.resize_to(4096);
+        let mut delta = DeltaBuilder::default();
+        delta.push_difference(Plane::Bytes, 2050, &[0; 4], b"page");
+        pages.bytes_mut()[2050..2054].copy_from_slice(b"page");
+        pages.update_checksum(3, 2, &mut delta);
+
+        let row = |row| {
+            golden::hex(&std::array::from_fn::<_, 10, _>(|lane| code::coefficient(row, lane)))
+        };
+        golden::check_text("delta", |_| {
+            format!(
+                "delta {}\ncoefficients {}\n",
+                golden::hex(&delta.bytes),
+                [0, 1, 2].map(row).join(" ")
+            )
+        });
+    }
+
     #[test]
     fn a_new_page_is_valid_with_no_delta() {
         let mut pages = LanePages::new(GEOMETRY);
