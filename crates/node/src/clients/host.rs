@@ -2,6 +2,7 @@
 
 use cluster::{ClusterMap, LaneId, LaneRoute, MemberState, MonoTime, NodeId, NodeStats};
 use commands::{CommandHost, HostError, TxnBody};
+use keyspace::TxnAbort;
 use rustc_hash::FxHashSet;
 
 use super::{ClientStats, WakeCondition};
@@ -76,10 +77,14 @@ impl RequestAttempt<'_, '_> {
         let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
         match denial {
             TxnDenial::NotServing => self.redirect(lane, map),
-            TxnDenial::Unreadable => HostError::Refused(UNREADABLE_LANE_ERROR),
-            TxnDenial::Full => HostError::Refused(OUT_OF_MEMORY_ERROR),
+            TxnDenial::Aborted(TxnAbort::WrongSuperblock) => {
+                HostError::Refused(UNREADABLE_LANE_ERROR)
+            }
+            TxnDenial::Aborted(TxnAbort::Full) => HostError::Refused(OUT_OF_MEMORY_ERROR),
             TxnDenial::Unprotected => HostError::Refused(UNPROTECTED_ERROR),
-            TxnDenial::Pending if is_stranded() => HostError::Refused(SLOT_LOST_ERROR),
+            TxnDenial::Aborted(TxnAbort::Absent) if is_stranded() => {
+                HostError::Refused(SLOT_LOST_ERROR)
+            }
             TxnDenial::NoLease if lacks_lease_quorum(map, lane) => {
                 HostError::Refused(SLOT_LOST_ERROR)
             }

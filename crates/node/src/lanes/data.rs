@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 use commands::TxnBody;
-use keyspace::{FreeMap, KeyAccess, KeyspaceUsage, MaintenanceState, Superblock};
+use keyspace::{FreeMap, KeyAccess, KeyspaceUsage, MaintenanceState, Superblock, TxnAbort};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
 
@@ -37,8 +37,9 @@ pub enum LaneAccess {
 pub enum TxnDenial {
     /// The lane is not here, or is not serving.
     NotServing,
-    /// Pages or room are on their way.
-    Pending,
+    /// The keyspace could not go on: pages or room are on their way, the lane is full, or its
+    /// superblock is wrong. A damaged superblock is mended by the next check of its page.
+    Aborted(TxnAbort),
     /// The node cannot yet be sure that the lane is still its own.
     NoLease,
     /// It is a read that must look back, which the lane cannot afford until then.
@@ -47,9 +48,6 @@ pub enum TxnDenial {
     LaneBacklogged,
     /// It is a write, and the node's links are full.
     LinksBacklogged,
-    Full,
-    /// The lane's superblock is not as expected. If it is damaged, the next check of its page mends it.
-    Unreadable,
     /// It is a write, and the stripe is short of lanes.
     Unprotected,
 }
@@ -220,7 +218,7 @@ impl DataLane {
         buffers: &mut TxnBuffers,
         io: &mut NodeLaneIo<'_>,
         work: TxnBody<'_>,
-    ) -> Result<(), TxnDenial> {
+    ) -> Result<(), TxnAbort> {
         LaneMemory::begin(&mut self.owner, &mut self.free_map, options, buffers, io).run(
             self.superblock,
             options,
@@ -260,7 +258,7 @@ impl DataLane {
         let backlogged = io.resources.outbox.is_backlogged();
         let mut memory =
             LaneMemory::begin(&mut self.owner, &mut self.free_map, options, buffers, io);
-        memory.run(self.superblock, options, work)?;
+        memory.run(self.superblock, options, work).map_err(TxnDenial::Aborted)?;
         if !memory.transaction.has_changes() {
             drop(memory);
             self.free_map.commit();

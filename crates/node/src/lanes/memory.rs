@@ -4,7 +4,7 @@ use commands::TxnBody;
 use keyspace::{FreeMap, KeyAccess, Keyspace, Superblock, TransactionSize, TxnAbort, TxnMemory};
 use stripe::{LaneIo, LaneTxn, Owner, TxnError};
 
-use super::data::{TxnBuffers, TxnDenial, TxnOptions};
+use super::data::{TxnBuffers, TxnOptions};
 
 /// A transaction on coded bytes, as the keyspace sees it.
 pub struct LaneMemory<'t> {
@@ -38,12 +38,8 @@ impl<'t> LaneMemory<'t> {
         superblock: Superblock,
         options: TxnOptions,
         work: TxnBody<'_>,
-    ) -> Result<(), TxnDenial> {
-        work(&mut Keyspace::new(self, superblock, options.unix_ms)).map_err(|abort| match abort {
-            TxnAbort::Absent => TxnDenial::Pending,
-            TxnAbort::Full => TxnDenial::Full,
-            TxnAbort::WrongSuperblock => TxnDenial::Unreadable,
-        })
+    ) -> Result<(), TxnAbort> {
+        work(&mut Keyspace::new(self, superblock, options.unix_ms))
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cluster::timeouts::{HANDOVER_TIMEOUT, RETIRED_OWNER_RETENTION};
 use cluster::{LaneId, MonoTime, NodeId};
 use commands::TxnBody;
+use keyspace::TxnAbort;
 use rustc_hash::FxHashMap;
 use stripe::{DeferredFree, LaneMessage, Parity, Position, SharedBuffers};
 
@@ -143,8 +144,7 @@ impl LaneTable {
     pub fn request_pages(&mut self, id: LaneId, options: TxnOptions, work: TxnBody<'_>) -> bool {
         match self.held.get_mut(&id).map(|lane| lane.role_and_io(&mut self.resources)) {
             Some((LaneRole::Data(data), mut io)) if data.lacks_pages() => {
-                data.dry_run(options, &mut self.txn_buffers, &mut io, work)
-                    == Err(TxnDenial::Pending)
+                data.dry_run(options, &mut self.txn_buffers, &mut io, work) == Err(TxnAbort::Absent)
             }
             _ => false,
         }
