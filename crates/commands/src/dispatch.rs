@@ -1,6 +1,6 @@
 //! From a client's bytes to a command, and from its outcome to a reply.
 
-use resp::{ParseLimits, ReplyWriter, RequestArgs};
+use resp::{ParseLimits, ParseProgress, ParsedRequest, ReplyWriter, RequestArgs};
 
 use crate::arg::ArgExt;
 use crate::cost::{MAX_QUICK_REQUEST_BYTES, cost_of_length_us};
@@ -8,11 +8,9 @@ use crate::engine::CommandEngine;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::groups;
 use crate::host::CommandHost;
+use crate::lookahead::{AUTHENTICATED_LIMITS, PreparedRequest};
 use crate::request::{ClientId, CommandFlag, CommandHandler, CommandSpec, RequestContext};
-use crate::settings::MAX_REQUEST_BYTES;
 
-pub const AUTHENTICATED_LIMITS: ParseLimits =
-    ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: 1 << 20 };
 const UNAUTHENTICATED_LIMITS: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
 
 /// The result of offering a client's input to [`CommandEngine::step`].
@@ -46,34 +44,44 @@ impl CommandEngine {
         host: &mut dyn CommandHost,
         out: &mut Vec<u8>,
     ) -> StepResult {
-        let Self { parser, meter, shared } = self;
+        let Self { parser, lookahead, meter, shared } = self;
         let session = shared.sessions.get_mut(&client).expect("requests come from open sessions");
         meter.start(std::mem::take(&mut session.retries));
         let mut reply = ReplyWriter::new(out, session.protocol).limited_to(meter.max_bytes());
         let limits =
             if session.authenticated { AUTHENTICATED_LIMITS } else { UNAUTHENTICATED_LIMITS };
-        let (args, consumed) = match parser.parse(input, &mut session.progress, limits) {
-            Ok(None) => return StepResult::Incomplete,
-            Ok(Some(blank)) if blank.args.is_empty() => {
-                return StepResult::Answered { consumed: blank.length };
-            }
-            Ok(Some(request)) => (request.args, request.length),
-            Err(bad) => {
-                let unless = if session.authenticated { "" } else { " (before AUTH)" };
-                reply.error(format!("ERR Protocol error: {bad}{unless}"));
-                return StepResult::Close;
+        // A client may have logged out since its requests were parsed, and then has lower limits.
+        let kept = lookahead.first(&session.kept_requests, input).filter(|_| session.authenticated);
+        let request = if let Some(request) = kept {
+            session.progress = ParseProgress::default();
+            request
+        } else {
+            match parser.parse(input, &mut session.progress, limits) {
+                Ok(None) => return StepResult::Incomplete,
+                Ok(Some(blank)) if blank.args.is_empty() => {
+                    return StepResult::Answered { consumed: blank.length };
+                }
+                Ok(Some(ParsedRequest { args, length })) => {
+                    PreparedRequest { args, length, command: None, only_key: None }
+                }
+                Err(bad) => {
+                    let unless = if session.authenticated { "" } else { " (before AUTH)" };
+                    reply.error(format!("ERR Protocol error: {bad}{unless}"));
+                    return StepResult::Close;
+                }
             }
         };
+        let PreparedRequest { args, length: consumed, only_key, .. } = request;
 
         let now_us = host.unix_us();
         let command =
-            meter.admit(args.len(), consumed).and_then(|()| admit(args, session.authenticated));
+            meter.admit(args.len(), consumed).and_then(|()| admit(&request, session.authenticated));
         let (queueing, start) = (session.queue.is_some(), reply.mark());
         session.latest_us = now_us;
         session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
 
         let mut context =
-            RequestContext { shared, meter, host, client, reply, now_us, closing: false };
+            RequestContext { shared, meter, host, client, reply, now_us, only_key, closing: false };
         let outcome = match command {
             Ok(command) if queueing && !command.has_flag(CommandFlag::Unqueued) => {
                 groups::enqueue(&mut context, command, args)
@@ -85,13 +93,21 @@ impl CommandEngine {
         };
         let result = finish_request(&mut context, outcome, start, consumed);
         context.reply.release_spare_capacity();
+        if let StepResult::Answered { .. } = result {
+            let session = shared.sessions.get_mut(&client).expect("the session is still open");
+            lookahead.advance(&mut session.kept_requests);
+        }
         result
     }
 }
 
 #[inline]
-fn admit(args: RequestArgs<'_>, authenticated: bool) -> CommandResult<&'static CommandSpec> {
-    let command = groups::COMMAND_TABLE.resolve(args)?;
+fn admit(
+    request: &PreparedRequest<'_>,
+    authenticated: bool,
+) -> CommandResult<&'static CommandSpec> {
+    let command =
+        request.command.map_or_else(|| groups::COMMAND_TABLE.resolve(request.args), Ok)?;
     if !authenticated && !command.has_flag(CommandFlag::NoAuth) {
         return fail("NOAUTH Authentication required.");
     }
@@ -121,7 +137,9 @@ fn run(
             if command.has_flag(CommandFlag::Write) {
                 context.host.expect_write();
             }
-            context.transact(command.slot(args)?, |txn| handler.run(txn, args))
+            let slot =
+                context.only_key.map_or_else(|| command.slot(args), |(slot, _)| Ok(Some(slot)))?;
+            context.transact(slot, |txn| handler.run(txn, args))
         }
         CommandHandler::Node(handler) => handler.run(context, args),
     }

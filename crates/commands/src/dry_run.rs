@@ -5,21 +5,18 @@ use std::ops::ControlFlow;
 
 use cluster::HashSlot;
 use keyspace::{Keyspace, TxnAbort};
-use resp::{ParseProgress, ReplyWriter, RequestArgs, RequestParser, RespVersion};
+use resp::{ParseProgress, ParsedRequest, ReplyWriter, RequestArgs, RespVersion};
 
-use crate::dispatch::AUTHENTICATED_LIMITS;
 use crate::engine::CommandEngine;
 use crate::failure::CommandFailure;
 use crate::groups::COMMAND_TABLE;
 use crate::host::TxnBody;
+use crate::lookahead::{AUTHENTICATED_LIMITS, MAX_LOOKAHEAD_REQUESTS};
 use crate::meter::RequestMeter;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, SharedState};
 use crate::slot::slot_of;
 use crate::typed_keyspace::TypedKeyspace;
 use crate::watch::WatchTable;
-
-/// Bounds the look-ahead. The visitor cannot, since it never sees requests that have no keys.
-const MAX_LOOKAHEAD_REQUESTS: usize = 512;
 
 /// Runs a transaction on the lane of a slot, rolls it back, and returns whether to go on to the
 /// next request.
@@ -28,53 +25,22 @@ pub type DryRunFn<'a> = &'a mut dyn FnMut(HashSlot, TxnBody<'_>) -> ControlFlow<
 impl CommandEngine {
     /// Offers the requests in `input` to `dry_run`, each on its own. Nothing is answered or counted.
     pub fn dry_run(&mut self, input: &[u8], now_us: u64, dry_run: DryRunFn<'_>) {
-        let Self { parser, meter, shared } = self;
+        let Self { parser, meter, shared, .. } = self;
         meter.start(0);
         meter.start_clock();
-        for_each_request(parser, input, |command, args| {
-            dry_run_request(shared, meter, command, args, now_us, dry_run)
-        });
-    }
-
-    /// Calls `visit` with each key of the requests in `input`, and whether the key may be written,
-    /// until `visit` breaks. Returns the length of the requests that were examined.
-    #[inline]
-    pub fn peek_keys(
-        &mut self,
-        input: &[u8],
-        mut visit: impl FnMut(&[u8], bool) -> ControlFlow<()>,
-    ) -> usize {
-        for_each_request(&mut self.parser, input, |command, args| {
-            command
-                .keys_in(args)
-                .try_for_each(|key| visit(key, command.has_flag(CommandFlag::Write)))
-        })
-    }
-}
-
-#[inline]
-fn for_each_request(
-    parser: &mut RequestParser,
-    input: &[u8],
-    mut visit: impl FnMut(&CommandSpec, RequestArgs<'_>) -> ControlFlow<()>,
-) -> usize {
-    let mut examined_bytes = 0;
-    for _ in 0..MAX_LOOKAHEAD_REQUESTS {
-        let parsed = parser.parse(
-            &input[examined_bytes..],
-            &mut ParseProgress::default(),
-            AUTHENTICATED_LIMITS,
-        );
-        let Ok(Some(request)) = parsed else { break };
-        examined_bytes += request.length;
-        if !request.args.is_empty()
-            && let Ok(command) = COMMAND_TABLE.resolve(request.args)
-            && visit(command, request.args).is_break()
-        {
-            break;
+        let mut rest = input;
+        for _ in 0..MAX_LOOKAHEAD_REQUESTS {
+            let parsed = parser.parse(rest, &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
+            let Ok(Some(ParsedRequest { args, length })) = parsed else { break };
+            rest = &rest[length..];
+            if !args.is_empty()
+                && let Ok(command) = COMMAND_TABLE.resolve(args)
+                && dry_run_request(shared, meter, command, args, now_us, dry_run).is_break()
+            {
+                break;
+            }
         }
     }
-    examined_bytes
 }
 
 /// A write needs the pages that it allocates and frees as well as those of its keys, and only
@@ -99,7 +65,7 @@ fn dry_run_request(
         let (mut watches, mut reply) = (WatchTable::new(0), Vec::new());
         meter.begin_transaction();
         let mut txn = CommandTxn {
-            keys: TypedKeyspace::new(space, &mut watches, meter),
+            keys: TypedKeyspace::new(space, &mut watches, meter, None),
             meter,
             reply: ReplyWriter::new(&mut reply, RespVersion::default())
                 .limited_to(meter.max_bytes()),

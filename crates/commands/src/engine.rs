@@ -1,6 +1,9 @@
 //! The state of all clients of one node. `dispatch`, `dry_run` and `screening` run requests on it.
 
+use std::ops::ControlFlow;
+
 use crate::groups::COMMAND_TABLE;
+use crate::lookahead::{Lookahead, PeekedKey};
 use crate::meter::RequestMeter;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
@@ -10,6 +13,7 @@ const RELEASED_BYTES_PER_CALL: usize = 1 << 20;
 /// Every client of one node, and what they share: scripts, watches and cached replies.
 pub struct CommandEngine {
     pub(crate) parser: resp::RequestParser,
+    pub(crate) lookahead: Lookahead,
     pub(crate) meter: RequestMeter,
     pub(crate) shared: SharedState,
 }
@@ -20,6 +24,7 @@ impl CommandEngine {
         let meter = RequestMeter::new(&settings);
         Self {
             parser: resp::RequestParser::default(),
+            lookahead: Lookahead::default(),
             shared: SharedState::new(settings, &COMMAND_TABLE),
             meter,
         }
@@ -41,6 +46,24 @@ impl CommandEngine {
         let Some(session) = self.shared.sessions.remove(&client) else { return };
         self.shared.session_bytes -= session.held_bytes();
         self.shared.closed.extend(Some(session.watches).filter(|it| it.held_bytes() > 0));
+    }
+
+    /// Shows `visit` the keys of a client's next requests, hashed with `seed`, until it has had
+    /// enough. Returns the length of the requests that it has been through.
+    ///
+    /// Those requests are not parsed again, so [`Self::step`] must next be offered these same bytes.
+    #[inline]
+    pub fn peek_keys(
+        &mut self,
+        client: ClientId,
+        input: &[u8],
+        seed: u64,
+        visit: impl FnMut(PeekedKey) -> ControlFlow<()>,
+    ) -> usize {
+        let session = self.shared.sessions.get_mut(&client).expect("only open clients have input");
+        let (length, kept) = self.lookahead.peek(&mut self.parser, input, seed, visit);
+        session.kept_requests = kept;
+        length
     }
 
     /// Whether [`Self::release_closed`] has anything to do.

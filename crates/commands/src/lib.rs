@@ -6,7 +6,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `dry_run`, `dispatch`, `engine` and `manual`: the entry points.
+//! 1. `screening`, `dry_run`, `dispatch`, `engine`, `lookahead` and `manual`: the entry points.
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
@@ -25,6 +25,7 @@ mod glob;
 mod groups;
 mod host;
 mod long_double;
+mod lookahead;
 mod manual;
 mod meter;
 mod random;
@@ -46,6 +47,7 @@ pub use dispatch::StepResult;
 pub use dry_run::DryRunFn;
 pub use engine::CommandEngine;
 pub use host::{CommandHost, HostError, TxnBody};
+pub use lookahead::PeekedKey;
 pub use manual::manual;
 pub use request::ClientId;
 pub use screening::ScreeningResult;

@@ -1,6 +1,6 @@
 //! The keys of one lane, as commands reach them: type-checked, metered and watched.
 
-use keyspace::{HashView, KeyEntry, Keyspace, MAX_VALUE_BYTES, ValueKind};
+use keyspace::{HashView, KeyEntry, Keyspace, LookupKey, MAX_VALUE_BYTES, ValueKind};
 
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, fail};
 use crate::meter::RequestMeter;
@@ -16,6 +16,8 @@ pub struct TypedKeyspace<'t, 'm> {
     space: &'t mut Keyspace<'m>,
     watches: &'t mut WatchTable,
     meter: &'t RequestMeter,
+    /// A word of the request whose hash is known already.
+    hashed_key: Option<LookupKey<'t>>,
 }
 
 /// Fails if a value of this length cannot be stored.
@@ -29,15 +31,17 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         space: &'t mut Keyspace<'m>,
         watches: &'t mut WatchTable,
         meter: &'t RequestMeter,
+        hashed_key: Option<LookupKey<'t>>,
     ) -> Self {
-        Self { space, watches, meter }
+        Self { space, watches, meter, hashed_key }
     }
 
     /// What `key` holds, of whatever kind.
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> CommandResult<Option<KeyEntry<'_>>> {
         let meter = self.meter;
-        let entry = self.access(key)?.get(key)?;
+        let lookup = self.access(key)?;
+        let entry = self.space.get(lookup)?;
         meter.charge(entry.map_or(0, |entry| entry.value.len()))?;
         Ok(entry)
     }
@@ -63,11 +67,13 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
 
     /// When `key` expires, if it exists.
     pub fn expiry(&mut self, key: &[u8]) -> CommandResult<Option<Option<u64>>> {
-        Ok(self.access(key)?.expiry(key)?)
+        let lookup = self.access(key)?;
+        Ok(self.space.expiry(lookup)?)
     }
 
     pub fn footprint(&mut self, key: &[u8]) -> CommandResult<Option<u64>> {
-        Ok(self.access(key)?.footprint(key)?)
+        let lookup = self.access(key)?;
+        Ok(self.space.footprint(lookup)?)
     }
 
     #[inline]
@@ -75,7 +81,8 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         check_value_length(entry.value.len())?;
         self.meter.charge(key.len() + entry.value.len())?;
         self.watches.record_write(key);
-        Ok(self.access(key)?.put(key, entry)?)
+        let lookup = self.access(key)?;
+        Ok(self.space.put(lookup, entry)?)
     }
 
     #[inline]
@@ -89,7 +96,8 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     }
 
     pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> CommandResult {
-        if self.access(key)?.set_expiry(key, expires_at_ms)? {
+        let lookup = self.access(key)?;
+        if self.space.set_expiry(lookup, expires_at_ms)? {
             self.watches.record_write(key);
         }
         Ok(())
@@ -97,7 +105,8 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
 
     /// Returns whether the key existed.
     pub fn remove(&mut self, key: &[u8]) -> CommandResult<bool> {
-        let existed = self.access(key)?.remove(key)?;
+        let lookup = self.access(key)?;
+        let existed = self.space.remove(lookup)?;
         if existed {
             self.watches.record_write(key);
         }
@@ -107,7 +116,8 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     /// The hash in `key`, which is empty if the key is missing.
     pub fn hash(&mut self, key: &[u8]) -> CommandResult<HashView<'_>> {
         let meter = self.meter;
-        self.access(key)?.hash(key, meter)
+        let lookup = self.access(key)?;
+        self.space.hash(lookup, meter)
     }
 
     /// Shows `update` the value of one field, and stores the value that it returns, if any.
@@ -118,7 +128,8 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         update: impl FnOnce(Option<&[u8]>) -> CommandResult<Option<V>>,
     ) -> CommandResult {
         let meter = self.meter;
-        if self.access(key)?.update_field(key, field, meter, update)? {
+        let lookup = self.access(key)?;
+        if self.space.update_field(lookup, field, meter, update)? {
             self.watches.record_write(key);
         }
         Ok(())
@@ -131,7 +142,8 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         pairs: impl Iterator<Item = (&'f [u8], &'f [u8])> + Clone,
     ) -> CommandResult<usize> {
         let meter = self.meter;
-        let added = self.access(key)?.set_fields(key, pairs, meter)?;
+        let lookup = self.access(key)?;
+        let added = self.space.set_fields(lookup, pairs, meter)?;
         self.watches.record_write(key);
         Ok(added)
     }
@@ -143,19 +155,25 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         fields: impl Iterator<Item = &'f [u8]>,
     ) -> CommandResult<usize> {
         let meter = self.meter;
-        let removed = self.access(key)?.remove_fields(key, fields, meter)?;
+        let lookup = self.access(key)?;
+        let removed = self.space.remove_fields(lookup, fields, meter)?;
         if removed > 0 {
             self.watches.record_write(key);
         }
         Ok(removed)
     }
 
-    /// The only way to the keyspace, so that no access goes uncharged.
+    /// Charges for one access to `key`. Every method looks its key up by what this returns.
     #[inline]
-    fn access(&mut self, key: &[u8]) -> CommandResult<&mut Keyspace<'m>> {
+    fn access<'k>(&mut self, key: &'k [u8]) -> CommandResult<LookupKey<'k>>
+    where
+        't: 'k,
+    {
         self.meter.reserve_for_commit(self.space.transaction_size())?;
         self.meter.charge(KEY_ACCESS_NS + key.len())?;
         self.meter.charge_memory(KEY_ACCESS_BYTES)?;
-        Ok(self.space)
+        // Comparing addresses is enough to recognize the very word that was hashed.
+        let known = self.hashed_key.filter(|known| std::ptr::eq(known.bytes(), key));
+        Ok(known.unwrap_or(key.into()))
     }
 }

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::entry::{KeyEntry, MAX_VALUE_BYTES, ValueKind};
+use crate::key::LookupKey;
 use crate::memory::TxnAbort;
 use crate::operations::Keyspace;
 
@@ -48,19 +49,25 @@ pub struct HashView<'a> {
 
 impl Keyspace<'_> {
     /// The hash in `key`.
-    pub fn hash<M: WorkMeter>(&mut self, key: &[u8], meter: &M) -> Result<HashView<'_>, M::Error> {
+    pub fn hash<'k, M: WorkMeter>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        meter: &M,
+    ) -> Result<HashView<'_>, M::Error> {
+        let key = key.into();
         self.hash_and_expiry(key, meter).map(|(hash, _)| hash)
     }
 
     /// Shows `update` the value of one field, and stores the value that it returns, if any.
     /// Returns whether a value was stored.
-    pub fn update_field<M: WorkMeter, V: AsRef<[u8]>>(
+    pub fn update_field<'k, M: WorkMeter, V: AsRef<[u8]>>(
         &mut self,
-        key: &[u8],
+        key: impl Into<LookupKey<'k>>,
         field: &[u8],
         meter: &M,
         update: impl FnOnce(Option<&[u8]>) -> Result<Option<V>, M::Error>,
     ) -> Result<bool, M::Error> {
+        let key = key.into();
         let (hash, expires_at_ms) = self.hash_and_expiry(key, meter)?;
         let old = hash.find(field);
         let Some(value) = update(old.value)? else { return Ok(false) };
@@ -70,12 +77,13 @@ impl Keyspace<'_> {
     }
 
     /// Sets fields in order, and returns how many of them are new.
-    pub fn set_fields<'f, M: WorkMeter>(
+    pub fn set_fields<'k, 'f, M: WorkMeter>(
         &mut self,
-        key: &[u8],
+        key: impl Into<LookupKey<'k>>,
         pairs: impl Iterator<Item = (&'f [u8], &'f [u8])> + Clone,
         meter: &M,
     ) -> Result<usize, M::Error> {
+        let key = key.into();
         let (hash, expires_at_ms) = self.hash_and_expiry(key, meter)?;
         let mut found = hash.find_many(pairs.clone().map(|(field, _)| field), meter)?;
         let mut added = 0;
@@ -89,12 +97,13 @@ impl Keyspace<'_> {
     }
 
     /// Removes fields, and the key with its last field. Returns how many of them existed.
-    pub fn remove_fields<'f, M: WorkMeter>(
+    pub fn remove_fields<'k, 'f, M: WorkMeter>(
         &mut self,
-        key: &[u8],
+        key: impl Into<LookupKey<'k>>,
         names: impl Iterator<Item = &'f [u8]>,
         meter: &M,
     ) -> Result<usize, M::Error> {
+        let key = key.into();
         let (hash, expires_at_ms) = self.hash_and_expiry(key, meter)?;
         let mut fields = hash.find_many(names, meter)?.fields;
         fields.retain_mut(|field| field.value.take().is_some());
@@ -110,7 +119,7 @@ impl Keyspace<'_> {
     /// Charges a nanosecond a byte, which covers one scan of the hash and one copy.
     fn hash_and_expiry<M: WorkMeter>(
         &mut self,
-        key: &[u8],
+        key: LookupKey<'_>,
         meter: &M,
     ) -> Result<(HashView<'_>, Option<u64>), M::Error> {
         match self.get(key).map_err(HashError::Aborted)? {
@@ -125,7 +134,7 @@ impl Keyspace<'_> {
 
     fn store_hash(
         &mut self,
-        key: &[u8],
+        key: LookupKey<'_>,
         packed: &[u8],
         expires_at_ms: Option<u64>,
     ) -> Result<(), HashError> {

@@ -11,7 +11,7 @@
 //! 4. `index`: finds a key's record, by linear hashing.
 //! 5. `heap`: allocates blocks within the bytes.
 //! 6. `plain`, `memory` and `free_map`: the transactional bytes, and which of them are free.
-//! 7. `block`, `header`, `index_layout`, `superblock` and `entry`: the format of a lane.
+//! 7. `block`, `header`, `index_layout`, `superblock` and `entry`, `key`: the format of a lane.
 
 mod block;
 mod check;
@@ -22,6 +22,7 @@ mod header;
 mod heap;
 mod index;
 mod index_layout;
+mod key;
 mod maintenance;
 mod memory;
 mod operations;
@@ -34,6 +35,7 @@ pub use entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 pub use free_map::FreeMap;
 pub use hash::{HashError, HashView, WorkMeter};
 pub use index::PrefetchProbe;
+pub use key::{LookupKey, SeededHash};
 pub use maintenance::{MaintenanceBacklog, MaintenanceState};
 pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 pub use operations::{Keyspace, KeyspaceUsage};

@@ -3,6 +3,7 @@
 use crate::block::RecordMeta;
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::index::KeyLocation;
+use crate::key::LookupKey;
 use crate::maintenance::{MaintenanceBacklog, MaintenanceState};
 use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 use crate::superblock::Superblock;
@@ -42,7 +43,11 @@ impl<'m> Keyspace<'m> {
     }
 
     /// What `key` holds. An expired key is removed, and reads as missing.
-    pub fn get(&mut self, key: &[u8]) -> Result<Option<KeyEntry<'_>>, TxnAbort> {
+    pub fn get<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+    ) -> Result<Option<KeyEntry<'_>>, TxnAbort> {
+        let key = key.into();
         let found = self.with_table(|table| table.look_up_live(key))?;
         let Some((_, KeyLocation { record, .. })) = found else { return Ok(None) };
         let RecordMeta { kind, expires_at_ms, value_bytes, .. } = record.meta;
@@ -51,7 +56,11 @@ impl<'m> Keyspace<'m> {
     }
 
     /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
-    pub fn expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, TxnAbort> {
+    pub fn expiry<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+    ) -> Result<Option<Option<u64>>, TxnAbort> {
+        let key = key.into();
         let found = self.with_table(|table| table.look_up_live(key))?;
         Ok(found.map(|(_, found)| found.record.meta.expires_at_ms))
     }
@@ -60,27 +69,37 @@ impl<'m> Keyspace<'m> {
     ///
     /// # Panics
     /// If the key or the value is over its limit.
-    pub fn put(&mut self, key: &[u8], entry: KeyEntry<'_>) -> Result<(), TxnAbort> {
-        assert!(key.len() <= MAX_KEY_BYTES && entry.value.len() <= MAX_VALUE_BYTES);
+    pub fn put<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        entry: KeyEntry<'_>,
+    ) -> Result<(), TxnAbort> {
+        let key = key.into();
+        assert!(key.bytes().len() <= MAX_KEY_BYTES && entry.value.len() <= MAX_VALUE_BYTES);
         self.with_table(|table| match table.look_up(key)? {
-            (hash, Some(found)) => table.replace(hash, found, key, entry),
-            (hash, None) => table.insert(hash, key, entry),
+            (hash, Some(found)) => table.replace(hash, found, key.bytes(), entry),
+            (hash, None) => table.insert(hash, key.bytes(), entry),
         })
     }
 
     /// Changes when `key` expires, and tells whether it exists. A first expiry needs room.
-    pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> Result<bool, TxnAbort> {
+    pub fn set_expiry<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        expires_at_ms: Option<u64>,
+    ) -> Result<bool, TxnAbort> {
+        let key = key.into();
         self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
             let meta = RecordMeta { expires_at_ms, ..found.record.meta };
             if meta.size() == found.record.meta.size() {
-                table.rewrite_meta(hash, found.record, key, meta)?;
+                table.rewrite_meta(hash, found.record, key.bytes(), meta)?;
             } else {
                 let value = &table.heap.bytes(found.record.value())?.to_vec();
                 table.replace(
                     hash,
                     found,
-                    key,
+                    key.bytes(),
                     KeyEntry { kind: meta.kind, expires_at_ms, value },
                 )?;
             }
@@ -89,7 +108,8 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Removes `key`, and tells whether it existed. Never needs room.
-    pub fn remove(&mut self, key: &[u8]) -> Result<bool, TxnAbort> {
+    pub fn remove<'k>(&mut self, key: impl Into<LookupKey<'k>>) -> Result<bool, TxnAbort> {
+        let key = key.into();
         self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
             table.delete(hash, found).map(|()| true)
@@ -124,7 +144,11 @@ impl<'m> Keyspace<'m> {
     }
 
     /// The bytes that `key` takes, with its share of the index.
-    pub fn footprint(&mut self, key: &[u8]) -> Result<Option<u64>, TxnAbort> {
+    pub fn footprint<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+    ) -> Result<Option<u64>, TxnAbort> {
+        let key = key.into();
         self.with_table(|table| {
             let Some((_, found)) = table.look_up_live(key)? else { return Ok(None) };
             let header = table.heap.header;

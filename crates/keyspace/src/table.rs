@@ -4,6 +4,7 @@ use crate::block::{HeapRecord, RecordMeta};
 use crate::entry::KeyEntry;
 use crate::heap::Heap;
 use crate::index::{KeyHash, KeyLocation};
+use crate::key::LookupKey;
 use crate::memory::{KeyAccess, TxnAbort, TxnMemory};
 use crate::superblock::Superblock;
 
@@ -28,14 +29,20 @@ impl<'t> HashTable<'t> {
     }
 
     /// Finds `key`, whether or not it has expired.
-    pub fn look_up(&mut self, key: &[u8]) -> Result<(KeyHash, Option<KeyLocation>), TxnAbort> {
-        let hash = KeyHash::of(key, self.seed);
+    pub fn look_up(
+        &mut self,
+        key: LookupKey<'_>,
+    ) -> Result<(KeyHash, Option<KeyLocation>), TxnAbort> {
+        let hash = KeyHash(key.hash(self.seed));
         self.heap.memory.record_access(KeyAccess::Read(hash.0));
-        Ok((hash, self.heap.find(key, hash)?))
+        Ok((hash, self.heap.find(key.bytes(), hash)?))
     }
 
     /// Finds `key`, or deletes it if it has expired.
-    pub fn look_up_live(&mut self, key: &[u8]) -> Result<Option<(KeyHash, KeyLocation)>, TxnAbort> {
+    pub fn look_up_live(
+        &mut self,
+        key: LookupKey<'_>,
+    ) -> Result<Option<(KeyHash, KeyLocation)>, TxnAbort> {
         let (hash, Some(found)) = self.look_up(key)? else { return Ok(None) };
         if !found.record.meta.has_expired(self.now_ms) {
             return Ok(Some((hash, found)));

@@ -79,6 +79,43 @@ impl Index<usize> for RequestArgs<'_> {
     }
 }
 
+/// Where the words of several requests lie in their input, so that none need be parsed again.
+#[derive(Debug, Default)]
+pub struct ArgPositions {
+    spans: Vec<ArgRange>,
+}
+
+impl ArgPositions {
+    /// Adds the words of a request that was not inline, and returns their range for [`Self::get`].
+    #[inline]
+    pub fn push(&mut self, args: RequestArgs<'_>) -> Range<usize> {
+        let start = self.spans.len();
+        self.spans.extend_from_slice(args.spans);
+        start..self.spans.len()
+    }
+
+    /// The words of one request. `input` must start with that request.
+    #[inline]
+    pub fn get<'a>(&'a self, words: Range<usize>, input: &'a [u8]) -> RequestArgs<'a> {
+        RequestArgs { bytes: input, spans: &self.spans[words] }
+    }
+
+    /// How many words there are in all.
+    pub fn len(&self) -> usize {
+        self.spans.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty()
+    }
+
+    /// Forgets every request.
+    pub fn clear(&mut self) {
+        self.spans.clear();
+    }
+}
+
 /// A list of words in a buffer of its own, so that it can outlive the input.
 #[derive(Clone, Debug, Default)]
 pub struct OwnedArgs {

@@ -10,7 +10,7 @@ mod reply;
 mod request;
 mod writer;
 
-pub use args::{OwnedArgs, RequestArgs};
+pub use args::{ArgPositions, OwnedArgs, RequestArgs};
 pub use integer::parse_integer;
 pub use reply::{BadReply, RespReply};
 pub use request::{BadRequest, ParseLimits, ParseProgress, ParsedRequest, RequestParser};

@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 
 use cluster::{HashSlot, LaneId};
-use keyspace::{Keyspace, PlainMemory, Superblock, TxnAbort};
+use keyspace::{Keyspace, LookupKey, PlainMemory, Superblock, TxnAbort};
 use probes::{RarePath, reach};
 use resp::ReplyWriter;
 use rustc_hash::FxHashMap;
@@ -50,6 +50,8 @@ pub struct RequestContext<'c> {
     pub client: ClientId,
     pub reply: ReplyWriter<'c>,
     pub now_us: u64,
+    /// The slot and hash of the request's one key, if they were worked out ahead of its turn.
+    pub only_key: Option<(HashSlot, LookupKey<'c>)>,
     /// The connection ends after this reply.
     pub closing: bool,
 }
@@ -127,6 +129,7 @@ impl RequestContext<'_> {
         mut body: impl FnMut(&mut CommandTxn<'_, '_>) -> CommandResult,
     ) -> CommandResult {
         let place = slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
+        let hashed_key = self.only_key.map(|(_, key)| key);
         let Self { shared, meter, host, reply, now_us, .. } = self;
         let start = reply.mark();
         let (mut outcome, mut has_changed) = (Ok(()), false);
@@ -135,7 +138,7 @@ impl RequestContext<'_> {
             meter.begin_transaction();
             shared.watches.roll_back();
             outcome = body(&mut CommandTxn {
-                keys: TypedKeyspace::new(space, &mut shared.watches, meter),
+                keys: TypedKeyspace::new(space, &mut shared.watches, meter, hashed_key),
                 meter,
                 reply: reply.reborrow(),
                 slot,

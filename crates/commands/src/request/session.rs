@@ -16,6 +16,8 @@ pub struct ClientId(pub u64);
 #[derive(Default)]
 pub struct ClientSession {
     pub progress: ParseProgress,
+    /// The numbers of its next requests among those that were parsed ahead of their turn.
+    pub kept_requests: Range<u64>,
     pub protocol: RespVersion,
     pub authenticated: bool,
     pub gave_wrong_password: bool,

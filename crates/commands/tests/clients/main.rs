@@ -8,6 +8,7 @@ mod fixture;
 mod garbage;
 mod host;
 mod limits;
+mod lookahead;
 mod meter;
 mod requests;
 mod scripts;

@@ -331,7 +331,8 @@ fn the_watches_of_closed_clients_are_dropped_a_few_at_a_time() {
 #[test]
 fn looking_ahead_passes_over_few_requests_that_have_no_keys() {
     let input = b"x\n".repeat(30_000);
-    let skimmed = TestClients::new().clients.peek_keys(&input, |_, _| unreachable!());
+    let mut test = TestClients::new();
+    let skimmed = test.clients.peek_keys(test.ids[0], &input, 0, |_| unreachable!());
     assert!(skimmed < input.len() / 10);
 }
 

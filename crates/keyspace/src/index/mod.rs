@@ -7,11 +7,11 @@ mod prefetch;
 
 pub use bucket::{BucketContents, EntryOffset, IndexEntry, overflows_for};
 pub use prefetch::PrefetchProbe;
-use siphasher::sip::SipHasher13;
 
 use crate::block::{HeapBlock, HeapRecord, TRAILER_BYTES};
 use crate::heap::Heap;
 use crate::index_layout::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel, MAX_BUCKETS};
+use crate::key::SeededHash;
 use crate::memory::TxnAbort;
 
 /// A bucket is added when the mean bucket has more keys than this.
@@ -24,10 +24,9 @@ const MERGE_LOAD_FACTOR: u32 = 12;
 pub struct KeyHash(pub u64);
 
 impl KeyHash {
-    /// Uses keyed SipHash, since clients choose the keys and must not be able to make them collide.
     #[inline]
     pub fn of(key: &[u8], seed: u64) -> Self {
-        Self(SipHasher13::new_with_keys(seed, !seed).hash(key))
+        Self(SeededHash::of(key, seed).value)
     }
 
     pub fn tag(self) -> u8 {

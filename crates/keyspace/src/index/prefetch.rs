@@ -10,6 +10,7 @@ use super::{KeyHash, bucket_address};
 use crate::block::{BlockContent, HeapBlock, TRAILER_BYTES};
 use crate::header::KeyspaceHeader;
 use crate::index_layout::{HOME_ENTRIES, OVERFLOW_ENTRIES, link_bytes};
+use crate::key::SeededHash;
 use crate::memory::TxnAbort;
 
 /// How many of a record's last bytes hold its trailer and, most often, its key.
@@ -34,8 +35,8 @@ enum ProbeStage {
 impl PrefetchProbe {
     /// A probe for `key`. It stops at the record's key unless `wants_value` is set.
     #[inline]
-    pub fn new(key: &[u8], seed: u64, wants_value: bool) -> Self {
-        Self { hash: KeyHash::of(key, seed), next: ProbeStage::Header, wants_value }
+    pub fn new(hash: SeededHash, wants_value: bool) -> Self {
+        Self { hash: KeyHash(hash.value), next: ProbeStage::Header, wants_value }
     }
 
     /// Reads the bytes of `lane` that the previous step prefetched, and calls `fetch` with the

@@ -7,7 +7,7 @@ use stripewell_keyspace::{
     FreeMap, KeyAccess, KeyEntry, Keyspace, MaintenanceBacklog, MaintenanceState, PlainMemory,
     Superblock, TxnAbort, TxnMemory, ValueKind,
 };
-use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES, PrefetchProbe};
+use stripewell_keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES, PrefetchProbe, SeededHash};
 
 use crate::TTL_MS;
 use crate::workload::{MIX, TestLane, key};
@@ -82,7 +82,8 @@ fn a_prefetch_probe_fetches_the_value_of_nearly_every_key() {
     let lane = TestLane::loaded(20_000, 100..=100, None);
     let bytes = lane.memory.bytes();
     let leads_to_key = |&number: &u32| {
-        let (mut probe, mut last) = (PrefetchProbe::new(&key(number), 7, true), 0..0);
+        let (mut probe, mut last) =
+            (PrefetchProbe::new(SeededHash::of(&key(number), 7), true), 0..0);
         while probe.step(bytes, |fetched| last = fetched) {}
         bytes[last.start as usize..last.end as usize].get(100..124) == Some(&key(number))
     };
@@ -97,7 +98,7 @@ fn a_prefetch_probe_through_any_bytes_does_no_harm() {
         let damaged = bytes.iter_mut().skip(noise as usize % 64).step_by(3 + noise as usize % 11);
         damaged.for_each(|byte| *byte ^= (noise.wrapping_mul(0x9e37_79b9) >> 24) as u8);
         bytes.truncate(bytes.len() >> (noise % 16));
-        let mut probe = PrefetchProbe::new(&key(noise), 7, true);
+        let mut probe = PrefetchProbe::new(SeededHash::of(&key(noise), 7), true);
         (0..8)
             .for_each(|_| _ = probe.step(&bytes, |fetched| assert!(fetched.start <= fetched.end)));
     }

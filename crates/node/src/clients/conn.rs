@@ -128,7 +128,7 @@ impl ClientConn {
         context: &mut NodeContext<'_>,
     ) {
         if self.state == ClientState::Idle && self.input.is_empty() {
-            let lookahead = queue_prefetches(bytes, runner, context);
+            let lookahead = queue_prefetches(self.client, bytes, runner, context);
             self.prefetched_bytes = lookahead.bytes;
             match lookahead.keys {
                 0 => {}
@@ -248,7 +248,8 @@ impl ClientConn {
             let mut used = 0;
             loop {
                 if self.prefetched_bytes == 0 && used < input.len() {
-                    self.prefetched_bytes = queue_prefetches(&input[used..], runner, context).bytes;
+                    self.prefetched_bytes =
+                        queue_prefetches(self.client, &input[used..], runner, context).bytes;
                     context.lanes.prefetch();
                 }
                 let Some(length) = self.step(&input[used..], allowance_us, runner, context) else {

@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 
+use commands::ClientId;
+
 use super::{NodeContext, RequestRunner};
 
 /// So many keys are foreseen at a time, among so much of the input.
@@ -16,26 +18,19 @@ pub struct PrefetchLookahead {
 
 #[inline]
 pub fn queue_prefetches(
+    client: ClientId,
     input: &[u8],
     runner: &mut RequestRunner,
     context: &mut NodeContext<'_>,
 ) -> PrefetchLookahead {
     let mut keys = 0;
-    let bytes =
-        runner.engine.peek_keys(&input[..input.len().min(MAX_LOOKAHEAD_BYTES)], |key, is_write| {
-            let Some(map) = context.map else { return ControlFlow::Break(()) };
-            context.lanes.queue_prefetch(
-                map.lane_of(commands::slot_of(key)),
-                key,
-                is_write,
-                map.seed,
-            );
-            keys += 1;
-            if keys < MAX_PREFETCH_KEYS {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            }
-        });
+    let input = &input[..input.len().min(MAX_LOOKAHEAD_BYTES)];
+    let seed = context.map.map_or(0, |map| map.seed);
+    let bytes = runner.engine.peek_keys(client, input, seed, |key| {
+        let Some(map) = context.map else { return ControlFlow::Break(()) };
+        context.lanes.queue_prefetch(map.lane_of(key.slot), key.hash, key.is_write);
+        keys += 1;
+        if keys < MAX_PREFETCH_KEYS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
     PrefetchLookahead { keys, bytes }
 }

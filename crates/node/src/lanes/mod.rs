@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use commands::TxnBody;
+use keyspace::SeededHash;
 use lease::{LeaseMessage, LeaseMode, LeaseTable};
 use stripe::LaneMessage;
 
@@ -158,8 +159,8 @@ impl Lanes {
 
     /// Notes a key that a request is about to use, for the next [`Self::prefetch`].
     #[inline]
-    pub fn queue_prefetch(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
-        self.prefetcher.push(lane, key, is_write, seed);
+    pub fn queue_prefetch(&mut self, lane: LaneId, hash: SeededHash, is_write: bool) {
+        self.prefetcher.push(lane, hash, is_write);
     }
 
     /// Loads the queued keys' buckets and records into the CPU's cache.

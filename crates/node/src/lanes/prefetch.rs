@@ -4,7 +4,7 @@
 //! little more than one. No reply depends on anything here.
 
 use cluster::LaneId;
-use keyspace::PrefetchProbe;
+use keyspace::{PrefetchProbe, SeededHash};
 use stripe::PrefetchQueue;
 
 use super::table::LaneTable;
@@ -27,8 +27,8 @@ struct PrefetchKey {
 
 impl KeyPrefetcher {
     #[inline]
-    pub fn push(&mut self, lane: LaneId, key: &[u8], is_write: bool, seed: u64) {
-        let probe = PrefetchProbe::new(key, seed, !is_write);
+    pub fn push(&mut self, lane: LaneId, hash: SeededHash, is_write: bool) {
+        let probe = PrefetchProbe::new(hash, !is_write);
         self.keys.push(PrefetchKey { lane, probe, is_write });
     }
 
