@@ -1,4 +1,4 @@
-//! Bytes that are added at one end and used up from the other.
+//! A byte queue in one contiguous buffer, so that it can be parsed or written without a copy.
 
 use std::ops::Range;
 
@@ -9,7 +9,7 @@ pub struct ByteQueue {
 }
 
 impl ByteQueue {
-    /// What has yet to be used.
+    /// The bytes that have not been consumed.
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.bytes[self.consumed..]
@@ -33,16 +33,17 @@ impl ByteQueue {
         self.bytes.capacity()
     }
 
-    /// For adding to. What is there already must be left alone.
+    /// The buffer, for appending only. The bytes already in it must not be changed.
     #[inline]
     pub fn tail_mut(&mut self) -> &mut Vec<u8> {
         &mut self.bytes
     }
 
-    /// Uses up `count` bytes. The rest is moved down only once that costs less than they did.
+    /// Consumes `count` bytes. The rest is moved to the front only once it is no longer than the
+    /// consumed part, so the cost is amortized constant time per byte.
     #[inline]
     pub fn consume(&mut self, count: usize) {
-        assert!(count <= self.len(), "only what is there can be used");
+        assert!(count <= self.len(), "cannot consume more than the queue holds");
         self.consumed += count;
         if self.consumed >= self.len() {
             self.bytes.drain(..self.consumed);
@@ -50,7 +51,7 @@ impl ByteQueue {
         }
     }
 
-    /// Puts new bytes in the place of each range. The ranges are in order.
+    /// Replaces each range with new bytes. The ranges must be in order, and must not overlap.
     #[inline]
     pub fn replace(&mut self, edits: &[(Range<usize>, &[u8])]) {
         let Some(start) = edits.first().map(|(range, _)| range.start) else { return };
@@ -63,8 +64,8 @@ impl ByteQueue {
         self.bytes.splice(self.consumed + start..self.consumed + end, edited);
     }
 
-    /// Lets `parse` use up what it can of this buffer followed by `fresh`, and keeps the rest.
-    /// Nearly always the buffer is empty and all is used, so nothing is copied.
+    /// Gives `parse` this buffer followed by `fresh`, and keeps what it does not consume. Nearly
+    /// always the buffer is empty and everything is consumed, so nothing is copied.
     #[inline]
     pub fn feed(&mut self, fresh: &[u8], parse: impl FnOnce(&[u8]) -> usize) {
         if self.is_empty() {
@@ -77,7 +78,7 @@ impl ByteQueue {
         }
     }
 
-    /// Gives back the room that a burst left behind.
+    /// Frees the capacity that a burst left behind.
     pub fn shrink(&mut self) {
         if self.capacity() > 4 * self.len() {
             *self = Self { bytes: self.bytes().to_vec(), consumed: 0 };

@@ -7,14 +7,15 @@ use crate::buffer::ByteQueue;
 use crate::io::ActionQueue;
 use crate::{ConnId, ConnKind, IoAction};
 
-/// A controller that has this much to read is sent no more: each report replaces the last.
+/// Nothing more is queued for a controller with this much unsent. No information is lost, since
+/// each report supersedes the last.
 const MAX_CONTROLLER_BACKLOG_BYTES: usize = 16 << 10;
 
 pub struct ControllerConns {
     conns: Vec<ControllerConn>,
 }
 
-/// The way to one controller.
+/// The connection to one controller, which is redialled for as long as the node runs.
 struct ControllerConn {
     address: String,
     conn: Option<ConnId>,
@@ -22,7 +23,7 @@ struct ControllerConn {
     version: Option<ProtocolVersion>,
     /// When the connection is next to be made or replaced.
     dial_at: MonoTime,
-    has_spoken: bool,
+    has_received: bool,
     input: ByteQueue,
     output: ByteQueue,
 }
@@ -32,9 +33,9 @@ impl ControllerConns {
         Self { conns: addresses.iter().cloned().map(ControllerConn::new).collect() }
     }
 
-    /// How many controllers have spoken on their present connections.
+    /// How many controllers have sent something on their present connections.
     pub fn heard_count(&self) -> usize {
-        self.conns.iter().filter(|controller| controller.has_spoken).count()
+        self.conns.iter().filter(|controller| controller.has_received).count()
     }
 
     /// Makes or replaces the connections that are due.
@@ -58,11 +59,11 @@ impl ControllerConns {
     }
 
     pub fn broadcast(&mut self, message: &FromNode, actions: &mut ActionQueue) {
-        let lines = self
+        let writable = self
             .conns
             .iter_mut()
             .filter(|controller| controller.output.len() < MAX_CONTROLLER_BACKLOG_BYTES);
-        lines.for_each(|controller| controller.send(message, actions));
+        writable.for_each(|controller| controller.send(message, actions));
     }
 
     pub fn reply(&mut self, conn: ConnId, message: &FromNode, actions: &mut ActionQueue) {
@@ -74,7 +75,7 @@ impl ControllerConns {
         }
     }
 
-    /// The messages that these bytes complete.
+    /// Takes input from a controller, and returns the messages that it completes.
     pub fn handle_bytes(
         &mut self,
         conn: ConnId,
@@ -85,7 +86,7 @@ impl ControllerConns {
         let (mut messages, mut malformed) = (Vec::new(), false);
         let Some(controller) = self.conn_mut(conn) else { return messages };
         let Some(version) = controller.version else { return messages };
-        (controller.dial_at, controller.has_spoken) = (now + CONTROLLER_IDLE_TIMEOUT, true);
+        (controller.dial_at, controller.has_received) = (now + CONTROLLER_IDLE_TIMEOUT, true);
         controller.input.feed(bytes, |input| {
             let mut used = 0;
             while let Ok(Some((message, length))) =
@@ -136,7 +137,7 @@ impl ControllerConn {
             conn: None,
             version: None,
             dial_at: MonoTime(0),
-            has_spoken: false,
+            has_received: false,
             input,
             output,
         }

@@ -1,19 +1,20 @@
-//! What passes between a node and whatever runs it: connections, as plain streams of bytes.
+//! The interface between a node and the loop that drives it: connections, as plain streams of
+//! bytes.
 
 use std::collections::VecDeque;
 
-/// Names a connection. No name is used twice.
+/// Identifies a connection. No id is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
 
 /// Who is at the other end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnKind {
-    /// A Redis client. These only connect to the node.
+    /// A Redis client. The node never dials one.
     Client,
-    /// Another node, which has shown the cluster's credential.
+    /// Another node, which has been authenticated.
     Peer,
-    /// A controller, likewise. The node only connects to these.
+    /// A controller, which has been authenticated. Only the node dials these connections.
     Controller,
 }
 
@@ -24,31 +25,31 @@ pub enum CloseReason {
     Refused,
     /// The other end has sent all that it will. It may still read, until [`IoAction::Close`].
     Finished,
-    /// Any other way.
+    /// The connection failed in any other way.
     Broken,
 }
 
-/// What a node wants done.
+/// An I/O operation that the node asks its driver for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IoAction {
     /// Connect, and send the output once connected.
     Dial {
-        /// The name of the new connection.
+        /// The id of the new connection.
         conn: ConnId,
-        /// Who should be there.
+        /// What is expected at the other end.
         kind: ConnKind,
-        /// Where, as `host:port`.
+        /// The address, as `host:port`.
         address: String,
     },
-    /// There is output. Send it, as the connection allows, until there is none.
+    /// The connection has output. Send it, as the socket allows, until there is none.
     Write(ConnId),
-    /// The node wants input again, after a time when it did not.
+    /// Resume reading from a connection that was under backpressure.
     Read(ConnId),
     /// Close the connection. The node has forgotten it already.
     Close(ConnId),
 }
 
-/// The actions that have yet to be polled, and the source of names for connections.
+/// The actions that have yet to be polled, and the source of connection ids.
 #[derive(Default)]
 pub(crate) struct ActionQueue {
     queue: VecDeque<IoAction>,
@@ -56,7 +57,7 @@ pub(crate) struct ActionQueue {
 }
 
 impl ActionQueue {
-    /// A fresh name, whose lowest two bits tell the party.
+    /// A new id, whose lowest two bits hold the kind.
     pub fn next_conn_id(&mut self, kind: ConnKind) -> ConnId {
         self.conns_made += 1;
         ConnId(self.conns_made << 2 | kind as u64)

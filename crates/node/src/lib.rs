@@ -1,6 +1,30 @@
-//! One Stripewell node, as a state machine. It has no clock, socket or thread.
+//! One Stripewell node, as a sans-IO state machine: it has no clock, socket or thread.
 //!
-//! Whatever runs it goes round this loop:
+//! A node has three parts, each of which owns its state:
+//!
+//! ```text
+//!  Redis clients                                                          other nodes
+//!       ^                                                                      ^
+//!       v                                                                      v
+//! +-------------+  transactions   +---------------+-------+    drains    +-------------+
+//! |   clients   | --------------> |     lanes     |       | <----------- |  transport  |
+//! |             |                 |               |outbox |              |             |
+//! | connections |  lanes changed  | table, leases,|       |              | connections,|
+//! | and replies | <-------------- | schedulers    +-------+   messages   | dialling and|
+//! | that wait   |                 |                       | <----------- | receiving   |
+//! +-------------+                 +-----------------------+              +-------------+
+//! ```
+//!
+//! - `clients` runs each connection's requests in order, and holds each reply until its write is saved.
+//! - `lanes` holds the data and parity lanes, and schedules their background work. It sends by writing
+//!   to an outbox, and never touches a connection.
+//! - `transport` keeps a reliable stream to each peer. It drains the outbox, and receives.
+//!
+//! [`Node`] passes events among them. It also follows the map (`membership`), talks to the controllers
+//! (`control`) and measures its own load (`load`).
+//!
+//! The node's driver, which is `node-server` or the simulator, goes round this loop. One pass is a
+//! *turn*.
 //!
 //! 1. Wait for the sockets, or until [`Node::deadline`].
 //! 2. Pass on what happened, by `handle_accept`, `handle_controller_handshake`, `handle_bytes` and
@@ -8,7 +32,7 @@
 //! 3. Call [`Node::handle_turn`].
 //! 4. Carry out each [`Node::poll_action`].
 //!
-//! A connection that the node has forgotten may still be named: nothing comes of it.
+//! An event on a connection that the node has already forgotten is ignored.
 
 mod bdp;
 mod buffer;
@@ -44,12 +68,12 @@ use self::membership::Membership;
 use self::peers::Transport;
 pub use self::settings::{NodeSettings, SizeProfile};
 
-/// Figures are sent, and buffers tidied, once in this many ticks.
+/// Statistics are reported, and buffers shrunk, once in this many ticks.
 const TICKS_PER_STATS_REPORT: u64 = 10;
 
 /// One node.
 pub struct Node {
-    /// It changes if the map drops this node, which then joins again as another.
+    /// The id changes if the map drops this node, which then joins again as another.
     id: NodeId,
     settings: NodeSettings,
     started: MonoTime,
@@ -93,13 +117,14 @@ impl Node {
     }
 
     /// Runs the first request of a client that has yet to give the password, and appends the reply.
-    /// Such a client is accepted only once it has passed, so it can take nothing from the others.
+    /// Such a client is accepted only once it has given the password, so it cannot use up the
+    /// connections or memory of the others.
     pub fn screen(&mut self, input: &[u8], reply: &mut Vec<u8>) -> commands::ScreeningResult {
         let (clients, mut context, _) = self.split_borrows();
         clients.screen(input, &mut context, reply)
     }
 
-    /// How many more clients it would take.
+    /// How many more clients the node would accept.
     pub fn free_client_places(&self) -> usize {
         self.settings.max_clients.saturating_sub(self.clients.stats().clients)
     }
@@ -196,7 +221,8 @@ impl Node {
         self.clients.end_turn(busy);
     }
 
-    /// The loop has spent so long on its last round, apart from waiting. This is only for speed.
+    /// Reports how long the driver's last pass took, apart from waiting. Only speed depends on
+    /// this.
     pub fn handle_busy(&mut self, busy: Duration, now: MonoTime) {
         self.load.record_busy(busy, now);
     }
@@ -207,7 +233,7 @@ impl Node {
         self.clients.skip_turn();
     }
 
-    /// The next thing to do.
+    /// The next I/O operation for the driver to carry out.
     pub fn poll_action(&mut self) -> Option<IoAction> {
         self.actions.pop()
     }
@@ -236,33 +262,33 @@ impl Node {
         others.into_iter().flatten().fold(self.next_tick, MonoTime::min)
     }
 
-    /// Its name.
+    /// The node's id.
     pub fn id(&self) -> NodeId {
         self.id
     }
 
-    /// Its map, once it has one.
+    /// The node's latest map, once it has one.
     pub fn map(&self) -> Option<&ClusterMap> {
         self.membership.latest_map()
     }
 
-    /// Why a controller would not let it join, if one said so. The process should end.
+    /// Why a controller refused to let the node join, if one did. The process should then end.
     pub fn rejection(&self) -> Option<&str> {
         self.membership.rejection()
     }
 
-    /// Its figures.
+    /// The node's statistics.
     pub fn stats(&mut self) -> NodeStats {
         let (clients, mut context, _) = self.split_borrows();
         stats::gather(&mut context, clients.stats())
     }
 
-    /// The lanes that it holds.
+    /// The lanes that the node holds, for checkers.
     pub fn lanes(&self) -> Vec<LaneView<'_>> {
         self.lanes.views()
     }
 
-    /// Whether it serves a page that would fail its checksum. This looks at every page.
+    /// Whether the node serves a page that would fail its checksum. This looks at every page.
     pub fn has_unnoticed_damage(&self) -> bool {
         self.lanes.has_unnoticed_damage()
     }
@@ -273,14 +299,14 @@ impl Node {
         self.lanes.flip_bit(bit, |held| held == lane);
     }
 
-    /// Notices if the node has been stalled: it ticks far more often than that.
+    /// Advances the clock, and notices if the process has been paused.
     #[inline]
     fn set_time(&mut self, now: ClockReading) {
-        let stalled = now.instant - self.now.instant > NODE_PAUSE_THRESHOLD;
+        let was_paused = now.instant - self.now.instant > NODE_PAUSE_THRESHOLD;
         self.now = now;
         self.turn_began.get_or_insert(now.instant);
         self.transport.set_time(now.instant, self.lanes.outbox_mut());
-        if stalled {
+        if was_paused {
             reach(RarePath::NodeResumedFromPause);
             self.transport.reset_stall_timers(self.lanes.outbox_mut());
         }
@@ -305,7 +331,7 @@ impl Node {
         self.lanes.flush(self.now.instant, |lane| self.clients.wake(lane));
     }
 
-    /// The clients, apart from all that their requests use.
+    /// Borrows the client connections separately from the parts that their requests use.
     #[inline]
     fn split_borrows(&mut self) -> (&mut ClientConns, NodeContext<'_>, &mut ActionQueue) {
         let (settings, map, now) = (&self.settings, self.membership.latest_map(), self.now);

@@ -14,23 +14,23 @@ const SPARE_HOSTS: usize = 2;
 #[derive(Clone, Copy)]
 pub struct NodeLimits {
     pub geometry: Geometry,
-    /// A frame takes no more letters once it is this long.
+    /// A frame takes no more messages once it is this long.
     pub frame_bytes: usize,
     /// Background pages wait while a link has more than this unacknowledged.
     pub window_bytes: usize,
-    /// Writes wait while the links to listening peers together have more than this unacknowledged.
+    /// Writes wait while the links to reachable peers together have more than this unacknowledged.
     pub backlog_bytes: usize,
-    /// Frames are skipped once the letters that wait for a later map take this much.
+    /// Frames are skipped once the messages that wait for a later map take this much.
     pub deferred_bytes: usize,
-    /// A client's requests wait while it has this much to read.
+    /// A client's requests wait while this much of its replies is unsent.
     pub reply_bytes: usize,
-    /// With more than this in all clients' buffers, those are not let grow. At twice this, the
-    /// largest are closed.
+    /// With more than this in all clients' buffers, each client is held to an equal share. At twice
+    /// this, the clients with the largest buffers are closed.
     pub client_bytes: usize,
-    /// So much in all the data lanes' holes is not worth the deltas that would win it back. It
-    /// counts only where lanes are so small that their lengths never settle.
+    /// Compaction leaves this many bytes of holes in all the data lanes together, since they are
+    /// not worth the deltas that would reclaim them. This matters only for very small lanes.
     pub tolerated_bytes: usize,
-    /// How long it takes to check every data page once. Twice this is within the promised ten minutes.
+    /// How long it takes to check every data page once. Two passes fit in the promised ten minutes.
     pub page_check_pass: Duration,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
@@ -40,10 +40,11 @@ pub struct NodeLimits {
 #[derive(Clone, Copy)]
 pub struct GrowthLimits {
     pub total_bytes: u64,
-    /// A lost lane must fit into what one other node keeps spare, beside others like it. So a
-    /// lane takes a quarter of that, or more only where lanes are so few that an even share is.
+    /// The bound on one lane. A lost lane must fit into the spare memory of one other node, beside
+    /// other lost lanes. So a lane may take a quarter of that memory, or more where lanes are so
+    /// few that an even share is larger.
     pub lane_bytes: u64,
-    /// Of the total, what its parity lanes may take. See [`parity_share`].
+    /// The part of the total that parity lanes may take. See [`parity_share`].
     pub parity_bytes: u64,
     /// The places of a stripe from this one on are parities.
     pub first_parity: u8,
@@ -73,8 +74,9 @@ impl NodeLimits {
                 client_bytes: share(256 << 20),
                 tolerated_bytes: share(4 << 20),
                 page_check_pass: Duration::from_secs(4 * 60),
-                // An eighth for buffers: two shares for clients, and one each for deltas in links
-                // and in tails. The rest, less the program itself and the pages' checksums.
+                // An eighth of memory is for buffers: two shares for clients, one for deltas in
+                // links and one for undo logs. Lanes get the rest, less 16 MiB for the program and
+                // 1/256 for the checksums of pages.
                 lane_bytes: memory.map(|all| (all / 8 * 7).saturating_sub(16 << 20) / 256 * 255),
             },
             SizeProfile::Miniature => Self {
@@ -92,8 +94,9 @@ impl NodeLimits {
         }
     }
 
-    /// What the lanes may not grow into is for the lanes of lost hosts, and a
-    /// twentieth of slack, since those will not be dealt out evenly.
+    /// Lanes may grow only so far that the rest of the pod could rebuild the lanes of its
+    /// [`SPARE_HOSTS`] largest hosts. A further twentieth is kept free, since lost lanes will not
+    /// be spread evenly.
     pub fn growth(&self, map: &ClusterMap, node: NodeId) -> GrowthLimits {
         let (Some(lane_bytes), Some(me)) = (self.lane_bytes, map.members.get(&node)) else {
             return GrowthLimits::UNBOUNDED;
@@ -125,16 +128,18 @@ impl NodeLimits {
 /// How much of a node's room its parity lanes may take, given the nodes on each of the hosts that
 /// its pod would be left with.
 ///
-/// With just k+m hosts left there is no choice of place: each must hold a lane of every stripe, and
-/// it may be the longest of each, however much room the others have. A parity is that long. So if
-/// no node's parities take more than their stripes' share of one host, every lost lane fits. Each
-/// further host is another choice, and a wide pod never meets this bound.
+/// With just k+m hosts left there is no choice of placement. Each host must hold one lane of every
+/// stripe, and that may be the longest lane of each, however much room the other hosts have. A
+/// parity is as long as the longest lane. So every lost lane fits if no node's parities take more
+/// than their stripes' share of one host. Each further host is another choice, so a wide pod never
+/// meets this bound.
 fn parity_share(map: &ClusterMap, node: NodeId, survivors: &[u64]) -> f64 {
     let pod = map.members[&node].pod;
     let stripes = map.stripes.iter().filter(|stripe| stripe.pod == pod).count().max(1);
     let holders = map.stripes.iter().flat_map(Stripe::holders);
     let parities = holders.filter(|&(place, it)| it.node == node && place >= map.code.k).count();
-    let nodes_a_host = survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
+    let nodes_per_host =
+        survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
     let choices = 1 + survivors.len().saturating_sub(map.code.width());
-    (parities * choices) as f64 / stripes as f64 * nodes_a_host
+    (parities * choices) as f64 / stripes as f64 * nodes_per_host
 }

@@ -13,7 +13,7 @@ use crate::{ConnId, Node};
 #[derive(Default)]
 pub struct Membership {
     maps: MapLog,
-    /// Whether the map has had this node, under its present name.
+    /// Whether the latest map lists this node, under its present id.
     is_member: bool,
     rejection: Option<String>,
 }
@@ -39,7 +39,7 @@ impl Membership {
     }
 }
 
-/// A name that follows from a random number, and does not give it away.
+/// Derives a node id from a random seed, without revealing the seed.
 pub fn node_id_from(seed: u64) -> NodeId {
     NodeId(XxHash3_64::oneshot(&seed.to_le_bytes()))
 }
@@ -50,7 +50,8 @@ impl Node {
         for message in
             self.controllers.handle_bytes(conn, bytes, self.now.instant, &mut self.actions)
         {
-            // What was said to our former name means nothing to this one.
+            // An earlier message may have made this node rejoin. The rest were meant for its former
+            // id.
             if self.id == id {
                 self.handle_controller_message(conn, message);
             }
@@ -72,7 +73,8 @@ impl Node {
                     );
                 }
             }
-            // A member holds data, and no controller's word alone makes it give that up.
+            // Only a non-member obeys a rejection. A member holds data, which it gives up only if
+            // the map drops it.
             (ToNode::Rejected(reason), None) => self.membership.rejection = Some(reason),
             (ToNode::Rejected(_) | ToNode::Probe(_), _) => {}
         }
@@ -111,7 +113,8 @@ impl Node {
         }
     }
 
-    /// The others have forgotten their streams with this node, so it comes back as another.
+    /// Once the map has dropped a node, its peers forget their streams with it. So it joins again,
+    /// empty, under a new id.
     fn rejoin_as_new_node(&mut self) {
         reach(RarePath::DroppedAndRejoined);
         let id = node_id_from(self.id.0 ^ self.settings.seed);

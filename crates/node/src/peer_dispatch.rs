@@ -1,11 +1,11 @@
-//! What a node does with its peers' letters.
+//! Passes messages from the transport to the lanes, the leases and the map.
 //!
-//! A letter may speak of a map that has not reached us. It is set aside, with all that follows it
-//! from that peer, and the peer is asked for the map. So a change that reached any one holder of a
-//! stripe reaches them all, even if every controller dies while announcing it.
+//! A message may depend on a map that has not reached this node. It is then deferred, with all that
+//! follows it from that peer, and the peer is asked for the map. So a change that reached any one
+//! holder of a stripe reaches them all, even if every controller dies while announcing it.
 //!
-//! When too much has been set aside, that peer's frames are skipped until the map comes. They are
-//! still searched for it, since the answer to our question is behind them in the same stream.
+//! When too much has been deferred, that peer's frames are skipped until the map comes. Skipped
+//! frames are still searched for the map, since the answer is behind them in the same stream.
 
 use cluster::NodeId;
 use cluster::wire::MalformedMessage;
@@ -16,6 +16,8 @@ use crate::{CloseReason, ConnId, Node};
 
 impl Node {
     pub(crate) fn handle_peer_bytes(&mut self, conn: ConnId, bytes: &[u8]) {
+        // A message can bring a map that closes this very connection, so the connection cannot lend
+        // its buffer. The buffer is returned only if the connection is still there.
         let Some(mut input) = self.transport.input(conn).map(std::mem::take) else { return };
         let mut outcome = Ok(());
         input.feed(bytes, |input| {
@@ -23,10 +25,10 @@ impl Node {
             outcome = self.read_frames(conn, &mut rest);
             input.len() - rest.len()
         });
-        // Now, while what the deltas prefetched is still at hand.
+        // Flush at once, while the pages that the deltas prefetched are still in the CPU's cache.
         self.flush_lanes();
         match (outcome, self.transport.input(conn)) {
-            (Ok(()), Some(place)) => *place = input,
+            (Ok(()), Some(buffer)) => *buffer = input,
             _ => self.transport.handle_close(
                 conn,
                 CloseReason::Broken,
@@ -38,10 +40,10 @@ impl Node {
 
     pub(crate) fn read_loopback(&mut self) {
         let messages = self.lanes.outbox_mut().take_loopback();
-        self.read_messages(self.id(), &messages).expect("a node can read its own letters");
+        self.read_messages(self.id(), &messages).expect("a node can read its own messages");
     }
 
-    /// Acts on the letters that the map has now caught up with.
+    /// Handles the deferred messages that the map has now caught up with.
     pub(crate) fn read_deferred(&mut self) {
         for peer in self.transport.peers_ahead() {
             while let Some(map) = self.membership.map()
@@ -81,7 +83,8 @@ impl Node {
         }
     }
 
-    /// Acts on just the letters that ask for a map or bring one. Those do no harm a second time.
+    /// Handles only the messages that ask for a map or bring one. They are idempotent, so it does
+    /// no harm that the frame will come again.
     fn read_map_messages(
         &mut self,
         peer: NodeId,
@@ -113,8 +116,9 @@ impl Node {
         let (Some(version), Some(map)) = (message.min_map_version(), self.membership.map()) else {
             return false;
         };
-        // Waiting for the answer's map is the second guard of [answer-in-stream]: an evicted
-        // parity learns of its eviction first. So that bug is planted here too.
+        // Deferring a page reply is the second guard of [answer-in-stream], since it makes an
+        // evicted parity learn of its eviction first. So planting that bug must disable this guard
+        // too.
         if !follows_rule(Rule::AnswerInStream)
             && matches!(message, PeerMessage::Lane(_, it) if it.is_page_reply())
         {
@@ -123,8 +127,8 @@ impl Node {
         self.transport.defer_if_ahead(peer, version, bytes, map, self.lanes.outbox_mut())
     }
 
-    fn handle_peer_message(&mut self, peer: NodeId, letter: PeerMessage<'_>) {
-        match letter {
+    fn handle_peer_message(&mut self, peer: NodeId, message: PeerMessage<'_>) {
+        match message {
             PeerMessage::Lane(envelope, message) => {
                 self.lanes.handle_message(peer, envelope, message);
             }

@@ -5,11 +5,11 @@ use cluster::NodeProfile;
 /// How a node is set up.
 #[derive(Clone)]
 pub struct NodeSettings {
-    /// Its addresses, failure domains and bound on memory.
+    /// The node's addresses, failure domains and bound on memory.
     pub profile: NodeProfile,
     /// The address of every controller.
     pub controllers: Vec<String>,
-    /// Must be random: the node's name comes from it.
+    /// The source of the node's id. It must be random.
     pub seed: u64,
     /// Confirms each request with the other holders of its stripe, and so trusts no clock.
     pub confirm_reads: bool,
@@ -17,15 +17,15 @@ pub struct NodeSettings {
     pub verify_reads: bool,
     /// The most client connections.
     pub max_clients: usize,
-    /// What the commands need to know.
+    /// The settings of the command engine.
     pub commands: commands::CommandSettings,
-    /// The process's resident memory in bytes, for reports alone.
+    /// Returns the process's resident memory in bytes. It is used only in reports.
     pub resident_bytes: fn() -> u64,
-    /// The sizes of things.
+    /// Whether sizes are real, or tiny for tests.
     pub scale: SizeProfile,
 }
 
-/// The sizes of things. Every node of a cluster must use the same.
+/// The sizes of pages, windows and buffers. Every node of a cluster must use the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SizeProfile {
     /// For real machines.

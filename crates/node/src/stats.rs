@@ -1,4 +1,4 @@
-//! Gathering a node's figures.
+//! Gathers a node's statistics from its three parts.
 
 use cluster::NodeStats;
 

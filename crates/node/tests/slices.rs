@@ -53,7 +53,7 @@ fn node_with_memory(memory_bytes: Option<u64>) -> Node {
     Node::new(settings, NOW)
 }
 
-/// One turn, in which each of `senders` sends a request. Gives a client for each reply.
+/// Runs one turn, in which each of `senders` sends a request. Returns the client of each reply.
 fn turn(node: &mut Node, senders: &[ConnId]) -> Vec<ConnId> {
     senders.iter().for_each(|&client| node.handle_bytes(client, b"PING\r\n", NOW));
     node.handle_turn(NOW);

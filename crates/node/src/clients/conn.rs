@@ -23,8 +23,8 @@ use crate::buffer::ByteQueue;
 const SWEEP_TIMEOUT_AFTER_HANGUP: Duration = Duration::from_secs(3);
 /// The most replies that one connection has waiting for the parities.
 const MAX_HELD_REPLIES: usize = 1024;
-/// Requests for fewer keys than this run at the end of the turn, and share their waits for memory with
-/// those of other connections.
+/// Input with fewer keys than this runs at the end of the turn, so that its cache misses overlap
+/// with those of other connections.
 const BATCH_KEYS: usize = 4;
 /// A connection whose first request waits is read no further than this.
 const MAX_INPUT_BYTES_WHILE_WAITING: usize = 256 << 10;
@@ -43,24 +43,25 @@ pub struct ClientConn {
     pub input_closed: bool,
     /// When the client was seen to close its side, or was last answered after that.
     pub hung_up_at: Option<MonoTime>,
-    /// The virtual time until which it has been charged.
+    /// The virtual time up to which the fair queue has charged the connection.
     charged: VirtualTime,
-    /// The requests in this much of the input have waited behind one that gave up.
+    /// The requests in this much of the input were queued behind one that timed out, so they wait
+    /// no further.
     overdue_bytes: usize,
     /// The requests in this much of the input had arrived by this time, when one of them began to
     /// wait. A lease that held at any moment since covers them all.
     waited: (usize, MonoTime),
-    /// When the requests behind a waiting one may next send for their pages.
+    /// When the requests behind a waiting one may next have a dry run.
     next_dry_run: MonoTime,
-    /// The requests in this much of the input have been foreseen.
+    /// The keys in this much of the input have been prefetched.
     prefetched_bytes: usize,
-    /// The lanes that will wake it.
+    /// The lanes whose next change wakes this connection.
     pub awaited_lanes: Vec<LaneId>,
-    /// Its buffers' size, as last added to the total.
+    /// The size of the buffers, as last added to the node's total.
     pub counted_bytes: usize,
-    /// Whether it is being read from.
+    /// Whether the driver is reading from the socket. Backpressure stops that.
     pub is_reading: bool,
-    /// Whether it is in line to be looked at again.
+    /// Whether the connection is in the queue of woken ones.
     pub is_woken: bool,
 }
 
@@ -70,11 +71,13 @@ enum ClientState {
     Idle,
     /// The first request cannot run yet.
     Waiting { since: MonoTime, wait: WakeCondition },
-    /// Too many replies have yet to go.
+    /// Too many replies are held or unsent.
     OutputFull,
-    /// Its requests are in line: they are few, or the clients have had their share of this turn.
+    /// The requests wait for the next slice: they are too few to prefetch alone, or this slice is
+    /// over.
     Yielded,
-    /// It is in the fair queue: it has lately used much time, or its next request looks costly.
+    /// The connection is in the fair queue: it has lately used much time, or its next request looks
+    /// costly.
     Deferred,
     /// No more requests will run.
     Closing,
@@ -113,7 +116,7 @@ impl ClientConn {
         }
     }
 
-    /// Says why, and runs nothing.
+    /// Sends `error` and closes, without running any request.
     pub fn reject(&mut self, error: &[u8], now: MonoTime) {
         self.replies.tail_mut().extend(error);
         self.replies.finish(error.len(), now);
@@ -145,7 +148,7 @@ impl ClientConn {
 
     /// Tries the requests that had to wait.
     pub fn resume(&mut self, runner: &mut RequestRunner, context: &mut NodeContext<'_>) {
-        // While its lane is congested, a write would only run in full and be rolled back again.
+        // While its lane is backlogged, a write would only run in full and be rolled back again.
         if let ClientState::Waiting { since, wait } = &mut self.state
             && wait.is_for_followers
         {
@@ -168,7 +171,7 @@ impl ClientConn {
         }
     }
 
-    /// Runs its requests, now that the fair queue has come to it.
+    /// Runs the requests, now that the fair queue has come to this connection.
     pub fn run_deferred(&mut self, runner: &mut RequestRunner, context: &mut NodeContext<'_>) {
         assert!(self.state == ClientState::Deferred, "only the fair queue ends a deferral");
         self.run(&[], runner, context);
@@ -181,7 +184,7 @@ impl ClientConn {
         }
     }
 
-    /// Since when its first request has been waiting, if it is.
+    /// Since when the first request has been waiting, if it is.
     pub fn waiting_since(&self) -> Option<MonoTime> {
         match self.state {
             ClientState::Waiting { since, .. } => Some(since),
@@ -197,14 +200,15 @@ impl ClientConn {
         self.state == ClientState::Yielded
     }
 
-    /// Whether all that will be said has been sent.
+    /// Whether the last reply has been sent, so that the connection can close.
     pub fn is_done(&self) -> bool {
         let ended = self.state == ClientState::Closing
             || self.input_closed && self.state == ClientState::Idle;
         ended && self.replies.len() == 0
     }
 
-    /// `share_bytes` is how much input it may hold, if memory is short.
+    /// Whether to go on reading. `share_bytes` is how much input a connection may hold, if memory
+    /// is short.
     pub fn wants_input(&self, share_bytes: Option<usize>) -> bool {
         match self.state {
             ClientState::Idle | ClientState::Closing => true,
@@ -278,7 +282,7 @@ impl ClientConn {
         ClientState::Deferred
     }
 
-    /// Runs the first request, if it can, and tells its length.
+    /// Runs the first request, if it can, and returns its length.
     #[inline]
     fn step(
         &mut self,
@@ -293,9 +297,9 @@ impl ClientConn {
             self.state = ClientState::Idle;
             return None;
         }
-        let is_choked = self.replies.len() > runner.reply_bytes()
+        let is_output_full = self.replies.len() > runner.reply_bytes()
             || self.replies.held_count() >= MAX_HELD_REPLIES;
-        if is_choked && self.wait().is_none() {
+        if is_output_full && self.wait().is_none() {
             self.state = ClientState::OutputFull;
             return None;
         }
@@ -353,7 +357,7 @@ impl ClientConn {
                 self.defer(cost_us, runner)
             }
             StepResult::Yielded => {
-                self.replies.forget_met_reads(node.lanes);
+                self.replies.forget_open_read_gates(node.lanes);
                 ClientState::Yielded
             }
             StepResult::Close => ClientState::Closing,

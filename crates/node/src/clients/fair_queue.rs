@@ -17,8 +17,8 @@ use crate::ConnId;
 /// How far ahead of the virtual clock a connection may get without queueing.
 const QUANTUM_US: u64 = 500;
 
-/// Times runs without the pauses in which the process was preempted. Behind 300 busy connections,
-/// each millisecond that is charged wrongly would cost a client 300.
+/// Times a connection's runs, leaving out the pauses in which the process was preempted. Behind 300
+/// busy connections, each millisecond that is charged wrongly would cost a client 300 ms.
 pub struct RunTimer {
     stopwatch_us: fn() -> u64,
     cpu_time_us: fn() -> u64,

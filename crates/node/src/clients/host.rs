@@ -1,4 +1,5 @@
-//! The node as one client's request sees it: whether it runs here, waits, or is turned away.
+//! The node's implementation of [`CommandHost`]. It decides whether a request runs here, waits, is
+//! redirected or is refused.
 
 use cluster::{ClusterMap, LaneId, LaneRoute, MemberState, MonoTime, NodeId, NodeStats};
 use commands::{CommandHost, HostError, TxnBody};
@@ -22,14 +23,14 @@ const OUT_OF_MEMORY_ERROR: &str = "OOM command not allowed when used memory > 'm
 const HOLD_TIMEOUT_ERROR: &str =
     "TRYAGAIN this key's stripe is recovering from a failure; nothing was changed";
 
-/// All of the node that requests use.
+/// The parts of the node that requests use, borrowed for one event.
 pub struct NodeContext<'a> {
     pub id: NodeId,
     pub settings: &'a NodeSettings,
     pub controllers: &'a ControllerConns,
     pub map: Option<&'a ClusterMap>,
     pub lanes: &'a mut Lanes,
-    /// Only for its figures.
+    /// Used only for statistics.
     pub transport: &'a Transport,
     pub txn_options: TxnOptions,
     pub unix_us: u64,
@@ -46,24 +47,26 @@ pub struct RequestAttempt<'a, 'p> {
     pub is_overdue: bool,
     /// A time by which the request had arrived.
     pub arrived: MonoTime,
-    /// Whether it may be ordered before unsaved writes. Not if one of those could be its own.
+    /// Whether the request may be ordered before unsaved writes. It may not if one of them could be
+    /// its own connection's.
     pub may_look_back: bool,
     /// The lanes that writes are queued for.
     pub backlogged: &'a FxHashSet<LaneId>,
-    /// It runs only if it is expected to take no longer than this.
+    /// The request runs only if it is expected to take no longer than this.
     pub allowance_us: u64,
-    /// How long it was expected to take, if that kept it from running.
+    /// How long the request was expected to take, if that kept it from running.
     pub deferred_cost_us: Option<u64>,
-    /// Whether it is expected to write.
+    /// Whether the request is expected to write.
     pub is_write: bool,
-    /// What it waits for, if it does.
+    /// What the request waits for, if it could not run.
     pub wait: Option<WakeCondition>,
-    /// Whether it ran a transaction.
+    /// Whether the request ran a transaction.
     pub ran_txn: bool,
 }
 
 impl RequestAttempt<'_, '_> {
-    /// Few clients retry, so a request is held for as long as it may be before it meets `otherwise`.
+    /// Makes the request wait, or fails it with `otherwise` if it is overdue. Few clients retry an
+    /// error, so a request is held for as long as possible.
     fn hold(&mut self, wait: WakeCondition, otherwise: HostError) -> HostError {
         if self.is_overdue {
             return otherwise;
@@ -72,9 +75,10 @@ impl RequestAttempt<'_, '_> {
         HostError::Wait
     }
 
+    /// Turns the lane's reason for not running a transaction into what the client sees.
     fn deny(&mut self, lane: LaneId, denial: TxnDenial, map: &ClusterMap) -> HostError {
         let now = self.node.txn_options.now;
-        let is_stranded = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
+        let can_never_decode = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
         match denial {
             TxnDenial::NotServing => self.redirect(lane, map),
             TxnDenial::Aborted(TxnAbort::WrongSuperblock) => {
@@ -82,7 +86,7 @@ impl RequestAttempt<'_, '_> {
             }
             TxnDenial::Aborted(TxnAbort::Full) => HostError::Refused(OUT_OF_MEMORY_ERROR),
             TxnDenial::Unprotected => HostError::Refused(UNPROTECTED_ERROR),
-            TxnDenial::Aborted(TxnAbort::Absent) if is_stranded() => {
+            TxnDenial::Aborted(TxnAbort::Absent) if can_never_decode() => {
                 HostError::Refused(SLOT_LOST_ERROR)
             }
             TxnDenial::NoLease if lacks_lease_quorum(map, lane) => {
@@ -97,7 +101,8 @@ impl RequestAttempt<'_, '_> {
         }
     }
 
-    /// Sends the client to the lane's owner, unless that is about to change.
+    /// Redirects the client to the lane's owner, or holds the request if the owner is about to
+    /// change.
     fn redirect(&mut self, lane: LaneId, map: &ClusterMap) -> HostError {
         let LaneRoute::Owner(owner) = map.route(lane) else {
             return HostError::Refused(SLOT_LOST_ERROR);
@@ -135,7 +140,8 @@ impl CommandHost for RequestAttempt<'_, '_> {
         let NodeContext { map, lanes, txn_options, .. } = &mut *self.node;
         let map = map.ok_or(HostError::Refused(NOT_FORMED_ERROR))?;
         if self.is_write && !self.is_overdue && self.backlogged.contains(&lane) {
-            // If the lane has room again, its wake may be past, and nobody else may be in line.
+            // The lane may have room again and have woken its waiters already. The request then
+            // retries on a timer, since no further wake may come.
             let denial = lanes.backpressure(lane).unwrap_or(TxnDenial::LinksBacklogged);
             return Err(self.deny(lane, denial, map));
         }
@@ -151,9 +157,9 @@ impl CommandHost for RequestAttempt<'_, '_> {
                 Ok(())
             }
             Err(denial) => {
-                let stop = self.deny(lane, denial, map);
-                self.stats.refusals += u64::from(matches!(stop, HostError::Refused(_)));
-                Err(stop)
+                let error = self.deny(lane, denial, map);
+                self.stats.refusals += u64::from(matches!(error, HostError::Refused(_)));
+                Err(error)
             }
         }
     }

@@ -37,28 +37,29 @@ pub struct ClientConns {
     conns: FxHashMap<ConnId, ClientConn>,
     runner: RequestRunner,
     max_clients: usize,
-    /// Who to wake when something happens in a lane.
+    /// The connections to wake when a lane changes.
     lane_waiters: FxHashMap<LaneId, Vec<ConnId>>,
-    /// Who to look at again, in order.
+    /// The connections that have been woken and have yet to be served, in order.
     woken: VecDeque<ConnId>,
-    /// When to wake all who wait.
+    /// When to wake every waiting connection: the earliest of their timers.
     wake_all_at: Option<MonoTime>,
     slice_state: SliceState,
     /// Whether the fair queue had no part of the last slice, and so goes first in the next.
     fair_queue_goes_first: bool,
 }
 
-/// Two slow requests in a row would keep a peer's acknowledgement back for the time of both.
+/// Spaces slow requests out. Two in a row would delay acknowledgements to peers by the time of
+/// both.
 #[derive(Clone, Copy)]
 enum SliceState {
     Normal,
     /// A slice has overrun. It stays spent, so that the next turn runs no request.
     Overran,
-    /// That turn is over. In the next, new requests get in line behind those that waited.
+    /// The turn without requests is over. In the next, new requests queue behind those that waited.
     Cooldown,
 }
 
-/// What all connections' requests go through.
+/// The state that all connections share while they run requests.
 pub struct RequestRunner {
     engine: CommandEngine,
     limits: NodeLimits,
@@ -77,12 +78,12 @@ pub struct RequestRunner {
     slice_ends_us: Option<u64>,
 }
 
-/// What a request waits for: news of a lane, or else a time.
+/// What a request waits for: a change in a lane, or else a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct WakeCondition {
     lane: LaneId,
     until: Option<MonoTime>,
-    /// Whether it is a write that waits because too much is unsaved or unsent.
+    /// Whether the request is a write that waits because too much is unsaved or unsent.
     is_for_followers: bool,
 }
 
@@ -93,7 +94,7 @@ impl WakeCondition {
 
     fn after(denial: TxnDenial, lane: LaneId, now: MonoTime) -> Self {
         match denial {
-            TxnDenial::FormerOwnerMayRead(until) => Self::on(lane, Some(until)),
+            TxnDenial::LookBackThrottled(until) => Self::on(lane, Some(until)),
             TxnDenial::LaneBacklogged => Self { lane, until: None, is_for_followers: true },
             TxnDenial::LinksBacklogged => {
                 Self { lane, until: Some(now + BACKPRESSURE_RETRY_DELAY), is_for_followers: true }
@@ -103,7 +104,7 @@ impl WakeCondition {
     }
 }
 
-/// The clients' part of the node's figures.
+/// The clients' part of the node's statistics.
 #[derive(Default)]
 pub struct ClientStats {
     pub clients: usize,
@@ -111,7 +112,7 @@ pub struct ClientStats {
     pub reads: LatencyHistogram,
     pub writes: LatencyHistogram,
     pub refusals: u64,
-    /// Reads of this turn that waited for nothing but its end.
+    /// This turn's reads that waited only for the end of the turn.
     immediate_reads: u64,
 }
 
@@ -128,7 +129,8 @@ impl ClientStats {
 }
 
 impl RequestRunner {
-    /// The first request of a slice always runs.
+    /// Whether the slice is over. A slice begins with its first request, which therefore always
+    /// runs.
     #[inline]
     fn is_out_of_time(&mut self) -> bool {
         let now_us = (self.stopwatch_us)();
@@ -248,8 +250,8 @@ impl ClientConns {
         self.conns.get(&conn).is_some_and(|client_conn| client_conn.is_reading)
     }
 
-    /// This turn has taken so long already, on whatever. If that is as long as an overrun slice,
-    /// it has no time for a slow request.
+    /// Reports how long this turn has been `busy`, with any kind of work. If that is as long as an
+    /// overrun slice, no more requests run in it.
     #[inline]
     pub fn handle_turn_time(&mut self, busy: Duration) {
         if busy > Duration::from_micros(REQUEST_SLICE_US + SLICE_OVERRUN_US) {
@@ -262,7 +264,8 @@ impl ClientConns {
         (self.slice_state, self.runner.slice_ends_us) = (SliceState::Overran, Some(0));
     }
 
-    /// Something has happened in a lane.
+    /// Wakes the connections that wait on a lane. Writes under backpressure go in the order in
+    /// which they began to wait.
     #[inline]
     pub fn wake(&mut self, lane: LaneId) {
         let Some(conns) = self.lane_waiters.get_mut(&lane) else { return };
@@ -273,7 +276,7 @@ impl ClientConns {
         }
         for conn in conns.drain(..) {
             if let Some(client_conn) = self.conns.get_mut(&conn) {
-                client_conn.awaited_lanes.retain(|&watched| watched != lane);
+                client_conn.awaited_lanes.retain(|&awaited| awaited != lane);
                 client_conn.wake(conn, &mut self.woken);
             }
         }
@@ -287,12 +290,13 @@ impl ClientConns {
         }
     }
 
-    /// Goes on with the connections that have been woken, and tells how long that took.
+    /// Serves the woken and the deferred connections, and returns how long that took.
     pub fn resume(&mut self, context: &mut NodeContext<'_>, actions: &mut ActionQueue) -> Duration {
-        if self.wake_all_at.take_if(|alarm| *alarm <= context.txn_options.now).is_some() {
+        if self.wake_all_at.take_if(|wake_at| *wake_at <= context.txn_options.now).is_some() {
             self.wake_all();
         }
-        // What closed clients held is no longer counted, so nothing may be added until it is gone.
+        // The memory of closed clients is no longer counted, so no request may add more until it is
+        // freed.
         self.runner.engine.release_closed();
         if self.runner.engine.has_closed() {
             self.skip_turn();
@@ -347,7 +351,7 @@ impl ClientConns {
         SliceState::Normal
     }
 
-    /// Tells whether the slice has time left.
+    /// Returns whether the slice has time left.
     fn run_deferred(&mut self, context: &mut NodeContext<'_>, actions: &mut ActionQueue) -> bool {
         while let Some(conn) = self.runner.fair_queue.pop() {
             let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
@@ -360,7 +364,7 @@ impl ClientConns {
         true
     }
 
-    /// Tells whether the slice has time left.
+    /// Returns whether the slice has time left.
     fn run_woken(&mut self, context: &mut NodeContext<'_>, actions: &mut ActionQueue) -> bool {
         for _ in 0..self.woken.len() {
             let Some(conn) = self.woken.pop_front() else { break };
@@ -380,7 +384,7 @@ impl ClientConns {
         true
     }
 
-    /// Counts this turn's prompt reads as having taken all of it.
+    /// Records the length of the whole turn as the latency of its immediate reads.
     pub fn end_turn(&mut self, took: Duration) {
         let stats = &mut self.runner.stats;
         let reads = std::mem::take(&mut stats.immediate_reads);
@@ -392,7 +396,8 @@ impl ClientConns {
         if is_idle { self.wake_all_at } else { Some(now) }
     }
 
-    /// Gives back the room that bursts left behind, and closes the largest if that is not enough.
+    /// Frees the capacity that bursts left behind. If that is not enough, closes the clients that
+    /// hold the most.
     pub fn shrink_buffers(&mut self, actions: &mut ActionQueue) {
         self.lane_waiters.retain(|_, conns| !conns.is_empty());
         self.runner.fair_queue.retain(|conn| self.conns.contains_key(&conn));
@@ -429,7 +434,8 @@ impl ClientConns {
         stats.buffer_bytes + engine.held_bytes() > 2 * limits.client_bytes
     }
 
-    /// Sees to what follows from a connection's progress: output, watches, reading and closing.
+    /// Does what follows from a connection's progress: releases and sends replies, registers what
+    /// it waits for, counts its memory, and applies backpressure or closes it.
     #[inline]
     fn after_progress(
         &mut self,
@@ -450,13 +456,13 @@ impl ClientConns {
             client_conn.wake(conn, &mut self.woken);
         }
         let wait = client_conn.wait();
-        let mut alarm = wait.and_then(|wait| wait.until);
+        let mut wake_at = wait.and_then(|wait| wait.until);
         if !client_conn.replies.output().is_empty() {
             let is_ahead = |&until: &MonoTime| {
                 context.txn_options.now < until && !client_conn.is_output_full()
             };
             match client_conn.replies.coalesces_until().filter(is_ahead) {
-                Some(until) => alarm = alarm.into_iter().chain([until]).min(),
+                Some(until) => wake_at = wake_at.into_iter().chain([until]).min(),
                 None => actions.push(IoAction::Write(conn)),
             }
         }
@@ -466,7 +472,7 @@ impl ClientConns {
                 self.lane_waiters.entry(lane).or_default().push(conn);
             }
         }
-        self.wake_all_at = self.wake_all_at.into_iter().chain(alarm).min();
+        self.wake_all_at = self.wake_all_at.into_iter().chain(wake_at).min();
 
         if self.runner.share_bytes().is_some_and(|share| client_conn.buffer_bytes() > share) {
             client_conn.shrink_buffers();

@@ -1,4 +1,4 @@
-//! Telling the lanes which keys are about to be asked for.
+//! Tells the lanes which keys are about to be used, so that they can be prefetched.
 
 use std::ops::ControlFlow;
 
@@ -6,11 +6,11 @@ use commands::ClientId;
 
 use super::{NodeContext, RequestRunner};
 
-/// So many keys are foreseen at a time, among so much of the input.
+/// One look ahead covers at most this many keys, within this much of the input.
 const MAX_PREFETCH_KEYS: usize = 32;
 const MAX_LOOKAHEAD_BYTES: usize = 64 << 10;
 
-/// How far ahead a connection's input has been foreseen.
+/// How much of a connection's input one look ahead covered.
 pub struct PrefetchLookahead {
     pub keys: usize,
     pub bytes: usize,

@@ -12,7 +12,7 @@ use super::ClientStats;
 use crate::buffer::ByteQueue;
 use crate::lanes::{GateState, Lanes, ReplyGate};
 
-/// How long replies wait for the rest of their pipeline.
+/// How long released replies wait for the rest of their pipeline.
 const PIPELINE_COALESCE_DELAY: Duration = Duration::from_millis(5);
 
 /// Unlike every other error, this one does not mean that nothing happened.
@@ -25,10 +25,10 @@ pub struct ReplyQueue {
     bytes: ByteQueue,
     /// How many of the bytes may be sent.
     released: usize,
-    /// When the request came whose reply is the first of those.
+    /// The arrival time of the request whose reply is the first released one.
     released_since: MonoTime,
     held: VecDeque<HeldReply>,
-    /// The conditions of the holds, in order, and then those of the request under way.
+    /// The gates of the held replies, in order, and then those of the running request.
     gates: VecDeque<ReplyGate>,
     current_request_gates: usize,
 }
@@ -63,16 +63,16 @@ impl ReplyQueue {
             + self.held.capacity() * (size_of::<HeldReply>() + size_of::<ReplyGate>())
     }
 
-    /// The request under way has run a transaction that its reply must wait for.
+    /// The running request has run a transaction that its reply must wait for.
     #[inline]
     pub fn add_gate(&mut self, gate: ReplyGate) {
         self.gates.push_back(gate);
         self.current_request_gates += 1;
     }
 
-    /// The request under way is a sweep, with a condition for every few hundred keys that it has
-    /// passed. Those of its reads that are met need not be kept.
-    pub fn forget_met_reads(&mut self, lanes: &Lanes) {
+    /// Drops the running request's open read gates. A scan adds a gate for every few hundred keys,
+    /// which would otherwise pile up.
+    pub fn forget_open_read_gates(&mut self, lanes: &Lanes) {
         let earlier = self.gates.len() - self.current_request_gates;
         while let Some(gate) = self.gates.get(earlier)
             && !gate.wrote
@@ -83,8 +83,8 @@ impl ReplyQueue {
         }
     }
 
-    /// The request under way has its reply, of `length` bytes. Tells whether that has to wait on
-    /// its own account.
+    /// The running request has appended its reply, of `length` bytes. Returns whether that reply
+    /// has gates of its own to wait for.
     #[inline]
     pub fn finish(&mut self, length: usize, since: MonoTime) -> bool {
         let gates = std::mem::take(&mut self.current_request_gates);
@@ -98,21 +98,24 @@ impl ReplyQueue {
         gates > 0
     }
 
-    /// Releases the replies whose wait is over, and names the lane that the next one waits for.
+    /// Releases the replies whose wait is over, and returns the lane that the next one waits for. A
+    /// reply whose gate has failed or timed out is replaced by an error.
     pub fn release(
         &mut self,
         lanes: &Lanes,
         now: MonoTime,
         stats: &mut ClientStats,
     ) -> Option<LaneId> {
-        // Errors take their replies' places all at once, since what follows them may be megabytes.
+        // All errors are spliced in at once, since each splice moves what follows, which may be
+        // megabytes.
         let (mut errors, mut offset, mut awaited) = (Vec::new(), self.released, None);
         while let Some(hold) = self.held.front() {
             let gates = || self.gates.range(..hold.gates);
             let wrote = gates().any(|gate| gate.wrote);
-            let unmet =
-                gates().map(|c| (c.lane, lanes.check_gate(c))).find(|(_, v)| *v != GateState::Open);
-            let length = match unmet {
+            let closed_gate = gates()
+                .map(|gate| (gate.lane, lanes.check_gate(gate)))
+                .find(|(_, state)| *state != GateState::Open);
+            let length = match closed_gate {
                 Some((lane, GateState::Pending)) if now - hold.since < REPLY_TIMEOUT => {
                     awaited = Some(lane);
                     break;
@@ -139,8 +142,8 @@ impl ReplyQueue {
         awaited
     }
 
-    /// Until when the released replies had better wait for the next, which came in with them and
-    /// will soon be saved: one write for a pipeline costs both ends less than several.
+    /// Until when the released replies should wait for the next one, which arrived with them and
+    /// will soon be saved. One write for a whole pipeline costs both ends less than several.
     #[inline]
     pub fn coalesces_until(&self) -> Option<MonoTime> {
         let next = self.held.front().filter(|next| next.since <= self.released_since)?;

@@ -1,4 +1,5 @@
-//! Clients that have yet to give the password. Whatever runs the node keeps their connections.
+//! Requests from clients that have yet to give the password. The node's driver keeps their
+//! connections.
 
 use cluster::MonoTime;
 use commands::ScreeningResult;

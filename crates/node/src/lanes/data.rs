@@ -1,4 +1,4 @@
-//! A data lane with keys in it: when it may be written, and what its answers wait for.
+//! A data lane with keys in it: when it may be written, and what its replies wait for.
 
 use std::time::Duration;
 
@@ -12,9 +12,9 @@ use super::io::NodeLaneIo;
 use super::memory::LaneMemory;
 use super::unsaved::UnsavedKeys;
 
-/// Looking back undoes and redoes all that is unsaved, so a token bucket limits it to this many
-/// bytes a microsecond in each lane. Without that, a hot key's reads would slow its writes, and so
-/// have ever more to undo.
+/// A look back undoes and redoes all of a lane's unsaved writes, so a token bucket limits each lane
+/// to this many bytes of that a microsecond. Otherwise a hot key's reads would slow its writes, and
+/// so have ever more to undo.
 const LOOK_BACK_BYTES_PER_US: usize = 32;
 const LOOK_BACK_BURST: Duration = Duration::from_millis(1);
 /// A read never looks back past more than this, which would make for a long turn.
@@ -28,7 +28,7 @@ pub enum LaneAccess {
     ReadOnly,
     /// No write can be saved, and the unsaved ones have yet to be retracted.
     Halting,
-    /// No write can be saved. The lane shows only what is.
+    /// No write can be saved, and the lane holds only saved writes.
     Halted,
 }
 
@@ -40,28 +40,29 @@ pub enum TxnDenial {
     /// The keyspace could not go on: pages or room are on their way, the lane is full, or its
     /// superblock is wrong. A damaged superblock is mended by the next check of its page.
     Aborted(TxnAbort),
-    /// The node cannot yet be sure that the lane is still its own.
+    /// The node has no lease, so it cannot be sure that the lane is still its own.
     NoLease,
-    /// It is a read that must look back, which the lane cannot afford until then.
-    FormerOwnerMayRead(MonoTime),
-    /// It is a write, and those must wait for the lane's followers.
+    /// A read must look back, and the lane has no tokens for that until this time.
+    LookBackThrottled(MonoTime),
+    /// A write must wait, because too much of the lane is unsaved or a follower is unreachable.
     LaneBacklogged,
-    /// It is a write, and the node's links are full.
+    /// A write must wait, because the node's links have too much unacknowledged.
     LinksBacklogged,
-    /// It is a write, and the stripe is short of lanes.
+    /// A write is refused, because the stripe is short of lanes.
     Unprotected,
 }
 
 /// What came of a transaction.
 #[derive(Clone, Copy)]
 pub struct TxnOutcome {
-    /// The latest write that it made or saw. Its answer waits until that is saved.
+    /// The latest write that the transaction made or saw. Its reply waits until that write is
+    /// saved.
     pub position: Position,
-    /// Whether it changed a key in a way that a client could tell.
+    /// Whether the transaction changed a key in a way that a client could see.
     pub wrote: bool,
 }
 
-/// What a transaction runs under.
+/// The time and the policies of one transaction.
 #[derive(Clone, Copy)]
 pub struct TxnOptions {
     pub now: MonoTime,
@@ -85,16 +86,17 @@ pub struct DataLane {
     /// acknowledged: the epoch may have dropped a parity that lacks the write, and a store that is
     /// restored could forget the epoch and rebuild the lane from that parity.
     pub is_epoch_confirmed: bool,
-    /// Changes whenever answers that are waiting can no longer be given.
+    /// Changes whenever the replies that wait on this lane must fail. A
+    /// [`ReplyGate`](super::ReplyGate) holds the value from when it was made.
     pub generation: u64,
     pub maintenance: MaintenanceState,
-    /// Whether it is in the queue for chores.
+    /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
-    /// As last read.
+    /// The keyspace's usage, as of the last report that could read it.
     pub usage: KeyspaceUsage,
     /// When the lane came here, or, once it is retiring, when it began to.
     pub since: MonoTime,
-    /// When the looking back done so far will have been paid for.
+    /// The state of the token bucket: when the look backs done so far will have been paid for.
     look_back_paid_at: MonoTime,
     access: LaneAccess,
     free_map: FreeMap,
@@ -127,8 +129,8 @@ impl DataLane {
         matches!(self.access, LaneAccess::Halting | LaneAccess::Halted)
     }
 
-    /// Takes what the map now allows, and tells whether answers that are waiting must fail: they
-    /// would be retracted, or saved by too few.
+    /// Sets what the map now allows. Returns whether the waiting replies must fail, because their
+    /// writes will be retracted or would be saved by too few followers.
     pub fn set_access(&mut self, access: LaneAccess, io: &mut dyn LaneIo) -> bool {
         let before = self.access;
         if !(access == LaneAccess::Halting && self.is_halted()) {
@@ -138,13 +140,13 @@ impl DataLane {
         self.finish_halting(io) || weakened
     }
 
-    /// Retracts what is unsaved, if that is due and can be done, and tells whether it did.
+    /// Retracts the unsaved writes, if that is due and can be done. Returns whether it was done.
     pub fn finish_halting(&mut self, io: &mut dyn LaneIo) -> bool {
         let done =
             self.access == LaneAccess::Halting && self.owner.is_serving() && self.owner.retract(io);
         if done {
             self.access = LaneAccess::Halted;
-            // It shows the room that the retracted writes took and left. [forget-free-map]
+            // The free map still reflects the retracted writes. [forget-free-map]
             if follows_rule(Rule::ForgetFreeMap) {
                 self.free_map = FreeMap::default();
             }
@@ -162,6 +164,11 @@ impl DataLane {
     }
 
     /// Runs `work` on the lane's keys, all or nothing.
+    ///
+    /// A read that saw another client's unsaved write would have to wait for that write. If it may,
+    /// it runs a second time as a look back, on the lane as of the stable mark, and is answered at
+    /// once. Should that run turn out to write, as a script may, it is dropped and `work` runs a
+    /// third time in the present.
     #[inline]
     pub fn transact(
         &mut self,
@@ -183,7 +190,7 @@ impl DataLane {
         if let Err(later) = self.pay_for_look_back(options.now) {
             // Waiting for the write is quicker, unless it will not be saved soon.
             return if self.owner.is_stalled(io) {
-                Err(TxnDenial::FormerOwnerMayRead(later))
+                Err(TxnDenial::LookBackThrottled(later))
             } else {
                 Ok(outcome)
             };
@@ -211,7 +218,7 @@ impl DataLane {
         }
     }
 
-    /// Runs `work` and rolls it back, so that the pages that it lacks are sent for.
+    /// Runs `work` and rolls it back, so that the pages that it lacks are requested.
     pub fn dry_run(
         &mut self,
         options: TxnOptions,
@@ -227,8 +234,8 @@ impl DataLane {
     }
 
     /// Whether the transaction that has just run was a read that could be ordered before the
-    /// unsaved writes instead. Nobody has been told of those, and under the lease no later owner
-    /// can have shown them.
+    /// unsaved writes instead. That is linearizable because no client has been told of those
+    /// writes, and under the lease no later owner can have shown them.
     fn may_look_back(&self, options: TxnOptions, buffers: &TxnBuffers) -> bool {
         options.may_look_back
             && only_reads(&buffers.accesses)
@@ -236,7 +243,7 @@ impl DataLane {
             && self.owner.unsaved_bytes() <= MAX_LOOK_BACK_BYTES
     }
 
-    /// Charges the lane for one more look back, or tells when it can afford one.
+    /// Charges the lane for one more look back, or returns when it can afford one.
     fn pay_for_look_back(&mut self, now: MonoTime) -> Result<(), MonoTime> {
         let debt = self.look_back_paid_at - now;
         if debt > LOOK_BACK_BURST {

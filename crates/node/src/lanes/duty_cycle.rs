@@ -1,21 +1,23 @@
-//! How much of a node's time goes to chores, and when.
+//! How much of a node's time goes to maintenance (expiry and compaction), and when.
 //!
-//! A node that has clients does chores in the gaps between requests, and rests after each. One that
-//! did them back to back would fill its own core and its parities', and every request would queue.
+//! A node that has clients does maintenance in the gaps between requests, and rests after each
+//! slice. Without the rests, maintenance would fill the node's core and those of its parities, and
+//! every request would queue.
 
 use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::MAX_MAINTENANCE_SLICE;
 
-/// A node whose turns take this long is flat out, and would soon be behind.
+/// A node whose turns take this long is saturated, and its maintenance would soon fall behind.
 const SATURATED_TURN: Duration = Duration::from_millis(1);
 const IDLE_SLICE: Duration = Duration::from_micros(400);
-/// How long chores wait for a gap. Timers have this grain too, so that much rest can be saved up.
+/// How long maintenance waits for a gap between requests. Timers are no finer than this, so this
+/// much rest can also be carried over.
 const MAX_DEFERRAL: Duration = Duration::from_millis(1);
 
-/// Slices of about this length, which take one part in `share` of the time. The parities spend
-/// nearly as much again.
+/// Slices of about `slice`, which take one part in `share` of the time. The parities spend nearly
+/// as much again.
 struct DutyCycle {
     slice: Duration,
     share: u32,
@@ -23,22 +25,23 @@ struct DutyCycle {
 
 /// One step at a time, spread over the tick: enough for what ordinary writes leave behind.
 const LOW_DUTY_CYCLE: DutyCycle = DutyCycle { slice: Duration::from_micros(15), share: 16 };
-/// Several steps share their packets, which otherwise cost as much as they do.
+/// For a node that is behind or saturated. Several steps share their packets, which otherwise cost
+/// as much as the steps.
 const HIGH_DUTY_CYCLE: DutyCycle = DutyCycle { slice: Duration::from_micros(250), share: 4 };
 
 #[derive(Default)]
 pub struct MaintenancePacer {
-    /// Whether the last tick found chores left over from the one before.
+    /// Whether the last tick found maintenance left over from the tick before.
     pub is_behind: bool,
     next_slice_at: MonoTime,
     /// How long the last turn was busy.
     busy: Duration,
-    /// The less of that and the one before: a single long turn may be a stall of the machine.
+    /// The shorter of the last two turns, since a single long turn may be a stall of the machine.
     steadily_busy: Duration,
 }
 
 impl MaintenancePacer {
-    /// Tells how long chores may take of a turn that has been `busy` so far, if they may run.
+    /// How long maintenance may run in a turn that has been `busy` so far, or `None` if it may not.
     #[inline]
     pub fn begin_turn(
         &mut self,
@@ -47,7 +50,7 @@ impl MaintenancePacer {
         busy: Duration,
     ) -> Option<Duration> {
         self.steadily_busy = busy.min(std::mem::replace(&mut self.busy, busy));
-        // What a busy turn has to send would wait for the chores.
+        // A busy turn has output, which maintenance would delay. So it is put off for longer.
         let due =
             if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + MAX_DEFERRAL };
         let Some(duty_cycle) = self.duty_cycle(has_clients) else { return Some(IDLE_SLICE) };
@@ -57,7 +60,7 @@ impl MaintenancePacer {
         })
     }
 
-    /// Chores that began `now` took this long.
+    /// Records that a slice which began `now` took this long, and schedules the rest after it.
     pub fn handle_slice(&mut self, has_clients: bool, now: MonoTime, took: Duration) {
         let Some(duty_cycle) = self.duty_cycle(has_clients) else { return };
         let saved_us = (MAX_DEFERRAL + self.steadily_busy).as_micros() as u64;
@@ -65,16 +68,16 @@ impl MaintenancePacer {
         self.next_slice_at = since + took.min(MAX_MAINTENANCE_SLICE) * duty_cycle.share;
     }
 
-    /// When chores may next run.
+    /// When maintenance may next run.
     pub fn deadline(&self, has_clients: bool, now: MonoTime) -> MonoTime {
         self.duty_cycle(has_clients).map_or(now, |_| self.next_slice_at)
     }
 
-    /// An unattended node has none, and never rests.
+    /// A node without clients has no duty cycle, and never rests.
     #[inline]
     fn duty_cycle(&self, has_clients: bool) -> Option<DutyCycle> {
-        let hurries = self.is_behind || self.steadily_busy >= SATURATED_TURN;
-        has_clients.then_some(if hurries { HIGH_DUTY_CYCLE } else { LOW_DUTY_CYCLE })
+        let is_pressed = self.is_behind || self.steadily_busy >= SATURATED_TURN;
+        has_clients.then_some(if is_pressed { HIGH_DUTY_CYCLE } else { LOW_DUTY_CYCLE })
     }
 }
 
@@ -89,16 +92,17 @@ mod tests {
         MaintenancePacer { is_behind, ..MaintenancePacer::default() }
     }
 
-    /// The share of a second that endless chores get, among turns that are busy for these times.
-    fn share(mut pace: MaintenancePacer, has_clients: bool, turns_us: &[u64]) -> f64 {
+    /// The share of a second that endless maintenance gets, among turns that are busy for these
+    /// times.
+    fn share(mut pacer: MaintenancePacer, has_clients: bool, turns_us: &[u64]) -> f64 {
         let (mut now, mut total) = (MonoTime(0), Duration::ZERO);
         let mut turns = turns_us.iter().copied().map(Duration::from_micros).cycle();
         while now < MonoTime(0) + SECOND {
             let busy = turns.next().unwrap();
             now = now + busy + Duration::from_micros(5);
-            if let Some(slice) = pace.begin_turn(has_clients, now, busy) {
+            if let Some(slice) = pacer.begin_turn(has_clients, now, busy) {
                 let took = STEP * slice.div_duration_f32(STEP).ceil() as u32;
-                pace.handle_slice(has_clients, now, took);
+                pacer.handle_slice(has_clients, now, took);
                 (now, total) = (now + took, total + took);
             }
         }
@@ -106,7 +110,7 @@ mod tests {
     }
 
     #[test]
-    fn chores_get_their_share_and_no_more_whether_or_not_there_are_gaps() {
+    fn maintenance_gets_its_share_and_no_more_whether_or_not_there_are_gaps() {
         for (is_behind, duty_cycle) in [(false, LOW_DUTY_CYCLE), (true, HIGH_DUTY_CYCLE)] {
             for turns_us in [&[30, 0][..], &[30], &[700]] {
                 let share = share(pacer(is_behind), true, turns_us) * f64::from(duty_cycle.share);
@@ -116,7 +120,7 @@ mod tests {
     }
 
     #[test]
-    fn chores_keep_up_with_a_node_that_is_flat_out() {
+    fn maintenance_keeps_up_on_a_saturated_node() {
         assert!(share(pacer(false), true, &[4_000]) > 0.24);
     }
 
@@ -126,10 +130,10 @@ mod tests {
     }
 
     #[test]
-    fn chores_wait_for_a_gap_and_one_long_turn_does_not_hurry_them() {
-        let (mut pace, now) = (pacer(false), MonoTime(10));
-        assert_eq!(pace.begin_turn(true, now, STEP), None);
-        assert_eq!(pace.begin_turn(true, now, Duration::ZERO), Some(LOW_DUTY_CYCLE.slice));
-        assert_eq!(pace.begin_turn(true, now + SECOND, SECOND), Some(LOW_DUTY_CYCLE.slice));
+    fn maintenance_waits_for_a_gap_and_one_long_turn_does_not_hurry_it() {
+        let (mut pacer, now) = (pacer(false), MonoTime(10));
+        assert_eq!(pacer.begin_turn(true, now, STEP), None);
+        assert_eq!(pacer.begin_turn(true, now, Duration::ZERO), Some(LOW_DUTY_CYCLE.slice));
+        assert_eq!(pacer.begin_turn(true, now + SECOND, SECOND), Some(LOW_DUTY_CYCLE.slice));
     }
 }

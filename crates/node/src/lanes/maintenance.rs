@@ -1,4 +1,5 @@
-//! Giving each data lane its turns at expiry and compaction, between clients' requests.
+//! Schedules expiry and compaction for the data lanes, round robin, between clients' requests. A
+//! *step* is one small transaction of such work.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,13 +13,13 @@ use super::duty_cycle::MaintenancePacer;
 use super::held::LaneRole;
 use super::table::{GateState, LaneTable, ReplyGate};
 
-/// The most lanes that a turn looks at, however fast that goes.
-const MAX_LANES_PER_TURN: usize = 128;
-/// Steps in one lane go to the same parities, and so in the same packets.
+/// The most steps in one turn, however quick they are.
+const MAX_STEPS_PER_TURN: usize = 128;
+/// Consecutive steps in one lane go to the same parities, and so share packets.
 const MAX_CONSECUTIVE_STEPS: usize = 8;
-/// So many steps may be unsaved at once. Clients' writes queue behind them.
+/// How many steps may be unsaved at once. Clients' writes queue behind them.
 const MAX_UNSAVED_STEPS: usize = 4;
-/// A longer slice may have another for each of these.
+/// One more step may be unsaved for each such length of the slice.
 const SLICE_PER_UNSAVED_STEP: Duration = Duration::from_micros(25);
 
 pub struct MaintenanceScheduler {
@@ -38,12 +39,13 @@ impl MaintenanceScheduler {
         }
     }
 
-    /// When to do more, unless that waits for the parities.
+    /// When to run next, unless there is nothing to do or the next step waits for the parities.
     pub fn deadline(&self, has_clients: bool, now: MonoTime) -> Option<MonoTime> {
         self.has_room(MAX_UNSAVED_STEPS).then(|| self.pacer.deadline(has_clients, now))
     }
 
-    /// Ends the first lane's turn.
+    /// Ends the first lane's turn. The lane goes to the back of the queue if it has urgent work
+    /// left.
     fn next_lane(&mut self, backlog: MaintenanceBacklog) {
         let lane = self.due.pop_front();
         self.due.extend(lane.filter(|_| backlog == MaintenanceBacklog::Urgent));
@@ -53,7 +55,8 @@ impl MaintenanceScheduler {
         !self.due.is_empty() && self.unsaved.len() < unsaved_steps
     }
 
-    /// Gives every whole lane a turn. A step that is still unsaved holds up the others no longer.
+    /// Queues every whole data lane. Steps that are still unsaved stop counting, so that one
+    /// stalled stripe cannot hold up the other lanes.
     pub fn tick(&mut self, table: &mut LaneTable) {
         self.unsaved.clear();
         self.pacer.is_behind = !self.due.is_empty();
@@ -90,7 +93,7 @@ impl MaintenanceScheduler {
         }
     }
 
-    /// Does steps until `slice` is over, and tells how long they took.
+    /// Runs steps until `slice` is over, and returns how long they took.
     fn maintain_for(
         &mut self,
         table: &mut LaneTable,
@@ -102,26 +105,26 @@ impl MaintenanceScheduler {
             MAX_UNSAVED_STEPS + slice.div_duration_f32(SLICE_PER_UNSAVED_STEP) as usize;
         let stopwatch_us = self.stopwatch_us;
         let (began_us, mut took) = (stopwatch_us(), Duration::ZERO);
-        let mut streak = 0;
-        for _ in 0..MAX_LANES_PER_TURN {
+        let mut consecutive_steps = 0;
+        for _ in 0..MAX_STEPS_PER_TURN {
             if took >= slice || !self.has_room(unsaved_steps) {
                 break;
             }
             let backlog = self.maintain(table, self.due[0], options);
             took = Duration::from_micros(stopwatch_us() - began_us);
-            streak += 1;
+            consecutive_steps += 1;
             if backlog == MaintenanceBacklog::Clear
-                || streak == MAX_CONSECUTIVE_STEPS
+                || consecutive_steps == MAX_CONSECUTIVE_STEPS
                 || took >= slice
             {
                 self.next_lane(backlog);
-                streak = 0;
+                consecutive_steps = 0;
             }
         }
         took
     }
 
-    /// Does one step in a lane. One that cannot be done waits for the next tick.
+    /// Runs one step in a lane. If the step fails, the lane waits for the next tick.
     fn maintain(
         &mut self,
         table: &mut LaneTable,

@@ -1,4 +1,4 @@
-//! Where the keyspace meets the stripe.
+//! The adapter between `keyspace`, which knows no parity, and `stripe`, which knows no keys.
 
 use commands::TxnBody;
 use keyspace::{FreeMap, KeyAccess, Keyspace, Superblock, TransactionSize, TxnAbort, TxnMemory};
@@ -22,7 +22,8 @@ impl<'t> LaneMemory<'t> {
         buffers: &'t mut TxnBuffers,
         io: &'t mut dyn LaneIo,
     ) -> Self {
-        // What an earlier transaction did not commit, it has rolled back in the bytes already.
+        // An earlier transaction that did not commit has already rolled its bytes back, but not the
+        // free map.
         free_map.roll_back();
         buffers.accesses.clear();
         Self {

@@ -1,11 +1,11 @@
-//! Checking every data page against its checksum, over and over, with no help from other nodes.
+//! Checks every data page against its checksum, over and over, with no help from other nodes.
 //!
 //! A plain read does not check its pages, so this bounds how long a flipped bit can be served. A
-//! cursor goes through the data lanes at the speed that covers them all in [`Limits::page_check_pass`].
+//! cursor goes through the data lanes at the speed that covers them all in [`page_check_pass`].
 //! Each turn of the loop checks the pages that have fallen due since the last, so the work neither
 //! yields to load nor comes in bursts. Two checks of one page are at most two passes apart.
 //!
-//! [`Limits::page_check_pass`]: crate::limits::NodeLimits::page_check_pass
+//! [`page_check_pass`]: crate::limits::NodeLimits::page_check_pass
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub struct PageCheckScheduler {
     /// The lanes that this pass has yet to finish. The cursor is in the last.
     pending: Vec<LaneId>,
     next_page: u32,
-    /// It never falls during a pass, so that lanes which shrink do not hold up the others.
+    /// The speed never falls during a pass, so that lanes which shrink do not hold up the others.
     pages_per_s: f64,
     due_pages: f64,
     ran_at: MonoTime,

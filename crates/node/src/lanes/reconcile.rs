@@ -1,4 +1,4 @@
-//! Making the lanes that a node holds those that the map gives it.
+//! Reconciles the lanes that a node holds with those that the map gives it.
 
 use cluster::{ClusterMap, Holder, LaneId, MapVersion, MonoTime, NodeId, Stripe, StripeId};
 use keyspace::Superblock;
@@ -99,7 +99,7 @@ struct StripeView<'a> {
 }
 
 impl StripeView<'_> {
-    /// Our tenure of a place, as its holder or its next.
+    /// This node's entry at a place, as the place's holder or as its incoming copy.
     fn own_holder(self, place: u8) -> Option<Holder> {
         let mut holders = self.stripe.holders();
         holders
@@ -152,8 +152,8 @@ impl StripeView<'_> {
         (whole as u8).saturating_sub(self.k)
     }
 
-    /// Whether to keep a lane that is no longer ours: it moved by plan, and may yet save its last
-    /// writes.
+    /// Whether to keep a lane that is no longer this node's. It is kept if it moved by plan, since
+    /// it may yet save its last writes.
     fn retire(self, lane: &mut HeldLane, now: MonoTime) -> bool {
         let place = lane.envelope.from.place;
         let LaneRole::Data(data) = &mut lane.role else { return false };

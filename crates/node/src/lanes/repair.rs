@@ -1,10 +1,13 @@
-//! Sharing the background bandwidth among the lanes that are being repaired.
+//! Shares the background bandwidth among the lanes that are being repaired.
 //!
-//! Pages that a client waits for never come here. Of the rest, residuals and answers go first, since
-//! a sweep waits for each. Next comes the one lane that will give a stripe with no slack some back, and for as
-//! long as a node has a part in that, it starts nothing else. Among equals the lowest stripe goes
-//! first: every node keeps to that order, so that they all work on the same few stripes, and each
-//! is whole again as early as it can be. Scrubs get what is left.
+//! Pages that a client waits for bypass this scheduler. The rest go in this order:
+//!
+//! 1. Residuals and answers to other nodes' decodes, since a rebuild is waiting for each.
+//! 2. In a stripe with no slack, the one lane that will restore some. While a node has a part in
+//!    such a repair, it starts no other.
+//! 3. Other rebuilds. Every node takes the lowest stripe first, so that all work on the same few
+//!    stripes, and each is whole again as early as it can be.
+//! 4. Answers to scrubs.
 
 use std::time::Duration;
 
@@ -16,26 +19,26 @@ use super::table::LaneTable;
 use crate::bdp::BdpEstimator;
 use crate::load::NodeLoad;
 
-/// How many background decodes a node keeps waiting in queues, beside those in transit.
+/// How many background decodes a node keeps queued, beside those in transit.
 const QUEUED_DECODES: usize = 8;
-/// Each takes a scratch at a parity, which has no say in it.
+/// The most decodes in flight. Each takes a scratch at a parity, which cannot refuse it.
 const MAX_DECODES: usize = 128;
-/// Other repairs wait this long after the last pages for a stripe with no slack. So one that is
-/// stuck holds up nothing.
+/// Other repairs wait this long after the last pages for a stripe with no slack. The wait is short
+/// so that an urgent repair that is stuck holds up nothing.
 const URGENT_REPAIR_PRIORITY_WINDOW: Duration = Duration::from_millis(20);
-/// Between these shares of a node's time at work, its clients' requests begin to queue. So repairs
-/// ease off, unless a stripe has no slack; but however busy it is, they go on.
+/// Between these two loads, clients' requests begin to queue. So the repair rate falls linearly to
+/// [`MIN_RATE_SHARE`], unless a stripe has no slack.
 const LOW_LOAD: f32 = 0.4;
 const HIGH_LOAD: f32 = 0.7;
 const MIN_RATE_SHARE: f32 = 0.5;
-/// The least time over which the pace of the sweeps is taken.
+/// The shortest period over which the rate of decodes is sampled.
 const RATE_SAMPLE_PERIOD: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct RepairScheduler {
     /// The lanes with pages to decode, fold or send, as (slack, lane): the most urgent first.
     lanes: Vec<(u8, LaneId)>,
-    /// Until when only stripes with no slack are worked on.
+    /// Until this time, only stripes with no slack are repaired.
     urgent_until: MonoTime,
     decodes: BdpEstimator,
     /// When the present sample of the decode rate began.
@@ -135,6 +138,6 @@ impl RepairScheduler {
 
 /// The share of its full rate that a repair uses, on a node with clients that is this busy.
 fn rate_share_at(busy_share: f32) -> f32 {
-    let strain = (busy_share - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD);
-    1.0 - (1.0 - MIN_RATE_SHARE) * strain.clamp(0.0, 1.0)
+    let overload = (busy_share - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD);
+    1.0 - (1.0 - MIN_RATE_SHARE) * overload.clamp(0.0, 1.0)
 }

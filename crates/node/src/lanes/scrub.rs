@@ -1,4 +1,5 @@
-//! When parity lanes check themselves: slowly all the time, and quickly when an operator asks.
+//! Schedules the scrubs of parity lanes: a slow one all the time, and a fast *round* when an
+//! operator asks for it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use super::table::LaneTable;
 const MAX_CONCURRENT_LANES: usize = 4;
 /// The slow scrub checks one span in this many ticks.
 const TICKS_PER_SPAN: u32 = 2;
-/// It rests for this long after a link has stalled: it may be the network that is short of room.
+/// The slow scrub pauses for this long after a link has stalled, in case the network is congested.
 const SCRUB_BACKOFF: Duration = Duration::from_secs(5);
 
 #[derive(Default)]

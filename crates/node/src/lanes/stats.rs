@@ -1,4 +1,4 @@
-//! What the lanes tell people and checkers about themselves.
+//! The lanes' statistics, and views of their bytes for tests.
 
 use cluster::{LaneId, MapVersion, NodeStats};
 use stripe::VerifyPages;
@@ -10,13 +10,13 @@ use super::{Lanes, TxnOptions};
 pub struct LaneView<'a> {
     /// The lane.
     pub lane: LaneId,
-    /// Its incarnation.
+    /// The lane's incarnation.
     pub incarnation: MapVersion,
-    /// Its bytes. All beyond them are zero.
+    /// The lane's bytes. All beyond them count as zero.
     pub bytes: &'a [u8],
-    /// Whether it has every page and, if it is a data lane, has been taken over.
+    /// Whether the lane has every page and, if it is a data lane, its owner is established.
     pub whole: bool,
-    /// Whether it has every page, and no unsaved delta.
+    /// Whether the lane has every page, and no unsaved delta.
     pub quiescent: bool,
 }
 
@@ -29,7 +29,7 @@ pub struct RepairCounters {
 }
 
 impl Lanes {
-    /// The lanes' part of the node's figures.
+    /// The lanes' part of the node's statistics.
     pub fn stats(&mut self, options: TxnOptions) -> NodeStats {
         self.read_usage(options);
         let mut stats =
@@ -105,7 +105,8 @@ impl Lanes {
         self.table.data_lanes().any(|(_, data)| data.owner.has_unnoticed_damage())
     }
 
-    /// Flips one bit in the first whole lane that `chosen` picks, and tells whether there was one.
+    /// Flips one bit in the first whole lane that `chosen` picks. Returns whether there was such a
+    /// lane.
     pub fn flip_bit(&mut self, bit: u64, chosen: impl Fn(LaneId) -> bool) -> bool {
         let lanes = self.table.held.iter_mut().filter(|(id, lane)| chosen(**id) && lane.is_whole());
         lanes.into_iter().any(|(_, lane)| match &mut lane.role {

@@ -1,4 +1,4 @@
-//! Which keys have writes that are not yet saved, so that only their readers wait.
+//! Tracks which keys have unsaved writes, so that only the readers of those keys wait.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ pub struct UnsavedKeys {
     /// The latest change of each key, by its hash.
     latest: FxHashMap<u64, Position>,
     in_order: VecDeque<UnsavedChange>,
-    /// The latest change of every key at once.
+    /// The latest write that changed every key at once: a flush or a retraction.
     latest_clear: Position,
 }
 

@@ -1,4 +1,4 @@
-//! Peer connections: greeting them, and joining them to links.
+//! Peer connections: exchanging preambles, attaching connections to links, and receiving frames.
 
 use std::time::Duration;
 
@@ -18,16 +18,16 @@ const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct PeerConn {
     state: PeerConnState,
-    /// What is left to send of our greeting.
+    /// The part of our preamble that has yet to be sent.
     preamble: ByteQueue,
     pub input: ByteQueue,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PeerConnState {
-    /// It came in, and has yet to say who it is.
+    /// The connection was accepted at this time, and its preamble has yet to arrive.
     Accepted(MonoTime),
-    /// It asked for another node. It has been told who we are, and will hang up.
+    /// The dialler wanted another node. Our preamble tells it who we are, and it will then close.
     Misdirected(MonoTime),
     Dialled(NodeId),
     Open(NodeId),
@@ -48,13 +48,13 @@ impl PeerConn {
 
 /// What comes next on a connection.
 pub enum PeerInput<'a> {
-    /// Nothing whole.
+    /// No complete preamble or frame.
     Incomplete,
-    /// This many bytes that need no more done.
+    /// This many bytes, which the transport has dealt with.
     Handled(usize),
-    /// This many bytes, with new letters from a peer in them.
+    /// This many bytes, which hold new messages from a peer.
     Messages(usize, NodeId, &'a [u8]),
-    /// This many bytes, with letters in them that there is no room for. They will come again.
+    /// This many bytes, which hold messages that there is no room to defer. They will come again.
     Skipped(usize, NodeId, &'a [u8]),
 }
 
@@ -67,7 +67,7 @@ impl Transport {
         self.conns.get_mut(&conn).map(|peer_conn| &mut peer_conn.input)
     }
 
-    /// Takes the greeting or frame at the start of `input`.
+    /// Takes the preamble or frame at the start of `input`.
     pub fn receive<'a>(
         &mut self,
         conn: ConnId,
@@ -93,7 +93,8 @@ impl Transport {
         let outbound = &mut outbox.queue_mut(peer).stream;
         let Some(frame) = LinkFrame::decode(input)? else {
             if input.len() > self.limits.window_bytes {
-                // Its acknowledgements are behind a long frame, which is on its way.
+                // The peer's acknowledgements are behind a long frame that is arriving, so it has
+                // not stalled.
                 outbound.reset_stall_timer(self.now);
                 link.is_receiving_long_frame = true;
             }
@@ -125,8 +126,8 @@ impl Transport {
         if reason == CloseReason::Refused {
             self.heartbeat_due |= !std::mem::replace(&mut outbox.queue_mut(peer).is_gone, true);
         }
-        let spare = link.handle_close(conn, self.now);
-        self.discard(spare, actions);
+        let previous = link.handle_close(conn, self.now);
+        self.discard(previous, actions);
         self.review_at = self.now;
     }
 
@@ -181,18 +182,18 @@ impl Transport {
 
     pub(super) fn close_unidentified(&mut self, actions: &mut ActionQueue) {
         let now = self.now;
-        let overstays = |peer_conn: &PeerConn| match peer_conn.state {
+        let has_timed_out = |peer_conn: &PeerConn| match peer_conn.state {
             PeerConnState::Accepted(since) | PeerConnState::Misdirected(since) => {
                 now - since > PREAMBLE_TIMEOUT
             }
             PeerConnState::Dialled(_) | PeerConnState::Open(_) => false,
         };
-        let strangers = self.conns.extract_if(|_, peer_conn| overstays(peer_conn));
-        strangers.for_each(|(conn, _)| actions.push(IoAction::Close(conn)));
+        let unidentified = self.conns.extract_if(|_, peer_conn| has_timed_out(peer_conn));
+        unidentified.for_each(|(conn, _)| actions.push(IoAction::Close(conn)));
     }
 
-    /// `map` is ours, if it has us as a member. Until then we keep no links, so that there is
-    /// nothing to resume should we be dropped from it unawares.
+    /// `map` is `None` until this node is a member. A non-member keeps no links, so it has no
+    /// stream to resume if it joined and was dropped without learning of it.
     fn handle_preamble(
         &mut self,
         conn: ConnId,
@@ -246,8 +247,8 @@ impl Transport {
     ) {
         let Some(peer_conn) = self.conns.get_mut(&conn) else { return };
         let protocol = outbox.protocol(to);
-        let nowhere = (cluster::ClusterId(0), cluster::MapVersion(0));
-        let (cluster, version) = map.map_or(nowhere, |map| (map.cluster, map.version()));
+        let no_map = (cluster::ClusterId(0), cluster::MapVersion(0));
+        let (cluster, version) = map.map_or(no_map, |map| (map.cluster, map.version()));
         Preamble { cluster, from: self.local, to, version, protocol }
             .encode(peer_conn.preamble.tail_mut());
         actions.push(IoAction::Write(conn));

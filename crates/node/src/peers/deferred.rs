@@ -1,7 +1,7 @@
-//! The letters from one peer that are ahead of this node's map.
+//! The messages from one peer that are ahead of this node's map.
 //!
-//! They are not acknowledged until they have been acted on. So their sender still keeps them, its
-//! own windows hold it back, and it reports the link as stalled if the map never comes.
+//! A deferred message is not acknowledged until it has been acted on. So its sender still keeps it,
+//! feels backpressure, and reports the link as stalled if the map never comes.
 
 use std::collections::VecDeque;
 
@@ -14,7 +14,7 @@ pub struct DeferredMessages {
 }
 
 struct DeferredMessage {
-    /// Where the frame that brought it starts in the peer's stream.
+    /// Where the message's frame starts in the peer's stream.
     frame_offset: u64,
     min_map_version: MapVersion,
     bytes: Box<[u8]>,
@@ -47,7 +47,7 @@ impl DeferredMessages {
         self.queue.push_back(message);
     }
 
-    /// Takes the first letter, if `map` has caught up with it.
+    /// Takes the first message, if `map` has caught up with it.
     pub fn pop(&mut self, map: &ClusterMap) -> Option<Box<[u8]>> {
         let message =
             self.queue.pop_front_if(|message| map.history.includes(message.min_map_version))?;

@@ -1,13 +1,13 @@
-//! The bytes of a connection between two nodes: a greeting each way, then frames.
+//! The bytes of a connection between two nodes: a preamble each way, then frames.
 //!
 //! ```text
-//! greeting  | cluster: u64 | from: u64 | to: u64 | version of the sender's map: u64 | protocol: u16 |
-//! frame     | checksum: u32 | length: u32 | offset: u64 | received: u64 | letters ... |
+//! preamble  | cluster: u64 | from: u64 | to: u64 | version of the sender's map: u64 | protocol: u16 |
+//! frame     | checksum: u32 | length: u32 | offset: u64 | received: u64 | messages ... |
 //! ```
 //!
-//! `offset` is where the frame starts among all that its sender ever sent this peer, over any
-//! connection, and `received` is how much of this peer's stream it has acted on. Numbers are
-//! little-endian.
+//! `offset` is where the frame starts in all that its sender has ever sent to this peer, over any
+//! connection. `received` acknowledges how much of the opposite stream the sender has acted on.
+//! Numbers are little-endian.
 
 use cluster::wire::MalformedMessage;
 use cluster::{ClusterId, MapVersion, NodeId, ProtocolVersion};
@@ -83,7 +83,7 @@ impl<'a> LinkFrame<'a> {
     }
 }
 
-/// TCP's own checksum is weak, and a delta that arrives wrong spoils a parity.
+/// Frames have a checksum because TCP's own is weak, and a corrupted delta would corrupt a parity.
 fn checksum(frame: &[u8]) -> u32 {
     XxHash3_64::oneshot(&frame[4..]) as u32
 }

@@ -1,4 +1,5 @@
-//! All that a node keeps about one peer: the stream, what carries it, and how the peer seems.
+//! The transport's state for one peer: what has been received, which connection is in use, and when
+//! to dial.
 
 use std::time::Duration;
 
@@ -8,37 +9,40 @@ use probes::{RarePath, reach};
 use super::stream::ReceiveStream;
 use crate::ConnId;
 
-/// A connection that has moved nothing for this long is replaced, rather than left to TCP's
-/// ever longer pauses.
+/// A connection that has made no progress for this long is replaced, rather than left to TCP's
+/// exponential backoff.
 const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// When many are stuck the fault is in none of them, and each new one would send its backlog again
-/// as fast as it could. So a node waits this long for each link that is stalled.
+/// When many links are stalled the fault is not in their connections, and each new connection would
+/// resend its whole backlog. So the timeout grows by this much for each stalled link.
 const RECONNECT_TIMEOUT_PER_STALLED_LINK: Duration = Duration::from_millis(250);
 const MAX_RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 const MIN_REDIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_REDIAL_BACKOFF: Duration = Duration::from_millis(200);
-/// Either end may dial. The one with the higher name lets the other go first.
+/// Either end may dial. The one with the higher id waits this long, so that the other usually goes
+/// first.
 const DIAL_TIEBREAK_DELAY: Duration = Duration::from_millis(30);
 
 pub struct PeerLink {
     pub inbound: ReceiveStream,
-    /// Where it listens, once our map says so.
+    /// The peer's address, once our map lists it.
     pub address: Option<String>,
-    /// A version of the map that has it as a member.
+    /// A version of the map that has the peer as a member.
     pub member_at: MapVersion,
-    /// Whether we share a stripe. If so we stay connected, and so hear at once if it dies.
+    /// Whether the peer shares a stripe with us. Such a link stays connected, so that we learn at
+    /// once if the peer dies.
     pub is_stripe_peer: bool,
     /// The connection that we send on.
     pub conn: Option<ConnId>,
-    /// The one before it, which the peer may still be sending on if we both dialled.
+    /// The connection before `conn`, which the peer may still be sending on if both ends dialled.
     pub previous_conn: Option<ConnId>,
     /// Whether more of a long frame has come since the last tick.
     pub is_receiving_long_frame: bool,
-    /// Whether the peer's latest frame came on the spare.
+    /// Whether the peer's latest frame came on `previous_conn`, so that each direction has its own
+    /// connection.
     is_crossed: bool,
     tiebreak_delay: Duration,
     redial_backoff: Duration,
-    /// When the connection was made, or else when the next may be.
+    /// When `conn` was made or, if there is none, the earliest time for the next dial.
     dialled: MonoTime,
 }
 
@@ -60,7 +64,8 @@ impl PeerLink {
         }
     }
 
-    /// Sends on `conn` from now on, and gives up the connection that is now one too many.
+    /// Sends on `conn` from now on. A link keeps two connections at most, so this returns any
+    /// third.
     pub fn adopt(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
         if std::mem::take(&mut self.is_crossed) {
             reach(RarePath::LinkUncrossed);
@@ -71,7 +76,7 @@ impl PeerLink {
         surplus
     }
 
-    /// The peer has greeted us.
+    /// The peer's preamble has arrived, so the connection works.
     pub fn handle_preamble(&mut self) {
         self.redial_backoff = Duration::ZERO;
     }
@@ -82,10 +87,11 @@ impl PeerLink {
         self.is_crossed = self.previous_conn == Some(conn);
     }
 
-    /// A connection has ended. Gives up the other, if that is no longer to be trusted.
+    /// A connection has ended. If it was the one that we send on, returns the previous one to be
+    /// closed too, since the same fault may have hit both.
     pub fn handle_close(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
         if self.conn.take_if(|current| *current == conn).is_none() {
-            self.previous_conn.take_if(|spare| *spare == conn);
+            self.previous_conn.take_if(|previous| *previous == conn);
             return None;
         }
         self.dialled = now + self.redial_backoff + self.tiebreak_delay;
@@ -102,7 +108,7 @@ impl PeerLink {
             .clamp(MIN_RECONNECT_TIMEOUT, MAX_RECONNECT_TIMEOUT);
         match (self.conn, waiting_since) {
             // With a connection for each direction, TCP spends a packet on every acknowledgement.
-            // One end dials a third, and both take to that.
+            // So one end dials a third connection, and both switch to that.
             (Some(_), _) if self.is_crossed && self.tiebreak_delay.is_zero() => {
                 Some(self.dialled + MIN_RECONNECT_TIMEOUT)
             }
@@ -125,7 +131,7 @@ mod tests {
         })
     }
 
-    fn talk([first, second]: &mut [PeerLink; 2]) {
+    fn exchange_frames([first, second]: &mut [PeerLink; 2]) {
         first.handle_frame(second.conn.unwrap());
         second.handle_frame(first.conn.unwrap());
     }
@@ -136,14 +142,14 @@ mod tests {
         for (end, conns) in ends.iter_mut().zip([[1, 2], [2, 1]]) {
             conns.into_iter().for_each(|conn| _ = end.adopt(ConnId(conn), START));
         }
-        talk(&mut ends);
+        exchange_frames(&mut ends);
         assert_eq!(
             ends.each_ref().map(|end| end.dial_at(None, 1)),
             [Some(START + MIN_RECONNECT_TIMEOUT), None]
         );
 
         ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(3), START + MIN_RECONNECT_TIMEOUT));
-        talk(&mut ends);
+        exchange_frames(&mut ends);
         assert_eq!(ends.each_ref().map(|end| end.dial_at(None, 1)), [None, None]);
     }
 
@@ -154,7 +160,7 @@ mod tests {
             ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(conn), START));
         }
         ends[0].handle_frame(ConnId(1));
-        talk(&mut ends);
+        exchange_frames(&mut ends);
         assert_eq!(ends.each_ref().map(|end| end.dial_at(None, 1)), [None, None]);
     }
 

@@ -1,4 +1,4 @@
-//! What one node says to another.
+//! The messages between nodes.
 
 use cluster::wire::{self, MalformedMessage};
 use cluster::{MapUpdate, MapVersion, ProtocolVersion, StripeId};
@@ -12,12 +12,14 @@ pub enum PeerMessage<'a> {
     Lane(Envelope, #[serde(borrow)] LaneMessage<'a>),
     /// A stripe that we share, or shared, changed at this version.
     EpochNotice(MapVersion),
-    /// Your letters are ahead of my map, which is at this version.
+    /// Asks for the map. The sender has deferred messages, because its own map is only at this
+    /// version.
     WantMap(MapVersion),
     Map(MapUpdate),
-    /// Acknowledge this at once.
+    /// Asks for an immediate acknowledgement.
     Ping,
-    /// A long frame of yours is coming in. Its sender cannot tell, once it lies in buffers on the way.
+    /// Says that a long frame from the receiver is arriving. The receiver could not tell that from
+    /// a stall, once the frame lies in the network's buffers.
     ReceivingLongFrame,
     Lease(LeaseMessage),
 }
@@ -32,7 +34,7 @@ pub struct Envelope {
     pub to: LaneAddress,
 }
 
-/// A seat, less the node, which the link tells.
+/// A [`HolderId`] without its node, which is known from the link.
 #[derive(Clone, Copy, Debug)]
 pub struct LaneAddress {
     pub place: u8,
@@ -88,7 +90,8 @@ impl<'a> PeerMessage<'a> {
         _ = wire::encode(self, version, out);
     }
 
-    /// Takes the first letter off `input`, and gives its bytes too.
+    /// Decodes the first message of `input` and advances past it. Also returns the bytes of that
+    /// message.
     pub fn decode_first(
         input: &mut &'a [u8],
         version: ProtocolVersion,
@@ -99,7 +102,8 @@ impl<'a> PeerMessage<'a> {
         Ok((message, bytes))
     }
 
-    /// Whether it may wait a moment for others. Takeovers and decodes take many hops, and may not.
+    /// Whether the message may wait briefly to share a write with others. Takeovers and decodes
+    /// take many hops, so their messages may not.
     pub fn can_coalesce(&self) -> bool {
         match self {
             Self::Lane(_, message) => message.can_coalesce(),

@@ -1,4 +1,5 @@
-//! What the acknowledgements of a stream tell of its path.
+//! Estimates a path's round-trip time (RTT) and bandwidth-delay product from a stream's
+//! acknowledgements. One frame is timed at a time.
 
 use std::time::Duration;
 
@@ -6,8 +7,8 @@ use cluster::MonoTime;
 
 use crate::bdp::BdpEstimator;
 
-/// The usual round trip is taken for at most this many times the shortest. An idle peer acknowledges
-/// late, which says nothing of the path.
+/// The estimate is at most this many times the shortest sample. An idle peer delays its
+/// acknowledgements, which says nothing of the path.
 const MAX_RTT_TO_MIN_RATIO: u32 = 8;
 
 #[derive(Default)]
@@ -27,12 +28,13 @@ pub struct RttEstimator {
 struct RttSample {
     sent: MonoTime,
     end: u64,
-    /// What had been acknowledged when it was sent.
+    /// How much had been acknowledged when the frame was sent.
     acknowledged: u64,
 }
 
 impl RttEstimator {
-    /// Letters up to `end` have been sent. Any that are new can be timed.
+    /// Messages up to `end` have been sent. If any are new and no frame is being timed, this one
+    /// is.
     pub fn handle_flush(&mut self, end: u64, acknowledged: u64, now: MonoTime) {
         if std::mem::replace(&mut self.flushed, end) < end {
             self.sample.get_or_insert(RttSample { sent: now, end, acknowledged });
@@ -40,15 +42,16 @@ impl RttEstimator {
     }
 
     pub fn handle_acknowledged(&mut self, acknowledged: u64, now: MonoTime) {
-        let Some(timing) = self.sample.take_if(|timing| timing.end <= acknowledged) else { return };
-        let took = now - timing.sent;
+        let Some(sample) = self.sample.take_if(|sample| sample.end <= acknowledged) else { return };
+        let took = now - sample.sent;
         self.min_rtt = Some(self.min_rtt.map_or(took, |shortest| shortest.min(took)));
         self.recent = (self.recent.0 + took, self.recent.1 + 1);
         let round_trip = self.round_trip().unwrap_or_default();
-        self.bdp.record((acknowledged - timing.acknowledged) as usize, took, round_trip);
+        self.bdp.record((acknowledged - sample.acknowledged) as usize, took, round_trip);
     }
 
-    /// The estimate rises only in a calm, or a transfer would take its own queue for the path.
+    /// Updates the moving average. It may rise only in a tick that `is_calm`, with no repair under
+    /// way, or a transfer would mistake its own queue for the length of the path.
     pub fn tick(&mut self, is_calm: bool) {
         let (sum, count) = std::mem::take(&mut self.recent);
         if let Some(mean) = sum.checked_div(count) {
@@ -70,7 +73,7 @@ impl RttEstimator {
 mod tests {
     use super::*;
 
-    /// Has each round trip take this many milliseconds, for many ticks, and tells the estimate.
+    /// Makes each round trip take `took_ms` for many ticks, and returns the estimate.
     fn after(rtt: &mut RttEstimator, took_ms: u64, is_calm: bool) -> u128 {
         for _ in 0..100 {
             let (start, end) = (rtt.flushed, rtt.flushed + 1);

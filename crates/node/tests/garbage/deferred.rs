@@ -7,14 +7,14 @@ use stripewell_node::{ConnId, ConnKind, IoAction};
 
 use crate::fuzz_node::{FuzzNode, InputFraming, frame};
 
-/// A letter that presumes version 2 of the map.
+/// A message that needs version 2 of the map.
 const NOTICE: [u8; 2] = [1, 2];
 /// A request for the map, from a node that has version 1.
 const WANT_MAP: [u8; 2] = [2, 1];
 const MAP_TAG: u8 = 3;
-const GREETING_BYTES: usize = 34;
+const PREAMBLE_BYTES: usize = 34;
 
-/// Many frames of letters from the future, and then one with the map that they presume.
+/// Many frames of messages that are ahead of the map, and then one with the map that they need.
 fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
     let mut map = target.node.map().unwrap().clone();
     map.history = VersionHistory::try_from(vec![(MapVersion(1), MapVersion(2))]).unwrap();
@@ -35,11 +35,12 @@ fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
 fn connect(target: &mut FuzzNode) -> ConnId {
     let (conn, preamble) = (target.accept(ConnKind::Peer), target.preamble());
     target.node.handle_bytes(conn, &preamble, target.now);
-    target.node.handle_written(conn, GREETING_BYTES);
+    target.node.handle_written(conn, PREAMBLE_BYTES);
     conn
 }
 
-/// Sends frames, and tells how much of the stream the node then acknowledges, if it is connected.
+/// Sends frames, and returns how much of the stream the node then acknowledges, or `None` if it
+/// closes the connection.
 fn send(target: &mut FuzzNode, conn: ConnId, frames: &[u8]) -> Option<u64> {
     target.node.handle_bytes(conn, frames, target.now);
     target.now.instant.0 += 100_000;
@@ -59,7 +60,7 @@ fn split_frames(mut output: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 #[test]
-fn letters_ahead_of_the_map_are_counted_bounded_and_not_acknowledged_until_it_comes() {
+fn messages_ahead_of_the_map_are_counted_bounded_and_not_acknowledged_until_it_comes() {
     let mut target = FuzzNode::new();
     let (notices, map) = flood(&target);
     let conn = connect(&mut target);
@@ -69,7 +70,11 @@ fn letters_ahead_of_the_map_are_counted_bounded_and_not_acknowledged_until_it_co
     let held = target.node.stats().memory.buffers - before;
     assert!((1 << 10..4 << 10).contains(&held), "{held} bytes, where the bound is 1 KiB");
 
-    assert_eq!(send(&mut target, conn, &map), None, "it hangs up, to be sent the rest again");
+    assert_eq!(
+        send(&mut target, conn, &map),
+        None,
+        "it closes the connection, to be sent the rest again"
+    );
     assert_eq!(target.node.map().unwrap().version(), MapVersion(2));
 
     let (conn, all) = (connect(&mut target), [notices, map].concat());

@@ -1,4 +1,5 @@
-//! A member of a cluster, and ways of throwing bytes at it. The fuzzer uses this too.
+//! A node that is a member of a cluster, and ways to feed it arbitrary bytes. The fuzzer uses this
+//! too.
 
 use std::sync::Arc;
 
@@ -13,12 +14,12 @@ use twox_hash::XxHash3_64;
 const CLUSTER: ClusterId = ClusterId(1);
 const VERSION: MapVersion = MapVersion(1);
 
-/// How far into the protocol the bytes are carried before they speak for themselves.
+/// How much valid protocol is wrapped around the arbitrary bytes.
 #[derive(Clone, Copy, Debug)]
 pub enum InputFraming {
     None,
     AfterPreamble,
-    /// As the letters of a sound frame.
+    /// As the messages of a valid frame.
     Framed,
     Controller,
 }
@@ -33,14 +34,15 @@ pub struct FuzzNode {
     pub node: Node,
     pub now: ClockReading,
     controller: Option<ConnId>,
-    /// Each blow comes from a new peer, whose stream starts at 0.
-    blows: u64,
+    /// How many inputs have been fed. Each comes from a new peer, whose stream starts at 0.
+    inputs_fed: u64,
 }
 
 impl FuzzNode {
     pub fn new() -> Self {
         let now = ClockReading { instant: MonoTime(1), unix_us: 1 };
-        let mut target = Self { node: Node::new(settings(), now), now, controller: None, blows: 0 };
+        let mut target =
+            Self { node: Node::new(settings(), now), now, controller: None, inputs_fed: 0 };
         target.turn();
         let mut update = Vec::new();
         wire::encode_frame(
@@ -54,9 +56,9 @@ impl FuzzNode {
         target
     }
 
-    /// Sends bytes, and tells whether the node closed the connection.
+    /// Sends bytes, and returns whether the node closed the connection.
     pub fn feed(&mut self, framing: InputFraming, bytes: &[u8]) -> bool {
-        self.blows += 1;
+        self.inputs_fed += 1;
         let preamble = self.preamble();
         let (conn, bytes) = match (framing, self.controller) {
             (InputFraming::Controller, Some(conn)) => (conn, bytes.to_vec()),
@@ -81,9 +83,9 @@ impl FuzzNode {
         assert_eq!(self.node.output(client), b"+PONG\r\n");
     }
 
-    /// What the latest peer says first.
+    /// The preamble of the latest peer.
     pub fn preamble(&self) -> Vec<u8> {
-        let words = [CLUSTER.0, 100 + self.blows, self.node.id().0, VERSION.0 + 1];
+        let words = [CLUSTER.0, 100 + self.inputs_fed, self.node.id().0, VERSION.0 + 1];
         [words.map(u64::to_le_bytes).as_flattened(), &ProtocolVersion::NEWEST.0.to_le_bytes()]
             .concat()
     }
@@ -92,7 +94,7 @@ impl FuzzNode {
         self.node.handle_accept(kind, "somewhere:1", self.now)
     }
 
-    /// Lets some time pass, and tells which connections were closed.
+    /// Lets some time pass, and returns the connections that were closed.
     fn turn(&mut self) -> Vec<ConnId> {
         self.now.instant.0 += 50_000;
         self.node.handle_turn(self.now);
@@ -154,9 +156,9 @@ fn settings() -> NodeSettings {
     }
 }
 
-/// One 2+1 stripe on three other nodes. A holder believes the others of its stripe, and stops if
-/// they break the protocol; so the besieged node holds no lane.
-fn map(besieged: NodeId) -> ClusterMap {
+/// One 2+1 stripe on three other nodes. A holder trusts the other holders of its stripe, and stops
+/// if they break the protocol, so the fuzzed node holds no lane.
+fn map(fuzzed: NodeId) -> ClusterMap {
     let holder =
         |node| Holder { node: NodeId(node), incarnation: VERSION, whole: true, stand_in: false };
     let member = |node: NodeId| {
@@ -182,7 +184,7 @@ fn map(besieged: NodeId) -> ClusterMap {
             scrub_round: 0,
             cluster_version: ProtocolVersion::NEWEST,
         },
-        members: [NodeId(1), NodeId(2), NodeId(3), besieged].map(member).into(),
+        members: [NodeId(1), NodeId(2), NodeId(3), fuzzed].map(member).into(),
         stripes: vec![Stripe {
             epoch: VERSION,
             pod: PodId(0),

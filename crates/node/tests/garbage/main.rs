@@ -8,18 +8,18 @@ use proptest::prelude::*;
 
 proptest! {
     #[test]
-    fn a_node_outlasts_any_bytes(blows: Vec<(u8, Vec<u8>)>) {
-        let mut siege = FuzzNode::new();
-        for (disguise, bytes) in blows {
-            siege.feed(InputFraming::from(disguise), &bytes);
+    fn a_node_outlasts_any_bytes(inputs: Vec<(u8, Vec<u8>)>) {
+        let mut target = FuzzNode::new();
+        for (framing, bytes) in inputs {
+            target.feed(InputFraming::from(framing), &bytes);
         }
-        siege.assert_healthy();
+        target.assert_healthy();
     }
 
     #[test]
-    fn a_frame_that_fails_its_checksum_closes_its_connection(checksum: u32, letters: Vec<u8>) {
-        let length = 24 + letters.len() as u32;
-        let frame = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &[0; 16], &letters].concat();
+    fn a_frame_that_fails_its_checksum_closes_its_connection(checksum: u32, messages: Vec<u8>) {
+        let length = 24 + messages.len() as u32;
+        let frame = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &[0; 16], &messages].concat();
         prop_assert!(FuzzNode::new().feed(InputFraming::AfterPreamble, &frame));
     }
 }
