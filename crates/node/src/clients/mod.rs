@@ -4,6 +4,7 @@ mod conn;
 mod dry_run;
 mod fair_queue;
 mod host;
+mod pipeline;
 mod prefetch;
 mod replies;
 mod screening;
@@ -194,7 +195,7 @@ impl ClientConns {
         let mut client_conn =
             ClientConn::new(conn, self.runner.engine.open(address, context.unix_us));
         if self.conns.len() >= self.max_clients {
-            client_conn.reject(TOO_MANY_CLIENTS_ERROR, context.txn_options.now);
+            client_conn.pipeline.reject(TOO_MANY_CLIENTS_ERROR, context.txn_options.now);
             client_conn.wake(conn, &mut self.woken);
         }
         self.conns.insert(conn, client_conn);
@@ -217,7 +218,7 @@ impl ClientConns {
     /// The client has closed its side, though some of its input may be unread.
     pub fn handle_hangup(&mut self, conn: ConnId, now: MonoTime) {
         if let Some(client_conn) = self.conns.get_mut(&conn) {
-            client_conn.hung_up_at.get_or_insert(now);
+            client_conn.pipeline.hung_up_at.get_or_insert(now);
         }
     }
 
@@ -233,14 +234,17 @@ impl ClientConns {
 
     #[inline]
     pub fn output(&self, conn: ConnId) -> &[u8] {
-        self.conns.get(&conn).map_or(&[], |client_conn| client_conn.replies.output())
+        self.conns.get(&conn).map_or(&[], |client_conn| client_conn.pipeline.replies.output())
     }
 
     #[inline]
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
         let Some(client_conn) = self.conns.get_mut(&conn) else { return };
-        client_conn.replies.handle_written(bytes);
-        if client_conn.is_output_full() || client_conn.is_done() || self.runner.memory_is_short() {
+        client_conn.pipeline.replies.handle_written(bytes);
+        if client_conn.pipeline.is_output_full()
+            || client_conn.is_done()
+            || self.runner.memory_is_short()
+        {
             client_conn.wake(conn, &mut self.woken);
         }
     }
@@ -271,7 +275,7 @@ impl ClientConns {
         let Some(conns) = self.lane_waiters.get_mut(&lane) else { return };
         if self.runner.backlogged.contains(&lane) {
             conns.sort_by_cached_key(|conn| {
-                self.conns.get(conn).and_then(ClientConn::waiting_since)
+                self.conns.get(conn).and_then(|it| it.pipeline.waiting_since())
             });
         }
         for conn in conns.drain(..) {
@@ -370,7 +374,7 @@ impl ClientConns {
             let Some(conn) = self.woken.pop_front() else { break };
             let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
             client_conn.is_woken = false;
-            client_conn.replies.release(
+            client_conn.pipeline.replies.release(
                 context.lanes,
                 context.txn_options.now,
                 &mut self.runner.stats,
@@ -418,7 +422,8 @@ impl ClientConns {
         if !self.is_over_limit() {
             return;
         }
-        let size = |it: &ClientConn| it.counted_bytes + self.runner.engine.held_by(it.client());
+        let size =
+            |it: &ClientConn| it.counted_bytes + self.runner.engine.held_by(it.pipeline.client);
         let mut by_size: BinaryHeap<_> =
             self.conns.iter().map(|(&conn, it)| (size(it), conn)).collect();
         while self.is_over_limit()
@@ -444,7 +449,7 @@ impl ClientConns {
         actions: &mut ActionQueue,
     ) {
         let Some(client_conn) = self.conns.get_mut(&conn) else { return };
-        let held_on = client_conn.replies.release(
+        let held_on = client_conn.pipeline.replies.release(
             context.lanes,
             context.txn_options.now,
             &mut self.runner.stats,
@@ -452,16 +457,16 @@ impl ClientConns {
         if client_conn.is_done() {
             return self.close(conn, actions);
         }
-        if client_conn.has_yielded() {
+        if client_conn.pipeline.has_yielded() {
             client_conn.wake(conn, &mut self.woken);
         }
-        let wait = client_conn.wait();
+        let wait = client_conn.pipeline.wait();
         let mut wake_at = wait.and_then(|wait| wait.until);
-        if !client_conn.replies.output().is_empty() {
+        if !client_conn.pipeline.replies.output().is_empty() {
             let is_ahead = |&until: &MonoTime| {
-                context.txn_options.now < until && !client_conn.is_output_full()
+                context.txn_options.now < until && !client_conn.pipeline.is_output_full()
             };
-            match client_conn.replies.coalesces_until().filter(is_ahead) {
+            match client_conn.pipeline.replies.coalesces_until().filter(is_ahead) {
                 Some(until) => wake_at = wake_at.into_iter().chain([until]).min(),
                 None => actions.push(IoAction::Write(conn)),
             }
@@ -492,7 +497,7 @@ impl ClientConns {
 
     fn close(&mut self, conn: ConnId, actions: &mut ActionQueue) {
         if let Some(client_conn) = self.conns.remove(&conn) {
-            self.runner.engine.close(client_conn.client());
+            self.runner.engine.close(client_conn.pipeline.client);
             self.runner.stats.buffer_bytes -= client_conn.counted_bytes;
             self.runner.stats.clients = self.conns.len();
             actions.push(IoAction::Close(conn));

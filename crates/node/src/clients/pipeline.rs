@@ -1,0 +1,260 @@
+//! One client's requests. They run in order, so one that has to wait holds up those behind it. A
+//! request that has run holds up nothing but later replies.
+
+use std::time::Duration;
+
+use cluster::MonoTime;
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
+use commands::{ClientId, StepResult};
+use probes::{RarePath, reach};
+
+use super::fair_queue::VirtualTime;
+use super::host::{NodeContext, RequestAttempt};
+use super::prefetch::queue_prefetches;
+use super::replies::ReplyQueue;
+use super::{RequestRunner, WakeCondition};
+use crate::ConnId;
+
+/// How long after a client's hangup its sweeps may go on. A client that has only shut down its sending
+/// side looks the same as one that has gone until something is written to it, and a sweep writes
+/// nothing until its end. Every other request is bounded by the meter.
+const SWEEP_TIMEOUT_AFTER_HANGUP: Duration = Duration::from_secs(3);
+/// The most replies that one connection has waiting for the parities.
+const MAX_HELD_REPLIES: usize = 1024;
+
+pub struct RequestPipeline {
+    id: ConnId,
+    pub client: ClientId,
+    pub replies: ReplyQueue,
+    pub state: ClientState,
+    /// When the client was seen to close its side, or was last answered after that.
+    pub hung_up_at: Option<MonoTime>,
+    /// The virtual time up to which the fair queue has charged the connection.
+    charged: VirtualTime,
+    /// The requests in this much of the input were queued behind one that timed out, so they wait
+    /// no further.
+    overdue_bytes: usize,
+    /// The requests in this much of the input had arrived by this time, when one of them began to
+    /// wait. A lease that held at any moment since covers them all.
+    waited: (usize, MonoTime),
+    /// The keys in this much of the input have been prefetched.
+    pub prefetched_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ClientState {
+    /// Every whole request has run.
+    Idle,
+    /// The first request cannot run yet.
+    Waiting { since: MonoTime, wait: WakeCondition },
+    /// Too many replies are held or unsent.
+    OutputFull,
+    /// The requests wait for the next slice: they are too few to prefetch alone, or this slice is
+    /// over.
+    Yielded,
+    /// The connection is in the fair queue: it has lately used much time, or its next request looks
+    /// costly.
+    Deferred,
+    /// No more requests will run.
+    Closing,
+}
+
+impl RequestPipeline {
+    pub fn new(id: ConnId, client: ClientId) -> Self {
+        Self {
+            id,
+            client,
+            replies: ReplyQueue::default(),
+            state: ClientState::Idle,
+            hung_up_at: None,
+            charged: VirtualTime::default(),
+            overdue_bytes: 0,
+            waited: (0, MonoTime(0)),
+            prefetched_bytes: 0,
+        }
+    }
+
+    /// Sends `error` and closes, without running any request.
+    pub fn reject(&mut self, error: &[u8], now: MonoTime) {
+        self.replies.tail_mut().extend(error);
+        self.replies.finish(error.len(), now);
+        self.state = ClientState::Closing;
+    }
+
+    pub fn wait(&self) -> Option<WakeCondition> {
+        match self.state {
+            ClientState::Waiting { wait, .. } => Some(wait),
+            _ => None,
+        }
+    }
+
+    /// Since when the first request has been waiting, if it is.
+    pub fn waiting_since(&self) -> Option<MonoTime> {
+        match self.state {
+            ClientState::Waiting { since, .. } => Some(since),
+            _ => None,
+        }
+    }
+
+    pub fn is_output_full(&self) -> bool {
+        self.state == ClientState::OutputFull
+    }
+
+    pub fn has_yielded(&self) -> bool {
+        self.state == ClientState::Yielded
+    }
+
+    /// Starts to time a run, and returns how long a request in it may be expected to take without
+    /// going to the fair queue. Returns `None` if the connection is closed instead.
+    #[inline]
+    pub fn begin_run(&mut self, runner: &mut RequestRunner, now: MonoTime) -> Option<u64> {
+        if self.hung_up_at.is_some_and(|at| now - at > SWEEP_TIMEOUT_AFTER_HANGUP)
+            && runner.engine.is_sweeping(self.client)
+        {
+            // No error would be true of a `FLUSHALL` that is half done, so nothing is said.
+            self.state = ClientState::Closing;
+            return None;
+        }
+        if runner.is_contended {
+            runner.run_timer.start();
+        }
+        Some(match self.state {
+            ClientState::Deferred => u64::MAX,
+            _ if runner.is_contended => runner.fair_queue.allowance_us(self.charged),
+            _ => u64::MAX,
+        })
+    }
+
+    /// Runs requests until one cannot run, and returns how much of `input` they took.
+    #[inline]
+    pub fn run(
+        &mut self,
+        input: &[u8],
+        allowance_us: u64,
+        runner: &mut RequestRunner,
+        context: &mut NodeContext<'_>,
+    ) -> usize {
+        let mut used = 0;
+        loop {
+            if self.prefetched_bytes == 0 && used < input.len() {
+                self.prefetched_bytes =
+                    queue_prefetches(self.client, &input[used..], runner, context).bytes;
+                context.lanes.prefetch();
+            }
+            let Some(length) = self.step(&input[used..], allowance_us, runner, context) else {
+                break;
+            };
+            self.prefetched_bytes = self.prefetched_bytes.saturating_sub(length);
+            used += length;
+        }
+        used
+    }
+
+    /// Charges the connection for the time since [`Self::begin_run`].
+    #[inline]
+    pub fn end_run(&mut self, runner: &mut RequestRunner) {
+        if runner.is_contended {
+            runner.fair_queue.charge(&mut self.charged, runner.run_timer.elapsed_us());
+        }
+    }
+
+    fn defer(&mut self, expected_us: u64, runner: &mut RequestRunner) -> ClientState {
+        reach(RarePath::RequestDeferred);
+        runner.fair_queue.push(self.id, self.charged, expected_us);
+        ClientState::Deferred
+    }
+
+    /// Runs the first request, if it can, and returns its length.
+    #[inline]
+    fn step(
+        &mut self,
+        input: &[u8],
+        allowance_us: u64,
+        runner: &mut RequestRunner,
+        node: &mut NodeContext<'_>,
+    ) -> Option<usize> {
+        let now = node.txn_options.now;
+        let since = self.waiting_since().unwrap_or(now);
+        if input.is_empty() {
+            self.state = ClientState::Idle;
+            return None;
+        }
+        let is_output_full = self.replies.len() > runner.reply_bytes()
+            || self.replies.held_count() >= MAX_HELD_REPLIES;
+        if is_output_full && self.wait().is_none() {
+            self.state = ClientState::OutputFull;
+            return None;
+        }
+        if runner.is_out_of_time() && self.wait().is_none() {
+            reach(RarePath::SliceSpent);
+            self.state = ClientState::Yielded;
+            return None;
+        }
+        if now - since >= REQUEST_HOLD_TIMEOUT {
+            reach(RarePath::RequestOverdue);
+            self.overdue_bytes = input.len();
+        }
+        // A request that has waited keeps its place in line, and its deadline.
+        let has_waited = self.wait().is_some() || self.overdue_bytes > 0;
+        let allowance_us = if has_waited { u64::MAX } else { allowance_us };
+        if allowance_us == 0 {
+            self.state = self.defer(0, runner);
+            return None;
+        }
+
+        let mut attempt = RequestAttempt {
+            node,
+            stats: &mut runner.stats,
+            gates: &mut runner.gates,
+            is_overdue: self.overdue_bytes > 0,
+            arrived: if self.waited.0 > 0 { self.waited.1 } else { now },
+            may_look_back: self.replies.held_count() == 0,
+            backlogged: &runner.backlogged,
+            allowance_us,
+            deferred_cost_us: None,
+            is_write: false,
+            wait: None,
+            ran_txn: false,
+        };
+        let before = self.replies.len();
+        let step = runner.engine.step(self.client, input, &mut attempt, self.replies.tail_mut());
+        let RequestAttempt { wait, ran_txn, deferred_cost_us, .. } = attempt;
+        runner.backlogged.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
+        runner.gates.drain(..).for_each(|gate| self.replies.add_gate(gate));
+
+        if let StepResult::Answered { .. } | StepResult::Close = step {
+            let is_held = self.replies.finish(self.replies.len() - before, since);
+            self.hung_up_at = self.hung_up_at.map(|_| now);
+            if ran_txn && !is_held {
+                runner.stats.record_immediate_read(now - since);
+            }
+        }
+        self.state = match step {
+            StepResult::Incomplete | StepResult::Answered { .. } => ClientState::Idle,
+            StepResult::Waiting => ClientState::Waiting {
+                since,
+                wait: wait.expect("only the node makes a request wait"),
+            },
+            StepResult::Yielded if let Some(cost_us) = deferred_cost_us => {
+                self.defer(cost_us, runner)
+            }
+            StepResult::Yielded => {
+                self.replies.forget_open_read_gates(node.lanes);
+                ClientState::Yielded
+            }
+            StepResult::Close => ClientState::Closing,
+        };
+        let consumed =
+            if let StepResult::Answered { consumed } = step { Some(consumed) } else { None };
+        self.overdue_bytes =
+            consumed.map_or(0, |consumed| self.overdue_bytes.saturating_sub(consumed));
+        match step {
+            StepResult::Waiting if self.waited.0 == 0 => self.waited = (input.len(), now),
+            StepResult::Answered { consumed } => {
+                self.waited.0 = self.waited.0.saturating_sub(consumed)
+            }
+            _ => {}
+        }
+        consumed
+    }
+}
