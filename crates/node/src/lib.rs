@@ -44,9 +44,9 @@ mod limits;
 mod load;
 mod membership;
 mod peer_dispatch;
-mod peers;
 mod settings;
 mod stats;
+mod transport;
 
 use std::time::Duration;
 
@@ -65,8 +65,8 @@ use self::lanes::{Lanes, TxnOptions};
 use self::limits::NodeLimits;
 use self::load::LoadMonitor;
 use self::membership::Membership;
-use self::peers::Transport;
 pub use self::settings::{NodeSettings, SizeProfile};
+use self::transport::Transport;
 
 /// Statistics are reported, and buffers shrunk, once in this many ticks.
 const TICKS_PER_STATS_REPORT: u64 = 10;

@@ -11,7 +11,7 @@ use cluster::NodeId;
 use cluster::wire::MalformedMessage;
 use probes::{Rule, follows_rule};
 
-use crate::peers::{PeerInput, PeerMessage};
+use crate::transport::{PeerInput, PeerMessage};
 use crate::{CloseReason, ConnId, Node};
 
 impl Node {

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use super::{ClientStats, WakeCondition};
 use crate::control::ControllerConns;
 use crate::lanes::{Lanes, ReplyGate, TxnDenial, TxnOptions};
-use crate::peers::Transport;
+use crate::transport::Transport;
 use crate::{NodeSettings, stats};
 
 const NOT_FORMED_ERROR: &str = "CLUSTERDOWN the cluster has not formed yet";

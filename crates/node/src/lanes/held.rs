@@ -5,7 +5,7 @@ use stripe::{DeferredFree, Parity};
 
 use super::data::DataLane;
 use super::io::{LaneResources, NodeLaneIo};
-use crate::peers::Envelope;
+use crate::transport::Envelope;
 
 pub struct HeldLane {
     /// The envelope of the lane's messages, which has its incarnation and its stripe's epoch.

@@ -5,7 +5,7 @@ use stripe::{HolderId, LaneIo, LaneMessage, SharedBuffers};
 
 use super::rate_limiter::RepairRateLimiter;
 use super::reservations::MemoryReservations;
-use crate::peers::{Envelope, LaneAddress, Outbox, PeerMessage};
+use crate::transport::{Envelope, LaneAddress, Outbox, PeerMessage};
 
 pub struct LaneResources {
     pub outbox: Outbox,

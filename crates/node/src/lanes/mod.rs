@@ -44,7 +44,7 @@ use self::table::LaneTable;
 pub use self::table::{GateState, ReplyGate};
 use crate::limits::NodeLimits;
 use crate::load::NodeLoad;
-use crate::peers::{Envelope, Outbox, PeerMessage};
+use crate::transport::{Envelope, Outbox, PeerMessage};
 
 pub struct Lanes {
     table: LaneTable,

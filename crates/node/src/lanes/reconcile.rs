@@ -8,7 +8,7 @@ use super::data::{DataLane, LaneAccess};
 use super::held::{HeldLane, LaneRole, LaneState};
 use super::io::NodeLaneIo;
 use super::table::LaneTable;
-use crate::peers::{Envelope, LaneAddress, PeerMessage};
+use crate::transport::{Envelope, LaneAddress, PeerMessage};
 
 /// Follows the stripes that have changed since version `known`, and marks every lane dirty.
 pub fn apply_map(

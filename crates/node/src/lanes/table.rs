@@ -16,7 +16,7 @@ use super::io::{LaneResources, NodeLaneIo};
 use super::rate_limiter::RepairRateLimiter;
 use super::reservations::MemoryReservations;
 use crate::limits::NodeLimits;
-use crate::peers::{Envelope, Outbox};
+use crate::transport::{Envelope, Outbox};
 
 /// A turn frees this much of the discarded lanes, and as much again for each millisecond that it has
 /// been busy. So memory is freed at least as fast as other lanes can fill it.
