@@ -72,8 +72,8 @@ fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
     let mut clients = TestClients::with(clocks::stepping(10, 10));
     let mut time_us = |strings| {
         let started_us = clocks::cpu_time_us();
-        let hoard = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
-        assert_contains(eval(&mut clients, &format!("{hoard} while true do end")), "25 ms");
+        let allocate = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
+        assert_contains(eval(&mut clients, &format!("{allocate} while true do end")), "25 ms");
         clocks::cpu_time_us() - started_us
     };
     assert!(time_us(60_000) < 20_000 && time_us(0) > 25_000);
@@ -81,10 +81,10 @@ fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
 
 #[test]
 fn a_script_may_take_less_memory_on_a_small_node() {
-    let hoard = "local t = {} for i = 1, 20 do t[i] = ('a'):rep(2^20) end";
-    assert_eq!(eval(&mut TestClients::new(), hoard), "nil");
+    let allocate = "local t = {} for i = 1, 20 do t[i] = ('a'):rep(2^20) end";
+    assert_eq!(eval(&mut TestClients::new(), allocate), "nil");
     let small = CommandSettings { limits: RequestLimits::for_memory(128 << 20), ..SETTINGS };
-    is_rolled_back(&mut TestClients::with(small), hoard, "less on a node");
+    is_rolled_back(&mut TestClients::with(small), allocate, "less on a node");
 }
 
 #[test]

@@ -67,11 +67,11 @@ fn binary(call: &mut NativeCall, function: fn(f64, f64) -> f64) -> VmResult {
     call.push_result(function(left, right))
 }
 
-fn extreme(call: &mut NativeCall, beats: fn(&f64, &f64) -> bool) -> VmResult {
+fn extreme(call: &mut NativeCall, is_better: fn(&f64, &f64) -> bool) -> VmResult {
     let mut best = call.number(0)?;
     for index in 1..call.count() {
         let number = call.number(index)?;
-        if beats(&number, &best) {
+        if is_better(&number, &best) {
             best = number;
         }
     }
