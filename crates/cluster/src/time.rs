@@ -33,3 +33,18 @@ pub struct ClockReading {
     /// The Unix time in microseconds, for expiry. It may jump.
     pub unix_us: u64,
 }
+
+/// The clocks that a node reads within a turn, to share its one thread fairly and to keep turns
+/// short. They measure work, and the protocol's timeouts never use them.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkClocks {
+    /// Microseconds from any start. It must be cheap to read.
+    pub stopwatch_us: fn() -> u64,
+    /// The microseconds for which this thread has run.
+    pub cpu_time_us: fn() -> u64,
+}
+
+impl WorkClocks {
+    /// Clocks that stand still, so that no slice or time limit ever ends.
+    pub const STOPPED: Self = Self { stopwatch_us: || 0, cpu_time_us: || 0 };
+}

@@ -9,18 +9,17 @@ mod host;
 
 use std::time::Instant;
 
-use stripewell_commands::{CommandEngine, CommandSettings, StepResult};
+use stripewell_commands::{CommandEngine, StepResult};
 
 const PURCHASE: &str = "if tonumber(redis.call('hget', KEYS[1], 'gold')) < 0 then return 0 end \
                         return redis.call('hincrby', KEYS[1], 'item7', 1)";
 
 fn main() {
     let stopwatch_us = || std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
-    let mut clients = CommandEngine::new(CommandSettings {
-        stopwatch_us,
-        cpu_time_us: stopwatch_us,
-        ..host::SETTINGS
-    });
+    let mut clients = CommandEngine::new(
+        host::SETTINGS,
+        cluster::WorkClocks { stopwatch_us, cpu_time_us: stopwatch_us },
+    );
     let mut host = host::TestHost::default();
     let (client, mut reply) = (clients.open("", 0), Vec::new());
     let mut time = |title: &str, repeats: u32, words: &[&str]| {

@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 
+use cluster::WorkClocks;
+
 use crate::groups::COMMAND_TABLE;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::meter::RequestMeter;
@@ -20,8 +22,8 @@ pub struct CommandEngine {
 
 impl CommandEngine {
     /// An engine with no clients.
-    pub fn new(settings: CommandSettings) -> Self {
-        let meter = RequestMeter::new(&settings);
+    pub fn new(settings: CommandSettings, clocks: WorkClocks) -> Self {
+        let meter = RequestMeter::new(&settings, clocks);
         Self {
             parser: resp::RequestParser::default(),
             lookahead: Lookahead::default(),

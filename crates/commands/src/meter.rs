@@ -15,6 +15,7 @@
 
 use std::cell::Cell;
 
+use cluster::WorkClocks;
 use cluster::timeouts::MAX_REQUEST_CPU_TIME;
 use keyspace::{TransactionSize, WorkMeter};
 use probes::{RarePath, reach};
@@ -95,11 +96,11 @@ struct MeterReading {
 }
 
 impl RequestMeter {
-    pub fn new(settings: &CommandSettings) -> Self {
+    pub fn new(settings: &CommandSettings, clocks: WorkClocks) -> Self {
         Self {
             limits: settings.limits,
-            stopwatch_us: settings.stopwatch_us,
-            cpu_time_us: settings.cpu_time_us,
+            stopwatch_us: clocks.stopwatch_us,
+            cpu_time_us: clocks.cpu_time_us,
             unchecked_work_ns: Cell::new(0),
             bytes: Cell::new(0),
             commands: Cell::new(0),

@@ -22,11 +22,6 @@ pub struct CommandSettings {
     pub process_id: u32,
     /// Seeds `RANDOMKEY` and the other random choices.
     pub seed: u64,
-    /// Microseconds from any start, for `SLOWLOG` and to share the thread fairly. It must be cheap
-    /// to read.
-    pub stopwatch_us: fn() -> u64,
-    /// The microseconds for which this thread has run, to stop a request that takes too many.
-    pub cpu_time_us: fn() -> u64,
 }
 
 /// The limits on one request that differ between nodes.

@@ -4,11 +4,13 @@
 #[path = "clients/host.rs"]
 mod host;
 
+use cluster::WorkClocks;
 use stripewell_commands::{CommandEngine, CommandSettings, RequestLimits, StepResult};
 
 #[test]
 fn common_requests_allocate_nothing() {
-    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(host::SETTINGS));
+    let (mut host, mut clients) =
+        (host::TestHost::default(), CommandEngine::new(host::SETTINGS, WorkClocks::STOPPED));
     let (client, mut reply) = (clients.open("", 0), Vec::new());
     for line in [
         "SET k value",
@@ -36,7 +38,8 @@ fn common_requests_allocate_nothing() {
 /// traceback at each level. Allocations are counted in place of time.
 #[test]
 fn an_aborted_script_unwinds_cheaply() {
-    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(host::SETTINGS));
+    let (mut host, mut clients) =
+        (host::TestHost::default(), CommandEngine::new(host::SETTINGS, WorkClocks::STOPPED));
     let client = clients.open("", 0);
     let request = b"eval \"return redis.call('incr', KEYS[1])\" 1 k\r\n";
     clients.step(client, request, &mut host, &mut Vec::new());
@@ -52,7 +55,8 @@ fn an_aborted_script_unwinds_cheaply() {
 fn scripts_hold_a_small_share_of_a_small_node_between_requests() {
     let settings =
         CommandSettings { limits: RequestLimits::for_memory(128 << 20), ..host::SETTINGS };
-    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(settings));
+    let (mut host, mut clients) =
+        (host::TestHost::default(), CommandEngine::new(settings, WorkClocks::STOPPED));
     let client = clients.open("", 0);
     let mut held_by = |words: &dyn Fn(usize) -> String, requests| {
         let send = |number| {
@@ -79,7 +83,8 @@ fn scripts_hold_a_small_share_of_a_small_node_between_requests() {
 /// A buffer that doubles is copied in one step, so a reply must not first outgrow its script.
 #[test]
 fn the_reply_to_a_script_stops_growing_once_the_script_could_not_hold_it() {
-    let (mut host, mut clients) = (host::TestHost::default(), CommandEngine::new(host::SETTINGS));
+    let (mut host, mut clients) =
+        (host::TestHost::default(), CommandEngine::new(host::SETTINGS, WorkClocks::STOPPED));
     let (client, mut reply) = (clients.open("", 0), Vec::new());
     let request = b"eval \"redis.call('hset', 'k', 'f', ('a'):rep(1e4)) \
                     redis.pcall('hrandfield', 'k', -2^31, 'withvalues')\" 1 k\r\n";

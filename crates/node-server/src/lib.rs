@@ -142,6 +142,8 @@ impl NodeArgs {
                 scripts_enabled: !self.no_scripts,
                 process_id: std::process::id(),
                 seed: process::seed(),
+            },
+            clocks: cluster::WorkClocks {
                 stopwatch_us: || clock::instant().0,
                 cpu_time_us: clock::cpu_time_us,
             },

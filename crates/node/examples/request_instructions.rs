@@ -178,13 +178,12 @@ fn settings(index: usize) -> NodeSettings {
         max_clients: 1,
         commands: commands::CommandSettings {
             password: None,
-            cpu_time_us: || 0,
             limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,
             seed: 0,
-            stopwatch_us: || 0,
         },
+        clocks: cluster::WorkClocks::STOPPED,
         resident_bytes: || 0,
         scale: SizeProfile::Real,
     }

@@ -110,7 +110,7 @@ impl Node {
             membership: Membership::default(),
             controllers: ControllerConns::new(&settings.controllers),
             transport: Transport::new(id, settings.profile.versions, limits, now.instant),
-            lanes: Lanes::new(id, lease_mode, limits, settings.commands.stopwatch_us, now.instant),
+            lanes: Lanes::new(id, lease_mode, limits, settings.clocks.stopwatch_us, now.instant),
             clients: ClientConns::new(&settings, limits),
             settings,
         }

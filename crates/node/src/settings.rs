@@ -1,6 +1,6 @@
 //! How a node is set up.
 
-use cluster::NodeProfile;
+use cluster::{NodeProfile, WorkClocks};
 
 /// How a node is set up.
 #[derive(Clone)]
@@ -19,6 +19,8 @@ pub struct NodeSettings {
     pub max_clients: usize,
     /// The settings of the command engine.
     pub commands: commands::CommandSettings,
+    /// The clocks that time requests and background work.
+    pub clocks: WorkClocks,
     /// Returns the process's resident memory in bytes. It is used only in reports.
     pub resident_bytes: fn() -> u64,
     /// Whether sizes are real, or tiny for tests.

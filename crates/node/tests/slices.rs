@@ -40,13 +40,12 @@ fn node_with_memory(memory_bytes: Option<u64>) -> Node {
         max_clients: 10,
         commands: commands::CommandSettings {
             password: None,
-            cpu_time_us: || 0,
             limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,
             seed: 0,
-            stopwatch_us,
         },
+        clocks: cluster::WorkClocks { stopwatch_us, cpu_time_us: || 0 },
         resident_bytes: || 0,
         scale: SizeProfile::Real,
     };

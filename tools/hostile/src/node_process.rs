@@ -67,6 +67,8 @@ impl NodeProcess {
                 scripts_enabled: true,
                 process_id: 0,
                 seed: index as u64,
+            },
+            clocks: cluster::WorkClocks {
                 stopwatch_us,
                 cpu_time_us: || thread_cpu_time().as_micros() as u64,
             },

@@ -134,9 +134,11 @@ impl ProcessTable {
                 scripts_enabled: true,
                 process_id: node_address.0 as u32,
                 seed,
+                limits: commands::RequestLimits::MINIATURE,
+            },
+            clocks: cluster::WorkClocks {
                 stopwatch_us: stopwatch::stopwatch_us,
                 cpu_time_us: stopwatch::cpu_time_us,
-                limits: commands::RequestLimits::MINIATURE,
             },
             resident_bytes: || 0,
             scale: SizeProfile::Miniature,

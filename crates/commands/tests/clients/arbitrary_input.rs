@@ -13,7 +13,7 @@ pub fn check_input(bytes: &[u8]) {
     let Some((&mood, mut input)) = bytes.split_first() else { return };
     // Only the passing of time ends an endless script.
     let (mut host, mut clients) =
-        (TestHost::default(), CommandEngine::new(clocks::stepping(10, 10)));
+        (TestHost::default(), CommandEngine::new(crate::host::SETTINGS, clocks::stepping(10, 10)));
     host.faults = [HostFault::Nothing, HostFault::AbsentAfter(u32::from(mood / 8))].repeat(8);
     let client = clients.open("10.1.1.1:1", host.unix_us);
     let mut arrived = 0;

@@ -2,9 +2,7 @@
 
 use std::cell::Cell;
 
-use stripewell_commands::CommandSettings;
-
-use crate::host::SETTINGS;
+use cluster::WorkClocks;
 
 thread_local! {
     /// The stopwatch and the CPU clock.
@@ -12,14 +10,14 @@ thread_local! {
     static STEPS_US: Cell<[u64; 2]> = const { Cell::new([0; 2]) };
 }
 
-/// Settings in which each reading of the stopwatch moves both clocks on, by these steps.
-pub fn stepping(stopwatch_step_us: u64, cpu_step_us: u64) -> CommandSettings {
+/// Clocks in which each reading of the stopwatch moves both clocks on, by these steps.
+pub fn stepping(stopwatch_step_us: u64, cpu_step_us: u64) -> WorkClocks {
     set_steps(stopwatch_step_us, cpu_step_us);
     let stopwatch_us = || {
         NOW_US.set([0, 1].map(|clock| NOW_US.get()[clock] + STEPS_US.get()[clock]));
         NOW_US.get()[0]
     };
-    CommandSettings { stopwatch_us, cpu_time_us, ..SETTINGS }
+    WorkClocks { stopwatch_us, cpu_time_us }
 }
 
 /// The CPU time so far.

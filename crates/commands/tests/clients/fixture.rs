@@ -1,5 +1,6 @@
 //! Two clients at one node, and replies in a form that is easy to assert on.
 
+use cluster::WorkClocks;
 use resp::{RespReply, encode_request};
 use stripewell_commands::{ClientId, CommandEngine, CommandSettings, StepResult};
 
@@ -17,7 +18,15 @@ impl TestClients {
     }
 
     pub fn with(settings: CommandSettings) -> Self {
-        let (host, mut clients) = (TestHost::default(), CommandEngine::new(settings));
+        Self::with_both(settings, WorkClocks::STOPPED)
+    }
+
+    pub fn with_clocks(clocks: WorkClocks) -> Self {
+        Self::with_both(SETTINGS, clocks)
+    }
+
+    pub fn with_both(settings: CommandSettings, clocks: WorkClocks) -> Self {
+        let (host, mut clients) = (TestHost::default(), CommandEngine::new(settings, clocks));
         let ids = ["10.1.1.1:1", "10.1.1.2:2"].map(|address| clients.open(address, host.unix_us));
         Self { host, clients, ids }
     }

@@ -16,12 +16,10 @@ use stripewell_commands::{CommandHost, CommandSettings, HostError, TxnBody};
 pub const ME: NodeId = NodeId(1);
 pub const SETTINGS: CommandSettings = CommandSettings {
     password: None,
-    cpu_time_us: || 0,
     limits: stripewell_commands::RequestLimits::MAX,
     scripts_enabled: true,
     process_id: 42,
     seed: 7,
-    stopwatch_us: || 0,
 };
 
 pub struct TestHost {

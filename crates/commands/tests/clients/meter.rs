@@ -17,7 +17,7 @@ const STEP_US: u64 = 100;
 
 /// A node whose clocks stand still until `prepare` is done.
 fn timed(prepare: impl FnOnce(&mut TestClients)) -> TestClients {
-    let mut clients = TestClients::with(clocks::stepping(0, 0));
+    let mut clients = TestClients::with_clocks(clocks::stepping(0, 0));
     prepare(&mut clients);
     clocks::set_steps(STEP_US, STEP_US);
     clients
@@ -158,7 +158,7 @@ fn a_write_too_large_for_a_followers_turn_is_refused() {
 
 #[test]
 fn pauses_of_the_process_fail_no_request() {
-    let mut clients = TestClients::with(clocks::stepping(5_000_000, 1));
+    let mut clients = TestClients::with_clocks(clocks::stepping(5_000_000, 1));
     assert_eq!(clients.send(&request("mset", pairs(5_000))), "OK");
     assert_eq!(clients.send(&request("exists", keys(5_000))), "5000");
 }
@@ -176,11 +176,8 @@ fn a_stall_that_is_counted_as_cpu_time_costs_only_an_attempt() {
 #[test]
 fn a_small_request_reads_no_clock() {
     let unread = || panic!("a clock was read");
-    let mut clients = TestClients::with(CommandSettings {
-        stopwatch_us: unread,
-        cpu_time_us: unread,
-        ..SETTINGS
-    });
+    let mut clients =
+        TestClients::with_clocks(cluster::WorkClocks { stopwatch_us: unread, cpu_time_us: unread });
     assert_eq!(clients.ask("set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k"), "v");
 }
 
@@ -301,7 +298,7 @@ fn the_queue_of_a_closed_client_is_dropped_at_once() {
 
 #[test]
 fn a_script_is_stopped_early_enough_to_free_what_it_holds() {
-    let mut clients = TestClients::with(clocks::stepping(1, 1));
+    let mut clients = TestClients::with_clocks(clocks::stepping(1, 1));
     let script = "local t = {} for i = 1, 1e5 do t[i] = {i} end while true do end";
     let began_us = clocks::cpu_time_us();
     assert_eq!(clients.send(&["eval", script, "0"]), OUT_OF_TIME);
@@ -349,10 +346,10 @@ fn arithmetic_on_long_floats_is_timed_even_as_a_first_command() {
 /// Under these limits every attempt at a match reads the clock, which therefore counts them.
 #[test]
 fn many_stars_do_not_take_exponential_time() {
-    let mut clients = TestClients::with(CommandSettings {
-        limits: RequestLimits::MINIATURE,
-        ..clocks::stepping(1, 1)
-    });
+    let mut clients = TestClients::with_both(
+        CommandSettings { limits: RequestLimits::MINIATURE, ..SETTINGS },
+        clocks::stepping(1, 1),
+    );
     let (pattern, text) = ("a*".repeat(200) + "b", "a".repeat(1000));
     for (field, expected) in
         [(text.clone(), "[0 []]".to_owned()), (format!("{text}b"), format!("[0 [{text}b v]]"))]

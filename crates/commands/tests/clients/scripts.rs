@@ -35,7 +35,11 @@ fn a_runaway_script_is_rolled_back_whatever_it_catches() {
         "local t = {} for i = 1, 50 do t = {t, t} end if t then return t end",
         "while true do redis.pcall('get', KEYS[1]) end",
     ] {
-        is_rolled_back(&mut TestClients::with(clocks::stepping(100, 100)), misbehaviour, "25 ms");
+        is_rolled_back(
+            &mut TestClients::with_clocks(clocks::stepping(100, 100)),
+            misbehaviour,
+            "25 ms",
+        );
     }
 }
 
@@ -44,7 +48,7 @@ fn the_scripts_of_a_transaction_share_one_limit_and_so_does_compiling_them() {
     let run = "eval 'for i = 1, 50000 do end' 0;".repeat(20);
     let load = (0..20).map(|n| format!("script load 'return {}{n}';", "1 or ".repeat(2000)));
     for requests in [run, load.collect()] {
-        let mut clients = TestClients::with(clocks::stepping(100, 100));
+        let mut clients = TestClients::with_clocks(clocks::stepping(100, 100));
         assert_contains(clients.ask(&format!("multi; set k v; {requests} exec")), "25 ms");
         assert_eq!(clients.ask("exists k"), "0");
         for alone in requests.split_terminator(';') {
@@ -69,7 +73,7 @@ fn a_greedy_script_is_rolled_back() {
 
 #[test]
 fn a_script_that_holds_much_is_stopped_in_time_to_free_it() {
-    let mut clients = TestClients::with(clocks::stepping(10, 10));
+    let mut clients = TestClients::with_clocks(clocks::stepping(10, 10));
     let mut time_us = |strings| {
         let started_us = clocks::cpu_time_us();
         let allocate = format!("local t = {{}} for i = 1, {strings} do t[i] = 'a' .. i end");
@@ -106,10 +110,10 @@ fn scripts_can_be_turned_off() {
 #[test]
 fn slow_instructions_stop_a_script_but_pauses_of_the_process_do_not() {
     let busy = "for i = 1, 100000 do end";
-    let mut slow = TestClients::with(clocks::stepping(1_000, 1_000));
+    let mut slow = TestClients::with_clocks(clocks::stepping(1_000, 1_000));
     is_rolled_back(&mut slow, busy, "25 ms");
     assert_contains(slow.ask("slowlog get -1"), "[eval redis.call('set'");
-    assert_eq!(eval(&mut TestClients::with(clocks::stepping(5_000_000, 0)), busy), "nil");
+    assert_eq!(eval(&mut TestClients::with_clocks(clocks::stepping(5_000_000, 0)), busy), "nil");
 }
 
 #[test]

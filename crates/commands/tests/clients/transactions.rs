@@ -82,7 +82,7 @@ fn a_refused_transaction_leaves_no_trace() {
 
 #[test]
 fn a_runaway_script_takes_its_whole_transaction_with_it() {
-    let mut clients = TestClients::with(crate::clocks::stepping(100, 100));
+    let mut clients = TestClients::with_clocks(crate::clocks::stepping(100, 100));
     assert_contains(clients.ask("multi; set k v; eval 'while true do end' 0; exec"), "rolled back");
     assert_eq!(clients.ask("get k"), "nil");
 }

@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use commands::CommandSettings;
+use cluster::WorkClocks;
 
 use crate::ConnId;
 
@@ -29,8 +29,7 @@ pub struct RunTimer {
 }
 
 impl RunTimer {
-    pub fn new(settings: &CommandSettings) -> Self {
-        let &CommandSettings { stopwatch_us, cpu_time_us, .. } = settings;
+    pub fn new(WorkClocks { stopwatch_us, cpu_time_us }: WorkClocks) -> Self {
         Self { stopwatch_us, cpu_time_us, cpu_reading_us: 0, cpu_read_at_us: 0, began_us: 0 }
     }
 

@@ -164,15 +164,15 @@ impl RequestRunner {
 impl ClientConns {
     pub fn new(settings: &NodeSettings, limits: NodeLimits) -> Self {
         let runner = RequestRunner {
-            engine: CommandEngine::new(settings.commands.clone()),
+            engine: CommandEngine::new(settings.commands.clone(), settings.clocks),
             limits,
             stats: ClientStats::default(),
             gates: Vec::new(),
             backlogged: FxHashSet::default(),
             fair_queue: FairQueue::default(),
-            run_timer: RunTimer::new(&settings.commands),
+            run_timer: RunTimer::new(settings.clocks),
             is_contended: false,
-            stopwatch_us: settings.commands.stopwatch_us,
+            stopwatch_us: settings.clocks.stopwatch_us,
             slice_ends_us: None,
         };
         Self {

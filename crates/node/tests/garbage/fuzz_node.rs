@@ -144,13 +144,12 @@ fn settings() -> NodeSettings {
         max_clients: 10,
         commands: commands::CommandSettings {
             password: None,
-            cpu_time_us: || 0,
             limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,
             seed: 0,
-            stopwatch_us: || 0,
         },
+        clocks: cluster::WorkClocks::STOPPED,
         resident_bytes: || 0,
         scale: SizeProfile::Miniature,
     }
