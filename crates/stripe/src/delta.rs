@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use crate::{BufferPool, Position};
 
 const HEADER_BYTES: usize = 8;
+const MAX_COPIED_BYTES: usize = 2 << 20;
 
 /// Which of a lane's two byte ranges an extent applies to: the pages, or the array of their
 /// checksums. Parity covers both in the same way.
@@ -110,6 +111,17 @@ impl UnstableLog {
     pub fn push(&mut self, delta: &[u8], length_before: u32, pool: &mut BufferPool) {
         self.entries.push_back(UnstableDelta { delta: pool.copy(delta), length_before });
         self.size_bytes += delta.len();
+    }
+
+    /// Like [`Self::push`], but takes a large delta out of `buffer`. A copy into fresh memory would
+    /// lengthen a commit, which no meter can stop.
+    #[inline]
+    pub fn push_from(&mut self, buffer: &mut Vec<u8>, length_before: u32, pool: &mut BufferPool) {
+        if buffer.len() <= MAX_COPIED_BYTES {
+            return self.push(buffer, length_before, pool);
+        }
+        self.size_bytes += buffer.len();
+        self.entries.push_back(UnstableDelta { delta: std::mem::take(buffer), length_before });
     }
 
     /// The deltas above `position`, oldest first. Their concatenation is also a valid delta.

@@ -204,12 +204,15 @@ impl Lanes {
         self.table.resources.buffers.prefetch_queue.issue();
         self.flush_leases(now);
         let LaneTable { held, resources, dirty, .. } = &mut self.table;
+        let mut growing = Vec::new();
         for id in dirty.drain(..) {
             changed(id);
             let Some(lane) = held.get_mut(&id) else { continue };
             let state = lane.state;
             match lane.role_and_io(resources) {
-                (LaneRole::Parity(parity), mut io) => parity.flush(&mut io),
+                (LaneRole::Parity(parity), mut io) => {
+                    growing.extend(parity.flush(&mut io).is_pending().then_some(id));
+                }
                 (LaneRole::Data(data), mut io) => {
                     data.owner.flush(&mut io);
                     data.forget_saved();
@@ -229,6 +232,7 @@ impl Lanes {
                 (lane.state, self.heartbeat_due) = (LaneState::Finished, true);
             }
         }
+        growing.into_iter().for_each(|id| self.table.mark_dirty(id));
     }
 
     fn flush_leases(&mut self, now: MonoTime) {

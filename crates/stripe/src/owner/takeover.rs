@@ -114,7 +114,7 @@ impl Owner {
             self.fence(io);
         } else {
             copy.handle_message(from, LaneMessage::ToFollower(message), io);
-            copy.flush(io);
+            while copy.flush(io).is_pending() {}
         }
     }
 

@@ -251,7 +251,7 @@ impl LaneTxn<'_> {
         written
             .iter()
             .for_each(|&page| self.owner.pages.update_checksum(self.owner.place, page, delta));
-        let position = self.owner.publish(&delta.bytes, self.length, self.io);
+        let position = self.owner.publish(&mut delta.bytes, self.length, self.io);
         delta.clear();
         position
     }

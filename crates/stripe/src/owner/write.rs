@@ -38,7 +38,7 @@ impl Owner {
     /// Returns false, and changes nothing, while one of their pages is absent.
     pub fn retract(&mut self, io: &mut dyn LaneIo) -> bool {
         let Some(length) = self.unstable.length_at(self.retracted) else { return true };
-        let delta = self.unstable.above(self.retracted).collect::<Vec<_>>().concat();
+        let mut delta = self.unstable.above(self.retracted).collect::<Vec<_>>().concat();
         let mut pages = Vec::new();
         self.list_pages(&delta, &mut pages);
         if !pages.iter().all(|&page| self.verify(page, io)) {
@@ -48,7 +48,7 @@ impl Owner {
         self.fold_ahead(&pages, io);
         self.pages.grow_to(length);
         self.pages.xor_delta(&delta);
-        self.retracted = self.publish(&delta, length, io);
+        self.retracted = self.publish(&mut delta, length, io);
         true
     }
 
@@ -63,10 +63,17 @@ impl Owner {
 
     /// Gives the next position to a delta that is already applied to the pages, and sends it to
     /// every follower.
-    pub(super) fn publish(&mut self, extents: &[u8], length: u32, io: &mut dyn LaneIo) -> Position {
-        self.unstable.push(extents, self.length, &mut io.shared_buffers().pool);
+    /// A large one is taken out of `buffer`.
+    pub(super) fn publish(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        length: u32,
+        io: &mut dyn LaneIo,
+    ) -> Position {
+        self.unstable.push_from(buffer, self.length, &mut io.shared_buffers().pool);
         (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
+        let (extents, _) = self.unstable.entry(position).expect("the delta was just added");
         let delta =
             LaneMessage::ToFollower(ToFollower::Delta { position, stable, length, extents });
         for follower in &mut self.followers {

@@ -7,18 +7,23 @@ mod scratch;
 mod scrub;
 
 use std::collections::VecDeque;
+use std::task::Poll;
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use self::scratch::{Scratch, ScratchPurpose};
 use self::scrub::ScrubProgress;
 use crate::delta::{self, Extent, UnstableLog};
+use crate::geometry::PageSpan;
 use crate::message::{StreamPosition, ToFollower, ToOwner};
 use crate::pages::LanePages;
 use crate::{
     DeferredFree, DormantLane, Geometry, HolderId, Incarnation, LaneIo, LaneMessage, Position,
     SharedBuffers, StripeConfig,
 };
+
+/// How many spans of fresh pages one flush faults in: 512 KiB on a real machine.
+const GROWTH_STEP_SPANS: u32 = 8;
 
 /// A weighted sum of data lanes in GF(2^8), kept up to date by their deltas.
 pub struct Parity {
@@ -185,10 +190,15 @@ impl Parity {
         if !self.accept_owner(from) {
             return reach(RarePath::FormerOwnerRefused);
         }
-        if !matches!(message, ToFollower::Delta { .. }) {
+        let lane = usize::from(from.place);
+        let needs_pending_applied = match message {
+            ToFollower::Delta { .. } | ToFollower::Claim { .. } => false,
+            ToFollower::StableMark { stable } => stable > self.streams[lane].applied,
+            _ => true,
+        };
+        if needs_pending_applied {
             self.apply_pending();
         }
-        let lane = usize::from(from.place);
         let stream = &mut self.streams[lane];
         if matches!(
             message,
@@ -251,8 +261,15 @@ impl Parity {
     }
 
     /// Applies the deltas received since the last call, and acknowledges them with one message to
-    /// each owner.
-    pub fn flush(&mut self, io: &mut dyn LaneIo) {
+    /// each owner. If they need much fresh memory, it only readies some, and must be called again.
+    pub fn flush(&mut self, io: &mut dyn LaneIo) -> Poll<()> {
+        if self.is_growing() {
+            let geometry = self.pages.geometry();
+            let step = PageSpan { first: self.pages.count(), count: self.growth_step_pages() };
+            self.pages.grow_to(geometry.bytes_of(step.end()) as u32);
+            self.pages.populate(step);
+            return Poll::Pending;
+        }
         self.apply_pending();
         if self.is_whole() {
             self.pages.trim(self.length());
@@ -265,10 +282,30 @@ impl Parity {
                 );
             }
         }
+        Poll::Ready(())
+    }
+
+    /// Whether the pending deltas need much fresh memory.
+    ///
+    /// The first touch of megabytes would make for a long turn, so the pages are faulted in over several
+    /// flushes before the deltas are applied. That is only for speed: whatever needs the pages sooner
+    /// applies the deltas at once.
+    fn is_growing(&self) -> bool {
+        let needed_pages = self.pages.geometry().page_count(self.length());
+        needed_pages > self.pages.count() + self.growth_step_pages()
+            && self.is_whole()
+            && self.streams.iter().any(|stream| stream.applied != stream.unstable.position())
+    }
+
+    fn growth_step_pages(&self) -> u32 {
+        GROWTH_STEP_SPANS * self.pages.geometry().bulk_pages
     }
 
     /// Periodic maintenance: frees memory, and resumes a paused scrub.
     pub fn tick(&mut self) {
+        if self.is_growing() {
+            return;
+        }
         self.apply_pending();
         // The sum is zero beyond the longest data lane, and an undo would simply grow it again.
         // Before the parity is whole, though, a lane's folds may arrive ahead of its length.

@@ -47,7 +47,12 @@ impl Parity {
     /// Starts checking the next span, if the parity is whole and no span is being checked.
     pub fn scrub(&mut self, io: &mut dyn LaneIo) {
         let busy = self.scratches.iter().any(|scratch| scratch.purpose == ScratchPurpose::Scrub);
-        if self.is_whole() && !busy && !self.scrub.paused && self.unscrubbed_bytes() > 0 {
+        if self.is_whole()
+            && !busy
+            && !self.is_growing()
+            && !self.scrub.paused
+            && self.unscrubbed_bytes() > 0
+        {
             self.apply_pending();
             let span = PageSpan::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
             self.start_scratch(span, ScratchPurpose::Scrub, io);

@@ -364,9 +364,29 @@ impl TestStripe {
             postcard::from_bytes(&bytes).unwrap(),
             io,
         );
-        parity.flush(io);
+        while parity.flush(io).is_pending() {}
         parity.tick();
         true
+    }
+
+    /// Delivers a parity its next message, and returns the size of its pages after each flush.
+    pub fn trickle_in_steps(&mut self, from: u64, to: u64) -> Vec<u64> {
+        let bytes = self.links.entry((from, to)).or_default().pop_front().unwrap();
+        let (parity, io) = (
+            self.parities.get_mut(&to).unwrap(),
+            &mut TestLaneIo { from: to, links: &mut self.links, buffers: SharedBuffers::default() },
+        );
+        let message = postcard::from_bytes(&bytes).unwrap();
+        parity.handle_message(self.holders[from as usize], message, io);
+        let mut sizes = vec![parity.page_bytes()];
+        loop {
+            let is_done = parity.flush(io).is_ready();
+            parity.tick();
+            sizes.push(parity.page_bytes());
+            if is_done {
+                return sizes;
+            }
+        }
     }
 
     /// Delivers messages until only those on stalled links are left.
@@ -391,7 +411,7 @@ impl TestStripe {
             } else if let Some(parity) = self.parities.get_mut(&to) {
                 parity.handle_message(from, message, io);
                 parity.send_residuals(io);
-                parity.flush(io);
+                while parity.flush(io).is_pending() {}
             }
         }
     }

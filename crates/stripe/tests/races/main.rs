@@ -38,6 +38,22 @@ fn a_delta_at_only_one_parity_does_not_spoil_another_lanes_rebuild() {
 }
 
 #[test]
+fn a_parity_takes_the_fresh_memory_for_a_large_delta_over_several_flushes() {
+    let mut stripe = TestStripe::new();
+    assert_eq!(stripe.write(0, 0, &[9; 20_000]), Err(TxnError::Pending));
+    stripe.deliver();
+    let position = stripe.write(0, 0, &[9; 20_000]).unwrap();
+    let sizes = stripe.trickle_in_steps(0, NODE_P);
+    assert!(sizes.windows(2).all(|pair| pair[1] - pair[0] < 5_000), "{sizes:?}");
+    assert!(sizes.last() > Some(&20_000));
+
+    stripe.deliver();
+    assert_eq!(stripe.owner(0).stable(), position);
+    stripe.replace(&[0]);
+    assert_eq!([0, 19_999].map(|offset| stripe.read(0, offset)), [9, 9]);
+}
+
+#[test]
 fn a_lane_that_shrinks_gives_its_pages_back_before_the_next_tick() {
     let mut stripe = TestStripe::new();
     while stripe.write(0, 10_000, &[9]).is_err() {
