@@ -67,7 +67,9 @@ Writes of 100 KB to one lane, in three runs of each. The machine's load changed 
 | a new write also joins the queue without running, and the oldest goes first | 4,261 to 6,592 | 2,936 to 4,724 | 0 | within one of each other |
 
 The second was fast but unfair: an acknowledgement and the same client's next write arrived in one turn, ahead of all who waited.
-The third costs the node about 230 µs a write, against 157 with 8 writers and 970 before. We have not found where the rest goes.
+The third costs the node about 230 µs a write, against 157 with 8 writers and 970 before. The rest is not the queue's. A `SET ... XX` of
+100 KB on a missing key never writes or waits, and it too costs 21 µs with 8 clients and 63 with 512, against 80 and 150 for a real write. Three quarters
+of that rise is in the kernel, with four more page faults a request. We take it that 512 requests in flight, 50 MB, have left the caches.
 
 ## What an independent attack found
 
@@ -89,9 +91,47 @@ large blocks. So as not to depend on the allocator, a buffer of 4 MiB now reserv
 part back when the reply ends. That release adds up to 4 ms to a refused request's turn. Refusing impossible counts in `HRANDFIELD`
 was tried first, and dropped: it mends one case of one command.
 
+## What a second attack found
+
+These figures are from the same machine, at a load of 15 to 68. The later builds were optimised test builds, and the first a release build.
+
+**Sweeps outlived their clients.** 500 connections each sent one slow `KEYS` and closed, which left the node hours of work. A closed
+connection cannot be told from a half-closed one without writing to it, and a sweep has nothing to write until its end. So a sweep may go
+on for 3 s after a hangup. Every other request is short, and its reply meets the reset.
+
+**Taking turns is not fair.** Behind 300 connections with scripts of 25 ms, a `PING` waited 11 s. Connections now share the thread by
+weighted fair queueing, and the longest waits were 90 ms for a `PING` on a new connection, 136 for a `SET` and 42 for a short script.
+
+- A connection's history is not enough, since 300 new ones have none. So a request's cost is also predicted from its command.
+- The queue is used only while requests are left over from turn to turn, and `Fast` commands skip the prediction.
+- The first version charged by the stopwatch, and a short script once waited 4.3 s. We take it that a preemption was charged to it, since
+  every millisecond counts 300 times. Long runs are now charged by the CPU clock.
+
+**One client's buffers stopped all pipelines.** While the buffers were over their limit, each connection had one request in flight. Five idle
+ones with half-sent requests took another's `SET`s from 215,000 a second to 10,000. Each now keeps an even share of a quarter of the limit.
+
+**Overwrites took full nodes past `--memory`.** We blamed the unsaved deltas, whose bound is for each lane. Most of it was the links' buffers,
+two for each peer, which kept the size of their longest frame for a second. The rest was the heap's fragmentation.
+
+| peak MiB of full nodes of 128 MiB, 1 MB values | 12 nodes | 20 nodes | longest turn after 2 million watches are dropped |
+|---|---|---|---|
+| before, with `malloc_trim` once a second | 135 to 152 | 153 to 175 | 41 to 77 ms |
+| links shrunk as soon as their sum is over its share | 118 to 126 | 120 to 135 | 43 to 70 |
+| and glibc mapping every block over 256 KiB | | 116 to 123 | |
+| and mimalloc instead, purging after 10 ms | | 139 to 151 | 12 to 19, but the memory stayed |
+| and mimalloc, purging at once (chosen) | 104 to 121 | 110 to 124 | 16 to 24 |
+
+`malloc_trim` cannot be divided, and on another thread it would hold the lock that the loop needs, so we did not try that. With mimalloc there
+is nothing to trim. Pipelined `SET`, `GET` and `EVAL` and writes of 100 KB cost the same within the noise, and an idle node takes 1 MiB more.
+The price is that a large buffer is always fresh memory, which at first took the owner's median turn for a write of 8 MiB from 33 ms to 40.
+A large delta now moves into the unsaved log without a copy, and that turn takes 31.
+
+**A parity took a large delta in one turn.** It now faults the pages in over several, and its longest turn for 8 MiB went from 17 ms to 14
+(from 4,080 page faults to 2,430). Reading peers has a slice of 8 ms, since many can finish a large delta at once.
+
 ## What is left
 
-- Giving freed memory back (`malloc_trim`, once a second) is one call that cannot be divided. After 200 clients with 10,000 watches
-  each had closed, it took 25 to 78 ms, in turns of up to 114. We guessed at glibc's fast bins, but without them it took 25 to 55.
-- A commit of 8 MiB into fresh memory is not metered at the parities, and has taken 60 ms there. It usually takes 9 to 18.
-- Connections take turns, whatever their requests cost. Behind 300 requests of 25 ms, a `PING` waited 8 s.
+- An owner's commit copies the delta to each follower's link. The longest of 20 writes of 8 MiB took 54 ms, and 15 at once gave turns of
+  51 to 67 ms, against 38 to 69 before. The links would have to share the delta's buffer.
+- Nothing bounds the sum that many owners send to one parity. That would take a credit from each follower before a large commit, and so a
+  round trip more, and a way to take credit back from a node that has stopped.
