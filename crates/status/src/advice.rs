@@ -90,3 +90,15 @@ pub fn pluralize(number: impl fmt::Display, noun: &str) -> String {
     let number = number.to_string();
     format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
 }
+
+/// Says how to end an upgrade, once every node supports a later cluster version.
+pub(crate) fn unfinished_upgrade(map: &cluster::ClusterMap) -> Option<String> {
+    let current = map.settings.cluster_version;
+    let common = map.members.values().map(|member| member.profile.versions.newest).min()?;
+    (common > current).then(|| {
+        format!(
+            "The cluster is at version {current}, and every node supports {common}. To end the upgrade, \
+             with no way back, upgrade every controller and run `stripewell set cluster-version {common}`."
+        )
+    })
+}

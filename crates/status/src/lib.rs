@@ -190,6 +190,7 @@ impl ClusterStatus {
             (it.pod, it.rack.clone(), it.host.clone(), it.address.clone())
         });
         status.warnings.extend(status.memory.warning.clone());
+        status.warnings.extend(advice::unfinished_upgrade(map));
         status.summary = status.summarize();
         status
     }

@@ -68,6 +68,11 @@ fn set_cluster_version(world: &mut World, version: ProtocolVersion) -> Result<()
     }
 }
 
+fn is_advised_to_raise(world: &World) -> bool {
+    let warnings = world.processes.controllers[&0].controller.status().warnings;
+    warnings.iter().any(|warning| warning.contains(&format!("set cluster-version {NEXT}")))
+}
+
 #[test]
 fn a_cluster_is_upgraded_and_rolled_back_until_its_version_is_raised() {
     let mut world = cluster();
@@ -78,8 +83,11 @@ fn a_cluster_is_upgraded_and_rolled_back_until_its_version_is_raised() {
     assert!(set_cluster_version(&mut world, NEXT).unwrap_err().contains("this controller"));
     roll_out(&mut world, CONTROLLERS.into_iter().chain(nodes().skip(1)), ReleaseMix::Next);
     assert!(set_cluster_version(&mut world, NEXT).unwrap_err().contains("upgrade every node"));
+    assert!(!is_advised_to_raise(&world));
     roll_out(&mut world, nodes().take(1), ReleaseMix::Next);
+    assert!(is_advised_to_raise(&world));
     assert_eq!(set_cluster_version(&mut world, NEXT), Ok(()));
+    assert!(!is_advised_to_raise(&world));
     assert!(set_cluster_version(&mut world, THIS).unwrap_err().contains("cannot be lowered"));
     world.audit().unwrap();
 
