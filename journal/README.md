@@ -56,6 +56,7 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [046 Plain names](046-plain-names.md) | The renaming, with a table of old and new words. | |
 | [047 The layout](047-the-layout.md) | How the crates are divided. | |
 | [048 Parts that own their state](048-parts-that-own-their-state.md) | The outbox between lanes and transport, parsing a request once, and timeouts that are checked. | |
+| [049 Formats with versions that code acts on](049-formats-with-versions.md) | Protocol versions in every codec, the cluster version, golden bytes, and the lane's superblock. | |
 | [050 Where the CPU goes, and what would win it back](050-where-the-cpu-goes.md) | A floor for the CPU of a write, and what each prototype gained. | |
 | [051 What compression would save](051-what-compression-would-save.md) | Memory and CPU with LZ4 and zstd, on real game records. | |
 | [052 240 machines, and nodes of a real size](052-240-machines-and-large-nodes.md) | Kestrel's whole load, false evictions, and slow rebuilds of large nodes. | |
