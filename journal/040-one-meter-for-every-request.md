@@ -85,6 +85,10 @@ bits, and the library only rounds them: 0.44 ms. Parsing and printing are charge
 delta, its reply and its scratch space. Time bounds the traffic. A script of 2,000 `HSET`s into one hash ran out of time too, since
 each scanned the hash twice and called `memcmp` for every field of the same length. It now takes 14.5 ms, against Redis's 4 to 5.
 
+That was not enough. At a load of 130, a script of 1,000 `HSET`s of 100 B took 19 to 24 ms and sometimes ran out of time, since each
+built a copy of the whole hash and compared it with the lane. Setting one field now splices the record in place, which leaves the
+same bytes: 5.4 to 5.7 ms under the same load. The 2,000 tiny fields still take 14 ms, nearly all of it presumably in the scan.
+
 **A reply's buffer doubled.** Growing it can copy 32 MiB into fresh memory between two readings of the clock. We could not make
 that pass 50 ms here: the longest of 18 turns of `HRANDFIELD k -2147483648 WITHVALUES` was 29 ms, presumably because glibc remaps
 large blocks. So as not to depend on the allocator, a buffer of 4 MiB now reserves its whole limit at once, and gives the unused

@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::block::ByteRange;
 use crate::entry::{KeyEntry, MAX_VALUE_BYTES, ValueKind};
 use crate::key::LookupKey;
 use crate::memory::TxnAbort;
@@ -71,8 +72,17 @@ impl Keyspace<'_> {
         let (hash, expires_at_ms) = self.hash_and_expiry(key, meter)?;
         let old = hash.find(field);
         let Some(value) = update(old.value)? else { return Ok(false) };
-        let packed = hash.repack([Field { value: Some(value.as_ref()), ..old }]);
-        self.store_hash(key, &packed, expires_at_ms)?;
+        let mut pair = Vec::with_capacity(field.len() + value.as_ref().len() + 8);
+        write_item(&mut pair, field);
+        write_item(&mut pair, value.as_ref());
+        if hash.is_empty() {
+            self.store_hash(key, &pair, expires_at_ms)?;
+        } else if hash.packed.len() - old.range.len() + pair.len() > MAX_VALUE_BYTES {
+            return Err(HashError::TooLarge.into());
+        } else {
+            let range = ByteRange { start: old.range.start as u32, end: old.range.end as u32 };
+            self.splice(key, range, &pair).map_err(HashError::Aborted)?;
+        }
         Ok(true)
     }
 

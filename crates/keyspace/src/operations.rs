@@ -1,6 +1,6 @@
 //! The operations on whole keys that a transaction may use.
 
-use crate::block::RecordMeta;
+use crate::block::{ByteRange, RecordMeta};
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::index::KeyLocation;
 use crate::key::LookupKey;
@@ -79,6 +79,25 @@ impl<'m> Keyspace<'m> {
         self.with_table(|table| match table.look_up(key)? {
             (hash, Some(found)) => table.replace(hash, found, key.bytes(), entry),
             (hash, None) => table.insert(hash, key.bytes(), entry),
+        })
+    }
+
+    /// Replaces part of the value of `key`, which must exist, without copying the rest if possible.
+    pub(crate) fn splice(
+        &mut self,
+        key: LookupKey<'_>,
+        range: ByteRange,
+        replacement: &[u8],
+    ) -> Result<(), TxnAbort> {
+        self.with_table(|table| {
+            let (hash, found) = table.look_up(key)?;
+            table.splice(
+                hash,
+                found.expect("the key has just been read"),
+                key.bytes(),
+                range,
+                replacement,
+            )
         })
     }
 

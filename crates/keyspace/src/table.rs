@@ -1,6 +1,6 @@
 //! Adding, replacing and deleting records, with the index and the counts kept in step.
 
-use crate::block::{HeapRecord, RecordMeta};
+use crate::block::{ByteRange, HeapRecord, RecordMeta};
 use crate::entry::KeyEntry;
 use crate::heap::Heap;
 use crate::index::{KeyHash, KeyLocation};
@@ -79,6 +79,40 @@ impl<'t> HashTable<'t> {
         }
         let span = self.heap.reallocate(old.span, meta.size())?;
         self.write_record(HeapRecord { span, meta }, key, entry.value)?;
+        if span.end != old.span.end {
+            self.heap.repoint(entry_offset, span.end)?;
+        }
+        self.count_change(hash, Some(old.meta), Some(meta));
+        Ok(())
+    }
+
+    /// Replaces `range`, in offsets within a record's value, with `replacement`. The result is that
+    /// of [`Self::replace`], but the bytes before the range are not accessed unless the record moves.
+    pub fn splice(
+        &mut self,
+        hash: KeyHash,
+        KeyLocation { entry_offset, record: old }: KeyLocation,
+        key: &[u8],
+        range: ByteRange,
+        replacement: &[u8],
+    ) -> Result<(), TxnAbort> {
+        let value = old.value();
+        if replacement.len() == range.size() as usize {
+            self.heap.memory.write(value.start + range.start, replacement)?;
+            return self.rewrite_meta(hash, old, key, old.meta);
+        }
+        let after =
+            self.heap.bytes(ByteRange { start: value.start + range.end, end: value.end })?;
+        let tail = [replacement, after].concat();
+        let meta = RecordMeta { value_bytes: range.start + tail.len() as u32, ..old.meta };
+        let span = self.heap.reallocate(old.span, meta.size())?;
+        if span.start != value.start {
+            // Freeing a block changes none of its bytes, so the old value is still there.
+            let head = self.heap.bytes(ByteRange::starting_at(value.start, range.start))?.to_vec();
+            self.heap.memory.write(span.start, &head)?;
+        }
+        self.heap.memory.write(span.start + range.start, &tail)?;
+        self.heap.memory.write(span.start + meta.value_bytes, &meta.encode(key))?;
         if span.end != old.span.end {
             self.heap.repoint(entry_offset, span.end)?;
         }

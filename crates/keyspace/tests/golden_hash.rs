@@ -56,3 +56,28 @@ fn the_golden_bytes_are_read_as_their_fields() {
     assert!(hash.iter().eq(FIELDS));
     assert!(FIELDS.iter().all(|&(field, value)| hash.get(field) == Some(value)));
 }
+
+/// Setting one field splices the record, whereas setting several rewrites it whole.
+#[test]
+fn a_splice_leaves_the_same_lane_as_a_rewrite() {
+    let (mut spliced, mut rewritten) = (PlainMemory::default(), PlainMemory::default());
+    let mut refusals = 0;
+    for step in 0..600_usize {
+        let mixed = step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let (key, field) = ([(mixed % 3) as u8], [(mixed / 3 % 20) as u8]);
+        let value = vec![step as u8; [0, 5, 5, 130, 600, 300_000][mixed / 60 % 6]];
+        let superblock = Superblock::new(0..=0, 1);
+        let mut keys = Keyspace::new(&mut spliced, superblock, 0);
+        let outcome = keys.update_field(&key, &field, &Unmetered, |_| Ok(Some(&value))).map(drop);
+        keys.check().unwrap();
+        let pairs = [(&field[..], &value[..])].into_iter();
+        let mut keys = Keyspace::new(&mut rewritten, superblock, 0);
+        assert_eq!(outcome, keys.set_fields(&key, pairs, &Unmetered).map(drop));
+        refusals += usize::from(outcome == Err(HashError::TooLarge));
+        assert!(spliced.bytes() == rewritten.bytes(), "the lanes differ after step {step}");
+        assert_eq!(spliced.accesses(), rewritten.accesses());
+        spliced.commit();
+        rewritten.commit();
+    }
+    assert!(refusals > 0);
+}
