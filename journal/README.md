@@ -60,3 +60,5 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [050 Where the CPU goes, and what would win it back](050-where-the-cpu-goes.md) | A floor for the CPU of a write, and what each prototype gained. | |
 | [051 What compression would save](051-what-compression-would-save.md) | Memory and CPU with LZ4 and zstd, on real game records. | |
 | [052 240 machines, and nodes of a real size](052-240-machines-and-large-nodes.md) | Kestrel's whole load, false evictions, and slow rebuilds of large nodes. | |
+| [054 Catching up](054-catching-up.md) | A replay of deltas against a record of written pages. | |
+| [055 Lanes that outlive their process](055-lanes-in-files.md) | State directories: the undo log, mass restarts, and finding out an old copy. | |

@@ -161,7 +161,8 @@ impl ClusterMap {
             require(holder.stand_in || stripe_peers.all(|(_, other)| other.stand_in))?;
         }
         let Some(incoming) = stripe.incoming else { return Ok(()) };
-        require(matches!(stripe.places.get(usize::from(incoming.place)), Some(Some(_))))?;
+        let place = stripe.places.get(usize::from(incoming.place));
+        require(place.is_some_and(|holder| holder.is_some() || incoming.has_pages))?;
         require(!incoming.holder.stand_in)?;
         require(stripe.places.iter().flatten().all(|holder| holder.node != incoming.holder.node))
     }

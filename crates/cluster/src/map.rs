@@ -70,6 +70,8 @@ pub struct NodeProfile {
     pub memory_bytes: Option<u64>,
     /// The protocol versions of the node's release.
     pub versions: VersionRange,
+    /// Whether the node's lanes outlive its process, in a state directory.
+    pub keeps_lanes: bool,
 }
 
 /// A node in the map.
@@ -120,10 +122,20 @@ pub struct Holder {
     pub node: NodeId,
     /// The version at which the node was given the lane.
     pub incarnation: MapVersion,
-    /// Whether the holder has all the lane's bytes. A holder that is whole from the start is empty.
+    /// Whether the holder has all the lane's bytes. A holder that is whole from the start is empty,
+    /// unless it has been reopened.
     pub whole: bool,
     /// Whether the node shares a failure domain with another lane of the stripe, and so only serves reads.
     pub stand_in: bool,
+    /// If the holder began on pages that were already there, the incarnation that those were filled for.
+    pub reopened_from: Option<MapVersion>,
+}
+
+impl Holder {
+    /// The incarnation that the holder's pages were filled for, which names them through any reopening.
+    pub fn origin(&self) -> MapVersion {
+        self.reopened_from.unwrap_or(self.incarnation)
+    }
 }
 
 /// A copy that is being filled, to take a place over once it is whole.
@@ -133,6 +145,8 @@ pub struct PlannedMove {
     pub place: u8,
     /// The next holder. It keeps its incarnation at the switch.
     pub holder: Holder,
+    /// Whether it has held the lane before, and needs only the deltas that it has missed.
+    pub has_pages: bool,
 }
 
 /// Where a data lane's clients belong.

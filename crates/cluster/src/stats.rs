@@ -46,6 +46,8 @@ pub struct NodeStats {
     pub damaged_data_pages: u64,
     /// Parity pages that disagreed with the data, and were corrected.
     pub damaged_parity_pages: u64,
+    /// The whole lanes that would not survive a restart, although the node has a state directory.
+    pub unkept_lanes: u64,
     /// The data lanes with a page that no choice of parities can decode.
     pub undecodable_lanes: Vec<LaneId>,
 }

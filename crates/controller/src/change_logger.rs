@@ -24,6 +24,8 @@ struct ChangeSummary {
     stand_ins: usize,
     vacated: usize,
     emptied: usize,
+    reopened: usize,
+    taken_back: usize,
     halted: usize,
     resumed: usize,
     moved: usize,
@@ -118,6 +120,10 @@ impl ChangeSummary {
             match *after {
                 None => self.vacated += usize::from(before.is_some()),
                 Some(it) if before.is_some_and(|before| before.node == it.node) => {}
+                Some(it) if it.reopened_from.is_some() => self.reopened += 1,
+                Some(it) if it.whole && was.incoming.is_some_and(|incoming| incoming.has_pages) => {
+                    self.taken_back += 1
+                }
                 Some(it) if it.whole && it.incarnation == is.epoch => self.emptied += 1,
                 Some(it) if it.whole => self.moved += 1,
                 Some(it) => {
@@ -132,6 +138,12 @@ impl ChangeSummary {
     fn log(&self) {
         if self.emptied > 0 {
             error!("accepted the loss of {}", pluralize(self.emptied, "data lane"));
+        }
+        if self.reopened > 0 {
+            info!("reopened {} on nodes that were restarted", pluralize(self.reopened, "lane"));
+        }
+        if self.taken_back > 0 {
+            info!("gave {} back, caught up without a rebuild", pluralize(self.taken_back, "lane"));
         }
         if !self.successors.is_empty() {
             let successors = pluralize(self.successors.len(), "node");

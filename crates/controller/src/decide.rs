@@ -155,6 +155,8 @@ impl Controller {
             let is_accepted = self.admin_requests.accept_loss_alone(&mut builder, &input);
             return if is_accepted { builder } else { MapBuilder::new(map.clone(), version) };
         }
+        plan::reopen_stripes(&mut builder, &input, &mut self.timers);
+        plan::start_returns(&mut builder, &input);
         plan::repair(&mut builder, &input, &mut self.timers);
         self.admin_requests.apply(&mut builder, &input, self.versions);
         plan::drop_departed(&mut builder, &input);
@@ -207,6 +209,7 @@ fn member_report(liveness: Liveness, record: Option<&NodeRecord>) -> MemberRepor
         liveness,
         heard: true,
         whole: record.map_or(&[], |record| &record.whole),
+        kept: record.map_or(&[], |record| &record.kept),
         stats: record.and_then(|record| record.stats.as_ref()).map(|sample| &sample.stats),
     }
 }

@@ -75,6 +75,8 @@ const MAX_TIMEOUT_FACTOR: usize = 6;
 const CONGESTED_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the links of an evicted node must stay clear before it is given lanes again.
 const PROBATION_PERIOD: Duration = Duration::from_secs(1);
+/// The same for a node that has kept their pages. Giving those back is cheap, and wins protection.
+const SHORT_PROBATION: Duration = Duration::from_millis(100);
 /// Probation doubles each time a node flaps, up to this many times.
 const MAX_PROBATION_DOUBLINGS: u32 = 3;
 /// A node's count of flaps restarts if this long passes without one.
@@ -260,7 +262,15 @@ impl FailureDetector {
     }
 
     fn count_quorum(&self, evidence: &Evidence, dead: &BTreeSet<NodeId>) -> QuorumCount {
-        let mut quorum = QuorumCount { dead: dead.len(), ..QuorumCount::default() };
+        // A restarted node has no map, but its lanes are those that this map names. That is weaker
+        // evidence, so it counts only if no member is left to ask.
+        let restarted = if evidence.heard.is_empty() { evidence.restarted(dead).len() } else { 0 };
+        let mut quorum = QuorumCount {
+            heard: restarted,
+            expected: restarted,
+            needed: restarted,
+            dead: dead.len() - restarted,
+        };
         for &node in evidence.map.members.keys().filter(|node| !dead.contains(node)) {
             let is_heard = evidence.heard.contains_key(&node);
             let is_expected = is_heard || evidence.is_up(node);
@@ -352,7 +362,9 @@ impl MemberHealth {
             probes::reach(RarePath::NodeBlamed);
             self.absent(AbsenceCause::Blamed, now)
         } else if is_heard && evidence.is_up(node)
-            || is_clean && (holds_lanes || self.has_passed_probation(now))
+            || is_clean
+                && (holds_lanes
+                    || self.has_passed_probation(evidence.heard[&node].kept.is_empty(), now))
         {
             self.down_since = None;
             Liveness::Living
@@ -365,8 +377,9 @@ impl MemberHealth {
         Liveness::Absent { since: *self.down_since.get_or_insert(now), cause }
     }
 
-    fn has_passed_probation(&self, now: MonoTime) -> bool {
+    fn has_passed_probation(&self, is_empty: bool, now: MonoTime) -> bool {
         let doublings = self.flaps.map_or(0, |(_, count)| count.min(MAX_PROBATION_DOUBLINGS));
-        self.healthy_since.is_some_and(|since| now - since >= PROBATION_PERIOD * (1 << doublings))
+        let probation = if is_empty { PROBATION_PERIOD } else { SHORT_PROBATION };
+        self.healthy_since.is_some_and(|since| now - since >= probation * (1 << doublings))
     }
 }

@@ -126,6 +126,15 @@ impl<'a> Evidence<'a> {
         proven.map(|(&node, _)| node).collect()
     }
 
+    /// The members among `dead` that have been restarted: a heard node has kept one of their lanes.
+    pub fn restarted(&self, dead: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let kept = self.nodes.heard(self.awake_since, self.now).flat_map(|(_, it)| &it.kept);
+        let holders = kept.filter_map(|&(lane, origin)| {
+            self.map.holder(lane).filter(|holder| holder.origin() == origin)
+        });
+        holders.map(|holder| holder.node).filter(|node| dead.contains(node)).collect()
+    }
+
     /// Returns a test of whether enough peers report that they cannot reach a node. Only members
     /// that the map calls up are witnesses, unless none of those is heard.
     pub fn peers_confirm_silence(&self) -> impl Fn(NodeId) -> bool {

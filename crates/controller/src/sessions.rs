@@ -64,6 +64,7 @@ pub(crate) struct NodeRecord {
     pub claim: Option<(ClusterId, MapVersion)>,
     pub is_forked: bool,
     pub whole: Vec<(LaneId, MapVersion)>,
+    pub kept: Vec<(LaneId, MapVersion)>,
     pub suspicions: Vec<PeerSuspicion>,
     pub stats: Option<StatsSample>,
     /// A map version that the node had reached when it sampled `stats`.
@@ -91,6 +92,7 @@ impl NodeRecord {
             claim: None,
             is_forked: false,
             whole: Vec::new(),
+            kept: Vec::new(),
             suspicions: Vec::new(),
             stats: None,
             stats_version: None,
@@ -141,7 +143,8 @@ impl NodeRecord {
                     .iter()
                     .map(peer_and_kind)
                     .eq(self.suspicions.iter().map(peer_and_kind)),
-            lanes: !heartbeat.whole.is_empty() && heartbeat.whole != self.whole,
+            lanes: !heartbeat.whole.is_empty() && heartbeat.whole != self.whole
+                || heartbeat.kept != self.kept,
             withdrawn: self.suspicions.iter().copied().filter(is_withdrawn).collect(),
         };
         if let Some(node_session) = &mut self.session {
@@ -158,7 +161,7 @@ impl NodeRecord {
             self.steady_since = now;
         }
         (self.last_heard_at, self.claim) = (now, heartbeat.map);
-        (self.whole, self.suspicions) = (heartbeat.whole, suspicions);
+        (self.whole, self.kept, self.suspicions) = (heartbeat.whole, heartbeat.kept, suspicions);
         news
     }
 

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use cluster::{ClusterMap, ErasureCode, Holder, LaneId, MonoTime, NodeId, Stripe};
 use probes::{RarePath, Rule, follows_rule, reach};
 
-use crate::LeaseMessage;
+use crate::{LeaseMessage, MAX_LEASE};
 
 const FOREVER: MonoTime = MonoTime(u64::MAX);
 
@@ -60,12 +60,15 @@ impl LaneLease {
         map: &ClusterMap,
         former: Option<Self>,
         granted_until: impl Fn(NodeId) -> Option<MonoTime>,
+        now: MonoTime,
     ) -> Self {
         let (stripe, code) = (map.stripe(id.stripe), map.code);
         let is_owner = id.place < code.k && map.holder(id) == Some(holder);
         // An owner that is whole from its start has no predecessor: the cluster is new, or an
         // operator has declared that the lane's former holder is gone for good.
-        let is_first = holder.whole && former.as_ref().is_none_or(|it| !it.is_held_by(holder));
+        let is_first = holder.whole
+            && holder.reopened_from.is_none()
+            && former.as_ref().is_none_or(|it| !it.is_held_by(holder));
         let mut lane = Self {
             id,
             holder,
@@ -79,7 +82,13 @@ impl LaneLease {
                 ..OwnershipState::default()
             }),
         };
-        let Some(former) = former else { return lane };
+        let Some(former) = former else {
+            if holder.reopened_from.is_some() {
+                // The process that had these pages has ended, and what it granted is not known.
+                lane.replaced_owners_granted_until = now + MAX_LEASE * 7 / 6;
+            }
+            return lane;
+        };
         let replaced = former.owners().zip(lane.owners()).filter(|(was, is)| was.node != is.node);
         lane.replaced_owners_granted_until = replaced
             .filter_map(|(was, _)| granted_until(was.node))
@@ -146,9 +155,8 @@ impl LaneLease {
     /// Records that a whole holder grants nothing more to this owner's predecessors, and that its
     /// last grant to them runs until `ends`.
     ///
-    /// Any k whole holders are enough, so the owner waits for the k whose grants end first. It
-    /// counts itself if it is whole. Before it is established, that happens only after a planned
-    /// move.
+    /// Any k whole holders will do, so the owner waits for the k whose grants end first. It counts
+    /// itself if it is whole, which before it is established only a moved or reopened lane can be.
     pub fn handle_revoked(&mut self, by_place: u8, ends: MonoTime) {
         let Some(ownership) = &mut self.ownership else {
             return;

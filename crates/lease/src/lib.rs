@@ -158,7 +158,7 @@ impl LeaseTable {
                     Some(held) if held.stripe.epoch == stripe.epoch => held,
                     former => {
                         let granted_until = |node| Some(self.peers.get(&node)?.granted_until);
-                        let held = LaneLease::new(lane, holder, map, former, granted_until);
+                        let held = LaneLease::new(lane, holder, map, former, granted_until, now);
                         self.outbox.extend(held.revocations(now).chain(held.recognitions()));
                         held
                     }

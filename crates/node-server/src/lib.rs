@@ -11,6 +11,7 @@ pub mod metrics;
 mod pending_conns;
 mod resolver;
 mod sockets;
+mod state_dir;
 mod unauthenticated;
 
 use std::net::SocketAddr;
@@ -70,6 +71,9 @@ pub struct NodeArgs {
     /// Check the pages of every read against their checksums
     #[arg(long)]
     verify_reads: bool,
+    /// Keep the lanes in this directory, on a tmpfs, so that they survive a restart of the process
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<std::path::PathBuf>,
     /// Refuse EVAL, EVALSHA and SCRIPT LOAD
     #[arg(long)]
     no_scripts: bool,
@@ -87,6 +91,7 @@ pub fn run(args: NodeArgs) -> anyhow::Result<()> {
         peer_listen != args.listen || peer_listen.port() == 0,
         "clients and peers cannot share {peer_listen}: change --peer-listen"
     );
+    let state = args.state_dir.as_deref().map(state_dir::open).transpose()?;
     let clients = auth::listen(args.listen, "--listen")?;
     let peers = auth::listen(peer_listen, "--peer-listen")?;
     let profile = args.profile(clients.local_addr()?, peers.local_addr()?)?;
@@ -100,7 +105,11 @@ pub fn run(args: NodeArgs) -> anyhow::Result<()> {
         "node started"
     );
     exit_helpers::spawn();
-    let node = Node::new(args.settings(profile.clone(), &credentials), clock::now());
+    let (settings, now) = (args.settings(profile.clone(), &credentials), clock::now());
+    let node = match state {
+        Some(state) => Node::restored(settings, state, now),
+        None => Node::new(settings, now),
+    };
     EventLoop::new(node, clients, peers, credentials, &profile, &args.controller, metrics)?.run()
 }
 
@@ -121,6 +130,7 @@ impl NodeArgs {
             rack: self.rack.clone(),
             memory_bytes: self.memory,
             versions: process::protocol_versions(),
+            keeps_lanes: false,
         })
     }
 

@@ -126,8 +126,15 @@ impl ThreeNodes {
     /// One 2+1 stripe, whose first lane has every slot.
     fn map(&self) -> ClusterMap {
         let ids = self.nodes.each_ref().map(Node::id);
-        let holder =
-            |node| Some(Holder { node, incarnation: VERSION, whole: true, stand_in: false });
+        let holder = |node| {
+            Some(Holder {
+                node,
+                incarnation: VERSION,
+                whole: true,
+                stand_in: false,
+                reopened_from: None,
+            })
+        };
         let member = |index| {
             let (profile, state) = (settings(index).profile, MemberState::Up);
             (ids[index], Member { profile, pod: PodId(0), state, draining: false })
@@ -164,6 +171,7 @@ fn settings(index: usize) -> NodeSettings {
     let [client_address, peer_address, host] = [(); 3].map(|()| index.to_string());
     NodeSettings {
         profile: NodeProfile {
+            keeps_lanes: false,
             client_address,
             peer_address,
             host,

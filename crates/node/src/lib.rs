@@ -65,7 +65,7 @@ use self::lanes::{Lanes, TxnOptions};
 use self::limits::NodeLimits;
 use self::load::LoadMonitor;
 use self::membership::Membership;
-pub use self::settings::{NodeSettings, SizeProfile};
+pub use self::settings::{ActiveLane, NodeSettings, RestoredState, SizeProfile};
 use self::transport::Transport;
 
 /// Statistics are reported, and buffers shrunk, once in this many ticks.
@@ -114,6 +114,14 @@ impl Node {
             clients: ClientConns::new(&settings, limits),
             settings,
         }
+    }
+
+    /// A node that keeps its lanes in a state directory, and offers those that are there already.
+    pub fn restored(mut settings: NodeSettings, state: RestoredState, now: ClockReading) -> Self {
+        settings.profile.keeps_lanes = true;
+        let mut node = Self::new(settings, now);
+        node.lanes.restore(state);
+        node
     }
 
     /// Runs the first request of a client that has yet to give the password, and appends the reply.
@@ -212,6 +220,9 @@ impl Node {
         context.lanes.run_background_work(context.txn_options, load, busy);
         self.flush_lanes();
 
+        if self.lanes.has_failed() {
+            self.give_up_lanes();
+        }
         if let Some(map) = self.membership.map() {
             self.transport.flush(map, is_idle, load, self.lanes.outbox_mut(), &mut self.actions);
         }
@@ -283,6 +294,11 @@ impl Node {
         stats::gather(&mut context, clients.stats())
     }
 
+    /// The lanes that the node has kept and would take back, with their origins.
+    pub fn kept_lanes(&self) -> Vec<(cluster::LaneId, cluster::MapVersion)> {
+        self.lanes.kept()
+    }
+
     /// The lanes that the node holds, for checkers.
     pub fn lanes(&self) -> Vec<LaneView<'_>> {
         self.lanes.views()
@@ -317,7 +333,7 @@ impl Node {
         self.ticks += 1;
         self.controllers.dial(self.now.instant, &mut self.actions);
         self.transport.tick(self.lanes.outbox_mut(), &mut self.actions);
-        self.lanes.tick(self.now.instant);
+        self.lanes.tick(self.id, self.membership.map(), self.now.instant);
         self.clients.wake_all();
         if self.ticks.is_multiple_of(TICKS_PER_STATS_REPORT) {
             self.transport.shrink_buffers(self.lanes.outbox_mut());

@@ -32,6 +32,9 @@ pub struct NodeLimits {
     pub tolerated_bytes: usize,
     /// How long it takes to check every data page once. Two passes fit in the promised ten minutes.
     pub page_check_pass: Duration,
+    /// The deltas that are kept for absent holders may take this much, or a hundredth of what the
+    /// lanes take if that is more.
+    pub replay_log_bytes: usize,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
 }
@@ -73,6 +76,7 @@ impl NodeLimits {
                 reply_bytes: 256 << 10,
                 client_bytes: share(256 << 20),
                 tolerated_bytes: share(4 << 20),
+                replay_log_bytes: share(32 << 20),
                 page_check_pass: Duration::from_secs(4 * 60),
                 // An eighth of memory is for buffers: two shares for clients, one for deltas in
                 // links and one for undo logs. Lanes get the rest, less 16 MiB for the program and
@@ -88,6 +92,7 @@ impl NodeLimits {
                 reply_bytes: 1 << 10,
                 client_bytes: 1 << 20,
                 tolerated_bytes: 0,
+                replay_log_bytes: 24 << 10,
                 page_check_pass: Duration::from_secs(1),
                 lane_bytes: memory,
             },

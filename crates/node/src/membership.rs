@@ -90,6 +90,14 @@ impl Node {
         else {
             return;
         };
+        if let Some(cluster) = self.lanes.restored_cluster().filter(|&it| it != map.cluster) {
+            let reason = format!(
+                "its state directory holds lanes of cluster {cluster}, and this is cluster {}: \
+                 check --controller, or empty the directory to give those lanes up",
+                map.cluster
+            );
+            return self.membership.rejection = Some(reason);
+        }
         let (now, is_member) = (self.now.instant, map.members.contains_key(&self.id));
         if is_member {
             let stripe_peers = map.stripe_peers(self.id);
@@ -104,7 +112,11 @@ impl Node {
         self.clients.wake_all();
         match (std::mem::replace(&mut self.membership.is_member, is_member), is_member) {
             (true, true) => self.read_deferred(),
-            (true, false) => self.rejoin_as_new_node(),
+            (true, false) => {
+                reach(RarePath::DroppedAndRejoined);
+                tracing::warn!(node = %self.id, "dropped from the map; joining again as a new node");
+                self.rejoin_as_new_node();
+            }
             (false, true) => {
                 tracing::info!(node = %self.id, "joined the cluster");
                 self.send_heartbeat();
@@ -113,12 +125,20 @@ impl Node {
         }
     }
 
-    /// Once the map has dropped a node, its peers forget their streams with it. So it joins again,
-    /// empty, under a new id.
+    /// Fails as a whole, so that the others rebuild the lanes that they thought this node had.
+    pub(crate) fn give_up_lanes(&mut self) {
+        tracing::error!(
+            "the lanes that this node came back with are older than they should be; its state \
+             directory may have been restored from a copy. Giving them all up, to be rebuilt"
+        );
+        self.membership.is_member = false;
+        self.rejoin_as_new_node();
+    }
+
+    /// Once the map has dropped a node, its peers forget their streams with it. So it joins again
+    /// under a new id.
     fn rejoin_as_new_node(&mut self) {
-        reach(RarePath::DroppedAndRejoined);
         let id = node_id_from(self.id.0 ^ self.settings.seed);
-        tracing::warn!(was = %self.id, now = %id, "dropped from the map; joining again, empty");
         self.id = id;
         self.lanes.reset(id);
         self.transport.reset(id, self.lanes.outbox_mut(), &mut self.actions);
@@ -143,6 +163,7 @@ impl Node {
         let heartbeat = Heartbeat {
             map: self.membership.latest_map().map(|map| (map.cluster, map.version())),
             whole: self.lanes.newly_whole(),
+            kept: self.lanes.kept(),
             suspects: self.lanes.outbox().suspects(),
         };
         self.controllers.broadcast(&FromNode::Heartbeat(heartbeat), &mut self.actions);

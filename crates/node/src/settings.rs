@@ -1,6 +1,10 @@
 //! How a node is set up.
 
-use cluster::{NodeProfile, WorkClocks};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use cluster::{LaneId, NodeProfile, StripeId, WorkClocks};
+use stripe::{DormantLane, Geometry, LaneLabel, StateDir};
 
 /// How a node is set up.
 #[derive(Clone)]
@@ -35,4 +39,46 @@ pub enum SizeProfile {
     /// Pages, windows and bounds so small that a few keys reach every limit. Lanes live on the
     /// heap and hold 1 MiB at most.
     Miniature,
+}
+
+impl SizeProfile {
+    /// The sizes of lanes and pages.
+    pub fn geometry(self) -> Geometry {
+        match self {
+            Self::Real => Geometry::REAL,
+            Self::Miniature => Geometry::MINIATURE,
+        }
+    }
+}
+
+/// A state directory, and what was found in it.
+pub struct RestoredState {
+    /// Where the node keeps its lanes.
+    pub dir: StateDir,
+    /// The lanes that an earlier process left there.
+    pub lanes: Vec<(LaneLabel, DormantLane)>,
+    /// The lanes that earlier processes kept crashing in. They are rebuilt if they can be.
+    pub suspects: Vec<LaneId>,
+    /// Reads the room that is left for `dir`. A simulation must not see the real figure.
+    pub free_bytes: fn(&StateDir) -> u64,
+    /// Where the node notes which lane it is working on.
+    pub active_lane: ActiveLane,
+}
+
+/// The lane that a node last worked on, for a panic hook to read.
+#[derive(Clone, Default)]
+pub struct ActiveLane(Arc<AtomicU32>);
+
+impl ActiveLane {
+    #[inline]
+    pub(crate) fn set(&self, LaneId { stripe, place }: LaneId) {
+        let [low, high] = stripe.0.to_le_bytes();
+        self.0.store(u32::from_le_bytes([low, high, place, 1]), Ordering::Relaxed);
+    }
+
+    /// The lane, once there has been one.
+    pub fn get(&self) -> Option<LaneId> {
+        let [low, high, place, is_set] = self.0.load(Ordering::Relaxed).to_le_bytes();
+        (is_set == 1).then_some(LaneId { stripe: StripeId(u16::from_le_bytes([low, high])), place })
+    }
 }

@@ -32,6 +32,7 @@ fn node_with_memory(memory_bytes: Option<u64>) -> Node {
             rack: None,
             memory_bytes,
             versions: cluster::VersionRange::SUPPORTED,
+            keeps_lanes: false,
         },
         controllers: vec!["controller:1".to_owned()],
         seed: 0,

@@ -40,6 +40,7 @@ pub const ENABLED: bool = cfg!(debug_assertions);
 
 thread_local! {
     static DROPPED: Cell<Option<Rule>> = const { Cell::new(None) };
+    static CRASH_HOOK: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) };
     static REACHED: RefCell<[u64; RarePath::ALL.len()]> = const { RefCell::new([0; RarePath::ALL.len()]) };
 }
 
@@ -60,6 +61,19 @@ pub fn reach(path: RarePath) {
     if ENABLED {
         REACHED.with_borrow_mut(|counts| counts[path as usize] += 1);
     }
+}
+
+/// Marks a moment at which a killed process would leave its files in a state of their own.
+#[inline]
+pub fn crash_point() {
+    if ENABLED {
+        CRASH_HOOK.with_borrow_mut(|hook| hook.iter_mut().for_each(|hook| hook()));
+    }
+}
+
+/// Has every [`crash_point`] on this thread call `hook`, or nothing.
+pub fn set_crash_hook(hook: Option<Box<dyn FnMut()>>) {
+    CRASH_HOOK.set(hook);
 }
 
 /// This thread's visits to each of [`RarePath::ALL`] since the last call.

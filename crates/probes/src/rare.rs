@@ -22,6 +22,12 @@ named! {
         WritesRetracted = "writes-retracted",
         SpaceRefused = "space-refused",
         SpaceReleased = "space-released",
+        LearnerPromoted = "learner-promoted",
+        ReplayRefused = "replay-refused",
+        ReplayAbandoned = "replay-abandoned",
+        TornChangeUndone = "torn-change-undone",
+        StateDirDistrusted = "state-dir-distrusted",
+        OldPagesRefused = "old-pages-refused",
 
         // Leases.
         LeaseAwaited = "lease-awaited",
@@ -64,6 +70,8 @@ named! {
         StandInChosen = "stand-in-chosen",
         VacancyFilled = "vacancy-filled",
         StripeHalted = "stripe-halted",
+        StripeReopened = "stripe-reopened",
+        LaneTakenBack = "lane-taken-back",
         StripeResumed = "stripe-resumed",
         LossAccepted = "loss-accepted",
         MoveFinished = "move-finished",

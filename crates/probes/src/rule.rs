@@ -29,6 +29,16 @@ named! {
         CheckEveryPage = "check-every-page",
         /// An owner that retracts writes discards its free map.
         ForgetFreeMap = "forget-free-map",
+        /// A holder that comes back is rewound to the last position that it shares with the owner.
+        RewindToShared = "rewind-to-shared",
+        /// A change that was under way when the process ended is undone in the lane's files.
+        UndoTornChange = "undo-torn-change",
+        /// A lane's files are restored only if their checksums are those that its log expects.
+        CheckRestored = "check-restored",
+        /// A restored data page is checked before it is first read.
+        VerifyRestored = "verify-restored",
+        /// A takeover does not cut while some holder's pages lack a saved write.
+        RefuseOldPages = "refuse-old-pages",
 
         /// An owner runs a request only under a lease.
         LeaseNeeded = "lease-needed",

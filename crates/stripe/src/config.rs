@@ -35,6 +35,8 @@ pub struct HolderEntry {
 pub struct StripeConfig {
     /// The version of this configuration.
     pub epoch: Epoch,
+    /// How many places the stripe has: k+m.
+    pub width: u8,
     /// The owners of the k data lanes, by place.
     pub owners: Vec<HolderEntry>,
     /// The holders of those parity places that are not vacant.
@@ -54,6 +56,12 @@ impl StripeConfig {
     /// The former holder, if any, that is catching up in order to take its place back.
     pub(crate) fn returning(&self) -> Option<HolderId> {
         self.incoming.filter(|_| self.incoming_has_pages)
+    }
+
+    /// The parity places that are vacant, or whose holders are not yet whole.
+    pub(crate) fn unfinished_parity_places(&self) -> Vec<u8> {
+        let is_whole = |place| self.whole_parities().any(|parity| parity.place == place);
+        (self.k() as u8..self.width).filter(|&place| !is_whole(place)).collect()
     }
 
     /// The parities that can be fenced and decoded from.

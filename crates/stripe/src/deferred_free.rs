@@ -10,7 +10,8 @@ use crate::pages::LanePages;
 pub struct DeferredFree(Vec<LanePages>);
 
 impl DeferredFree {
-    pub(crate) fn add(&mut self, pages: LanePages) {
+    pub(crate) fn add(&mut self, mut pages: LanePages) {
+        pages.remove_files();
         self.0.push(pages);
     }
 

@@ -9,6 +9,8 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{BufferPool, Position};
 
 const HEADER_BYTES: usize = 8;
@@ -16,7 +18,7 @@ const MAX_COPIED_BYTES: usize = 2 << 20;
 
 /// Which of a lane's two byte ranges an extent applies to: the pages, or the array of their
 /// checksums. Parity covers both in the same way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Plane {
     Bytes,
     Checksums,
@@ -134,6 +136,18 @@ impl UnstableLog {
     pub fn entry(&self, position: Position) -> Option<(&[u8], u32)> {
         let entry = self.entries.get(position.0.checked_sub(self.stable.0 + 1)? as usize)?;
         Some((&entry.delta, entry.length_before))
+    }
+
+    /// The deltas above `position`, each with the length that it leaves the lane at. `length` is
+    /// that of the last.
+    pub fn with_lengths_above(
+        &self,
+        position: Position,
+        length: u32,
+    ) -> impl Iterator<Item = (&[u8], u32)> {
+        let lengths =
+            self.entries.range(self.count_up_to(position)..).skip(1).map(|it| it.length_before);
+        self.above(position).zip(lengths.chain([length]))
     }
 
     /// The lane's length as of `position`, or `None` if the log has no later delta.

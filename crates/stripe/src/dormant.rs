@@ -1,8 +1,19 @@
 //! A lane's pages and unsaved deltas, with no holder serving them.
 
-use crate::DeferredFree;
+use crate::page_set::PageSet;
 use crate::pages::LanePages;
 use crate::parity::DeltaStream;
+use crate::{DeferredFree, Geometry, LaneLabel};
+
+/// The memory of a lane that has yet to be filled: private, or from a [`StateDir`](crate::StateDir).
+pub struct EmptyLane(pub(crate) LanePages);
+
+impl EmptyLane {
+    /// A lane in the process's own memory, which ends with the process.
+    pub fn private(geometry: Geometry) -> Self {
+        Self(LanePages::new(geometry))
+    }
+}
 
 /// The state needed to open a lane again: its pages and, for each data lane that was added into
 /// them, that lane's position, length and undo log.
@@ -16,6 +27,8 @@ use crate::parity::DeltaStream;
 pub struct DormantLane {
     pub(crate) pages: LanePages,
     pub(crate) streams: Vec<DeltaStream>,
+    /// The pages of a data lane that had failed their checksums, and were being decoded again.
+    pub(crate) absent: PageSet,
 }
 
 impl DormantLane {
@@ -24,10 +37,21 @@ impl DormantLane {
         self.streams.iter().map(DeltaStream::length).max().unwrap_or(0)
     }
 
+    /// Whether it has every page, as it must to resume.
+    pub fn is_complete(&self) -> bool {
+        self.absent.is_empty()
+    }
+
     /// The memory that its pages and undo logs take.
     pub fn size_bytes(&self) -> u64 {
         self.pages.size_bytes()
             + self.streams.iter().map(DeltaStream::unstable_bytes).sum::<usize>() as u64
+    }
+
+    /// Changes what its files, if it has any, say that it is.
+    pub fn relabel(&mut self, label: LaneLabel) {
+        self.pages.set_label(label);
+        DeltaStream::checkpoint(&self.streams, &mut self.pages);
     }
 
     /// Drops the lane, leaving its pages to be freed gradually.

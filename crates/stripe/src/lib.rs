@@ -22,14 +22,16 @@ mod pages;
 mod parity;
 mod prefetch;
 mod region;
+mod state_dir;
 
 pub use buffer_pool::BufferPool;
 pub use config::{Epoch, HolderEntry, HolderId, Incarnation, StripeConfig};
 pub use deferred_free::DeferredFree;
-pub use dormant::DormantLane;
+pub use dormant::{DormantLane, EmptyLane};
 pub use geometry::Geometry;
 pub use io::{LaneIo, SharedBuffers};
 pub use message::{LaneMessage, Position};
 pub use owner::{DeltaBuffers, LaneTxn, Owner, RepairScope, TxnError, VerifyPages};
 pub use parity::Parity;
 pub use prefetch::PrefetchQueue;
+pub use state_dir::{LaneLabel, RestoredLanes, StateDir, StateDirError};

@@ -8,7 +8,10 @@ use twox_hash::XxHash3_64;
 use crate::delta::{self, DeltaBuilder, Extent, Plane};
 use crate::geometry::PageSpan;
 use crate::region::MemoryRegion;
-use crate::{Geometry, PrefetchQueue};
+use crate::state_dir::LaneFiles;
+use crate::state_dir::file_region::FileRegion;
+use crate::state_dir::log::LogRecord;
+use crate::{Geometry, LaneLabel, PrefetchQueue};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// [`LanePages::trim`] leaves up to this many unused pages for the next tick to free.
@@ -18,22 +21,54 @@ const SPARE_PAGES: usize = 16;
 pub type PageChecksum = [u8; CHECKSUM_BYTES];
 
 /// The pages of a data or parity lane. Pages beyond the allocated ones count as zeros.
+///
+/// If they are in files, every change first logs the bytes that it overwrites. The holder then ends
+/// the change with [`Self::log`], [`Self::checkpoint`] or [`Self::reverse`].
 pub struct LanePages {
     geometry: Geometry,
     bytes: MemoryRegion,
     checksums: MemoryRegion,
     hash_of_zeros: u64,
+    files: Option<Box<LaneFiles>>,
+    /// Whether it has every page. Only then is it worth restoring, and so only then is a log kept.
+    is_complete: bool,
+    /// The XOR of all the checksums, while a log is kept. It ties the log to the other two files.
+    sums_digest: u32,
+    /// The pages from this one on have not been checked since they were restored.
+    pub unchecked_from: Option<u32>,
 }
 
 impl LanePages {
     pub fn new(geometry: Geometry) -> Self {
-        let max_pages = geometry.page_count(geometry.capacity_bytes) as usize;
+        Self::over(geometry, Self::capacities(&geometry).map(MemoryRegion::with_capacity), None)
+    }
+
+    pub(crate) fn in_files(geometry: Geometry, planes: [FileRegion; 2], files: LaneFiles) -> Self {
+        Self::over(geometry, planes.map(MemoryRegion::File), Some(Box::new(files)))
+    }
+
+    fn over(
+        geometry: Geometry,
+        [bytes, checksums]: [MemoryRegion; 2],
+        files: Option<Box<LaneFiles>>,
+    ) -> Self {
+        let hash_of_zeros = XxHash3_64::oneshot(&vec![0; geometry.page_bytes()]);
         Self {
             geometry,
-            bytes: MemoryRegion::with_capacity(geometry.capacity_bytes as usize),
-            checksums: MemoryRegion::with_capacity(max_pages * CHECKSUM_BYTES),
-            hash_of_zeros: XxHash3_64::oneshot(&vec![0; geometry.page_bytes()]),
+            bytes,
+            checksums,
+            hash_of_zeros,
+            files,
+            is_complete: false,
+            sums_digest: 0,
+            unchecked_from: None,
         }
+    }
+
+    /// The most bytes of pages, and of checksums.
+    pub fn capacities(geometry: &Geometry) -> [usize; 2] {
+        let most_pages = geometry.page_count(geometry.capacity_bytes) as usize;
+        [geometry.capacity_bytes as usize, most_pages * CHECKSUM_BYTES]
     }
 
     #[inline]
@@ -50,9 +85,11 @@ impl LanePages {
         self.bytes.bytes()
     }
 
+    /// Overwrites some of a data lane's bytes.
     #[inline]
-    pub fn bytes_mut(&mut self) -> &mut [u8] {
-        self.bytes.bytes_mut()
+    pub fn write(&mut self, offset: u32, new: &[u8]) {
+        let range = offset as usize..offset as usize + new.len();
+        self.change(Plane::Bytes, range, |old| old.copy_from_slice(new));
     }
 
     /// The memory that the pages and checksums take once all have been written.
@@ -65,6 +102,39 @@ impl LanePages {
         let count = self.geometry.page_count(length) as usize;
         self.bytes.resize(count << self.geometry.page_shift);
         self.checksums.resize(count * CHECKSUM_BYTES);
+        self.checksums.allocate(0..count * CHECKSUM_BYTES);
+    }
+
+    /// Notes that the files have just been restored. They have every page, but none has been checked.
+    pub fn mark_restored(&mut self) {
+        (self.is_complete, self.unchecked_from) = (true, Some(0));
+        self.sums_digest = digest_of(self.checksums.bytes());
+    }
+
+    /// Grows a data lane by zeros that a transaction may read.
+    pub fn grow(&mut self, from: u32, to: u32) {
+        self.grow_to(to);
+        let end = self.geometry.bytes_of(self.geometry.page_count(to));
+        self.bytes.allocate(from as usize..end as usize);
+    }
+
+    /// Sets room aside for a lane of `length` bytes to grow to `limit`, and tells whether there was any.
+    pub fn reserve(&mut self, length: u32, limit: u32) -> bool {
+        let (MemoryRegion::File(bytes), MemoryRegion::File(checksums)) =
+            (&mut self.bytes, &mut self.checksums)
+        else {
+            return true;
+        };
+        let pages = self.geometry.page_count(limit);
+        checksums.try_allocate(0..pages as usize * CHECKSUM_BYTES)
+            && bytes.try_allocate(length as usize..self.geometry.bytes_of(pages) as usize)
+    }
+
+    /// Gives back the room that was set aside beyond `limit`.
+    pub fn release_room(&mut self, limit: u32) {
+        if let MemoryRegion::File(bytes) = &mut self.bytes {
+            bytes.trim(self.geometry.bytes_of(self.geometry.page_count(limit)) as usize);
+        }
     }
 
     /// Frees the unused pages of a lane that has shrunk by more than [`SPARE_PAGES`]. The kernel
@@ -89,6 +159,13 @@ impl LanePages {
         }
     }
 
+    /// Makes some pages safe to read, even if they have never been written.
+    pub fn allocate(&mut self, span: PageSpan) {
+        let [start, end] =
+            [span.first, span.end()].map(|it| self.geometry.bytes_of(it.min(self.count())));
+        self.bytes.allocate(start as usize..end as usize);
+    }
+
     /// Faults in pages that are about to be written for the first time.
     pub fn populate(&mut self, span: PageSpan) {
         let shift = self.geometry.page_shift;
@@ -101,17 +178,118 @@ impl LanePages {
             return;
         }
         let (start, end) = (extent.offset as usize, extent.offset as usize + extent.bytes.len());
-        let plane = match extent.plane {
-            Plane::Bytes => {
-                self.grow_to(end as u32);
-                &mut self.bytes
-            }
-            Plane::Checksums => {
-                self.grow_to((end.div_ceil(CHECKSUM_BYTES) as u32) << self.geometry.page_shift);
-                &mut self.checksums
-            }
-        };
-        code::mul_add(&mut plane.bytes_mut()[start..end], factor, extent.bytes);
+        self.grow_to(match extent.plane {
+            Plane::Bytes => end as u32,
+            Plane::Checksums => (end.div_ceil(CHECKSUM_BYTES) as u32) << self.geometry.page_shift,
+        });
+        self.change(extent.plane, start..end, |old| code::mul_add(old, factor, extent.bytes));
+    }
+
+    /// Changes some bytes of a plane, once their old values are in the log.
+    #[inline]
+    fn change(&mut self, plane: Plane, range: Range<usize>, change: impl FnOnce(&mut [u8])) {
+        let region = if plane == Plane::Bytes { &mut self.bytes } else { &mut self.checksums };
+        let Some(files) = &mut self.files else { return change(&mut region.bytes_mut()[range]) };
+        region.allocate(range.clone());
+        let (offset, bytes) = (range.start as u32, &mut region.bytes_mut()[range]);
+        if files.log.is_kept() {
+            files.log.append(&LogRecord::Undo { plane, offset, old: bytes });
+        }
+        let digest = |bytes: &[u8]| if plane == Plane::Checksums { digest_of(bytes) } else { 0 };
+        self.sums_digest ^= digest(bytes);
+        change(bytes);
+        self.sums_digest ^= digest(bytes);
+    }
+
+    /// Undoes a data lane's change that was not committed, which is `delta`.
+    pub fn reverse(&mut self, delta: &[u8]) {
+        self.xor_delta(delta);
+        if let Some(files) = self.files.as_mut().filter(|files| files.log.is_kept()) {
+            files.log.roll_back();
+        }
+    }
+
+    /// Commits the change that is under way by a record, which is given the checksums' digest.
+    #[inline]
+    pub fn log<'r>(&mut self, record: impl FnOnce(u32) -> LogRecord<'r>) {
+        if self.files.as_ref().is_some_and(|files| files.log.is_kept())
+            && self.fill_files()
+            && let Some(files) = &mut self.files
+        {
+            files.log.append(&record(self.sums_digest));
+        }
+    }
+
+    /// Whether the holder should call [`Self::checkpoint`], as soon as no change is under way.
+    #[inline]
+    pub fn wants_checkpoint(&self) -> bool {
+        self.files.as_ref().is_some_and(|it| it.log.wants_checkpoint()) && self.is_restorable()
+    }
+
+    /// Whether a burst has left the log so long that checkpoints should be written to shorten it.
+    pub fn has_bloated_log(&self) -> bool {
+        self.files.as_ref().is_some_and(|files| files.log.is_bloated())
+    }
+
+    /// Commits the change that is under way by starting the log afresh, with the streams' records.
+    pub fn checkpoint<'r>(&mut self, streams: impl Iterator<Item = LogRecord<'r>>) {
+        if self.is_restorable()
+            && self.fill_files()
+            && let Some(files) = &mut self.files
+        {
+            let (label, file_id, sums_digest) = (files.label, files.file_id, self.sums_digest);
+            let first = LogRecord::Lane { label, file_id, sums_digest };
+            files.log.checkpoint(&Vec::from_iter([first].into_iter().chain(streams)));
+        }
+    }
+
+    /// Says whether it has every page.
+    #[inline]
+    pub fn set_complete(&mut self, is_complete: bool) {
+        if std::mem::replace(&mut self.is_complete, is_complete) && !is_complete {
+            self.files.iter_mut().for_each(|files| files.log.abandon());
+        }
+    }
+
+    /// Whether it is in files that have run out of room, and so would not survive a restart.
+    pub fn has_spilled(&self) -> bool {
+        let has_spilled = |region: &MemoryRegion| matches!(region, MemoryRegion::File(file) if file.has_spilled());
+        has_spilled(&self.bytes)
+            || has_spilled(&self.checksums)
+            || self.files.as_ref().is_some_and(|it| it.log.has_spilled())
+    }
+
+    /// Whether it is in files, and all of it is there.
+    pub fn is_restorable(&self) -> bool {
+        self.files.is_some() && self.is_complete && !self.has_spilled()
+    }
+
+    pub fn sums_digest(&self) -> u32 {
+        self.sums_digest
+    }
+
+    pub fn set_label(&mut self, label: LaneLabel) {
+        self.files.iter_mut().for_each(|files| files.label = label);
+    }
+
+    pub fn remove_files(&mut self) {
+        self.files.take().into_iter().for_each(|files| files.remove());
+    }
+
+    /// The memory that its log takes.
+    pub fn log_bytes(&self) -> usize {
+        self.files.as_ref().map_or(0, |files| files.log.size_bytes())
+    }
+
+    /// Allocates any pages that have stayed zero, since a file that is short of its lane counts as
+    /// damaged. Tells whether all is still in the files, and abandons the log if not.
+    #[inline]
+    fn fill_files(&mut self) -> bool {
+        self.bytes.allocate(0..self.bytes().len());
+        if self.has_spilled() {
+            self.files.iter_mut().for_each(|files| files.log.abandon());
+        }
+        !self.has_spilled()
     }
 
     /// Queues a prefetch of the bytes that `extent` will be added to.
@@ -157,16 +335,19 @@ impl LanePages {
     pub fn update_checksum(&mut self, place: u8, page: u32, delta: &mut DeltaBuilder) {
         let sum = self.checksum(place, self.slice(PageSpan::page(page)));
         let offset = page as usize * CHECKSUM_BYTES;
-        let stored = &mut self.checksums.bytes_mut()[offset..offset + CHECKSUM_BYTES];
-        delta.push_difference(Plane::Checksums, offset as u32, stored, &sum);
-        stored.copy_from_slice(&sum);
+        self.change(Plane::Checksums, offset..offset + CHECKSUM_BYTES, |stored| {
+            delta.push_difference(Plane::Checksums, offset as u32, stored, &sum);
+            stored.copy_from_slice(&sum);
+        });
     }
 
     /// Zeroes a page and its checksum.
     pub fn clear(&mut self, page: u32) {
         let (page, page_bytes) = (page as usize, self.geometry.page_bytes());
-        self.bytes.bytes_mut()[page * page_bytes..][..page_bytes].fill(0);
-        self.checksums.bytes_mut()[page * CHECKSUM_BYTES..][..CHECKSUM_BYTES].fill(0);
+        self.change(Plane::Bytes, page * page_bytes..(page + 1) * page_bytes, |old| old.fill(0));
+        self.change(Plane::Checksums, page * CHECKSUM_BYTES..(page + 1) * CHECKSUM_BYTES, |old| {
+            old.fill(0)
+        });
     }
 
     /// The checksum of one page of the data lane at `place`. The protocol needs three properties:
@@ -186,9 +367,17 @@ impl LanePages {
     /// its page.
     pub fn flip_bit(&mut self, length: u32, bit: u64) -> Option<u32> {
         let offset = (bit / 8).checked_rem(u64::from(length))? as u32;
-        self.add(1, Extent { plane: Plane::Bytes, offset, bytes: &[1 << (bit % 8)] });
+        self.grow_to(offset + 1);
+        self.bytes.allocate(0..offset as usize + 1);
+        self.bytes.bytes_mut()[offset as usize] ^= 1 << (bit % 8);
         Some(offset >> self.geometry.page_shift)
     }
+}
+
+/// The XOR of some checksums.
+#[inline]
+pub fn digest_of(checksums: &[u8]) -> u32 {
+    checksums.as_chunks().0.iter().fold(0, |digest, &sum| digest ^ u32::from_le_bytes(sum))
 }
 
 /// Consecutive pages and their checksums, borrowed.
@@ -295,7 +484,7 @@ mod tests {
     fn checksummed_pages(fill: u8) -> LanePages {
         let mut pages = LanePages::new(GEOMETRY);
         pages.resize_to(128);
-        pages.bytes_mut().fill(fill);
+        pages.write(0, &[fill; 128]);
         (0..2).for_each(|page| pages.update_checksum(0, page, &mut DeltaBuilder::default()));
         pages
     }
@@ -307,7 +496,7 @@ mod tests {
         pages.resize_to(4096);
         let mut delta = DeltaBuilder::default();
         delta.push_difference(Plane::Bytes, 2050, &[0; 4], b"page");
-        pages.bytes_mut()[2050..2054].copy_from_slice(b"page");
+        pages.bytes.bytes_mut()[2050..2054].copy_from_slice(b"page");
         pages.update_checksum(3, 2, &mut delta);
 
         let row = |row| {

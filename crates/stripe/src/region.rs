@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
+use crate::state_dir::file_region::FileRegion;
+
 /// A region with at most this capacity is a plain `Vec`, rather than a mapping of its own.
 const MAX_HEAP_BYTES: usize = 1 << 20;
 
@@ -12,7 +14,7 @@ const MIN_POPULATE_BYTES: usize = 16 << 10;
 
 /// Padding for each mapping. With round sizes, every lane's hot first page would fall in the same
 /// few sets of the TLB.
-const STAGGER_BYTES: usize = 17 << 12;
+pub const STAGGER_BYTES: usize = 17 << 12;
 
 /// The size of a transparent huge page on most machines.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -32,6 +34,7 @@ pub enum MemoryRegion {
         huge_bytes: usize,
     },
     Heap(Vec<u8>),
+    File(FileRegion),
 }
 
 impl MemoryRegion {
@@ -52,6 +55,7 @@ impl MemoryRegion {
         match self {
             Self::Mapped { map, length, .. } => &map[..*length],
             Self::Heap(bytes) => bytes,
+            Self::File(file) => file.bytes(),
         }
     }
 
@@ -60,18 +64,31 @@ impl MemoryRegion {
         match self {
             Self::Mapped { map, length, .. } => &mut map[..*length],
             Self::Heap(bytes) => bytes,
+            Self::File(file) => file.bytes_mut(),
         }
     }
 
     /// Faults in a range with one system call. Otherwise each of the kernel's pages would cost a
     /// fault, or two if it is read before it is written.
-    pub fn populate(&self, range: Range<usize>) {
+    pub fn populate(&mut self, range: Range<usize>) {
+        let range = range.start..range.end.min(self.bytes().len());
+        self.allocate(range.clone());
+        let map = match self {
+            Self::Mapped { map, .. } => map,
+            Self::File(file) => file.map(),
+            Self::Heap(_) => return,
+        };
         #[cfg(target_os = "linux")]
-        if let Self::Mapped { map, length, .. } = self {
-            let bytes = range.end.min(*length).saturating_sub(range.start);
-            if bytes >= MIN_POPULATE_BYTES {
-                let _ = map.advise_range(memmap2::Advice::PopulateWrite, range.start, bytes);
-            }
+        if range.len() >= MIN_POPULATE_BYTES {
+            let _ = map.advise_range(memmap2::Advice::PopulateWrite, range.start, range.len());
+        }
+    }
+
+    /// Makes a range safe to touch. Only a file's bytes are not so from the start.
+    #[inline]
+    pub fn allocate(&mut self, range: Range<usize>) {
+        if let Self::File(file) = self {
+            file.allocate(range);
         }
     }
 
@@ -91,6 +108,7 @@ impl MemoryRegion {
     pub fn resize(&mut self, to: usize) {
         match self {
             Self::Heap(bytes) => bytes.resize(to, 0),
+            Self::File(file) => file.resize(to),
             Self::Mapped { map, length, huge_bytes } => {
                 assert!(to <= map.len(), "a region never outgrows its capacity");
                 if to < *huge_bytes {

@@ -47,6 +47,7 @@ fn stopwatch_us() -> u64 {
 impl NodeProcess {
     pub fn new(index: usize, memory_bytes: u64, now: ClockReading) -> Self {
         let profile = NodeProfile {
+            keeps_lanes: false,
             client_address: format!("node{index}:1"),
             peer_address: format!("node{index}:2"),
             host: format!("node{index}"),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use cluster::{NodeId, VersionRange};
+use cluster::{LaneId, NodeId, VersionRange};
 use node::{Node, SizeProfile};
 
 use crate::actor::{ActorId, NodeAddress, PortKind};
@@ -11,6 +11,7 @@ use crate::network::{MachineState, SimNetwork};
 use crate::process::{ControllerProcess, NodeProcess, stopwatch};
 use crate::rng::SimRng;
 use crate::scenario::{ReleaseMix, Scenario};
+use crate::state_dirs::{MidTurnKill, StateDirs, Tampering};
 use crate::time::MachineClock;
 
 pub struct ProcessTable {
@@ -20,16 +21,29 @@ pub struct ProcessTable {
     pub used_addresses: BTreeSet<NodeAddress>,
     pub scenario: Rc<Scenario>,
     pub releases: ReleaseMix,
+    pub state_dirs: StateDirs,
+    /// For each stopped node, the lanes that its next process must find, unless they are tampered with.
+    left_behind: BTreeMap<NodeAddress, Vec<LaneId>>,
     rng: SimRng,
 }
 
 impl ProcessTable {
     pub fn new(scenario: Rc<Scenario>, rng: SimRng) -> Self {
-        let (nodes, controllers, used_addresses) = Default::default();
-        Self { nodes, controllers, used_addresses, releases: scenario.releases, scenario, rng }
+        let (nodes, controllers, used_addresses, state_dirs, left_behind) = Default::default();
+        let releases = scenario.releases;
+        Self {
+            nodes,
+            controllers,
+            used_addresses,
+            releases,
+            scenario,
+            state_dirs,
+            left_behind,
+            rng,
+        }
     }
 
-    /// Starts an empty process at `actor`, unless one runs there.
+    /// Starts a process at `actor`, unless one runs there.
     pub fn start(&mut self, actor: ActorId, network: &mut SimNetwork) {
         if network.machine_state(actor) == MachineState::Running {
             return;
@@ -43,7 +57,16 @@ impl ProcessTable {
             ActorId::Node(node_address) => {
                 self.used_addresses.insert(node_address);
                 let settings = self.settings(node_address, versions, seed);
-                self.nodes.insert(node_address, NodeProcess::new(actor, settings, clock, network));
+                let state = self.scenario.keeps_lanes.then(|| self.state_dirs.open(node_address));
+                let process = NodeProcess::new(actor, settings, state, clock, network);
+                let kept = process.node.kept_lanes();
+                for lane in self.left_behind.remove(&node_address).unwrap_or_default() {
+                    assert!(
+                        kept.iter().any(|&(it, _)| it == lane),
+                        "lane {lane} did not survive a restart"
+                    );
+                }
+                self.nodes.insert(node_address, process);
             }
             ActorId::Controller(index) => {
                 let bootstrap = self.scenario.bootstrap_config(seed);
@@ -58,9 +81,53 @@ impl ProcessTable {
     pub fn end(&mut self, actor: ActorId, power: MachineState, network: &mut SimNetwork) {
         network.set_machine_state(actor, power);
         match actor {
-            ActorId::Node(node_address) => drop(self.nodes.remove(&node_address)),
+            ActorId::Node(node_address) => self.end_node(node_address, power),
             ActorId::Controller(index) => drop(self.controllers.remove(&index)),
             _ => unreachable!("{actor:?} is always there"),
+        }
+    }
+
+    /// Has a node die at one of its next stores to its state directory.
+    pub fn kill_mid_turn(&mut self, node_address: NodeAddress) {
+        if let Some(process) =
+            self.nodes.get_mut(&node_address).filter(|_| self.scenario.keeps_lanes)
+        {
+            process.kill =
+                Some(Rc::new(self.state_dirs.kill_at(node_address, self.rng.magnitude(1, 200))));
+        }
+    }
+
+    /// Does something to the state directory of a node that is not running, and tells whether it did.
+    pub fn tamper(&mut self, node_address: NodeAddress, tampering: Tampering) -> bool {
+        let is_possible = self.scenario.keeps_lanes && !self.nodes.contains_key(&node_address);
+        if is_possible {
+            self.left_behind.remove(&node_address);
+            self.state_dirs.tamper(node_address, tampering, &mut self.rng);
+        }
+        is_possible
+    }
+
+    /// The lanes that a node would find again if it were restarted now.
+    pub fn restorable_lanes(&self, node_address: NodeAddress) -> Vec<LaneId> {
+        let views =
+            self.nodes.get(&node_address).into_iter().flat_map(|process| process.node.lanes());
+        views.filter(|view| view.restorable).map(|view| view.lane).collect()
+    }
+
+    /// Narrows what a node that was killed in mid-turn must find to what it had `before` that turn too.
+    pub fn expect_at_most(&mut self, node_address: NodeAddress, before: &[LaneId]) {
+        self.left_behind.entry(node_address).or_default().retain(|lane| before.contains(lane));
+    }
+
+    fn end_node(&mut self, node_address: NodeAddress, power: MachineState) {
+        if self.nodes.contains_key(&node_address) {
+            self.left_behind.insert(node_address, self.restorable_lanes(node_address));
+        }
+        let kill = self.nodes.remove(&node_address).and_then(|process| process.kill);
+        kill.and_then(Rc::into_inner).into_iter().for_each(MidTurnKill::rewind_files);
+        if power == MachineState::PoweredOff {
+            self.left_behind.remove(&node_address);
+            self.state_dirs.reboot(node_address);
         }
     }
 

@@ -21,6 +21,7 @@ mod rng;
 mod run;
 mod scenario;
 mod scheduler;
+mod state_dirs;
 mod stream;
 mod sweep;
 mod time;

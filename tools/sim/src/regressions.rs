@@ -20,7 +20,7 @@ fn cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
     let layout = ClusterLayout::of_one_stripe(ErasureCode { k: 2, m: 2 }, nodes);
     let plain =
         Scenario { keys: 20, memory_bytes: None, merciless: true, ..Scenario::new(&mut rng) };
-    let mut scenario = Scenario { layout, confirm_reads: false, ..plain };
+    let mut scenario = Scenario { layout, confirm_reads: false, keeps_lanes: false, ..plain };
     adjust(&mut scenario);
     let mut world = World::new(scenario, rng);
     world.bootstrap().unwrap();

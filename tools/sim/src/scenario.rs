@@ -21,6 +21,8 @@ pub struct Scenario {
     pub controllers: usize,
     pub confirm_reads: bool,
     pub verify_reads: bool,
+    /// Whether the nodes have state directories.
+    pub keeps_lanes: bool,
     /// The bound on each node's memory.
     pub memory_bytes: Option<u64>,
     pub network: NetworkProfile,
@@ -103,6 +105,7 @@ impl Scenario {
         self.network.latency = rng.millis(2, 4);
         self.store_latency = rng.micros(200, 2000);
         (self.keys, self.largest_value) = (rng.between(4, 8), rng.magnitude(8, 64));
+        self.keeps_lanes |= scripted.tampers();
         self.storms[0] = FaultPhase::Scripted(scripted);
     }
 
@@ -118,6 +121,7 @@ impl Scenario {
             controllers: rng.pick(&[1, 1, 2, 3]),
             confirm_reads: rng.chance(0.15),
             verify_reads: storms.contains(&FaultPhase::Decay) || rng.chance(0.1),
+            keeps_lanes: rng.chance(0.35),
             memory_bytes: rng.chance(0.12).then(|| rng.magnitude(16 << 10, 256 << 10) as u64),
             network: NetworkProfile {
                 latency: rng.micros(100, 8000),
@@ -149,6 +153,7 @@ impl Scenario {
 
     pub fn profile(&self, node_address: NodeAddress, versions: VersionRange) -> NodeProfile {
         NodeProfile {
+            keeps_lanes: false,
             client_address: ActorId::Node(node_address).address(PortKind::Client),
             peer_address: ActorId::Node(node_address).address(PortKind::Peer),
             host: format!("host{:02}", self.layout.host(node_address)),

@@ -17,6 +17,7 @@ use crate::network::{MachineState, SimNetwork};
 use crate::process::{CommittedSwap, SimStore};
 use crate::rng::SimRng;
 use crate::scenario::Scenario;
+use crate::state_dirs::Tampering;
 use crate::time::{TrueTime, millis};
 use crate::trace;
 
@@ -148,8 +149,23 @@ impl World {
     }
 
     fn node_turn(&mut self, node_address: NodeAddress) -> Result<(), Violation> {
+        let is_doomed =
+            self.processes.nodes.get(&node_address).is_some_and(|process| process.kill.is_some());
+        let restorable =
+            if is_doomed { self.processes.restorable_lanes(node_address) } else { Vec::new() };
         let Some(process) = self.processes.nodes.get_mut(&node_address) else { return Ok(()) };
         process.turn(&mut self.network);
+        if process.is_killed() {
+            tracing::info!("killed in mid-turn");
+            self.processes.end(
+                ActorId::Node(node_address),
+                MachineState::Stopped,
+                &mut self.network,
+            );
+            self.processes.expect_at_most(node_address, &restorable);
+            self.loss_oracle.count_deaths(&self.processes);
+            return Ok(());
+        }
         self.loss_oracle.follow(node_address, &process.node)?;
         let Some(reason) = process.node.rejection() else { return Ok(()) };
         if !self.store.has_forgotten {
@@ -158,6 +174,7 @@ impl World {
         // The node is on a fork of the map that the store has lost. Its process exits, and is
         // restarted.
         self.processes.end(ActorId::Node(node_address), MachineState::Stopped, &mut self.network);
+        self.processes.tamper(node_address, Tampering::Remove);
         self.processes.start(ActorId::Node(node_address), &mut self.network);
         Ok(())
     }

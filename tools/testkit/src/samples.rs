@@ -27,6 +27,7 @@ pub fn map(nodes: usize, stripes: usize) -> ClusterMap {
             incarnation: FIRST_VERSION,
             whole: true,
             stand_in: false,
+            reopened_from: None,
         };
         let places = (0..code.width()).map(holder).map(Some).collect();
         Stripe { epoch: FIRST_VERSION, pod: PodId(0), places, incoming: None, halted: false }
@@ -57,6 +58,7 @@ pub fn map(nodes: usize, stripes: usize) -> ClusterMap {
 pub fn member(index: usize) -> Member {
     let address = |port| format!("10.0.{}.{}:{port}", index / 250, index % 250);
     let profile = NodeProfile {
+        keeps_lanes: false,
         client_address: address(7000),
         peer_address: address(17000),
         host: format!("host-{index:04}"),

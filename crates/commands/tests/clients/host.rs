@@ -59,6 +59,7 @@ pub fn map() -> ClusterMap {
             incarnation: MapVersion(1),
             whole: true,
             stand_in: false,
+            reopened_from: None,
         })
     };
     let stripe = Stripe {
@@ -91,6 +92,7 @@ pub fn map() -> ClusterMap {
 
 fn member(node: u64) -> Member {
     let profile = NodeProfile {
+        keeps_lanes: false,
         client_address: format!("10.0.0.{node}:7000"),
         peer_address: format!("10.0.0.{node}:17000"),
         host: format!("host{node}"),

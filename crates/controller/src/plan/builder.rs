@@ -30,7 +30,13 @@ impl MapBuilder {
 
     /// A holder whose incarnation begins with this version, and whose lane is not yet whole.
     pub fn new_holder(&self, node: NodeId) -> Holder {
-        Holder { node, incarnation: self.version, whole: false, stand_in: false }
+        Holder {
+            node,
+            incarnation: self.version,
+            whole: false,
+            stand_in: false,
+            reopened_from: None,
+        }
     }
 
     pub fn is_away(&self, node: NodeId) -> bool {

@@ -104,7 +104,8 @@ impl TimelineMerge<'_> {
         let restarts = changes_owner && probes::follows_rule(Rule::RestartParity);
         let holder = |place: usize| {
             let kept = agreed[place].filter(|it| it.whole || place < k || !restarts);
-            let afresh = |it| Holder { incarnation: self.version, whole: false, ..it };
+            let afresh =
+                |it| Holder { incarnation: self.version, whole: false, reopened_from: None, ..it };
             kept.or(our.places[place].map(afresh))
         };
         let places = (0..agreed.len()).map(holder).collect();

@@ -14,6 +14,7 @@ mod moves;
 mod placement;
 mod pods;
 mod repair;
+mod returns;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ pub(crate) use moves::{check_drains, start_moves};
 pub(crate) use placement::{Placement, stable_hash};
 pub(crate) use pods::regroup;
 pub(crate) use repair::repair;
+pub(crate) use returns::{reopen_stripes, start_returns};
 pub(crate) use timers::EvictionTimers;
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId, NodeStats, PodId};
@@ -64,6 +66,8 @@ pub(crate) struct MemberReport<'a> {
     pub heard: bool,
     /// The lanes that the member reports as whole, each with its incarnation.
     pub whole: &'a [(LaneId, MapVersion)],
+    /// The lanes whose pages it has kept, with their origins.
+    pub kept: &'a [(LaneId, MapVersion)],
     pub stats: Option<&'a NodeStats>,
 }
 
@@ -83,7 +87,7 @@ pub(crate) struct PlanInput<'a> {
 impl MemberReport<'_> {
     /// The report for a node that has just asked to join.
     pub const NEWCOMER: Self =
-        Self { liveness: Liveness::Living, heard: true, whole: &[], stats: None };
+        Self { liveness: Liveness::Living, heard: true, whole: &[], kept: &[], stats: None };
 }
 
 impl PlanInput<'_> {

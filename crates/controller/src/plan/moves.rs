@@ -198,7 +198,11 @@ impl MovePlanner<'_> {
 
     fn start(&mut self, LaneMove { lane, from, to }: LaneMove) {
         self.started += 1;
-        let incoming = PlannedMove { place: lane.place, holder: self.builder.new_holder(to) };
+        let incoming = PlannedMove {
+            place: lane.place,
+            holder: self.builder.new_holder(to),
+            has_pages: false,
+        };
         let stripe = self.builder.stripe_mut(lane.stripe);
         stripe.incoming = Some(incoming);
         self.placement.record_move(from, to, lane, stripe);

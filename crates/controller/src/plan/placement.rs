@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 
 use cluster::{ClusterMap, ErasureCode, LaneId, NodeId, PodId, Stripe, StripeId};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::PlanInput;
 use super::domains::{RackId, lanes_per_rack};
@@ -52,6 +52,8 @@ pub(crate) struct Placement {
     weights: Vec<u32>,
     /// The longest lane reported of each stripe. Lanes of a stripe are of about one length.
     lane_bytes: Vec<u64>,
+    /// The stripes that each node has kept a lane of. Any other lane there would cost it that one.
+    kept: FxHashSet<(NodeId, StripeId)>,
 }
 
 /// The hosts and racks of a stripe's lanes, except the one that is to be placed.
@@ -95,6 +97,11 @@ impl Placement {
             nodes: node_loads(map, input),
             weights: stripe_weights(map),
             lane_bytes: vec![0; map.stripes.len()],
+            kept: (input.reports.iter())
+                .flat_map(|(&node, report)| {
+                    report.kept.iter().map(move |(lane, _)| (node, lane.stripe))
+                })
+                .collect(),
         };
         for (id, stripe) in map.stripes_with_ids() {
             placement.count_stripe(id, stripe);
@@ -108,6 +115,7 @@ impl Placement {
     /// Ignores lane sizes, for placing lanes that start empty and so fit anywhere.
     pub(super) fn without_data(mut self) -> Self {
         self.lane_bytes.fill(0);
+        self.kept.clear();
         self
     }
 
@@ -215,6 +223,14 @@ impl Placement {
         self.used_domains(lane, stripe, false).allow(self.node_load(node), usize::from(self.code.m))
     }
 
+    /// Whether `node` may have `lane` again. It has the room, since it has the pages.
+    pub(super) fn may_return(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
+        self.nodes.get(&node).is_some_and(|node_load| {
+            !node_load.draining
+                && self.used_domains(lane, stripe, true).allow(node_load, usize::from(self.code.m))
+        })
+    }
+
     pub(super) fn pod_nodes(&self, pod: PodId) -> impl Iterator<Item = &NodeLoad> {
         self.pods.get(&pod).into_iter().flat_map(|pod| &pod.nodes).map(|&node| self.node_load(node))
     }
@@ -240,6 +256,7 @@ impl Placement {
 
     fn has_room(&self, node_load: &NodeLoad, lane: LaneId) -> bool {
         node_load.room_bytes >= self.bytes(lane)
+            && !self.kept.contains(&(node_load.node, lane.stripe))
     }
 
     fn bytes(&self, lane: LaneId) -> u64 {

@@ -90,7 +90,11 @@ impl RepairPlanner<'_> {
         } else if self.reports_whole(lane, holder)
             && self.stripe(id).holders().all(|(_, it)| self.input.is_living(it.node))
         {
-            probes::reach(RarePath::MoveFinished);
+            probes::reach(if incoming.has_pages {
+                RarePath::LaneTakenBack
+            } else {
+                RarePath::MoveFinished
+            });
             self.builder.assign(lane, Some(Holder { whole: true, ..holder }));
         }
     }
@@ -98,6 +102,8 @@ impl RepairPlanner<'_> {
     fn repair_place(&mut self, lane: LaneId) {
         let place = self.stripe(lane.stripe).places[usize::from(lane.place)];
         match place {
+            // To fill a place would end the return, which is the quicker way to protection.
+            None if self.stripe(lane.stripe).incoming.is_some_and(|it| it.has_pages) => {}
             None => self.fill(lane),
             Some(holder) if self.is_given_up(lane, holder) => {
                 self.evict(lane, holder);
@@ -113,6 +119,11 @@ impl RepairPlanner<'_> {
 
     fn is_given_up(&mut self, lane: LaneId, holder: Holder) -> bool {
         match self.input.liveness(holder.node) {
+            Liveness::Dead { since }
+                if self.builder.map.members[&holder.node].profile.keeps_lanes =>
+            {
+                self.timers.may_replace_dead(since, self.input.now)
+            }
             Liveness::Dead { .. } => true,
             Liveness::Absent { since, .. } if !self.input.evictions_suspended => {
                 self.timers.may_give_up(lane.stripe, holder.whole, since, self.input.now)

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use cluster::timeouts::EVICTION_TIMEOUT;
-use cluster::{ClusterMap, MonoTime, StripeId};
+use cluster::{ClusterMap, MapVersion, MonoTime, StripeId};
 use probes::Rule;
 
 /// How long silence must last before an eviction may leave a stripe with only k whole lanes.
@@ -16,8 +16,17 @@ const LAST_SLACK_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// would otherwise never end.
 const MAX_UNDECODABLE_GAP: Duration = Duration::from_secs(2);
 
+/// A node that keeps its lanes is replaced only this long after its death. If many are killed at once,
+/// the rest are known to be dead by then, and their stripes wait for all of them with no slack spent.
+/// Its successors would have to outwait its leases for longer than this anyway.
+const MASS_DEATH_WINDOW: Duration = Duration::from_millis(40);
+/// Once a stripe could be reopened, it waits this long for the rest of its holders to be restarted.
+const REOPEN_DELAY: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, Default)]
 struct StripeTimers {
+    /// Since when, and in which epoch, the stripe could have been reopened without some holder.
+    reopenable_since: Option<(MonoTime, MapVersion)>,
     /// Since when the stripe has had k whole lanes on living nodes.
     decodable_since: Option<MonoTime>,
     /// Since when the stripe has had more than k.
@@ -83,6 +92,19 @@ impl EvictionTimers {
             }
         };
         self.is_due(due, now)
+    }
+
+    /// Whether a node that keeps its lanes, and died `since`, has been waited for long enough.
+    pub(super) fn may_replace_dead(&mut self, since: MonoTime, now: MonoTime) -> bool {
+        self.is_due(since + MASS_DEATH_WINDOW, now)
+    }
+
+    /// Whether a stripe that could be reopened has waited long enough for its other holders.
+    pub(super) fn may_reopen(&mut self, id: StripeId, epoch: MapVersion, now: MonoTime) -> bool {
+        let timer = &mut self.stripes[usize::from(id.0)].reopenable_since;
+        timer.take_if(|&mut (_, then)| then != epoch);
+        let (since, _) = *timer.get_or_insert((now, epoch));
+        self.is_due(since + REOPEN_DELAY, now)
     }
 
     fn is_due(&mut self, due: MonoTime, now: MonoTime) -> bool {

@@ -175,7 +175,7 @@ impl World {
         let (node, incarnation) = (NodeId(node as u64), MapVersion(version as u64));
         let stripe = &mut map.stripes[0];
         let stand_in = stripe.holders().any(|(_, holder)| holder.node == node);
-        let newcomer = Holder { node, incarnation, whole: false, stand_in };
+        let newcomer = Holder { node, incarnation, whole: false, stand_in, reopened_from: None };
         let place = self.rng.usize(..stripe.places.len());
         let others_whole = stripe.placed().filter(|&(at, it)| it.whole && usize::from(at) != place);
         let may_evict = others_whole.count() >= k;
@@ -186,9 +186,10 @@ impl World {
                 stripe.places[place] = Some(newcomer).filter(|_| place < k || !stand_in);
             }
             (2 | 3, None) if !stand_in && stripe.places[place].is_some() => {
-                stripe.incoming = Some(PlannedMove { place: place as u8, holder: newcomer });
+                stripe.incoming =
+                    Some(PlannedMove { place: place as u8, holder: newcomer, has_pages: false });
             }
-            (_, Some(PlannedMove { place, holder })) if self.reports_whole(place, holder) => {
+            (_, Some(PlannedMove { place, holder, .. })) if self.reports_whole(place, holder) => {
                 stripe.places[usize::from(place)] = Some(Holder { whole: true, ..holder });
                 stripe.incoming = None;
             }
@@ -225,6 +226,7 @@ impl World {
 fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
     let [client_address, peer_address, host] = [(); 3].map(|()| String::new());
     let profile = NodeProfile {
+        keeps_lanes: false,
         client_address,
         peer_address,
         host,
@@ -233,7 +235,13 @@ fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
         versions: cluster::VersionRange::SUPPORTED,
     };
     let member = Member { profile, pod: PodId(0), state: MemberState::Up, draining: false };
-    let holder = |node| Holder { node, incarnation: MapVersion(0), whole: true, stand_in: false };
+    let holder = |node| Holder {
+        node,
+        incarnation: MapVersion(0),
+        whole: true,
+        stand_in: false,
+        reopened_from: None,
+    };
     let places = (0..code.width() as u64).map(|node| Some(holder(NodeId(node)))).collect();
     ClusterMap {
         cluster: ClusterId(1),

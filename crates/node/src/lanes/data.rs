@@ -98,6 +98,8 @@ pub struct DataLane {
     pub since: MonoTime,
     /// The state of the token bucket: when the look backs done so far will have been paid for.
     look_back_paid_at: MonoTime,
+    /// Since when every lane of its stripe has been whole, on a host of its own.
+    pub protected_since: Option<MonoTime>,
     access: LaneAccess,
     free_map: FreeMap,
     unsaved: UnsavedKeys,
@@ -115,6 +117,7 @@ impl DataLane {
             usage: KeyspaceUsage::default(),
             since: now,
             look_back_paid_at: now,
+            protected_since: None,
             access: LaneAccess::Open,
             free_map: FreeMap::default(),
             unsaved: UnsavedKeys::default(),

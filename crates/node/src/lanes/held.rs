@@ -11,6 +11,12 @@ pub struct HeldLane {
     /// The envelope of the lane's messages, which has its incarnation and its stripe's epoch.
     pub envelope: Envelope,
     pub role: LaneRole,
+    /// The incarnation for which its pages were filled or last caught up.
+    pub origin: MapVersion,
+    /// Whether it has come back with its pages, and has yet to be given its place.
+    pub is_returning: bool,
+    /// The incarnation that its place is being moved to.
+    pub next_holder: Option<MapVersion>,
     /// The nodes of the stripe. Each is told of the next epoch, even if that epoch removes it.
     pub stripe_peers: Vec<NodeId>,
     pub state: LaneState,
@@ -65,6 +71,22 @@ impl HeldLane {
         }
     }
 
+    /// Whether it came back with pages that the owners can no longer catch up.
+    pub fn is_too_old(&self) -> bool {
+        match &self.role {
+            LaneRole::Data(data) => data.owner.is_too_old(),
+            LaneRole::Parity(parity) => parity.is_too_old(),
+        }
+    }
+
+    /// Whether it would be restored from the state directory if the process ended now.
+    pub fn is_restorable(&self) -> bool {
+        match &self.role {
+            LaneRole::Data(data) => data.owner.is_restorable(),
+            LaneRole::Parity(parity) => parity.is_restorable(),
+        }
+    }
+
     pub fn reserved_bytes(&self) -> u64 {
         match &self.role {
             LaneRole::Data(data) => data.owner.reserved_bytes().into(),
@@ -78,6 +100,8 @@ impl HeldLane {
         &mut self,
         resources: &'a mut LaneResources,
     ) -> (&mut LaneRole, NodeLaneIo<'a>) {
+        let Envelope { stripe, from, .. } = self.envelope;
+        resources.active_lane.set(LaneId { stripe, place: from.place });
         (&mut self.role, NodeLaneIo { envelope: self.envelope, resources })
     }
 

@@ -5,6 +5,7 @@ use stripe::{HolderId, LaneIo, LaneMessage, SharedBuffers};
 
 use super::rate_limiter::RepairRateLimiter;
 use super::reservations::MemoryReservations;
+use crate::settings::ActiveLane;
 use crate::transport::{Envelope, LaneAddress, Outbox, PeerMessage};
 
 pub struct LaneResources {
@@ -12,6 +13,7 @@ pub struct LaneResources {
     pub rate_limiter: RepairRateLimiter,
     pub reservations: MemoryReservations,
     pub buffers: SharedBuffers,
+    pub active_lane: ActiveLane,
 }
 
 /// The shared resources, lent to one lane.

@@ -6,6 +6,7 @@
 //! transport drains.
 
 mod data;
+mod dormant;
 mod duty_cycle;
 mod held;
 mod io;
@@ -17,6 +18,7 @@ mod rate_limiter;
 mod reconcile;
 mod repair;
 mod reservations;
+mod returning;
 mod scrub;
 mod stats;
 mod table;
@@ -24,11 +26,11 @@ mod unsaved;
 
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
+use cluster::{ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use commands::TxnBody;
 use keyspace::SeededHash;
 use lease::{LeaseMessage, LeaseMode, LeaseTable};
-use stripe::LaneMessage;
+use stripe::{LaneMessage, StateDir};
 
 use self::data::DataLane;
 pub use self::data::{TxnDenial, TxnOptions};
@@ -55,6 +57,9 @@ pub struct Lanes {
     page_check: PageCheckScheduler,
     maintenance: MaintenanceScheduler,
     counters: RepairCounters,
+    state_dir_free_bytes: fn(&StateDir) -> u64,
+    /// The cluster whose lanes were found in the state directory, if any were.
+    restored_cluster: Option<ClusterId>,
     /// Whether a lane has become whole, which the controllers should hear at once.
     heartbeat_due: bool,
 }
@@ -76,6 +81,8 @@ impl Lanes {
             page_check: PageCheckScheduler::default(),
             maintenance: MaintenanceScheduler::new(stopwatch_us),
             counters: RepairCounters::default(),
+            state_dir_free_bytes: StateDir::free_bytes,
+            restored_cluster: None,
             heartbeat_due: false,
         }
     }
@@ -90,9 +97,14 @@ impl Lanes {
         &mut self.table.resources.outbox
     }
 
-    /// Drops every lane, and goes on as another node.
+    /// Goes on as another node. The lanes are kept dormant, unless one has turned out to be old.
     pub fn reset(&mut self, node: NodeId) {
-        self.table.held.clear();
+        for (id, lane) in std::mem::take(&mut self.table.held) {
+            self.table.keep_dormant(id, *lane);
+        }
+        if std::mem::take(&mut self.table.has_failed) {
+            self.table.dormant.clear(&mut self.table.deferred_free);
+        }
         self.leases.reset(node);
     }
 
@@ -205,6 +217,7 @@ impl Lanes {
         self.flush_leases(now);
         let LaneTable { held, resources, dirty, .. } = &mut self.table;
         let mut growing = Vec::new();
+        let mut too_old = Vec::new();
         for id in dirty.drain(..) {
             changed(id);
             let Some(lane) = held.get_mut(&id) else { continue };
@@ -224,6 +237,7 @@ impl Lanes {
                     }
                 }
             }
+            too_old.extend(lane.is_too_old().then_some(id));
             if lane.has_background_work() {
                 self.repairs.enqueue(id, lane.slack);
             }
@@ -233,6 +247,10 @@ impl Lanes {
             }
         }
         growing.into_iter().for_each(|id| self.table.mark_dirty(id));
+        for id in too_old {
+            self.table.give_up(id);
+            self.heartbeat_due = true;
+        }
     }
 
     fn flush_leases(&mut self, now: MonoTime) {
@@ -245,7 +263,10 @@ impl Lanes {
         }
     }
 
-    pub fn tick(&mut self, now: MonoTime) {
+    pub fn tick(&mut self, node: NodeId, map: Option<&ClusterMap>, now: MonoTime) {
+        if let Some(map) = map {
+            self.table.dormant.expire(map, node, now, &mut self.table.deferred_free);
+        }
         self.table.tick(now);
         self.maintenance.tick(&mut self.table);
         self.scrub.tick(&mut self.table);

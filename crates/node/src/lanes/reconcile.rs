@@ -5,8 +5,10 @@ use keyspace::Superblock;
 use stripe::{Epoch, HolderEntry, HolderId, Incarnation, Owner, Parity, StripeConfig};
 
 use super::data::{DataLane, LaneAccess};
+use super::dormant::KeptLane;
 use super::held::{HeldLane, LaneRole, LaneState};
 use super::io::NodeLaneIo;
+use super::returning::label;
 use super::table::LaneTable;
 use crate::transport::{Envelope, LaneAddress, PeerMessage};
 
@@ -26,6 +28,7 @@ pub fn apply_map(
             reconcile(table, view, place, now);
         }
     }
+    table.dormant.expire(map, node, now, &mut table.deferred_free);
     table.held.iter_mut().for_each(|(&id, lane)| lane.mark_dirty(id, &mut table.dirty));
 }
 
@@ -37,8 +40,10 @@ fn reconcile(table: &mut LaneTable, view: StripeView<'_>, place: u8, now: MonoTi
         let Some(mut lane) = held else { return };
         if view.retire(&mut lane, now) {
             table.held.insert(id, lane);
-        } else {
+        } else if view.has_moved(&lane) {
             lane.discard(&mut table.deferred_free);
+        } else {
+            table.keep_dormant(id, *lane);
         }
         return;
     };
@@ -51,41 +56,110 @@ fn reconcile(table: &mut LaneTable, view: StripeView<'_>, place: u8, now: MonoTi
 
     let from = LaneAddress::of(holder_id(place, holder));
     let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
-    let mut io = NodeLaneIo { envelope, resources: &mut table.resources };
     if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
-        former.discard(&mut table.deferred_free);
+        table.keep_dormant(id, *former);
     }
-    let (geometry, config) = (table.limits.geometry, view.config());
-    let mut generation = || {
-        table.last_generation += 1;
-        table.last_generation
+    let role = match held {
+        Some(lane) => Some(continue_role(table, lane.role, view, envelope, now)),
+        None => begin_role(table, view, holder, envelope, now),
     };
-    let mut own =
-        |owner| LaneRole::Data(DataLane::new(owner, view.superblock(place), generation(), now));
-    let mut role = match (held.map(|lane| lane.role), view.owns(place)) {
-        (None, true) if holder.whole => own(Owner::empty(geometry, place, config, &mut io)),
-        (None, true) => own(Owner::take_over(geometry, place, config, &mut io)),
-        (None, false) => LaneRole::Parity(Parity::new(geometry, place, holder.whole, config)),
-        (Some(LaneRole::Parity(copy)), true) => own(Owner::inherit(geometry, place, config, copy)),
-        (Some(LaneRole::Parity(mut parity)), false) => {
+    let Some(mut role) = role else { return table.has_failed |= holder.whole };
+    if let LaneRole::Data(data) = &mut role {
+        data.protected_since = view.is_protected().then(|| data.protected_since.unwrap_or(now));
+        data.is_epoch_confirmed = false;
+        let mut io = NodeLaneIo { envelope, resources: &mut table.resources };
+        if data.set_access(view.access(holder), &mut io) {
+            table.last_generation += 1;
+            data.generation = table.last_generation;
+        }
+    }
+    let incoming = view.stripe.incoming.filter(|incoming| incoming.place == place);
+    let lane = HeldLane {
+        envelope,
+        role,
+        origin: holder.origin(),
+        is_returning: view.is_returning(holder),
+        next_holder: incoming.map(|incoming| incoming.holder.incarnation),
+        stripe_peers,
+        state: if holder.whole { LaneState::Whole } else { LaneState::Unfinished },
+        slack: view.slack(),
+        is_dirty: false,
+    };
+    table.held.insert(id, Box::new(lane));
+}
+
+/// The role of a holder that goes on into a new epoch. A copy may have become the owner.
+fn continue_role(
+    table: &mut LaneTable,
+    role: LaneRole,
+    view: StripeView<'_>,
+    envelope: Envelope,
+    now: MonoTime,
+) -> LaneRole {
+    let (place, config) = (envelope.from.place, view.config());
+    match role {
+        LaneRole::Parity(copy) if view.owns(place) => {
+            data_role(table, Owner::inherit(place, config, copy), view.superblock(place), now)
+        }
+        LaneRole::Parity(mut parity) => {
             parity.handle_config(config);
             LaneRole::Parity(parity)
         }
-        (Some(LaneRole::Data(mut data)), _) => {
+        LaneRole::Data(mut data) => {
+            let mut io = NodeLaneIo { envelope, resources: &mut table.resources };
             data.owner.handle_config(config, &mut io);
             LaneRole::Data(data)
         }
-    };
-    if let LaneRole::Data(data) = &mut role {
-        data.is_epoch_confirmed = false;
-        if data.set_access(view.access(holder), &mut io) {
-            data.generation = generation();
-        }
     }
-    let state = if holder.whole { LaneState::Whole } else { LaneState::Unfinished };
-    let lane =
-        HeldLane { envelope, role, stripe_peers, state, slack: view.slack(), is_dirty: false };
-    table.held.insert(id, Box::new(lane));
+}
+
+/// The role of a new holder. There is none if the map expects pages that this node does not have.
+fn begin_role(
+    table: &mut LaneTable,
+    view: StripeView<'_>,
+    holder: Holder,
+    envelope: Envelope,
+    now: MonoTime,
+) -> Option<LaneRole> {
+    let (place, config) = (envelope.from.place, view.config());
+    let id = LaneId { stripe: view.id, place };
+    let label = label(view.map.cluster, id, holder.origin());
+    let is_of_use = |kept: &KeptLane| match holder.reopened_from {
+        Some(origin) => kept.origin == origin,
+        None => view.is_returning(holder) && kept.lane.is_complete(),
+    };
+    let mut kept = table.dormant.take(id);
+    if let Some(unwanted) = kept.take_if(|kept| !is_of_use(kept)) {
+        unwanted.lane.discard(&mut table.deferred_free);
+    }
+    let needs_pages = holder.reopened_from.is_some() || view.is_returning(holder);
+    let empty = (!needs_pages).then(|| table.create_lane(label));
+    let io = &mut NodeLaneIo { envelope, resources: &mut table.resources };
+    let owner = match (kept.map(|kept| kept.lane), empty, view.owns(place)) {
+        (Some(mut lane), ..) if view.is_returning(holder) => {
+            lane.relabel(label);
+            return Some(LaneRole::Parity(Parity::resume(lane, config, io)));
+        }
+        (Some(lane), _, false) => return Some(LaneRole::Parity(Parity::reopen(lane, config))),
+        (Some(lane), _, true) => Owner::reopen(lane, place, config, io),
+        (None, Some(lane), false) => {
+            return Some(LaneRole::Parity(Parity::new(lane, place, holder.whole, config)));
+        }
+        (None, Some(lane), true) if holder.whole => Owner::empty(lane, place, config, io),
+        (None, Some(lane), true) => Owner::take_over(lane, place, config, io),
+        (None, None, _) => return None,
+    };
+    Some(data_role(table, owner, view.superblock(place), now))
+}
+
+fn data_role(
+    table: &mut LaneTable,
+    owner: Owner,
+    superblock: Superblock,
+    now: MonoTime,
+) -> LaneRole {
+    table.last_generation += 1;
+    LaneRole::Data(DataLane::new(owner, superblock, table.last_generation, now))
 }
 
 /// One stripe of the map, as one node sees it.
@@ -126,14 +200,14 @@ impl StripeView<'_> {
             |(place, holder)| HolderEntry { id: holder_id(place, holder), whole: holder.whole };
         let (owners, parities) =
             self.stripe.placed().map(member).partition(|m| m.id.place < self.k);
-        let incoming =
-            self.stripe.incoming.map(|incoming| holder_id(incoming.place, incoming.holder));
+        let incoming = self.stripe.incoming;
         StripeConfig {
             epoch: Epoch(self.stripe.epoch.0),
+            width: self.stripe.places.len() as u8,
             owners,
             parities,
-            incoming,
-            incoming_has_pages: false,
+            incoming: incoming.map(|incoming| holder_id(incoming.place, incoming.holder)),
+            incoming_has_pages: incoming.is_some_and(|incoming| incoming.has_pages),
         }
     }
 
@@ -145,6 +219,22 @@ impl StripeView<'_> {
         } else {
             LaneAccess::Open
         }
+    }
+
+    fn is_returning(self, holder: Holder) -> bool {
+        self.stripe.incoming.is_some_and(|incoming| incoming.has_pages && incoming.holder == holder)
+    }
+
+    fn is_protected(self) -> bool {
+        self.stripe.places.iter().all(|place| place.is_some_and(|it| it.whole && !it.stand_in))
+    }
+
+    /// Whether a lane that is no longer ours went to the holder that it was being moved to, or was
+    /// itself a copy that is no longer wanted.
+    fn has_moved(self, lane: &HeldLane) -> bool {
+        let place = lane.envelope.from.place;
+        let is_copy = lane.state != LaneState::Whole && !lane.is_returning;
+        is_copy || self.holder(place).is_some_and(|it| Some(it.incarnation) == lane.next_holder)
     }
 
     fn slack(self) -> u8 {

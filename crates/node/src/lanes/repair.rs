@@ -84,7 +84,7 @@ impl RepairScheduler {
             }
         }
         self.for_each_owner(table, |owner, slack, io| {
-            did_urgent_work |= owner.answer_rebuild_requests(io) && slack == 0;
+            did_urgent_work |= (owner.replay(io) | owner.answer_rebuild_requests(io)) && slack == 0;
             in_flight += owner.rebuild_decodes_in_flight();
         });
         let mut advance = |owner: &mut Owner, scope, io: &mut NodeLaneIo<'_>| {

@@ -3,7 +3,7 @@
 use cluster::{LaneId, MapVersion, NodeStats};
 use stripe::VerifyPages;
 
-use super::held::{LaneRole, LaneState};
+use super::held::{HeldLane, LaneRole, LaneState};
 use super::{Lanes, TxnOptions};
 
 /// One lane's bytes, for a checker to look at.
@@ -12,12 +12,16 @@ pub struct LaneView<'a> {
     pub lane: LaneId,
     /// The lane's incarnation.
     pub incarnation: MapVersion,
-    /// The lane's bytes. All beyond them count as zero.
+    /// The lane's length.
+    pub length: usize,
+    /// The lane's bytes, if it is whole. All beyond them count as zero.
     pub bytes: &'a [u8],
     /// Whether the lane has every page and, if it is a data lane, its owner is established.
     pub whole: bool,
     /// Whether the lane has every page, and no unsaved delta.
     pub quiescent: bool,
+    /// Whether the lane would be restored if the process ended now.
+    pub restorable: bool,
 }
 
 /// Counts that outlive the lanes that they came from.
@@ -65,8 +69,18 @@ impl Lanes {
             }
         }
         memory.buffers += self.table.deferred_free.size_bytes();
+        memory.buffers +=
+            self.table.dormant.iter().map(|(_, it)| it.lane.size_bytes()).sum::<u64>();
         let reserved_bytes = self.table.resources.reservations.total_bytes();
         memory.room = self.table.limits.lane_bytes.map(|all| all.saturating_sub(reserved_bytes));
+        if let Some(dir) = &self.table.state_dir {
+            memory.room =
+                Some(memory.room.unwrap_or(u64::MAX).min((self.state_dir_free_bytes)(dir)));
+            let is_unkept = |lane: &HeldLane| {
+                lane.state == LaneState::Whole && lane.is_whole() && !lane.is_restorable()
+            };
+            stats.unkept_lanes = self.table.held.values().filter(|it| is_unkept(it)).count() as u64;
+        }
         let unscrubbed = |id| match &self.table.held.get(&id)?.role {
             LaneRole::Parity(parity) => Some(parity.unscrubbed_bytes()),
             LaneRole::Data(_) => None,
@@ -92,9 +106,11 @@ impl Lanes {
             LaneView {
                 lane: id,
                 incarnation: lane.incarnation(),
-                bytes,
+                length: lane.data().map_or(bytes.len(), |data| data.owner.length() as usize),
+                bytes: if lane.is_whole() { bytes } else { &[] },
                 whole: lane.is_whole() && (lane.data().is_none() || self.leases.is_established(id)),
                 quiescent,
+                restorable: lane.is_restorable(),
             }
         });
         views.collect()

@@ -8,14 +8,16 @@ use cluster::{LaneId, MonoTime, NodeId};
 use commands::TxnBody;
 use keyspace::TxnAbort;
 use rustc_hash::FxHashMap;
-use stripe::{DeferredFree, LaneMessage, Parity, Position, SharedBuffers};
+use stripe::{DeferredFree, LaneMessage, Parity, Position, SharedBuffers, StateDir};
 
 use super::data::{DataLane, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
+use super::dormant::DormantLanes;
 use super::held::{HeldLane, LaneRole, LaneState};
 use super::io::{LaneResources, NodeLaneIo};
 use super::rate_limiter::RepairRateLimiter;
 use super::reservations::MemoryReservations;
 use crate::limits::NodeLimits;
+use crate::settings::ActiveLane;
 use crate::transport::{Envelope, Outbox};
 
 /// A turn frees this much of the discarded lanes, and as much again for each millisecond that it has
@@ -24,6 +26,11 @@ const FREE_BYTES_PER_TURN: usize = 256 << 10;
 
 pub struct LaneTable {
     pub held: FxHashMap<LaneId, Box<HeldLane>>,
+    pub dormant: DormantLanes,
+    /// Where new lanes are made, if they are to outlive the process.
+    pub state_dir: Option<StateDir>,
+    /// Whether a lane that the map counts on has turned out to be missing or old.
+    pub has_failed: bool,
     pub resources: LaneResources,
     pub limits: NodeLimits,
     /// The lanes that have had a message or a timer since the last flush.
@@ -61,9 +68,13 @@ impl LaneTable {
             rate_limiter: RepairRateLimiter::new(now),
             reservations: MemoryReservations::new(),
             buffers: SharedBuffers::default(),
+            active_lane: ActiveLane::default(),
         };
         Self {
             held: FxHashMap::default(),
+            dormant: DormantLanes::default(),
+            state_dir: None,
+            has_failed: false,
             resources,
             limits,
             dirty: Vec::new(),
@@ -170,8 +181,6 @@ impl LaneTable {
                 (LaneRole::Parity(parity), _) => parity.tick(),
                 (LaneRole::Data(data), mut io) => {
                     data.owner.tick(&mut io);
-                    // A node gives up a lane that it has lost, so nobody would ask for these deltas.
-                    data.owner.drop_replay_log(&mut io);
                     if now - data.since > HANDOVER_TIMEOUT {
                         data.owner.stop_waiting(&mut io);
                     }
@@ -183,8 +192,12 @@ impl LaneTable {
                 }
             }
         }
-        let reserved = self.held.iter().map(|(&id, lane)| (id, lane.reserved_bytes()));
-        self.resources.reservations.recount(reserved);
+        let held = self.held.iter().map(|(&id, lane)| (id, lane.reserved_bytes()));
+        let dormant = self.dormant.iter().map(|(id, kept)| (id, kept.lane.size_bytes()));
+        self.resources.reservations.recount(held.chain(dormant));
+        self.bound_replay_logs(now);
+        // A directory that has been removed still serves the lanes that are open, and makes no more.
+        self.state_dir.iter_mut().for_each(|dir| _ = dir.tick());
     }
 
     /// Frees this turn's share of the discarded lanes' pages. The turn has been `busy` so far.

@@ -125,6 +125,7 @@ pub fn frame(offset: u64, messages: &[u8]) -> Vec<u8> {
 fn profile(name: u64) -> NodeProfile {
     let (client_address, peer_address) = (format!("host{name}:1"), format!("host{name}:2"));
     NodeProfile {
+        keeps_lanes: false,
         client_address,
         peer_address,
         host: format!("host{name}"),
@@ -158,8 +159,13 @@ fn settings() -> NodeSettings {
 /// One 2+1 stripe on three other nodes. A holder trusts the other holders of its stripe, and stops
 /// if they break the protocol, so the fuzzed node holds no lane.
 fn map(fuzzed: NodeId) -> ClusterMap {
-    let holder =
-        |node| Holder { node: NodeId(node), incarnation: VERSION, whole: true, stand_in: false };
+    let holder = |node| Holder {
+        node: NodeId(node),
+        incarnation: VERSION,
+        whole: true,
+        stand_in: false,
+        reopened_from: None,
+    };
     let member = |node: NodeId| {
         (
             node,

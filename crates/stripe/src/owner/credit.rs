@@ -97,7 +97,9 @@ impl Owner {
 
     fn claim_space(&mut self, bytes: u32, io: &mut dyn LaneIo) {
         let reserved = self.reserved_bytes();
-        self.reserved_bytes = io.reserve(reserved, bytes.max(reserved));
+        let granted = io.reserve(reserved, bytes.max(reserved));
+        self.reserved_bytes =
+            if self.pages.reserve(self.length, granted) { granted } else { reserved };
         self.space_refused = self.reserved_bytes < bytes;
         let bytes = bytes.min(self.reserved_bytes);
         for follower in self.followers.iter_mut().filter(|f| f.credit.granted_bytes < bytes) {
@@ -114,7 +116,7 @@ impl Owner {
     /// Returns the headroom for a lane of `length`, and the total to claim with that headroom.
     fn headroom_and_claim(&self, length: u32) -> (u32, u32) {
         let geometry = self.pages.geometry();
-        let headroom = geometry.claim_bytes.max(length / 64);
+        let headroom = geometry.claim_bytes.max(length / 256);
         (headroom, length.saturating_add(headroom).min(geometry.capacity_bytes))
     }
 }

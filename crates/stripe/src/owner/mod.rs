@@ -26,7 +26,7 @@ use crate::message::{PagePriority, ToFollower, ToOwner};
 use crate::page_set::PageSet;
 use crate::pages::LanePages;
 use crate::{
-    DormantLane, Geometry, HolderId, Incarnation, LaneIo, LaneMessage, Parity, Position,
+    DormantLane, EmptyLane, HolderId, Incarnation, LaneIo, LaneMessage, Parity, Position,
     PrefetchQueue, StripeConfig,
 };
 
@@ -114,47 +114,49 @@ struct PageRequest {
 
 impl Owner {
     /// Opens an empty lane, at the start of its history.
-    pub fn empty(geometry: Geometry, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
-        let mut owner = Self::new(geometry, place, config, OwnerPhase::Serving);
+    pub fn empty(lane: EmptyLane, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
+        let mut owner = Self::new(lane.0, place, config, OwnerPhase::Serving);
         owner.open_streams(io);
         owner
     }
 
     /// Starts to take over a lane whose former owner is gone. Every page starts out absent.
     pub fn take_over(
-        geometry: Geometry,
+        lane: EmptyLane,
         place: u8,
         config: StripeConfig,
         io: &mut dyn LaneIo,
     ) -> Self {
         let mut owner =
-            Self::new(geometry, place, config, OwnerPhase::TakingOver(Takeover::new(None)));
+            Self::new(lane.0, place, config, OwnerPhase::TakingOver(Takeover::new(None)));
         owner.fence(io);
         owner
     }
 
     /// Starts to take over a lane that was moved here, into `copy`. The takeover waits for the
     /// former owner's handover, or for [`Self::stop_waiting`].
-    pub fn inherit(geometry: Geometry, place: u8, config: StripeConfig, copy: Parity) -> Self {
-        Self::new(geometry, place, config, OwnerPhase::TakingOver(Takeover::new(Some(copy))))
+    pub fn inherit(place: u8, config: StripeConfig, copy: Parity) -> Self {
+        let no_pages = LanePages::new(*copy.geometry());
+        Self::new(no_pages, place, config, OwnerPhase::TakingOver(Takeover::new(Some(copy))))
     }
 
     /// Reopens a lane on its old pages. No write may have been saved while it was dormant. A cut
     /// keeps or undoes its unsaved deltas, as in any takeover.
     pub fn reopen(lane: DormantLane, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
-        let (geometry, copy) = (*lane.pages.geometry(), Parity::reopen(lane, config.clone()));
-        let mut owner = Self::inherit(geometry, place, config, copy);
+        let copy =
+            Parity::reopen(DormantLane { absent: PageSet::default(), ..lane }, config.clone());
+        let mut owner = Self { absent: lane.absent, ..Self::inherit(place, config, copy) };
         owner.fence(io);
         owner
     }
 
-    fn new(geometry: Geometry, place: u8, config: StripeConfig, phase: OwnerPhase) -> Self {
+    fn new(pages: LanePages, place: u8, config: StripeConfig, phase: OwnerPhase) -> Self {
         Self {
             place,
             config,
             phase,
             handed_over: false,
-            pages: LanePages::new(geometry),
+            pages,
             length: 0,
             absent: PageSet::default(),
             unstable: UnstableLog::default(),
@@ -233,6 +235,7 @@ impl Owner {
         }
         self.finish_folds(io);
         if self.is_serving() {
+            self.checkpoint_if_due();
             self.pages.trim(self.length);
         }
     }
@@ -244,7 +247,11 @@ impl Owner {
             self.retry_stalled_decodes(io);
             self.release_space(io);
             self.pages.resize_to(self.length);
+            self.pages.release_room(self.reserved_bytes);
             self.unstable.shrink_buffers();
+            if self.pages.has_bloated_log() {
+                self.checkpoint();
+            }
         }
         if self.is_whole() {
             self.pages.use_huge_pages();
@@ -273,6 +280,10 @@ impl Owner {
     pub fn check_pages(&mut self, first: u32, count: u32, io: &mut dyn LaneIo) -> u32 {
         let pages = first..self.page_count().min(first.saturating_add(count));
         pages.clone().for_each(|page| _ = self.verify(page, io));
+        if self.is_serving() && self.pages.unchecked_from.is_some_and(|from| first <= from) {
+            let from = self.pages.unchecked_from.max(Some(pages.end));
+            self.pages.unchecked_from = from.filter(|&from| from < self.page_count());
+        }
         pages.len() as u32
     }
 
@@ -312,15 +323,20 @@ impl Owner {
         self.is_whole() && self.stable() == self.position()
     }
 
+    /// Whether it has every page, in files that would outlive the process.
+    pub fn is_restorable(&self) -> bool {
+        self.copy().map_or(self.pages.is_restorable(), Parity::is_restorable)
+    }
+
     /// The lane's length in bytes, including unsaved writes.
     pub fn length(&self) -> u32 {
         self.length
     }
 
-    /// The lane's bytes, unverified. Absent pages read as zeros.
+    /// Its bytes, or none while any page is absent: a file may have no memory behind those.
     #[inline]
     pub fn bytes(&self) -> &[u8] {
-        &self.pages.bytes()[..self.length as usize]
+        if self.absent.is_empty() { &self.pages.bytes()[..self.length as usize] } else { &[] }
     }
 
     /// Queues a prefetch of a range of the lane's bytes.
@@ -342,7 +358,10 @@ impl Owner {
 
     /// The memory that the undo log, the residuals and the replay log take.
     pub fn buffer_bytes(&self) -> usize {
-        self.unstable.size_bytes() + self.decodes.size_bytes() + self.replay_log_bytes()
+        self.unstable.size_bytes()
+            + self.decodes.size_bytes()
+            + self.replay_log_bytes()
+            + self.pages.log_bytes()
     }
 
     /// The size of the pages that remain to be decoded or folded.
@@ -402,6 +421,7 @@ impl Owner {
         }
         reach(RarePath::DataPageDamaged);
         self.damaged_pages += 1;
+        self.pages.set_complete(false);
         self.pages.clear(page);
         if page < self.pages.geometry().page_count(self.length) {
             self.absent.insert(page);
@@ -453,6 +473,7 @@ impl Owner {
         // Absent pages at the end of the span are all zeros, and need not be sent.
         let sent_pages =
             request.span.pages_in(!absent).last().map_or(0, |last| last + 1 - request.span.first);
+        self.pages.allocate(PageSpan { count: sent_pages, ..request.span });
         let pages = self.pages.slice(PageSpan { count: sent_pages, ..request.span });
         let answer = LaneMessage::ToFollower(ToFollower::PageReply {
             scratch: request.scratch,

@@ -8,7 +8,9 @@
 //!
 //! A cut makes positions ambiguous: the holder may have deltas of a former owner at positions that
 //! the present owner has used for others. So the holder also names the owner whose history it has,
-//! and is rewound to the last position that the two histories share.
+//! and is rewound to the last position that the two histories share. [rewind-to-shared]
+
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::{FollowerProgress, Owner, SpaceCredit};
 use crate::message::{StreamPosition, ToFollower};
@@ -79,6 +81,7 @@ impl Owner {
     pub fn drop_replay_log(&mut self, io: &mut dyn LaneIo) {
         self.replay_log = None;
         if let Some(learner) = self.learner.take() {
+            reach(RarePath::ReplayAbandoned);
             io.send(learner.id(), &LaneMessage::ToFollower(ToFollower::CannotReplay));
         }
     }
@@ -132,6 +135,7 @@ impl Owner {
         // Without a log, the holder can still resume if nothing has been saved since it left.
         let first = self.replay_log.as_ref().map_or(self.stable(), |log| log.start);
         let Some(position) = self.last_shared(stands_at).filter(|&shared| first <= shared) else {
+            reach(RarePath::ReplayRefused);
             self.learner = None;
             return io.send(id, &LaneMessage::ToFollower(ToFollower::CannotReplay));
         };
@@ -147,16 +151,17 @@ impl Owner {
     fn last_shared(&self, theirs: StreamPosition) -> Option<Position> {
         let StreamPosition { author, stable, position } = theirs;
         let Lineage { cut, ref ancestors } = self.lineage;
-        if author == self.incarnation() {
-            Some(position)
+        if author == self.incarnation() || !follows_rule(Rule::RewindToShared) {
+            Some(position.min(self.position()))
         } else {
-            (ancestors.contains(&author) && (stable..=position).contains(&cut)).then_some(cut)
+            (ancestors.contains(&author) && stable <= cut).then_some(cut.min(position))
         }
     }
 
     /// Makes the learner a follower: sends it the unsaved deltas above `sent`, and has later writes
     /// wait for it.
     fn promote(&mut self, id: HolderId, sent: Position, io: &mut dyn LaneIo) {
+        reach(RarePath::LearnerPromoted);
         for position in (sent.0 + 1..=self.position().0).map(Position) {
             io.send(id, &self.delta_at(position));
         }

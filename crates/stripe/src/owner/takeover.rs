@@ -8,7 +8,7 @@
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
-use super::{Learner, Owner, OwnerPhase};
+use super::{Learner, Lineage, Owner, OwnerPhase};
 use crate::delta::UnstableLog;
 use crate::message::{PagePriority, StreamPosition, ToFollower};
 use crate::page_set::PageSet;
@@ -21,24 +21,26 @@ pub struct Takeover {
     awaited: Vec<HolderId>,
     /// The incoming copy, which has the lane's pages if this is a planned move.
     copy: Option<Box<Parity>>,
+    /// Where each parity that has been fenced stands.
+    fenced: Vec<(HolderId, StreamPosition)>,
 }
 
 #[derive(Clone, Copy)]
 enum TakeoverStep {
     /// The copy still follows the former owner, which is saving its last writes.
     Waiting,
-    Fencing {
-        lowest: Option<Position>,
-    },
+    Fencing,
     Cutting {
         cut: Position,
     },
+    /// The copy lacks a saved write, so this owner must never serve.
+    TooOld,
 }
 
 impl Takeover {
     pub fn new(copy: Option<Parity>) -> Self {
         let copy = copy.map(Box::new);
-        Self { step: TakeoverStep::Waiting, awaited: Vec::new(), copy }
+        Self { step: TakeoverStep::Waiting, awaited: Vec::new(), copy, fenced: Vec::new() }
     }
 
     /// Marks `parity` as having replied. Returns false if no reply was awaited from it.
@@ -62,19 +64,43 @@ impl Owner {
         planned
     }
 
-    /// Stops serving. Returns the lane as dormant if it is whole, and otherwise discards it.
-    pub fn into_dormant(self, deferred_free: &mut DeferredFree) -> Option<DormantLane> {
-        if !self.is_whole() {
-            self.discard(deferred_free);
-            return None;
+    /// Stops serving, and keeps the pages if the lane has been whole and has not gone to an heir.
+    pub fn into_dormant(mut self, deferred_free: &mut DeferredFree) -> Option<DormantLane> {
+        match &mut self.phase {
+            OwnerPhase::TakingOver(Takeover { copy: copy @ Some(_), .. }) => {
+                let lane = copy.take()?.into_dormant(deferred_free)?;
+                Some(DormantLane { absent: self.absent, ..lane })
+            }
+            OwnerPhase::Serving
+                if self.absent.is_empty() || self.config.owners[usize::from(self.place)].whole =>
+            {
+                let mut streams = DeltaStream::all(self.place, true, &self.config);
+                streams[usize::from(self.place)].take_over_from(self.unstable, self.length);
+                Some(DormantLane { pages: self.pages, streams, absent: self.absent })
+            }
+            _ => {
+                self.discard(deferred_free);
+                None
+            }
         }
-        let mut streams = DeltaStream::all(self.place, true, &self.config);
-        streams[usize::from(self.place)].take_over_from(self.unstable, self.length);
-        Some(DormantLane { pages: self.pages, streams })
+    }
+
+    /// Whether it was opened on pages that lack a write which other holders have seen saved.
+    pub fn is_too_old(&self) -> bool {
+        matches!(self.phase, OwnerPhase::TakingOver(Takeover { step: TakeoverStep::TooOld, .. }))
+    }
+
+    /// The pages that it will serve, while it takes over a lane that it has a copy of.
+    pub(super) fn copy(&self) -> Option<&Parity> {
+        let OwnerPhase::TakingOver(takeover) = &self.phase else { return None };
+        takeover.copy.as_deref()
     }
 
     /// Drops the lane, leaving its pages to be freed gradually.
     pub fn discard(self, deferred_free: &mut DeferredFree) {
+        if let OwnerPhase::TakingOver(Takeover { copy: Some(copy), .. }) = self.phase {
+            copy.discard(deferred_free);
+        }
         deferred_free.add(self.pages);
     }
 
@@ -123,7 +149,10 @@ impl Owner {
     pub(super) fn restart_takeover(&mut self, io: &mut dyn LaneIo) {
         if !matches!(
             self.phase,
-            OwnerPhase::TakingOver(Takeover { step: TakeoverStep::Waiting, .. })
+            OwnerPhase::TakingOver(Takeover {
+                step: TakeoverStep::Waiting | TakeoverStep::TooOld,
+                ..
+            })
         ) {
             reach(RarePath::TakeoverRestarted);
             self.fence(io);
@@ -131,14 +160,11 @@ impl Owner {
     }
 
     pub(super) fn fence(&mut self, io: &mut dyn LaneIo) {
-        let OwnerPhase::TakingOver(takeover) = &self.phase else { return };
-        let copy = takeover.copy.as_ref().map(|copy| copy.stands_at(self.place.into()));
-        let lowest = copy.map(|copy| copy.position);
-        self.lineage.ancestors = Vec::from_iter(copy.map(|copy| copy.author));
-        let epoch = self.config.epoch;
-        self.begin_step(TakeoverStep::Fencing { lowest }, ToFollower::Fence { epoch }, io);
-        if let (Some(cut), 0) = (lowest, self.config.whole_parities().count()) {
-            self.start_serving(cut, None, io);
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
+        takeover.fenced.clear();
+        self.begin_step(TakeoverStep::Fencing, ToFollower::Fence { epoch: self.config.epoch }, io);
+        if let (Some(copy), 0) = (self.copy(), self.config.whole_parities().count()) {
+            self.start_serving(copy.stands_at(self.place.into()).position, None, io);
         }
     }
 
@@ -146,20 +172,52 @@ impl Owner {
         &mut self,
         from: HolderId,
         epoch: Epoch,
-        StreamPosition { author, position, .. }: StreamPosition,
+        stands_at: StreamPosition,
         io: &mut dyn LaneIo,
     ) {
         let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
-        let TakeoverStep::Fencing { lowest } = takeover.step else { return };
-        if epoch != self.config.epoch || !takeover.accept_reply(from) {
+        if !matches!(takeover.step, TakeoverStep::Fencing)
+            || epoch != self.config.epoch
+            || !takeover.accept_reply(from)
+        {
             return;
         }
-        self.lineage.ancestors.push(author);
-        let cut = lowest.map_or(position, |lowest| lowest.min(position));
-        takeover.step = TakeoverStep::Fencing { lowest: Some(cut) };
+        takeover.fenced.push((from, stands_at));
         if takeover.awaited.is_empty() {
-            self.begin_step(TakeoverStep::Cutting { cut }, ToFollower::Cut { epoch, cut }, io);
+            self.cut(io);
         }
+    }
+
+    /// Cuts at the lowest position, unless some holder's pages are older than they can lawfully be.
+    ///
+    /// Every holder has what any knows to be saved, and an owner's own pages have all that it sent. A
+    /// holder that has less was opened on old files. It is told so, and its node then gives up its
+    /// lanes, which starts this takeover again without it. [refuse-old-pages]
+    fn cut(&mut self, io: &mut dyn LaneIo) {
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
+        let lane = usize::from(self.place);
+        let copy = takeover.copy.as_ref().map(|copy| (copy.stands_at(lane), copy.was_owner(lane)));
+        let all = || takeover.fenced.iter().map(|&(_, it)| it).chain(copy.map(|(it, _)| it));
+        let saved = all().map(|it| it.stable).max().expect("a parity has been fenced");
+        let cut = all().map(|it| it.position).min().expect("a parity has been fenced");
+        let is_copy_old = copy.is_some_and(|(copy, was_owner)| {
+            copy.position < saved || was_owner && all().any(|it| it.position > copy.position)
+        });
+        if (cut < saved || is_copy_old) && follows_rule(Rule::RefuseOldPages) {
+            reach(RarePath::OldPagesRefused);
+            for &(parity, _) in takeover.fenced.iter().filter(|(_, it)| it.position < saved) {
+                io.send(parity, &LaneMessage::ToFollower(ToFollower::CannotReplay));
+            }
+            if is_copy_old {
+                takeover.step = TakeoverStep::TooOld;
+            }
+            return;
+        }
+        self.begin_step(
+            TakeoverStep::Cutting { cut },
+            ToFollower::Cut { epoch: self.config.epoch, cut },
+            io,
+        );
     }
 
     /// Starts serving once every parity has confirmed the cut. If it served earlier, a second
@@ -192,24 +250,49 @@ impl Owner {
     /// Ends the takeover. `length` is the lane's length at the cut, if a parity has reported it.
     fn start_serving(&mut self, cut: Position, length: Option<u32>, io: &mut dyn LaneIo) {
         let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
+        let lane = usize::from(self.place);
+        let holders = takeover
+            .fenced
+            .iter()
+            .map(|&(_, it)| it)
+            .chain(takeover.copy.as_ref().map(|it| it.stands_at(lane)));
+        self.lineage = Lineage { cut, ancestors: holders.map(|it| it.author).collect() };
         let has_copy = takeover.copy.is_some();
+        self.unstable = UnstableLog::starting_at(cut);
         if let Some(copy) = &mut takeover.copy {
-            (self.pages, self.length) = copy.take_pages(self.place.into(), cut);
+            (self.pages, self.length, self.unstable) = copy.take_pages(lane, cut);
             assert!(
                 length.is_none_or(|length| length == self.length),
                 "followers agree at the cut"
             );
+            // The cut may have undone a delta on a page that was absent, and must read as zeros.
+            let count = self.pages.geometry().page_count(self.length);
+            for page in
+                std::iter::successors(self.absent.next(0), |&page| self.absent.next(page + 1))
+                    .collect::<Vec<_>>()
+            {
+                if page < self.pages.count() {
+                    self.pages.clear(page);
+                }
+                if page >= count {
+                    self.absent.remove(page);
+                }
+            }
         } else {
             self.length = length.expect("a lane with no copy is taken over from a parity");
             self.absent = PageSet::below(self.pages.geometry().page_count(self.length));
         }
         self.phase = OwnerPhase::Serving;
         self.pages.resize_to(self.length);
-        self.unstable = UnstableLog::starting_at(cut);
-        self.lineage.cut = cut;
         if !has_copy {
             self.await_return(self.place);
         }
+        for place in self.config.unfinished_parity_places() {
+            self.await_return(place);
+        }
+        self.settle_at(cut, io);
+        self.pages.set_complete(self.absent.is_empty());
+        self.checkpoint();
         self.open_streams(io);
         if let Some(Learner::Waiting { id, stands_at }) = self.learner {
             self.handle_resume(id, stands_at, io);

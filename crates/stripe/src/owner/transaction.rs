@@ -10,7 +10,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
-use probes::{RarePath, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::Owner;
 use crate::delta::{DeltaBuilder, Plane};
@@ -131,6 +131,10 @@ impl Owner {
         io: &'t mut dyn LaneIo,
     ) -> LaneTxn<'t> {
         assert!(self.is_serving(), "only a serving owner takes transactions");
+        // The crash that ended the last process may have scribbled on them. [verify-restored]
+        let is_unchecked =
+            self.pages.unchecked_from.is_some() && follows_rule(Rule::VerifyRestored);
+        let verify = if is_unchecked { VerifyPages::Always } else { verify };
         let (length, miss) = (self.length, Cell::new(None));
         LaneTxn { length, base: (length, 0), owner: self, buffers, io, verify, miss }
     }
@@ -147,7 +151,7 @@ impl LaneTxn<'_> {
         let (unstable, stable) = (&self.owner.unstable, self.owner.stable());
         self.length = unstable.length_at(stable).unwrap_or(self.length);
         unstable.above(stable).for_each(|delta| self.buffers.delta.bytes.extend_from_slice(delta));
-        self.owner.pages.grow_to(self.length);
+        self.owner.pages.grow(self.owner.length, self.length);
         self.owner.pages.xor_delta(&self.buffers.delta.bytes);
         self.base = (self.length, self.buffers.delta.bytes.len());
     }
@@ -177,15 +181,15 @@ impl LaneTxn<'_> {
         if self.buffers.delta.bytes.len() + new.len() > self.owner.pages.geometry().delta_bytes {
             return Err(TxnError::Full);
         }
-        let old = &mut self.owner.pages.bytes_mut()[offset as usize..][..new.len()];
         let mut done = 0;
         while done < new.len() {
+            let old = &self.owner.pages.bytes()[offset as usize..][..new.len()];
             let start = done + run_bytes(&old[done..], &new[done..], true);
             done = start + run_bytes(&old[start..], &new[start..], false);
             if start < done {
-                let (old, new, at) = (&mut old[start..done], &new[start..done], start as u32);
-                self.buffers.delta.push_difference(Plane::Bytes, offset + at, old, new);
-                old.copy_from_slice(new);
+                let (old, new, at) = (&old[start..done], &new[start..done], offset + start as u32);
+                self.buffers.delta.push_difference(Plane::Bytes, at, old, new);
+                self.owner.pages.write(at, new);
             }
         }
         Ok(())
@@ -197,7 +201,7 @@ impl LaneTxn<'_> {
         const ZEROS: [u8; 4096] = [0; 4096];
         if length > self.length {
             self.owner.reserve_space(length, self.io)?;
-            self.owner.pages.grow_to(length);
+            self.owner.pages.grow(self.length, length);
         } else {
             self.touch(length, self.length - length)?;
             for offset in (length..self.length).step_by(ZEROS.len()) {
@@ -289,7 +293,7 @@ impl Drop for LaneTxn<'_> {
         self.buffers.touched.get_mut().clear();
         if !self.buffers.delta.bytes.is_empty() {
             reach(RarePath::RolledBack);
-            self.owner.pages.xor_delta(&self.buffers.delta.bytes);
+            self.owner.pages.reverse(&self.buffers.delta.bytes);
             self.buffers.delta.clear();
         }
         match self.miss.take() {

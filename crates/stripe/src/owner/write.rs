@@ -5,6 +5,8 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use super::Owner;
 use crate::delta::{self, Plane};
 use crate::message::ToFollower;
+use crate::parity::DeltaStream;
+use crate::state_dir::log::LogRecord;
 use crate::{HolderId, LaneIo, LaneMessage, Position};
 
 impl Owner {
@@ -46,7 +48,7 @@ impl Owner {
         }
         reach(RarePath::WritesRetracted);
         self.fold_ahead(&pages, io);
-        self.pages.grow_to(length);
+        self.pages.grow(self.length, length);
         self.pages.xor_delta(&delta);
         self.retracted = self.publish(&mut delta, length, io);
         true
@@ -74,12 +76,22 @@ impl Owner {
         (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
         let (extents, _) = self.unstable.entry(position).expect("the delta was just added");
+        let (lane, author) = (self.place, self.incarnation());
+        self.pages.log(|sums_digest| LogRecord::Delta {
+            lane,
+            author,
+            stable,
+            length,
+            sums_digest,
+            extents,
+        });
         let delta =
             LaneMessage::ToFollower(ToFollower::Delta { position, stable, length, extents });
         for follower in &mut self.followers {
             follower.sent_stable_mark = stable;
             io.send(follower.id, &delta);
         }
+        self.checkpoint_if_due();
         self.advance_stable(io);
         position
     }
@@ -95,14 +107,43 @@ impl Owner {
     pub(super) fn advance_stable(&mut self, io: &mut dyn LaneIo) {
         let held = self.followers.iter().map(|follower| follower.held);
         let stable = if follows_rule(Rule::AckAll) { held.min() } else { held.max() };
-        let (stable, before) = (stable.unwrap_or(self.position()), self.unstable.size_bytes());
+        self.settle_at(stable.unwrap_or(self.position()), io);
+    }
+
+    /// Lets go of the deltas up to `stable`, which are saved.
+    pub(super) fn settle_at(&mut self, stable: Position, io: &mut dyn LaneIo) {
+        let before = self.unstable.size_bytes();
         if let Some(log) = &mut self.replay_log {
             let saved = (self.unstable.stable().0 + 1..=stable.0)
                 .filter_map(|it| self.unstable.entry(Position(it)));
             saved.for_each(|(delta, length_before)| log.push(delta, length_before));
         }
+        if stable > self.stable() {
+            self.pages.log(|_| LogRecord::Mark { lane: self.place, stable });
+        }
         self.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
         self.unmarked_bytes += before - self.unstable.size_bytes();
+    }
+
+    #[inline]
+    pub(super) fn checkpoint_if_due(&mut self) {
+        self.pages.set_complete(self.absent.is_empty());
+        if self.pages.wants_checkpoint() {
+            self.checkpoint();
+        }
+    }
+
+    /// Starts the log afresh. It is restored as a copy of this lane, with the unsaved deltas.
+    pub(super) fn checkpoint(&mut self) {
+        let (streams, own) =
+            (DeltaStream::all(self.place, true, &self.config), usize::from(self.place));
+        let digest = self.pages.sums_digest();
+        self.pages.checkpoint(streams.iter().enumerate().flat_map(|(lane, stream)| {
+            match lane == own {
+                true => stream.records(true, &self.unstable, self.length, digest),
+                false => stream.records(false, stream.unstable(), 0, digest),
+            }
+        }));
     }
 
     /// Sends the stable mark by itself. It normally rides on the next delta, but an idle lane sends

@@ -16,10 +16,12 @@ use self::scrub::ScrubProgress;
 use crate::delta::{self, Extent, UnstableLog};
 use crate::geometry::PageSpan;
 use crate::message::{StreamPosition, ToFollower, ToOwner};
+use crate::page_set::PageSet;
 use crate::pages::LanePages;
+use crate::state_dir::log::LogRecord;
 use crate::{
-    DeferredFree, DormantLane, Geometry, HolderId, Incarnation, LaneIo, LaneMessage, Position,
-    SharedBuffers, StripeConfig,
+    BufferPool, DeferredFree, DormantLane, EmptyLane, Geometry, HolderId, Incarnation, LaneIo,
+    LaneMessage, Position, SharedBuffers, StripeConfig,
 };
 
 /// How many spans of fresh pages one flush faults in: 512 KiB on a real machine.
@@ -49,6 +51,8 @@ pub(crate) struct DeltaStream {
     /// The latest owner that sent a message while it was serving. The deltas here belong to its
     /// history.
     author: Incarnation,
+    /// Whether these are that owner's own pages, which have every delta that it sent.
+    was_owner: bool,
     unstable: UnstableLog,
     /// The deltas above this position have yet to be added to the pages. They wait for the next
     /// flush, so that the cache misses of a whole batch overlap.
@@ -83,29 +87,104 @@ impl DeltaStream {
                 None => u8::from(lane == usize::from(place)),
             };
             let is_current = whole || factor == 0;
-            Self {
-                lane,
-                factor,
-                owner: None,
-                author: config.owners[lane].id.incarnation,
-                unstable: UnstableLog::default(),
-                applied: Position::default(),
-                length: 0,
-                claimed_bytes: 0,
-                contents: if is_current {
-                    StreamContents::Current
-                } else {
-                    StreamContents::Partial
-                },
-                ack_due: false,
-            }
+            let contents =
+                if is_current { StreamContents::Current } else { StreamContents::Partial };
+            Self { contents, ..Self::new(lane, factor, config.owners[lane].id.incarnation) }
         };
         (0..config.k()).map(stream).collect()
+    }
+
+    fn new(lane: usize, factor: u8, author: Incarnation) -> Self {
+        Self {
+            lane,
+            factor,
+            owner: None,
+            author,
+            was_owner: false,
+            unstable: UnstableLog::default(),
+            applied: Position::default(),
+            length: 0,
+            claimed_bytes: 0,
+            contents: StreamContents::Current,
+            ack_due: false,
+        }
+    }
+
+    /// Starts a lane's log afresh from its streams, all of whose deltas must be in the pages.
+    pub(crate) fn checkpoint(streams: &[Self], pages: &mut LanePages) {
+        let digest = pages.sums_digest();
+        pages.checkpoint(
+            streams.iter().flat_map(|it| it.records(it.was_owner, &it.unstable, it.length, digest)),
+        );
+    }
+
+    /// The records that bring this stream to the end of `tail`, where the lane has this `length`.
+    pub(crate) fn records<'t>(
+        &self,
+        is_owner: bool,
+        tail: &'t UnstableLog,
+        length: u32,
+        sums_digest: u32,
+    ) -> impl Iterator<Item = LogRecord<'t>> + use<'t> {
+        let (lane, factor, author, stable) =
+            (self.lane as u8, self.factor, self.author, tail.stable());
+        let stable_length = tail.length_at(stable).unwrap_or(length);
+        let first =
+            LogRecord::Stream { lane, factor, is_owner, author, stable, length: stable_length };
+        let delta = move |(extents, length)| LogRecord::Delta {
+            lane,
+            author,
+            stable,
+            length,
+            sums_digest,
+            extents,
+        };
+        [first].into_iter().chain(tail.with_lengths_above(stable, length).map(delta))
+    }
+
+    /// Applies a record of a log to the streams that the earlier ones made, if it follows from them.
+    pub(crate) fn replay(
+        streams: &mut Vec<Self>,
+        record: &LogRecord<'_>,
+        pool: &mut BufferPool,
+    ) -> Option<()> {
+        match *record {
+            LogRecord::Stream { lane, factor, is_owner, author, stable, length }
+                if usize::from(lane) == streams.len() =>
+            {
+                let (unstable, new) =
+                    (UnstableLog::starting_at(stable), Self::new(lane.into(), factor, author));
+                streams.push(Self {
+                    was_owner: is_owner,
+                    unstable,
+                    applied: stable,
+                    length,
+                    ..new
+                });
+            }
+            LogRecord::Delta { lane, author, stable, length, extents, .. } => {
+                let stream = streams.get_mut(usize::from(lane))?;
+                stream.unstable.push(extents, stream.length, pool);
+                stream.unstable.advance_stable(stable, pool);
+                (stream.author, stream.applied, stream.length) =
+                    (author, stream.unstable.position(), length);
+            }
+            LogRecord::Mark { lane, stable } => {
+                streams.get_mut(usize::from(lane))?.unstable.advance_stable(stable, pool)
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    pub(crate) fn unstable(&self) -> &UnstableLog {
+        &self.unstable
     }
 
     /// Adopts the undo log and length of an owner, whose pages already include those deltas.
     pub(crate) fn take_over_from(&mut self, unstable: UnstableLog, length: u32) {
         (self.applied, self.unstable, self.length) = (unstable.position(), unstable, length);
+        self.was_owner = true;
     }
 
     pub(crate) fn length(&self) -> u32 {
@@ -140,26 +219,43 @@ impl DeltaStream {
 
 impl Parity {
     /// Opens a lane of zeros. It can be `whole` only if the data lanes are empty too.
-    pub fn new(geometry: Geometry, place: u8, whole: bool, config: StripeConfig) -> Self {
+    pub fn new(
+        EmptyLane(mut pages): EmptyLane,
+        place: u8,
+        whole: bool,
+        config: StripeConfig,
+    ) -> Self {
         let streams = DeltaStream::all(place, whole, &config);
-        Self::reopen(DormantLane { pages: LanePages::new(geometry), streams }, config)
+        pages.set_complete(whole);
+        Self::reopen(DormantLane { pages, streams, absent: PageSet::default() }, config)
     }
 
     /// Opens a former holder's lane as the stripe's returning copy, and asks each owner to replay
     /// what it missed.
     pub fn resume(lane: DormantLane, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
+        assert!(lane.is_complete(), "deltas cannot be added to a page that is absent");
         let mut parity = Self::reopen(lane, config);
         for stream in parity.streams.iter_mut().filter(|stream| stream.factor != 0) {
-            (stream.contents, stream.ack_due) = (StreamContents::Behind, false);
+            (stream.contents, stream.was_owner) = (StreamContents::Behind, false);
             let resume = ToOwner::Resume { stands_at: stream.stands_at() };
             io.send(parity.config.owners[stream.lane].id, &LaneMessage::ToOwner(resume));
         }
+        parity.checkpoint();
         parity
     }
 
     /// Reopens a lane on its old pages. Every data lane must then go through a takeover, since the
     /// deltas that were in flight to this holder are lost.
-    pub fn reopen(DormantLane { pages, streams }: DormantLane, config: StripeConfig) -> Self {
+    pub fn reopen(
+        DormantLane { pages, mut streams, .. }: DormantLane,
+        config: StripeConfig,
+    ) -> Self {
+        for stream in &mut streams {
+            (stream.contents, stream.ack_due) = match stream.contents {
+                StreamContents::Partial => (StreamContents::Partial, false),
+                _ => (StreamContents::Current, false),
+            };
+        }
         Self {
             streams,
             config,
@@ -221,7 +317,8 @@ impl Parity {
                 (stream.length, stream.ack_due) = (length, true);
             }
             ToFollower::StableMark { stable } => {
-                stream.unstable.advance_stable(stable, &mut io.shared_buffers().pool)
+                stream.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
+                self.pages.log(|_| LogRecord::Mark { lane: from.place, stable });
             }
             ToFollower::Fence { epoch } => {
                 reply(ToOwner::Fenced { epoch, stands_at: stream.stands_at() })
@@ -242,8 +339,16 @@ impl Parity {
                     .into_iter()
                     .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
             }
-            ToFollower::Folded => stream.contents = StreamContents::Current,
-            ToFollower::Rewind { position } => self.cut(lane, position),
+            ToFollower::Folded => {
+                stream.contents = StreamContents::Current;
+                let is_partial = |stream: &DeltaStream| stream.contents == StreamContents::Partial;
+                self.pages.set_complete(!self.streams.iter().any(is_partial));
+            }
+            ToFollower::Rewind { position } => {
+                // It may already have unsaved deltas that the owner now waits for it to hold.
+                stream.ack_due = true;
+                self.cut(lane, position);
+            }
             ToFollower::CannotReplay => stream.contents = StreamContents::TooOld,
             ToFollower::Decode { request, epoch, span, priority } if epoch == self.config.epoch => {
                 self.start_scratch(
@@ -271,6 +376,9 @@ impl Parity {
             return Poll::Pending;
         }
         self.apply_pending();
+        if self.pages.wants_checkpoint() {
+            self.checkpoint();
+        }
         if self.is_whole() {
             self.pages.trim(self.length());
         }
@@ -311,7 +419,11 @@ impl Parity {
         // Before the parity is whole, though, a lane's folds may arrive ahead of its length.
         if self.is_whole() {
             self.pages.resize_to(self.length());
+            self.pages.release_room(self.reserved_bytes());
             self.pages.use_huge_pages();
+        }
+        if self.pages.has_bloated_log() {
+            self.checkpoint();
         }
         self.streams.iter_mut().for_each(|stream| stream.unstable.shrink_buffers());
         self.scrub.resume();
@@ -328,7 +440,7 @@ impl Parity {
             return None;
         }
         self.apply_pending();
-        Some(DormantLane { pages: self.pages, streams: self.streams })
+        Some(DormantLane { pages: self.pages, streams: self.streams, absent: PageSet::default() })
     }
 
     /// Whether this holder returned with its pages, but an owner cannot replay the deltas that it
@@ -371,7 +483,7 @@ impl Parity {
     pub fn buffer_bytes(&self) -> usize {
         let undo_logs = self.streams.iter().map(|stream| stream.unstable.size_bytes());
         let scratches = self.scratches.iter().chain(&self.unsent_residuals);
-        undo_logs.chain(scratches.map(Scratch::size_bytes)).sum()
+        undo_logs.chain(scratches.map(Scratch::size_bytes)).sum::<usize>() + self.pages.log_bytes()
     }
 
     /// The longest lane that this holder has promised memory for.
@@ -384,16 +496,39 @@ impl Parity {
         self.pages.flip_bit(self.length(), bit).is_some()
     }
 
+    /// Whether it has every page, in files that would outlive the process.
+    pub fn is_restorable(&self) -> bool {
+        self.pages.is_restorable()
+    }
+
+    pub(crate) fn geometry(&self) -> &Geometry {
+        self.pages.geometry()
+    }
+
+    /// Whether these pages were a data lane's owner's own.
+    pub(crate) fn was_owner(&self, lane: usize) -> bool {
+        self.streams[lane].was_owner
+    }
+
     /// How much of one data lane's stream this holder has.
     pub(crate) fn stands_at(&self, lane: usize) -> StreamPosition {
         self.streams[lane].stands_at()
     }
 
-    /// Cuts an incoming copy, and gives its pages and length to the new owner.
-    pub(crate) fn take_pages(&mut self, lane: usize, cut: Position) -> (LanePages, u32) {
+    /// Ends the life of a copy: gives up its pages, the length of its lane, and the deltas up to the cut.
+    pub(crate) fn take_pages(
+        &mut self,
+        lane: usize,
+        cut: Position,
+    ) -> (LanePages, u32, UnstableLog) {
         self.cut(lane, cut);
         let none = LanePages::new(*self.pages.geometry());
-        (std::mem::replace(&mut self.pages, none), self.streams[lane].length)
+        let stream = &mut self.streams[lane];
+        (
+            std::mem::replace(&mut self.pages, none),
+            stream.length,
+            std::mem::take(&mut stream.unstable),
+        )
     }
 
     /// Whether `owner` is the latest owner of its lane. Any message from an owner fences all
@@ -413,8 +548,27 @@ impl Parity {
     fn apply_pending(&mut self) {
         for stream in self.streams.iter_mut().filter(|it| it.applied != it.unstable.position()) {
             let added = std::mem::replace(&mut stream.applied, stream.unstable.position());
-            stream.add_above(added, &mut self.pages, &mut self.scratches);
+            let (lane, author, stable) =
+                (stream.lane as u8, stream.author, stream.unstable.stable());
+            for (extents, length) in stream.unstable.with_lengths_above(added, stream.length) {
+                delta::extents(extents)
+                    .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
+                self.pages.grow_to(length);
+                self.pages.log(|sums_digest| LogRecord::Delta {
+                    lane,
+                    author,
+                    stable,
+                    length,
+                    sums_digest,
+                    extents,
+                });
+            }
         }
+    }
+
+    fn checkpoint(&mut self) {
+        self.pages.grow_to(self.length());
+        DeltaStream::checkpoint(&self.streams, &mut self.pages);
     }
 
     /// Undoes the deltas above `cut`, which a former owner sent but never saved. [cut]
@@ -432,12 +586,15 @@ impl Parity {
         }
         stream.unstable.truncate(cut);
         stream.applied = cut;
+        self.checkpoint();
     }
 
     /// Grants as much of a claim as the node can. All data lanes share the parity's pages, so only
     /// the longest claim costs memory.
     fn handle_claim(&mut self, owner: HolderId, bytes: u32, io: &mut dyn LaneIo) {
-        let bytes = io.reserve(bytes.min(self.reserved_bytes()), bytes);
+        let held = bytes.min(self.reserved_bytes());
+        let granted = io.reserve(held, bytes);
+        let bytes = if self.pages.reserve(self.length(), granted) { granted } else { held };
         self.streams[usize::from(owner.place)].claimed_bytes = bytes;
         io.send(owner, &LaneMessage::ToOwner(ToOwner::Granted { bytes }));
     }

@@ -72,6 +72,7 @@ impl Parity {
                 &LaneMessage::ToOwner(ToOwner::PageRequest { scratch: id, span, priority }),
             );
         }
+        self.pages.allocate(span);
         let pages = PageBuf::new(*self.pages.geometry(), span, self.pages.slice(span));
         let absent = vec![0; self.config.k()];
         self.scratches.push(Scratch { id, purpose, pages, awaited, absent });

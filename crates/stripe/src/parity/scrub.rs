@@ -67,7 +67,7 @@ impl Parity {
     /// XORs the errors that remain in `buf` out of the parity. Skips the pages in `absent`, which
     /// some data lane lacked.
     pub(super) fn correct_errors(&mut self, buf: &PageBuf, absent: u64) {
-        let span = buf.span();
+        let (span, corrected_before) = (buf.span(), self.scrub.corrected_pages);
         for error in span.pages_in(!absent).map(|page| buf.slice(PageSpan::page(page))) {
             if !error.is_zero() {
                 reach(RarePath::ParityPageCorrected);
@@ -75,6 +75,9 @@ impl Parity {
                 let extents = error.extents(self.pages.geometry());
                 extents.into_iter().for_each(|extent| self.pages.add(1, extent));
             }
+        }
+        if self.scrub.corrected_pages > corrected_before {
+            self.checkpoint();
         }
         if absent == 0 {
             self.scrub.cursor = span.end();

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stripewell_stripe::{
-    DeferredFree, DeltaBuffers, DormantLane, Epoch, Geometry, HolderEntry, HolderId, Incarnation,
-    LaneIo, LaneMessage, Owner, Parity, Position, RepairScope, SharedBuffers, StripeConfig,
-    TxnError, VerifyPages,
+    DeferredFree, DeltaBuffers, DormantLane, EmptyLane, Epoch, Geometry, HolderEntry, HolderId,
+    Incarnation, LaneIo, LaneMessage, Owner, Parity, Position, RepairScope, SharedBuffers,
+    StripeConfig, TxnError, VerifyPages,
 };
 
 pub const K: u8 = 3;
@@ -72,6 +72,7 @@ impl TestStripe {
         let (owners, parities) = ((0..K).map(member).collect(), [P, Q].map(member).to_vec());
         let config = StripeConfig {
             epoch: Epoch(0),
+            width: Q + 1,
             owners,
             parities,
             incoming: None,
@@ -84,9 +85,11 @@ impl TestStripe {
                 links: &mut links,
                 buffers: SharedBuffers::default(),
             };
-            (place.into(), Owner::empty(GEOMETRY, place, config.clone(), io))
+            (place.into(), Owner::empty(EmptyLane::private(GEOMETRY), place, config.clone(), io))
         };
-        let parity = |place: u8| (place.into(), Parity::new(GEOMETRY, place, true, config.clone()));
+        let parity = |place: u8| {
+            (place.into(), Parity::new(EmptyLane::private(GEOMETRY), place, true, config.clone()))
+        };
         let mut stripe = Self {
             holders: (0..=Q).map(holder).collect(),
             owners: (0..K).map(owner).collect(),
@@ -251,7 +254,7 @@ impl TestStripe {
         *self.member(id.place) = HolderEntry { id, whole: true };
         if id.place < K {
             let copy = self.parities.remove(&id.node).unwrap();
-            let mut owner = Owner::inherit(GEOMETRY, id.place, self.config.clone(), copy);
+            let mut owner = Owner::inherit(id.place, self.config.clone(), copy);
             owner.stop_waiting(&mut TestLaneIo {
                 from: id.node,
                 links: &mut self.links,
@@ -342,9 +345,17 @@ impl TestStripe {
                 (Some(owner), _) => owner.handle_config(config, io),
                 (_, Some(parity)) => parity.handle_config(config),
                 _ if place < K => {
-                    _ = self.owners.insert(node, Owner::take_over(GEOMETRY, place, config, io))
+                    _ = self.owners.insert(
+                        node,
+                        Owner::take_over(EmptyLane::private(GEOMETRY), place, config, io),
+                    )
                 }
-                _ => _ = self.parities.insert(node, Parity::new(GEOMETRY, place, false, config)),
+                _ => {
+                    _ = self.parities.insert(
+                        node,
+                        Parity::new(EmptyLane::private(GEOMETRY), place, false, config),
+                    )
+                }
             }
         }
         self.deliver();

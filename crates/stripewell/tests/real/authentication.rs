@@ -17,7 +17,7 @@ pub const PASSWORD: &str = "the password of its clients";
 const WRONG_SECRETS: [Option<&str>; 3] = [None, Some("the secret of another"), Some(PASSWORD)];
 const HELLO_BYTES: usize = 45;
 /// The oldest protocol version that this release speaks.
-const VERSION: u16 = 3;
+const VERSION: u16 = cluster::ProtocolVersion::NEWEST.0;
 
 fn locked_cluster() -> Result<TestCluster> {
     TestCluster::start(locked_plan())

@@ -87,7 +87,10 @@ impl LossOracle {
         }
         for (id, old) in before.iter().flat_map(|before| before.stripes_with_ids()) {
             let emptied = self.emptied(id, old, after, processes)?;
-            if !emptied.is_empty() {
+            let is_reopened = |holder: Holder| {
+                holder.reopened_from.is_some() && holder.incarnation == after.version()
+            };
+            if !emptied.is_empty() || whole(after.stripe(id)).any(is_reopened) {
                 self.doomed.remove(&id);
             } else if now < self.slack_kept_until {
                 check_slack(id, old, after, processes)?;
@@ -154,7 +157,10 @@ impl LossOracle {
         data.map(|(place, former)| (LaneId { stripe: id, place }, former))
             .filter(|&(lane, former)| {
                 let heir = after.owner(lane);
-                heir != former && heir.whole && heir.incarnation == after.version()
+                heir != former
+                    && heir.whole
+                    && heir.reopened_from.is_none()
+                    && heir.incarnation == after.version()
             })
             .map(|(lane, former)| {
                 let is_lost = self.is_unrecoverable(id) && !is_intact(former, processes);

@@ -47,7 +47,19 @@ fn stripe_flaw(
         is_spare(member, stripe, map)
             && (is_owed_room(map, processes) || has_room(*node, member, id, processes))
     });
-    if stripe.halted {
+    let kept = Vec::from_iter(processes.living().flat_map(|(_, node)| node.kept_lanes()));
+    let is_at_hand = |&(place, holder): &(u8, cluster::Holder)| {
+        let (lane, origin) = (LaneId { stripe: id, place }, holder.origin());
+        // The store has lost the change that replaced this holder, so its pages may be stale.
+        let is_superseded = kept
+            .iter()
+            .any(|&(it, later)| it == lane && later > origin && !map.history.includes(later));
+        let is_kept = kept.contains(&(lane, origin)) && !is_superseded;
+        holder.whole && (is_kept || processes.address_of(holder.node).is_some())
+    };
+    if stripe.halted && stripe.placed().filter(is_at_hand).count() >= map.code.k.into() {
+        Some("is halted, though k whole lanes are on living nodes")
+    } else if stripe.halted {
         (!oracle.is_unrecoverable(id)).then_some("is halted, though it lost at most m lanes")
     } else if any(&|holder| processes.address_of(holder.node).is_none()) {
         Some("has a dead holder")
@@ -98,10 +110,9 @@ fn has_room(node: NodeId, member: &Member, stripe: StripeId, processes: &Process
     let lanes =
         || processes.living().flat_map(|(_, it)| it.lanes().into_iter().map(|v| (it.id(), v)));
     let held = lanes().filter(|(holder, _)| *holder == node);
-    let longest = lanes()
-        .filter(|(_, view)| view.lane.stripe == stripe)
-        .max_by_key(|(_, view)| view.bytes.len());
-    let needed: usize = held.chain(longest).map(|(_, view)| view.bytes.len() + CLAIM_BYTES).sum();
+    let longest =
+        lanes().filter(|(_, view)| view.lane.stripe == stripe).max_by_key(|(_, view)| view.length);
+    let needed: usize = held.chain(longest).map(|(_, view)| view.length + CLAIM_BYTES).sum();
     needed as u64 <= bound
 }
 

@@ -6,8 +6,9 @@ use cluster::{LaneId, MapVersion};
 use controller::AdminRequest;
 use tracing::info;
 
-use crate::actor::ActorId;
+use crate::actor::{ActorId, NodeAddress};
 use crate::network::MachineState;
+use crate::state_dirs::Tampering;
 use crate::world::World;
 
 #[derive(Clone, Debug)]
@@ -15,6 +16,12 @@ pub enum Fault {
     /// Ends a process, and leaves its machine running or powered off.
     End(ActorId, MachineState),
     Start(ActorId),
+    /// Kills a node between two stores to its state directory, if it makes any before it is ended.
+    KillMidTurn(NodeAddress),
+    /// Ends a node's process however little slack is left, since its lanes will outlive it.
+    StopForRestart(NodeAddress),
+    CopyStateDir(NodeAddress),
+    Tamper(NodeAddress, Tampering),
     Pause(Vec<ActorId>, Duration),
     /// Delays everything that any actor in the first list sends to any in the second.
     Stall(Vec<ActorId>, Vec<ActorId>, Duration),
@@ -47,6 +54,20 @@ impl World {
             Fault::End(actor, power) => {
                 self.processes.end(actor, power, &mut self.network);
                 self.loss_oracle.count_deaths(&self.processes);
+            }
+            Fault::KillMidTurn(node_address) => self.processes.kill_mid_turn(node_address),
+            Fault::StopForRestart(node_address) => {
+                self.processes.end(
+                    ActorId::Node(node_address),
+                    MachineState::Stopped,
+                    &mut self.network,
+                );
+                self.loss_oracle.count_deaths(&self.processes);
+            }
+            Fault::CopyStateDir(node_address) => self.processes.state_dirs.copy(node_address),
+            Fault::Tamper(node_address, tampering) => {
+                self.flipped |= self.processes.tamper(node_address, tampering)
+                    && tampering == Tampering::ScribbleOnPages;
             }
             Fault::Start(actor) => self.processes.start(actor, &mut self.network),
             Fault::Pause(actors, span) => {
@@ -82,6 +103,9 @@ impl World {
                 !self.scenario.merciless
                     && !self.loss_oracle.can_spare(node_address, &self.processes)
             }
+            Fault::KillMidTurn(_) | Fault::StopForRestart(_) | Fault::CopyStateDir(_) => {
+                !self.scenario.keeps_lanes
+            }
             _ => false,
         }
     }
@@ -94,7 +118,7 @@ impl World {
         };
         let node = &mut self.processes.nodes.get_mut(&node_address).expect("it lives").node;
         let view = node.lanes().into_iter().find(|view| view.lane == lane);
-        let Some(length) = view.map(|view| view.bytes.len()).filter(|length| *length > 0) else {
+        let Some(length) = view.map(|view| view.length).filter(|length| *length > 0) else {
             return;
         };
         let bit = self.rng.between(0, length * 8 - 1) as u64;

@@ -19,6 +19,7 @@ use crate::actor::{ActorId, NodeAddress};
 use crate::network::MachineState;
 use crate::rng::SimRng;
 use crate::scenario::{FaultPhase, Scenario};
+use crate::state_dirs::Tampering;
 use crate::time::{EventQueue, TrueTime, millis};
 
 /// The limit on targeted faults in a storm. Each may cause the change of map that triggers the
@@ -88,7 +89,7 @@ impl Nemesis {
                 let roles = ScenarioRoles::new(busy_lane, map, &mut self.rng);
                 self.stage(map, now, |script| scripted.first_stage(&roles, script));
                 self.roles = Some(roles);
-                if self.rng.chance(0.2) {
+                if self.rng.chance(0.2) && !scripted.tampers() {
                     self.plan_patterns(now);
                 }
             }
@@ -252,7 +253,12 @@ impl Nemesis {
         }
         let spread = self.rng.millis(10, 1000);
         for fault in faults {
-            self.agenda.add(now + self.rng.within(spread), PlannedFault::Fault(fault));
+            let at = now + self.rng.within(spread);
+            self.agenda.add(at, PlannedFault::Fault(fault.clone()));
+            // Otherwise a damaged parity could come back after the one scrub that these calms have.
+            if let Fault::End(ActorId::Node(node), _) = fault {
+                self.agenda.add(at, PlannedFault::Fault(Fault::Tamper(node, Tampering::Remove)));
+            }
         }
     }
 

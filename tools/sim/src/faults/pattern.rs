@@ -8,12 +8,16 @@ use super::Fault;
 use super::script::FaultScript;
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::network::MachineState;
+use crate::state_dirs::Tampering;
 use crate::time::millis;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultPattern {
     /// The process dies, and may start again.
     Crash,
+    /// The node and some or all of the others are killed in mid-turn, and started again on their
+    /// state directories. A few of the directories may be tampered with meanwhile.
+    Restart,
     /// The machine loses power, and may come back.
     PowerCut,
     /// The node dies or is cut off while one peer lags behind what it has sent the others.
@@ -51,6 +55,7 @@ pub enum FaultPattern {
 impl FaultPattern {
     pub const ALL: &[Self] = &[
         Self::Crash,
+        Self::Restart,
         Self::PowerCut,
         Self::Tear,
         Self::Pause,
@@ -79,6 +84,7 @@ impl FaultPattern {
     /// The patterns for targeted faults, which hit a stripe just after it has changed.
     pub const TARGETED: &[Self] = &[
         Self::Crash,
+        Self::Restart,
         Self::Tear,
         Self::Tear,
         Self::Pause,
@@ -106,6 +112,7 @@ impl PatternWriter<'_, '_> {
         let span = self.span();
         match pattern {
             FaultPattern::Crash => self.crash(node, MachineState::Stopped, Duration::ZERO),
+            FaultPattern::Restart => self.restart(span),
             FaultPattern::PowerCut => self.crash(node, MachineState::PoweredOff, Duration::ZERO),
             FaultPattern::Tear => self.tear(span),
             FaultPattern::Pause => self.script.now(Fault::Pause(vec![node], span)),
@@ -158,6 +165,34 @@ impl PatternWriter<'_, '_> {
             timeout * 4 / 5 + self.script.rng.within(timeout * 2 / 5)
         } else {
             self.script.rng.millis(20, 5000)
+        }
+    }
+
+    fn restart(&mut self, span: Duration) {
+        let share = self.script.rng.pick(&[0.0, 0.0, 0.4, 1.0]);
+        let others = self
+            .script
+            .scenario
+            .layout
+            .initial_nodes()
+            .filter(|&node_address| node_address != self.victim);
+        let node_addresses = [vec![self.victim], self.script.rng.some(others, share)].concat();
+        let (copied, killed) =
+            (Duration::ZERO, self.script.rng.pick(&[Duration::ZERO, millis(150)]));
+        let stopped = killed + self.script.trips(2, 10);
+        self.script.load_burst(killed, 10);
+        for node_address in node_addresses {
+            self.script.at(killed, Fault::KillMidTurn(node_address));
+            self.script.at(stopped, Fault::StopForRestart(node_address));
+            if self.script.rng.chance(0.1) {
+                use Tampering::{DamageFile, OverwriteWithCopy, Remove, ReplaceWithCopy};
+                let tampering =
+                    self.script.rng.pick(&[Remove, ReplaceWithCopy, OverwriteWithCopy, DamageFile]);
+                self.script.at(copied, Fault::CopyStateDir(node_address));
+                self.script.at(stopped, Fault::Tamper(node_address, tampering));
+            }
+            let started = stopped + self.script.rng.within(span);
+            self.script.at(started, Fault::Start(ActorId::Node(node_address)));
         }
     }
 

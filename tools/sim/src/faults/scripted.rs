@@ -14,6 +14,7 @@ use super::script::FaultScript;
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::network::MachineState;
 use crate::rng::SimRng;
+use crate::state_dirs::Tampering;
 use crate::time::millis;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +46,9 @@ pub enum ScriptedScenario {
     EvictedParityAsks,
     /// A node is away until the map has dropped it.
     DroppedNodeReturns,
+    /// Every node is restarted, and one finds its lanes tampered with in a way that its directory
+    /// does not show.
+    TamperedRestart(Tampering),
 }
 
 /// The nodes that a scenario acts on.
@@ -95,7 +99,15 @@ impl ScriptedScenario {
         Self::StaleResidual,
         Self::EvictedParityAsks,
         Self::DroppedNodeReturns,
+        Self::TamperedRestart(Tampering::OverwriteLanesWithCopy),
+        Self::TamperedRestart(Tampering::OverwritePagesWithCopy),
+        Self::TamperedRestart(Tampering::ScribbleOnPages),
     ];
+
+    /// Whether it spoils a state directory in a way that is found out only while the others are sound.
+    pub fn tampers(self) -> bool {
+        matches!(self, Self::TamperedRestart(_))
+    }
 
     /// How long clients are busy, and how long the faults may last.
     pub fn lengths(self) -> (Duration, Duration) {
@@ -159,6 +171,20 @@ impl ScriptedScenario {
                 );
                 script.load_burst(millis(760), 30);
             }
+            Self::TamperedRestart(tampering) => {
+                // Only a scrub finds a parity's damage, and these calms have none.
+                let is_scribble = tampering == Tampering::ScribbleOnPages;
+                let victim =
+                    if is_scribble { owner } else { script.rng.pick(&[owner, roles.parities[0]]) };
+                let ActorId::Node(victim) = victim else { unreachable!("holders are nodes") };
+                script.now(Fault::CopyStateDir(victim));
+                script.load_burst(millis(10), 30);
+                for node_address in script.scenario.layout.initial_nodes() {
+                    script.at(millis(500), Fault::StopForRestart(node_address));
+                    script.at(millis(600), Fault::Start(ActorId::Node(node_address)));
+                }
+                script.at(millis(550), Fault::Tamper(victim, tampering));
+            }
             Self::DroppedNodeReturns => {
                 let span = millis(29_000) + script.rng.within(millis(6000));
                 script.now(Fault::Pause(vec![owner], span));
@@ -202,7 +228,8 @@ impl ScriptedScenario {
             | Self::StoreForgetsEviction
             | Self::ForkedMap
             | Self::EvictedParityAsks
-            | Self::DroppedNodeReturns => {}
+            | Self::DroppedNodeReturns
+            | Self::TamperedRestart(_) => {}
         }
     }
 }

@@ -1,12 +1,15 @@
 //! A node, connected to the simulated network.
 
+use std::rc::Rc;
+
 use cluster::{ClockReading, MonoTime};
-use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings};
+use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, RestoredState};
 use rustc_hash::FxHashMap;
 
 use super::stopwatch::Stopwatch;
 use crate::actor::{ActorId, PortKind};
 use crate::network::{Readiness, SimNetwork, SocketId};
+use crate::state_dirs::MidTurnKill;
 use crate::time::MachineClock;
 
 pub struct NodeProcess {
@@ -14,6 +17,8 @@ pub struct NodeProcess {
     pub clock: MachineClock,
     /// `None` during a turn, while the thread-local clock functions have it.
     stopwatch: Option<Stopwatch>,
+    /// The kill that is waiting for its moment.
+    pub kill: Option<Rc<MidTurnKill>>,
     actor: ActorId,
     /// The time of the last turn, for the third of nodes that report themselves fully busy.
     busy_since: Option<MonoTime>,
@@ -34,13 +39,18 @@ impl NodeProcess {
     pub fn new(
         actor: ActorId,
         settings: NodeSettings,
+        state: Option<RestoredState>,
         clock: MachineClock,
         network: &SimNetwork,
     ) -> Self {
         Self {
             busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
             stopwatch: Some(Stopwatch::new(settings.seed)),
-            node: Node::new(settings, clock.read(network.now)),
+            node: match state {
+                Some(state) => Node::restored(settings, state, clock.read(network.now)),
+                None => Node::new(settings, clock.read(network.now)),
+            },
+            kill: None,
             clock,
             actor,
             conns: FxHashMap::default(),
@@ -52,7 +62,15 @@ impl NodeProcess {
 
     pub fn turn(&mut self, network: &mut SimNetwork) {
         let stopwatch = self.stopwatch.take().expect("turns do not nest");
-        self.stopwatch = Some(stopwatch.during(|| self.take_turn(network)));
+        self.stopwatch = Some(stopwatch.during(|| match self.kill.clone() {
+            Some(kill) => kill.watch(|| self.take_turn(network)),
+            None => self.take_turn(network),
+        }));
+    }
+
+    /// Whether it was killed in the turn that it has just taken, or is taking.
+    pub fn is_killed(&self) -> bool {
+        self.kill.as_ref().is_some_and(|kill| kill.has_struck())
     }
 
     fn take_turn(&mut self, network: &mut SimNetwork) {
@@ -137,7 +155,7 @@ impl NodeProcess {
     }
 
     fn flush(&mut self, conn: ConnId, socket: SocketId, network: &mut SimNetwork) {
-        loop {
+        while !self.is_killed() {
             match network.write(socket, self.node.output(conn)) {
                 0 => return,
                 sent => self.node.handle_written(conn, sent),

@@ -28,6 +28,7 @@ pub fn ms(milliseconds: u64) -> Duration {
 /// Node `n` of a fleet with this many nodes to a host, whose hosts are spread over `racks`.
 pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> NodeProfile {
     NodeProfile {
+        keeps_lanes: false,
         client_address: format!("n{n}:7000"),
         peer_address: format!("n{n}:17000"),
         host: format!("h{}", n / per_host),

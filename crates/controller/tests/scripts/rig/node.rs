@@ -94,6 +94,7 @@ impl FakeNode {
         Heartbeat {
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
+            kept: Vec::new(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
         }
     }

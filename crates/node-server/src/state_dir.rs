@@ -1,0 +1,83 @@
+//! Opening `--state-dir`, saying what was found there, and noting which lanes crash the node.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::Context;
+use cluster::{LaneId, StripeId};
+use node::{ActiveLane, RestoredState, SizeProfile};
+use runtime::clock;
+use status::format;
+use stripe::StateDir;
+
+/// A line for each panic: the Unix time in seconds, and the stripe and place that were being worked on.
+const CRASHES_FILE: &str = "crashes";
+/// A lane that two panics have fallen in within this long is rebuilt rather than caught up.
+const CRASH_WINDOW_S: u64 = 3600;
+
+pub fn open(path: &Path) -> anyhow::Result<RestoredState> {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")
+        .context("cannot read the boot's id")?;
+    let (dir, found) = StateDir::open(path, SizeProfile::Real.geometry(), boot_id.trim())
+        .with_context(|| format!("cannot use the state directory {}", path.display()))?;
+    if let Some(distrust) = found.distrust {
+        tracing::warn!("emptied the state directory {}, because {distrust}", path.display());
+    }
+    if found.damaged_count > 0 {
+        let lanes = format::count(found.damaged_count, "lane");
+        tracing::warn!(
+            "removed {lanes} from the state directory, whose files were damaged or replaced"
+        );
+    }
+    if !found.lanes.is_empty() {
+        let bytes = format::bytes(found.lanes.iter().map(|(_, lane)| lane.size_bytes()).sum());
+        tracing::info!(
+            "found {} in the state directory, of {bytes}",
+            format::count(found.lanes.len(), "lane")
+        );
+    }
+    let crashes = path.join(CRASHES_FILE);
+    let suspects =
+        lanes_that_keep_crashing(&fs::read_to_string(&crashes).unwrap_or_default(), unix_s());
+    for lane in &suspects {
+        tracing::warn!("lane {lane} keeps crashing this node, so it will be rebuilt if it can be");
+    }
+    let active_lane = ActiveLane::default();
+    record_panics(&crashes, active_lane.clone())?;
+    Ok(RestoredState {
+        dir,
+        lanes: found.lanes,
+        suspects,
+        free_bytes: StateDir::free_bytes,
+        active_lane,
+    })
+}
+
+fn record_panics(path: &Path, active_lane: ActiveLane) -> anyhow::Result<()> {
+    let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if let Some(LaneId { stripe, place }) = active_lane.get() {
+            let _ = writeln!(&file, "{} {stripe} {place}", unix_s());
+        }
+        report(panic);
+    }));
+    Ok(())
+}
+
+fn lanes_that_keep_crashing(crashes: &str, now_s: u64) -> Vec<LaneId> {
+    let recent = |line: &str| {
+        let [at_s, stripe, place] = line.split(' ').collect::<Vec<_>>().try_into().ok()?;
+        let lane = LaneId { stripe: StripeId(stripe.parse().ok()?), place: place.parse().ok()? };
+        (now_s.abs_diff(at_s.parse().ok()?) < CRASH_WINDOW_S).then_some(lane)
+    };
+    let mut lanes: Vec<LaneId> = crashes.lines().filter_map(recent).collect();
+    lanes.sort_unstable();
+    lanes.chunk_by(LaneId::eq).filter(|same| same.len() > 1).map(|same| same[0]).collect()
+}
+
+fn unix_s() -> u64 {
+    clock::now().unix_us / 1_000_000
+}

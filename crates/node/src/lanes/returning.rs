@@ -1,0 +1,114 @@
+//! A node's part in holders coming back: keeping its own lanes, and keeping deltas for others'.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use cluster::{ClusterId, LaneId, MapVersion, MonoTime, StripeId};
+use stripe::{EmptyLane, LaneLabel};
+
+use super::Lanes;
+use super::dormant::KeptLane;
+use super::held::{HeldLane, LaneRole, LaneState};
+use super::table::LaneTable;
+use crate::settings::RestoredState;
+
+/// Deltas are kept this long for a holder whose stripe is whole again without it. It could then only
+/// save the cluster a move.
+const REPLAY_LOG_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn label(cluster: ClusterId, lane: LaneId, origin: MapVersion) -> LaneLabel {
+    LaneLabel { cluster: cluster.0, stripe: lane.stripe.0, place: lane.place, origin: origin.0 }
+}
+
+impl Lanes {
+    /// Keeps all later lanes in a state directory, and takes up those that it holds.
+    pub fn restore(&mut self, state: RestoredState) {
+        for (label, lane) in state.lanes {
+            let id = LaneId { stripe: StripeId(label.stripe), place: label.place };
+            let kept = KeptLane {
+                is_suspect: state.suspects.contains(&id),
+                ..KeptLane::new(lane, MapVersion(label.origin))
+            };
+            self.table.dormant.insert(id, kept, &mut self.table.deferred_free);
+            self.restored_cluster = Some(ClusterId(label.cluster));
+        }
+        self.table.resources.active_lane = state.active_lane;
+        self.state_dir_free_bytes = state.free_bytes;
+        self.table.state_dir = Some(state.dir);
+    }
+
+    /// The cluster whose lanes were in the state directory, if there were any.
+    pub fn restored_cluster(&self) -> Option<ClusterId> {
+        self.restored_cluster
+    }
+
+    /// Whether the map counts on a lane that is missing or old here. Only as a new node can this one
+    /// tell the others that it has failed.
+    pub fn has_failed(&self) -> bool {
+        self.table.has_failed
+    }
+
+    /// The lanes that it would take back, or is taking back, with their origins.
+    pub fn kept(&self) -> Vec<(LaneId, MapVersion)> {
+        let returning = self.table.held.iter().filter(|(_, lane)| lane.is_returning);
+        let dormant = self.table.dormant.iter().map(|(id, kept)| (id, kept.origin));
+        let mut kept =
+            Vec::from_iter(dormant.chain(returning.map(|(&id, lane)| (id, lane.origin))));
+        kept.sort_unstable();
+        kept
+    }
+}
+
+impl LaneTable {
+    /// Memory for a new lane: in the state directory if there is one and it works, or else private.
+    pub fn create_lane(&mut self, label: LaneLabel) -> EmptyLane {
+        match self.state_dir.as_mut().map(|dir| dir.create_lane(label)) {
+            Some(Ok(lane)) => return lane,
+            Some(Err(error)) => tracing::debug!(%error, "cannot make a lane's files"),
+            None => {}
+        }
+        EmptyLane::private(self.limits.geometry)
+    }
+
+    /// Keeps the pages of a lane that the map has taken away, if they could be of use again.
+    pub fn keep_dormant(&mut self, id: LaneId, lane: HeldLane) {
+        let dormant = match lane.role {
+            LaneRole::Data(data) => data.owner.into_dormant(&mut self.deferred_free),
+            LaneRole::Parity(parity) => parity.into_dormant(&mut self.deferred_free),
+        };
+        if let Some(dormant) = dormant {
+            self.dormant.insert(id, KeptLane::new(dormant, lane.origin), &mut self.deferred_free);
+        }
+    }
+
+    /// Drops a lane whose pages are too old for the owners to catch up.
+    pub fn give_up(&mut self, id: LaneId) {
+        let Some(lane) = self.held.remove(&id) else { return };
+        self.has_failed |= lane.state == LaneState::Whole;
+        lane.discard(&mut self.deferred_free);
+    }
+
+    /// Drops the logs that have been kept for long enough, and then the largest until the rest fit.
+    /// Those of stripes that are whole again go first.
+    pub fn bound_replay_logs(&mut self, now: MonoTime) {
+        let with_logs = self.data_lanes().filter(|(_, data)| data.owner.has_replay_log());
+        let mut logs = Vec::from_iter(with_logs.map(|(id, data)| {
+            (data.protected_since.is_none(), Reverse(data.owner.replay_log_bytes()), id)
+        }));
+        logs.sort_unstable();
+        let limit = self
+            .limits
+            .replay_log_bytes
+            .max((self.resources.reservations.total_bytes() / 100) as usize);
+        let mut total: usize = logs.iter().map(|&(_, Reverse(bytes), _)| bytes).sum();
+        for (_, Reverse(bytes), id) in logs {
+            if let Some((data, mut io)) = self.data_mut(id)
+                && (total > limit
+                    || data.protected_since.is_some_and(|at| now - at > REPLAY_LOG_TIMEOUT))
+            {
+                data.owner.drop_replay_log(&mut io);
+                total -= bytes;
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! A range of bytes in a file on a tmpfs, mapped into memory, so that it outlives the process.
+//!
+//! Touching a mapped page for which the file system has no room raises `SIGBUS`. So every chunk is
+//! allocated before it is touched. If that fails, the rest of the region *spills* into the process's
+//! private memory: the lane goes on serving, but would no longer survive a restart.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+
+use memmap2::{MmapMut, MmapOptions};
+use rustix::fs::FallocateFlags;
+use rustix::mm::{MapFlags, ProtFlags};
+
+use crate::page_set::PageSet;
+use crate::region::STAGGER_BYTES;
+
+/// The least that is allocated at once, unless the system's pages are larger.
+const MIN_CHUNK_BYTES: usize = 16 << 10;
+
+pub struct FileRegion {
+    file: File,
+    map: MmapMut,
+    length: usize,
+    chunk_bytes: usize,
+    /// Every chunk below this offset may be touched.
+    dense_bytes: usize,
+    /// The chunks above that which may be touched too.
+    sparse_chunks: PageSet,
+    file_bytes: usize,
+    has_spilled: bool,
+}
+
+impl FileRegion {
+    /// Maps a file, with address space for it to grow to `capacity`. Its length is the file's.
+    #[allow(unsafe_code)]
+    pub fn open(file: File, capacity: usize) -> io::Result<Self> {
+        let chunk_bytes = MIN_CHUNK_BYTES.max(rustix::param::page_size());
+        let capacity = (capacity + STAGGER_BYTES).next_multiple_of(chunk_bytes);
+        let length = file.metadata()?.len() as usize;
+        if length > capacity {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        // SAFETY: the file is private to this user, and the directory's lock keeps other nodes out,
+        // so nothing else changes it while it is mapped.
+        let map = unsafe { MmapOptions::new().len(capacity).map_mut(&file)? };
+        let (sparse_chunks, file_bytes) = (PageSet::default(), length);
+        let mut region = Self {
+            file,
+            map,
+            length,
+            chunk_bytes,
+            dense_bytes: 0,
+            sparse_chunks,
+            file_bytes,
+            has_spilled: false,
+        };
+        if region.try_allocate(0..length) {
+            Ok(region)
+        } else {
+            Err(io::ErrorKind::StorageFull.into())
+        }
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.map[..self.length]
+    }
+
+    #[inline]
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.map[..self.length]
+    }
+
+    pub fn map(&self) -> &MmapMut {
+        &self.map
+    }
+
+    /// Whether some of it is in private memory.
+    pub fn has_spilled(&self) -> bool {
+        self.has_spilled
+    }
+
+    /// Makes a range safe to touch.
+    #[inline]
+    pub fn allocate(&mut self, range: Range<usize>) {
+        if range.end > self.dense_bytes && !self.try_allocate(range) {
+            self.spill();
+        }
+    }
+
+    /// Sets room aside in the file system for a range, and tells whether there was any.
+    pub fn try_allocate(&mut self, range: Range<usize>) -> bool {
+        let mut chunks = self.chunks_of(range);
+        let Some(first) = chunks.find(|&chunk| !self.is_allocated(chunk)) else { return true };
+        let (start, end) =
+            (first as usize * self.chunk_bytes, chunks.end as usize * self.chunk_bytes);
+        let (offset, bytes) = (start as u64, (end - start) as u64);
+        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, bytes);
+        if rustix::io::retry_on_intr(allocate).is_err() {
+            return false;
+        }
+        self.file_bytes = self.file_bytes.max(end);
+        (first..chunks.end).for_each(|chunk| self.sparse_chunks.insert(chunk));
+        while self.sparse_chunks.contains((self.dense_bytes / self.chunk_bytes) as u32) {
+            self.sparse_chunks.remove((self.dense_bytes / self.chunk_bytes) as u32);
+            self.dense_bytes += self.chunk_bytes;
+        }
+        true
+    }
+
+    /// Grows by zeros that have yet to be allocated, or drops the end.
+    pub fn resize(&mut self, to: usize) {
+        assert!(to <= self.map.len(), "a region never outgrows its capacity");
+        if to < self.length {
+            let boundary = to.next_multiple_of(self.chunk_bytes);
+            if self.is_allocated((to / self.chunk_bytes) as u32) {
+                self.map[to..boundary.min(self.length)].fill(0);
+            }
+            self.release_from(boundary);
+        }
+        self.length = to;
+    }
+
+    /// Gives back the room that was set aside beyond both its length and `bytes`.
+    pub fn trim(&mut self, bytes: usize) {
+        let boundary = bytes.max(self.length).next_multiple_of(self.chunk_bytes);
+        if boundary < self.file_bytes {
+            self.release_from(boundary);
+        }
+    }
+
+    fn release_from(&mut self, boundary: usize) {
+        if boundary < self.file_bytes {
+            self.file.set_len(boundary as u64).expect("a tmpfs can always shorten a file");
+        }
+        let released = self.chunks_of(boundary..self.file_bytes);
+        self.file_bytes = self.file_bytes.min(boundary);
+        if self.has_spilled {
+            self.map_private(boundary..self.map.len());
+        } else {
+            released.for_each(|chunk| self.sparse_chunks.remove(chunk));
+            self.dense_bytes = self.dense_bytes.min(boundary);
+        }
+    }
+
+    /// Puts private zeros in the place of every chunk that has not been allocated.
+    #[cold]
+    fn spill(&mut self) {
+        let mut start = self.dense_bytes;
+        while let Some(chunk) = self.sparse_chunks.next((start / self.chunk_bytes) as u32) {
+            self.map_private(start..chunk as usize * self.chunk_bytes);
+            start = (chunk as usize + 1) * self.chunk_bytes;
+        }
+        self.map_private(start..self.map.len());
+        (self.dense_bytes, self.has_spilled) = (self.map.len(), true);
+    }
+
+    #[allow(unsafe_code)]
+    fn map_private(&mut self, range: Range<usize>) {
+        let part = &mut self.map[range];
+        if !part.is_empty() {
+            let (access, flags) = (
+                ProtFlags::READ | ProtFlags::WRITE,
+                MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE,
+            );
+            // SAFETY: the range is whole pages of our own mapping, which the exclusive borrow keeps
+            // from being referred to meanwhile, and it stays mapped for reading and writing.
+            unsafe {
+                rustix::mm::mmap_anonymous(part.as_mut_ptr().cast(), part.len(), access, flags)
+            }
+            .expect("address space that is already ours");
+        }
+    }
+
+    /// The chunks that a range lies on, but for those at the start that are known to be allocated.
+    fn chunks_of(&self, range: Range<usize>) -> Range<u32> {
+        let start = range.start.max(self.dense_bytes);
+        if start >= range.end {
+            return 0..0;
+        }
+        (start / self.chunk_bytes) as u32..range.end.div_ceil(self.chunk_bytes) as u32
+    }
+
+    fn is_allocated(&self, chunk: u32) -> bool {
+        (chunk as usize) < self.dense_bytes / self.chunk_bytes || self.sparse_chunks.contains(chunk)
+    }
+}

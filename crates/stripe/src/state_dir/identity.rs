@@ -1,0 +1,102 @@
+//! Telling a node's own directory from one that is in use, copied, restored, or of another boot.
+//!
+//! The lanes' files are only right if they are the very memory that the last process wrote. A copy
+//! may be torn or old, and a file system on a disk keeps only some of the stores through a reboot.
+//!
+//! - The file `identity` is locked while a node runs. It holds the boot's id and its own inode, which
+//!   a copy does not share. Each lane's log holds its own inode too.
+//! - An empty file `clock-N` is renamed as time passes. An old copy that is put back over the
+//!   directory, inodes and all, brings a second one with it.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use super::{StateDirError, open_private};
+
+const CLOCK_PREFIX: &str = "clock-";
+
+/// Why the lanes in a directory cannot be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Distrust {
+    /// The machine has been restarted since.
+    #[error("it was written before the machine was last started")]
+    AnotherBoot,
+    /// These are not the files that a node wrote.
+    #[error("it is a copy, or its identity file is damaged")]
+    Copy,
+    /// Older files have been put in among the present ones.
+    #[error("an older copy has been put back over it")]
+    Old,
+}
+
+pub struct DirIdentity {
+    /// Holds the lock.
+    file: File,
+    path: PathBuf,
+    contents: String,
+    clock: u64,
+}
+
+impl DirIdentity {
+    /// Locks a directory, and tells whether its lanes, if it has any, can be trusted.
+    pub fn lock(path: &Path, boot_id: &str) -> Result<(Self, Result<(), Distrust>), StateDirError> {
+        let mut file = open_private(&path.join("identity"), true)?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(StateDirError::InUse),
+            locked => locked.map_err(io::Error::from)?,
+        }
+        let (mut found, boot_line) = (Vec::new(), format!("boot {boot_id}\n"));
+        file.read_to_end(&mut found)?;
+        let contents = format!("{boot_line}inode {}\n", file_id(&file)?);
+        let clocks = clock_names(path)?;
+        let verdict = if found.starts_with(b"boot ") && !found.starts_with(boot_line.as_bytes()) {
+            Err(Distrust::AnotherBoot)
+        } else if found != contents.as_bytes() {
+            Err(Distrust::Copy)
+        } else if clocks.len() != 1 {
+            Err(Distrust::Old)
+        } else {
+            Ok(())
+        };
+        let clock = clocks.into_iter().max().unwrap_or(0);
+        Ok((Self { file, path: path.into(), contents, clock }, verdict))
+    }
+
+    /// Makes the directory this process's own. Any lanes that it distrusts must be gone by now.
+    pub fn renew(&mut self) -> io::Result<()> {
+        for clock in clock_names(&self.path)? {
+            fs::remove_file(self.clock_path(clock))?;
+        }
+        open_private(&self.clock_path(self.clock), true)?;
+        self.file.write_all_at(self.contents.as_bytes(), 0)?;
+        self.file.set_len(self.contents.len() as u64)
+    }
+
+    pub fn advance_clock(&mut self) -> io::Result<()> {
+        fs::rename(self.clock_path(self.clock), self.clock_path(self.clock + 1))?;
+        self.clock += 1;
+        Ok(())
+    }
+
+    /// The room that the directory's file system has left.
+    pub fn free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.file).map_or(0, |it| it.f_bavail * it.f_frsize)
+    }
+
+    fn clock_path(&self, clock: u64) -> PathBuf {
+        self.path.join(format!("{CLOCK_PREFIX}{clock}"))
+    }
+}
+
+/// A number that a copy of the file does not share. A tmpfs never gives an inode's number out again.
+pub fn file_id(file: &File) -> io::Result<u64> {
+    Ok(file.metadata()?.ino())
+}
+
+fn clock_names(path: &Path) -> io::Result<Vec<u64>> {
+    let clock =
+        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(CLOCK_PREFIX)?.parse().ok();
+    fs::read_dir(path)?.filter_map(|entry| entry.map(clock).transpose()).collect()
+}

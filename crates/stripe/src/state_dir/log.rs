@@ -1,0 +1,250 @@
+//! A lane's write-ahead log, which lets its files be opened after a kill at any instruction.
+//!
+//! ```text
+//! | "swlanlog" | format: u32 | 0 | start: u32 | end: u32 | ... | records from start to end | ...
+//! record  | length: u32 | checksum: u32 | a `LogRecord`, in postcard's encoding |
+//! ```
+//!
+//! The live records begin with a *checkpoint*: the lane's label, and each stream's position and
+//! unsaved deltas. Every later change goes in three steps.
+//!
+//! 1. Before any byte of the pages is overwritten, an `Undo` record holds its old value. An XOR that
+//!    was half done can be neither finished nor reversed without that.
+//! 2. The pages change.
+//! 3. A `Delta` record, or a new checkpoint, commits the change.
+//!
+//! A record counts once `start` and `end` take it in, which is a single store. A process that is killed
+//! loses no store that it has executed, so nothing is ever flushed: the compiler must only be kept from
+//! reordering the steps. To restore a lane is to apply the `Undo` records after the last commit.
+
+use std::ops::Range;
+use std::sync::atomic::{Ordering, compiler_fence};
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::LaneLabel;
+use super::file_region::FileRegion;
+use crate::delta::Plane;
+use crate::{Incarnation, Position};
+
+const MAGIC: [u8; 8] = *b"swlanlog";
+/// The format of a lane's three files.
+pub const FILE_FORMAT: u32 = 1;
+const BOUNDS_OFFSET: usize = 16;
+const HEADER_BYTES: usize = 64;
+const FRAME_BYTES: usize = 8;
+/// No record is longer than its bytes and this.
+const MAX_RECORD_OVERHEAD_BYTES: usize = 128;
+/// A checkpoint is due once the log is this long, and twice as long as the last checkpoint. It is
+/// short so that the logs of all a node's lanes stay in the processor's cache.
+const CHECKPOINT_BYTES: usize = 24 << 10;
+/// Room for the largest change and all that is unsaved before it, several times over.
+pub const LOG_CAPACITY_BYTES: usize = 2 << 30;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LogRecord<'a> {
+    /// Begins a checkpoint.
+    Lane {
+        label: LaneLabel,
+        #[serde(with = "postcard::fixint::le")]
+        file_id: u64,
+        sums_digest: u32,
+    },
+    /// One data lane's stream at its stable mark. `is_owner` if these pages were that lane's own.
+    Stream {
+        lane: u8,
+        factor: u8,
+        is_owner: bool,
+        author: Incarnation,
+        stable: Position,
+        length: u32,
+    },
+    /// The stream's next delta, which is in the pages.
+    Delta {
+        lane: u8,
+        author: Incarnation,
+        stable: Position,
+        length: u32,
+        sums_digest: u32,
+        #[serde(with = "serde_bytes")]
+        extents: &'a [u8],
+    },
+    /// The stream's stable mark has risen.
+    Mark { lane: u8, stable: Position },
+    Undo {
+        plane: Plane,
+        offset: u32,
+        #[serde(with = "serde_bytes")]
+        old: &'a [u8],
+    },
+}
+
+impl LogRecord<'_> {
+    fn max_bytes(&self) -> usize {
+        let payload = match self {
+            Self::Delta { extents: payload, .. } | Self::Undo { old: payload, .. } => payload.len(),
+            _ => 0,
+        };
+        payload + MAX_RECORD_OVERHEAD_BYTES
+    }
+}
+
+/// Why a log cannot be read.
+#[derive(Debug)]
+pub enum LogError {
+    /// The lane lacked some pages, so its log was not being kept.
+    Incomplete,
+    Damaged,
+    UnknownFormat(u32),
+    Io(std::io::Error),
+}
+
+pub struct LaneLog {
+    region: FileRegion,
+    /// The live records. There are none while the lane could not be restored.
+    live: Range<usize>,
+    /// Where the last commit ends.
+    committed_end: usize,
+    checkpoint_bytes: usize,
+}
+
+impl LaneLog {
+    /// Starts a log with no records, if the file system has room for one.
+    pub fn create(mut region: FileRegion) -> Option<Self> {
+        region.try_allocate(0..HEADER_BYTES).then_some(())?;
+        region.resize(HEADER_BYTES);
+        region.bytes_mut()[8..12].copy_from_slice(&FILE_FORMAT.to_le_bytes());
+        region.bytes_mut()[..8].copy_from_slice(&MAGIC);
+        Some(Self { region, live: 0..0, committed_end: 0, checkpoint_bytes: 0 })
+    }
+
+    pub fn open(region: FileRegion) -> Result<Self, LogError> {
+        let header = region.bytes().first_chunk::<HEADER_BYTES>().ok_or(LogError::Incomplete)?;
+        let word = |offset: usize| u32::from_le_bytes(header.as_chunks().0[offset / 4]);
+        let live = word(BOUNDS_OFFSET) as usize..word(BOUNDS_OFFSET + 4) as usize;
+        match word(8) {
+            _ if live == (0..0) => Err(LogError::Incomplete),
+            _ if header[..8] != MAGIC => Err(LogError::Damaged),
+            FILE_FORMAT if region.bytes().get(live.clone()).is_none() => Err(LogError::Damaged),
+            FILE_FORMAT => Ok(Self { committed_end: live.end, checkpoint_bytes: 0, live, region }),
+            format => Err(LogError::UnknownFormat(format)),
+        }
+    }
+
+    /// The live records, in order.
+    pub fn records(&self) -> Result<Vec<LogRecord<'_>>, LogError> {
+        let (mut rest, mut records) = (&self.region.bytes()[self.live.clone()], Vec::new());
+        while !rest.is_empty() {
+            let (frame, after) =
+                rest.split_first_chunk::<FRAME_BYTES>().ok_or(LogError::Damaged)?;
+            let frame = u64::from_le_bytes(*frame);
+            let (body, after) =
+                after.split_at_checked(frame as u32 as usize).ok_or(LogError::Damaged)?;
+            let record = postcard::from_bytes(body).map_err(|_| LogError::Damaged)?;
+            if (frame >> 32) as u32 != checksum(&record, body) {
+                return Err(LogError::Damaged);
+            }
+            records.push(record);
+            rest = after;
+        }
+        Ok(records)
+    }
+
+    /// Whether the lane could be restored from it.
+    #[inline]
+    pub fn is_kept(&self) -> bool {
+        self.live.end != 0
+    }
+
+    pub fn has_spilled(&self) -> bool {
+        self.region.has_spilled()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.region.bytes().len()
+    }
+
+    /// Whether it has no checkpoint, or has grown long enough for the next.
+    #[inline]
+    pub fn wants_checkpoint(&self) -> bool {
+        !self.is_kept() || self.live.len() > CHECKPOINT_BYTES.max(2 * self.checkpoint_bytes)
+    }
+
+    /// Adds a record. Any but an `Undo` commits the change that is under way.
+    #[inline]
+    pub fn append(&mut self, record: &LogRecord<'_>) {
+        let end = self.write(self.live.end, record);
+        self.publish(self.live.start..end);
+        if !matches!(record, LogRecord::Undo { .. }) {
+            self.committed_end = self.live.end;
+        }
+    }
+
+    /// Forgets the `Undo` records of a change that has been reversed in the pages.
+    #[inline]
+    pub fn roll_back(&mut self) {
+        self.publish(self.live.start..self.committed_end);
+    }
+
+    /// Replaces all the records, which commits the change that is under way. The new ones go before
+    /// the old if they fit there, and else after them.
+    pub fn checkpoint(&mut self, records: &[LogRecord<'_>]) {
+        let most_bytes: usize = records.iter().map(LogRecord::max_bytes).sum();
+        let fits_before = !self.is_kept() || HEADER_BYTES + most_bytes <= self.live.start;
+        let start = if fits_before { HEADER_BYTES } else { self.live.end };
+        let end = records.iter().fold(start, |end, record| self.write(end, record));
+        self.publish(start..end);
+        (self.committed_end, self.checkpoint_bytes) = (self.live.end, end - start);
+        if fits_before && self.size_bytes() > 4 * CHECKPOINT_BYTES + 2 * most_bytes {
+            self.region.resize(end);
+        }
+    }
+
+    /// Whether a burst has left it far longer than it needs to be. Two checkpoints mend that.
+    pub fn is_bloated(&self) -> bool {
+        self.size_bytes() > 8 * CHECKPOINT_BYTES + 4 * self.checkpoint_bytes
+    }
+
+    /// Stops keeping the log. The lane cannot be restored until the next checkpoint.
+    pub fn abandon(&mut self) {
+        self.publish(0..0);
+        self.committed_end = 0;
+    }
+
+    /// Writes a record where no live one is, and tells where it ends.
+    #[inline]
+    fn write(&mut self, start: usize, record: &LogRecord<'_>) -> usize {
+        let limit = start + record.max_bytes();
+        if limit > self.size_bytes() {
+            self.region.allocate(0..limit);
+            self.region.resize(limit);
+        }
+        let (frame, space) = self.region.bytes_mut()[start..limit].split_at_mut(FRAME_BYTES);
+        let body = postcard::to_slice(record, space).expect("a record keeps within its bound");
+        let word = u64::from(checksum(record, body)) << 32 | body.len() as u64;
+        frame.copy_from_slice(&word.to_le_bytes());
+        start + FRAME_BYTES + body.len()
+    }
+
+    /// Makes `live` the log by one store, after every earlier store and before every later one.
+    #[inline]
+    #[allow(unsafe_code)]
+    fn publish(&mut self, live: Range<usize>) {
+        self.live = if self.has_spilled() { 0..0 } else { live };
+        let bounds = (self.live.end as u64) << 32 | self.live.start as u64;
+        let word = self.region.bytes_mut()[BOUNDS_OFFSET..][..8].as_mut_ptr().cast::<u64>();
+        probes::crash_point();
+        compiler_fence(Ordering::SeqCst);
+        // SAFETY: the eight bytes are ours alone, and aligned since a mapping starts on a page.
+        unsafe { word.write_volatile(bounds.to_le()) };
+        compiler_fence(Ordering::SeqCst);
+        probes::crash_point();
+    }
+}
+
+/// Damage to an `Undo` record shows in the pages' own checksums, so time is not spent on one here.
+#[inline]
+fn checksum(record: &LogRecord<'_>, body: &[u8]) -> u32 {
+    if matches!(record, LogRecord::Undo { .. }) { 0 } else { XxHash3_64::oneshot(body) as u32 }
+}

@@ -1,0 +1,223 @@
+//! Lanes that outlive their process, in a directory on a tmpfs.
+//!
+//! Each lane has three files, `N.pages`, `N.sums` and `N.log`, which are mapped into memory. The first
+//! two *are* the lane: nothing is copied to them. [`log`] makes each change all or nothing, [`restore`]
+//! reads a lane back, and [`identity`] decides whether the directory can be trusted at all.
+
+pub(crate) mod file_region;
+mod identity;
+pub(crate) mod log;
+mod restore;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use probes::{RarePath, reach};
+use serde::{Deserialize, Serialize};
+
+use self::file_region::FileRegion;
+use self::identity::{DirIdentity, Distrust, file_id};
+use self::log::{FILE_FORMAT, LOG_CAPACITY_BYTES, LaneLog, LogError};
+use crate::pages::LanePages;
+use crate::{DormantLane, EmptyLane, Geometry};
+
+/// The log is removed first and made last, so that a lane with a log has all three.
+const EXTENSIONS: [&str; 3] = ["log", "pages", "sums"];
+
+/// Which lane some files are. It means nothing to this crate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneLabel {
+    /// The cluster.
+    pub cluster: u64,
+    /// The stripe.
+    pub stripe: u16,
+    /// The place in it.
+    pub place: u8,
+    /// The incarnation for which the pages were last filled or caught up.
+    pub origin: u64,
+}
+
+/// Why a directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum StateDirError {
+    /// Its lock is held.
+    #[error("another node is using it: give each node a directory of its own")]
+    InUse,
+    /// It is left as it is, since the other release can still use it.
+    #[error(
+        "its lanes have format {0}, and this release reads only format {FILE_FORMAT}: start the \
+         release that wrote them, or empty the directory to have them rebuilt"
+    )]
+    UnknownFormat(u32),
+    /// The system's own error.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A node's state directory, locked.
+pub struct StateDir {
+    path: PathBuf,
+    geometry: Geometry,
+    identity: DirIdentity,
+    next_number: u64,
+}
+
+/// What a directory held when it was opened.
+#[derive(Default)]
+pub struct RestoredLanes {
+    /// The lanes that can be opened again.
+    pub lanes: Vec<(LaneLabel, DormantLane)>,
+    /// Why all its lanes were removed, if they were.
+    pub distrust: Option<Distrust>,
+    /// How many single lanes were removed because their files were damaged or replaced.
+    pub damaged_count: usize,
+}
+
+/// A lane's log, and all that it takes to write a checkpoint or to remove the files.
+pub(crate) struct LaneFiles {
+    pub log: LaneLog,
+    pub label: LaneLabel,
+    pub file_id: u64,
+    /// The files' path, less the extension.
+    stem: PathBuf,
+}
+
+impl LaneFiles {
+    /// Removes the files' names. Their memory goes when they are no longer mapped.
+    pub fn remove(mut self) {
+        self.log.abandon();
+        remove_files(&self.stem);
+    }
+}
+
+impl StateDir {
+    /// Opens or makes a directory, and restores its lanes. Those that cannot be trusted are removed.
+    pub fn open(
+        path: &Path,
+        geometry: Geometry,
+        boot_id: &str,
+    ) -> Result<(Self, RestoredLanes), StateDirError> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let (identity, verdict) = DirIdentity::lock(path, boot_id)?;
+        let numbers = lane_numbers(path)?;
+        let next_number = numbers.last().map_or(0, |last| last + 1);
+        let mut dir = Self { path: path.into(), geometry, identity, next_number };
+        let distrust = verdict.err().filter(|_| !numbers.is_empty());
+        let mut restored = RestoredLanes { distrust, ..RestoredLanes::default() };
+        for stem in numbers.into_iter().map(|number| path.join(number.to_string())) {
+            match verdict.map_or(Err(LogError::Incomplete), |()| dir.restore_lane(&stem)) {
+                Ok(lane) => restored.lanes.push(lane),
+                Err(LogError::UnknownFormat(format)) => {
+                    return Err(StateDirError::UnknownFormat(format));
+                }
+                Err(LogError::Io(error)) => return Err(error.into()),
+                Err(error) => {
+                    restored.damaged_count += usize::from(matches!(error, LogError::Damaged));
+                    remove_files(&stem);
+                }
+            }
+        }
+        if verdict.is_err() {
+            dir.identity.renew()?;
+        }
+        if restored.distrust.is_some() || restored.damaged_count > 0 {
+            reach(RarePath::StateDirDistrusted);
+        }
+        dir.identity.advance_clock()?;
+        Ok((dir, restored))
+    }
+
+    /// Makes the files of a new lane.
+    pub fn create_lane(&mut self, label: LaneLabel) -> io::Result<EmptyLane> {
+        let stem = self.path.join(self.next_number.to_string());
+        self.next_number += 1;
+        let create = || {
+            let (planes, log, file_id) = self.map_files(&stem, true)?;
+            let log = LaneLog::create(log).ok_or(io::ErrorKind::StorageFull)?;
+            let files = LaneFiles { log, label, file_id, stem: stem.clone() };
+            Ok(EmptyLane(LanePages::in_files(self.geometry, planes, files)))
+        };
+        create().inspect_err(|_| remove_files(&stem))
+    }
+
+    /// Marks the directory as newer than any copy made so far. Call it several times a second.
+    pub fn tick(&mut self) -> io::Result<()> {
+        self.identity.advance_clock()
+    }
+
+    /// The room that its file system has left.
+    pub fn free_bytes(&self) -> u64 {
+        self.identity.free_bytes()
+    }
+
+    fn restore_lane(&self, stem: &Path) -> Result<(LaneLabel, DormantLane), LogError> {
+        let (mut planes, log, file_id) =
+            self.map_files(stem, false).map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound if !stem.with_extension("log").exists() => {
+                    LogError::Incomplete
+                }
+                io::ErrorKind::NotFound | io::ErrorKind::FileTooLarge => LogError::Damaged,
+                _ => LogError::Io(error),
+            })?;
+        let log = LaneLog::open(log)?;
+        let logged = restore::replay(&log, planes.each_mut())?;
+        logged.check(&self.geometry, planes.each_ref())?;
+        if logged.file_id != file_id {
+            return Err(LogError::Damaged);
+        }
+        let files = LaneFiles { log, label: logged.label, file_id, stem: stem.into() };
+        Ok((files.label, logged.into_dormant(LanePages::in_files(self.geometry, planes, files))))
+    }
+
+    /// A lane's pages and checksums, its log, and a number that is another if any file is a copy.
+    fn map_files(
+        &self,
+        stem: &Path,
+        create: bool,
+    ) -> io::Result<([FileRegion; 2], FileRegion, u64)> {
+        let mut id = 0_u64;
+        let mut map = |extension, capacity| {
+            let file = open_private(&stem.with_extension(extension), create)?;
+            id = id.rotate_left(21) ^ file_id(&file)?;
+            FileRegion::open(file, capacity)
+        };
+        let [bytes_capacity, sums_capacity] = LanePages::capacities(&self.geometry);
+        let planes = [map("pages", bytes_capacity)?, map("sums", sums_capacity)?];
+        let log = map("log", LOG_CAPACITY_BYTES.min(64 * self.geometry.delta_bytes))?;
+        Ok((planes, log, id))
+    }
+}
+
+/// Opens a file that only its user may read. A symbolic link in its place is an error.
+fn open_private(path: &Path, create: bool) -> io::Result<File> {
+    let no_follow = rustix::fs::OFlags::NOFOLLOW.bits() as i32;
+    let mut options = OpenOptions::new();
+    let file = options
+        .read(true)
+        .write(true)
+        .create(create)
+        .mode(0o600)
+        .custom_flags(no_follow)
+        .open(path)?;
+    if !create {
+        file.set_permissions(fs::Permissions::from_mode(0o600))?;
+    }
+    Ok(file)
+}
+
+fn lane_numbers(path: &Path) -> io::Result<BTreeSet<u64>> {
+    let number = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        let (number, extension) = name.to_str()?.split_once('.')?;
+        number.parse().ok().filter(|_| EXTENSIONS.contains(&extension))
+    };
+    fs::read_dir(path)?.filter_map(|entry| entry.map(number).transpose()).collect()
+}
+
+/// A file that cannot be removed is found to be old or incomplete at the next start.
+fn remove_files(stem: &Path) {
+    EXTENSIONS.iter().for_each(|extension| _ = fs::remove_file(stem.with_extension(extension)));
+}

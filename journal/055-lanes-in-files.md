@@ -1,0 +1,35 @@
+# Lanes that outlive their process
+
+**Problem.** A bug or an OOM killer that took three processes lost data for good, though no machine had failed. And to upgrade 240 servers by draining each would take some 15 hours.
+
+Memcached and Aerospike keep shared memory over a clean stop. That is not enough here: the crash is the case that matters, and a parity that is one half-applied delta
+away from its data lanes spoils every lane that is decoded from it.
+
+| question | options | chosen, and why |
+|---|---|---|
+| Where the memory lives | A guardian process that holds memfds; files on a tmpfs | Files. A guardian is one more process that can be killed, and must itself be upgraded. |
+| How a change is made atomic | Redo; a shadow copy of each page; the old bytes, ahead of the change | The old bytes. An XOR cannot be redone, and a page is far larger than most extents. An owner has to keep the old bytes for a rollback anyway. |
+| One log for a node, or one for each lane | | For each lane. One lane can then be restored, dropped or found damaged alone, and no idle lane pins the log's tail. |
+| How the node returns | Under its old id, resuming its links; as a new node with dormant lanes | As a new node. A paused node returns in the same way, so there is one path, and no link's state has to survive. |
+
+These were reasoned, not raced against each other. What the choice costs is measured in [performance.md](../docs/performance.md).
+
+**Many at once.** If three nodes of a 4+2 stripe are killed within a few milliseconds, the controller may hear of two deaths first, and replace them. The stripe then has no slack
+and two empty heirs, although all three nodes are about to return. So a node that keeps its lanes is replaced only 40 ms after its death. That costs nothing, since its heir would have to
+outwait a lease of 60 ms. With under k whole lanes nothing is replaced and nothing is saved, so the lanes in the directories are current, and the stripe is simply reopened. It waits
+a second for stragglers first, because a holder that is left out must catch up afterwards.
+
+**Old directories.** A lock, the boot's id and the inodes find a directory that is in use, from another boot or copied. They do not find `cp -a old/. current/`, which keeps the inodes.
+A file that is renamed at every tick does: the old name appears beside the new one. If only the lanes' files are put back, nothing in the directory shows it, and the
+cut would silently undo saved writes at every other holder, down to the old position. So a takeover first compares positions, and refuses a holder that lacks a write which another knows to be saved.
+That needs one current holder. If every directory of a stripe is rolled back together, file by file, nothing can know.
+
+**The simulator uses real files.** We did not want a model of the file format to be what is tested. Each simulated node has a directory on a tmpfs, and each store that matters is a *crash point*. A turn cannot
+be stopped halfway, so the files are copied at the chosen point, and put back when the turn is over. It found these:
+
+- A holder that was rewound and then had nothing to be replayed never acknowledged its position, and its stripe never came to rest.
+- The wait for stragglers was restarted by every plan that was drafted and thrown away, so some stripes were never reopened. It now belongs to the stripe's epoch.
+- An old file of checksums passed the digest when it differed only beyond the lane's length, and spoiled the lane when that grew again.
+
+**What it does not check.** A parity's pages have no checksums of their own, since its checksums are the parity of the data pages'. Damage there never gives a wrong answer, because a decoded page is verified, but
+only the scrub repairs it. And the map is not in the directory: the controllers' store, or one running node, must outlive the rest.

@@ -1,0 +1,202 @@
+//! The nodes' state directories: real files on a tmpfs, which outlive a simulated process.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use node::{RestoredState, SizeProfile};
+use stripe::StateDir;
+use tempfile::TempDir;
+
+use crate::actor::NodeAddress;
+use crate::rng::SimRng;
+
+/// What can happen to a directory while no node runs in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tampering {
+    Remove,
+    /// It is replaced by a copy that was made earlier, or now.
+    ReplaceWithCopy,
+    /// An earlier copy is written over it, file by file.
+    OverwriteWithCopy,
+    /// The same, but only the lanes' files, so that the directory itself gives no sign of it.
+    OverwriteLanesWithCopy,
+    /// The same, but only the pages and their checksums.
+    OverwritePagesWithCopy,
+    /// A bit flips in a log or in some checksums, or a file is cut short or removed.
+    DamageFile,
+    /// Bits flip all over every lane's pages.
+    ScribbleOnPages,
+}
+
+#[derive(Default)]
+pub struct StateDirs {
+    /// Made when first needed. Inodes must not be reused, so it is on a tmpfs.
+    root: Option<TempDir>,
+    /// How often each machine has lost power.
+    boots: BTreeMap<NodeAddress, u64>,
+    copies: BTreeMap<NodeAddress, DirSnapshot>,
+}
+
+/// Every file of a directory, at one moment.
+pub struct DirSnapshot(BTreeMap<PathBuf, Vec<u8>>);
+
+impl DirSnapshot {
+    fn of(dir: &Path) -> Self {
+        Self(files(dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect())
+    }
+
+    /// Writes the chosen files, keeping the inodes of those that are still there.
+    fn write(&self, is_chosen: impl Fn(&Path) -> bool) {
+        for (path, bytes) in self.0.iter().filter(|(path, _)| is_chosen(path)) {
+            let file = OpenOptions::new().write(true).create(true).truncate(true).open(path);
+            file.unwrap().write_all(bytes).unwrap();
+        }
+    }
+}
+
+/// A kill that falls between two of a node's stores.
+///
+/// A turn cannot be stopped halfway. So the files are copied at the chosen point, the node's output is
+/// thrown away from then on, and the files are put back once the turn is over.
+pub struct MidTurnKill {
+    dir: PathBuf,
+    snapshot: Rc<RefCell<Option<DirSnapshot>>>,
+    points_left: Rc<RefCell<usize>>,
+}
+
+impl MidTurnKill {
+    /// Counts this thread's crash points while `turn` runs.
+    pub fn watch(&self, turn: impl FnOnce()) {
+        let (dir, snapshot, left) =
+            (self.dir.clone(), self.snapshot.clone(), self.points_left.clone());
+        probes::set_crash_hook(Some(Box::new(move || {
+            if left.replace_with(|left| left.saturating_sub(1)) == 1 {
+                // Links keep the inodes of files that the rest of the turn removes.
+                fs::create_dir(links_of(&dir)).unwrap();
+                for path in files(&dir) {
+                    fs::hard_link(&path, links_of(&dir).join(path.file_name().unwrap())).unwrap();
+                }
+                snapshot.replace(Some(DirSnapshot::of(&dir)));
+            }
+        })));
+        turn();
+        probes::set_crash_hook(None);
+    }
+
+    pub fn has_struck(&self) -> bool {
+        self.snapshot.borrow().is_some()
+    }
+
+    /// Puts the files back as they were at the kill. The node must be gone.
+    pub fn rewind_files(self) {
+        if let Some(snapshot) = self.snapshot.take() {
+            fs::remove_dir_all(&self.dir).unwrap();
+            fs::rename(links_of(&self.dir), &self.dir).unwrap();
+            snapshot.write(|_| true);
+        }
+    }
+}
+
+impl StateDirs {
+    pub fn open(&mut self, node_address: NodeAddress) -> RestoredState {
+        let (path, boot) =
+            (self.path(node_address), self.boots.get(&node_address).unwrap_or(&0).to_string());
+        let opened =
+            StateDir::open(&path, SizeProfile::Miniature.geometry(), &boot).or_else(|error| {
+                // As an operator would, when a flipped bit looks like another release's format.
+                tracing::info!("emptying the state directory of {node_address:?}: {error}");
+                fs::remove_dir_all(&path)?;
+                StateDir::open(&path, SizeProfile::Miniature.geometry(), &boot)
+            });
+        let (dir, found) = opened.expect("a directory on a tmpfs");
+        RestoredState {
+            dir,
+            lanes: found.lanes,
+            suspects: Vec::new(),
+            free_bytes: |_| 1 << 30,
+            active_lane: Default::default(),
+        }
+    }
+
+    pub fn reboot(&mut self, node_address: NodeAddress) {
+        *self.boots.entry(node_address).or_default() += 1;
+    }
+
+    pub fn kill_at(&mut self, node_address: NodeAddress, crash_point: usize) -> MidTurnKill {
+        MidTurnKill {
+            dir: self.path(node_address),
+            snapshot: Rc::default(),
+            points_left: Rc::new(crash_point.into()),
+        }
+    }
+
+    /// Makes the copy that later tampering uses.
+    pub fn copy(&mut self, node_address: NodeAddress) {
+        let snapshot = DirSnapshot::of(&self.path(node_address));
+        self.copies.insert(node_address, snapshot);
+    }
+
+    pub fn tamper(&mut self, node_address: NodeAddress, tampering: Tampering, rng: &mut SimRng) {
+        let dir = self.path(node_address);
+        let copy = self.copies.remove(&node_address).unwrap_or_else(|| DirSnapshot::of(&dir));
+        let is_one_of = |path: &Path, kinds: &[&str]| {
+            kinds.iter().any(|it| path.extension() == Some(it.as_ref()))
+        };
+        let files_of = |kinds: &[&str]| {
+            files(&dir).into_iter().filter(|it| is_one_of(it, kinds)).collect::<Vec<_>>()
+        };
+        let flip = |path: &Path, count, rng: &mut SimRng| {
+            let mut bytes = fs::read(path).unwrap();
+            // Files are longer than their contents, and a flip among the zeros beyond would be lost.
+            let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return };
+            (0..count).for_each(|_| bytes[rng.between(0, last)] ^= 1 << rng.between(0, 7));
+            DirSnapshot([(path.into(), bytes)].into()).write(|_| true);
+        };
+        match tampering {
+            Tampering::Remove | Tampering::ReplaceWithCopy => {
+                files(&dir).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+                copy.write(|_| tampering == Tampering::ReplaceWithCopy);
+            }
+            Tampering::OverwriteWithCopy => copy.write(|_| true),
+            Tampering::OverwriteLanesWithCopy => {
+                copy.write(|it| is_one_of(it, &["log", "pages", "sums"]))
+            }
+            Tampering::OverwritePagesWithCopy => copy.write(|it| is_one_of(it, &["pages", "sums"])),
+            Tampering::DamageFile => {
+                match (rng.between(0, 2), rng.any(&files_of(&["log", "pages", "sums"])).cloned()) {
+                    (_, None) => {}
+                    (0, Some(path)) => fs::remove_file(path).unwrap(),
+                    (1, Some(path)) => DirSnapshot([(path, vec![0; 8])].into()).write(|_| true),
+                    (_, Some(path)) => {
+                        flip(&path.with_extension(rng.pick(&["log", "sums"])), 1, rng)
+                    }
+                }
+            }
+            Tampering::ScribbleOnPages => {
+                files_of(&["pages"]).iter().for_each(|it| flip(it, 40, rng))
+            }
+        }
+    }
+
+    fn path(&mut self, node_address: NodeAddress) -> PathBuf {
+        let make =
+            || TempDir::with_prefix_in("stripewell-sim-", "/dev/shm").expect("room in /dev/shm");
+        self.root.get_or_insert_with(make).path().join(node_address.0.to_string())
+    }
+}
+
+fn links_of(dir: &Path) -> PathBuf {
+    dir.with_extension("links")
+}
+
+/// The files of a directory, if there is one, in an order that does not depend on the system.
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> =
+        fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path()).collect();
+    files.sort();
+    files
+}
