@@ -6,12 +6,14 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{
     ChildProcess, ClusterPlan, ClusterTarget, FaultProxy, NodeJson, OperatorCli, ProcessId,
-    ProcessState, StatusJson, StoreKind, SupervisedProcess, TEST_TIMEOUT, etcd, wait_for,
+    ProcessState, StatusJson, StoreKind, SupervisedProcess, TEST_TIMEOUT, etcd, tmpfs_dir,
+    wait_for,
 };
 
 const LOG_LINES_SHOWN: usize = 25;
@@ -23,6 +25,9 @@ pub struct TestCluster {
     processes: BTreeMap<ProcessId, SupervisedProcess>,
     network: Option<FaultProxy>,
     dir: TempDir,
+    /// The parent of the nodes' state directories. It is declared after the processes, so that it is
+    /// removed after they have ended.
+    state_root: Option<TempDir>,
 }
 
 impl TestCluster {
@@ -47,6 +52,7 @@ impl TestCluster {
             processes: supervised.collect::<Result<_>>()?,
             network: plan.breakable_links.then(FaultProxy::new).transpose()?,
             dir: TempDir::with_prefix("stripewell-")?,
+            state_root: plan.keeps_lanes.then(tmpfs_dir).transpose()?,
             plan,
         };
         processes.into_iter().try_for_each(|process| cluster.restart(process))?;
@@ -67,6 +73,11 @@ impl TestCluster {
     /// Where the logs are, with the file store in `map` and etcd's data in `etcd0` and so on.
     pub fn dir(&self) -> &Path {
         self.dir.path()
+    }
+
+    /// A node's state directory, if the plan keeps lanes.
+    pub fn state_dir(&self, node: usize) -> Option<PathBuf> {
+        Some(self.state_root.as_ref()?.path().join(format!("node{node}")))
     }
 
     /// One process and its addresses.
@@ -137,6 +148,25 @@ impl TestCluster {
         }
     }
 
+    /// Kills a node and removes its state directory, as the death of its machine would.
+    pub fn kill_machine(&mut self, node: usize) -> Result<()> {
+        self.kill(ProcessId::Node(node));
+        let state_dir = self.state_dir(node).filter(|path| path.exists());
+        Ok(state_dir.map_or(Ok(()), fs::remove_dir_all)?)
+    }
+
+    /// Stops a process with SIGTERM, as a service manager does, and fails unless it exits with 0.
+    pub fn terminate(&mut self, process: ProcessId) -> Result<()> {
+        let supervised = self.processes.get_mut(&process).context("there is no such process")?;
+        let child = supervised.process.as_mut().context("it was never started")?;
+        child.signal(Signal::TERM);
+        let ending = wait_for("SIGTERM to work", TEST_TIMEOUT, || child.ended().context("it runs"));
+        self.kill(process);
+        let ending = ending?;
+        ensure!(ending.success(), "{process} ended with {ending}");
+        Ok(())
+    }
+
     /// Freezes a process.
     pub fn pause(&mut self, process: ProcessId) {
         self.change(process, ProcessState::Paused, ChildProcess::pause);
@@ -147,7 +177,8 @@ impl TestCluster {
         self.change(process, ProcessState::Running, ChildProcess::resume);
     }
 
-    /// Starts a new process at the same addresses, killing the old one if it lives.
+    /// Starts a new process at the same addresses and on the same state directory, killing the old
+    /// one if it lives.
     pub fn restart(&mut self, part: ProcessId) -> Result<()> {
         self.kill(part);
         let (command, log) = (self.command_for(part), self.log_path(part));

@@ -43,6 +43,9 @@ impl TestCluster {
         if let Some(rack) = plan.rack_of(index) {
             command.args(["--rack", &format!("rack{rack}")]);
         }
+        if let Some(state_dir) = self.state_dir(index) {
+            command.arg("--state-dir").arg(state_dir);
+        }
         command.args(&plan.node_flags);
         command
     }

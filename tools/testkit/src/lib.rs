@@ -37,6 +37,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tempfile::TempDir;
 
 pub use self::cluster::TestCluster;
 pub use client::{ClusterClient, ClusterTarget, RequestError, SlotRoutes, classify_reply};
@@ -51,6 +52,11 @@ pub use supervised::{ProcessId, ProcessState, SupervisedProcess};
 
 /// The timeout for steps that should take moments, on a machine that may be very busy.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A new directory in memory, for state directories. It is removed when it is dropped.
+pub fn tmpfs_dir() -> Result<TempDir> {
+    Ok(TempDir::with_prefix_in("stripewell-", "/dev/shm")?)
+}
 
 /// Tries `attempt` until it succeeds. After `limit`, fails with its latest error.
 pub fn wait_for<T>(

@@ -34,6 +34,8 @@ pub struct ClusterPlan {
     pub racks: Option<usize>,
     /// Whether nodes and controllers talk through a [`FaultProxy`](crate::FaultProxy).
     pub breakable_links: bool,
+    /// Whether each node has a state directory, on which a restart finds its lanes.
+    pub keeps_lanes: bool,
     /// More flags for every node.
     pub node_flags: Vec<String>,
     /// More flags for every controller.
@@ -54,6 +56,7 @@ impl ClusterPlan {
             nodes_per_host: 1,
             racks: None,
             breakable_links: false,
+            keeps_lanes: false,
             node_flags: Vec::new(),
             controller_flags: Vec::new(),
             env: Vec::new(),

@@ -23,12 +23,20 @@ const LOG_TAIL_LINES: usize = 4;
 pub struct ChildProcesses<'a> {
     work_dir: &'a WorkDir,
     program: PathBuf,
-    living: Vec<(String, Child)>,
+    living: Vec<RunningChild>,
     exits: Signal,
+}
+
+struct RunningChild {
+    name: String,
+    words: Vec<OsString>,
+    process: Child,
 }
 
 /// How a child ended.
 pub struct ChildExit {
+    /// The arguments that it was started with.
+    pub words: Vec<OsString>,
     name: String,
     pid: u32,
     status: ExitStatus,
@@ -56,9 +64,9 @@ impl<'a> ChildProcesses<'a> {
             }
         }
         command.env(process::PARENT_PID_VAR, std::process::id().to_string());
-        let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
-        let pid = child.id();
-        self.living.push((name.to_owned(), child));
+        let process = command.spawn().with_context(|| format!("cannot start {name}"))?;
+        let pid = process.id();
+        self.living.push(RunningChild { name: name.to_owned(), words: words.to_vec(), process });
         Ok(pid)
     }
 
@@ -71,10 +79,11 @@ impl<'a> ChildProcesses<'a> {
     pub async fn next_exit(&mut self) -> ChildExit {
         loop {
             let mut living = self.living.iter_mut().enumerate();
-            let ended = living.find_map(|(at, (_, child))| Some((at, child.try_wait().ok()??)));
+            let ended = living.find_map(|(at, child)| Some((at, child.process.try_wait().ok()??)));
             if let Some((at, status)) = ended {
-                let (name, child) = self.living.remove(at);
-                return ChildExit { log: self.work_dir.log(&name), name, pid: child.id(), status };
+                let RunningChild { name, words, process } = self.living.remove(at);
+                let log = self.work_dir.log(&name);
+                return ChildExit { words, name, pid: process.id(), status, log };
             }
             self.exits.recv().await;
         }
@@ -84,8 +93,8 @@ impl<'a> ChildProcesses<'a> {
 impl Drop for ChildProcesses<'_> {
     fn drop(&mut self) {
         // Either call fails only if the child has gone already.
-        self.living.iter_mut().for_each(|(_, child)| drop(child.kill()));
-        self.living.iter_mut().for_each(|(_, child)| drop(child.wait()));
+        self.living.iter_mut().for_each(|child| drop(child.process.kill()));
+        self.living.iter_mut().for_each(|child| drop(child.process.wait()));
     }
 }
 
@@ -99,7 +108,7 @@ impl ChildExit {
 
 impl fmt::Display for ChildExit {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { name, pid, status, log } = self;
+        let Self { name, pid, status, log, .. } = self;
         write!(out, "{name} (pid {pid}) ")?;
         if !self.is_failure() {
             return write!(out, "was killed. It will not be restarted.");

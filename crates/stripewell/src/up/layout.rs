@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use cluster::ErasureCode;
 use socket2::Socket;
 
-use super::work_dir::WorkDir;
+use super::work_dir::{WorkDir, node_state_dir};
 use super::{DEFAULT_PORT, UpArgs};
 
 /// The ports of the controller and its page, for a cluster at the default client port. For any
@@ -89,6 +89,9 @@ impl<'a> LocalLayout<'a> {
             ("--memory", memory.map(|bytes| bytes.to_string())),
         ];
         let mut words = self.words("node", flags);
+        if let Some(state_dir) = &self.args.state_dir {
+            words.extend(["--state-dir".into(), node_state_dir(state_dir, node).into()]);
+        }
         words.extend(confirm_reads.then(|| "--confirm-reads".into()));
         words.extend(verify_reads.then(|| "--verify-reads".into()));
         words.extend(self.args.no_scripts.then(|| "--no-scripts".into()));
@@ -148,14 +151,15 @@ mod tests {
         let words = format!(
             "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
              --pod-hosts 3 --confirm-reads --verify-reads --secret-file a --password-file b \
-             --tls-ca c --tls-cert d --tls-key e",
+             --tls-ca c --tls-cert d --tls-key e --state-dir f",
             ports[0].number()
         );
         let CliCommand::Up(args) = Cli::try_parse_from(words.split(' '))?.command else {
             unreachable!("the command is `up`");
         };
         let dir = tempfile::tempdir()?;
-        let (layout, work_dir) = (LocalLayout::reserve(&args)?, WorkDir::claim(Some(dir.path()))?);
+        let (layout, work_dir) =
+            (LocalLayout::reserve(&args)?, WorkDir::claim(Some(dir.path()), None)?);
         for words in [layout.controller_args(&work_dir), layout.node_args(0)] {
             Cli::try_parse_from(std::iter::once("stripewell".into()).chain(words))?;
         }

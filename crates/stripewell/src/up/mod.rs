@@ -39,9 +39,12 @@ pub struct UpArgs {
     /// The first node's client port; the others follow
     #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
-    /// Where to keep the logs and the map [default: a new temporary folder]
+    /// Where to keep the logs [default: a temporary folder, which Ctrl-C removes]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Keep the data in this directory, on a tmpfs, so that the same command brings it back
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<PathBuf>,
     /// The bound on each node's memory, such as 512MiB [default: none]
     #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     memory: Option<u64>,
@@ -71,7 +74,9 @@ pub struct UpArgs {
 }
 
 /// Runs a cluster until it is told to stop.
-pub fn run(args: UpArgs) -> anyhow::Result<()> {
+pub fn run(mut args: UpArgs) -> anyhow::Result<()> {
+    // Nodes that were added by hand to an earlier run hold some of its data too.
+    args.nodes = args.nodes.max(args.state_dir.as_deref().map_or(0, work_dir::kept_node_count));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
@@ -82,36 +87,51 @@ pub fn run(args: UpArgs) -> anyhow::Result<()> {
             _ = terminate.recv() => {}
             ended = supervise(&args) => return ended,
         }
-        print_line("\nThe cluster has stopped, and its data is gone.");
+        print_line(&summary::stopped(&args));
         Ok(())
     })
 }
 
 async fn supervise(args: &UpArgs) -> anyhow::Result<()> {
-    let start = Instant::now();
     let credentials = args.auth.load()?;
-    let mut layout = LocalLayout::reserve(args)?;
+    let layout = LocalLayout::reserve(args)?;
     credentials.require_secret(layout.controller)?;
-    let work_dir = WorkDir::claim(args.dir.as_deref())?;
-    let mut children = ChildProcesses::new(&work_dir)?;
+    let mut work_dir = WorkDir::claim(args.dir.as_deref(), args.state_dir.as_deref())?;
+    let failure = run_children(layout, &work_dir, &credentials).await;
+    // A signal drops this future instead, and a temporary folder with it.
+    work_dir.keep_logs();
+    failure
+}
+
+async fn run_children(
+    mut layout: LocalLayout<'_>,
+    work_dir: &WorkDir,
+    credentials: &Credentials,
+) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let mut children = ChildProcesses::new(work_dir)?;
 
     // On a busy machine, a thousand nodes could starve the controller that they all wait for.
-    process::raise_priority(children.start("controller", &layout.controller_args(&work_dir))?);
+    process::raise_priority(children.start("controller", &layout.controller_args(work_dir))?);
     let controller = layout.controller.to_string();
-    unless_one_fails(&mut children, wait_for_controller(&controller, &credentials)).await?;
+    unless_one_fails(&mut children, wait_for_controller(&controller, credentials)).await?;
     let mut pids = Vec::new();
-    for node in 0..args.nodes {
+    for node in 0..layout.args.nodes {
         pids.push(children.start(&format!("node{node}"), &layout.node_args(node))?);
         // Starting a thousand takes seconds, and Ctrl-C should not wait for that.
         tokio::task::yield_now().await;
     }
-    unless_one_fails(&mut children, wait_for_protection(&controller, &credentials, &work_dir))
+    unless_one_fails(&mut children, wait_for_protection(&controller, credentials, work_dir))
         .await?;
     layout.release_client_ports();
-    print_line(&summary::render(&layout, &pids, &work_dir, &credentials, start.elapsed()));
+    print_line(&summary::render(&layout, &pids, work_dir, credentials, start.elapsed()));
 
     while !children.is_empty() {
-        print_line(&children.next_exit().await.to_string());
+        let exit = children.next_exit().await;
+        print_line(&exit.to_string());
+        if layout.args.state_dir.is_some() {
+            print_line(&summary::restart_hint(&exit.words));
+        }
     }
     bail!("every process of the cluster has ended")
 }

@@ -1,14 +1,15 @@
 //! What `up` prints.
 
+use std::ffi::OsString;
 use std::io::Write;
 use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
 use auth::Credentials;
 
-use super::DEFAULT_PORT;
 use super::layout::LocalLayout;
 use super::work_dir::WorkDir;
+use super::{DEFAULT_PORT, UpArgs};
 
 const GOOD: Style = AnsiColor::Green.on_default().bold();
 const HEADING: Style = Style::new().bold();
@@ -36,12 +37,31 @@ pub fn render(
              {ASIDE}(ready in {seconds:.1} s){ASIDE:#}\n"
         ),
         format!("  page    http://{}", layout.dashboard),
-        format!("  logs    {}\n", work_dir.path().display()),
+        format!("  logs    {}", work_dir.path().display()),
     ];
+    lines.extend(layout.args.state_dir.iter().map(|path| format!("  data    {}", path.display())));
+    lines.push(String::new());
     lines.extend(node_list(layout, pids));
     lines.extend(suggestions(layout, pids, credentials));
     lines.push("\nCtrl-C stops the cluster.".into());
     lines.join("\n")
+}
+
+/// How to start a process again that has ended, and whose state is still there.
+pub fn restart_hint(words: &[OsString]) -> String {
+    format!("To start it again on its directory:\n  {}", command_line(words))
+}
+
+/// What has become of the data, after Ctrl-C.
+pub fn stopped(args: &UpArgs) -> String {
+    match &args.state_dir {
+        None => "\nThe cluster has stopped, and its data is gone.".into(),
+        Some(path) => format!(
+            "\nThe cluster has stopped. The same command brings its data back, and removing {} \
+             frees the memory.",
+            path.display()
+        ),
+    }
 }
 
 fn node_list(layout: &LocalLayout, pids: &[u32]) -> Vec<String> {
@@ -72,8 +92,6 @@ fn suggestions(layout: &LocalLayout, pids: &[u32], credentials: &Credentials) ->
     let auth = credentials.password().map(|_| " --askpass");
     let client = format!("{}{}", tls.unwrap_or_default(), auth.unwrap_or_default());
     let victims: Vec<_> = pids.iter().rev().take(args.code.m.into()).map(u32::to_string).collect();
-    let newcomer = layout.node_args(pids.len());
-    let newcomer: Vec<_> = newcomer.iter().map(|word| word.to_string_lossy()).collect();
     vec![
         format!("\n{HEADING}Try it{HEADING:#}"),
         format!("  redis-cli -c -p {}{client} set greeting hello", args.port),
@@ -82,8 +100,13 @@ fn suggestions(layout: &LocalLayout, pids: &[u32], credentials: &Credentials) ->
         format!("  redis-cli -c -p {}{client} get greeting", args.port),
         format!("  {program} status{at}{files}"),
         format!("\n{HEADING}Add a node{HEADING:#}"),
-        format!("  {program} {}", newcomer.join(" ")),
+        format!("  {}", command_line(&layout.node_args(pids.len()))),
     ]
+}
+
+fn command_line(words: &[OsString]) -> String {
+    let words: Vec<_> = words.iter().map(|word| word.to_string_lossy()).collect();
+    format!("{} {}", program(), words.join(" "))
 }
 
 /// This program, as the user would type it here.

@@ -1,52 +1,84 @@
-//! The folder of a cluster's logs and map.
+//! The folders of a cluster's logs, map and lanes.
 
 use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use tempfile::TempDir;
 
-/// A folder that no other `up` is using.
+/// The folders of one run, which no other `up` is using.
 pub struct WorkDir {
-    path: PathBuf,
-    _lock: File,
+    logs: PathBuf,
+    map: PathBuf,
+    /// Removes the logs' folder when it is dropped, if the user chose none.
+    temporary: Option<TempDir>,
+    _locks: Vec<File>,
 }
 
 impl WorkDir {
-    /// Takes a folder, or makes one. A map that an earlier `up` left there is removed: the data
-    /// that it describes ended with that cluster.
-    pub fn claim(chosen: Option<&Path>) -> anyhow::Result<Self> {
-        let path = match chosen {
-            Some(path) => path.to_owned(),
-            None => tempfile::TempDir::with_prefix("stripewell-")?.keep(),
+    /// Takes the folders, or makes them. The map lives as long as the data that it describes: it is
+    /// in `state_dir` if there is one, and otherwise beside the logs, where an earlier one is removed.
+    pub fn claim(chosen: Option<&Path>, state_dir: Option<&Path>) -> anyhow::Result<Self> {
+        let (logs, temporary) = match chosen {
+            Some(path) => (path.to_owned(), None),
+            None => TempDir::with_prefix("stripewell-").map(|it| (it.path().into(), Some(it)))?,
         };
-        let shown = path.display().to_string();
-        Self::clear(path).with_context(|| format!("cannot use {shown}: choose another --dir"))
-    }
-
-    fn clear(path: PathBuf) -> anyhow::Result<Self> {
-        fs::create_dir_all(&path)?;
-        let (lock, map) = (path.join("up.lock"), path.join("map"));
-        ensure!(lock.exists() || !map.exists(), "it holds a `map` that `up` did not make");
-        let lock = File::create(lock)?;
-        lock.try_lock().ok().context("another `up` is using it")?;
-        if map.exists() {
-            fs::remove_dir_all(map)?;
+        let mut locks = vec![lock(&logs, "--dir")?];
+        if let Some(state_dir) = state_dir.filter(|&path| path != logs) {
+            locks.push(lock(state_dir, "--state-dir")?);
         }
-        Ok(Self { path, _lock: lock })
+        let map = state_dir.unwrap_or(&logs).join("map");
+        if state_dir.is_none() && map.exists() {
+            ensure!(
+                kept_node_count(&logs) == 0,
+                "{} holds a cluster's data: give it as --state-dir, or choose another --dir",
+                logs.display()
+            );
+            fs::remove_dir_all(&map)?;
+        }
+        Ok(Self { logs, map, temporary, _locks: locks })
     }
 
-    /// The folder.
+    /// Leaves a temporary folder in place, so that the logs can explain a failure.
+    pub fn keep_logs(&mut self) {
+        self.temporary.iter_mut().for_each(|folder| folder.disable_cleanup(true));
+    }
+
+    /// The folder of the logs.
     pub fn path(&self) -> &Path {
-        &self.path
+        &self.logs
     }
 
     /// Where the controller keeps the map.
-    pub fn map(&self) -> PathBuf {
-        self.path.join("map")
+    pub fn map(&self) -> &Path {
+        &self.map
     }
 
     /// The log of the process with this name.
     pub fn log(&self, name: &str) -> PathBuf {
-        self.path.join(format!("{name}.log"))
+        self.logs.join(format!("{name}.log"))
     }
+}
+
+/// A node's own directory within that of `up --state-dir`.
+pub fn node_state_dir(state_dir: &Path, node: usize) -> PathBuf {
+    state_dir.join(format!("node{node}"))
+}
+
+/// How many nodes have left a directory in `state_dir`.
+pub fn kept_node_count(state_dir: &Path) -> usize {
+    (0..).take_while(|&node| node_state_dir(state_dir, node).is_dir()).count()
+}
+
+fn lock(path: &Path, flag: &str) -> anyhow::Result<File> {
+    let attempt = || {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let (lock, map) = (path.join("up.lock"), path.join("map"));
+        ensure!(lock.exists() || !map.exists(), "it holds a `map` that `up` did not make");
+        let lock = File::create(lock)?;
+        lock.try_lock().ok().context("another `up` is using it")?;
+        Ok(lock)
+    };
+    attempt().with_context(|| format!("cannot use {}: choose another {flag}", path.display()))
 }

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use testkit::program::{CapturedRun, expect_failure, redis_cli};
 use testkit::raw_client::RawClient;
-use testkit::{OperatorCli, ReservedPort, TEST_TIMEOUT, up, wait_for};
+use testkit::{OperatorCli, ReservedPort, TEST_TIMEOUT, tmpfs_dir, up, wait_for};
 
 use crate::program::{BINARY, stripewell};
 
@@ -119,13 +119,17 @@ fn children_end_with_up_however_it_ends() -> Result<()> {
 
         up.run.process.signal(signal);
         assert_eq!(up.run.finish()?.success(), [Signal::INT, Signal::TERM].contains(&signal));
-        wait_for("the children to end", TEST_TIMEOUT, || {
-            let lives = |&pid: &i32| state_and_parent(pid).is_some_and(|it| it.0 != "Z");
-            ensure!(!children.iter().any(lives), "some outlived {signal:?}");
-            Ok(())
-        })?;
+        wait_to_end(&children).with_context(|| format!("after {signal:?}"))?;
     }
     Ok(())
+}
+
+fn wait_to_end(children: &[i32]) -> Result<()> {
+    wait_for("the children to end", TEST_TIMEOUT, || {
+        let lives = |&pid: &i32| state_and_parent(pid).is_some_and(|it| it.0 != "Z");
+        ensure!(!children.iter().any(lives), "some outlived `up`");
+        Ok(())
+    })
 }
 
 #[test]
@@ -139,6 +143,65 @@ fn a_folder_serves_one_cluster_at_a_time_and_each_starts_empty() -> Result<()> {
 
     let _second = Up::start(&ports, dir.path(), SMALL)?;
     assert_eq!(redis_cli(ports[0].number(), &[], &["INCR a".into()])?, ["1"]);
+    Ok(())
+}
+
+#[test]
+fn with_a_state_directory_the_same_command_brings_the_data_back() -> Result<()> {
+    let (ports, dir, state) = (ReservedPort::reserve_run(6)?, TempDir::new()?, tmpfs_dir()?);
+    let flags = format!("{SMALL} --state-dir {}", state.path().display());
+    let increments: Vec<_> = (0..100).map(|key| format!("INCR key:{key}")).collect();
+    for (count, signal) in [("1", Signal::KILL), ("2", Signal::INT), ("3", Signal::TERM)] {
+        std::fs::remove_dir_all(dir.path())?;
+        let mut up = Up::start(&ports, dir.path(), &flags)?;
+        assert_eq!(redis_cli(ports[0].number(), &[], &increments)?, [count; 100]);
+        let rival = Up::command(&ports[3..], &dir.path().join("rival"), &flags);
+        expect_failure(rival, "choose another --state-dir: another `up` is using it")?;
+        let children = up.children()?;
+        up.run.process.signal(signal);
+        up.run.finish()?;
+        wait_to_end(&children)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn killed_nodes_come_back_with_their_data_by_the_commands_that_up_prints() -> Result<()> {
+    let (ports, dir, state) = (ReservedPort::reserve_run(3)?, TempDir::new()?, tmpfs_dir()?);
+    let flags = format!("{SMALL} --state-dir {}", state.path().display());
+    let up = Up::start(&ports, dir.path(), &flags)?;
+    let increments: Vec<_> = (0..100).map(|key| format!("INCR key:{key}")).collect();
+    assert_eq!(redis_cli(ports[0].number(), &[], &increments)?, ["1"; 100]);
+
+    // Two deaths are more than this code's parity covers.
+    for node in [1, 2] {
+        kill_process(pid_of(&ports[node])?, Signal::KILL)?;
+        up.run.wait_for(&format!("--state-dir {}/node{node}\n", state.path().display()))?;
+    }
+    wait_for_status(&ports[0], |status| status["health"] == "halted")?;
+    let printed = up.run.process.log();
+    let hints = printed.split("To start it again on its directory:\n").skip(1);
+    let words = hints.filter_map(|hint| Some(hint.lines().next()?.trim().split_once(' ')?.1));
+    let restarted: Result<Vec<_>> = words.map(stripewell).map(CapturedRun::start).collect();
+    assert_eq!(restarted.as_ref().map(Vec::len).ok(), Some(2), "{printed}");
+    for port in &ports {
+        wait_for_status(port, |status| status["health"] == "protected")?;
+    }
+    assert_eq!(redis_cli(ports[0].number(), &[], &increments)?, ["2"; 100]);
+    Ok(())
+}
+
+#[test]
+fn without_a_folder_or_a_state_directory_nothing_is_left_behind() -> Result<()> {
+    let (ports, temp) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
+    let mut command = stripewell(&format!("up {SMALL} --port {}", ports[0].number()));
+    command.env("TMPDIR", temp.path());
+    let mut run = CapturedRun::start(command)?;
+    up::wait_until_protected(&mut run.process, TEST_TIMEOUT)?;
+    assert_eq!(temp.path().read_dir()?.count(), 1);
+    run.process.signal(Signal::INT);
+    run.finish()?;
+    assert_eq!(temp.path().read_dir()?.count(), 0);
     Ok(())
 }
 
