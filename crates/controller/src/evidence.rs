@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::timeouts::{HEARTBEAT_TIMEOUT, POST_PAUSE_DISTRUST};
-use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
+use cluster::{ClusterMap, MemberState, MonoTime, NodeId, NodeProfile, PodId};
 use rustc_hash::FxHashMap;
 
 use crate::blame;
@@ -36,6 +36,21 @@ impl StalledLink {
     pub fn ends(&self) -> [NodeId; 2] {
         [self.reporter, self.peer]
     }
+}
+
+/// A port that only one process can have at a time.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ExclusivePort<'a> {
+    Peer { address: &'a str },
+    Client { host: &'a str, address: &'a str },
+}
+
+/// The system may choose another peer port at each start. If every node is restarted on its state
+/// directory, no member is left to find the old ones closed, so there the client port counts too.
+fn exclusive_ports(profile: &NodeProfile) -> impl Iterator<Item = ExclusivePort<'_>> {
+    let client = ExclusivePort::Client { host: &profile.host, address: &profile.client_address };
+    let peer = ExclusivePort::Peer { address: &profile.peer_address };
+    std::iter::once(peer).chain(profile.keeps_lanes.then_some(client))
 }
 
 pub(crate) struct Evidence<'a> {
@@ -109,18 +124,18 @@ impl<'a> Evidence<'a> {
         let heard = self.nodes.heard(self.awake_since, self.now);
         let mut latest = BTreeMap::new();
         for (_, record) in heard {
-            let spoke_at =
-                latest.entry(&record.profile.peer_address).or_insert(record.last_heard_at);
-            *spoke_at = record.last_heard_at.max(*spoke_at);
+            for port in exclusive_ports(&record.profile) {
+                let spoke_at = latest.entry(port).or_insert(record.last_heard_at);
+                *spoke_at = record.last_heard_at.max(*spoke_at);
+            }
         }
         // A node that last spoke from the address before the member did may be its predecessor,
         // which proves nothing.
-        let is_taken = |node, address| {
-            latest.get(address).is_some_and(|&at| self.now - at <= self.silence(node))
-        };
+        let is_taken =
+            |node, port| latest.get(&port).is_some_and(|&at| self.now - at <= self.silence(node));
         let proven = stopped.filter(|&(&node, member)| {
             member.state == MemberState::Dead
-                || is_taken(node, &member.profile.peer_address)
+                || exclusive_ports(&member.profile).any(|port| is_taken(node, port))
                 || self.stalls_towards(node).iter().any(|stall| stall.is_gone)
         });
         proven.map(|(&node, _)| node).collect()

@@ -178,7 +178,7 @@ fn killed_nodes_come_back_with_their_data_by_the_commands_that_up_prints() -> Re
         kill_process(pid_of(&ports[node])?, Signal::KILL)?;
         up.run.wait_for(&format!("--state-dir {}/node{node}\n", state.path().display()))?;
     }
-    wait_for_status(&ports[0], |status| status["health"] == "halted")?;
+    wait_for_status(&ports[0], |status| status["health"] == "unavailable")?;
     let printed = up.run.process.log();
     let hints = printed.split("To start it again on its directory:\n").skip(1);
     let words = hints.filter_map(|hint| Some(hint.lines().next()?.trim().split_once(' ')?.1));
