@@ -40,14 +40,14 @@ impl StalledLink {
 
 /// A port that only one process can have at a time.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum ExclusivePort<'a> {
+pub(crate) enum ExclusivePort<'a> {
     Peer { address: &'a str },
     Client { host: &'a str, address: &'a str },
 }
 
 /// The system may choose another peer port at each start. If every node is restarted on its state
 /// directory, no member is left to find the old ones closed, so there the client port counts too.
-fn exclusive_ports(profile: &NodeProfile) -> impl Iterator<Item = ExclusivePort<'_>> {
+pub(crate) fn exclusive_ports(profile: &NodeProfile) -> impl Iterator<Item = ExclusivePort<'_>> {
     let client = ExclusivePort::Client { host: &profile.host, address: &profile.client_address };
     let peer = ExclusivePort::Peer { address: &profile.peer_address };
     std::iter::once(peer).chain(profile.keeps_lanes.then_some(client))

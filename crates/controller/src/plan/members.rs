@@ -6,6 +6,7 @@ use std::time::Duration;
 use cluster::{Member, MemberState, NodeId, NodeProfile, Stripe};
 
 use super::{AbsenceCause, Liveness, MapBuilder, PlanInput, pods};
+use crate::evidence::exclusive_ports;
 
 /// A dead node is listed this long, and while its pod rebuilds, so that operators see the cause.
 const DEAD_RETENTION: Duration = Duration::from_secs(5);
@@ -35,14 +36,15 @@ pub(crate) fn admit(builder: &mut MapBuilder, node: NodeId, profile: NodeProfile
 pub(crate) fn drop_departed(builder: &mut MapBuilder, input: &PlanInput) {
     let members = &builder.map.members;
     let living = members.values().filter(|member| member.state == MemberState::Up);
-    let taken: BTreeSet<_> = living.map(|member| &member.profile.peer_address).collect();
+    let taken: BTreeSet<_> = living.flat_map(|member| exclusive_ports(&member.profile)).collect();
+    let is_replaced = |it: &Member| exclusive_ports(&it.profile).any(|port| taken.contains(&port));
     let is_rebuilding = |pod| {
         let stripes = builder.map.stripes.iter().filter(|stripe| stripe.pod == pod);
         stripes.flat_map(Stripe::placed).any(|(_, holder)| !holder.whole)
     };
     let has_halted = builder.map.stripes.iter().any(|stripe| stripe.halted);
     let has_departed = |node: NodeId, member: &Member| match input.liveness(node) {
-        Liveness::Dead { .. } if taken.contains(&member.profile.peer_address) => true,
+        Liveness::Dead { .. } if is_replaced(member) => true,
         Liveness::Dead { .. } if is_rebuilding(member.pod) => false,
         Liveness::Dead { since } | Liveness::Absent { since, cause: AbsenceCause::Forked } => {
             input.now - since >= DEAD_RETENTION
