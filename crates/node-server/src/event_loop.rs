@@ -88,6 +88,7 @@ impl EventLoop {
             self.woke = clock::instant();
             if self.dispatch_events() {
                 tracing::info!("node stopped by a signal");
+                self.close();
                 return Ok(());
             }
             self.accept();
@@ -104,6 +105,14 @@ impl EventLoop {
                 self.do_housekeeping();
             }
         }
+    }
+
+    /// Closes the ports, then the connections, and only then lets go of the lanes. The others take a
+    /// closed port as proof of death and take over at once, while unmapping can last seconds.
+    fn close(self) {
+        drop((self.clients, self.peers));
+        drop(self.sockets);
+        drop(self.node);
     }
 
     fn wait(&mut self) -> io::Result<()> {
