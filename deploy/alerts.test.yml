@@ -13,7 +13,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations:
-              summary: "The keys of 96 slots are refused. `stripewell status` names the nodes to bring back."
+              summary: "The keys of 96 slots are refused. `stripewell status` names the nodes to restart or bring back."
 
   - interval: 1m
     input_series:
@@ -151,3 +151,51 @@ tests:
           - exp_labels: { severity: ticket, instance: "n" }
             exp_annotations:
               summary: "n hears from no controller, and may be replaced or miss a change of the map."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_catching_up_lanes{instance="a"}', values: 0 90 0 0 40x10 }
+    alert_rule_test:
+      - { alertname: StripewellCatchUpIsSlow, eval_time: 7m }
+      - alertname: StripewellCatchUpIsSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: "Nodes have been catching up for 5 minutes. `stripewell status` names them."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_node_unkept_lanes{instance="n"}', values: 0x4 3x5 }
+    alert_rule_test:
+      - { alertname: StripewellUnkeptLanes, eval_time: 4m }
+      - alertname: StripewellUnkeptLanes
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: "n has lanes that would not survive a restart. Make room in its tmpfs, then drain and restart it."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_node_uptime_seconds{instance="n"}', values: 900 30+60x5 20 80 10 70 }
+    alert_rule_test:
+      - { alertname: StripewellNodeKeepsRestarting, eval_time: 8m }
+      - alertname: StripewellNodeKeepsRestarting
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: "n has restarted three times in 30 minutes. Read its log."
+
+  - interval: 5m
+    input_series:
+      - { series: 'stripewell_node_replay_log_overflows_total{instance="n"}', values: 0 40x48 40+1x48 }
+    alert_rule_test:
+      - { alertname: StripewellReplayLogsOverflow, eval_time: 200m }
+      - alertname: StripewellReplayLogsOverflow
+        eval_time: 460m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: "For 3 hours, nodes have kept staying away too long to be caught up, and have been rebuilt."

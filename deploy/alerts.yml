@@ -11,7 +11,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "The keys of {{ $value }} slots are refused. `stripewell status` names the nodes to bring back."
+          summary: "The keys of {{ $value }} slots are refused. `stripewell status` names the nodes to restart or bring back."
 
       - alert: StripewellNoSlack
         expr: max by (cluster) (stripewell_slack) == 0
@@ -33,6 +33,27 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "A rebuild has run for 15 minutes. Consider `stripewell set repair-rate`."
+
+      - alert: StripewellCatchUpIsSlow
+        expr: min by (cluster) (stripewell_catching_up_lanes) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Nodes have been catching up for 5 minutes. `stripewell status` names them."
+
+      - alert: StripewellUnkeptLanes
+        expr: stripewell_node_unkept_lanes > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has lanes that would not survive a restart. Make room in its tmpfs, then drain and restart it."
+
+      # A node that is restarted at once, with its lanes, is too quick for any other rule.
+      - alert: StripewellNodeKeepsRestarting
+        expr: resets(stripewell_node_uptime_seconds[30m]) > 2
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has restarted three times in 30 minutes. Read its log."
 
       - alert: StripewellDamagedPages
         expr: >
@@ -59,6 +80,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has under a fifth of its memory free. Add nodes before writes get OOM."
+
+      # A machine's death overflows the logs once, which is harmless. So this waits for it to recur.
+      - alert: StripewellReplayLogsOverflow
+        expr: sum by (cluster) (increase(stripewell_node_replay_log_overflows_total[1h])) > 0
+        for: 3h
+        labels: { severity: ticket }
+        annotations:
+          summary: "For 3 hours, nodes have kept staying away too long to be caught up, and have been rebuilt."
 
       - alert: StripewellRequestsRefused
         expr: sum by (cluster) (rate(stripewell_node_refusals_total[2m])) > 1

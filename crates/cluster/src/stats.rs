@@ -48,6 +48,8 @@ pub struct NodeStats {
     pub damaged_parity_pages: u64,
     /// The whole lanes that would not survive a restart, although the node has a state directory.
     pub unkept_lanes: u64,
+    /// The replay logs that were dropped for want of room. Each may have cost a rebuild.
+    pub replay_log_overflows: u64,
     /// The data lanes with a page that no choice of parities can decode.
     pub undecodable_lanes: Vec<LaneId>,
 }
@@ -65,9 +67,15 @@ pub struct MemoryUsage {
     pub holes: u64,
     /// Parity lanes, and copies for planned moves.
     pub parity: u64,
-    /// Connections, unsaved deltas and scratches.
+    /// Connections, unsaved deltas, logs, dormant lanes and scratches.
     pub buffers: u64,
-    /// The whole process, as the operating system counts it.
+    /// Deltas that are kept for absent holders. These lie within the buffers.
+    pub replay_logs: u64,
+    /// Lanes that are kept in case the node gets them back. These lie within the buffers.
+    pub dormant: u64,
+    /// The files of the state directory. These lie within `resident`.
+    pub state_files: u64,
+    /// The whole process and its state directory, as the operating system counts them.
     pub resident: u64,
     /// How much more the node's lanes could hold for a rebuild, if its memory is bounded.
     pub room: Option<u64>,

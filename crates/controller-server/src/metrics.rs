@@ -81,12 +81,19 @@ fn add_safety(metrics: &mut MetricsWriter, status: &ClusterStatus) {
     let living = status.nodes.iter().filter(|node| node.living).count() as u64;
     let nodes = [("living", living), ("away", status.nodes.len() as u64 - living)];
     metrics.gauges("nodes", "Members of the cluster", "state", nodes);
+    let keepers = status.nodes.iter().filter(|node| node.living && node.keeps_lanes).count();
+    metrics.gauge("nodes_keeping_lanes", "Living nodes with a state directory", keepers as f64);
 }
 
 fn add_work(metrics: &mut MetricsWriter, ClusterStatus { repair, traffic, .. }: &ClusterStatus) {
     for (name, help, value) in [
         ("repair_lanes", "Lanes that are not yet whole", repair.lanes as u64),
         ("repair_moves", "Planned moves under way", repair.moves as u64),
+        (
+            "catching_up_lanes",
+            "Lanes that nodes have come back with, and have yet to be given again",
+            repair.catching_up_lanes as u64,
+        ),
         ("repair_pending_bytes", "Bytes left to decode or fold", repair.pending_bytes),
         (
             "repair_limit_bytes_per_second",
@@ -103,6 +110,8 @@ fn add_memory(metrics: &mut MetricsWriter, memory: &MemoryStatus) {
     let parts = memory.parts();
     metrics.gauges("memory_bytes", "Where the living nodes' memory goes", "part", parts);
     metrics.gauge("raw_bytes", "Live keys and values", memory.raw as f64);
+    metrics.gauge("replay_log_bytes", "Deltas kept for absent nodes", memory.replay_logs as f64);
+    metrics.gauge("dormant_bytes", "Lanes kept in case they are given back", memory.dormant as f64);
     metrics.gauge("resident_bytes", "The living nodes' resident memory", memory.resident as f64);
     if let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) {
         metrics.gauge(

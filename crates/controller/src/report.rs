@@ -45,6 +45,7 @@ impl Controller {
                 Some(MapRelation::Ahead(_)) => !self.timeline.is_store_behind(),
                 Some(MapRelation::NoMap | MapRelation::Forked) | None => false,
             },
+            kept_lanes: self.nodes.records.get(&node).map_or(0, |record| record.kept.len()),
             stats: self.nodes.records.get(&node).and_then(|record| record.stats.as_ref()),
         });
 

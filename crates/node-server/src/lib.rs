@@ -53,7 +53,7 @@ pub struct NodeArgs {
     /// Hosts with the same rack may fail together
     #[arg(long, value_name = "NAME", value_parser = values::label)]
     rack: Option<String>,
-    /// The bound on the process's memory, such as 2GiB [default: none]
+    /// The bound on the node's memory, with its state directory, such as 2GiB [default: none]
     #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     memory: Option<u64>,
     /// The most client connections
@@ -91,7 +91,8 @@ pub fn run(args: NodeArgs) -> anyhow::Result<()> {
         peer_listen != args.listen || peer_listen.port() == 0,
         "clients and peers cannot share {peer_listen}: change --peer-listen"
     );
-    let state = args.state_dir.as_deref().map(state_dir::open).transpose()?;
+    let state =
+        args.state_dir.as_deref().map(|path| state_dir::open(path, args.memory)).transpose()?;
     let clients = auth::listen(args.listen, "--listen")?;
     let peers = auth::listen(peer_listen, "--peer-listen")?;
     let profile = args.profile(clients.local_addr()?, peers.local_addr()?)?;
@@ -157,7 +158,10 @@ impl NodeArgs {
                 stopwatch_us: || clock::instant().0,
                 cpu_time_us: clock::cpu_time_us,
             },
-            resident_bytes: process::resident_bytes,
+            resident_bytes: match self.state_dir {
+                Some(_) => process::resident_bytes_outside_tmpfs,
+                None => process::resident_bytes,
+            },
             scale: SizeProfile::Real,
         }
     }

@@ -65,6 +65,14 @@ pub fn of_node(stats: &NodeStats, ready: bool) -> String {
         ("keys", "Keys in the node's data lanes", stats.keys),
         ("expiring_keys", "Keys that have an expiry", stats.expiring_keys),
         ("lanes", "Lanes that the node holds", stats.lane_bytes.len() as u64),
+        (
+            "unkept_lanes",
+            "Lanes that would not survive a restart, although the node has a state directory",
+            stats.unkept_lanes,
+        ),
+        ("replay_log_bytes", "Deltas kept for absent nodes", stats.memory.replay_logs),
+        ("dormant_bytes", "Lanes kept in case the node gets them back", stats.memory.dormant),
+        ("state_file_bytes", "The files of the node's state directory", stats.memory.state_files),
         ("repair_pending_bytes", "Bytes left to decode or fold", stats.repair_pending_bytes),
         ("scrub_pending_bytes", "Bytes left to scrub", stats.scrub_pending_bytes),
     ] {
@@ -73,6 +81,11 @@ pub fn of_node(stats: &NodeStats, ready: bool) -> String {
     for (name, help, value) in [
         ("refusals", "Requests refused, or whose outcome is unknown", stats.refusals),
         ("repaired_bytes", "Bytes decoded or folded", stats.repair_done_bytes),
+        (
+            "replay_log_overflows",
+            "Replay logs that were dropped for want of room",
+            stats.replay_log_overflows,
+        ),
         ("page_check_passes", "Completed checks of every data page", stats.page_check_passes),
         ("page_check_bytes", "Bytes of data pages checked", stats.page_check_bytes),
         ("damaged_data_pages", "Data pages that failed their checksums", stats.damaged_data_pages),
@@ -99,7 +112,7 @@ fn add_memory(metrics: &mut MetricsWriter, memory: MemoryUsage) {
     metrics.gauge("raw_bytes", "Live keys and values", raw as f64);
     metrics.gauge(
         "resident_bytes",
-        "The node's memory as the operating system counts it",
+        "The node's memory and its state directory, as the operating system counts them",
         resident as f64,
     );
     if let Some(room) = room {

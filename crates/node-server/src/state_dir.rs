@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use cluster::{LaneId, StripeId};
 use node::{ActiveLane, RestoredState, SizeProfile};
 use runtime::clock;
@@ -17,7 +17,8 @@ const CRASHES_FILE: &str = "crashes";
 /// A lane that two panics have fallen in within this long is rebuilt rather than caught up.
 const CRASH_WINDOW_S: u64 = 3600;
 
-pub fn open(path: &Path) -> anyhow::Result<RestoredState> {
+pub fn open(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<RestoredState> {
+    check_file_system(path, memory_bytes)?;
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")
         .context("cannot read the boot's id")?;
     let (dir, found) = StateDir::open(path, SizeProfile::Real.geometry(), boot_id.trim())
@@ -53,6 +54,31 @@ pub fn open(path: &Path) -> anyhow::Result<RestoredState> {
         free_bytes: StateDir::free_bytes,
         active_lane,
     })
+}
+
+/// Refuses anything but a tmpfs. On a disk, a write to a page that is being written back would stall
+/// the node, every key would reach the disk, and inode numbers would no longer tell a copy.
+fn check_file_system(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<()> {
+    let absolute = std::path::absolute(path)?;
+    let existing = absolute.ancestors().find(|ancestor| ancestor.exists());
+    let file_system = rustix::fs::statfs(existing.unwrap_or(&absolute))?;
+    ensure!(
+        file_system.f_type == libc::TMPFS_MAGIC as rustix::fs::FsWord,
+        "{} is not on a tmpfs: choose a --state-dir under /dev/shm, or mount one with \
+         `mount -t tmpfs -o size=90% tmpfs DIR`",
+        path.display()
+    );
+    // A tmpfs with no limit has a size of zero.
+    let size_bytes = file_system.f_blocks * file_system.f_bsize as u64;
+    if size_bytes > 0 && memory_bytes.is_some_and(|memory| size_bytes < memory) {
+        tracing::warn!(
+            "the tmpfs of {} holds only {}, which is less than --memory, so writes will get OOM \
+             early: enlarge it with `mount -o remount,size=...`",
+            path.display(),
+            format::bytes(size_bytes)
+        );
+    }
+    Ok(())
 }
 
 fn record_panics(path: &Path, active_lane: ActiveLane) -> anyhow::Result<()> {

@@ -37,6 +37,9 @@ pub struct NodeLimits {
     pub replay_log_bytes: usize,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
+    /// Whether all that the state directory holds counts towards `lane_bytes`. It does not for
+    /// miniature lanes, which are smaller than the least that a file takes.
+    pub counts_state_files: bool,
 }
 
 /// How far a node's lanes may grow by writes.
@@ -82,6 +85,7 @@ impl NodeLimits {
                 // links and one for undo logs. Lanes get the rest, less 16 MiB for the program and
                 // 1/256 for the checksums of pages.
                 lane_bytes: memory.map(|all| (all / 8 * 7).saturating_sub(16 << 20) / 256 * 255),
+                counts_state_files: true,
             },
             SizeProfile::Miniature => Self {
                 geometry: Geometry::MINIATURE,
@@ -95,6 +99,7 @@ impl NodeLimits {
                 replay_log_bytes: 24 << 10,
                 page_check_pass: Duration::from_secs(1),
                 lane_bytes: memory,
+                counts_state_files: false,
             },
         }
     }

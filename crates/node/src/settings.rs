@@ -25,7 +25,8 @@ pub struct NodeSettings {
     pub commands: commands::CommandSettings,
     /// The clocks that time requests and background work.
     pub clocks: WorkClocks,
-    /// Returns the process's resident memory in bytes. It is used only in reports.
+    /// Returns the process's resident memory in bytes. It is used only in reports. It must leave
+    /// out the state directory's pages, which the node adds whether or not it has touched them.
     pub resident_bytes: fn() -> u64,
     /// Whether sizes are real, or tiny for tests.
     pub scale: SizeProfile,

@@ -6,6 +6,7 @@ mod loss;
 mod node_client;
 mod progress;
 mod report;
+mod safe_to_stop;
 mod scrub;
 mod set;
 mod status;
@@ -27,6 +28,8 @@ pub enum OperatorCommand {
     Scrub(scrub::ScrubArgs),
     /// Move every lane off a node, so that it can be stopped
     Drain(drain::DrainArgs),
+    /// Exit with 0 only if these nodes can be restarted now, as in a rolling upgrade
+    SafeToStop(safe_to_stop::SafeToStopArgs),
     /// Give up the keys of lanes that cannot be rebuilt, and reopen their slots
     AcceptLoss(loss::AcceptLossArgs),
     /// Change a setting of the running cluster
@@ -54,6 +57,7 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
             OperatorCommand::Status(args) => status::run(args).await,
             OperatorCommand::Scrub(args) => scrub::run(args).await,
             OperatorCommand::Drain(args) => drain::run(args).await,
+            OperatorCommand::SafeToStop(args) => safe_to_stop::run(args).await,
             OperatorCommand::AcceptLoss(args) => loss::run(args).await,
             OperatorCommand::Set(args) => set::run(args).await,
         }

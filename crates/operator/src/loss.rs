@@ -43,6 +43,13 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
                 away.join(", ")
             ));
         }
+        let restartable = status.restartable_nodes();
+        if !restartable.is_empty() {
+            print_line(format!(
+                "First restart these nodes on their state directories, which may hold the keys:\n  {}\n",
+                format::addresses(&restartable)
+            ));
+        }
         bail!("nothing was changed: to accept the loss, run it again with --yes");
     }
     let silent = nodes_that_may_still_serve(&status);

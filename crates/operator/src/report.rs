@@ -33,6 +33,7 @@ impl Display for StatusReport<'_> {
         }
         self.shape(out)?;
         self.repair(out)?;
+        self.catch_up(out)?;
         if self.status.memory.resident > 0 {
             self.memory(out)?;
             self.traffic(out)?;
@@ -78,6 +79,12 @@ impl StatusReport<'_> {
         let spread = format!("on {} in {}", count(hosts.len(), "host"), count(pods.len(), "pod"));
         row(out, "Nodes", format!("{}  {}", count_by_condition(conditions), style(spread).dim()))?;
 
+        let keepers = nodes.iter().filter(|node| node.living && node.keeps_lanes).count();
+        if keepers > 0 {
+            let note = format!("{} with a state directory", count(keepers, "node"));
+            row(out, "", style(note).dim())?;
+        }
+
         let healths = [
             (counts.protected, Health::Protected),
             (counts.repairing, Health::Repairing),
@@ -118,11 +125,30 @@ impl StatusReport<'_> {
         row(out, "", style(detail).dim())
     }
 
+    fn catch_up(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let ClusterStatus { repair, memory, .. } = self.status;
+        let overflows = repair.replay_log_overflows;
+        let lines = [
+            (repair.catching_up_lanes > 0).then(|| {
+                let lanes = count(repair.catching_up_lanes, "lane");
+                format!("{lanes} being given back, with no rebuild")
+            }),
+            (memory.dormant > 0).then(|| format!("{} of dormant lanes", bytes(memory.dormant))),
+            (memory.replay_logs > 0)
+                .then(|| format!("{} of replay logs for absent nodes", bytes(memory.replay_logs))),
+            (overflows > 0).then(|| {
+                format!("{} dropped for want of room", count(overflows as usize, "replay log"))
+            }),
+        ];
+        let labels = ["Catch-up"].into_iter().chain(std::iter::repeat(""));
+        labels.zip(lines.iter().flatten()).try_for_each(|(label, line)| row(out, label, line))
+    }
+
     fn memory(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let memory = &self.status.memory;
         let (resident, raw) = (bytes(memory.resident), bytes(memory.raw));
-        let credentials = amount(self.status.traffic.keys);
-        let sizes = format!("{resident} resident for {raw} in {credentials} keys");
+        let keys = amount(self.status.traffic.keys);
+        let sizes = format!("{resident} resident for {raw} in {keys} keys");
         let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) else {
             return row(out, "Memory", format!("{sizes}  {}", style("too few for a ratio").dim()));
         };
@@ -160,7 +186,7 @@ impl StatusReport<'_> {
     fn nodes(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let mut shown: Vec<_> = self.status.nodes.iter().collect();
         if !self.all && shown.len() > MAX_NODES {
-            shown.retain(|node| NodeCondition::of(node) != NodeCondition::Up);
+            shown.retain(|it| NodeCondition::of(it) != NodeCondition::Up || it.unkept_lanes() > 0);
             shown.sort_by_key(|node| NodeCondition::of(node));
             shown.truncate(MAX_TROUBLED_NODES);
         }
@@ -180,7 +206,7 @@ impl StatusReport<'_> {
 
 fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
     const TEXT_COLUMNS: usize = 3;
-    let heads = ["NODE", "HOST", "STATE", "LANES", "KEYS", "MEMORY", "OPS/S"];
+    let heads = ["NODE", "HOST", "STATE", "LANES", "KEPT", "KEYS", "MEMORY", "OPS/S"];
     let heads = heads.map(|head| style(head).dim().to_string());
     let rows: Vec<_> = [heads].into_iter().chain(nodes.iter().map(|node| cells(node))).collect();
     let width = |column: usize| rows.iter().map(|row| measure_text_width(&row[column])).max();
@@ -195,16 +221,21 @@ fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
     Ok(())
 }
 
-fn cells(node: &NodeStatus) -> [String; 7] {
+fn cells(node: &NodeStatus) -> [String; 8] {
     let condition = NodeCondition::of(node);
     let stats = node.stats.as_ref().filter(|_| node.living);
     let requests = node.traffic.reads_per_s + node.traffic.writes_per_s;
-    let [credentials, memory, requests] = stats.map_or(["-"; 3].map(String::from), |it| {
+    let [keys, memory, requests] = stats.map_or(["-"; 3].map(String::from), |it| {
         [amount(it.keys), bytes(it.memory.resident), amount(requests)]
     });
     let host = node.rack.iter().fold(node.host.clone(), |host, rack| format!("{rack}/{host}"));
     let state = tint(condition).apply_to(condition.name()).to_string();
-    [node.address.clone(), host, state, node.lanes().to_string(), credentials, memory, requests]
+    let kept = match (node.keeps_lanes, node.unkept_lanes()) {
+        (false, _) => "no".to_owned(),
+        (true, 0) => "yes".to_owned(),
+        (true, _) => style("not all").yellow().to_string(),
+    };
+    [node.address.clone(), host, state, node.lanes().to_string(), kept, keys, memory, requests]
 }
 
 fn row(out: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {
@@ -247,7 +278,7 @@ fn colour(health: Health) -> Style {
 fn tint(condition: NodeCondition) -> Style {
     match condition {
         NodeCondition::Up => Style::new().green(),
-        NodeCondition::Rebuilding => Style::new().cyan(),
+        NodeCondition::Rebuilding | NodeCondition::CatchingUp => Style::new().cyan(),
         NodeCondition::Filling | NodeCondition::Draining | NodeCondition::Drained => {
             Style::new().magenta()
         }
@@ -273,6 +304,22 @@ mod tests {
         assert_eq!(first(samples::map(8, 8)), " PROTECTED  Your data is safe.");
         assert!(first(samples::troubled(samples::map(8, 8), 1)).contains("one more failure"));
         assert!(first(samples::troubled(samples::map(8, 8), 3)).contains("cannot be reached"));
+    }
+
+    #[test]
+    fn a_node_that_is_catching_up_is_told_from_one_that_is_rebuilding() {
+        let status = ClusterStatus::of_map(&samples::troubled(samples::map(8, 8), 0));
+        let report = lines(&samples::catching_up(status), false).join("\n");
+        for text in [
+            "6 up, 1 rebuilding, 1 catching-up",
+            "7 nodes with a state directory",
+            "Catch-up 40 lanes being given back",
+            "2.00 GiB of dormant lanes",
+            "9.00 MiB of replay logs",
+            "3 replay logs dropped",
+        ] {
+            assert!(report.contains(text), "no {text:?} in\n{report}");
+        }
     }
 
     #[test]

@@ -102,14 +102,24 @@ pub fn host_name() -> String {
 
 /// The process's resident memory, or 0 if the system does not say.
 pub fn resident_bytes() -> u64 {
+    sum_status_fields(&["VmRSS:"])
+}
+
+/// The same, without the pages of the tmpfs files that the process has mapped and touched.
+pub fn resident_bytes_outside_tmpfs() -> u64 {
+    sum_status_fields(&["RssAnon:", "RssFile:"])
+}
+
+fn sum_status_fields(names: &[&str]) -> u64 {
     // Kept open, so that it can be read when no file can be opened.
-    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
-    let pages = || {
-        let mut text = [0; 128];
-        let length = STATM.as_ref()?.read_at(&mut text, 0).ok()?;
-        str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
+    static STATUS: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/status").ok());
+    let mut text = [0; 4096];
+    let length = STATUS.as_ref().and_then(|file| file.read_at(&mut text, 0).ok()).unwrap_or(0);
+    let kib = |line: &str| {
+        let mut words = line.split_whitespace();
+        names.contains(&words.next()?).then(|| words.next()?.parse::<u64>().ok())?
     };
-    pages().unwrap_or(0) * rustix::param::page_size() as u64
+    String::from_utf8_lossy(&text[..length]).lines().filter_map(kib).sum::<u64>() << 10
 }
 
 /// Has mimalloc, the program's allocator, give each page back to the system as soon as it is free.

@@ -4,6 +4,7 @@ use std::fmt;
 
 use cluster::{ErasureCode, MemoryUsage, SlotRange};
 
+use crate::format::addresses;
 use crate::stats::is_ratio_meaningful;
 use crate::{ClusterStatus, Health, MemoryStatus};
 
@@ -20,8 +21,12 @@ impl ClusterStatus {
         let slack = format!("Every stripe survives {}.", pluralize(self.slack, "more failure"));
         let away = self.nodes.iter().filter(|node| !node.living && node.lanes() > 0).count();
         let lost: usize = self.lost_slots.iter().map(SlotRange::count).sum();
+        let (catching_up, restartable) = (self.catching_up_nodes(), self.restartable_nodes());
         match self.health {
             Health::Protected => format!("Every lane is whole. {slack}"),
+            Health::Repairing | Health::Degraded if away == 0 && !catching_up.is_empty() => {
+                format!("Catching {} up, to end the repair early. {slack}", addresses(&catching_up))
+            }
             Health::Repairing => {
                 format!("Rebuilding {}. {slack}", pluralize(self.repair.lanes, "lane"))
             }
@@ -34,8 +39,15 @@ impl ClusterStatus {
                 format!("Moving lanes off their stand-ins, which refuse writes meanwhile. {slack}")
             }
             Health::Degraded => format!(
-                "No host with room is free for {}, where writes are refused: add a node. {slack}",
+                "No host with room is free for {}, where writes are refused: add a node, or \
+                 restart one that has stopped. {slack}",
                 pluralize(self.stripe_counts.degraded, "stripe")
+            ),
+            Health::Unavailable if !restartable.is_empty() => format!(
+                "The keys of {} are refused: restart these nodes on their state directories: {}. \
+                 Only if those are gone, give the keys up with `stripewell accept-loss`.",
+                pluralize(lost, "slot"),
+                addresses(&restartable)
             ),
             Health::Unavailable if away > 0 => format!(
                 "The keys of {} are refused: bring back {}, or give them up with \
@@ -46,6 +58,19 @@ impl ClusterStatus {
             Health::Unavailable => format!("Keys in {} are refused.", pluralize(lost, "slot")),
             Health::Forming => String::new(),
         }
+    }
+
+    pub(crate) fn warn_of_unkept_lanes(&self) -> Option<String> {
+        let nodes = Vec::from_iter(self.nodes.iter().filter(|node| node.unkept_lanes() > 0));
+        let lanes: u64 = nodes.iter().map(|node| node.unkept_lanes()).fold(0, u64::saturating_add);
+        (lanes > 0).then(|| {
+            format!(
+                "{} would not survive a restart of {}, whose tmpfs has been full or whose state \
+                 directory was removed. Make room there, then drain and restart each such node.",
+                pluralize(lanes, "lane"),
+                addresses(&nodes)
+            )
+        })
     }
 }
 

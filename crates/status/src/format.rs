@@ -25,6 +25,8 @@ pub enum NodeCondition {
     Dead,
     /// The node is not heard, but may come back with its data.
     Silent,
+    /// The node has come back with its pages, and is being sent only what it missed.
+    CatchingUp,
     /// Some of the node's lanes are not yet whole.
     Rebuilding,
     /// Lanes are being moved off the node.
@@ -45,6 +47,7 @@ impl NodeCondition {
             _ if !node.living => Self::Silent,
             _ if node.is_drained() => Self::Drained,
             _ if node.draining => Self::Draining,
+            _ if node.catching_up_lanes > 0 => Self::CatchingUp,
             _ if node.unfinished_lanes > 0 => Self::Rebuilding,
             _ if node.incoming_lanes > 0 => Self::Filling,
             _ => Self::Up,
@@ -56,6 +59,7 @@ impl NodeCondition {
         match self {
             Self::Dead => "dead",
             Self::Silent => "silent",
+            Self::CatchingUp => "catching-up",
             Self::Rebuilding => "rebuilding",
             Self::Draining => "draining",
             Self::Drained => "drained",
@@ -76,6 +80,16 @@ pub fn slots(ranges: &[SlotRange], most: usize) -> String {
     match runs.count().saturating_sub(most) {
         0 => listed,
         rest => format!("{listed} and {}", count(rest, "more range")),
+    }
+}
+
+/// The nodes' addresses, with no more than six spelled out.
+pub fn addresses(nodes: &[&NodeStatus]) -> String {
+    let (listed, rest) = nodes.split_at(nodes.len().min(6));
+    let listed = listed.iter().map(|node| &*node.address).collect::<Vec<_>>().join(", ");
+    match rest.len() {
+        0 => listed,
+        rest => format!("{listed} and {}", count(rest, "more node")),
     }
 }
 

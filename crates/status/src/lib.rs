@@ -5,6 +5,7 @@
 
 mod advice;
 pub mod format;
+mod restart;
 mod stats;
 mod stripes;
 
@@ -119,6 +120,10 @@ pub struct NodeStatus {
     pub unfinished_lanes: usize,
     /// How many lanes are being moved to the node.
     pub incoming_lanes: usize,
+    /// How many lanes the node has come back with, and has yet to be given again.
+    pub catching_up_lanes: usize,
+    /// Whether the node has a state directory, so that its lanes outlive its process.
+    pub keeps_lanes: bool,
     /// How many hash slots the node serves.
     pub slots: usize,
     /// The node's `--memory` limit, if it has one.
@@ -135,6 +140,11 @@ impl NodeStatus {
         self.data_lanes + self.parity_lanes + self.incoming_lanes
     }
 
+    /// How many of the node's lanes would not survive a restart, although it has a state directory.
+    pub fn unkept_lanes(&self) -> u64 {
+        self.stats.as_ref().filter(|_| self.living).map_or(0, |stats| stats.unkept_lanes)
+    }
+
     /// Whether the node has been emptied, and can be stopped.
     pub fn is_drained(&self) -> bool {
         self.draining && self.lanes() == 0
@@ -146,6 +156,8 @@ impl NodeStatus {
 pub struct MemberObservation<'a> {
     /// Whether the member's heartbeats are arriving.
     pub heard: bool,
+    /// How many lanes the member has come back with, by its latest heartbeat.
+    pub kept_lanes: usize,
     /// The member's latest stats.
     pub stats: Option<&'a StatsSample>,
 }
@@ -153,7 +165,7 @@ pub struct MemberObservation<'a> {
 impl ClusterStatus {
     /// The status from the map alone, which has no stats and trusts the map on who is up.
     pub fn of_map(map: &ClusterMap) -> Self {
-        Self::compose(map, |_| MemberObservation { heard: true, stats: None })
+        Self::compose(map, |_| MemberObservation { heard: true, kept_lanes: 0, stats: None })
     }
 
     /// The status from the map, and from what `observe` says about each member.
@@ -179,7 +191,7 @@ impl ClusterStatus {
             lost_slots: survey.lost_slots,
             stripe_counts: counts,
             stripes: survey.stripes,
-            repair: RepairStatus::of(map, &samples),
+            repair: RepairStatus::of(map, nodes.values(), &samples),
             scrub,
             memory: MemoryStatus::of(map, &samples),
             traffic: TrafficStatus::of(&samples),
@@ -190,6 +202,7 @@ impl ClusterStatus {
             (it.pod, it.rack.clone(), it.host.clone(), it.address.clone())
         });
         status.warnings.extend(status.memory.warning.clone());
+        status.warnings.extend(status.warn_of_unkept_lanes());
         status.warnings.extend(advice::unfinished_upgrade(map));
         status.summary = status.summarize();
         status
@@ -201,7 +214,8 @@ fn describe_members<'a>(
     observe: impl Fn(NodeId) -> MemberObservation<'a>,
 ) -> BTreeMap<NodeId, NodeStatus> {
     let describe = |id: NodeId| {
-        let (member, MemberObservation { heard, stats }) = (&map.members[&id], observe(id));
+        let (member, MemberObservation { heard, kept_lanes, stats }) =
+            (&map.members[&id], observe(id));
         NodeStatus {
             id: id.to_string(),
             address: member.profile.client_address.clone(),
@@ -216,6 +230,8 @@ fn describe_members<'a>(
             parity_lanes: 0,
             unfinished_lanes: 0,
             incoming_lanes: 0,
+            catching_up_lanes: if heard { kept_lanes } else { 0 },
+            keeps_lanes: member.profile.keeps_lanes,
             slots: 0,
             memory_bytes: member.profile.memory_bytes,
             traffic: TrafficStatus::of(stats.filter(|_| heard).as_slice()),

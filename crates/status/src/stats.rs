@@ -114,6 +114,10 @@ pub struct RepairStatus {
     pub lanes: usize,
     /// Planned moves under way.
     pub moves: usize,
+    /// Lanes that nodes have come back with, and have yet to be given again.
+    pub catching_up_lanes: usize,
+    /// Replay logs that the living nodes have dropped for want of room, since each started.
+    pub replay_log_overflows: u64,
     /// What has been decoded or folded since this repair began.
     pub done_bytes: u64,
     /// What is left to decode or fold.
@@ -127,7 +131,12 @@ pub struct RepairStatus {
 }
 
 impl RepairStatus {
-    pub(crate) fn of(map: &ClusterMap, samples: &[&StatsSample]) -> Self {
+    pub(crate) fn of<'a>(
+        map: &ClusterMap,
+        nodes: impl Iterator<Item = &'a NodeStatus>,
+        samples: &[&StatsSample],
+    ) -> Self {
+        let incoming = map.stripes.iter().filter_map(|stripe| stripe.incoming);
         let holders = map.stripes.iter().flat_map(|stripe| stripe.placed());
         let pending_bytes = sum(samples, |it| it.stats.repair_pending_bytes);
         let bytes_per_s = sum(samples, |it| it.per_s(it.repaired_bytes));
@@ -135,7 +144,9 @@ impl RepairStatus {
             |it: &StatsSample| it.stats.repair_done_bytes.saturating_sub(it.repair_base_bytes);
         Self {
             lanes: holders.filter(|(_, holder)| !holder.whole).count(),
-            moves: map.stripes.iter().filter(|stripe| stripe.incoming.is_some()).count(),
+            moves: incoming.filter(|incoming| !incoming.has_pages).count(),
+            catching_up_lanes: nodes.map(|node| node.catching_up_lanes).sum(),
+            replay_log_overflows: sum(samples, |it| it.stats.replay_log_overflows),
             done_bytes: sum(samples, done),
             pending_bytes,
             bytes_per_s,
@@ -200,11 +211,15 @@ pub struct MemoryStatus {
     pub holes: u64,
     /// Parity lanes, and copies for planned moves.
     pub parity: u64,
-    /// Connections, unsaved deltas and scratches.
+    /// Connections, unsaved deltas, logs, dormant lanes and scratches.
     pub buffers: u64,
+    /// Deltas that are kept for absent nodes. These lie within the buffers.
+    pub replay_logs: u64,
+    /// Lanes that are kept in case their nodes get them back. These lie within the buffers.
+    pub dormant: u64,
     /// Resident memory that none of the parts above accounts for.
     pub other: u64,
-    /// Resident memory, as the operating system counts it.
+    /// The processes and their state directories, as the operating system counts them.
     pub resident: u64,
     /// `resident` over `raw`, if there is any data.
     pub ratio: Option<f64>,
@@ -235,6 +250,8 @@ impl MemoryStatus {
             holes: sum(samples, |it| it.stats.memory.holes),
             parity: sum(samples, |it| it.stats.memory.parity),
             buffers: sum(samples, |it| it.stats.memory.buffers),
+            replay_logs: sum(samples, |it| it.stats.memory.replay_logs),
+            dormant: sum(samples, |it| it.stats.memory.dormant),
             resident: sum(samples, |it| it.stats.memory.resident),
             ..Self::default()
         };

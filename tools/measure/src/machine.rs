@@ -56,8 +56,9 @@ impl ProcessGroup {
         stats.map(|it| it.utime + it.stime).sum::<u64>() as f64 / procfs::ticks_per_second() as f64
     }
 
+    /// The memory of the processes, and of the nodes' state directories.
     pub fn resident_bytes(&self) -> u64 {
-        self.0.iter().flat_map(Process::statm).map(|it| it.resident * procfs::page_size()).sum()
+        self.0.iter().filter_map(resident_bytes_of).sum()
     }
 
     /// Pins the processes that serve requests to `cores`, round-robin.
@@ -77,6 +78,18 @@ impl ProcessGroup {
         let has_it = |words: Vec<String>| words.windows(2).any(|pair| pair == [flag, value]);
         self.0.iter().find(|process| process.cmdline().is_ok_and(has_it)).map(Process::pid)
     }
+}
+
+/// A state directory counts by its files, since the kernel's figure for the process has only the
+/// pages that this process has touched.
+fn resident_bytes_of(process: &Process) -> Option<u64> {
+    let (status, words) = (process.status().ok()?, process.cmdline().ok()?);
+    let is_node = words.get(1).is_some_and(|verb| verb == "node");
+    let state_dir = words.windows(2).find(|pair| is_node && pair[0] == "--state-dir");
+    Some(match state_dir {
+        Some(pair) => ((status.rssanon? + status.rssfile?) << 10) + testkit::file_bytes(&pair[1]),
+        None => status.vmrss? << 10,
+    })
 }
 
 pub fn describe(cores: &CoreSet) -> anyhow::Result<String> {

@@ -80,6 +80,13 @@ impl TestCluster {
         Some(self.state_root.as_ref()?.path().join(format!("node{node}")))
     }
 
+    /// A node's memory by the kernel's figures: the process's own, and the files of its state directory.
+    pub fn resident_bytes(&self, node: usize) -> Result<u64> {
+        let process = self.supervised(ProcessId::Node(node)).process();
+        let own_bytes = process.status_bytes("RssAnon:")? + process.status_bytes("RssFile:")?;
+        Ok(own_bytes + self.state_dir(node).map_or(0, crate::file_bytes))
+    }
+
     /// One process and its addresses.
     pub fn supervised(&self, process: ProcessId) -> &SupervisedProcess {
         &self.processes[&process]

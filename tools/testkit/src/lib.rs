@@ -33,6 +33,8 @@ mod status;
 mod supervised;
 pub mod up;
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -56,6 +58,12 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// A new directory in memory, for state directories. It is removed when it is dropped.
 pub fn tmpfs_dir() -> Result<TempDir> {
     Ok(TempDir::with_prefix_in("stripewell-", "/dev/shm")?)
+}
+
+/// The memory that the files in a directory take, as `du` counts it.
+pub fn file_bytes(dir: impl AsRef<Path>) -> u64 {
+    let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum()
 }
 
 /// Tries `attempt` until it succeeds. After `limit`, fails with its latest error.

@@ -75,8 +75,13 @@ impl ChildProcess {
 
     /// The peak resident size of the process.
     pub fn peak_resident_bytes(&self) -> Result<u64> {
+        self.status_bytes("VmHWM:")
+    }
+
+    /// A size from its `status` file in /proc.
+    pub(crate) fn status_bytes(&self, field: &str) -> Result<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.id()))?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+        let line = status.lines().find_map(|line| line.strip_prefix(field));
         let kib = line.context("the process has ended")?.trim_end_matches("kB").trim();
         Ok(kib.parse::<u64>()? * 1024)
     }

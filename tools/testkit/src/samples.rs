@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ::status::ClusterStatus;
 use cluster::{
     ClusterId, ClusterMap, ClusterSettings, ErasureCode, HashSlot, Holder, LaneId, MapChange,
     MapVersion, Member, MemberState, NodeId, NodeProfile, PodId, SlotRange, Stripe, StripeId,
@@ -97,4 +98,13 @@ pub fn troubled(mut map: ClusterMap, dead: usize) -> ClusterMap {
     let holders = map.stripes.iter_mut().flat_map(|stripe| &mut stripe.places).flatten();
     holders.filter(|holder| holder.node == last).for_each(|holder| holder.whole = false);
     map
+}
+
+/// Gives all but the second node a state directory, and has the first come back with 40 lanes.
+pub fn catching_up(mut status: ClusterStatus) -> ClusterStatus {
+    status.nodes.iter_mut().enumerate().for_each(|(index, node)| node.keeps_lanes = index != 1);
+    (status.nodes[0].catching_up_lanes, status.repair.catching_up_lanes) = (40, 40);
+    (status.memory.dormant, status.memory.replay_logs) = (2 << 30, 9 << 20);
+    status.repair.replay_log_overflows = 3;
+    status
 }

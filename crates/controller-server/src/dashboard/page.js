@@ -4,7 +4,7 @@ const MAX_CARDS = 24;
 const MAX_TROUBLED = 6;
 const PROMISED_RATIO = 1.7;
 const STRIPE_STATES = ["protected", "moving", "repairing", "degraded", "bare", "unavailable"];
-const NODE_STATES = ["up", "filling", "draining", "drained", "rebuilding", "silent", "dead"];
+const NODE_STATES = ["up", "filling", "draining", "drained", "rebuilding", "catching-up", "silent", "dead"];
 const MEMORY_PARTS = ["records", "index", "holes", "parity", "buffers", "other"];
 
 // Elements
@@ -88,18 +88,31 @@ function drawRepair({ lanes, moves, done_bytes, pending_bytes, bytes_per_s, seco
   setText("repair-left", seconds_left === null ? "" : `about ${duration(seconds_left)} left`);
 }
 
+function drawCatchUp({ repair, memory }) {
+  const facts = [
+    repair.catching_up_lanes && `${count(repair.catching_up_lanes, "lane")} being given back, with no rebuild`,
+    memory.dormant && `${bytes(memory.dormant)} of dormant lanes`,
+    memory.replay_logs && `${bytes(memory.replay_logs)} of replay logs for absent nodes`,
+    repair.replay_log_overflows && `${count(repair.replay_log_overflows, "replay log")} dropped for want of room`,
+  ].filter(Boolean);
+  $("catch-up").hidden = facts.length === 0;
+  $("catch-up").replaceChildren(legendKey("catching-up", `Catch-up: ${facts.join(" · ")}`));
+}
+
 const place = (node) => (node.rack === null ? node.host : `${node.rack}/${node.host}`);
 const load = (node) => (node.resident === null ? "–" : `${bytes(node.resident)} · ${amount(node.requests_per_s)}/s`);
-const laneSummary = (node) => (node.lanes ? count(node.condition === "rebuilding" ? node.unfinished_lanes : node.lanes, "lane") : "");
+const lanesConcerned = (node) => ({ rebuilding: node.unfinished_lanes, "catching-up": node.catching_up_lanes })[node.condition] ?? node.lanes;
+const laneSummary = (node) => (lanesConcerned(node) ? count(lanesConcerned(node), "lane") : "");
+const keeping = (node) => (node.unkept_lanes ? `${count(node.unkept_lanes, "lane")} not kept` : node.keeps_lanes ? "keeps its lanes" : "no state directory");
 
 function card(node) {
   const state = element("span", "", element("em", "", node.condition), ` ${laneSummary(node)}`);
-  const lines = [place(node), state, load(node)].map((line) => element("span", "", line));
+  const lines = [place(node), state, keeping(node), load(node)].map((line) => element("span", "", line));
   return element("div", `card ${node.condition}`, element("b", "", node.address), ...lines);
 }
 
 function drawPods(nodes) {
-  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition} ${laneSummary(node)}`];
+  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition} ${laneSummary(node)}\n${keeping(node)}`];
   const pods = [...Map.groupBy(nodes, (node) => node.pod).values()];
   resizeChildren($("pods"), pods.length, "div").forEach((block, index) => drawSquares(block, pods[index].map(cell)));
   $("pods").style.setProperty("--cell", `${nodes.length > 500 ? 10 : nodes.length > 120 ? 19 : 26}px`);
@@ -208,6 +221,7 @@ function drawTraffic({ traffic, trend }) {
 function draw(view) {
   drawAnswer(view);
   drawRepair(view.repair);
+  drawCatchUp(view);
   if (view.health === "forming") return;
   drawNodes(view.nodes);
   drawStripes(view.stripes);

@@ -89,6 +89,21 @@ fn hostile_labels_are_shown_as_text() {
 }
 
 #[test]
+fn a_node_that_is_catching_up_is_told_from_one_that_is_rebuilding() {
+    let status = busy(&samples::troubled(samples::map(8, 64), 0));
+    let document = browse("catching-up", samples::catching_up(status));
+    for text in
+        ["card catching-up", "card rebuilding", "40 lanes being given back", "2 GiB of dormant"]
+    {
+        assert!(document.contains(text), "the page lacks {text:?}");
+    }
+    assert!(
+        document.contains("9 MiB of replay logs") && document.contains("3 replay logs dropped")
+    );
+    assert_eq!(document.matches("keeps its lanes").count(), 7);
+}
+
+#[test]
 fn a_cluster_that_has_yet_to_form_says_so() {
     assert!(browse("forming", ClusterStatus::default()).contains("There is no cluster yet."));
 }

@@ -69,6 +69,9 @@ fn tile(node: &NodeStatus) -> Value {
         "condition": NodeCondition::of(node).name(),
         "lanes": node.lanes(),
         "unfinished_lanes": node.unfinished_lanes,
+        "catching_up_lanes": node.catching_up_lanes,
+        "keeps_lanes": node.keeps_lanes,
+        "unkept_lanes": node.unkept_lanes(),
         "resident": node.stats.as_ref().filter(|_| node.living).map(|it| it.memory.resident),
         "requests_per_s": node.traffic.reads_per_s + node.traffic.writes_per_s,
     })

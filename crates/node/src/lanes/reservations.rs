@@ -45,6 +45,12 @@ impl MemoryReservations {
         lanes.for_each(|(lane, bytes)| self.add(lane.place, bytes));
     }
 
+    /// Raises the total to what the lanes' files take. Files hold the reserved bytes, and also logs
+    /// and unused ends of chunks, so the two figures must not be added.
+    pub fn count_at_least(&mut self, file_bytes: u64) {
+        self.total_bytes = self.total_bytes.max(file_bytes);
+    }
+
     fn add(&mut self, place: u8, bytes: u64) {
         self.total_bytes += bytes;
         if place >= self.limits.first_parity {

@@ -54,6 +54,7 @@ impl Lanes {
                     memory.index +=
                         usage.index_bytes + owner.page_bytes() - u64::from(owner.length());
                     memory.buffers += owner.buffer_bytes() as u64;
+                    memory.replay_logs += owner.replay_log_bytes() as u64;
                     stats.lane_bytes.push((id, owner.length()));
                     stats.repair_pending_bytes += owner.unrepaired_bytes();
                     stats.undecodable_lanes.extend(owner.is_undecodable().then_some(id));
@@ -68,12 +69,12 @@ impl Lanes {
                 }
             }
         }
-        memory.buffers += self.table.deferred_free.size_bytes();
-        memory.buffers +=
-            self.table.dormant.iter().map(|(_, it)| it.lane.size_bytes()).sum::<u64>();
+        memory.dormant = self.table.dormant.iter().map(|(_, it)| it.lane.size_bytes()).sum();
+        memory.buffers += memory.dormant + self.table.deferred_free.size_bytes();
         let reserved_bytes = self.table.resources.reservations.total_bytes();
         memory.room = self.table.limits.lane_bytes.map(|all| all.saturating_sub(reserved_bytes));
         if let Some(dir) = &self.table.state_dir {
+            memory.state_files = dir.used_bytes();
             memory.room =
                 Some(memory.room.unwrap_or(u64::MAX).min((self.state_dir_free_bytes)(dir)));
             let is_unkept = |lane: &HeldLane| {
@@ -87,6 +88,7 @@ impl Lanes {
         };
         NodeStats {
             scrub_pending_bytes: self.scrub.pending().filter_map(unscrubbed).sum(),
+            replay_log_overflows: self.table.replay_log_overflows,
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
             repair_done_bytes: counts.repaired_bytes,

@@ -31,6 +31,8 @@ pub struct LaneTable {
     pub state_dir: Option<StateDir>,
     /// Whether a lane that the map counts on has turned out to be missing or old.
     pub has_failed: bool,
+    /// How many replay logs have been dropped for want of room.
+    pub replay_log_overflows: u64,
     pub resources: LaneResources,
     pub limits: NodeLimits,
     /// The lanes that have had a message or a timer since the last flush.
@@ -75,6 +77,7 @@ impl LaneTable {
             dormant: DormantLanes::default(),
             state_dir: None,
             has_failed: false,
+            replay_log_overflows: 0,
             resources,
             limits,
             dirty: Vec::new(),
@@ -195,6 +198,9 @@ impl LaneTable {
         let held = self.held.iter().map(|(&id, lane)| (id, lane.reserved_bytes()));
         let dormant = self.dormant.iter().map(|(id, kept)| (id, kept.lane.size_bytes()));
         self.resources.reservations.recount(held.chain(dormant));
+        if let Some(dir) = self.state_dir.as_ref().filter(|_| self.limits.counts_state_files) {
+            self.resources.reservations.count_at_least(dir.used_bytes());
+        }
         self.bound_replay_logs(now);
         // A directory that has been removed still serves the lanes that are open, and makes no more.
         self.state_dir.iter_mut().for_each(|dir| _ = dir.tick());

@@ -7,6 +7,8 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::FallocateFlags;
@@ -17,6 +19,24 @@ use crate::region::STAGGER_BYTES;
 
 /// The least that is allocated at once, unless the system's pages are larger.
 const MIN_CHUNK_BYTES: usize = 16 << 10;
+
+/// The unit of `st_blocks`.
+const BLOCK_BYTES: u64 = 512;
+
+/// The bytes that a directory's mapped files take in the file system, whether or not this process
+/// has touched them. A file that has been removed counts until it is unmapped.
+#[derive(Clone, Default)]
+pub struct FileUsage(Arc<AtomicU64>);
+
+impl FileUsage {
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    fn replace(&self, old_bytes: u64, new_bytes: u64) {
+        self.0.fetch_add(new_bytes.wrapping_sub(old_bytes), Ordering::Relaxed);
+    }
+}
 
 pub struct FileRegion {
     file: File,
@@ -29,12 +49,21 @@ pub struct FileRegion {
     sparse_chunks: PageSet,
     file_bytes: usize,
     has_spilled: bool,
+    usage: FileUsage,
+    /// This file's part of `usage`.
+    counted_bytes: u64,
+}
+
+impl Drop for FileRegion {
+    fn drop(&mut self) {
+        self.usage.replace(self.counted_bytes, 0);
+    }
 }
 
 impl FileRegion {
     /// Maps a file, with address space for it to grow to `capacity`. Its length is the file's.
     #[allow(unsafe_code)]
-    pub fn open(file: File, capacity: usize) -> io::Result<Self> {
+    pub fn open(file: File, capacity: usize, usage: FileUsage) -> io::Result<Self> {
         let chunk_bytes = MIN_CHUNK_BYTES.max(rustix::param::page_size());
         let capacity = (capacity + STAGGER_BYTES).next_multiple_of(chunk_bytes);
         let length = file.metadata()?.len() as usize;
@@ -54,6 +83,8 @@ impl FileRegion {
             sparse_chunks,
             file_bytes,
             has_spilled: false,
+            usage,
+            counted_bytes: 0,
         };
         if region.try_allocate(0..length) {
             Ok(region)
@@ -101,6 +132,7 @@ impl FileRegion {
             return false;
         }
         self.file_bytes = self.file_bytes.max(end);
+        self.recount_usage();
         (first..chunks.end).for_each(|chunk| self.sparse_chunks.insert(chunk));
         while self.sparse_chunks.contains((self.dense_bytes / self.chunk_bytes) as u32) {
             self.sparse_chunks.remove((self.dense_bytes / self.chunk_bytes) as u32);
@@ -133,6 +165,7 @@ impl FileRegion {
     fn release_from(&mut self, boundary: usize) {
         if boundary < self.file_bytes {
             self.file.set_len(boundary as u64).expect("a tmpfs can always shorten a file");
+            self.recount_usage();
         }
         let released = self.chunks_of(boundary..self.file_bytes);
         self.file_bytes = self.file_bytes.min(boundary);
@@ -141,6 +174,13 @@ impl FileRegion {
         } else {
             released.for_each(|chunk| self.sparse_chunks.remove(chunk));
             self.dense_bytes = self.dense_bytes.min(boundary);
+        }
+    }
+
+    fn recount_usage(&mut self) {
+        if let Ok(stat) = rustix::fs::fstat(&self.file) {
+            let bytes = stat.st_blocks as u64 * BLOCK_BYTES;
+            self.usage.replace(std::mem::replace(&mut self.counted_bytes, bytes), bytes);
         }
     }
 

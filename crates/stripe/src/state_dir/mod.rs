@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use probes::{RarePath, reach};
 use serde::{Deserialize, Serialize};
 
-use self::file_region::FileRegion;
+use self::file_region::{FileRegion, FileUsage};
 use self::identity::{DirIdentity, Distrust, file_id};
 use self::log::{FILE_FORMAT, LOG_CAPACITY_BYTES, LaneLog, LogError};
 use crate::pages::LanePages;
@@ -63,6 +63,7 @@ pub struct StateDir {
     geometry: Geometry,
     identity: DirIdentity,
     next_number: u64,
+    usage: FileUsage,
 }
 
 /// What a directory held when it was opened.
@@ -104,7 +105,8 @@ impl StateDir {
         let (identity, verdict) = DirIdentity::lock(path, boot_id)?;
         let numbers = lane_numbers(path)?;
         let next_number = numbers.last().map_or(0, |last| last + 1);
-        let mut dir = Self { path: path.into(), geometry, identity, next_number };
+        let usage = FileUsage::default();
+        let mut dir = Self { path: path.into(), geometry, identity, next_number, usage };
         let distrust = verdict.err().filter(|_| !numbers.is_empty());
         let mut restored = RestoredLanes { distrust, ..RestoredLanes::default() };
         for stem in numbers.into_iter().map(|number| path.join(number.to_string())) {
@@ -148,6 +150,11 @@ impl StateDir {
         self.identity.advance_clock()
     }
 
+    /// The memory that its lanes' files take, including pages that this process has not touched.
+    pub fn used_bytes(&self) -> u64 {
+        self.usage.bytes()
+    }
+
     /// The room that its file system has left.
     pub fn free_bytes(&self) -> u64 {
         self.identity.free_bytes()
@@ -182,7 +189,7 @@ impl StateDir {
         let mut map = |extension, capacity| {
             let file = open_private(&stem.with_extension(extension), create)?;
             id = id.rotate_left(21) ^ file_id(&file)?;
-            FileRegion::open(file, capacity)
+            FileRegion::open(file, capacity, self.usage.clone())
         };
         let [bytes_capacity, sums_capacity] = LanePages::capacities(&self.geometry);
         let planes = [map("pages", bytes_capacity)?, map("sums", sums_capacity)?];

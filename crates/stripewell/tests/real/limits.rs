@@ -110,15 +110,23 @@ fn raw_bytes(batches: &[Batch]) -> u64 {
     batches.len() as u64 * KEYS_PER_BATCH * VALUE_BYTES as u64
 }
 
-fn bounded_cluster(nodes: usize) -> TestCluster {
+fn bounded_plan(nodes: usize) -> ClusterPlan {
     let node_flags = vec!["--memory".into(), format!("{}MiB", MEMORY_BYTES >> 20)];
-    TestCluster::start(ClusterPlan { nodes, node_flags, ..ClusterPlan::new(BINARY) }).unwrap()
+    ClusterPlan { nodes, node_flags, ..ClusterPlan::new(BINARY) }
+}
+
+fn bounded_cluster(nodes: usize) -> TestCluster {
+    TestCluster::start(bounded_plan(nodes)).unwrap()
 }
 
 fn check_memory(cluster: &TestCluster) -> Result<()> {
     for node in cluster.running_nodes() {
         let peak = cluster.supervised(ProcessId::Node(node)).process().peak_resident_bytes()?;
         ensure!(peak <= MEMORY_BYTES, "node{node} has had {} KiB resident", peak >> 10);
+        if cluster.plan().keeps_lanes {
+            let all = cluster.resident_bytes(node)?;
+            ensure!(all <= MEMORY_BYTES, "node{node} and its files take {} KiB", all >> 10);
+        }
     }
     Ok(())
 }
@@ -126,6 +134,12 @@ fn check_memory(cluster: &TestCluster) -> Result<()> {
 #[test]
 fn a_full_cluster_keeps_within_its_memory_serves_reads_and_deletes_and_survives_two_deaths() {
     stay_full(&mut bounded_cluster(9)).unwrap();
+}
+
+#[test]
+fn a_full_cluster_keeps_its_state_directories_within_its_memory_too() {
+    let plan = ClusterPlan { keeps_lanes: true, ..bounded_plan(9) };
+    stay_full(&mut TestCluster::start(plan).unwrap()).unwrap();
 }
 
 fn stay_full(cluster: &mut TestCluster) -> Result<()> {

@@ -155,6 +155,7 @@ fn with_a_state_directory_the_same_command_brings_the_data_back() -> Result<()> 
         std::fs::remove_dir_all(dir.path())?;
         let mut up = Up::start(&ports, dir.path(), &flags)?;
         assert_eq!(redis_cli(ports[0].number(), &[], &increments)?, [count; 100]);
+        wait_for_status(&ports[0], |status| status["nodes"].as_array().map(Vec::len) == Some(3))?;
         let rival = Up::command(&ports[3..], &dir.path().join("rival"), &flags);
         expect_failure(rival, "choose another --state-dir: another `up` is using it")?;
         let children = up.children()?;

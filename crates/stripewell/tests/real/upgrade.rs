@@ -1,4 +1,4 @@
-//! Rolling upgrades, as docs/operations.md tells them. There is one release, which stands for
+//! Rolling upgrades, of nodes that have no state directory. There is one release, which stands for
 //! others by pretending to their protocol versions. Each of those has a layout of its own.
 
 use anyhow::{Result, ensure};

@@ -1,0 +1,74 @@
+//! Which nodes should be restarted, which are coming back, and whether one more may be stopped.
+
+use std::collections::BTreeSet;
+
+use crate::format::addresses;
+use crate::{ClusterStatus, Health, NodeStatus, pluralize};
+
+impl ClusterStatus {
+    /// The absent nodes whose state directories may hold lanes that the map still counts on.
+    pub fn restartable_nodes(&self) -> Vec<&NodeStatus> {
+        self.awaited_nodes().filter(|node| node.lanes() > 0).collect()
+    }
+
+    pub(crate) fn catching_up_nodes(&self) -> Vec<&NodeStatus> {
+        self.nodes.iter().filter(|node| node.catching_up_lanes > 0).collect()
+    }
+
+    /// The absent nodes that keep their lanes, and at whose address no other process has joined.
+    fn awaited_nodes(&self) -> impl Iterator<Item = &NodeStatus> {
+        let living = self.nodes.iter().filter(|node| node.living);
+        let taken: BTreeSet<_> = living.map(|node| &node.address).collect();
+        self.nodes.iter().filter(move |node| node.keeps_lanes && !taken.contains(&node.address))
+    }
+
+    /// The nodes at these client addresses, if by this status they can be restarted together with no
+    /// rebuild and at the cost of one lane of any stripe. Otherwise, the reason why not.
+    ///
+    /// A status does not show a failure at once, so a single one is no proof.
+    pub fn check_safe_to_stop(&self, targets: &[String]) -> Result<Vec<&NodeStatus>, String> {
+        if self.health != Health::Protected {
+            return Err(format!("the cluster is {}. {}", self.health, self.summary));
+        }
+        if let Some(reason) = &self.suspended_reason {
+            return Err(reason.clone());
+        }
+        if let Some(address) = self.waiting.first() {
+            return Err(format!("{address} is joining"));
+        }
+        let catching_up = self.catching_up_nodes();
+        if !catching_up.is_empty() {
+            return Err(format!("lanes are being given back to {}", addresses(&catching_up)));
+        }
+        // A small node is rebuilt sooner than it is restarted. It stays listed for a few seconds.
+        if let Some(node) = self.awaited_nodes().find(|node| !node.draining) {
+            return Err(format!("{} has just stopped, and may be restarting", node.address));
+        }
+        for stripe in &self.stripes {
+            let mut lanes =
+                stripe.places.iter().flatten().filter(|it| targets.contains(&it.address));
+            if let Some((one, other)) = lanes.next().zip(lanes.next()) {
+                return Err(format!(
+                    "{} and {} share a stripe: stop one host at a time",
+                    one.address, other.address
+                ));
+            }
+        }
+        targets.iter().map(|address| self.check_keeps_its_lanes(address)).collect()
+    }
+
+    fn check_keeps_its_lanes(&self, address: &str) -> Result<&NodeStatus, String> {
+        let node = self.nodes.iter().find(|node| node.living && node.address == address);
+        match node {
+            None => Err(format!("no living node takes clients at {address}")),
+            Some(node) if !node.keeps_lanes && node.lanes() > 0 => {
+                Err(format!("{address} has no state directory: drain it first"))
+            }
+            Some(node) if node.unkept_lanes() > 0 => Err(format!(
+                "{} of {address} would not survive a restart: drain it first",
+                pluralize(node.unkept_lanes(), "lane")
+            )),
+            Some(node) => Ok(node),
+        }
+    }
+}
