@@ -78,7 +78,7 @@ impl AdminQueue {
     /// Applies only a request to accept loss, and returns whether any lane was given up. The other
     /// requests wait, and so does this one if nothing is yet known to be lost.
     pub fn accept_loss_alone(&mut self, builder: &mut MapBuilder, input: &PlanInput) -> bool {
-        let lost = plan::accept_loss(builder, input).filter(|slots| !slots.is_empty());
+        let lost = plan::accept_loss(builder, input).ok().filter(|slots| !slots.is_empty());
         for pending in &mut self.pending {
             let slots = lost.as_ref().filter(|_| pending.request == AdminRequest::AcceptLoss);
             pending.reply = slots.cloned().map(AdminReply::LossAccepted);
@@ -133,12 +133,11 @@ impl PendingAdminRequest {
             AdminRequest::CancelDrain { address } => {
                 set_draining(&mut builder.map, address, false).map(|_| AdminReply::Done)
             }
-            AdminRequest::AcceptLoss => match (plan::accept_loss(builder, input), &self.reply) {
-                (None, _) => Err("no node is up to take the lost lanes: start some".to_owned()),
-                (Some(none), Some(tried @ AdminReply::LossAccepted(_))) if none.is_empty() => {
+            AdminRequest::AcceptLoss => match (plan::accept_loss(builder, input)?, &self.reply) {
+                (none, Some(tried @ AdminReply::LossAccepted(_))) if none.is_empty() => {
                     Ok(tried.clone())
                 }
-                (Some(slots), _) => Ok(AdminReply::LossAccepted(slots)),
+                (slots, _) => Ok(AdminReply::LossAccepted(slots)),
             },
         }
     }

@@ -1,16 +1,20 @@
 //! Gives up the lanes that cannot be rebuilt, when an operator accepts the loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{Holder, LaneId, MemberState, NodeId, SlotRange, Stripe, StripeId};
 use probes::RarePath;
 
 use super::repair::successor;
-use super::{MapBuilder, Placement, PlanInput};
+use super::returns::KeptLanes;
+use super::{AbsenceCause, Liveness, MapBuilder, Placement, PlanInput};
 
-/// Reopens every lost lane, empty, and returns their slots. If there is no node to put them on, it
-/// returns `None`, and `builder` must be discarded.
-pub(crate) fn accept_loss(builder: &mut MapBuilder, input: &PlanInput) -> Option<Vec<SlotRange>> {
+/// Reopens every lost lane, empty, and returns their slots. A lane in the state directory of a restarted
+/// node is not lost. After an error, `builder` must be discarded.
+pub(crate) fn accept_loss(
+    builder: &mut MapBuilder,
+    input: &PlanInput,
+) -> Result<Vec<SlotRange>, String> {
     mark_dead(input.unwitnessed.iter().copied(), builder, input);
     let reporting = input.reports.values().filter(|report| report.heard);
     let stats = reporting.filter_map(|report| report.stats);
@@ -18,26 +22,51 @@ pub(crate) fn accept_loss(builder: &mut MapBuilder, input: &PlanInput) -> Option
         stats.flat_map(|it| &it.undecodable_lanes).copied().collect();
 
     let mut placement = Placement::of(&builder.map, input).without_data();
+    let kept = KeptLanes::of(input);
     let (mut lost, mut given_up) = (BTreeSet::new(), BTreeSet::new());
     for id in builder.stripe_ids() {
         let stripe = builder.map.stripe(id).clone();
+        let lane = |place| LaneId { stripe: id, place };
+        let away = || stripe.placed().filter(|(_, it)| it.whole && builder.is_away(it.node));
+        let restarted = away()
+            .filter_map(|(place, _)| Some((place, kept.reopened_holder(lane(place), builder)?)));
+        let restarted: BTreeMap<u8, Holder> = restarted.collect();
         let is_intact = |&(place, holder): &(u8, Holder)| {
-            let lane = LaneId { stripe: id, place };
-            holder.whole && !builder.is_away(holder.node) && !undecodable.contains(&lane)
+            restarted.contains_key(&place)
+                || holder.whole
+                    && !builder.is_away(holder.node)
+                    && !undecodable.contains(&lane(place))
         };
         let intact: Vec<u8> = stripe.placed().filter(is_intact).map(|(place, _)| place).collect();
         let k = builder.map.code.k;
-        let is_damaged = (0..k).any(|place| undecodable.contains(&LaneId { stripe: id, place }));
+        let is_damaged = (0..k).any(|place| undecodable.contains(&lane(place)));
         if intact.len() < usize::from(k) || is_damaged {
+            away().try_for_each(|(_, holder)| check_not_running(holder.node, builder, input))?;
             let emptied: Vec<u8> = (0..k).filter(|place| !intact.contains(place)).collect();
             given_up
                 .extend(stripe.placed().map(|(_, it)| it.node).filter(|&it| builder.is_away(it)));
-            reopen(id, &stripe, &emptied, builder, &mut placement)?;
-            lost.extend(emptied.into_iter().map(|place| LaneId { stripe: id, place }));
+            for (&place, &holder) in restarted.range(..k) {
+                builder.assign(lane(place), Some(holder));
+            }
+            reopen(id, &stripe, &emptied, builder, &mut placement)
+                .ok_or("no node is up to take the lost lanes: start some")?;
+            lost.extend(emptied.into_iter().map(lane));
         }
     }
     mark_dead(given_up, builder, input);
-    Some(builder.map.slots.iter().filter(|range| lost.contains(&range.lane)).copied().collect())
+    Ok(builder.map.slots.iter().filter(|range| lost.contains(&range.lane)).copied().collect())
+}
+
+/// A node that only its peers cannot reach still has its lanes, and its links may be about to recover.
+fn check_not_running(node: NodeId, builder: &MapBuilder, input: &PlanInput) -> Result<(), String> {
+    match input.liveness(node) {
+        Liveness::Absent { cause: AbsenceCause::Blamed, .. } => Err(format!(
+            "{} is running and has lanes that would be given up, but its peers cannot reach it: \
+             mend its network, or stop it",
+            builder.map.members[&node].profile.client_address
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// Starts the `emptied` data lanes from nothing, and every parity afresh from the data.

@@ -17,17 +17,55 @@ use probes::RarePath;
 
 use super::{EvictionTimers, MapBuilder, Placement, PlanInput};
 
-/// The lanes that living nodes have kept, with the incarnation that each was filled for.
-type KeptLanes = BTreeMap<StripeId, Vec<(u8, MapVersion, NodeId)>>;
+/// The lanes that living nodes have kept, by stripe.
+pub(super) struct KeptLanes(BTreeMap<StripeId, Vec<KeptCopy>>);
 
-fn kept_lanes(input: &PlanInput) -> KeptLanes {
-    let mut kept = KeptLanes::new();
-    for (&node, report) in input.reports.iter().filter(|(node, _)| input.is_living(**node)) {
-        for &(lane, origin) in report.kept {
-            kept.entry(lane.stripe).or_default().push((lane.place, origin, node));
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct KeptCopy {
+    place: u8,
+    /// The incarnation that the pages were filled for.
+    origin: MapVersion,
+    node: NodeId,
+}
+
+impl KeptLanes {
+    pub fn of(input: &PlanInput) -> Self {
+        let mut kept = BTreeMap::<_, Vec<_>>::new();
+        for (&node, report) in input.reports.iter().filter(|(node, _)| input.is_living(**node)) {
+            for &(LaneId { stripe, place }, origin) in report.kept {
+                kept.entry(stripe).or_default().push(KeptCopy { place, origin, node });
+            }
         }
+        Self(kept)
     }
-    kept
+
+    /// A new holder for `lane` on a node that has its present holder's pages, if there is one.
+    pub fn reopened_holder(&self, lane: LaneId, builder: &MapBuilder) -> Option<Holder> {
+        let holder = builder.map.holder(lane).filter(|holder| holder.whole)?;
+        let copies = || self.in_stripe(lane.stripe).filter(|copy| copy.place == lane.place);
+        // Pages of a version that the map does not know mean that the store is an old copy, and
+        // that this holder has been replaced since.
+        if copies()
+            .any(|it| it.origin > holder.origin() && !builder.map.history.includes(it.origin))
+        {
+            return None;
+        }
+        let stripe = builder.map.stripe(lane.stripe);
+        let is_new = |node| stripe.holders().all(|(_, it)| it.node != node);
+        let copy = copies().find(|copy| copy.origin == holder.origin() && is_new(copy.node))?;
+        Some(renew(holder, copy.node, builder))
+    }
+
+    fn in_stripe(&self, id: StripeId) -> impl Iterator<Item = KeptCopy> {
+        self.0.get(&id).into_iter().flatten().copied()
+    }
+}
+
+/// The same holder in a new incarnation on `node`, which has its pages if it was whole.
+fn renew(holder: Holder, node: NodeId, builder: &MapBuilder) -> Holder {
+    let Holder { whole, stand_in, .. } = holder;
+    let reopened_from = whole.then(|| holder.origin());
+    Holder { whole, stand_in, reopened_from, ..builder.new_holder(node) }
 }
 
 /// Reopens each stripe that has under k whole lanes on living nodes, and k with those that are kept.
@@ -36,25 +74,15 @@ pub(crate) fn reopen_stripes(
     input: &PlanInput,
     timers: &mut EvictionTimers,
 ) {
-    let k = usize::from(builder.map.code.k);
-    for (id, kept) in kept_lanes(input) {
-        let Some(stripe) = builder.map.stripes.get(usize::from(id.0)) else { continue };
-        let successor = |place: u8, holder: Holder| {
-            let is_new = |node| stripe.holders().all(|(_, it)| it.node != node);
-            let has_it = |&&(at, origin, node): &&_| {
-                (at, origin) == (place, holder.origin()) && is_new(node)
-            };
-            // Pages of a version that the map does not know mean that the store is an old copy, and
-            // that this holder has been replaced since.
-            let is_later = |&(at, origin, _): &(u8, MapVersion, NodeId)| {
-                at == place && origin > holder.origin() && !builder.map.history.includes(origin)
-            };
-            kept.iter().find(has_it).filter(|_| !kept.iter().any(is_later)).map(|&(.., node)| node)
-        };
+    let (k, kept) = (usize::from(builder.map.code.k), KeptLanes::of(input));
+    for id in builder.stripe_ids().filter(|id| kept.0.contains_key(id)) {
+        let stripe = builder.map.stripe(id);
         let whole = || stripe.placed().filter(|(_, holder)| holder.whole);
         let away = || whole().filter(|(_, holder)| !input.is_living(holder.node));
-        let successors: BTreeMap<u8, NodeId> =
-            away().filter_map(|(place, it)| Some((place, successor(place, it)?))).collect();
+        let successor =
+            |place| Some((place, kept.reopened_holder(LaneId { stripe: id, place }, builder)?));
+        let successors: BTreeMap<u8, Holder> =
+            away().filter_map(|(place, _)| successor(place)).collect();
         let living = whole().count() - away().count();
         let is_complete = successors.len() == away().count();
         if living < k
@@ -68,13 +96,11 @@ pub(crate) fn reopen_stripes(
 
 /// A holder that is still away is renewed too, since its streams with the restarted ones are broken. If
 /// it stays away, it is replaced in the usual way.
-fn reopen(id: StripeId, successors: &BTreeMap<u8, NodeId>, builder: &mut MapBuilder) {
+fn reopen(id: StripeId, successors: &BTreeMap<u8, Holder>, builder: &mut MapBuilder) {
     probes::reach(RarePath::StripeReopened);
     for (place, holder) in builder.map.stripe(id).clone().placed() {
-        let node = successors.get(&place).copied().unwrap_or(holder.node);
-        let Holder { whole, stand_in, .. } = holder;
-        let reopened_from = whole.then(|| holder.origin());
-        let renewed = Holder { whole, stand_in, reopened_from, ..builder.new_holder(node) };
+        let renewed =
+            successors.get(&place).copied().unwrap_or(renew(holder, holder.node, builder));
         builder.stripe_mut(id).places[usize::from(place)] = Some(renewed);
     }
     builder.stripe_mut(id).incoming = None;
@@ -84,7 +110,7 @@ fn reopen(id: StripeId, successors: &BTreeMap<u8, NodeId>, builder: &mut MapBuil
 ///
 /// Parities go first, because the log that a data lane's heir keeps for them goes when it gives the lane back.
 pub(crate) fn start_returns(builder: &mut MapBuilder, input: &PlanInput) {
-    let (kept, mut placement) = (kept_lanes(input), None);
+    let (kept, mut placement) = (KeptLanes::of(input), None);
     for id in builder.stripe_ids() {
         let stripe = builder.map.stripe(id);
         if let Some(PlannedMove { place, holder, has_pages: true }) = stripe.incoming {
@@ -96,17 +122,19 @@ pub(crate) fn start_returns(builder: &mut MapBuilder, input: &PlanInput) {
             builder.stripe_mut(id).incoming = None;
         }
         let stripe = builder.map.stripe(id);
-        let Some(kept) = kept.get(&id) else { continue };
-        if stripe.halted || !stripe.placed().all(|(_, holder)| input.is_living(holder.node)) {
+        if !kept.0.contains_key(&id)
+            || stripe.halted
+            || !stripe.placed().all(|(_, holder)| input.is_living(holder.node))
+        {
             continue;
         }
         let placement = placement.get_or_insert_with(|| Placement::of(&builder.map, input));
-        let may_return = |&&(place, _, node): &&(u8, _, _)| {
+        let may_return = |&KeptCopy { place, node, .. }: &KeptCopy| {
             usize::from(place) < stripe.places.len()
                 && stripe.placed().all(|(_, holder)| holder.node != node)
                 && placement.may_return(node, LaneId { stripe: id, place }, stripe)
         };
-        if let Some(&(place, _, node)) = kept.iter().filter(may_return).max() {
+        if let Some(KeptCopy { place, node, .. }) = kept.in_stripe(id).filter(may_return).max() {
             let holder = builder.new_holder(node);
             builder.stripe_mut(id).incoming = Some(PlannedMove { place, holder, has_pages: true });
         }

@@ -216,3 +216,18 @@ fn a_node_that_another_controller_has_just_brought_back_is_not_given_up() {
     );
     assert_eq!(cluster.member_state(0), Some(MemberState::Up));
 }
+
+#[test]
+fn a_loss_is_not_accepted_while_a_node_with_its_lanes_is_only_cut_off_from_its_peers() {
+    let mut cluster = TestCluster::of(9);
+    cluster.set(0..3, Killed);
+    (4..9).for_each(|peer| cluster.cut(3, peer));
+    cluster.run(ms(5000));
+    assert_eq!(cluster.member_state(3), Some(MemberState::Silent));
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss);
+    assert!(matches!(reply, AdminReply::Refused(reason) if reason.contains("is running")));
+
+    cluster.heal();
+    cluster.run(ms(5000));
+    assert!(matches!(cluster.admin_request(AdminRequest::AcceptLoss), AdminReply::LossAccepted(_)));
+}

@@ -163,7 +163,9 @@ impl LossOracle {
                     && heir.incarnation == after.version()
             })
             .map(|(lane, former)| {
-                let is_lost = self.is_unrecoverable(id) && !is_intact(former, processes);
+                let is_lost = self.is_unrecoverable(id)
+                    && !is_intact(former, processes)
+                    && !is_kept(lane, former, after, processes);
                 if is_lost { Ok(lane) } else { Err(Violation::GivenUp(lane)) }
             })
             .collect()
@@ -190,6 +192,15 @@ fn check_slack(
 
 fn is_intact(holder: Holder, processes: &ProcessTable) -> bool {
     holder.whole && processes.address_of(holder.node).is_some()
+}
+
+/// Whether a restarted node has a whole holder's pages, and they are not known to be stale.
+pub fn is_kept(lane: LaneId, holder: Holder, map: &ClusterMap, processes: &ProcessTable) -> bool {
+    let kept = processes.living().flat_map(|(_, node)| node.kept_lanes());
+    let origins = Vec::from_iter(kept.filter(|&(it, _)| it == lane).map(|(_, origin)| origin));
+    // A later origin that the map does not know shows that the store has lost a replacement.
+    let is_stale = origins.iter().any(|&it| it > holder.origin() && !map.history.includes(it));
+    holder.whole && origins.contains(&holder.origin()) && !is_stale
 }
 
 fn whole(stripe: &Stripe) -> impl Iterator<Item = Holder> {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cluster::{ClusterMap, LaneId, Member, MemberState, NodeId, Stripe, StripeId};
 use status::Health;
 
+use super::loss_oracle::is_kept;
 use super::{LossOracle, Violation};
 use crate::actor::NodeAddress;
 use crate::fleet::ProcessTable;
@@ -47,15 +48,9 @@ fn stripe_flaw(
         is_spare(member, stripe, map)
             && (is_owed_room(map, processes) || has_room(*node, member, id, processes))
     });
-    let kept = Vec::from_iter(processes.living().flat_map(|(_, node)| node.kept_lanes()));
     let is_at_hand = |&(place, holder): &(u8, cluster::Holder)| {
-        let (lane, origin) = (LaneId { stripe: id, place }, holder.origin());
-        // The store has lost the change that replaced this holder, so its pages may be stale.
-        let is_superseded = kept
-            .iter()
-            .any(|&(it, later)| it == lane && later > origin && !map.history.includes(later));
-        let is_kept = kept.contains(&(lane, origin)) && !is_superseded;
-        holder.whole && (is_kept || processes.address_of(holder.node).is_some())
+        holder.whole && processes.address_of(holder.node).is_some()
+            || is_kept(LaneId { stripe: id, place }, holder, map, processes)
     };
     if stripe.halted && stripe.placed().filter(is_at_hand).count() >= map.code.k.into() {
         Some("is halted, though k whole lanes are on living nodes")
