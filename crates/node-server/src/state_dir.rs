@@ -1,4 +1,4 @@
-//! Opening `--state-dir`, saying what was found there, and noting which lanes crash the node.
+//! Opens `--state-dir`, logs what was found there, and records which lanes crash the node.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -14,7 +14,8 @@ use stripe::StateDir;
 
 /// A line for each panic: the Unix time in seconds, and the stripe and place that were being worked on.
 const CRASHES_FILE: &str = "crashes";
-/// A lane that two panics have fallen in within this long is rebuilt rather than caught up.
+/// A lane is rebuilt rather than caught up if the node has panicked twice within this long while
+/// working on it.
 const CRASH_WINDOW_S: u64 = 3600;
 
 pub fn open(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<RestoredState> {

@@ -37,18 +37,18 @@ impl DormantLane {
         self.streams.iter().map(DeltaStream::length).max().unwrap_or(0)
     }
 
-    /// Whether it has every page, as it must to resume.
+    /// Whether the lane has every page, which [`Parity::resume`](crate::Parity::resume) requires.
     pub fn is_complete(&self) -> bool {
         self.absent.is_empty()
     }
 
-    /// The memory that its pages and undo logs take.
+    /// The memory that the lane's pages and undo logs take.
     pub fn size_bytes(&self) -> u64 {
         self.pages.size_bytes()
             + self.streams.iter().map(DeltaStream::unstable_bytes).sum::<usize>() as u64
     }
 
-    /// Changes what its files, if it has any, say that it is.
+    /// Writes a new label to the lane's files, if it has any.
     pub fn relabel(&mut self, label: LaneLabel) {
         self.pages.set_label(label);
         DeltaStream::checkpoint(&self.streams, &mut self.pages);

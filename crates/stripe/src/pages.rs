@@ -22,15 +22,16 @@ pub type PageChecksum = [u8; CHECKSUM_BYTES];
 
 /// The pages of a data or parity lane. Pages beyond the allocated ones count as zeros.
 ///
-/// If they are in files, every change first logs the bytes that it overwrites. The holder then ends
-/// the change with [`Self::log`], [`Self::checkpoint`] or [`Self::reverse`].
+/// If the pages are in files, every change first logs the bytes that it overwrites. The holder then
+/// ends the change with [`Self::log`], [`Self::checkpoint`] or [`Self::reverse`].
 pub struct LanePages {
     geometry: Geometry,
     bytes: MemoryRegion,
     checksums: MemoryRegion,
     hash_of_zeros: u64,
     files: Option<Box<LaneFiles>>,
-    /// Whether it has every page. Only then is it worth restoring, and so only then is a log kept.
+    /// Whether the lane has every page. An incomplete lane is not worth restoring, so it keeps no
+    /// log.
     is_complete: bool,
     /// The XOR of all the checksums, while a log is kept. It ties the log to the other two files.
     sums_digest: u32,
@@ -40,14 +41,18 @@ pub struct LanePages {
 
 impl LanePages {
     pub fn new(geometry: Geometry) -> Self {
-        Self::over(geometry, Self::capacities(&geometry).map(MemoryRegion::with_capacity), None)
+        Self::from_regions(
+            geometry,
+            Self::capacities(&geometry).map(MemoryRegion::with_capacity),
+            None,
+        )
     }
 
     pub(crate) fn in_files(geometry: Geometry, planes: [FileRegion; 2], files: LaneFiles) -> Self {
-        Self::over(geometry, planes.map(MemoryRegion::File), Some(Box::new(files)))
+        Self::from_regions(geometry, planes.map(MemoryRegion::File), Some(Box::new(files)))
     }
 
-    fn over(
+    fn from_regions(
         geometry: Geometry,
         [bytes, checksums]: [MemoryRegion; 2],
         files: Option<Box<LaneFiles>>,
@@ -118,7 +123,8 @@ impl LanePages {
         self.bytes.allocate(from as usize..end as usize);
     }
 
-    /// Sets room aside for a lane of `length` bytes to grow to `limit`, and tells whether there was any.
+    /// Allocates file space for a lane of `length` bytes to grow to `limit`. Returns false if there
+    /// is not enough.
     pub fn reserve(&mut self, length: u32, limit: u32) -> bool {
         let (MemoryRegion::File(bytes), MemoryRegion::File(checksums)) =
             (&mut self.bytes, &mut self.checksums)
@@ -130,7 +136,7 @@ impl LanePages {
             && bytes.try_allocate(length as usize..self.geometry.bytes_of(pages) as usize)
     }
 
-    /// Gives back the room that was set aside beyond `limit`.
+    /// Frees the file space that was reserved beyond `limit`.
     pub fn release_room(&mut self, limit: u32) {
         if let MemoryRegion::File(bytes) = &mut self.bytes {
             bytes.trim(self.geometry.bytes_of(self.geometry.page_count(limit)) as usize);
@@ -201,7 +207,7 @@ impl LanePages {
         self.sums_digest ^= digest(bytes);
     }
 
-    /// Undoes a data lane's change that was not committed, which is `delta`.
+    /// Rolls back `delta`, an uncommitted change to a data lane, in the pages and in the log.
     pub fn reverse(&mut self, delta: &[u8]) {
         self.xor_delta(delta);
         if let Some(files) = self.files.as_mut().filter(|files| files.log.is_kept()) {
@@ -209,11 +215,12 @@ impl LanePages {
         }
     }
 
-    /// Commits the change that is under way by a record, which is given the checksums' digest.
+    /// Commits the change that is under way by appending a record. `record` is passed the XOR of
+    /// all the checksums.
     #[inline]
     pub fn log<'r>(&mut self, record: impl FnOnce(u32) -> LogRecord<'r>) {
         if self.files.as_ref().is_some_and(|files| files.log.is_kept())
-            && self.fill_files()
+            && self.allocate_unwritten_pages()
             && let Some(files) = &mut self.files
         {
             files.log.append(&record(self.sums_digest));
@@ -234,7 +241,7 @@ impl LanePages {
     /// Commits the change that is under way by starting the log afresh, with the streams' records.
     pub fn checkpoint<'r>(&mut self, streams: impl Iterator<Item = LogRecord<'r>>) {
         if self.is_restorable()
-            && self.fill_files()
+            && self.allocate_unwritten_pages()
             && let Some(files) = &mut self.files
         {
             let (label, file_id, sums_digest) = (files.label, files.file_id, self.sums_digest);
@@ -243,7 +250,7 @@ impl LanePages {
         }
     }
 
-    /// Says whether it has every page.
+    /// Records whether the lane has every page. A lane that loses a page abandons its log.
     #[inline]
     pub fn set_complete(&mut self, is_complete: bool) {
         if std::mem::replace(&mut self.is_complete, is_complete) && !is_complete {
@@ -251,7 +258,8 @@ impl LanePages {
         }
     }
 
-    /// Whether it is in files that have run out of room, and so would not survive a restart.
+    /// Whether the lane's files have run out of space, so that the lane would not survive a
+    /// restart.
     pub fn has_spilled(&self) -> bool {
         let has_spilled = |region: &MemoryRegion| matches!(region, MemoryRegion::File(file) if file.has_spilled());
         has_spilled(&self.bytes)
@@ -259,7 +267,7 @@ impl LanePages {
             || self.files.as_ref().is_some_and(|it| it.log.has_spilled())
     }
 
-    /// Whether it is in files, and all of it is there.
+    /// Whether the lane has every page, and all of them are in its files.
     pub fn is_restorable(&self) -> bool {
         self.files.is_some() && self.is_complete && !self.has_spilled()
     }
@@ -276,15 +284,15 @@ impl LanePages {
         self.files.take().into_iter().for_each(|files| files.remove());
     }
 
-    /// The memory that its log takes.
+    /// The memory that the lane's log takes.
     pub fn log_bytes(&self) -> usize {
         self.files.as_ref().map_or(0, |files| files.log.size_bytes())
     }
 
     /// Allocates any pages that have stayed zero, since a file that is short of its lane counts as
-    /// damaged. Tells whether all is still in the files, and abandons the log if not.
+    /// damaged. If the lane has spilled into private memory, abandons the log and returns false.
     #[inline]
-    fn fill_files(&mut self) -> bool {
+    fn allocate_unwritten_pages(&mut self) -> bool {
         self.bytes.allocate(0..self.bytes().len());
         if self.has_spilled() {
             self.files.iter_mut().for_each(|files| files.log.abandon());

@@ -68,7 +68,8 @@ fn renew(holder: Holder, node: NodeId, builder: &MapBuilder) -> Holder {
     Holder { whole, stand_in, reopened_from, ..builder.new_holder(node) }
 }
 
-/// Reopens each stripe that has under k whole lanes on living nodes, and k with those that are kept.
+/// Reopens each stripe that has fewer than k whole lanes on living nodes, but at least k counting
+/// the dormant lanes that nodes report.
 pub(crate) fn reopen_stripes(
     builder: &mut MapBuilder,
     input: &PlanInput,
@@ -94,8 +95,8 @@ pub(crate) fn reopen_stripes(
     }
 }
 
-/// A holder that is still away is renewed too, since its streams with the restarted ones are broken. If
-/// it stays away, it is replaced in the usual way.
+/// A holder that is still away gets a new incarnation too, since its streams with the restarted
+/// holders are broken. If it stays away, it is replaced in the usual way.
 fn reopen(id: StripeId, successors: &BTreeMap<u8, Holder>, builder: &mut MapBuilder) {
     probes::reach(RarePath::StripeReopened);
     for (place, holder) in builder.map.stripe(id).clone().placed() {
@@ -108,7 +109,8 @@ fn reopen(id: StripeId, successors: &BTreeMap<u8, Holder>, builder: &mut MapBuil
 
 /// Starts one node catching up in each stripe where one can, and ends the attempts that have failed.
 ///
-/// Parities go first, because the log that a data lane's heir keeps for them goes when it gives the lane back.
+/// Parities go first, because they need the replay log of a data lane's heir, which is dropped when
+/// the heir gives the lane back.
 pub(crate) fn start_returns(builder: &mut MapBuilder, input: &PlanInput) {
     let (kept, mut placement) = (KeptLanes::of(input), None);
     for id in builder.stripe_ids() {

@@ -1,4 +1,5 @@
-//! The lanes that a node keeps although the map does not give them to it, in case it gets them back.
+//! The dormant lanes of a node: those that the map does not assign to it, kept in case they are
+//! given back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +7,8 @@ use std::time::Duration;
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use stripe::{DeferredFree, DormantLane};
 
-/// How long a node that the map calls up waits to be given a lane back, before it frees the pages.
+/// How long a node that is `Up` in the map waits to be given a lane back, before it frees the
+/// pages.
 const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -16,11 +18,11 @@ pub struct DormantLanes {
 
 pub struct KeptLane {
     pub lane: DormantLane,
-    /// The incarnation for which its pages were last filled or caught up.
+    /// The incarnation for which the lane's pages were last filled or caught up.
     pub origin: MapVersion,
-    /// Whether it has been crashing the node, and so is used only if it cannot be rebuilt.
+    /// Whether the lane has been crashing the node, and so is used only if it cannot be rebuilt.
     pub is_suspect: bool,
-    /// Since when the stripe has been able to take it back.
+    /// When the wait for [`RETURN_TIMEOUT`] began.
     pub waiting_since: Option<MonoTime>,
 }
 
@@ -31,7 +33,7 @@ impl KeptLane {
 }
 
 impl DormantLanes {
-    /// Of two copies of one lane, the later is kept.
+    /// Adds a lane. Of two copies of one lane, the one with the later origin is kept.
     pub fn insert(&mut self, id: LaneId, kept: KeptLane, deferred_free: &mut DeferredFree) {
         let mut copies = Vec::from_iter(self.lanes.remove(&id).into_iter().chain([kept]));
         copies.sort_by_key(|copy| copy.origin);
@@ -53,8 +55,8 @@ impl DormantLanes {
             .for_each(|kept| kept.lane.discard(deferred_free));
     }
 
-    /// Frees the lanes that will not be asked for. One that the map still counts on is always kept,
-    /// since it may be the only copy.
+    /// Frees the lanes that will not be asked for. A lane whose pages the map still lists as whole
+    /// is always kept, since it may be the only copy.
     pub fn expire(
         &mut self,
         map: &ClusterMap,

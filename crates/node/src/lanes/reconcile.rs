@@ -88,7 +88,7 @@ fn reconcile(table: &mut LaneTable, view: StripeView<'_>, place: u8, now: MonoTi
     table.held.insert(id, Box::new(lane));
 }
 
-/// The role of a holder that goes on into a new epoch. A copy may have become the owner.
+/// The role of an existing holder in a new epoch. An incoming copy may have become the owner.
 fn continue_role(
     table: &mut LaneTable,
     role: LaneRole,
@@ -124,12 +124,12 @@ fn begin_role(
     let (place, config) = (envelope.from.place, view.config());
     let id = LaneId { stripe: view.id, place };
     let label = label(view.map.cluster, id, holder.origin());
-    let is_of_use = |kept: &KeptLane| match holder.reopened_from {
+    let is_usable = |kept: &KeptLane| match holder.reopened_from {
         Some(origin) => kept.origin == origin,
         None => view.is_returning(holder) && kept.lane.is_complete(),
     };
     let mut kept = table.dormant.take(id);
-    if let Some(unwanted) = kept.take_if(|kept| !is_of_use(kept)) {
+    if let Some(unwanted) = kept.take_if(|kept| !is_usable(kept)) {
         unwanted.lane.discard(&mut table.deferred_free);
     }
     let needs_pages = holder.reopened_from.is_some() || view.is_returning(holder);
@@ -229,8 +229,8 @@ impl StripeView<'_> {
         self.stripe.places.iter().all(|place| place.is_some_and(|it| it.whole && !it.stand_in))
     }
 
-    /// Whether a lane that is no longer ours went to the holder that it was being moved to, or was
-    /// itself a copy that is no longer wanted.
+    /// Whether a lane that this node has lost is not worth keeping as dormant: either its planned
+    /// move has finished, or it was an unfinished copy.
     fn has_moved(self, lane: &HeldLane) -> bool {
         let place = lane.envelope.from.place;
         let is_copy = lane.state != LaneState::Whole && !lane.is_returning;
@@ -242,8 +242,9 @@ impl StripeView<'_> {
         (whole as u8).saturating_sub(self.k)
     }
 
-    /// Whether to keep a lane that is no longer this node's. It is kept if it moved by plan, since
-    /// it may yet save its last writes.
+    /// Starts retiring a data lane that a planned move has taken from this node, and returns
+    /// whether the lane is retiring. Such a lane stays for a while, since its last writes may yet
+    /// be saved.
     fn retire(self, lane: &mut HeldLane, now: MonoTime) -> bool {
         let place = lane.envelope.from.place;
         let LaneRole::Data(data) = &mut lane.role else { return false };

@@ -1,4 +1,5 @@
-//! A node's part in holders coming back: keeping its own lanes, and keeping deltas for others'.
+//! A node's part in the return of former holders. The node keeps its own former lanes as dormant,
+//! and keeps replay logs from which other nodes can catch up.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -12,8 +13,8 @@ use super::held::{HeldLane, LaneRole, LaneState};
 use super::table::LaneTable;
 use crate::settings::RestoredState;
 
-/// Deltas are kept this long for a holder whose stripe is whole again without it. It could then only
-/// save the cluster a move.
+/// How long a replay log is kept once its stripe is whole again without the missing holder. By
+/// then, the holder's return would only save the cluster a planned move.
 const REPLAY_LOG_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn label(cluster: ClusterId, lane: LaneId, origin: MapVersion) -> LaneLabel {
@@ -21,7 +22,7 @@ pub fn label(cluster: ClusterId, lane: LaneId, origin: MapVersion) -> LaneLabel 
 }
 
 impl Lanes {
-    /// Keeps all later lanes in a state directory, and takes up those that it holds.
+    /// Adopts the lanes found in a state directory as dormant, and creates all later lanes there.
     pub fn restore(&mut self, state: RestoredState) {
         for (label, lane) in state.lanes {
             let id = LaneId { stripe: StripeId(label.stripe), place: label.place };
@@ -42,13 +43,13 @@ impl Lanes {
         self.restored_cluster
     }
 
-    /// Whether the map counts on a lane that is missing or old here. Only as a new node can this one
-    /// tell the others that it has failed.
+    /// Whether a lane that the map lists as whole is missing or too old here. The node can report
+    /// that only by rejoining under a new id.
     pub fn has_failed(&self) -> bool {
         self.table.has_failed
     }
 
-    /// The lanes that it would take back, or is taking back, with their origins.
+    /// The lanes that this node would take back, or is taking back, with their origins.
     pub fn kept(&self) -> Vec<(LaneId, MapVersion)> {
         let returning = self.table.held.iter().filter(|(_, lane)| lane.is_returning);
         let dormant = self.table.dormant.iter().map(|(id, kept)| (id, kept.origin));
@@ -88,8 +89,8 @@ impl LaneTable {
         lane.discard(&mut self.deferred_free);
     }
 
-    /// Drops the logs that have been kept for long enough, and then the largest until the rest fit.
-    /// Those of stripes that are whole again go first.
+    /// Drops the replay logs that have timed out, and then the largest until the rest fit in their
+    /// limit. The logs of stripes that are whole again go first.
     pub fn bound_replay_logs(&mut self, now: MonoTime) {
         let with_logs = self.data_lanes().filter(|(_, data)| data.owner.has_replay_log());
         let mut logs = Vec::from_iter(with_logs.map(|(id, data)| {

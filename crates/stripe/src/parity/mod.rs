@@ -51,7 +51,8 @@ pub(crate) struct DeltaStream {
     /// The latest owner that sent a message while it was serving. The deltas here belong to its
     /// history.
     author: Incarnation,
-    /// Whether these are that owner's own pages, which have every delta that it sent.
+    /// Whether the pages are the data lane itself, as `author` left it. If so, they include every
+    /// delta that `author` sent.
     was_owner: bool,
     unstable: UnstableLog,
     /// The deltas above this position have yet to be added to the pages. They wait for the next
@@ -118,17 +119,18 @@ impl DeltaStream {
         );
     }
 
-    /// The records that bring this stream to the end of `tail`, where the lane has this `length`.
+    /// The checkpoint's records for this stream: its state at the stable mark, and then each delta
+    /// in `unstable`. `length` is the lane's length after the last of them.
     pub(crate) fn records<'t>(
         &self,
         is_owner: bool,
-        tail: &'t UnstableLog,
+        unstable: &'t UnstableLog,
         length: u32,
         sums_digest: u32,
     ) -> impl Iterator<Item = LogRecord<'t>> + use<'t> {
         let (lane, factor, author, stable) =
-            (self.lane as u8, self.factor, self.author, tail.stable());
-        let stable_length = tail.length_at(stable).unwrap_or(length);
+            (self.lane as u8, self.factor, self.author, unstable.stable());
+        let stable_length = unstable.length_at(stable).unwrap_or(length);
         let first =
             LogRecord::Stream { lane, factor, is_owner, author, stable, length: stable_length };
         let delta = move |(extents, length)| LogRecord::Delta {
@@ -139,10 +141,11 @@ impl DeltaStream {
             sums_digest,
             extents,
         };
-        [first].into_iter().chain(tail.with_lengths_above(stable, length).map(delta))
+        [first].into_iter().chain(unstable.with_lengths_above(stable, length).map(delta))
     }
 
-    /// Applies a record of a log to the streams that the earlier ones made, if it follows from them.
+    /// Applies one log record to the streams that the earlier records built. Returns `None` if the
+    /// record cannot follow those.
     pub(crate) fn replay(
         streams: &mut Vec<Self>,
         record: &LogRecord<'_>,
@@ -231,7 +234,7 @@ impl Parity {
     }
 
     /// Opens a former holder's lane as the stripe's returning copy, and asks each owner to replay
-    /// what it missed.
+    /// the deltas that the lane missed.
     pub fn resume(lane: DormantLane, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
         assert!(lane.is_complete(), "deltas cannot be added to a page that is absent");
         let mut parity = Self::reopen(lane, config);
@@ -345,7 +348,8 @@ impl Parity {
                 self.pages.set_complete(!self.streams.iter().any(is_partial));
             }
             ToFollower::Rewind { position } => {
-                // It may already have unsaved deltas that the owner now waits for it to hold.
+                // This holder may already have the unsaved deltas that the owner is waiting on, in
+                // which case no further delta would prompt an acknowledgement.
                 stream.ack_due = true;
                 self.cut(lane, position);
             }
@@ -366,7 +370,8 @@ impl Parity {
     }
 
     /// Applies the deltas received since the last call, and acknowledges them with one message to
-    /// each owner. If they need much fresh memory, it only readies some, and must be called again.
+    /// each owner. If the deltas need much fresh memory, this only faults some of it in, and
+    /// returns `Pending` to be called again.
     pub fn flush(&mut self, io: &mut dyn LaneIo) -> Poll<()> {
         if self.is_growing() {
             let geometry = self.pages.geometry();
@@ -496,7 +501,7 @@ impl Parity {
         self.pages.flip_bit(self.length(), bit).is_some()
     }
 
-    /// Whether it has every page, in files that would outlive the process.
+    /// Whether the lane has every page, in files that would outlive the process.
     pub fn is_restorable(&self) -> bool {
         self.pages.is_restorable()
     }
@@ -505,7 +510,7 @@ impl Parity {
         self.pages.geometry()
     }
 
-    /// Whether these pages were a data lane's owner's own.
+    /// Whether the pages are data lane `lane` itself, as its owner left it.
     pub(crate) fn was_owner(&self, lane: usize) -> bool {
         self.streams[lane].was_owner
     }
@@ -515,7 +520,8 @@ impl Parity {
         self.streams[lane].stands_at()
     }
 
-    /// Ends the life of a copy: gives up its pages, the length of its lane, and the deltas up to the cut.
+    /// Cuts an incoming copy at `cut`, and takes its pages, length and undo log for the lane's new
+    /// owner.
     pub(crate) fn take_pages(
         &mut self,
         lane: usize,

@@ -17,7 +17,7 @@ use rustix::mm::{MapFlags, ProtFlags};
 use crate::page_set::PageSet;
 use crate::region::STAGGER_BYTES;
 
-/// The least that is allocated at once, unless the system's pages are larger.
+/// The smallest chunk, which is the unit of allocation. A system with larger pages uses those.
 const MIN_CHUNK_BYTES: usize = 16 << 10;
 
 /// The unit of `st_blocks`.
@@ -43,9 +43,9 @@ pub struct FileRegion {
     map: MmapMut,
     length: usize,
     chunk_bytes: usize,
-    /// Every chunk below this offset may be touched.
+    /// Every chunk below this offset has been allocated, and so is safe to touch.
     dense_bytes: usize,
-    /// The chunks above that which may be touched too.
+    /// The allocated chunks above `dense_bytes`.
     sparse_chunks: PageSet,
     file_bytes: usize,
     has_spilled: bool,
@@ -61,7 +61,8 @@ impl Drop for FileRegion {
 }
 
 impl FileRegion {
-    /// Maps a file, with address space for it to grow to `capacity`. Its length is the file's.
+    /// Maps a file, with address space for it to grow to `capacity`. The region starts as long as
+    /// the file.
     #[allow(unsafe_code)]
     pub fn open(file: File, capacity: usize, usage: FileUsage) -> io::Result<Self> {
         let chunk_bytes = MIN_CHUNK_BYTES.max(rustix::param::page_size());
@@ -107,12 +108,12 @@ impl FileRegion {
         &self.map
     }
 
-    /// Whether some of it is in private memory.
+    /// Whether the file system ran out of space, so that part of the region is in private memory.
     pub fn has_spilled(&self) -> bool {
         self.has_spilled
     }
 
-    /// Makes a range safe to touch.
+    /// Makes a range safe to touch: in the file if there is space, and otherwise by spilling.
     #[inline]
     pub fn allocate(&mut self, range: Range<usize>) {
         if range.end > self.dense_bytes && !self.try_allocate(range) {
@@ -120,7 +121,7 @@ impl FileRegion {
         }
     }
 
-    /// Sets room aside in the file system for a range, and tells whether there was any.
+    /// Allocates a range in the file system. Returns false if there is no space.
     pub fn try_allocate(&mut self, range: Range<usize>) -> bool {
         let mut chunks = self.chunks_of(range);
         let Some(first) = chunks.find(|&chunk| !self.is_allocated(chunk)) else { return true };
@@ -141,7 +142,8 @@ impl FileRegion {
         true
     }
 
-    /// Grows by zeros that have yet to be allocated, or drops the end.
+    /// Sets the region's length. Added bytes are zeros, and must be allocated before they are
+    /// touched.
     pub fn resize(&mut self, to: usize) {
         assert!(to <= self.map.len(), "a region never outgrows its capacity");
         if to < self.length {
@@ -154,7 +156,7 @@ impl FileRegion {
         self.length = to;
     }
 
-    /// Gives back the room that was set aside beyond both its length and `bytes`.
+    /// Frees the chunks that lie beyond both the region's length and `bytes`.
     pub fn trim(&mut self, bytes: usize) {
         let boundary = bytes.max(self.length).next_multiple_of(self.chunk_bytes);
         if boundary < self.file_bytes {
@@ -184,7 +186,7 @@ impl FileRegion {
         }
     }
 
-    /// Puts private zeros in the place of every chunk that has not been allocated.
+    /// Maps private, zeroed memory over every chunk that has not been allocated.
     #[cold]
     fn spill(&mut self) {
         let mut start = self.dense_bytes;
@@ -213,7 +215,7 @@ impl FileRegion {
         }
     }
 
-    /// The chunks that a range lies on, but for those at the start that are known to be allocated.
+    /// The chunks that a range overlaps, except those below `dense_bytes`.
     fn chunks_of(&self, range: Range<usize>) -> Range<u32> {
         let start = range.start.max(self.dense_bytes);
         if start >= range.end {

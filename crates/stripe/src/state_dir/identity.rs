@@ -20,7 +20,7 @@ const CLOCK_PREFIX: &str = "clock-";
 /// Why the lanes in a directory cannot be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Distrust {
-    /// The machine has been restarted since.
+    /// The machine has been restarted since the directory was written.
     #[error("it was written before the machine was last started")]
     AnotherBoot,
     /// These are not the files that a node wrote.
@@ -36,11 +36,12 @@ pub struct DirIdentity {
     file: File,
     path: PathBuf,
     contents: String,
+    /// The N of the file `clock-N`: a logical clock, not a time.
     clock: u64,
 }
 
 impl DirIdentity {
-    /// Locks a directory, and tells whether its lanes, if it has any, can be trusted.
+    /// Locks a directory, and returns whether any lanes in it can be trusted.
     pub fn lock(path: &Path, boot_id: &str) -> Result<(Self, Result<(), Distrust>), StateDirError> {
         let mut file = open_private(&path.join("identity"), true)?;
         match file.try_lock() {
@@ -50,7 +51,7 @@ impl DirIdentity {
         let (mut found, boot_line) = (Vec::new(), format!("boot {boot_id}\n"));
         file.read_to_end(&mut found)?;
         let contents = format!("{boot_line}inode {}\n", file_id(&file)?);
-        let clocks = clock_names(path)?;
+        let clocks = clock_numbers(path)?;
         let verdict = if found.starts_with(b"boot ") && !found.starts_with(boot_line.as_bytes()) {
             Err(Distrust::AnotherBoot)
         } else if found != contents.as_bytes() {
@@ -64,9 +65,10 @@ impl DirIdentity {
         Ok((Self { file, path: path.into(), contents, clock }, verdict))
     }
 
-    /// Makes the directory this process's own. Any lanes that it distrusts must be gone by now.
+    /// Rewrites the identity and the clock, so that the next start trusts the directory. The caller
+    /// must first remove the distrusted lanes.
     pub fn renew(&mut self) -> io::Result<()> {
-        for clock in clock_names(&self.path)? {
+        for clock in clock_numbers(&self.path)? {
             fs::remove_file(self.clock_path(clock))?;
         }
         open_private(&self.clock_path(self.clock), true)?;
@@ -80,7 +82,7 @@ impl DirIdentity {
         Ok(())
     }
 
-    /// The room that the directory's file system has left.
+    /// The free space in the directory's file system.
     pub fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.file).map_or(0, |it| it.f_bavail * it.f_frsize)
     }
@@ -95,7 +97,7 @@ pub fn file_id(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.ino())
 }
 
-fn clock_names(path: &Path) -> io::Result<Vec<u64>> {
+fn clock_numbers(path: &Path) -> io::Result<Vec<u64>> {
     let clock =
         |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(CLOCK_PREFIX)?.parse().ok();
     fs::read_dir(path)?.filter_map(|entry| entry.map(clock).transpose()).collect()

@@ -34,24 +34,26 @@ pub const FILE_FORMAT: u32 = 1;
 const BOUNDS_OFFSET: usize = 16;
 const HEADER_BYTES: usize = 64;
 const FRAME_BYTES: usize = 8;
-/// No record is longer than its bytes and this.
+/// The most that a record takes beyond its payload, which is a delta's extents or the old bytes.
 const MAX_RECORD_OVERHEAD_BYTES: usize = 128;
-/// A checkpoint is due once the log is this long, and twice as long as the last checkpoint. It is
-/// short so that the logs of all a node's lanes stay in the processor's cache.
+/// A checkpoint is due once the log is this long, and twice as long as the last checkpoint. The
+/// limit is low so that the logs of all a node's lanes stay in the processor's cache.
 const CHECKPOINT_BYTES: usize = 24 << 10;
 /// Room for the largest change and all that is unsaved before it, several times over.
 pub const LOG_CAPACITY_BYTES: usize = 2 << 30;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum LogRecord<'a> {
-    /// Begins a checkpoint.
+    /// Begins a checkpoint. `file_id` identifies the lane's three files, and `sums_digest` is the
+    /// XOR of all its page checksums. Together they tie the log to the other two files.
     Lane {
         label: LaneLabel,
         #[serde(with = "postcard::fixint::le")]
         file_id: u64,
         sums_digest: u32,
     },
-    /// One data lane's stream at its stable mark. `is_owner` if these pages were that lane's own.
+    /// One data lane's stream at its stable mark. `is_owner` is set if the files hold that data
+    /// lane itself, written by its owner.
     Stream {
         lane: u8,
         factor: u8,
@@ -60,7 +62,7 @@ pub enum LogRecord<'a> {
         stable: Position,
         length: u32,
     },
-    /// The stream's next delta, which is in the pages.
+    /// The stream's next delta, which has already been added to the pages.
     Delta {
         lane: u8,
         author: Incarnation,
@@ -72,6 +74,8 @@ pub enum LogRecord<'a> {
     },
     /// The stream's stable mark has risen.
     Mark { lane: u8, stable: Position },
+    /// The bytes at `offset` before a change overwrote them. `plane` says whether they belong to
+    /// the pages or to their checksums.
     Undo {
         plane: Plane,
         offset: u32,
@@ -102,7 +106,7 @@ pub enum LogError {
 
 pub struct LaneLog {
     region: FileRegion,
-    /// The live records. There are none while the lane could not be restored.
+    /// The live records. The range is empty while the log is not being kept.
     live: Range<usize>,
     /// Where the last commit ends.
     committed_end: usize,
@@ -151,12 +155,13 @@ impl LaneLog {
         Ok(records)
     }
 
-    /// Whether the lane could be restored from it.
+    /// Whether the log is recording changes, so that the lane could be restored after a kill.
     #[inline]
     pub fn is_kept(&self) -> bool {
         self.live.end != 0
     }
 
+    /// Whether the file system ran out of space, so that part of the log is in private memory.
     pub fn has_spilled(&self) -> bool {
         self.region.has_spilled()
     }
@@ -165,13 +170,13 @@ impl LaneLog {
         self.region.bytes().len()
     }
 
-    /// Whether it has no checkpoint, or has grown long enough for the next.
+    /// Whether the log has no checkpoint, or has grown long enough for the next.
     #[inline]
     pub fn wants_checkpoint(&self) -> bool {
         !self.is_kept() || self.live.len() > CHECKPOINT_BYTES.max(2 * self.checkpoint_bytes)
     }
 
-    /// Adds a record. Any but an `Undo` commits the change that is under way.
+    /// Adds a record. Any record but an `Undo` commits the change that is under way.
     #[inline]
     pub fn append(&mut self, record: &LogRecord<'_>) {
         let end = self.write(self.live.end, record);
@@ -201,7 +206,8 @@ impl LaneLog {
         }
     }
 
-    /// Whether a burst has left it far longer than it needs to be. Two checkpoints mend that.
+    /// Whether a burst of writes has left the file far longer than the records need. Within two
+    /// checkpoints the records return to the start, and the file is truncated.
     pub fn is_bloated(&self) -> bool {
         self.size_bytes() > 8 * CHECKPOINT_BYTES + 4 * self.checkpoint_bytes
     }
@@ -212,7 +218,7 @@ impl LaneLog {
         self.committed_end = 0;
     }
 
-    /// Writes a record where no live one is, and tells where it ends.
+    /// Writes a record outside the live range, and returns the offset of its end.
     #[inline]
     fn write(&mut self, start: usize, record: &LogRecord<'_>) -> usize {
         let limit = start + record.max_bytes();
@@ -227,7 +233,8 @@ impl LaneLog {
         start + FRAME_BYTES + body.len()
     }
 
-    /// Makes `live` the log by one store, after every earlier store and before every later one.
+    /// Sets the live range with one store, ordered after every earlier store and before every later
+    /// one.
     #[inline]
     #[allow(unsafe_code)]
     fn publish(&mut self, live: Range<usize>) {

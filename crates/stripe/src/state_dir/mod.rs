@@ -27,14 +27,15 @@ use crate::{DormantLane, EmptyLane, Geometry};
 /// The log is removed first and made last, so that a lane with a log has all three.
 const EXTENSIONS: [&str; 3] = ["log", "pages", "sums"];
 
-/// Which lane some files are. It means nothing to this crate.
+/// Says which lane a set of files holds. This crate stores the label, and only the node interprets
+/// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneLabel {
     /// The cluster.
     pub cluster: u64,
     /// The stripe.
     pub stripe: u16,
-    /// The place in it.
+    /// The lane's place in the stripe.
     pub place: u8,
     /// The incarnation for which the pages were last filled or caught up.
     pub origin: u64,
@@ -43,10 +44,11 @@ pub struct LaneLabel {
 /// Why a directory cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum StateDirError {
-    /// Its lock is held.
+    /// Another process holds the directory's lock.
     #[error("another node is using it: give each node a directory of its own")]
     InUse,
-    /// It is left as it is, since the other release can still use it.
+    /// Another release wrote the lanes. The directory is left untouched, so that release can still
+    /// use it.
     #[error(
         "its lanes have format {0}, and this release reads only format {FILE_FORMAT}: start the \
          release that wrote them, or empty the directory to have them rebuilt"
@@ -71,13 +73,13 @@ pub struct StateDir {
 pub struct RestoredLanes {
     /// The lanes that can be opened again.
     pub lanes: Vec<(LaneLabel, DormantLane)>,
-    /// Why all its lanes were removed, if they were.
+    /// Why all the directory's lanes were removed, if they were.
     pub distrust: Option<Distrust>,
     /// How many single lanes were removed because their files were damaged or replaced.
     pub damaged_count: usize,
 }
 
-/// A lane's log, and all that it takes to write a checkpoint or to remove the files.
+/// A lane's log, with what is needed to write a checkpoint or to remove the lane's files.
 pub(crate) struct LaneFiles {
     pub log: LaneLog,
     pub label: LaneLabel,
@@ -87,7 +89,7 @@ pub(crate) struct LaneFiles {
 }
 
 impl LaneFiles {
-    /// Removes the files' names. Their memory goes when they are no longer mapped.
+    /// Unlinks the files. Their memory is freed once they are no longer mapped.
     pub fn remove(mut self) {
         self.log.abandon();
         remove_files(&self.stem);
@@ -150,12 +152,12 @@ impl StateDir {
         self.identity.advance_clock()
     }
 
-    /// The memory that its lanes' files take, including pages that this process has not touched.
+    /// The memory that the lanes' files take, including pages that this process has not touched.
     pub fn used_bytes(&self) -> u64 {
         self.usage.bytes()
     }
 
-    /// The room that its file system has left.
+    /// The free space in the directory's file system.
     pub fn free_bytes(&self) -> u64 {
         self.identity.free_bytes()
     }
@@ -179,7 +181,8 @@ impl StateDir {
         Ok((files.label, logged.into_dormant(LanePages::in_files(self.geometry, planes, files))))
     }
 
-    /// A lane's pages and checksums, its log, and a number that is another if any file is a copy.
+    /// Maps a lane's pages and checksums, and its log. Also returns a hash of the three inode
+    /// numbers, which changes if any file is replaced by a copy.
     fn map_files(
         &self,
         stem: &Path,

@@ -1,4 +1,4 @@
-//! From a lane's three files back to a dormant lane.
+//! Restores a dormant lane from its three files.
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
@@ -11,7 +11,7 @@ use crate::pages::{LanePages, digest_of};
 use crate::parity::DeltaStream;
 use crate::{BufferPool, DormantLane, Geometry};
 
-/// What a log's records add up to.
+/// The state of a lane as of the last commit in its log.
 pub struct LoggedLane {
     pub label: LaneLabel,
     pub file_id: u64,
@@ -45,15 +45,16 @@ pub fn replay(
     for &(plane, offset, old) in undos.iter().rev().filter(|_| follows_rule(Rule::UndoTornChange)) {
         reach(RarePath::TornChangeUndone);
         let region = if plane == Plane::Bytes { &mut *bytes } else { &mut *checksums };
-        let place = region.bytes_mut().get_mut(offset..offset + old.len());
-        place.ok_or(LogError::Damaged)?.copy_from_slice(old);
+        let target = region.bytes_mut().get_mut(offset..offset + old.len());
+        target.ok_or(LogError::Damaged)?.copy_from_slice(old);
     }
     Ok(lane)
 }
 
 impl LoggedLane {
     /// Checks that the files are as long as the lane, and have the checksums that the log expects.
-    /// Those then vouch for each data page when it is first used. [check-restored]
+    /// Each data page is later verified against its checksum, when it is first used.
+    /// [check-restored]
     pub fn check(
         &self,
         geometry: &Geometry,
@@ -72,7 +73,8 @@ impl LoggedLane {
     pub fn into_dormant(self, pages: LanePages) -> DormantLane {
         let mut lane = DormantLane { pages, streams: self.streams, absent: PageSet::default() };
         lane.pages.mark_restored();
-        // The log may name bytes beyond the length until this has replaced it.
+        // The old log may have `Undo` records beyond the lane's length, so a checkpoint must
+        // replace it before the files are truncated.
         DeltaStream::checkpoint(&lane.streams, &mut lane.pages);
         lane.pages.resize_to(lane.length());
         lane
