@@ -95,7 +95,8 @@ enum HandshakeSide {
 #[derive(Clone, Copy)]
 enum HandshakeStep {
     Hello,
-    Result(AuthenticatedPeer),
+    /// The listener's one byte: `ADMITTED`, `DENIED` or `MISDIRECTED`.
+    Verdict(AuthenticatedPeer),
     Proof(AuthenticatedPeer),
 }
 
@@ -162,7 +163,7 @@ impl Handshake {
         role: ProcessRole,
         accepted_roles: &'static [ProcessRole],
         secret: hmac::Key,
-        tls: &[u8],
+        binding: &[u8],
     ) -> Self {
         Self {
             side,
@@ -173,7 +174,7 @@ impl Handshake {
             secret,
             address: None,
             needs_tls: false,
-            transcript: tls.to_vec(),
+            transcript: binding.to_vec(),
             awaiting: HandshakeStep::Hello,
             partial: Vec::new(),
         }
@@ -193,7 +194,7 @@ impl Handshake {
     pub fn bytes_needed(&self) -> usize {
         let length = match self.awaiting {
             HandshakeStep::Hello => HELLO_BYTES,
-            HandshakeStep::Result(_) => 1,
+            HandshakeStep::Verdict(_) => 1,
             HandshakeStep::Proof(_) if self.side == HandshakeSide::Dialer => PROOF_BYTES,
             HandshakeStep::Proof(_) => PROOF_BYTES + ADDRESS_BYTES,
         };
@@ -220,11 +221,11 @@ impl Handshake {
             let message = std::mem::take(&mut self.partial);
             self.awaiting = match self.awaiting {
                 HandshakeStep::Hello => self.handle_hello(&message, output)?,
-                HandshakeStep::Result(peer) if message == [ADMITTED] => HandshakeStep::Proof(peer),
-                HandshakeStep::Result(_) if message == [MISDIRECTED] => {
+                HandshakeStep::Verdict(peer) if message == [ADMITTED] => HandshakeStep::Proof(peer),
+                HandshakeStep::Verdict(_) if message == [MISDIRECTED] => {
                     return Err(HandshakeError::Misdirected);
                 }
-                HandshakeStep::Result(_) => return Err(HandshakeError::WrongSecret),
+                HandshakeStep::Verdict(_) => return Err(HandshakeError::WrongSecret),
                 HandshakeStep::Proof(peer) => {
                     return self.handle_proof(&message, output).map(|()| Some(peer));
                 }
@@ -236,7 +237,8 @@ impl Handshake {
     fn check_magic(&self, output: &mut Vec<u8>) -> Result<(), HandshakeError> {
         match &self.partial[..] {
             [0x15 | 0x16, ..] => {
-                // Any answer that is not TLS shows the other end what is wrong.
+                // These bytes begin a TLS alert or handshake record. Any answer that is not TLS
+                // shows the other end what is wrong.
                 output.extend(MAGIC);
                 Err(HandshakeError::Tls)
             }
@@ -270,7 +272,7 @@ impl Handshake {
         self.transcript.extend(address.as_ref());
         self.prove(output);
         output.extend(address.as_ref());
-        Ok(HandshakeStep::Result(peer))
+        Ok(HandshakeStep::Verdict(peer))
     }
 
     fn negotiate_version(&self, fields: &[u8]) -> Result<AuthenticatedPeer, HandshakeError> {
@@ -305,15 +307,15 @@ impl Handshake {
     }
 
     fn verify(&self, prover: HandshakeSide, proof: &[u8]) -> Result<(), HandshakeError> {
-        hmac::verify(&self.secret, &self.claim(prover), proof)
+        hmac::verify(&self.secret, &self.signed_bytes(prover), proof)
             .map_err(|_| HandshakeError::WrongSecret)
     }
 
     fn prove(&self, output: &mut Vec<u8>) {
-        output.extend(hmac::sign(&self.secret, &self.claim(self.side)).as_ref());
+        output.extend(hmac::sign(&self.secret, &self.signed_bytes(self.side)).as_ref());
     }
 
-    fn claim(&self, prover: HandshakeSide) -> Vec<u8> {
+    fn signed_bytes(&self, prover: HandshakeSide) -> Vec<u8> {
         [&[prover as u8], &self.transcript[..]].concat()
     }
 }

@@ -24,30 +24,30 @@ use std::time::Duration;
 use cluster::MonoTime;
 use runtime::logging::LogThrottle;
 
-use self::fair_queue::{FairQueue, SourceAddress};
+use self::fair_queue::{PerSourceQueue, SourceAddress};
 use crate::limits::PortLimits;
 
 /// The longest time slice, unless the port's `min_slice` is longer.
 const MAX_SLICE: Duration = Duration::from_millis(2);
 /// A connection's next few reads after its first go ahead of its source's newcomers. Under a flood
 /// it then waits in line once, and not once for each step of its handshake.
-const PROMPT_READS: std::ops::RangeInclusive<u32> = 1..=5;
+const PRIORITY_READS: std::ops::RangeInclusive<u32> = 1..=5;
 /// Once a source's oldest unread connection has waited this long, its newest is read instead (adaptive LIFO).
 /// In order of arrival, everyone behind a standing flood would wait until they had given up.
 const MAX_WAIT_IN_ORDER: Duration = Duration::from_millis(500);
-/// Added to a position in the ready queue, this puts it behind every one of the [`PROMPT_READS`].
-const BEHIND: u64 = 1 << 63;
+/// Added to a position in the ready queue, this puts it behind every one of the [`PRIORITY_READS`].
+const LOW_PRIORITY_OFFSET: u64 = 1 << 63;
 
 /// One port's pending connections. Each is identified by a number, which must rise with arrival time.
 pub struct PendingConnections {
     limits: PortLimits,
     entries: BTreeMap<usize, PendingEntry>,
     /// The connections that have sent nothing, oldest first.
-    silent: FairQueue,
+    silent: PerSourceQueue,
     /// The connections that have been read, and so may hold memory, least recently read first.
-    started: FairQueue,
+    started: PerSourceQueue,
     /// The connections that have input. A started one stays in `started` too.
-    ready: FairQueue,
+    ready: PerSourceQueue,
     next_position: u64,
     slice_ends: Option<MonoTime>,
     last_slice_ended: MonoTime,
@@ -69,9 +69,9 @@ impl PendingConnections {
         Self {
             limits,
             entries: BTreeMap::new(),
-            silent: FairQueue::default(),
-            started: FairQueue::default(),
-            ready: FairQueue::default(),
+            silent: PerSourceQueue::default(),
+            started: PerSourceQueue::default(),
+            ready: PerSourceQueue::default(),
             next_position: 0,
             slice_ends: None,
             last_slice_ended: MonoTime::default(),
@@ -107,7 +107,7 @@ impl PendingConnections {
             self.silent.remove(entry.source, entry.position.take());
         }
         self.next_position += 1;
-        let offset = if PROMPT_READS.contains(&entry.reads) { 0 } else { BEHIND };
+        let offset = if PRIORITY_READS.contains(&entry.reads) { 0 } else { LOW_PRIORITY_OFFSET };
         let position = *entry.ready_position.insert(self.next_position + offset);
         self.ready.insert(entry.source, position, id);
     }

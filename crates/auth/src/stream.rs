@@ -93,7 +93,8 @@ async fn authenticate(
 ) -> anyhow::Result<AuthenticatedConn> {
     let (binding, mut stream): (Vec<u8>, BoxedStream) = match credentials.tls() {
         Some(tls) => {
-            let stream = TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explained)?;
+            let stream =
+                TlsAcceptor::from(tls.server()).accept(socket).await.map_err(explain_tls_error)?;
             (channel_binding(stream.get_ref().1)?.into(), Box::new(stream))
         }
         None => (Vec::new(), Box::new(socket)),
@@ -102,8 +103,9 @@ async fn authenticate(
     let AuthenticatedPeer { role, version } =
         finish(&mut handshake, Vec::new(), &mut stream).await?;
     if let Some(key) = handshake.session_key() {
-        stream =
-            Box::new(TlsAcceptor::from(key.server()).accept(stream).await.map_err(intercepted)?);
+        stream = Box::new(
+            TlsAcceptor::from(key.server()).accept(stream).await.map_err(report_interception)?,
+        );
     }
     Ok(AuthenticatedConn { role, address, version, stream })
 }
@@ -127,7 +129,7 @@ pub async fn connect(
         let peer = finish(&mut handshake, hello, &mut stream).await?;
         if let Some((config, name)) = handshake.session_key().map(|key| key.client()) {
             let secured = TlsConnector::from(config).connect(name, stream).await;
-            stream = Box::new(secured.map_err(intercepted)?);
+            stream = Box::new(secured.map_err(report_interception)?);
         }
         Ok(FramedStream::new(stream, peer.version))
     });
@@ -148,18 +150,19 @@ async fn dial(address: &str, credentials: &Credentials) -> anyhow::Result<(Vec<u
     socket.set_nodelay(true)?;
     let Some(tls) = credentials.tls() else { return Ok((Vec::new(), Box::new(socket))) };
     let (config, name) = tls.client(address)?;
-    let stream = TlsConnector::from(config).connect(name, socket).await.map_err(explained)?;
+    let stream =
+        TlsConnector::from(config).connect(name, socket).await.map_err(explain_tls_error)?;
     Ok((channel_binding(stream.get_ref().1)?.into(), Box::new(stream)))
 }
 
-fn explained(error: io::Error) -> anyhow::Error {
+fn explain_tls_error(error: io::Error) -> anyhow::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(cause) => anyhow::Error::msg(explain(cause)),
         None => error.into(),
     }
 }
 
-fn intercepted(error: io::Error) -> anyhow::Error {
+fn report_interception(error: io::Error) -> anyhow::Error {
     let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
     if is_tls { HandshakeError::Intercepted.into() } else { error.into() }
 }

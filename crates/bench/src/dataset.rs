@@ -36,6 +36,8 @@ pub(crate) struct Dataset {
     /// Tells this process's values from those of an earlier one.
     writer: u32,
     min_bytes: usize,
+    /// The natural logarithm of the longest value's length over the shortest's. Lengths are
+    /// log-uniform.
     log_length_span: f64,
     keep_size: bool,
 }
@@ -78,7 +80,7 @@ impl Dataset {
 
     /// A number from 0 to 1 that is fixed for the key and unrelated to its length.
     pub fn stable_hash(&self, key: KeyRank) -> f64 {
-        fraction(mix(!self.identity(key)))
+        fraction(mix(!self.salted_hash(key)))
     }
 
     pub fn value<'a>(
@@ -88,7 +90,7 @@ impl Dataset {
         rng: &mut impl Rng,
         value: &'a mut Vec<u8>,
     ) -> &'a [u8] {
-        let draw = if self.keep_size { fraction(self.identity(key)) } else { rng.random() };
+        let draw = if self.keep_size { fraction(self.salted_hash(key)) } else { rng.random() };
         let length = (self.min_bytes as f64 * (draw * self.log_length_span).exp()).round() as usize;
         let stamp = u64::from(self.writer) | u64::from(version.0) << 32;
 
@@ -120,12 +122,12 @@ impl Dataset {
         })
     }
 
-    fn identity(&self, key: KeyRank) -> u64 {
+    fn salted_hash(&self, key: KeyRank) -> u64 {
         mix(self.salt ^ u64::from(key.0))
     }
 
     fn noise(&self, key: KeyRank, stamp: u64, length: usize) -> impl Iterator<Item = u64> {
-        let mut state = mix(mix(self.identity(key) ^ stamp) ^ length as u64);
+        let mut state = mix(mix(self.salted_hash(key) ^ stamp) ^ length as u64);
         std::iter::repeat_with(move || {
             state = state.wrapping_add(0x9E37_79B9_7F4A_7C15);
             mix(state)

@@ -59,9 +59,9 @@ impl<'a> ConnPool<'a> {
         self.queue.len() + greeted.map(BenchConn::load).sum::<usize>()
     }
 
-    /// Gives a batch to each idle connection, while there are batches of `least` requests.
-    pub fn send(&mut self, least: usize, verifier: &mut ReplyVerifier, now: Instant) {
-        while self.queue.len() >= least
+    /// Gives a batch to each idle connection, while there are batches of `min_batch` requests.
+    pub fn send(&mut self, min_batch: usize, verifier: &mut ReplyVerifier, now: Instant) {
+        while self.queue.len() >= min_batch
             && let Some(index) = self.idle.pop()
         {
             let connection = self.connections[index].as_mut().expect("an idle connection is open");
@@ -120,10 +120,10 @@ impl<'a> ConnPool<'a> {
 
     fn dial(&mut self, registry: &Registry, verifier: &mut ReplyVerifier, now: Instant) {
         self.next_dial = now + REDIAL_DELAY;
-        for (index, place) in self.connections.iter_mut().enumerate().filter(|it| it.1.is_none()) {
+        for (index, entry) in self.connections.iter_mut().enumerate().filter(|it| it.1.is_none()) {
             let token = Token(self.first_token + index);
             match BenchConn::open(&self.address, &self.plan.dialer, registry, token) {
-                Ok(connection) => *place = Some(connection),
+                Ok(connection) => *entry = Some(connection),
                 Err(_) => return verifier.stats.count_errors("cannot connect", 1),
             }
         }

@@ -41,29 +41,29 @@ impl<'a> RequestRouter<'a> {
     }
 
     pub fn is_stalled(&self, request: &BenchRequest) -> bool {
-        self.pools[self.place(request)].stalled
+        self.pools[self.pool_for(request)].stalled
     }
 
     pub fn enqueue(&mut self, request: BenchRequest) {
-        let place = self.place(&request);
-        let queue = &mut self.pools[place].queue;
+        let pool = self.pool_for(&request);
+        let queue = &mut self.pools[pool].queue;
         queue.push_back(request);
         if queue.len() == 1 || queue.len() == self.plan.pipeline {
-            self.dirty_pools.push(place);
+            self.dirty_pools.push(pool);
         }
     }
 
-    /// Sends every batch of `least` requests that has a connection to go on.
-    pub fn send(&mut self, least: usize, verifier: &mut ReplyVerifier, now: Instant) {
-        for place in self.dirty_pools.drain(..) {
-            self.pools[place].send(least, verifier, now);
+    /// Sends every batch of `min_batch` requests that has a connection to go on.
+    pub fn send(&mut self, min_batch: usize, verifier: &mut ReplyVerifier, now: Instant) {
+        for pool in self.dirty_pools.drain(..) {
+            self.pools[pool].send(min_batch, verifier, now);
         }
     }
 
     pub fn handle_ready(&mut self, Token(token): Token, verifier: &mut ReplyVerifier) {
-        let place = token / self.plan.connections;
-        self.pools[place].handle_ready(token % self.plan.connections, verifier);
-        self.dirty_pools.push(place);
+        let pool = token / self.plan.connections;
+        self.pools[pool].handle_ready(token % self.plan.connections, verifier);
+        self.dirty_pools.push(pool);
     }
 
     pub fn check_timeouts(
@@ -76,7 +76,7 @@ impl<'a> RequestRouter<'a> {
     }
 
     pub fn redirect(&mut self, slot: Slot, owner: &NodeAddress) {
-        self.owners[usize::from(slot.0)] = self.enlist(owner);
+        self.owners[usize::from(slot.0)] = self.find_or_add_node(owner);
     }
 
     /// A slot that the map gives to nobody stays where it was, and is refused there.
@@ -86,7 +86,7 @@ impl<'a> RequestRouter<'a> {
         }
         let before = self.owners.clone();
         for (address, ranges) in map.iter() {
-            let node = self.enlist(address);
+            let node = self.find_or_add_node(address);
             ranges.iter().cloned().flatten().for_each(|slot| self.owners[usize::from(slot)] = node);
         }
         self.map = map;
@@ -107,7 +107,7 @@ impl<'a> RequestRouter<'a> {
         queued.into_iter().for_each(|request| self.enqueue(request));
     }
 
-    fn enlist(&mut self, address: &NodeAddress) -> NodeIndex {
+    fn find_or_add_node(&mut self, address: &NodeAddress) -> NodeIndex {
         let node = self.nodes.get(address).copied().unwrap_or_else(|| {
             let node = NodeIndex(self.pools.len() as u32);
             for _ in 0..self.plan.pools_per_node() {
@@ -126,7 +126,7 @@ impl<'a> RequestRouter<'a> {
         pools.iter_mut().for_each(|pool| pool.in_map = true);
     }
 
-    fn place(&self, request: &BenchRequest) -> usize {
+    fn pool_for(&self, request: &BenchRequest) -> usize {
         let apart = self.plan.pools_per_node() > 1 && request.operation != Operation::Get;
         self.owners[usize::from(request.slot.0)].0 as usize + usize::from(apart)
     }

@@ -111,8 +111,8 @@ impl VersionOracle {
         let mut shard = self.shard(key);
         let is_it =
             |(other, own): &(KeyRank, MinVersion)| (*other, own.version) == (key, write.version);
-        let place = shard.in_flight.iter().position(is_it);
-        let (_, own) = place.and_then(|at| shard.in_flight.remove(at)).expect("settled only once");
+        let index = shard.in_flight.iter().position(is_it);
+        let (_, own) = index.and_then(|at| shard.in_flight.remove(at)).expect("settled only once");
         match outcome {
             WriteOutcome::Saved => {
                 _ = self.floors[key.0 as usize].fetch_max(write.floor.pack(), SeqCst)

@@ -145,7 +145,8 @@ pub struct PlannedMove {
     pub place: u8,
     /// The next holder. It keeps its incarnation at the switch.
     pub holder: Holder,
-    /// Whether it has held the lane before, and needs only the deltas that it has missed.
+    /// Whether the next holder has held the lane before, and needs only the deltas that it has
+    /// missed.
     pub has_pages: bool,
 }
 

@@ -45,7 +45,8 @@ assert_fits!([HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL] within PROBE_AFTER_SILENCE
 // be evicted.
 assert_fits!([PROBE_AFTER_SILENCE] within HEARTBEAT_TIMEOUT);
 assert_fits!([HEARTBEAT_TIMEOUT] within EVICTION_TIMEOUT);
-// An eviction needs witnesses, so the probe's result must not be what it waits for.
+// An eviction needs peers to report the node as stalled. Their reports must be in by the time that
+// the eviction is due.
 assert_fits!([PROBE_AFTER_SILENCE, ACK_TIMEOUT] within EVICTION_TIMEOUT);
 
 // The length of a node's turn. A node has one thread, so nothing is sent until the turn ends.
@@ -57,7 +58,8 @@ pub const CLIENT_READ_SLICE: Duration = Duration::from_millis(2);
 pub const CLUSTER_READ_SLICE: Duration = Duration::from_millis(8);
 /// How long a turn may spend writing to clients.
 pub const CLIENT_WRITE_SLICE: Duration = Duration::from_millis(4);
-/// How long a turn may keep starting new requests, and again those that were waiting.
+/// How long a turn may keep starting new requests. Requests that were waiting get a second slice of
+/// the same length.
 pub const REQUEST_SLICE: Duration = Duration::from_millis(4);
 /// A slice that runs this far over is followed by a turn with no requests. So one turn never has two
 /// slow requests.
@@ -106,7 +108,8 @@ pub const CONTROLLER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 pub const CONTROLLER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node waits before it dials a controller again.
 pub const CONTROLLER_REDIAL_DELAY: Duration = Duration::from_millis(200);
-/// How long a controller weighs a rival map that cannot be merged, before it may adopt that map.
+/// How long a controller waits before it may adopt a map from another timeline that cannot be
+/// merged with its own.
 pub const RIVAL_GRACE_PERIOD: Duration = Duration::from_millis(235);
 /// How long a controller with an empty store waits before it forms a new cluster.
 pub const BOOTSTRAP_DELAY: Duration = Duration::from_millis(400);

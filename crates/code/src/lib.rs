@@ -1,7 +1,7 @@
 //! Reed-Solomon arithmetic over GF(2^8).
 //!
 //! A parity byte is the sum of the data bytes at its offset, each times a [`coefficient`]. The sum
-//! is linear, so a change to one lane is folded in by [`mul_add`] without looking at the others.
+//! is linear, so a change to one lane is added in by [`mul_add`] without looking at the others.
 
 mod field;
 mod kernel;

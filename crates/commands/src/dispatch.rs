@@ -16,7 +16,7 @@ const UNAUTHENTICATED_LIMITS: ParseLimits = ParseLimits { bytes: 16 << 10, words
 /// The result of offering a client's input to [`CommandEngine::step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepResult {
-    /// The input holds no whole request yet. Offer it again when there is more.
+    /// The input holds no complete request yet. Offer it again when there is more.
     Incomplete,
     /// The first request took this many bytes, and its reply, if any, is appended.
     Answered {
@@ -51,7 +51,8 @@ impl CommandEngine {
         let limits =
             if session.authenticated { AUTHENTICATED_LIMITS } else { UNAUTHENTICATED_LIMITS };
         // A client may have logged out since its requests were parsed, and then has lower limits.
-        let kept = lookahead.first(&session.kept_requests, input).filter(|_| session.authenticated);
+        let kept =
+            lookahead.first(&session.preparsed_requests, input).filter(|_| session.authenticated);
         let request = if let Some(request) = kept {
             session.progress = ParseProgress::default();
             request
@@ -95,7 +96,7 @@ impl CommandEngine {
         context.reply.release_spare_capacity();
         if let StepResult::Answered { .. } = result {
             let session = shared.sessions.get_mut(&client).expect("the session is still open");
-            lookahead.advance(&mut session.kept_requests);
+            lookahead.advance(&mut session.preparsed_requests);
         }
         result
     }

@@ -1,4 +1,5 @@
-//! The state of all clients of one node. `dispatch`, `dry_run` and `screening` run requests on it.
+//! The state of all clients of one node. Three modules run requests on it: `dispatch`, `dry_run`,
+//! and `screening` for clients that have yet to give the password.
 
 use std::ops::ControlFlow;
 
@@ -64,7 +65,7 @@ impl CommandEngine {
     ) -> usize {
         let session = self.shared.sessions.get_mut(&client).expect("only open clients have input");
         let (length, kept) = self.lookahead.peek(&mut self.parser, input, seed, visit);
-        session.kept_requests = kept;
+        session.preparsed_requests = kept;
         length
     }
 
@@ -85,7 +86,7 @@ impl CommandEngine {
     }
 
     /// Whether a client's first request is a scan over many keys that has begun and not ended.
-    pub fn is_sweeping(&self, client: ClientId) -> bool {
+    pub fn is_scanning(&self, client: ClientId) -> bool {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 

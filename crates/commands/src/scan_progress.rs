@@ -29,7 +29,7 @@ impl ScanProgress {
 
     pub fn write_found(&mut self, reply: &mut ReplyWriter) {
         reply.array(self.count);
-        reply.adopt(std::mem::take(&mut self.found));
+        reply.raw_owned(std::mem::take(&mut self.found));
     }
 }
 

@@ -15,7 +15,7 @@ const TEMPORARY_CLIENT: ClientId = ClientId(0);
 /// The result of a request from a client that has yet to give the password.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScreeningResult {
-    /// The input holds no whole request yet.
+    /// The input holds no complete request yet.
     Incomplete,
     /// The first request gives the password. Nothing is appended: open the client, and offer it
     /// the same input.

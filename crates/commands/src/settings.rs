@@ -27,7 +27,8 @@ pub struct CommandSettings {
 /// The limits on one request that differ between nodes.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestLimits {
-    /// The most memory that a request may hold in each of its delta, its reply and its scratch space.
+    /// The most memory that a request may hold in each of its delta, its reply and its temporary
+    /// buffers.
     pub(crate) bytes: usize,
     /// How much work may be charged between two readings of the clock.
     pub(crate) unchecked_work_ns: usize,

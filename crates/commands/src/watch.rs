@@ -73,11 +73,11 @@ impl WatchTable {
         generation: Option<u64>,
         existed: bool,
     ) {
-        let Entry::Vacant(place) = own.by_key.entry(key.into()) else { return };
+        let Entry::Vacant(entry) = own.by_key.entry(key.into()) else { return };
         let hash = self.hasher.hash(key);
         let watched = self.keys.entry(hash).or_default();
         watched.watchers += 1;
-        place.insert(KeyWatch { generation, existed, hash, writes: watched.writes });
+        entry.insert(KeyWatch { generation, existed, hash, writes: watched.writes });
         own.key_bytes += key.len();
     }
 

@@ -171,7 +171,7 @@ mod tests {
 
     #[tokio::test]
     async fn garbage_closes_the_connection() {
-        let (_line, mut node, mut inbox) = connected();
+        let (_handle, mut node, mut inbox) = connected();
         node.write_all(&[0xff; 8]).await.unwrap();
         assert!(matches!(inbox.recv().await, Some(SessionEvent::Closed(SessionId(1)))));
     }

@@ -20,7 +20,7 @@ impl Controller {
         self.nodes.records.values().any(|record| {
             let awaits_heartbeat =
                 record.session.is_some_and(|node_session| node_session.heartbeat_at.is_none());
-            record.claim.is_some()
+            record.reported_map.is_some()
                 || awaits_heartbeat && self.now - record.last_heard_at < NEW_NODE_GRACE_PERIOD
         })
     }
@@ -44,6 +44,7 @@ impl Controller {
             if self.member_at_same_address(&record.profile).is_none() {
                 let rival =
                     by_address.entry(&record.profile.peer_address).or_insert((node, record));
+                // The node whose heartbeats began later is the newer process at that address.
                 if rival.1.steady_since < record.steady_since {
                     *rival = (node, record);
                 }
@@ -99,7 +100,7 @@ impl Controller {
     fn is_duplicate(&self, record: &NodeRecord) -> bool {
         let occupant =
             self.member_at_same_address(&record.profile).and_then(|it| self.nodes.records.get(&it));
-        record.claim.is_none()
+        record.reported_map.is_none()
             && occupant
                 .is_some_and(|it| it.last_heard_at >= record.steady_since + NEW_NODE_GRACE_PERIOD)
     }

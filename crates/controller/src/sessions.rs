@@ -61,7 +61,8 @@ pub(crate) struct NodeRecord {
     pub steady_since: MonoTime,
     /// When a heartbeat last came late, with the connection open and the controller awake.
     pub late_at: Option<MonoTime>,
-    pub claim: Option<(ClusterId, MapVersion)>,
+    /// The map that the node had at its last heartbeat, if any.
+    pub reported_map: Option<(ClusterId, MapVersion)>,
     pub is_forked: bool,
     pub whole: Vec<(LaneId, MapVersion)>,
     pub kept: Vec<(LaneId, MapVersion)>,
@@ -89,7 +90,7 @@ impl NodeRecord {
             last_heard_at: now,
             steady_since: now,
             late_at: None,
-            claim: None,
+            reported_map: None,
             is_forked: false,
             whole: Vec::new(),
             kept: Vec::new(),
@@ -106,7 +107,7 @@ impl NodeRecord {
     }
 
     pub fn map_relation(&self, map: Option<&ClusterMap>) -> MapRelation {
-        let Some((cluster, version)) = self.claim else { return MapRelation::NoMap };
+        let Some((cluster, version)) = self.reported_map else { return MapRelation::NoMap };
         match map {
             Some(map) if map.cluster != cluster => MapRelation::Forked,
             Some(map) if map.history.includes(version) => MapRelation::Ours(version),
@@ -119,7 +120,7 @@ impl NodeRecord {
     pub fn forget_timeline(&mut self) {
         self.is_forked = false;
         if let Some(node_session) = &mut self.session {
-            node_session.sent = self.claim.map(|(_, version)| version);
+            node_session.sent = self.reported_map.map(|(_, version)| version);
         }
     }
 
@@ -153,21 +154,21 @@ impl NodeRecord {
             }
             node_session.record_heartbeat(
                 heartbeat.map.map(|(_, version)| version),
-                heartbeat.map == self.claim,
+                heartbeat.map == self.reported_map,
                 now,
             );
         }
         if !was_heard {
             self.steady_since = now;
         }
-        (self.last_heard_at, self.claim) = (now, heartbeat.map);
+        (self.last_heard_at, self.reported_map) = (now, heartbeat.map);
         (self.whole, self.kept, self.suspicions) = (heartbeat.whole, heartbeat.kept, suspicions);
         news
     }
 
     pub fn record_stats(&mut self, stats: NodeStats, now: MonoTime) {
         self.stats = Some(StatsSample::after(self.stats.as_ref(), stats, now));
-        self.stats_version = self.claim.map(|(_, version)| version);
+        self.stats_version = self.reported_map.map(|(_, version)| version);
     }
 
     /// Drops reports of undecodable lanes that have since begun a new incarnation. Otherwise one

@@ -4,7 +4,7 @@
 //! copy, and then only the nodes know better. A *timeline* is a chain of map versions, each made
 //! from the one before, and a node only accepts descendants of the map that it has.
 //!
-//! 1. A heartbeat names a version that this map's history lacks. That is a *claim*, and the
+//! 1. A heartbeat names a version that this map's history lacks. That is a *version claim*. The
 //!    controller plans nothing while any claim is open.
 //! 2. The store is read again. Usually another controller has just written that version, which
 //!    settles the claim.
@@ -168,7 +168,7 @@ fn prevails(rival: &ClusterMap, map: &ClusterMap, nodes: &NodeSessions) -> bool 
 }
 
 fn follows(rival: Option<&ClusterMap>, record: &NodeRecord) -> bool {
-    rival.zip(record.claim).is_some_and(|(rival, (cluster, version))| {
+    rival.zip(record.reported_map).is_some_and(|(rival, (cluster, version))| {
         rival.cluster == cluster && rival.history.includes(version)
     })
 }

@@ -51,7 +51,7 @@ impl<'t> Heap<'t> {
     }
 
     #[inline]
-    pub fn close(&mut self) -> Result<(), TxnAbort> {
+    pub fn store_header(&mut self) -> Result<(), TxnAbort> {
         self.header.store(&self.stored_header, self.superblock, self.memory)
     }
 
@@ -157,9 +157,9 @@ impl<'t> Heap<'t> {
             self.release_range(ReservedRange(free));
             return self.extend(size)?.ok_or(TxnAbort::Full);
         };
-        let place = self.occupy(hole, size, HoleSide::Low);
+        let allocated = self.occupy(hole, size, HoleSide::Low);
         self.release_range(ReservedRange(free));
-        Ok(place)
+        Ok(allocated)
     }
 
     /// Moves a block to one end of `hole`, which must either be large enough or adjoin the block.
@@ -170,16 +170,16 @@ impl<'t> Heap<'t> {
         side: HoleSide,
     ) -> Result<ByteRange, TxnAbort> {
         let bytes = self.bytes(old)?.to_vec();
-        let place = if hole.end == old.start || hole.start == old.end {
+        let allocated = if hole.end == old.start || hole.start == old.end {
             let reserved = self.vacate(old);
             self.carve_side(reserved, old.size(), side)
         } else {
-            let place = self.occupy(hole, old.size(), side);
+            let allocated = self.occupy(hole, old.size(), side);
             self.release(old);
-            place
+            allocated
         };
-        self.memory.write(place.start, &bytes)?;
-        Ok(place)
+        self.memory.write(allocated.start, &bytes)?;
+        Ok(allocated)
     }
 
     fn occupy(&mut self, hole: ByteRange, size: u32, side: HoleSide) -> ByteRange {

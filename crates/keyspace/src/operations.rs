@@ -65,7 +65,7 @@ impl<'m> Keyspace<'m> {
         Ok(found.map(|(_, found)| found.record.meta.expires_at_ms))
     }
 
-    /// Makes `key` hold `entry`. That needs no room if the record gets no larger.
+    /// Makes `key` hold `entry`. That cannot fail for lack of space if the record gets no larger.
     ///
     /// # Panics
     /// If the key or the value is over its limit.
@@ -101,7 +101,8 @@ impl<'m> Keyspace<'m> {
         })
     }
 
-    /// Changes when `key` expires, and tells whether it exists. A first expiry needs room.
+    /// Changes when `key` expires, and tells whether it exists. A first expiry enlarges the record,
+    /// and so may fail for lack of space.
     pub fn set_expiry<'k>(
         &mut self,
         key: impl Into<LookupKey<'k>>,
@@ -126,7 +127,7 @@ impl<'m> Keyspace<'m> {
         })
     }
 
-    /// Removes `key`, and tells whether it existed. Never needs room.
+    /// Removes `key`, and tells whether it existed. This never fails for lack of space.
     pub fn remove<'k>(&mut self, key: impl Into<LookupKey<'k>>) -> Result<bool, TxnAbort> {
         let key = key.into();
         self.with_table(|table| {
@@ -216,8 +217,8 @@ impl<'m> Keyspace<'m> {
         self.memory.transaction_size()
     }
 
-    /// Makes the transaction's answer depend on every key. It then waits for all unsaved writes,
-    /// and is not run a second time to be ordered before them.
+    /// Makes the transaction's answer depend on every key. The answer then waits for all unsaved
+    /// writes, and cannot avoid them by looking back.
     pub fn depend_on_all(&mut self) {
         self.memory.record_access(KeyAccess::ReadAll);
     }
@@ -239,7 +240,7 @@ impl<'m> Keyspace<'m> {
     ) -> Result<T, TxnAbort> {
         let mut table = self.open()?;
         let outcome = operation(&mut table)?;
-        table.heap.close()?;
+        table.heap.store_header()?;
         Ok(outcome)
     }
 }

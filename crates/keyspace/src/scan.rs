@@ -9,7 +9,7 @@ use crate::table::HashTable;
 const RANDOM_KEY_BUCKETS: u32 = 4096;
 
 impl HashTable<'_> {
-    /// Expired keys and empty buckets count towards `count`, or a call could take the whole lane.
+    /// Expired keys and empty buckets count towards `count`, or a call could scan the whole lane.
     pub fn scan(
         &self,
         mut cursor: u32,

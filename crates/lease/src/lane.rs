@@ -37,7 +37,7 @@ pub struct OwnershipState {
     /// The end of the lease, as last counted in this epoch.
     pub lease_ends: MonoTime,
     /// The fast path: until this time, requests run without the grants being counted again.
-    pub review_at: MonoTime,
+    pub recount_at: MonoTime,
 }
 
 impl OwnershipState {
@@ -155,8 +155,9 @@ impl LaneLease {
     /// Records that a whole holder grants nothing more to this owner's predecessors, and that its
     /// last grant to them runs until `ends`.
     ///
-    /// Any k whole holders will do, so the owner waits for the k whose grants end first. It counts
-    /// itself if it is whole, which before it is established only a moved or reopened lane can be.
+    /// Any k whole holders will do, so the owner waits for the k whose grants end first. The owner
+    /// counts itself if it is whole. Only the owner of a moved or reopened lane can be whole before
+    /// it is established.
     pub fn handle_revoked(&mut self, by_place: u8, ends: MonoTime) {
         let Some(ownership) = &mut self.ownership else {
             return;

@@ -124,8 +124,8 @@ impl LeaseTable {
     #[inline]
     pub fn covers(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
         match self.lanes.get(&lane).and_then(|held| held.ownership.as_ref()) {
-            Some(ownership) if now < ownership.review_at => true,
-            Some(_) => self.review(lane, arrived, now),
+            Some(ownership) if now < ownership.recount_at => true,
+            Some(_) => self.recount_and_renew(lane, arrived, now),
             None => false,
         }
     }
@@ -279,7 +279,7 @@ impl LeaseTable {
     /// The slow path of [`Self::covers`]: counts a lane's grants again, and renews those that are
     /// too old.
     #[cold]
-    fn review(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
+    fn recount_and_renew(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
         let held = self.lanes.get_mut(&lane).expect("`covers` has found this owned lane");
         for (_, holder) in held.stripe.holders() {
             if self
@@ -300,7 +300,7 @@ impl LeaseTable {
             self.waiting_lanes.insert(lane);
             return false;
         }
-        ownership.review_at = ownership.lease_ends.min(now + RENEWAL_INTERVAL / 4);
+        ownership.recount_at = ownership.lease_ends.min(now + RENEWAL_INTERVAL / 4);
         true
     }
 

@@ -10,7 +10,7 @@ use crate::ScriptHost;
 use crate::value::LuaString;
 
 /// The longest string. Copying or hashing one cannot be interrupted, nor can reading one token of
-/// JSON, so these must take a few milliseconds at most. A key can hold a quarter of this.
+/// JSON, so these must take a few milliseconds at most. A key's value can be a quarter of this.
 pub const MAX_STRING_BYTES: usize = 4 << 20;
 
 const STEPS_PER_BATCH: usize = 256;
@@ -41,26 +41,26 @@ struct HeldMemory {
 pub struct RunBudget<'a> {
     pub host: &'a mut dyn ScriptHost,
     unreported_steps: usize,
-    holdings: Rc<HeldMemory>,
+    memory: Rc<HeldMemory>,
 }
 
 /// Memory that is given back to its budget when this is dropped.
 pub struct MemoryReservation {
-    holdings: Rc<HeldMemory>,
+    memory: Rc<HeldMemory>,
     bytes: usize,
 }
 
 impl Drop for MemoryReservation {
     fn drop(&mut self) {
-        self.holdings.free_bytes.update(|free| free + self.bytes);
-        self.holdings.blocks.update(|blocks| blocks - 1);
+        self.memory.free_bytes.update(|free| free + self.bytes);
+        self.memory.blocks.update(|blocks| blocks - 1);
     }
 }
 
 impl<'a> RunBudget<'a> {
     pub fn new(host: &'a mut dyn ScriptHost, memory_bytes: usize) -> Self {
-        let holdings = HeldMemory { free_bytes: Cell::new(memory_bytes), blocks: Cell::new(0) };
-        Self { host, unreported_steps: 0, holdings: Rc::new(holdings) }
+        let memory = HeldMemory { free_bytes: Cell::new(memory_bytes), blocks: Cell::new(0) };
+        Self { host, unreported_steps: 0, memory: Rc::new(memory) }
     }
 
     #[inline]
@@ -78,15 +78,15 @@ impl<'a> RunBudget<'a> {
     /// Reports the steps spent since the last report to the host, which may stop the script.
     #[cold]
     pub fn report_steps(&mut self) -> Result<(), StopReason> {
-        self.host.reserve_cleanup(self.holdings.blocks.get());
+        self.host.reserve_cleanup(self.memory.blocks.get());
         self.host.charge(std::mem::take(&mut self.unreported_steps))
     }
 
     /// Pays for a block that stays until the end of the run.
     pub fn allocate(&mut self, bytes: usize) -> Result<(), StopReason> {
-        let free = self.holdings.free_bytes.get().checked_sub(bytes + ALLOCATION_OVERHEAD_BYTES);
-        self.holdings.free_bytes.set(free.ok_or(StopReason::OutOfMemory)?);
-        self.holdings.blocks.update(|blocks| blocks + 1);
+        let free = self.memory.free_bytes.get().checked_sub(bytes + ALLOCATION_OVERHEAD_BYTES);
+        self.memory.free_bytes.set(free.ok_or(StopReason::OutOfMemory)?);
+        self.memory.blocks.update(|blocks| blocks + 1);
         self.spend(STEPS_PER_ALLOCATION + bytes / BYTES_PER_STEP)
     }
 
@@ -94,7 +94,7 @@ impl<'a> RunBudget<'a> {
     /// must fit in the budget as well.
     pub fn grow(&mut self, bytes: usize, added_bytes: usize) -> Result<(), StopReason> {
         self.allocate(added_bytes)?;
-        if bytes > self.holdings.free_bytes.get() { Err(StopReason::OutOfMemory) } else { Ok(()) }
+        if bytes > self.memory.free_bytes.get() { Err(StopReason::OutOfMemory) } else { Ok(()) }
     }
 
     /// Pays for a block that may be freed before the run ends. Dropping the reservation refunds its
@@ -102,7 +102,7 @@ impl<'a> RunBudget<'a> {
     pub fn reserve(&mut self, bytes: usize) -> Result<MemoryReservation, StopReason> {
         self.allocate(bytes)?;
         let bytes = bytes + ALLOCATION_OVERHEAD_BYTES;
-        Ok(MemoryReservation { holdings: self.holdings.clone(), bytes })
+        Ok(MemoryReservation { memory: self.memory.clone(), bytes })
     }
 
     /// Adds to a vector that stays until the end of the run, and pays whenever it has to grow.

@@ -74,8 +74,8 @@ impl Table {
             return self.push(value, budget);
         }
         pay_for_lookup(&key, budget)?;
-        if let Some(place) = self.entries.get_mut(&key) {
-            *place = value;
+        if let Some(stored) = self.entries.get_mut(&key) {
+            *stored = value;
         } else if !value.is_nil() {
             if self.entries.len() == self.entries.capacity() {
                 self.make_room(budget)?;
@@ -94,7 +94,7 @@ impl Table {
         budget: &mut RunBudget<'_>,
     ) -> Result<(), StopReason> {
         match self.array.get_mut(index) {
-            Some(place) => *place = value,
+            Some(stored) => *stored = value,
             None => self.push(value, budget)?,
         }
         Ok(())

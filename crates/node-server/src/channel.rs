@@ -172,7 +172,7 @@ impl SocketChannel {
         if !self.is_readable() || buffer.is_empty() {
             return Ok(0);
         }
-        let (length, intake) = match self.socket.read(buffer) {
+        let (length, read_state) = match self.socket.read(buffer) {
             Ok(0) => (0, ReadState::Ended),
             Ok(length) if length < buffer.len() && self.read_state == ReadState::Readable => {
                 (length, ReadState::Drained)
@@ -181,7 +181,7 @@ impl SocketChannel {
             Err(error) if error.kind() == ErrorKind::WouldBlock => (0, ReadState::Drained),
             Err(error) => return Err(error),
         };
-        self.read_state = intake;
+        self.read_state = read_state;
         self.received_bytes = self.received_bytes.saturating_add(length);
         Ok(length)
     }

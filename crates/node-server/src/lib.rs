@@ -162,7 +162,7 @@ impl NodeArgs {
                 Some(_) => process::resident_bytes_outside_tmpfs,
                 None => process::resident_bytes,
             },
-            scale: SizeProfile::Real,
+            size_profile: SizeProfile::Real,
         }
     }
 

@@ -41,9 +41,9 @@ pub fn open(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<RestoredSt
         );
     }
     let crashes = path.join(CRASHES_FILE);
-    let suspects =
+    let crashing_lanes =
         lanes_that_keep_crashing(&fs::read_to_string(&crashes).unwrap_or_default(), unix_s());
-    for lane in &suspects {
+    for lane in &crashing_lanes {
         tracing::warn!("lane {lane} keeps crashing this node, so it will be rebuilt if it can be");
     }
     let active_lane = ActiveLane::default();
@@ -51,7 +51,7 @@ pub fn open(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<RestoredSt
     Ok(RestoredState {
         dir,
         lanes: found.lanes,
-        suspects,
+        crashing_lanes,
         free_bytes: StateDir::free_bytes,
         active_lane,
     })

@@ -54,7 +54,7 @@ impl UnauthenticatedConns {
 
     /// A connection that has timed out, or exceeds one of its port's limits.
     pub fn next_to_close(&mut self, node: &Node, now: MonoTime) -> Option<Token> {
-        let client = self.clients.next_to_close(now, node.free_client_places());
+        let client = self.clients.next_to_close(now, node.client_headroom());
         client.or_else(|| self.peers.next_to_close(now, 0)).map(Token)
     }
 

@@ -193,6 +193,6 @@ fn settings(index: usize) -> NodeSettings {
         },
         clocks: cluster::WorkClocks::STOPPED,
         resident_bytes: || 0,
-        scale: SizeProfile::Real,
+        size_profile: SizeProfile::Real,
     }
 }

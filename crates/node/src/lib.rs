@@ -133,7 +133,7 @@ impl Node {
     }
 
     /// How many more clients the node would accept.
-    pub fn free_client_places(&self) -> usize {
+    pub fn client_headroom(&self) -> usize {
         self.settings.max_clients.saturating_sub(self.clients.stats().clients)
     }
 

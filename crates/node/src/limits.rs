@@ -69,7 +69,7 @@ impl NodeLimits {
     pub fn of(settings: &NodeSettings) -> Self {
         let memory = settings.profile.memory_bytes;
         let share = |most: u64| memory.map_or(most, |memory| most.min(memory / 32)) as usize;
-        match settings.scale {
+        match settings.size_profile {
             SizeProfile::Real => Self {
                 frame_bytes: 64 << 10,
                 geometry: Geometry::REAL,

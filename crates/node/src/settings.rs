@@ -29,7 +29,7 @@ pub struct NodeSettings {
     /// out the state directory's pages, which the node adds whether or not it has touched them.
     pub resident_bytes: fn() -> u64,
     /// Whether sizes are real, or tiny for tests.
-    pub scale: SizeProfile,
+    pub size_profile: SizeProfile,
 }
 
 /// The sizes of pages, windows and buffers. Every node of a cluster must use the same.
@@ -59,7 +59,7 @@ pub struct RestoredState {
     /// The lanes that an earlier process left there.
     pub lanes: Vec<(LaneLabel, DormantLane)>,
     /// The lanes that earlier processes kept crashing in. They are rebuilt if they can be.
-    pub suspects: Vec<LaneId>,
+    pub crashing_lanes: Vec<LaneId>,
     /// Reads the room that is left for `dir`. A simulation must not see the real figure.
     pub free_bytes: fn(&StateDir) -> u64,
     /// Where the node notes which lane it is working on.

@@ -48,7 +48,7 @@ fn node_with_memory(memory_bytes: Option<u64>) -> Node {
         },
         clocks: cluster::WorkClocks { stopwatch_us, cpu_time_us: || 0 },
         resident_bytes: || 0,
-        scale: SizeProfile::Real,
+        size_profile: SizeProfile::Real,
     };
     Node::new(settings, NOW)
 }

@@ -40,7 +40,7 @@ pub async fn run(
         other => return Err(unexpected(&other)),
     };
     let requested_in = client.status().await?.version;
-    let judge = |status: &ClusterStatus| {
+    let measure_progress = |status: &ClusterStatus| {
         // The status may come from another controller, which has not yet read the change.
         if status.version < requested_in {
             Ok(WorkProgress::Left(lanes as u64))
@@ -48,12 +48,14 @@ pub async fn run(
             progress_of(status, &id, &address)
         }
     };
-    let work = (&*format!("Draining {address}"), "{pos}/{len} lanes");
-    progress::wait(&mut client, wait, work, judge).await.map_err(|error| {
-        anyhow!(
-            "{address} is not drained: {error:#}\nTo call it off, run this again with --cancel."
-        )
-    })?;
+    let title_and_units = (&*format!("Draining {address}"), "{pos}/{len} lanes");
+    progress::wait(&mut client, wait, title_and_units, measure_progress).await.map_err(
+        |error| {
+            anyhow!(
+                "{address} is not drained: {error:#}\nTo call it off, run this again with --cancel."
+            )
+        },
+    )?;
     print_line(format!(
         "{address} gave away {}, and can be stopped.",
         format::count(lanes, "lane")
@@ -62,8 +64,8 @@ pub async fn run(
 }
 
 fn progress_of(status: &ClusterStatus, id: &str, address: &str) -> anyhow::Result<WorkProgress> {
-    let mut there = status.nodes.iter().filter(|node| node.living && node.address == address);
-    if let Some(node) = there.next() {
+    let mut at_address = status.nodes.iter().filter(|node| node.living && node.address == address);
+    if let Some(node) = at_address.next() {
         ensure!(node.id == id, "it has joined afresh, so drain it again");
         ensure!(node.draining, "the drain was called off");
         let left = node.lanes() as u64;

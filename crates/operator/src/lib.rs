@@ -30,7 +30,7 @@ pub enum OperatorCommand {
     Drain(drain::DrainArgs),
     /// Exit with 0 only if these nodes can be restarted now, as in a rolling upgrade
     SafeToStop(safe_to_stop::SafeToStopArgs),
-    /// Give up the keys of lanes that cannot be rebuilt, and reopen their slots
+    /// Give up the keys of lanes that cannot be rebuilt, and serve their slots again, empty
     AcceptLoss(loss::AcceptLossArgs),
     /// Change a setting of the running cluster
     Set(set::SetArgs),

@@ -26,13 +26,14 @@ pub enum WorkProgress {
     Left(u64),
 }
 
-/// Passes each new status to `judge` until the work is finished, and returns a status whose stats
-/// are all newer than that. `units` is the part of the bar's template that shows the count.
+/// Passes each new status to `measure_progress` until the work is finished, and returns a status
+/// whose stats are all newer than that. `units` is the part of the bar's template that shows the
+/// count.
 pub async fn wait(
     client: &mut ControllerClient,
     WaitArgs { stall_timeout }: WaitArgs,
     (work, units): (&str, &str),
-    mut judge: impl FnMut(&ClusterStatus) -> anyhow::Result<WorkProgress>,
+    mut measure_progress: impl FnMut(&ClusterStatus) -> anyhow::Result<WorkProgress>,
 ) -> anyhow::Result<ClusterStatus> {
     let template = format!("{work} {{wide_bar:.cyan/dim}} {units}, {{eta}} left");
     let style = ProgressStyle::with_template(&template)?.progress_chars("━╸─");
@@ -41,7 +42,7 @@ pub async fn wait(
     loop {
         let obstacle = match client.status().await {
             Ok(status) => {
-                let WorkProgress::Left(left) = judge(&status)? else {
+                let WorkProgress::Left(left) = measure_progress(&status)? else {
                     return Ok(refreshed(client, status).await);
                 };
                 // The work may be waiting its turn behind a rebuild.

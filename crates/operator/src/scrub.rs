@@ -55,9 +55,10 @@ pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
         AdminReply::Scrubbing { round } => round,
         other => return Err(unexpected(&other)),
     };
-    let judge = |status: &ClusterStatus| can_finish(status).map(|()| progress(status, round));
-    let work = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
-    let after = progress::wait(&mut client, args.wait, work, judge).await;
+    let measure_progress =
+        |status: &ClusterStatus| can_finish(status).map(|()| progress(status, round));
+    let title_and_units = ("Scrubbing", "{binary_bytes}/{binary_total_bytes}");
+    let after = progress::wait(&mut client, args.wait, title_and_units, measure_progress).await;
     let findings =
         ScrubFindings::between(&before, &after.context("the scrub did not finish")?, start);
     print_line(if args.json { serde_json::to_string(&findings)? } else { findings.to_string() });

@@ -39,7 +39,7 @@ pub use rule::Rule;
 pub const ENABLED: bool = cfg!(debug_assertions);
 
 thread_local! {
-    static DROPPED: Cell<Option<Rule>> = const { Cell::new(None) };
+    static PLANTED_BUG: Cell<Option<Rule>> = const { Cell::new(None) };
     static CRASH_HOOK: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) };
     static REACHED: RefCell<[u64; RarePath::ALL.len()]> = const { RefCell::new([0; RarePath::ALL.len()]) };
 }
@@ -47,12 +47,12 @@ thread_local! {
 /// Whether the code on this thread follows `rule`. It does, unless a test has planted a bug.
 #[inline]
 pub fn follows_rule(rule: Rule) -> bool {
-    !ENABLED || DROPPED.get() != Some(rule)
+    !ENABLED || PLANTED_BUG.get() != Some(rule)
 }
 
 /// Makes the code on this thread break one rule, or none.
 pub fn plant_bug(bug: Option<Rule>) {
-    DROPPED.set(bug);
+    PLANTED_BUG.set(bug);
 }
 
 /// Counts a visit to a rare path.
@@ -63,7 +63,8 @@ pub fn reach(path: RarePath) {
     }
 }
 
-/// Marks a moment at which a killed process would leave its files in a state of their own.
+/// Marks a point at which a kill would leave a lane's files in a distinct state. A test's hook can
+/// copy the files there, to check that each such state can be restored.
 #[inline]
 pub fn crash_point() {
     if ENABLED {

@@ -15,6 +15,7 @@ named! {
         DecodedPageCorrupt = "decoded-page-corrupt",
         DataPageDamaged = "data-page-damaged",
         ParityPageCorrected = "parity-page-corrected",
+        /// A page was folded out of order, because a write was about to change it.
         FoldedAhead = "folded-ahead",
         JoinedWithUnsavedWrites = "joined-with-unsaved-writes",
         HandedOver = "handed-over",
@@ -37,6 +38,7 @@ named! {
         // The node.
         FrameRepeated = "frame-repeated",
         FrameSkipped = "frame-skipped",
+        /// A link that had one connection for each direction went back to a single one.
         LinkUncrossed = "link-uncrossed",
         AnotherNodeAnswered = "another-node-answered",
         MessageAheadOfMap = "message-ahead-of-map",
@@ -50,6 +52,7 @@ named! {
         RequestDeferred = "request-deferred",
         SliceOverran = "slice-overran",
         ScanYielded = "scan-yielded",
+        /// A waiting write was not retried, because its lane was still backlogged.
         WriteLeftWaiting = "write-left-waiting",
         RequestRetried = "request-retried",
         RequestOutOfTime = "request-out-of-time",
@@ -57,6 +60,7 @@ named! {
         WriteOverLimitInRebuild = "write-over-limit-in-rebuild",
 
         // The controller.
+        /// A compare-and-swap of the map failed, because the store had another version.
         SwapLost = "swap-lost",
         StoreRewritten = "store-rewritten",
         MapAdopted = "map-adopted",
@@ -71,6 +75,7 @@ named! {
         VacancyFilled = "vacancy-filled",
         StripeHalted = "stripe-halted",
         StripeReopened = "stripe-reopened",
+        /// A former holder caught up, and was given its lane again.
         LaneTakenBack = "lane-taken-back",
         StripeResumed = "stripe-resumed",
         LossAccepted = "loss-accepted",

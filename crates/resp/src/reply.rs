@@ -34,7 +34,7 @@ pub enum RespReply<'a> {
 pub struct BadReply;
 
 impl<'a> RespReply<'a> {
-    /// The first reply in `input` and its length, once it is whole.
+    /// The first reply in `input` and its length, once it is complete.
     pub fn parse(input: &'a [u8]) -> Result<Option<(Self, usize)>, BadReply> {
         let mut reader = ReplyReader { rest: input };
         match reader.reply(0) {

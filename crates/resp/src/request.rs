@@ -46,7 +46,7 @@ pub enum BadRequest {
     TooManyWords(u32),
 }
 
-/// A whole request. It has no words if it was a blank line.
+/// A complete request. It has no words if it was a blank line.
 #[derive(Clone, Copy, Debug)]
 pub struct ParsedRequest<'a> {
     /// The command's name and its arguments.
@@ -70,7 +70,7 @@ pub struct RequestParser {
 }
 
 impl RequestParser {
-    /// The first request in `input`, once it is whole.
+    /// The first request in `input`, once it is complete.
     ///
     /// After `Ok(None)`, the next `input` with this `progress` must start with the same bytes.
     #[inline]

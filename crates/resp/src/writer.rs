@@ -99,10 +99,10 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// Appends bytes that are already encoded. If they would not fit in the writer's buffer, their
-    /// own buffer replaces it, since filling fresh memory costs several times as much as shifting
-    /// them to make room for the earlier replies.
-    pub fn adopt(&mut self, mut bytes: Vec<u8>) {
+    /// Appends bytes that are already encoded. If `bytes` would not fit in the writer's buffer, it
+    /// becomes that buffer, with the earlier replies inserted at its start. Shifting bytes costs
+    /// several times less than copying them to fresh memory.
+    pub fn raw_owned(&mut self, mut bytes: Vec<u8>) {
         if bytes.len() <= self.out.capacity() || self.has_overflowed() {
             return self.raw(&bytes);
         }

@@ -179,18 +179,18 @@ impl ClusterStatus {
         let holders = nodes.values().filter(|node| node.parity_lanes > 0);
         let scrub = ScrubStatus::of(map.settings.scrub_round, holders, &samples);
 
-        let survey =
+        let summary =
             stripes::summarize_stripes(map, |node| nodes[&node].living, &scrub.undecodable_lanes);
-        let counts = StripeCounts::of(&survey.stripes, map.code);
+        let counts = StripeCounts::of(&summary.stripes, map.code);
         let mut status = Self {
-            health: survey.stripes.iter().map(|it| it.health).max().unwrap_or_default(),
+            health: summary.stripes.iter().map(|it| it.health).max().unwrap_or_default(),
             cluster: Some(map.cluster.to_string()),
             version: Some(map.version()),
             code: Some(map.code),
-            slack: survey.stripes.iter().map(|it| it.slack).min().unwrap_or(0),
-            lost_slots: survey.lost_slots,
+            slack: summary.stripes.iter().map(|it| it.slack).min().unwrap_or(0),
+            lost_slots: summary.lost_slots,
             stripe_counts: counts,
-            stripes: survey.stripes,
+            stripes: summary.stripes,
             repair: RepairStatus::of(map, nodes.values(), &samples),
             scrub,
             memory: MemoryStatus::of(map, &samples),
@@ -239,21 +239,21 @@ fn describe_members<'a>(
         }
     };
     let mut nodes: BTreeMap<_, _> = map.members.keys().map(|&id| (id, describe(id))).collect();
-    let mut summary = |id, add: &dyn Fn(&mut NodeStatus)| nodes.get_mut(&id).map(add);
+    let mut update = |id, add: &dyn Fn(&mut NodeStatus)| nodes.get_mut(&id).map(add);
     for stripe in &map.stripes {
         for (place, holder) in stripe.placed() {
-            summary(holder.node, &|node| {
+            update(holder.node, &|node| {
                 node.data_lanes += usize::from(place < map.code.k);
                 node.parity_lanes += usize::from(place >= map.code.k);
                 node.unfinished_lanes += usize::from(!holder.whole);
             });
         }
         if let Some(incoming) = stripe.incoming {
-            summary(incoming.holder.node, &|node| node.incoming_lanes += 1);
+            update(incoming.holder.node, &|node| node.incoming_lanes += 1);
         }
     }
     for range in &map.slots {
-        summary(map.owner(range.lane).node, &|node| node.slots += range.count());
+        update(map.owner(range.lane).node, &|node| node.slots += range.count());
     }
     nodes
 }

@@ -23,13 +23,13 @@ pub struct StripeStatus {
 /// The state of one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneStatus {
-    /// Its holder's client address.
+    /// The holder's client address.
     pub address: String,
     /// Whether the holder has all its bytes.
     pub whole: bool,
     /// Whether the holder is a stand-in.
     pub stand_in: bool,
-    /// Its slots, as first and last, if it is a data lane.
+    /// The lane's slots, as first and last, if it is a data lane.
     pub slots: Vec<(HashSlot, HashSlot)>,
 }
 
@@ -103,11 +103,11 @@ fn stripe_status(
     // A stand-in fails together with another lane, so it adds no slack.
     let slack = (spare - sound().filter(|holder| holder.stand_in).count() as i8).max(spare.min(0));
 
-    let is_proper =
+    let has_own_living_node =
         |place: &Option<Holder>| place.is_some_and(|it| living(it.node) && !it.stand_in);
     let health = if slack < 0 || stripe.halted {
         Health::Unavailable
-    } else if !stripe.places.iter().all(is_proper) {
+    } else if !stripe.places.iter().all(has_own_living_node) {
         Health::Degraded
     } else if !placed().all(|holder| holder.whole) {
         Health::Repairing

@@ -13,9 +13,9 @@ pub struct Geometry {
     pub capacity_bytes: u32,
     /// Read-ahead for degraded reads: how many more pages are decoded with one that a client waits
     /// for. They are the pages just below it, because the index points to the end of a record.
-    pub trailing_pages: u32,
+    pub read_ahead_pages: u32,
     /// How many pages a background decode, fold or scrub handles at once. At most 64.
-    pub bulk_pages: u32,
+    pub background_span_pages: u32,
     /// The minimum headroom that a lane claims beyond its length.
     pub claim_bytes: u32,
     /// The backpressure threshold: a lane with more unsaved bytes than this admits no further
@@ -30,8 +30,8 @@ impl Geometry {
     pub const REAL: Self = Self {
         page_shift: 10,
         capacity_bytes: u32::MAX - (1 << 20) + 1,
-        trailing_pages: 4,
-        bulk_pages: 64,
+        read_ahead_pages: 4,
+        background_span_pages: 64,
         claim_bytes: 64 << 10,
         unsaved_bytes: 512 << 10,
         delta_bytes: 32 << 20,
@@ -41,8 +41,8 @@ impl Geometry {
     pub const MINIATURE: Self = Self {
         page_shift: 6,
         capacity_bytes: 1 << 20,
-        trailing_pages: 1,
-        bulk_pages: 4,
+        read_ahead_pages: 1,
+        background_span_pages: 4,
         claim_bytes: 256,
         unsaved_bytes: 2 << 10,
         delta_bytes: 1 << 20,

@@ -108,7 +108,7 @@ pub enum PagePriority {
 pub enum ToOwner<'a> {
     /// Acknowledges every delta up to `position`.
     Held { position: Position },
-    /// The reply to [`ToFollower::Fence`].
+    /// The reply to [`ToFollower::Fence`]. `stands_at` is how much of the stream the follower has.
     Fenced { epoch: Epoch, stands_at: StreamPosition },
     /// The reply to [`ToFollower::Cut`], with the lane's length as of the cut.
     CutDone { epoch: Epoch, length: u32 },

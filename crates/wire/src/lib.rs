@@ -1,9 +1,10 @@
 //! Protocol versions, and the encoding of messages in each.
 //!
-//! Messages are [postcard](https://postcard.jamesmunns.com/wire-format), which has no field names or
-//! tags. So a reader must know the writer's version, and every function here takes one. A type
+//! Messages are [postcard](https://postcard.jamesmunns.com/wire-format), which has no field names
+//! or tags. So a reader must know the writer's version, and every function here takes one. A type
 //! describes all its versions at once, by marking what later ones added with [`AddedField`] and
-//! [`AddedVariant`]. `docs/versions.md` has the recipe, and says where each codec gets its version.
+//! [`AddedVariant`]. `docs/versions.md` says how to change a format, and how each reader and writer
+//! learns its version.
 
 mod added;
 mod frame;

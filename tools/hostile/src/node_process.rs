@@ -74,7 +74,7 @@ impl NodeProcess {
                 cpu_time_us: || thread_cpu_time().as_micros() as u64,
             },
             resident_bytes: || 0,
-            scale: SizeProfile::Real,
+            size_profile: SizeProfile::Real,
         };
         let mut heap = HeapUse::default();
         Self {

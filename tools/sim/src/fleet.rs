@@ -208,7 +208,7 @@ impl ProcessTable {
                 cpu_time_us: stopwatch::cpu_time_us,
             },
             resident_bytes: || 0,
-            scale: SizeProfile::Miniature,
+            size_profile: SizeProfile::Miniature,
         }
     }
 }

@@ -116,7 +116,7 @@ impl StateDirs {
         RestoredState {
             dir,
             lanes: found.lanes,
-            suspects: Vec::new(),
+            crashing_lanes: Vec::new(),
             free_bytes: |_| 1 << 30,
             active_lane: Default::default(),
         }

@@ -36,7 +36,7 @@ type QueueRank = (usize, Reverse<u64>, SourceAddress);
 
 /// Every operation takes logarithmic time, however many sources there are.
 #[derive(Default)]
-pub struct FairQueue {
+pub struct PerSourceQueue {
     /// No queue is empty.
     queues: BTreeMap<SourceAddress, SourceQueue>,
     /// One rank for each queue. The last belongs to the largest.
@@ -45,7 +45,7 @@ pub struct FairQueue {
     last_served: Option<SourceAddress>,
 }
 
-impl FairQueue {
+impl PerSourceQueue {
     pub fn len(&self) -> usize {
         self.len
     }

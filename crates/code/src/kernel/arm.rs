@@ -16,8 +16,8 @@ fn neon(target: &mut [u8], factor: u8, source: &[u8]) {
     let load = |bytes: &[u8; 16]| unsafe { vld1q_u8(bytes.as_ptr()) };
     let [low, high] = scalar::NIBBLE_PRODUCTS[usize::from(factor)].each_ref().map(load);
 
-    let (sums, sum_end) = target.as_chunks_mut::<16>();
-    let (terms, term_end) = source.as_chunks::<16>();
+    let (sums, sum_remainder) = target.as_chunks_mut::<16>();
+    let (terms, term_remainder) = source.as_chunks::<16>();
     for (sum, term) in sums.iter_mut().zip(terms) {
         let bytes = load(term);
         let product = veorq_u8(
@@ -28,5 +28,5 @@ fn neon(target: &mut [u8], factor: u8, source: &[u8]) {
         // SAFETY: the array has 16 bytes, and the store needs no alignment.
         unsafe { vst1q_u8(sum.as_mut_ptr(), total) };
     }
-    scalar::mul_add(sum_end, factor, term_end);
+    scalar::mul_add(sum_remainder, factor, term_remainder);
 }

@@ -40,8 +40,8 @@ fn gfni(target: &mut [u8], factor: u8, source: &[u8]) {
 #[inline]
 #[target_feature(enable = "gfni,avx512f,avx512bw")]
 fn add_by_64(target: &mut [u8], source: &[u8], times: impl Fn(__m512i) -> __m512i) {
-    let (sums, sum_end) = target.as_chunks_mut::<64>();
-    let (terms, term_end) = source.as_chunks::<64>();
+    let (sums, sum_remainder) = target.as_chunks_mut::<64>();
+    let (terms, term_remainder) = source.as_chunks::<64>();
     for (sum, term) in sums.iter_mut().zip(terms) {
         let (sum, term) = (sum.as_mut_ptr().cast(), term.as_ptr().cast());
         // SAFETY: both point to 64 bytes, and these instructions need no alignment.
@@ -51,9 +51,9 @@ fn add_by_64(target: &mut [u8], source: &[u8], times: impl Fn(__m512i) -> __m512
         }
     }
 
-    let mask = (1 << sum_end.len().min(term_end.len())) - 1;
+    let mask = (1 << sum_remainder.len().min(term_remainder.len())) - 1;
     if mask != 0 {
-        let (sum, term) = (sum_end.as_mut_ptr().cast(), term_end.as_ptr().cast());
+        let (sum, term) = (sum_remainder.as_mut_ptr().cast(), term_remainder.as_ptr().cast());
         // SAFETY: the mask admits only bytes within both slices, and the rest are not accessed.
         unsafe {
             let product = times(_mm512_maskz_loadu_epi8(mask, term));
@@ -75,8 +75,8 @@ fn avx2(target: &mut [u8], factor: u8, source: &[u8]) {
     let look_up =
         |table, bytes| _mm256_shuffle_epi8(table, _mm256_and_si256(bytes, _mm256_set1_epi8(0xf)));
 
-    let (sums, sum_end) = target.as_chunks_mut::<32>();
-    let (terms, term_end) = source.as_chunks::<32>();
+    let (sums, sum_remainder) = target.as_chunks_mut::<32>();
+    let (terms, term_remainder) = source.as_chunks::<32>();
     for (sum, term) in sums.iter_mut().zip(terms) {
         let (sum, term) = (sum.as_mut_ptr().cast(), term.as_ptr().cast());
         // SAFETY: both point to 32 bytes, and these instructions need no alignment.
@@ -87,5 +87,5 @@ fn avx2(target: &mut [u8], factor: u8, source: &[u8]) {
             _mm256_storeu_si256(sum, _mm256_xor_si256(_mm256_loadu_si256(sum), product));
         }
     }
-    scalar::mul_add(sum_end, factor, term_end);
+    scalar::mul_add(sum_remainder, factor, term_remainder);
 }

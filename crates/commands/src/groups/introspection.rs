@@ -31,7 +31,7 @@ const FLAG_NAMES: &[(CommandFlag, &str)] = &[
     (CommandFlag::NoMulti, "no_multi"),
 ];
 
-/// The `HELP` of any container.
+/// The `HELP` of any command that has subcommands.
 pub fn help(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let container = context.shared.table.find(&args[0]).expect("its subcommand is running");
     context.reply.array(1 + 2 * container.subcommands.len());

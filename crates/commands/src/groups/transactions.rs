@@ -73,7 +73,8 @@ fn watch(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
             "ERR a connection may watch at most {MAX_WATCHED_BYTES} bytes of keys"
         ));
     }
-    // A write that has run is not one that the watch will notice, so later reads must show it.
+    // A watch detects only later writes. So this client's reads must include the earlier unsaved
+    // ones, and may not look back.
     context.host.forbid_look_back();
     let mut existed = Vec::new();
     context.transact(slot, |txn| {
@@ -92,6 +93,8 @@ fn watch(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     Ok(())
 }
 
+/// The generation of the slot's lane, if the lane is here. The generation changes whenever keys may
+/// have changed without this node's watches seeing it, as when the lane moves away and back.
 fn lane_generation(context: &RequestContext, slot: Option<HashSlot>) -> CommandResult<Option<u64>> {
     let Some(slot) = slot else { return Ok(None) };
     Ok(context.host.lane_generation(context.lane_of(slot)?))
@@ -120,7 +123,8 @@ fn try_enqueue(
     }
     let slot = command.slot(args)?;
     if slot.is_some() && lane_generation(context, slot)?.is_none() {
-        // Clients expect MOVED now rather than at EXEC, and an empty transaction draws it.
+        // Clients expect MOVED now rather than at EXEC, and an empty transaction produces that
+        // error.
         context.transact(slot, |_| Ok(()))?;
     }
     let queue = context.session().queue.as_mut().expect("the session is queueing");
@@ -179,7 +183,8 @@ fn run_queue(
         slot = same_slot(slot, Some(slot_of(key)))?;
     }
     let expected = expected_keys(context, watches, slot)?;
-    // A write that has run is not one that a watch will notice, so the queue must see it.
+    // A watch detects only the writes that ran after it. So the queue must see the earlier unsaved
+    // ones, and may not look back.
     context.host.forbid_look_back();
 
     let has_node_commands =

@@ -128,7 +128,8 @@ impl RequestContext<'_> {
         slot: Option<HashSlot>,
         mut body: impl FnMut(&mut CommandTxn<'_, '_>) -> CommandResult,
     ) -> CommandResult {
-        let place = slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
+        let slot_and_lane =
+            slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
         let hashed_key = self.only_key.map(|(_, key)| key);
         let Self { shared, meter, host, reply, now_us, .. } = self;
         let start = reply.mark();
@@ -166,7 +167,7 @@ impl RequestContext<'_> {
                 _ => Ok(()),
             }
         };
-        let host_result = match place {
+        let host_result = match slot_and_lane {
             Some((slot, lane)) => host
                 .transact(lane, &mut work)
                 .map_err(|stop| CommandFailure::from_host_error(stop, slot)),
@@ -184,7 +185,9 @@ impl RequestContext<'_> {
             // view of the lane.
             (Err(CommandFailure::Wait), _) => Err(CommandFailure::Wait),
             (Err(_), Err(failure @ (CommandFailure::LimitExceeded(_) | CommandFailure::Yield))) => {
-                if let Some((map, (_, lane))) = host.map().zip(place).filter(|_| has_changed) {
+                if let Some((map, (_, lane))) =
+                    host.map().zip(slot_and_lane).filter(|_| has_changed)
+                {
                     let is_whole = map.owner(lane).whole;
                     reach(if is_whole {
                         RarePath::WriteOverLimit

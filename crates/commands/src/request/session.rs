@@ -16,8 +16,9 @@ pub struct ClientId(pub u64);
 #[derive(Default)]
 pub struct ClientSession {
     pub progress: ParseProgress,
-    /// The numbers of its next requests among those that were parsed ahead of their turn.
-    pub kept_requests: Range<u64>,
+    /// The numbers, in the engine's lookahead, of this client's requests that have already been
+    /// parsed.
+    pub preparsed_requests: Range<u64>,
     pub protocol: RespVersion,
     pub authenticated: bool,
     pub gave_wrong_password: bool,

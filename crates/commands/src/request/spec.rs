@@ -42,7 +42,7 @@ pub enum CommandHandler {
 pub struct MeteredHandler<F>(F);
 
 impl MeteredHandler<DataFn> {
-    /// Runs the command. Unless that fails, it has written one whole reply.
+    /// Runs the command. Unless that fails, it has written one complete reply.
     #[inline]
     pub fn run(self, txn: &mut CommandTxn<'_, '_>, args: RequestArgs<'_>) -> CommandResult {
         txn.meter.begin_command(args.len())?;
@@ -52,7 +52,7 @@ impl MeteredHandler<DataFn> {
 }
 
 impl MeteredHandler<NodeFn> {
-    /// Runs the command. Unless that fails, it has written one whole reply.
+    /// Runs the command. Unless that fails, it has written one complete reply.
     #[inline]
     pub fn run(self, context: &mut RequestContext<'_>, args: RequestArgs<'_>) -> CommandResult {
         context.meter.begin_command(args.len())?;

@@ -32,7 +32,7 @@ impl WriteProbe {
         self.state().unproven_since.is_none_or(|since| now - since < STORE_DOWN_AFTER)
     }
 
-    /// Makes one trial, and returns when the next is due.
+    /// Makes one trial, and then sleeps until the next is due.
     pub async fn run(self, trial: impl Future<Output = anyhow::Result<()>>) {
         self.state().unproven_since.get_or_insert_with(clock::instant);
         let outcome = trial.await;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use cluster::{Holder, LaneId, NodeId, PlannedMove, PodId, Stripe};
 
-use super::placement::{LaneKind, NodeLoad};
+use super::placement::{LaneKind, MemberLoad};
 use super::{MapBuilder, Placement, PlanInput};
 
 /// The most moves that a node takes part in at once. Each costs a copy of a lane.
@@ -46,7 +46,7 @@ pub(crate) fn start_moves(builder: &mut MapBuilder, input: &PlanInput) {
     let pods = planner.placement.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
         planner.rebalance(pod, RebalanceScope::AcrossMean, &movable);
-        if planner.placement.pod_nodes(pod).all(|node_load| node_load.moves == 0) {
+        if planner.placement.pod_nodes(pod).all(|member_load| member_load.moves == 0) {
             planner.rebalance(pod, RebalanceScope::Anywhere, &movable);
         }
     }
@@ -58,11 +58,11 @@ pub(crate) fn check_drains(builder: &MapBuilder, input: &PlanInput) -> Result<()
     for (id, stripe) in builder.map.stripes_with_ids() {
         let mut drained = stripe.clone();
         for (place, holder) in stripe.placed() {
-            if placement.node_load(holder.node).draining {
+            if placement.member_load(holder.node).draining {
                 let lane = LaneId { stripe: id, place };
                 let successor = placement.replacement(lane, &drained);
                 let successor =
-                    successor.filter(|&node| !placement.node_load(node).draining).ok_or(lane)?;
+                    successor.filter(|&node| !placement.member_load(node).draining).ok_or(lane)?;
                 placement.record_lane(successor, lane, &drained);
                 drained.places[usize::from(place)] = Some(builder.new_holder(successor));
             }
@@ -100,20 +100,20 @@ struct MovePlanner<'a> {
 impl MovePlanner<'_> {
     /// Moves a lane that is where it should not be.
     fn move_misplaced(&mut self, from: NodeId, lane: LaneId) {
-        let (stripe, node_load) =
-            (self.builder.map.stripe(lane.stripe), self.placement.node_load(from));
-        if stripe.incoming.is_some() || !is_free(node_load) || !self.may_start() {
+        let (stripe, member_load) =
+            (self.builder.map.stripe(lane.stripe), self.placement.member_load(from));
+        if stripe.incoming.is_some() || !may_join_move(member_load) || !self.may_start() {
             return;
         }
         let is_stand_in = stripe.places[usize::from(lane.place)].is_some_and(|it| it.stand_in);
-        let to = if is_stand_in || node_load.draining {
-            self.placement.replacement(lane, stripe).map(|node| self.placement.node_load(node))
+        let to = if is_stand_in || member_load.draining {
+            self.placement.replacement(lane, stripe).map(|node| self.placement.member_load(node))
         } else if !self.placement.is_well_placed(from, lane, stripe) {
             self.placement.destination(lane, stripe)
         } else {
             None
         };
-        if let Some(to) = to.filter(|to| is_free(to) && (is_stand_in || !to.draining)) {
+        if let Some(to) = to.filter(|to| may_join_move(to) && (is_stand_in || !to.draining)) {
             self.start(LaneMove { lane, from, to: to.node });
         }
     }
@@ -140,10 +140,10 @@ impl MovePlanner<'_> {
         kind: LaneKind,
         movable: &BTreeMap<NodeId, Vec<LaneId>>,
     ) -> MoveCandidates {
-        let lanes = |node_load: &NodeLoad| {
-            let mut lanes = movable.get(&node_load.node)?.clone();
+        let lanes = |member_load: &MemberLoad| {
+            let mut lanes = movable.get(&member_load.node)?.clone();
             lanes.retain(|lane| self.placement.kind(lane.place) == kind);
-            Some((node_load.node, lanes.into_iter()))
+            Some((member_load.node, lanes.into_iter()))
         };
         self.placement.pod_nodes(pod).filter_map(lanes).collect()
     }
@@ -159,30 +159,32 @@ impl MovePlanner<'_> {
         scope: RebalanceScope,
         untried: &mut MoveCandidates,
     ) -> Option<LaneMove> {
-        let mut node_loads: Vec<_> = self.placement.pod_nodes(pod).collect();
-        node_loads.sort_by_key(|node_load| node_load.relative_load(kind));
-        let load = |node_load: &NodeLoad| f64::from(node_load.load(kind));
-        let mean = node_loads.iter().map(|node_load| load(node_load)).sum::<f64>()
-            / node_loads.len() as f64;
-        let is_worth = |from: &NodeLoad, to: &NodeLoad, lane: LaneId| {
+        let mut member_loads: Vec<_> = self.placement.pod_nodes(pod).collect();
+        member_loads.sort_by_key(|member_load| member_load.relative_load(kind));
+        let load = |member_load: &MemberLoad| f64::from(member_load.load(kind));
+        let mean = member_loads.iter().map(|member_load| load(member_load)).sum::<f64>()
+            / member_loads.len() as f64;
+        let is_worth = |from: &MemberLoad, to: &MemberLoad, lane: LaneId| {
             let weight = self.placement.weight(lane.stripe);
             (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
                 && (load(from) - mean).max(mean - load(to)) > mean * NODE_IMBALANCE_TOLERANCE
         };
         let is_anywhere = scope == RebalanceScope::Anywhere;
-        let may_take =
-            |node_load: &NodeLoad| is_free(node_load) && (is_anywhere || load(node_load) < mean);
-        let may_give =
-            |node_load: &&NodeLoad| is_free(node_load) && (is_anywhere || load(node_load) > mean);
-        node_loads.iter().find(|node_load| may_take(node_load))?;
-        let mut givers: Vec<_> = node_loads.iter().copied().filter(may_give).collect();
-        givers.sort_by_key(|node_load| Reverse((node_load.load(kind), node_load.total())));
+        let may_take = |member_load: &MemberLoad| {
+            may_join_move(member_load) && (is_anywhere || load(member_load) < mean)
+        };
+        let may_give = |member_load: &&MemberLoad| {
+            may_join_move(member_load) && (is_anywhere || load(member_load) > mean)
+        };
+        member_loads.iter().find(|member_load| may_take(member_load))?;
+        let mut givers: Vec<_> = member_loads.iter().copied().filter(may_give).collect();
+        givers.sort_by_key(|member_load| Reverse((member_load.load(kind), member_load.total())));
 
         givers.into_iter().find_map(|from| {
             untried.get_mut(&from.node)?.find_map(|lane| {
                 let stripe = self.builder.map.stripe(lane.stripe);
                 let is_open = stripe.incoming.is_none() && stripe.pod == pod;
-                let lighter = node_loads.iter().copied().take_while(|to| load(to) < load(from));
+                let lighter = member_loads.iter().copied().take_while(|to| load(to) < load(from));
                 // The first fit has the same load as the best destination, and is cheaper to find.
                 let best = is_open.then(|| self.placement.first_fit(lighter, lane, stripe))??;
                 let is_due = may_take(best) && is_worth(from, best, lane);
@@ -209,6 +211,6 @@ impl MovePlanner<'_> {
     }
 }
 
-fn is_free(node_load: &NodeLoad) -> bool {
-    node_load.moves < MAX_MOVES_PER_NODE
+fn may_join_move(member_load: &MemberLoad) -> bool {
+    member_load.moves < MAX_MOVES_PER_NODE
 }

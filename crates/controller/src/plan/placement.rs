@@ -18,7 +18,7 @@ pub(super) enum LaneKind {
 
 /// One member, as a place to put lanes. Loads are in slots: see [`Placement::weight`].
 #[derive(Clone, Debug)]
-pub(super) struct NodeLoad {
+pub(super) struct MemberLoad {
     pub node: NodeId,
     pub pod: PodId,
     host: usize,
@@ -47,7 +47,7 @@ pub(super) struct PodMembers {
 pub(crate) struct Placement {
     code: ErasureCode,
     seed: u64,
-    nodes: FxHashMap<NodeId, NodeLoad>,
+    nodes: FxHashMap<NodeId, MemberLoad>,
     pub(super) pods: BTreeMap<PodId, PodMembers>,
     weights: Vec<u32>,
     /// The longest lane reported of each stripe. Lanes of a stripe are of about one length.
@@ -60,20 +60,20 @@ pub(crate) struct Placement {
 struct UsedDomains(Vec<(usize, usize)>);
 
 impl UsedDomains {
-    fn on_host(&self, node_load: &NodeLoad) -> usize {
-        self.0.iter().filter(|&&(host, _)| host == node_load.host).count()
+    fn on_host(&self, member_load: &MemberLoad) -> usize {
+        self.0.iter().filter(|&&(host, _)| host == member_load.host).count()
     }
 
-    fn in_rack(&self, node_load: &NodeLoad) -> usize {
-        self.0.iter().filter(|&&(_, rack)| rack == node_load.rack).count()
+    fn in_rack(&self, member_load: &MemberLoad) -> usize {
+        self.0.iter().filter(|&&(_, rack)| rack == member_load.rack).count()
     }
 
-    fn allow(&self, node_load: &NodeLoad, lanes_per_rack: usize) -> bool {
-        self.on_host(node_load) == 0 && self.in_rack(node_load) < lanes_per_rack
+    fn allow(&self, member_load: &MemberLoad, lanes_per_rack: usize) -> bool {
+        self.on_host(member_load) == 0 && self.in_rack(member_load) < lanes_per_rack
     }
 }
 
-impl NodeLoad {
+impl MemberLoad {
     pub fn load(&self, kind: LaneKind) -> u32 {
         self.loads[kind as usize]
     }
@@ -94,7 +94,7 @@ impl Placement {
             code: map.code,
             seed: map.cluster.0,
             pods: pod_members(map),
-            nodes: node_loads(map, input),
+            nodes: member_loads(map, input),
             weights: stripe_weights(map),
             lane_bytes: vec![0; map.stripes.len()],
             kept: (input.reports.iter())
@@ -106,7 +106,7 @@ impl Placement {
         for (id, stripe) in map.stripes_with_ids() {
             placement.count_stripe(id, stripe);
         }
-        if placement.nodes.values().any(|node_load| node_load.room_bytes != u64::MAX) {
+        if placement.nodes.values().any(|member_load| member_load.room_bytes != u64::MAX) {
             placement.reserve_room(map, input);
         }
         placement
@@ -119,7 +119,7 @@ impl Placement {
         self
     }
 
-    pub(super) fn node_load(&self, node: NodeId) -> &NodeLoad {
+    pub(super) fn member_load(&self, node: NodeId) -> &MemberLoad {
         &self.nodes[&node]
     }
 
@@ -137,8 +137,8 @@ impl Placement {
     pub(super) fn record_lane(&mut self, node: NodeId, lane: LaneId, stripe: &Stripe) {
         let (weight, bytes) = (self.weight(lane.stripe), self.bytes(lane));
         *self.load_mut(node, lane.place, stripe.pod) += weight;
-        let node_load = self.node_load_mut(node);
-        node_load.room_bytes = node_load.room_bytes.saturating_sub(bytes);
+        let member_load = self.node_load_mut(node);
+        member_load.room_bytes = member_load.room_bytes.saturating_sub(bytes);
     }
 
     /// Notes that `lane` is to be moved.
@@ -155,20 +155,20 @@ impl Placement {
     pub(super) fn replacement(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
         let domains = self.used_domains(lane, stripe, true);
         let (most, wanted) = (usize::from(self.code.m), self.lanes_per_rack(stripe));
-        let fits = |node_load: &&NodeLoad| {
-            self.can_take(node_load, lane, stripe) && domains.allow(node_load, most)
+        let fits = |member_load: &&MemberLoad| {
+            self.can_take(member_load, lane, stripe) && domains.allow(member_load, most)
         };
-        let rank = |node_load: &&NodeLoad| {
+        let rank = |member_load: &&MemberLoad| {
             (
-                node_load.draining,
-                !domains.allow(node_load, wanted),
-                self.rank(node_load, lane, stripe),
+                member_load.draining,
+                !domains.allow(member_load, wanted),
+                self.rank(member_load, lane, stripe),
             )
         };
         let at_home = self.pod_nodes(stripe.pod).filter(fits).min_by_key(rank);
         at_home
             .or_else(|| self.nodes.values().filter(fits).min_by_key(rank))
-            .map(|node_load| node_load.node)
+            .map(|member_load| member_load.node)
     }
 
     /// The best node to serve reads of a data lane that has no [`Self::replacement`].
@@ -177,62 +177,69 @@ impl Placement {
         let able = self
             .nodes
             .values()
-            .filter(|node_load| node_load.living && self.has_room(node_load, lane));
-        let rank = |node_load: &&NodeLoad| {
-            (domains.on_host(node_load), self.rank(node_load, lane, stripe))
+            .filter(|member_load| member_load.living && self.has_room(member_load, lane));
+        let rank = |member_load: &&MemberLoad| {
+            (domains.on_host(member_load), self.rank(member_load, lane, stripe))
         };
-        able.min_by_key(rank).map(|node_load| node_load.node)
+        able.min_by_key(rank).map(|member_load| member_load.node)
     }
 
     /// The best node for `lane` among those where it would be well placed.
-    pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&NodeLoad> {
+    pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&MemberLoad> {
         let domains = self.used_domains(lane, stripe, true);
         let wanted = self.lanes_per_rack(stripe);
         self.pod_nodes(stripe.pod)
-            .filter(|node_load| {
-                self.can_take(node_load, lane, stripe) && domains.allow(node_load, wanted)
+            .filter(|member_load| {
+                self.can_take(member_load, lane, stripe) && domains.allow(member_load, wanted)
             })
-            .min_by_key(|node_load| {
-                (node_load.relative_load(self.kind(lane.place)), self.tiebreak(node_load, lane))
+            .min_by_key(|member_load| {
+                (member_load.relative_load(self.kind(lane.place)), self.tiebreak(member_load, lane))
             })
     }
 
-    /// The first of `node_loads`, all in the stripe's pod, where `lane` would be well placed.
+    /// The first of `member_loads`, all in the stripe's pod, where `lane` would be well placed.
     pub(super) fn first_fit<'a>(
         &self,
-        mut node_loads: impl Iterator<Item = &'a NodeLoad>,
+        mut member_loads: impl Iterator<Item = &'a MemberLoad>,
         lane: LaneId,
         stripe: &Stripe,
-    ) -> Option<&'a NodeLoad> {
+    ) -> Option<&'a MemberLoad> {
         let (domains, wanted) =
             (self.used_domains(lane, stripe, true), self.lanes_per_rack(stripe));
-        node_loads.find(|node_load| {
-            domains.allow(node_load, wanted) && self.can_take(node_load, lane, stripe)
+        member_loads.find(|member_load| {
+            domains.allow(member_load, wanted) && self.can_take(member_load, lane, stripe)
         })
     }
 
     /// Whether `node` is in the stripe's pod, and in a rack that is not crowded.
     pub(super) fn is_well_placed(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
-        let (node_load, wanted) = (self.node_load(node), self.lanes_per_rack(stripe));
-        node_load.pod == stripe.pod
-            && self.used_domains(lane, stripe, false).allow(node_load, wanted)
+        let (member_load, wanted) = (self.member_load(node), self.lanes_per_rack(stripe));
+        member_load.pod == stripe.pod
+            && self.used_domains(lane, stripe, false).allow(member_load, wanted)
     }
 
     /// Whether `node` no longer shares a failure domain with the stripe's proper holders.
     pub(super) fn has_own_host(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
-        self.used_domains(lane, stripe, false).allow(self.node_load(node), usize::from(self.code.m))
+        self.used_domains(lane, stripe, false)
+            .allow(self.member_load(node), usize::from(self.code.m))
     }
 
     /// Whether `node` may have `lane` again. It has the room, since it has the pages.
     pub(super) fn may_return(&self, node: NodeId, lane: LaneId, stripe: &Stripe) -> bool {
-        self.nodes.get(&node).is_some_and(|node_load| {
-            !node_load.draining
-                && self.used_domains(lane, stripe, true).allow(node_load, usize::from(self.code.m))
+        self.nodes.get(&node).is_some_and(|member_load| {
+            !member_load.draining
+                && self
+                    .used_domains(lane, stripe, true)
+                    .allow(member_load, usize::from(self.code.m))
         })
     }
 
-    pub(super) fn pod_nodes(&self, pod: PodId) -> impl Iterator<Item = &NodeLoad> {
-        self.pods.get(&pod).into_iter().flat_map(|pod| &pod.nodes).map(|&node| self.node_load(node))
+    pub(super) fn pod_nodes(&self, pod: PodId) -> impl Iterator<Item = &MemberLoad> {
+        self.pods
+            .get(&pod)
+            .into_iter()
+            .flat_map(|pod| &pod.nodes)
+            .map(|&node| self.member_load(node))
     }
 
     fn lanes_per_rack(&self, stripe: &Stripe) -> usize {
@@ -243,20 +250,20 @@ impl Placement {
     fn used_domains(&self, lane: LaneId, stripe: &Stripe, with_stand_ins: bool) -> UsedDomains {
         let others = stripe.placed().filter(|&(place, _)| place != lane.place);
         let counted = others.filter(|(_, holder)| with_stand_ins || !holder.stand_in);
-        let node_loads = counted.map(|(_, holder)| self.node_load(holder.node));
-        UsedDomains(node_loads.map(|node_load| (node_load.host, node_load.rack)).collect())
+        let member_loads = counted.map(|(_, holder)| self.member_load(holder.node));
+        UsedDomains(member_loads.map(|member_load| (member_load.host, member_load.rack)).collect())
     }
 
-    fn can_take(&self, node_load: &NodeLoad, lane: LaneId, stripe: &Stripe) -> bool {
+    fn can_take(&self, member_load: &MemberLoad, lane: LaneId, stripe: &Stripe) -> bool {
         let holder = stripe.places[usize::from(lane.place)];
-        node_load.living
-            && self.has_room(node_load, lane)
-            && holder.is_none_or(|it| it.node != node_load.node)
+        member_load.living
+            && self.has_room(member_load, lane)
+            && holder.is_none_or(|it| it.node != member_load.node)
     }
 
-    fn has_room(&self, node_load: &NodeLoad, lane: LaneId) -> bool {
-        node_load.room_bytes >= self.bytes(lane)
-            && !self.kept.contains(&(node_load.node, lane.stripe))
+    fn has_room(&self, member_load: &MemberLoad, lane: LaneId) -> bool {
+        member_load.room_bytes >= self.bytes(lane)
+            && !self.kept.contains(&(member_load.node, lane.stripe))
     }
 
     fn bytes(&self, lane: LaneId) -> u64 {
@@ -266,30 +273,30 @@ impl Placement {
     /// A sort key that puts the lightest node first. Ties are broken by hash, which spreads a
     /// node's stripe peers over its pod. Loads are rounded to whole lanes, or else a difference of
     /// one slot would settle every tie the same way.
-    fn rank(&self, node_load: &NodeLoad, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
-        let is_foreign = node_load.pod != stripe.pod;
+    fn rank(&self, member_load: &MemberLoad, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
+        let is_foreign = member_load.pod != stripe.pod;
         let load =
-            if is_foreign { node_load.total() } else { node_load.load(self.kind(lane.place)) };
+            if is_foreign { member_load.total() } else { member_load.load(self.kind(lane.place)) };
         let weight = self.weight(lane.stripe);
-        let [load, total] = [load, node_load.total()].map(|slots| (slots + weight / 2) / weight);
-        (is_foreign, load, node_load.moves, total, self.tiebreak(node_load, lane))
+        let [load, total] = [load, member_load.total()].map(|slots| (slots + weight / 2) / weight);
+        (is_foreign, load, member_load.moves, total, self.tiebreak(member_load, lane))
     }
 
-    fn tiebreak(&self, node_load: &NodeLoad, lane: LaneId) -> (u64, NodeId) {
-        (stable_hash((self.seed, lane, node_load.node)), node_load.node)
+    fn tiebreak(&self, member_load: &MemberLoad, lane: LaneId) -> (u64, NodeId) {
+        (stable_hash((self.seed, lane, member_load.node)), member_load.node)
     }
 
-    fn node_load_mut(&mut self, node: NodeId) -> &mut NodeLoad {
+    fn node_load_mut(&mut self, node: NodeId) -> &mut MemberLoad {
         self.nodes.get_mut(&node).expect("every holder is a member")
     }
 
     fn load_mut(&mut self, node: NodeId, place: u8, pod: PodId) -> &mut u32 {
         let kind = self.kind(place);
-        let node_load = self.node_load_mut(node);
-        if node_load.pod == pod {
-            &mut node_load.loads[kind as usize]
+        let member_load = self.node_load_mut(node);
+        if member_load.pod == pod {
+            &mut member_load.loads[kind as usize]
         } else {
-            &mut node_load.foreign_load
+            &mut member_load.foreign_load
         }
     }
 
@@ -323,8 +330,8 @@ impl Placement {
                     Some(_) if holder.whole => 0,
                     held => self.bytes(lane) - held.unwrap_or(&0),
                 };
-                let node_load = self.node_load_mut(holder.node);
-                node_load.room_bytes = node_load.room_bytes.saturating_sub(owed);
+                let member_load = self.node_load_mut(holder.node);
+                member_load.room_bytes = member_load.room_bytes.saturating_sub(owed);
             }
         }
     }
@@ -337,15 +344,15 @@ pub(crate) fn stable_hash(of: impl Hash) -> u64 {
     FxBuildHasher.hash_one(rough ^ (rough >> 29))
 }
 
-fn node_loads(map: &ClusterMap, input: &PlanInput) -> FxHashMap<NodeId, NodeLoad> {
+fn member_loads(map: &ClusterMap, input: &PlanInput) -> FxHashMap<NodeId, MemberLoad> {
     fn number<T: Ord>(names: &mut BTreeMap<T, usize>, name: T) -> usize {
         let next = names.len();
         *names.entry(name).or_insert(next)
     }
     let (mut hosts, mut racks) = (BTreeMap::new(), BTreeMap::new());
-    let node_loads = map.members.iter().map(|(&node, member)| {
+    let member_loads = map.members.iter().map(|(&node, member)| {
         let room = input.reports.get(&node).and_then(|report| report.stats?.memory.room);
-        let node_load = NodeLoad {
+        let member_load = MemberLoad {
             node,
             pod: member.pod,
             host: number(&mut hosts, &member.profile.host),
@@ -357,9 +364,9 @@ fn node_loads(map: &ClusterMap, input: &PlanInput) -> FxHashMap<NodeId, NodeLoad
             room_bytes: room.or(member.profile.memory_bytes).unwrap_or(u64::MAX),
             moves: 0,
         };
-        (node, node_load)
+        (node, member_load)
     });
-    node_loads.collect()
+    member_loads.collect()
 }
 
 fn pod_members(map: &ClusterMap) -> BTreeMap<PodId, PodMembers> {

@@ -126,7 +126,7 @@ impl RepairPlanner<'_> {
             }
             Liveness::Dead { .. } => true,
             Liveness::Absent { since, .. } if !self.input.evictions_suspended => {
-                self.timers.may_give_up(lane.stripe, holder.whole, since, self.input.now)
+                self.timers.may_evict(lane.stripe, holder.whole, since, self.input.now)
             }
             Liveness::Absent { .. } | Liveness::Living | Liveness::Unknown => false,
         }

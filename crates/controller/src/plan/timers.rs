@@ -16,9 +16,9 @@ const LAST_SLACK_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// would otherwise never end.
 const MAX_UNDECODABLE_GAP: Duration = Duration::from_secs(2);
 
-/// A node that keeps its lanes is replaced only this long after its death. If many are killed at once,
-/// the rest are known to be dead by then, and their stripes wait for all of them with no slack spent.
-/// Its successors would have to outwait its leases for longer than this anyway.
+/// A node with a state directory is replaced only this long after its death. If many are killed at
+/// once, the rest are known to be dead by then, and their stripes wait for all of them with no
+/// slack spent. Its successors would have to outwait its leases for longer than this anyway.
 const MASS_DEATH_WINDOW: Duration = Duration::from_millis(40);
 /// Once a stripe could be reopened, it waits this long for the rest of its holders to be restarted.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
@@ -60,21 +60,21 @@ impl EvictionTimers {
         self.wake_at.take()
     }
 
-    /// Notes how many whole lanes beyond k the stripe has on living nodes.
-    pub(super) fn observe(&mut self, id: StripeId, spare: Option<usize>, now: MonoTime) {
+    /// Notes the stripe's slack, which is `None` with fewer than k whole lanes on living nodes.
+    pub(super) fn observe(&mut self, id: StripeId, slack: Option<usize>, now: MonoTime) {
         let timers = &mut self.stripes[usize::from(id.0)];
         let since = |since: Option<MonoTime>, holds: bool| holds.then(|| since.unwrap_or(now));
-        timers.decodable_since = since(timers.decodable_since, spare.is_some());
-        timers.slack_since = since(timers.slack_since, spare > Some(0));
+        timers.decodable_since = since(timers.decodable_since, slack.is_some());
+        timers.slack_since = since(timers.slack_since, slack > Some(0));
         let is_lapse_brief =
             timers.lapsed_since.is_none_or(|lapsed| now - lapsed < MAX_UNDECODABLE_GAP);
         timers.steady_since =
             timers.steady_since.filter(|_| is_lapse_brief).or(timers.decodable_since);
-        timers.lapsed_since = since(timers.lapsed_since, spare.is_none());
+        timers.lapsed_since = since(timers.lapsed_since, slack.is_none());
     }
 
     /// Whether a holder that has been absent `since` has been waited for long enough.
-    pub(super) fn may_give_up(
+    pub(super) fn may_evict(
         &mut self,
         id: StripeId,
         is_whole: bool,
@@ -94,7 +94,7 @@ impl EvictionTimers {
         self.is_due(due, now)
     }
 
-    /// Whether a node that keeps its lanes, and died `since`, has been waited for long enough.
+    /// Whether a node with a state directory, which died `since`, has been waited for long enough.
     pub(super) fn may_replace_dead(&mut self, since: MonoTime, now: MonoTime) -> bool {
         self.is_due(since + MASS_DEATH_WINDOW, now)
     }

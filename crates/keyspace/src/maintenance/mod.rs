@@ -70,7 +70,7 @@ impl HashTable<'_> {
             && !budget.is_spent()
             && self.compact(&mut maintenance.compaction_cursor, &mut budget)?
         {}
-        self.heap.close()?;
+        self.heap.store_header()?;
 
         let can_shrink = should_reclaim && self.shrink()?;
         Ok(if budget.is_spent() || can_shrink {

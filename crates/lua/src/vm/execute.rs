@@ -32,16 +32,18 @@ impl<'a> Vm<'a> {
                 self.stack.push(closure);
             }
             Instruction::Resize(slot) => {
-                let height = self.place(slot);
+                let height = self.stack_index(slot);
                 self.heap.budget.spend(height.saturating_sub(self.stack.len()))?;
                 self.close_upvalues(height);
                 self.set_height(height);
             }
 
-            Instruction::GetLocal(slot) => self.stack.push(self.stack[self.place(slot)].clone()),
+            Instruction::GetLocal(slot) => {
+                self.stack.push(self.stack[self.stack_index(slot)].clone())
+            }
             Instruction::SetLocal(slot) => {
-                let place = self.place(slot);
-                self.stack[place] = self.pop();
+                let position = self.stack_index(slot);
+                self.stack[position] = self.pop();
             }
             Instruction::GetUpvalue(index) => {
                 let value = self.upvalue(index).clone();
@@ -63,8 +65,8 @@ impl<'a> Vm<'a> {
                 self.stack.extend([method, object]);
             }
             Instruction::SetIndex(slot) => {
-                let (place, value) = (self.place(slot), self.pop());
-                self.assign(self.stack[place].clone(), self.stack[place + 1].clone(), value)?;
+                let (position, value) = (self.stack_index(slot), self.pop());
+                self.assign(self.stack[position].clone(), self.stack[position + 1].clone(), value)?;
             }
 
             Instruction::NewTable => {
@@ -112,15 +114,15 @@ impl<'a> Vm<'a> {
             Instruction::ForPrepare => self.prepare_for()?,
             Instruction::ForNext(exit) => self.advance_for(exit),
 
-            Instruction::Call(slot, results) => self.begin_call(self.place(slot), results)?,
-            Instruction::TailCall(slot) => self.tail_call(self.place(slot))?,
-            Instruction::Return(slot) => self.finish_call(self.place(slot))?,
+            Instruction::Call(slot, results) => self.begin_call(self.stack_index(slot), results)?,
+            Instruction::TailCall(slot) => self.tail_call(self.stack_index(slot))?,
+            Instruction::Return(slot) => self.finish_call(self.stack_index(slot))?,
         }
         Ok(())
     }
 
     #[inline]
-    fn place(&self, slot: StackSlot) -> usize {
+    fn stack_index(&self, slot: StackSlot) -> usize {
         self.frame.base + usize::from(slot)
     }
 
@@ -168,14 +170,14 @@ impl<'a> Vm<'a> {
 
     /// The table that a constructor is filling.
     fn table_in(&self, slot: StackSlot) -> TableId {
-        let Value::Table(table) = self.stack[self.place(slot)] else {
+        let Value::Table(table) = self.stack[self.stack_index(slot)] else {
             unreachable!("a constructor starts with a new table");
         };
         table
     }
 
     fn add_items(&mut self, slot: StackSlot, first_index: usize) -> VmResult {
-        let first_item = self.place(slot) + 1;
+        let first_item = self.stack_index(slot) + 1;
         let (table, budget) = self.heap.write(self.table_in(slot)).expect("the table is new");
         for (index, item) in (first_index..).zip(self.stack.drain(first_item..)) {
             budget.spend(1)?;

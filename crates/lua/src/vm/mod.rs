@@ -55,7 +55,7 @@ pub struct Vm<'a> {
     /// For each closure in turn, the index in `upvalues` of each variable that it has captured.
     captured: Vec<usize>,
     upvalues: Vec<Upvalue>,
-    /// The place on the stack and the index of each open upvalue, in the order of the stack.
+    /// Each open upvalue's index in `stack` and in `upvalues`, in the order of the stack.
     open_upvalues: Vec<(usize, usize)>,
     reentries: usize,
 }
@@ -335,13 +335,14 @@ impl<'a> Vm<'a> {
     }
 
     /// The upvalue of a local, which all the closures that capture it share.
-    fn open_upvalue(&mut self, place: usize) -> VmResult<usize> {
-        match self.open_upvalues.binary_search_by_key(&place, |(place, _)| *place) {
+    fn open_upvalue(&mut self, stack_index: usize) -> VmResult<usize> {
+        match self.open_upvalues.binary_search_by_key(&stack_index, |(stack_index, _)| *stack_index)
+        {
             Ok(found) => Ok(self.open_upvalues[found].1),
             Err(position) => {
                 let upvalue = self.upvalues.len();
-                self.heap.budget.push(&mut self.upvalues, Upvalue::Open(place))?;
-                self.heap.budget.push(&mut self.open_upvalues, (place, upvalue))?;
+                self.heap.budget.push(&mut self.upvalues, Upvalue::Open(stack_index))?;
+                self.heap.budget.push(&mut self.open_upvalues, (stack_index, upvalue))?;
                 // Only locals of the running function can come after this one.
                 self.open_upvalues[position..].rotate_right(1);
                 Ok(upvalue)
@@ -353,10 +354,11 @@ impl<'a> Vm<'a> {
     /// shrinks.
     #[inline]
     fn close_upvalues(&mut self, height: usize) {
-        while let Some((place, upvalue)) = self.open_upvalues.pop_if(|(place, _)| *place >= height)
+        while let Some((stack_index, upvalue)) =
+            self.open_upvalues.pop_if(|(stack_index, _)| *stack_index >= height)
         {
             // A `local function` is captured before it has a value, which an error can prevent.
-            let value = self.stack.get(place).cloned().unwrap_or_default();
+            let value = self.stack.get(stack_index).cloned().unwrap_or_default();
             self.upvalues[upvalue] = Upvalue::Closed(value);
         }
     }
@@ -368,7 +370,7 @@ impl<'a> Vm<'a> {
     fn upvalue(&mut self, index: u8) -> &mut Value {
         let index = self.upvalue_index(index);
         match &mut self.upvalues[index] {
-            Upvalue::Open(place) => &mut self.stack[*place],
+            Upvalue::Open(stack_index) => &mut self.stack[*stack_index],
             Upvalue::Closed(value) => value,
         }
     }

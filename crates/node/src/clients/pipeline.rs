@@ -15,9 +15,9 @@ use super::replies::ReplyQueue;
 use super::{RequestRunner, WakeCondition};
 use crate::ConnId;
 
-/// How long after a client's hangup its sweeps may go on. A client that has only shut down its sending
-/// side looks the same as one that has gone until something is written to it, and a sweep writes
-/// nothing until its end. Every other request is bounded by the meter.
+/// How long after a client's hangup its scans may go on. A client that has only shut down its
+/// sending side looks the same as one that has gone until something is written to it, and a scan
+/// writes nothing until its end. Every other request is bounded by the meter.
 const SWEEP_TIMEOUT_AFTER_HANGUP: Duration = Duration::from_secs(3);
 /// The most replies that one connection has waiting for the parities.
 const MAX_HELD_REPLIES: usize = 1024;
@@ -43,7 +43,7 @@ pub struct RequestPipeline {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ClientState {
-    /// Every whole request has run.
+    /// Every complete request has run.
     Idle,
     /// The first request cannot run yet.
     Waiting { since: MonoTime, wait: WakeCondition },
@@ -109,7 +109,7 @@ impl RequestPipeline {
     #[inline]
     pub fn begin_run(&mut self, runner: &mut RequestRunner, now: MonoTime) -> Option<u64> {
         if self.hung_up_at.is_some_and(|at| now - at > SWEEP_TIMEOUT_AFTER_HANGUP)
-            && runner.engine.is_sweeping(self.client)
+            && runner.engine.is_scanning(self.client)
         {
             // No error would be true of a `FLUSHALL` that is half done, so nothing is said.
             self.state = ClientState::Closing;

@@ -13,9 +13,9 @@ pub struct HeldLane {
     pub role: LaneRole,
     /// The incarnation for which its pages were filled or last caught up.
     pub origin: MapVersion,
-    /// Whether it has come back with its pages, and has yet to be given its place.
+    /// Whether this holder has come back with its pages, and has yet to be given its place.
     pub is_returning: bool,
-    /// The incarnation that its place is being moved to.
+    /// The incarnation that the lane's place is being moved to.
     pub next_holder: Option<MapVersion>,
     /// The nodes of the stripe. Each is told of the next epoch, even if that epoch removes it.
     pub stripe_peers: Vec<NodeId>,
@@ -71,7 +71,7 @@ impl HeldLane {
         }
     }
 
-    /// Whether it came back with pages that the owners can no longer catch up.
+    /// Whether this holder came back with pages that the owners can no longer catch up.
     pub fn is_too_old(&self) -> bool {
         match &self.role {
             LaneRole::Data(data) => data.owner.is_too_old(),
@@ -79,7 +79,7 @@ impl HeldLane {
         }
     }
 
-    /// Whether it would be restored from the state directory if the process ended now.
+    /// Whether the lane would be restored from the state directory if the process ended now.
     pub fn is_restorable(&self) -> bool {
         match &self.role {
             LaneRole::Data(data) => data.owner.is_restorable(),

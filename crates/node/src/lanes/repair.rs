@@ -107,7 +107,7 @@ impl RepairScheduler {
         let has_work = |id| table.held.get(&id).is_some_and(|lane| lane.has_background_work());
         self.lanes.retain(|&(_, id)| has_work(id));
         if !self.lanes.is_empty() {
-            table.resources.outbox.record_bulk_send();
+            table.resources.outbox.record_repair_traffic();
         }
     }
 

@@ -27,7 +27,7 @@ impl Lanes {
         for (label, lane) in state.lanes {
             let id = LaneId { stripe: StripeId(label.stripe), place: label.place };
             let kept = KeptLane {
-                is_suspect: state.suspects.contains(&id),
+                is_suspect: state.crashing_lanes.contains(&id),
                 ..KeptLane::new(lane, MapVersion(label.origin))
             };
             self.table.dormant.insert(id, kept, &mut self.table.deferred_free);

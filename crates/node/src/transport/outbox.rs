@@ -31,7 +31,7 @@ pub struct Outbox {
     backlog_bytes: usize,
     round_trip: Duration,
     /// Whether a repair has been under way since the last tick.
-    has_bulk: bool,
+    has_repair_traffic: bool,
     /// When the number of stalled links last rose.
     stalled_at: Option<MonoTime>,
 }
@@ -44,7 +44,7 @@ pub(super) struct PeerQueue {
     /// Whether the last dial proved the peer dead.
     pub is_gone: bool,
     /// Whether the peer is in [`Outbox::unflushed`].
-    is_listed: bool,
+    is_unflushed: bool,
     /// Whether the open frame must be sent in this turn, even if the node is coalescing its sends.
     is_urgent: bool,
 }
@@ -75,7 +75,7 @@ impl Outbox {
             unflushed: Vec::new(),
             backlog_bytes: 0,
             round_trip: Duration::ZERO,
-            has_bulk: false,
+            has_repair_traffic: false,
             stalled_at: None,
         }
     }
@@ -88,13 +88,13 @@ impl Outbox {
             message.encode(ProtocolVersion::NEWEST, &mut self.loopback);
             return self.loopback.len() - before;
         }
-        let full_bytes = self.limits.frame_bytes;
+        let frame_bytes = self.limits.frame_bytes;
         let Some(PeerQueue { stream, protocol, .. }) = self.open_frame(to, !message.can_coalesce())
         else {
             return 0;
         };
         let before = stream.unacknowledged_bytes();
-        stream.push(message, *protocol, full_bytes);
+        stream.push(message, *protocol, frame_bytes);
         let bytes = stream.unacknowledged_bytes() - before;
         self.backlog_bytes += bytes;
         bytes
@@ -145,8 +145,8 @@ impl Outbox {
     }
 
     /// Notes that a repair is under way, so this tick's round trips may include its queue.
-    pub fn record_bulk_send(&mut self) {
-        self.has_bulk = true;
+    pub fn record_repair_traffic(&mut self) {
+        self.has_repair_traffic = true;
     }
 
     pub fn suspects(&self) -> Vec<(NodeId, PeerFailure)> {
@@ -165,8 +165,8 @@ impl Outbox {
     }
 
     pub(super) fn add_peer(&mut self, peer: NodeId, protocol: ProtocolVersion) {
-        let (stream, is_gone, is_listed, is_urgent) = Default::default();
-        self.queues.insert(peer, PeerQueue { stream, protocol, is_gone, is_listed, is_urgent });
+        let (stream, is_gone, is_unflushed, is_urgent) = Default::default();
+        self.queues.insert(peer, PeerQueue { stream, protocol, is_gone, is_unflushed, is_urgent });
     }
 
     pub(super) fn remove_peer(&mut self, peer: NodeId) {
@@ -188,7 +188,7 @@ impl Outbox {
         let queue = self.queues.get_mut(&peer)?;
         queue.is_urgent |= is_urgent;
         queue.stream.open();
-        if !std::mem::replace(&mut queue.is_listed, true) {
+        if !std::mem::replace(&mut queue.is_unflushed, true) {
             self.unflushed.push(peer);
         }
         Some(queue)
@@ -209,7 +209,7 @@ impl Outbox {
             if !seals_all && !queue.is_urgent {
                 return true;
             }
-            (queue.is_listed, queue.is_urgent) = (false, false);
+            (queue.is_unflushed, queue.is_urgent) = (false, false);
             queue.stream.flush(self.now);
             sealed(peer);
             false
@@ -222,7 +222,7 @@ impl Outbox {
 
     /// Updates the estimates of the round trips. It is called once a tick.
     pub(super) fn update_round_trips(&mut self) {
-        let is_calm = !std::mem::take(&mut self.has_bulk);
+        let is_calm = !std::mem::take(&mut self.has_repair_traffic);
         self.streams_mut().for_each(|stream| stream.rtt.tick(is_calm));
         let mut round_trips: Vec<_> =
             self.streams().filter_map(|stream| stream.rtt.round_trip()).collect();

@@ -152,7 +152,7 @@ fn settings() -> NodeSettings {
         },
         clocks: cluster::WorkClocks::STOPPED,
         resident_bytes: || 0,
-        scale: SizeProfile::Miniature,
+        size_profile: SizeProfile::Miniature,
     }
 }
 

@@ -14,9 +14,9 @@ use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command, Parser, value_parser};
 
 /// These commands take flags alone, so that a stray variable cannot alter a measurement.
-const TOOLS: [&str; 1] = ["bench"];
+const FLAGS_ONLY_COMMANDS: [&str; 1] = ["bench"];
 /// These settings are flags alone too: a confirmation or an output format should not be inherited.
-const FLAGS_ONLY: [&str; 2] = ["yes", "json"];
+const FLAGS_ONLY_SETTINGS: [&str; 2] = ["yes", "json"];
 /// What the name of every environment variable starts with.
 pub const ENV_PREFIX: &str = "STRIPEWELL_";
 
@@ -41,7 +41,7 @@ fn is_given(given: &ArgMatches, id: &clap::Id) -> bool {
 }
 
 fn with_other_sources(command: Command) -> Command {
-    if TOOLS.contains(&command.get_name()) {
+    if FLAGS_ONLY_COMMANDS.contains(&command.get_name()) {
         return command;
     }
     let config = Arg::new("config")
@@ -64,7 +64,7 @@ fn with_variable(arg: Arg) -> Arg {
 }
 
 fn setting_name(arg: &Arg) -> Option<&str> {
-    arg.get_long().filter(|name| !FLAGS_ONLY.contains(name))
+    arg.get_long().filter(|name| !FLAGS_ONLY_SETTINGS.contains(name))
 }
 
 fn is_switch(arg: &Arg) -> bool {

@@ -105,7 +105,7 @@ impl Owner {
         let most = most.min(MAX_REBUILD_DECODES.saturating_sub(self.decodes.count(false)));
         for _ in 0..most {
             let Some(page) = self.absent.next(self.decodes.cursor) else { break };
-            let span = PageSpan::around(page, self.pages.geometry().bulk_pages);
+            let span = PageSpan::around(page, self.pages.geometry().background_span_pages);
             self.decodes.cursor = span.end();
             self.start_decode(span, false, io);
         }
@@ -125,15 +125,15 @@ impl Owner {
 
     /// Starts urgent decodes of the absent pages in `pages`, with some read-ahead below them.
     pub(super) fn request_pages(&mut self, pages: Range<u32>, io: &mut dyn LaneIo) {
-        let Geometry { bulk_pages, trailing_pages, .. } = *self.pages.geometry();
-        let lowest = pages.start.saturating_sub(trailing_pages);
+        let Geometry { background_span_pages, read_ahead_pages, .. } = *self.pages.geometry();
+        let lowest = pages.start.saturating_sub(read_ahead_pages);
         for page in pages.rev() {
             let mut urgent = self.decodes.pending.iter().filter(|decode| decode.urgent);
             if self.absent.contains(page)
                 && !urgent.any(|decode| decode.wanted & decode.span.bit(page) != 0)
                 && self.decodes.count(true) < MAX_URGENT_DECODES
             {
-                let from = lowest.max((page + 1).saturating_sub(bulk_pages));
+                let from = lowest.max((page + 1).saturating_sub(background_span_pages));
                 let first = self.absent.next(from).unwrap_or(page);
                 self.start_decode(PageSpan { first, count: page + 1 - first }, true, io);
             }
@@ -250,8 +250,8 @@ impl Owner {
         let PendingDecode { request, span, ref mut asked, .. } = self.decodes.pending[index];
         let mut parities: Vec<HolderId> =
             self.config.whole_parities().filter(|parity| !asked.contains(parity)).collect();
-        let turn = request as usize % parities.len().max(1);
-        parities.rotate_left(turn);
+        let rotation = request as usize % parities.len().max(1);
+        parities.rotate_left(rotation);
         parities.sort_by_key(|&parity| !io.is_reachable(parity));
         let decode = LaneMessage::ToFollower(ToFollower::Decode {
             request,

@@ -119,7 +119,7 @@ impl Owner {
     fn fold_run(&mut self, follower: usize, io: &mut dyn LaneIo) -> bool {
         let Some(mut folding) = self.followers[follower].folding.take() else { return false };
         let first = folding.unfolded.next(folding.cursor).unwrap_or(folding.cursor);
-        let run = (first..first + self.pages.geometry().bulk_pages)
+        let run = (first..first + self.pages.geometry().background_span_pages)
             .take_while(|&page| folding.unfolded.contains(page) && self.verify(page, io));
         let span = PageSpan { first, count: run.count() as u32 };
         if span.count > 0 {

@@ -323,7 +323,7 @@ impl Owner {
         self.is_whole() && self.stable() == self.position()
     }
 
-    /// Whether it has every page, in files that would outlive the process.
+    /// Whether the lane has every page, in files that would outlive the process.
     pub fn is_restorable(&self) -> bool {
         self.copy().map_or(self.pages.is_restorable(), Parity::is_restorable)
     }
@@ -333,7 +333,8 @@ impl Owner {
         self.length
     }
 
-    /// Its bytes, or none while any page is absent: a file may have no memory behind those.
+    /// The lane's bytes, or none while any page is absent, since a file may have no memory behind
+    /// an absent page.
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         if self.absent.is_empty() { &self.pages.bytes()[..self.length as usize] } else { &[] }

@@ -85,7 +85,8 @@ impl Owner {
         }
     }
 
-    /// Whether it was opened on pages that lack a write which other holders have seen saved.
+    /// Whether this owner was opened on pages that lack a write which other holders have seen
+    /// saved.
     pub fn is_too_old(&self) -> bool {
         matches!(self.phase, OwnerPhase::TakingOver(Takeover { step: TakeoverStep::TooOld, .. }))
     }

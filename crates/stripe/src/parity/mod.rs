@@ -411,7 +411,7 @@ impl Parity {
     }
 
     fn growth_step_pages(&self) -> u32 {
-        GROWTH_STEP_SPANS * self.pages.geometry().bulk_pages
+        GROWTH_STEP_SPANS * self.pages.geometry().background_span_pages
     }
 
     /// Periodic maintenance: frees memory, and resumes a paused scrub.

@@ -54,7 +54,8 @@ impl Parity {
             && self.unscrubbed_bytes() > 0
         {
             self.apply_pending();
-            let span = PageSpan::around(self.scrub.cursor, self.pages.geometry().bulk_pages);
+            let span =
+                PageSpan::around(self.scrub.cursor, self.pages.geometry().background_span_pages);
             self.start_scratch(span, ScratchPurpose::Scrub, io);
         }
     }

@@ -159,7 +159,7 @@ mod tests {
         };
         let dir = tempfile::tempdir()?;
         let (layout, work_dir) =
-            (LocalLayout::reserve(&args)?, WorkDir::claim(Some(dir.path()), None)?);
+            (LocalLayout::reserve(&args)?, WorkDir::lock(Some(dir.path()), None)?);
         for words in [layout.controller_args(&work_dir), layout.node_args(0)] {
             Cli::try_parse_from(std::iter::once("stripewell".into()).chain(words))?;
         }

@@ -96,7 +96,7 @@ async fn supervise(args: &UpArgs) -> anyhow::Result<()> {
     let credentials = args.auth.load()?;
     let layout = LocalLayout::reserve(args)?;
     credentials.require_secret(layout.controller)?;
-    let mut work_dir = WorkDir::claim(args.dir.as_deref(), args.state_dir.as_deref())?;
+    let mut work_dir = WorkDir::lock(args.dir.as_deref(), args.state_dir.as_deref())?;
     let failure = run_children(layout, &work_dir, &credentials).await;
     // A signal drops this future instead, and a temporary folder with it.
     work_dir.keep_logs();

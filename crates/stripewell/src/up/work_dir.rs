@@ -19,7 +19,7 @@ pub struct WorkDir {
 impl WorkDir {
     /// Takes the folders, or makes them. The map lives as long as the data that it describes: it is
     /// in `state_dir` if there is one, and otherwise beside the logs, where an earlier one is removed.
-    pub fn claim(chosen: Option<&Path>, state_dir: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn lock(chosen: Option<&Path>, state_dir: Option<&Path>) -> anyhow::Result<Self> {
         let (logs, temporary) = match chosen {
             Some(path) => (path.to_owned(), None),
             None => TempDir::with_prefix("stripewell-").map(|it| (it.path().into(), Some(it)))?,
