@@ -14,6 +14,8 @@ pub(crate) struct ChangeLogger {
     unprotected_since: Option<MonoTime>,
     /// How many planned moves have finished since there was last none in progress.
     moved: usize,
+    /// How many lanes have been given back since the last line that said so.
+    taken_back: usize,
 }
 
 /// What one map change did to the stripes, as counts of lanes or of stripes.
@@ -45,7 +47,7 @@ impl ChangeLogger {
             pluralize(map.stripes.len(), "stripe"),
             map.code,
         );
-        *self = Self { unprotected_since: (!is_whole(map)).then_some(now), moved: 0 };
+        *self = Self { unprotected_since: (!is_whole(map)).then_some(now), ..Self::default() };
     }
 
     pub fn log(
@@ -74,6 +76,14 @@ impl ChangeLogger {
         self.moved += summary.moved;
         if self.moved > 0 && new.stripes.iter().all(|stripe| stripe.incoming.is_none()) {
             info!("moved {}", pluralize(std::mem::take(&mut self.moved), "lane"));
+        }
+        // A node's lanes come back over dozens of versions, which are logged as one.
+        self.taken_back += summary.taken_back;
+        let is_returning = |stripe: &Stripe| stripe.incoming.is_some_and(|it| it.has_pages);
+        let regains_protection = self.unprotected_since.is_some() && is_whole(new);
+        if self.taken_back > 0 && (regains_protection || !new.stripes.iter().any(is_returning)) {
+            let lanes = pluralize(std::mem::take(&mut self.taken_back), "lane");
+            info!("gave {lanes} back, caught up without a rebuild");
         }
         if !is_whole(new) {
             self.unprotected_since.get_or_insert(now);
@@ -141,9 +151,6 @@ impl ChangeSummary {
         }
         if self.reopened > 0 {
             info!("reopened {} on nodes that were restarted", pluralize(self.reopened, "lane"));
-        }
-        if self.taken_back > 0 {
-            info!("gave {} back, caught up without a rebuild", pluralize(self.taken_back, "lane"));
         }
         if !self.successors.is_empty() {
             let successors = pluralize(self.successors.len(), "node");

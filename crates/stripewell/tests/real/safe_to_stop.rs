@@ -127,7 +127,8 @@ fn the_deployed_script_restarts_every_node_under_load_with_no_spare_host() {
         }
         ensure!(script.finish()?.success(), "{}", script.process.log());
         let log = cluster.supervised(ProcessId::Controller(0)).process().log();
-        ensure!(log.contains("caught up without a rebuild"), "{log}");
+        let lines = log.matches("caught up without a rebuild").count();
+        ensure!((1..=2 * cluster.nodes().len()).contains(&lines), "{log}");
         Ok(())
     });
 }
