@@ -267,6 +267,24 @@ impl LanePages {
             || self.files.as_ref().is_some_and(|it| it.log.has_spilled())
     }
 
+    /// Moves some of what has spilled back into the files. Returns whether that has just been finished,
+    /// in which case a checkpoint makes the lane restorable again.
+    pub fn write_back(&mut self) -> bool {
+        if !self.has_spilled() {
+            return false;
+        }
+        if let Some(files) = &mut self.files {
+            files.log.abandon();
+            files.log.write_back();
+        }
+        for region in [&mut self.bytes, &mut self.checksums] {
+            if let MemoryRegion::File(file) = region {
+                file.write_back();
+            }
+        }
+        !self.has_spilled()
+    }
+
     /// Whether the lane has every page, and all of them are in its files.
     pub fn is_restorable(&self) -> bool {
         self.files.is_some() && self.is_complete && !self.has_spilled()

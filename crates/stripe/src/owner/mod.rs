@@ -249,7 +249,7 @@ impl Owner {
             self.pages.resize_to(self.length);
             self.pages.release_room(self.reserved_bytes);
             self.unstable.shrink_buffers();
-            if self.pages.has_bloated_log() {
+            if self.pages.write_back() || self.pages.has_bloated_log() {
                 self.checkpoint();
             }
         }

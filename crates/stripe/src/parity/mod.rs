@@ -427,7 +427,7 @@ impl Parity {
             self.pages.release_room(self.reserved_bytes());
             self.pages.use_huge_pages();
         }
-        if self.pages.has_bloated_log() {
+        if self.pages.write_back() || self.pages.has_bloated_log() {
             self.checkpoint();
         }
         self.streams.iter_mut().for_each(|stream| stream.unstable.shrink_buffers());

@@ -2,11 +2,13 @@
 //!
 //! Touching a mapped page for which the file system has no room raises `SIGBUS`. So every chunk is
 //! allocated before it is touched. If that fails, the rest of the region *spills* into the process's
-//! private memory: the lane goes on serving, but would no longer survive a restart.
+//! private memory: the lane goes on serving, but would not survive a restart. Once there is
+//! room again, [`FileRegion::write_back`] moves those bytes into the file.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -19,6 +21,8 @@ use crate::region::STAGGER_BYTES;
 
 /// The smallest chunk, which is the unit of allocation. A system with larger pages uses those.
 const MIN_CHUNK_BYTES: usize = 16 << 10;
+/// One call of [`FileRegion::write_back`] copies at most this much, so that no turn is long.
+const WRITE_BACK_BYTES: usize = 256 << 10;
 
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
@@ -48,7 +52,8 @@ pub struct FileRegion {
     /// The allocated chunks above `dense_bytes`.
     sparse_chunks: PageSet,
     file_bytes: usize,
-    has_spilled: bool,
+    /// Chunks from this offset on may be in private memory.
+    spilled_from: Option<usize>,
     usage: FileUsage,
     /// This file's part of `usage`.
     counted_bytes: u64,
@@ -83,7 +88,7 @@ impl FileRegion {
             dense_bytes: 0,
             sparse_chunks,
             file_bytes,
-            has_spilled: false,
+            spilled_from: None,
             usage,
             counted_bytes: 0,
         };
@@ -110,7 +115,7 @@ impl FileRegion {
 
     /// Whether the file system ran out of space, so that part of the region is in private memory.
     pub fn has_spilled(&self) -> bool {
-        self.has_spilled
+        self.spilled_from.is_some()
     }
 
     /// Makes a range safe to touch: in the file if there is space, and otherwise by spilling.
@@ -127,19 +132,45 @@ impl FileRegion {
         let Some(first) = chunks.find(|&chunk| !self.is_allocated(chunk)) else { return true };
         let (start, end) =
             (first as usize * self.chunk_bytes, chunks.end as usize * self.chunk_bytes);
-        let (offset, bytes) = (start as u64, (end - start) as u64);
-        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, bytes);
-        if rustix::io::retry_on_intr(allocate).is_err() {
+        if !self.allocate_in_file(start..end) {
             return false;
         }
-        self.file_bytes = self.file_bytes.max(end);
-        self.recount_usage();
         (first..chunks.end).for_each(|chunk| self.sparse_chunks.insert(chunk));
         while self.sparse_chunks.contains((self.dense_bytes / self.chunk_bytes) as u32) {
             self.sparse_chunks.remove((self.dense_bytes / self.chunk_bytes) as u32);
             self.dense_bytes += self.chunk_bytes;
         }
         true
+    }
+
+    fn allocate_in_file(&mut self, range: Range<usize>) -> bool {
+        let (offset, bytes) = (range.start as u64, range.len() as u64);
+        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, bytes);
+        if rustix::io::retry_on_intr(allocate).is_err() {
+            return false;
+        }
+        self.file_bytes = self.file_bytes.max(range.end);
+        self.recount_usage();
+        true
+    }
+
+    /// Moves the next of the bytes that have spilled into the file, if there is room for them.
+    pub fn write_back(&mut self) {
+        let Some(start) = self.spilled_from else { return };
+        let last = self.length.next_multiple_of(self.chunk_bytes).max(start);
+        let end = last.min(start + WRITE_BACK_BYTES.next_multiple_of(self.chunk_bytes));
+        if start < end && !self.allocate_in_file(start..end) {
+            return;
+        }
+        self.file.write_all_at(&self.map[start..end], start as u64).expect("the room is allocated");
+        if end < last {
+            self.map_file(start..end);
+            self.spilled_from = Some(end);
+        } else {
+            self.map_file(start..self.map.len());
+            (self.spilled_from, self.dense_bytes) = (None, end);
+            self.sparse_chunks = PageSet::default();
+        }
     }
 
     /// Sets the region's length. Added bytes are zeros, and must be allocated before they are
@@ -171,7 +202,8 @@ impl FileRegion {
         }
         let released = self.chunks_of(boundary..self.file_bytes);
         self.file_bytes = self.file_bytes.min(boundary);
-        if self.has_spilled {
+        if let Some(start) = self.spilled_from {
+            self.spilled_from = Some(start.min(boundary));
             self.map_private(boundary..self.map.len());
         } else {
             released.for_each(|chunk| self.sparse_chunks.remove(chunk));
@@ -195,7 +227,7 @@ impl FileRegion {
             start = (chunk as usize + 1) * self.chunk_bytes;
         }
         self.map_private(start..self.map.len());
-        (self.dense_bytes, self.has_spilled) = (self.map.len(), true);
+        (self.spilled_from, self.dense_bytes) = (Some(self.dense_bytes), self.map.len());
     }
 
     #[allow(unsafe_code)]
@@ -215,6 +247,19 @@ impl FileRegion {
         }
     }
 
+    #[allow(unsafe_code)]
+    fn map_file(&mut self, range: Range<usize>) {
+        let (offset, part) = (range.start as u64, &mut self.map[range]);
+        if !part.is_empty() {
+            let (address, length) = (part.as_mut_ptr().cast(), part.len());
+            let (access, flags) =
+                (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
+            // SAFETY: as in `map_private`. The range becomes again what `open` mapped there.
+            unsafe { rustix::mm::mmap(address, length, access, flags, &self.file, offset) }
+                .expect("address space that is already ours");
+        }
+    }
+
     /// The chunks that a range overlaps, except those below `dense_bytes`.
     fn chunks_of(&self, range: Range<usize>) -> Range<u32> {
         let start = range.start.max(self.dense_bytes);
@@ -226,5 +271,40 @@ impl FileRegion {
 
     fn is_allocated(&self, chunk: u32) -> bool {
         (chunk as usize) < self.dense_bytes / self.chunk_bytes || self.sparse_chunks.contains(chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_that_have_spilled_are_written_back_and_later_ones_go_to_the_file() {
+        const LENGTH: usize = 2 * WRITE_BACK_BYTES + 1000;
+        let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        let mut region =
+            FileRegion::open(file.reopen().unwrap(), 4 * LENGTH, FileUsage::default()).unwrap();
+        region.resize(2 * LENGTH);
+        region.allocate(0..1);
+        region.allocate(LENGTH / 2..LENGTH / 2 + 1);
+        region.spill();
+        region.bytes_mut().iter_mut().enumerate().for_each(|(at, byte)| *byte = (at % 251) as u8);
+        region.resize(LENGTH);
+
+        for step in 0..2 {
+            assert!(region.has_spilled());
+            region.write_back();
+            region.bytes_mut().iter_mut().for_each(|byte| *byte ^= 1 << step);
+        }
+        assert!(!region.has_spilled());
+        region.resize(2 * LENGTH);
+        region.allocate(0..2 * LENGTH);
+        region.bytes_mut()[2 * LENGTH - 1] = 7;
+
+        let mut expected = Vec::from_iter((0..LENGTH).map(|at| (at % 251) as u8 ^ 3));
+        expected.resize(2 * LENGTH - 1, 0);
+        expected.push(7);
+        assert!(region.bytes() == expected);
+        assert!(std::fs::read(file.path()).unwrap().starts_with(&expected));
     }
 }

@@ -1,9 +1,12 @@
 //! A lane's write-ahead log, which lets its files be opened after a kill at any instruction.
 //!
 //! ```text
-//! | "swlanlog" | format: u32 | 0 | start: u32 | end: u32 | ... | records from start to end | ...
+//! | "swlanlog" | format: u32 | !format: u32 | start: u32 | end: u32 | ... | the live records | ...
 //! record  | length: u32 | checksum: u32 | a `LogRecord`, in postcard's encoding |
 //! ```
+//!
+//! The first 16 bytes mean the same in every format. The format is also stored inverted, so that
+//! damage to it is not mistaken for another release's work, which a node refuses to start on.
 //!
 //! The live records begin with a *checkpoint*: the lane's label, and each stream's position and
 //! unsaved deltas. Every later change goes in three steps.
@@ -119,6 +122,7 @@ impl LaneLog {
         region.try_allocate(0..HEADER_BYTES).then_some(())?;
         region.resize(HEADER_BYTES);
         region.bytes_mut()[8..12].copy_from_slice(&FILE_FORMAT.to_le_bytes());
+        region.bytes_mut()[12..16].copy_from_slice(&(!FILE_FORMAT).to_le_bytes());
         region.bytes_mut()[..8].copy_from_slice(&MAGIC);
         Some(Self { region, live: 0..0, committed_end: 0, checkpoint_bytes: 0 })
     }
@@ -127,12 +131,14 @@ impl LaneLog {
         let header = region.bytes().first_chunk::<HEADER_BYTES>().ok_or(LogError::Incomplete)?;
         let word = |offset: usize| u32::from_le_bytes(header.as_chunks().0[offset / 4]);
         let live = word(BOUNDS_OFFSET) as usize..word(BOUNDS_OFFSET + 4) as usize;
-        match word(8) {
+        let format = Some(word(8)).filter(|&format| header[..8] == MAGIC && word(12) == !format);
+        match format {
+            Some(format) if format != FILE_FORMAT => Err(LogError::UnknownFormat(format)),
             _ if live == (0..0) => Err(LogError::Incomplete),
-            _ if header[..8] != MAGIC => Err(LogError::Damaged),
-            FILE_FORMAT if region.bytes().get(live.clone()).is_none() => Err(LogError::Damaged),
-            FILE_FORMAT => Ok(Self { committed_end: live.end, checkpoint_bytes: 0, live, region }),
-            format => Err(LogError::UnknownFormat(format)),
+            Some(_) if region.bytes().get(live.clone()).is_some() => {
+                Ok(Self { committed_end: live.end, checkpoint_bytes: 0, live, region })
+            }
+            _ => Err(LogError::Damaged),
         }
     }
 
@@ -164,6 +170,10 @@ impl LaneLog {
     /// Whether the file system ran out of space, so that part of the log is in private memory.
     pub fn has_spilled(&self) -> bool {
         self.region.has_spilled()
+    }
+
+    pub fn write_back(&mut self) {
+        self.region.write_back();
     }
 
     pub fn size_bytes(&self) -> usize {

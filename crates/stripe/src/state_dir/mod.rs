@@ -8,6 +8,8 @@ pub(crate) mod file_region;
 mod identity;
 pub(crate) mod log;
 mod restore;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};

@@ -1,0 +1,363 @@
+//! A real owner and its parity work in one directory. The directory is then put back as it was at some
+//! moment, perhaps with damage, and what is restored from it is compared with the lane's history.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tempfile::TempDir;
+
+use super::log::LogRecord;
+use super::*;
+use crate::geometry::PageSpan;
+use crate::{
+    DeltaBuffers, Epoch, HolderEntry, HolderId, Incarnation, LaneIo, LaneMessage, Owner, Parity,
+    Position, SharedBuffers, StripeConfig, VerifyPages,
+};
+
+const GEOMETRY: Geometry = Geometry::MINIATURE;
+const BOOT: &str = "boot";
+const OWNER: HolderId = HolderId { node: 0, place: 0, incarnation: Incarnation(5) };
+const PARITY: HolderId = HolderId { node: 1, place: 1, incarnation: Incarnation(6) };
+
+#[derive(Default)]
+struct TestIo {
+    sent: Vec<Vec<u8>>,
+    buffers: SharedBuffers,
+}
+
+impl LaneIo for TestIo {
+    fn send(&mut self, _: HolderId, message: &LaneMessage<'_>) {
+        self.sent.push(postcard::to_stdvec(message).unwrap());
+    }
+
+    fn has_bandwidth(&self, _: HolderId) -> bool {
+        true
+    }
+
+    fn send_bulk(&mut self, to: HolderId, message: &LaneMessage<'_>) {
+        self.send(to, message);
+    }
+
+    fn is_reachable(&self, _: HolderId) -> bool {
+        true
+    }
+
+    fn shared_buffers(&mut self) -> &mut SharedBuffers {
+        &mut self.buffers
+    }
+
+    fn reserve(&mut self, _: u32, wanted: u32) -> u32 {
+        wanted
+    }
+}
+
+/// A 1+1 stripe, in which the parity's bytes equal the data's.
+struct MirroredLane {
+    owner: Owner,
+    parity: Parity,
+    owner_io: TestIo,
+    parity_io: TestIo,
+    /// The lane's bytes at each position.
+    history: Vec<Vec<u8>>,
+}
+
+fn label(holder: HolderId) -> LaneLabel {
+    LaneLabel { cluster: 0xC1, stripe: 3, place: holder.place, origin: holder.incarnation.0 }
+}
+
+impl MirroredLane {
+    fn new(mut create: impl FnMut(LaneLabel) -> EmptyLane) -> Self {
+        let [owners, parities] = [OWNER, PARITY].map(|id| vec![HolderEntry { id, whole: true }]);
+        let (incoming, incoming_has_pages) = (None, false);
+        let config = StripeConfig {
+            epoch: Epoch(6),
+            width: 2,
+            owners,
+            parities,
+            incoming,
+            incoming_has_pages,
+        };
+        let mut owner_io = TestIo::default();
+        let owner = Owner::empty(create(label(OWNER)), OWNER.place, config.clone(), &mut owner_io);
+        let mut parity = Parity::new(create(label(PARITY)), PARITY.place, true, config);
+        assert!(parity.flush(&mut TestIo::default()).is_ready());
+        Self { owner, parity, owner_io, parity_io: TestIo::default(), history: vec![Vec::new()] }
+    }
+
+    /// Resizes the lane and writes to it. Then `end` gets the transaction, and tells whether to commit.
+    fn change(&mut self, length: u32, offset: u32, bytes: &[u8], end: impl FnOnce() -> bool) {
+        let mut buffers = DeltaBuffers::default();
+        let mut txn = self.owner.begin(VerifyPages::Always, &mut buffers, &mut self.owner_io);
+        if txn.resize(length).is_err() {
+            drop(txn);
+            self.deliver();
+            return self.change(length, offset, bytes, end);
+        }
+        txn.write(offset, bytes).unwrap();
+        if end() {
+            assert_eq!(txn.commit(), Position(self.history.len() as u64));
+            self.history.push(self.owner.bytes().to_vec());
+        }
+    }
+
+    fn deliver(&mut self) {
+        self.owner.flush(&mut self.owner_io);
+        while !self.owner_io.sent.is_empty() {
+            for bytes in std::mem::take(&mut self.owner_io.sent) {
+                let message = postcard::from_bytes(&bytes).unwrap();
+                self.parity.handle_message(OWNER, message, &mut self.parity_io);
+            }
+            while self.parity.flush(&mut self.parity_io).is_pending() {}
+            for bytes in std::mem::take(&mut self.parity_io.sent) {
+                let message = postcard::from_bytes(&bytes).unwrap();
+                self.owner.handle_message(PARITY, message, &mut self.owner_io);
+            }
+            self.owner.flush(&mut self.owner_io);
+        }
+    }
+
+    /// One of a series of steps in which the lane grows, shrinks, and has transactions rolled back.
+    fn step(&mut self, step: u32) {
+        let (length, count) = (700 + step * 331 % 900, 1 + step * 97 % 600);
+        let bytes = Vec::from_iter((0..count).map(|index| (step + index % 7 + 1) as u8));
+        self.change(length, step * 53 % (length - count), &bytes, || step % 5 != 4);
+        if step % 3 == 2 {
+            self.deliver();
+        }
+        if step % 16 == 15 {
+            self.owner.tick(&mut self.owner_io);
+            self.parity.tick();
+        }
+    }
+}
+
+/// The lanes' files at one moment.
+#[derive(Clone, PartialEq)]
+struct Snapshot(BTreeMap<PathBuf, Vec<u8>>);
+
+impl Snapshot {
+    fn of(dir: &Path) -> Self {
+        let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+        let lane_files = paths.filter(|path| path.extension().is_some());
+        Self(lane_files.map(|path| (path.clone(), fs::read(path).unwrap())).collect())
+    }
+
+    /// Writes the files back under their own inodes, and opens the directory as a new process would.
+    fn restore(&self, dir: &Path) -> Result<RestoredLanes, StateDirError> {
+        self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        Ok(StateDir::open(dir, GEOMETRY, BOOT)?.1)
+    }
+}
+
+/// Runs `work`, and returns the directory as a kill would have left it at each crash point on the way.
+fn at_each_crash_point(dir: &Path, work: impl FnOnce()) -> Vec<Snapshot> {
+    let snapshots = Rc::new(RefCell::new(Vec::new()));
+    let (taken, dir) = (snapshots.clone(), dir.to_owned());
+    probes::set_crash_hook(Some(Box::new(move || taken.borrow_mut().push(Snapshot::of(&dir)))));
+    work();
+    probes::set_crash_hook(None);
+    let mut snapshots = snapshots.take();
+    snapshots.dedup();
+    snapshots
+}
+
+fn new_dir() -> (TempDir, StateDir) {
+    let path = TempDir::with_prefix_in("stripewell-", "/dev/shm").unwrap();
+    let (dir, _) = StateDir::open(path.path(), GEOMETRY, BOOT).unwrap();
+    (path, dir)
+}
+
+/// Whether the pages hold exactly `bytes`, followed by zeros, under the right checksums.
+fn holds(pages: &LanePages, bytes: &[u8]) -> bool {
+    let is_valid = |page| pages.checksum_matches(OWNER.place, pages.slice(PageSpan::page(page)));
+    let rest = pages.bytes().strip_prefix(bytes);
+    rest.is_some_and(|rest| rest.iter().all(|&byte| byte == 0)) && (0..pages.count()).all(is_valid)
+}
+
+/// Checks that a lane is as it was at its position, and that it can still undo each unsaved delta,
+/// as a cut may ask it to. Returns the position.
+#[track_caller]
+fn check_against(history: &[Vec<u8>], mut lane: DormantLane) -> Position {
+    let unstable = lane.streams[0].unstable();
+    let (stable, latest) = (unstable.stable(), unstable.position());
+    assert_eq!(lane.length() as usize, history[latest.0 as usize].len());
+    for position in (stable.0..=latest.0).rev() {
+        assert!(holds(&lane.pages, &history[position as usize]), "wrong at position {position}");
+        if position > stable.0 {
+            let (delta, length_before) = unstable.entry(Position(position)).unwrap();
+            lane.pages.xor_delta(delta);
+            lane.pages.grow_to(length_before);
+        }
+    }
+    latest
+}
+
+#[test]
+fn a_kill_at_any_crash_point_keeps_every_commit_and_no_part_of_a_later_change() {
+    let (path, mut dir) = new_dir();
+    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    lane.deliver();
+    let mut kills = Vec::new();
+    for step in 0..120 {
+        // The owner must keep what it has committed, and the parity what it has acknowledged.
+        let least = [lane.owner.position(), lane.owner.stable()];
+        let snapshots = at_each_crash_point(path.path(), || lane.step(step));
+        kills.extend(snapshots.into_iter().map(|snapshot| (snapshot, least)));
+    }
+    let history = std::mem::take(&mut lane.history);
+    drop((lane, dir));
+
+    let log_starts =
+        kills.iter().flat_map(|(snapshot, _)| snapshot.0.get(&path.path().join("0.log")));
+    let mut log_starts = Vec::from_iter(log_starts.map(|log| &log[16..20]));
+    log_starts.dedup();
+    assert!(log_starts.len() > 2, "no checkpoint went back to the start of the log");
+
+    for (index, (snapshot, least)) in kills.iter().enumerate() {
+        let positions = |snapshot: &Snapshot| {
+            let restored = snapshot.restore(path.path()).unwrap();
+            let labels = Vec::from_iter(restored.lanes.iter().map(|&(label, _)| label));
+            assert_eq!(labels, [OWNER, PARITY].map(label), "at crash point {index}");
+            Vec::from_iter(
+                restored.lanes.into_iter().map(|(_, lane)| check_against(&history, lane)),
+            )
+        };
+        let found = positions(snapshot);
+        assert!(found[0] >= least[0] && found[1] >= least[1], "{found:?} is below {least:?}");
+        // The next process may be killed too, while it restores the lanes.
+        if index % 8 == 0 {
+            for again in at_each_crash_point(path.path(), || drop(snapshot.restore(path.path()))) {
+                assert_eq!(positions(&again), found);
+            }
+        }
+    }
+}
+
+/// Takes some steps, and returns the directory as it is in the middle of one more transaction.
+fn killed_in_a_transaction(lane: &mut MirroredLane, steps: u32, dir: &Path) -> Snapshot {
+    (0..steps).for_each(|step| lane.step(step));
+    let mut snapshot = None;
+    lane.change(800, 100, b"never committed", || snapshot.replace(Snapshot::of(dir)).is_some());
+    snapshot.unwrap()
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_log_never_panics_and_never_vouches_for_a_wrong_page(
+        steps in 1_u32..8,
+        flips in prop::collection::vec((any::<bool>(), any::<Index>(), 1..=u8::MAX), 1..4),
+        cut in prop::option::weighted(0.1, any::<Index>()),
+    ) {
+        let (path, mut dir) = new_dir();
+        let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+        let mut snapshot = killed_in_a_transaction(&mut lane, steps, path.path());
+        let history = std::mem::take(&mut lane.history);
+        drop((lane, dir));
+
+        let log = snapshot.0.get_mut(&path.path().join("0.log")).unwrap();
+        let end = u32::from_le_bytes(log[20..24].try_into().unwrap()) as usize;
+        for (is_in_header, index, mask) in flips {
+            log[index.index(if is_in_header { 24 } else { end })] ^= mask;
+        }
+        log.truncate(cut.map_or(log.len(), |cut| cut.index(end)));
+
+        let restored = snapshot.restore(path.path()).unwrap();
+        prop_assert!(restored.lanes.iter().any(|&(it, _)| it == label(PARITY)));
+        for (_, lane) in restored.lanes {
+            let mut expected = history[lane.streams[0].unstable().position().0 as usize].clone();
+            expected.resize(lane.pages.bytes().len(), 0);
+            for (page, expected) in (0..).zip(expected.chunks(GEOMETRY.page_bytes())) {
+                let slice = lane.pages.slice(PageSpan::page(page));
+                prop_assert!(slice.bytes == expected || !lane.pages.checksum_matches(0, slice));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused_whatever_follows_its_number() {
+    let (path, dir) = new_dir();
+    drop(dir);
+    let header =
+        [&b"swlanlog"[..], &2_u32.to_le_bytes(), &(!2_u32).to_le_bytes(), &[0; 48]].concat();
+    for (extension, bytes) in EXTENSIONS.into_iter().zip([&header[..], &[], &[]]) {
+        fs::write(path.path().join("0").with_extension(extension), bytes).unwrap();
+    }
+    let outcome = StateDir::open(path.path(), GEOMETRY, BOOT);
+    assert!(matches!(outcome, Err(StateDirError::UnknownFormat(2))));
+    assert_eq!(Snapshot::of(path.path()).0.len(), 3);
+}
+
+/// The files outlive releases. If a test here fails, raise `FILE_FORMAT`, keep these files as a test
+/// that the old format is still read, and add new ones. They lack their trailing zeros.
+mod golden {
+    use super::*;
+
+    const FILES: [&[u8]; 3] = [
+        include_bytes!("../../tests/golden/format-1.log"),
+        include_bytes!("../../tests/golden/format-1.pages"),
+        include_bytes!("../../tests/golden/format-1.sums"),
+    ];
+    /// Stands in for the files' inodes, which differ from run to run.
+    const FILE_ID: u64 = 0xF11E;
+
+    /// The directory of the golden lane, and that lane's history.
+    fn write_lane() -> (TempDir, Snapshot, Vec<Vec<u8>>) {
+        let (path, dir) = new_dir();
+        let mut lane = MirroredLane::new(|label| {
+            let stem = path.path().join(label.place.to_string());
+            let (planes, log, _) = dir.map_files(&stem, true).unwrap();
+            let log = LaneLog::create(log).unwrap();
+            let files = LaneFiles { log, label, file_id: FILE_ID, stem };
+            EmptyLane(LanePages::in_files(GEOMETRY, planes, files))
+        });
+        let snapshot = killed_in_a_transaction(&mut lane, 4, path.path());
+        (path, snapshot, lane.history)
+    }
+
+    #[test]
+    fn golden_files_come_from_the_same_writes() {
+        let (path, snapshot, _) = write_lane();
+        let mut differing = Vec::new();
+        for (extension, golden) in EXTENSIONS.into_iter().zip(FILES) {
+            let bytes = &snapshot.0[&path.path().join("0").with_extension(extension)];
+            let bytes = &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |it| it + 1)];
+            if bytes != golden {
+                let written =
+                    std::env::temp_dir().join(format!("format-{FILE_FORMAT}.{extension}"));
+                fs::write(&written, bytes).unwrap();
+                differing.push(written);
+            }
+        }
+        assert!(differing.is_empty(), "these differ from the golden files: {differing:?}");
+    }
+
+    #[test]
+    fn golden_files_have_every_kind_of_record_and_are_restored() {
+        let (path, dir) = new_dir();
+        let stem = path.path().join("0");
+        for (extension, golden) in EXTENSIONS.into_iter().zip(FILES) {
+            fs::write(stem.with_extension(extension), [golden, &[0; 4096]].concat()).unwrap();
+        }
+        let (mut planes, log, _) = dir.map_files(&stem, false).unwrap();
+        let log = LaneLog::open(log).unwrap();
+        let kind = |record: &LogRecord<'_>| match record {
+            LogRecord::Lane { .. } => 0,
+            LogRecord::Stream { .. } => 1,
+            LogRecord::Delta { .. } => 2,
+            LogRecord::Mark { .. } => 3,
+            LogRecord::Undo { .. } => 4,
+        };
+        assert_eq!(BTreeSet::from_iter(log.records().unwrap().iter().map(kind)).len(), 5);
+
+        let logged = restore::replay(&log, planes.each_mut()).unwrap();
+        logged.check(&GEOMETRY, planes.each_ref()).unwrap();
+        assert_eq!((logged.label, logged.file_id), (label(OWNER), FILE_ID));
+        let files = LaneFiles { log, label: logged.label, file_id: FILE_ID, stem };
+        let lane = logged.into_dormant(LanePages::in_files(GEOMETRY, planes, files));
+        assert_eq!(check_against(&write_lane().2, lane), Position(4));
+    }
+}
