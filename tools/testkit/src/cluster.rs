@@ -70,6 +70,11 @@ impl TestCluster {
         self.plan.env.push((name.to_owned(), value.to_owned()));
     }
 
+    /// Sets the program for the processes and commands that start from now on.
+    pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
+        self.plan.binary = binary.into();
+    }
+
     /// Where the logs are, with the file store in `map` and etcd's data in `etcd0` and so on.
     pub fn dir(&self) -> &Path {
         self.dir.path()
@@ -153,6 +158,15 @@ impl TestCluster {
         if let Some(network) = &mut self.network {
             network.close_gate(process);
         }
+    }
+
+    /// Kills processes at one moment, so that none of them sees another die.
+    pub fn kill_at_once(&mut self, processes: &[ProcessId]) {
+        processes.iter().for_each(|&process| self.pause(process));
+        for &process in processes {
+            self.change(process, ProcessState::Killed, |child| child.signal(Signal::KILL));
+        }
+        processes.iter().for_each(|&process| self.kill(process));
     }
 
     /// Kills a node and removes its state directory, as the death of its machine would.

@@ -44,6 +44,8 @@ pub struct NodeJson {
 pub struct StripeJson {
     /// The data places, then the parity places.
     pub places: Vec<Option<LaneJson>>,
+    /// Whether one of its lanes is being moved, or taken back.
+    pub moving: bool,
 }
 
 /// The holder of one lane.

@@ -46,13 +46,16 @@ pub struct TortureArgs {
     /// How many controllers. More than one share a real etcd, which must be installed
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..), help_heading = OWN_CLUSTER_HEADING)]
     controllers: u8,
+    /// Give each node a state directory in /dev/shm, and add the faults that need one
+    #[arg(long, help_heading = OWN_CLUSTER_HEADING)]
+    state_dirs: bool,
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',', value_parser = episode(), help_heading = OWN_CLUSTER_HEADING)]
     faults: Vec<Episode>,
 
     /// Load and check the cluster that has nodes at these addresses, and inject no faults
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", help_heading = EXTERNAL_CLUSTER_HEADING)]
-    #[arg(conflicts_with_all = ["nodes", "code", "racks", "controllers", "faults"])]
+    #[arg(conflicts_with_all = ["nodes", "code", "racks", "controllers", "state_dirs", "faults"])]
     at: Vec<String>,
     /// How far its nodes' clocks may be from each other, for judging expiry
     #[arg(long, default_value = "250ms", value_parser = humantime::parse_duration, help_heading = EXTERNAL_CLUSTER_HEADING)]
@@ -124,6 +127,7 @@ impl TortureArgs {
             },
             racks: (self.racks > 0).then_some(self.racks),
             breakable_links: true,
+            keeps_lanes: self.state_dirs,
             node_flags: flags
                 .iter()
                 .filter(|(on, _)| *on)

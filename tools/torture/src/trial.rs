@@ -55,7 +55,9 @@ impl TortureRun {
     /// Starts a cluster and injects faults into it. Returns a description of the cluster.
     fn torture(&self) -> Result<String> {
         let (seed, plan) = (self.workload.seed, self.args.plan(self.workload.seed)?);
-        let flags: String = plan.node_flags.iter().map(|flag| format!(" {flag}")).collect();
+        let state_dir = plan.keeps_lanes.then_some("--state-dir");
+        let flags = plan.node_flags.iter().map(String::as_str).chain(state_dir);
+        let flags: String = flags.map(|flag| format!(" {flag}")).collect();
         let setting = format!("{} nodes at {}+{}{flags}, seed {seed}", plan.nodes, plan.k, plan.m);
         println!("Starting {setting}");
         let mut cluster = TestCluster::start(plan)?;
@@ -85,6 +87,7 @@ impl TortureRun {
                 Ok(())
             });
         }
+        self.record.require(|| nemesis.audit_returns().map(|counts| println!("{counts}")));
         let excused = nemesis.into_excused_damage();
         println!("Reading everything back");
         load.finish();

@@ -27,7 +27,7 @@ impl FaultInjector<'_> {
     /// addresses, until the operator accepts the loss.
     pub fn too_many_dead(&mut self) -> Result<()> {
         let victims = self.stripe_peers(self.m() + 1);
-        let theirs = self.beyond_repair(&victims, Self::kill)?;
+        let theirs = self.beyond_repair(&victims, Self::kill_machines)?;
         self.heal()?;
         self.let_run(200..500);
         let lost = self.await_refusals(&theirs)?;

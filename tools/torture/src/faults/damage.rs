@@ -16,6 +16,12 @@ impl ExcusedDamage {
         self.0 = status.nodes.iter().map(|it| (it.id.clone(), it.damaged_pages())).collect();
     }
 
+    /// Excuses all that the members at `addresses` have found so far.
+    pub fn excuse_at(&mut self, status: &StatusJson, addresses: &[String]) {
+        let members = status.nodes.iter().filter(|it| addresses.contains(&it.address));
+        self.0.extend(members.map(|it| (it.id.clone(), it.damaged_pages())));
+    }
+
     /// Fails if any damage has been found beyond what is excused.
     pub fn check(&self, status: &StatusJson) -> Result<()> {
         for member in &status.nodes {

@@ -12,6 +12,7 @@ use testkit::{
 };
 
 use super::ExcusedDamage;
+use super::audit::ReturnAudit;
 use crate::RunningLoad;
 use crate::history::NEVER;
 use crate::timeline::{FaultCategory, FaultMark};
@@ -32,6 +33,7 @@ pub struct FaultInjector<'a> {
     /// The repair rate to restore, while an episode has lowered it.
     pub usual_repair_rate: Option<u64>,
     pub excused_damage: ExcusedDamage,
+    pub audit: ReturnAudit,
 }
 
 impl FaultInjector<'_> {
@@ -107,7 +109,31 @@ impl FaultInjector<'_> {
         thread::sleep(Duration::from_millis(self.rng.u64(millis)));
     }
 
+    /// Kills processes. If nodes have state directories, half the time those are lost too.
     pub fn kill(&mut self, processes: &[ProcessId]) {
+        if self.cluster.plan().keeps_lanes && self.rng.bool() {
+            self.kill_processes(processes);
+        } else {
+            self.kill_machines(processes);
+        }
+    }
+
+    /// Kills processes, and removes any state directories that they have.
+    pub fn kill_machines(&mut self, processes: &[ProcessId]) {
+        self.kill_processes(processes);
+        processes.iter().for_each(|&process| self.remove_state_dir(process));
+    }
+
+    /// Takes a dead node's memory away, as the death of its machine would.
+    pub fn remove_state_dir(&mut self, process: ProcessId) {
+        if let Some(node) = process.node().filter(|_| self.cluster.plan().keeps_lanes) {
+            self.cluster.kill_machine(node).expect("a dead node's directory can be removed");
+            self.mark(FaultCategory::StateDir, format!("remove the directory of {process}"));
+        }
+    }
+
+    /// Kills processes, and leaves their state directories as they are.
+    pub fn kill_processes(&mut self, processes: &[ProcessId]) {
         // Freeze them all first, so that they fail at the same moment.
         processes.iter().for_each(|&process| self.cluster.pause(process));
         self.mark(

@@ -2,6 +2,7 @@
 //! heals them, and waits for protection again. So a failure counts until its lane is rebuilt, and
 //! an episode knows whether it stays within m failures.
 
+mod audit;
 mod beyond_parity;
 mod control;
 mod damage;
@@ -10,6 +11,7 @@ mod links;
 mod nodes;
 mod operations;
 mod recovery;
+mod restarts;
 mod storm;
 
 use std::time::Duration;
@@ -37,6 +39,7 @@ const ANY: fn(&ClusterPlan) -> bool = |_| true;
 const TWO_PARITIES: fn(&ClusterPlan) -> bool = |plan| plan.m >= 2;
 const ETCD: fn(&ClusterPlan) -> bool = |plan| plan.store != StoreKind::File;
 const RACKS: fn(&ClusterPlan) -> bool = |plan| plan.racks.is_some();
+const STATE_DIRS: fn(&ClusterPlan) -> bool = |plan| plan.keeps_lanes;
 
 /// Every kind of episode.
 #[rustfmt::skip]
@@ -65,6 +68,12 @@ pub const EPISODES: &[Episode] = &[
     episode("too-many-dead",      1, ANY,          |it| it.too_many_dead()),
     episode("replace-node",       2, ANY,          |it| it.replace_node()),
     episode("bit-flip",           2, ANY,          |it| it.bit_flip()),
+    episode("pause-and-return",   3, STATE_DIRS,   |it| it.pause_and_return()),
+    episode("restart-few",        6, STATE_DIRS,   |it| it.restart_few()),
+    episode("restart-many",       5, STATE_DIRS,   |it| it.restart_many()),
+    episode("restart-all",        5, STATE_DIRS,   |it| it.restart_all()),
+    episode("restart-and-deaths", 4, STATE_DIRS,   |it| it.restart_and_deaths()),
+    episode("bad-state-dirs",    10, STATE_DIRS,   |it| it.bad_state_dirs()),
 ];
 
 const fn episode(
@@ -108,6 +117,7 @@ impl<'a> Nemesis<'a> {
             spare: None,
             usual_repair_rate: None,
             excused_damage: Default::default(),
+            audit: Default::default(),
             cluster,
             load,
         };
@@ -123,6 +133,11 @@ impl<'a> Nemesis<'a> {
         let recovery = play(&mut self.injector).and_then(|()| self.injector.recover());
         self.injector.end_marks();
         Ok((name, recovery.with_context(|| format!("in {name}"))?))
+    }
+
+    /// Checks that lanes came back if they had the chance, and says how many did.
+    pub fn audit_returns(&self) -> Result<String> {
+        self.injector.audit.check_run(self.injector.cluster)
     }
 
     /// Stops injecting faults, and returns the page damage that they account for.

@@ -50,12 +50,13 @@ impl FaultInjector<'_> {
                 }
                 Err(_) => continue,
             }
+            self.audit.check_episode(self.cluster)?;
             return self.excused_damage.check(&self.healthy_status).map(|()| took);
         }
     }
 
     /// Waits until slots all over the map have each served `command`.
-    fn await_service(&mut self, command: &str, limit: Duration) -> Result<()> {
+    pub fn await_service(&mut self, command: &str, limit: Duration) -> Result<()> {
         let slots: Vec<_> = Slot::spread(PROBED_SLOTS).collect();
         let prober = |slots: &[Slot]| {
             (ClusterClient::new(self.load.target(), PROBE_TIMEOUT), slots.to_vec())

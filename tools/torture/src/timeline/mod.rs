@@ -30,11 +30,13 @@ pub enum FaultCategory {
     Membership,
     /// A bit flips.
     Flip,
+    /// A state directory is removed or tampered with.
+    StateDir,
 }
 
 impl FaultCategory {
     /// Every category.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Kill,
         Self::Pause,
         Self::Link,
@@ -42,6 +44,7 @@ impl FaultCategory {
         Self::BeyondParity,
         Self::Membership,
         Self::Flip,
+        Self::StateDir,
     ];
 
     /// The category's label in the picture.
@@ -54,6 +57,7 @@ impl FaultCategory {
             Self::BeyondParity => "more than m",
             Self::Membership => "join or drain",
             Self::Flip => "bit flip",
+            Self::StateDir => "state directory",
         }
     }
 }

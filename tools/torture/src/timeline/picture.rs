@@ -170,6 +170,7 @@ fn colour(category: FaultCategory) -> &'static str {
         FaultCategory::BeyondParity => INK,
         FaultCategory::Membership => "#1a7f37",
         FaultCategory::Flip => "#bf3989",
+        FaultCategory::StateDir => "#9a6700",
     }
 }
 
