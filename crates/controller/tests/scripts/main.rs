@@ -7,6 +7,7 @@ mod growth;
 mod log;
 mod loss;
 mod placement;
+mod returns;
 mod rig;
 mod soak;
 mod status;

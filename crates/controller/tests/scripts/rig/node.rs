@@ -34,6 +34,8 @@ pub struct FakeNode {
     pub stats: NodeStats,
     /// Whether the node finishes its rebuilds.
     pub rebuilds: bool,
+    /// The lanes whose pages the node has kept, until the map gives it their places.
+    pub kept: Vec<(LaneId, MapVersion)>,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
     pub heartbeat_at: MonoTime,
@@ -51,6 +53,7 @@ impl FakeNode {
             log: MapLog::default(),
             stats: NodeStats::default(),
             rebuilds: true,
+            kept: Vec::new(),
             rejection: None,
             whole_maps_received: 0,
             heartbeat_at: MonoTime::default(),
@@ -94,7 +97,7 @@ impl FakeNode {
         Heartbeat {
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
-            kept: Vec::new(),
+            kept: self.kept.clone(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
         }
     }
@@ -102,6 +105,9 @@ impl FakeNode {
     fn find_unfinished(&mut self) {
         self.unfinished.clear();
         for (id, stripe) in self.log.map().iter().flat_map(|map| map.stripes_with_ids()) {
+            if stripe.placed().any(|(_, it)| it.node == self.id) {
+                self.kept.retain(|(lane, _)| lane.stripe != id);
+            }
             let own = stripe.holders().filter(|(_, it)| it.node == self.id && !it.whole);
             self.unfinished
                 .extend(own.map(|(place, it)| (LaneId { stripe: id, place }, it.incarnation)));

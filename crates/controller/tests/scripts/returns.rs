@@ -1,0 +1,185 @@
+//! Nodes that come back with their lanes, from a pause or in a state directory.
+
+use cluster::*;
+
+use crate::rig::ProcessState::{Killed, Paused, Running};
+use crate::rig::*;
+
+/// A settled 4+2 cluster whose nodes have state directories, and whose rebuilds never finish.
+fn keeping_lanes(nodes: usize) -> TestCluster {
+    let profiles = (0..nodes).map(|n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) });
+    let mut cluster = TestCluster::formed(FOUR_TWO, profiles);
+    cluster.hold_rebuilds(true);
+    cluster
+}
+
+/// The lanes that a node holds whole, each with its origin.
+fn whole_lanes(cluster: &TestCluster, node: usize) -> Vec<(LaneId, MapVersion)> {
+    let (map, mut lanes) = (cluster.map(), Vec::new());
+    for (stripe, it) in map.stripes_with_ids() {
+        let own = it.placed().filter(|(_, it)| it.node == cluster.nodes[node].id && it.whole);
+        lanes.extend(own.map(|(place, it)| (LaneId { stripe, place }, it.origin())));
+    }
+    lanes
+}
+
+fn places(lanes: &[(LaneId, MapVersion)]) -> Vec<LaneId> {
+    lanes.iter().map(|&(lane, _)| lane).collect()
+}
+
+/// Kills nodes. Each keeps its lanes for the process that [`restart`] starts.
+fn kill(cluster: &mut TestCluster, nodes: impl IntoIterator<Item = usize>) {
+    for node in nodes {
+        cluster.nodes[node].kept = whole_lanes(cluster, node);
+        cluster.set([node], Killed);
+    }
+}
+
+/// Starts a process on a killed node's directory, and returns its number.
+fn restart(cluster: &mut TestCluster, node: usize) -> usize {
+    cluster.restart(node);
+    let new = cluster.nodes.len() - 1;
+    (cluster.nodes[new].kept, cluster.nodes[new].rebuilds) =
+        (cluster.nodes[node].kept.clone(), false);
+    new
+}
+
+fn returning(cluster: &TestCluster) -> usize {
+    let map = cluster.map();
+    map.stripes.iter().filter(|it| it.incoming.is_some_and(|it| it.has_pages)).count()
+}
+
+fn being_rebuilt(map: &ClusterMap) -> usize {
+    map.stripes.iter().flat_map(Stripe::placed).filter(|(_, holder)| !holder.whole).count()
+}
+
+fn reopened(cluster: &TestCluster) -> usize {
+    holders_where(&cluster.map(), |holder| holder.reopened_from.is_some())
+}
+
+#[test]
+fn a_restarted_node_takes_its_places_back_and_they_are_rebuilt_until_it_has() {
+    let mut cluster = keeping_lanes(8);
+    let held = places(&whole_lanes(&cluster, 0));
+    kill(&mut cluster, [0]);
+    cluster.run(ms(1000));
+    let new = restart(&mut cluster, 0);
+    cluster.run(ms(1000));
+    assert_eq!((returning(&cluster), being_rebuilt(&cluster.map())), (held.len(), held.len()));
+
+    cluster.nodes[new].rebuilds = true;
+    cluster.run(ms(500));
+    assert_eq!(places(&whole_lanes(&cluster, new)), held);
+    assert_eq!((returning(&cluster), being_rebuilt(&cluster.map())), (0, 0));
+}
+
+#[test]
+fn a_return_that_fails_is_ended_and_its_rebuild_goes_on_with_the_same_heir() {
+    let mut cluster = keeping_lanes(8);
+    kill(&mut cluster, [0]);
+    cluster.run(ms(1000));
+    let (before, new) = (cluster.map(), restart(&mut cluster, 0));
+    cluster.run(ms(1000));
+    let all = returning(&cluster);
+
+    let (too_old, _) = cluster.nodes[new].kept.remove(0);
+    cluster.run(ms(500));
+    assert_eq!(returning(&cluster), all - 1);
+    assert_eq!(cluster.map().stripe(too_old.stripe).places, before.stripe(too_old.stripe).places);
+
+    cluster.hold_rebuilds(false);
+    cluster.settle();
+}
+
+#[test]
+fn a_stripe_takes_one_node_back_at_a_time_and_a_parity_first() {
+    let mut cluster = keeping_lanes(9);
+    kill(&mut cluster, [0, 1]);
+    cluster.run(ms(1000));
+    let new = [0, 1].map(|node| restart(&mut cluster, node));
+    cluster.nodes[new[1]].heartbeat_at = cluster.nodes[new[0]].heartbeat_at;
+    cluster.run(ms(1000));
+
+    let [first, second] = new.map(|node| places(&cluster.nodes[node].kept));
+    let pairs = first.iter().flat_map(|&a| second.iter().map(move |&b| (a, b)));
+    let mixed = Vec::from_iter(
+        pairs.filter(|(a, b)| a.stripe == b.stripe && (a.place < 4) != (b.place < 4)),
+    );
+    assert!(!mixed.is_empty());
+    for (a, b) in mixed {
+        assert_eq!(cluster.map().stripe(a.stripe).incoming.unwrap().place, a.place.max(b.place));
+    }
+}
+
+#[test]
+fn a_woken_node_that_has_kept_lanes_serves_a_short_probation() {
+    let probation = |keeps: bool| {
+        let mut cluster = TestCluster::of(8);
+        cluster.hold_rebuilds(true);
+        let held = whole_lanes(&cluster, 0);
+        cluster.set([0], Paused);
+        cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0);
+        cluster.nodes[0].kept = if keeps { held } else { Vec::new() };
+        cluster.set([0], Running);
+        cluster.until("it is back", |cluster| cluster.member_state(0) == Some(MemberState::Up))
+    };
+    assert!((ms(100)..ms(400)).contains(&probation(true)), "{:?}", probation(true));
+    assert!(probation(false) >= ms(1000));
+}
+
+#[test]
+fn a_stripe_is_reopened_as_soon_as_all_its_holders_are_restarted() {
+    let mut cluster = keeping_lanes(8);
+    let held = Vec::from_iter((0..8).map(|node| whole_lanes(&cluster, node)));
+    kill(&mut cluster, 0..8);
+    cluster.run(ms(1000));
+    let new = Vec::from_iter((0..8).map(|node| restart(&mut cluster, node)));
+    let lanes = 6 * cluster.map().stripes.len();
+    assert!(cluster.until("all is reopened", |cluster| reopened(cluster) == lanes) < ms(500));
+    assert_eq!(Vec::from_iter(new.iter().map(|&node| whole_lanes(&cluster, node))), held);
+    cluster.settle();
+}
+
+#[test]
+fn with_only_k_holders_restarted_a_stripe_waits_a_second_for_the_rest() {
+    let mut cluster = keeping_lanes(6);
+    kill(&mut cluster, 0..6);
+    (0..3).for_each(|node| _ = restart(&mut cluster, node));
+    cluster.run(ms(30_000));
+    assert_eq!(reopened(&cluster), 0);
+
+    restart(&mut cluster, 3);
+    let waited = cluster.until("a stripe is reopened", |cluster| reopened(cluster) > 0);
+    assert!((ms(1000)..ms(1500)).contains(&waited), "{waited:?}");
+    cluster.run(ms(500));
+    assert!(cluster.map().stripes.iter().all(|stripe| !stripe.halted));
+    assert_eq!(cluster.status().slack, 0);
+}
+
+#[test]
+fn pages_that_were_filled_for_an_earlier_holder_do_not_count_towards_reopening() {
+    let mut cluster = keeping_lanes(6);
+    kill(&mut cluster, 0..6);
+    cluster.nodes[3].kept.iter_mut().for_each(|(_, origin)| origin.0 -= 1);
+    (0..4).for_each(|node| _ = restart(&mut cluster, node));
+    cluster.run(ms(30_000));
+    assert_eq!(reopened(&cluster), 0);
+}
+
+#[test]
+fn nodes_that_die_within_the_mass_death_window_are_all_waited_for() {
+    let replaced = |keeps_lanes: bool| {
+        let profiles = (0..8).map(|n| NodeProfile { keeps_lanes, ..profile(n, 1, None) });
+        let mut cluster = TestCluster::formed(FOUR_TWO, profiles);
+        cluster.hold_rebuilds(true);
+        let before = cluster.map();
+        cluster.set([0], Killed);
+        cluster.until("it is dead", |it| it.member_state(0) == Some(MemberState::Dead));
+        cluster.set(1..7, Killed);
+        cluster.run(ms(2000));
+        let map = cluster.map();
+        before.stripes.iter().zip(&map.stripes).filter(|(was, is)| was.places != is.places).count()
+    };
+    assert_eq!(replaced(true), 0);
+    assert!(replaced(false) > 0);
+}
