@@ -2,6 +2,7 @@
 
 use cluster::{ErasureCode, ProtocolVersion};
 use controller::{AdminReply, AdminRequest};
+use probes::RarePath;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
@@ -17,7 +18,7 @@ const CONTROLLERS: [ActorId; 2] = [ActorId::Controller(0), ActorId::Controller(1
 const THIS: ProtocolVersion = ProtocolVersion::NEWEST;
 const NEXT: ProtocolVersion = ProtocolVersion(THIS.0 + 1);
 
-fn cluster() -> World {
+fn cluster(keeps_lanes: bool) -> World {
     let mut rng = SimRng::new(0);
     let scenario = Scenario {
         layout: ClusterLayout::of_one_stripe(ErasureCode { k: 2, m: 2 }, NODES),
@@ -25,6 +26,7 @@ fn cluster() -> World {
         keys: 20,
         memory_bytes: None,
         merciless: true,
+        keeps_lanes,
         ..Scenario::new(&mut rng)
     };
     let mut world = World::new(scenario, rng);
@@ -47,13 +49,23 @@ fn restart(world: &mut World, actor: ActorId, release: ReleaseMix) {
     wait(world);
 }
 
-/// Restarts each process in turn under load, and checks every key and every parity after each.
+/// How many lanes a process would find in its state directory, if it were restarted.
+fn lanes_kept_by(world: &World, actor: ActorId) -> usize {
+    let ActorId::Node(address) = actor else { return 0 };
+    world.processes.nodes[&address].node.lanes().iter().filter(|lane| lane.restorable).count()
+}
+
+/// Restarts each process in turn under load, and checks every key and every parity after each. A node
+/// with a state directory must take all its lanes back.
 fn roll_out(world: &mut World, actors: impl IntoIterator<Item = ActorId>, release: ReleaseMix) {
     for actor in actors {
         world.set_load_level(LoadLevel::Steady);
+        let taken_back = |world: &World| world.reached[RarePath::LaneTakenBack as usize];
+        let (before, held) = (taken_back(world), lanes_kept_by(world, actor));
         restart(world, actor, release);
         world.await_recovery().unwrap();
         world.audit().unwrap();
+        assert!(taken_back(world) - before >= held as u64, "{actor:?} did not take its lanes back");
     }
 }
 
@@ -75,7 +87,16 @@ fn is_advised_to_raise(world: &World) -> bool {
 
 #[test]
 fn a_cluster_is_upgraded_and_rolled_back_until_its_version_is_raised() {
-    let mut world = cluster();
+    upgrade_and_roll_back(cluster(false));
+}
+
+#[test]
+fn a_cluster_is_upgraded_and_rolled_back_in_place_on_its_state_directories() {
+    let world = upgrade_and_roll_back(cluster(true));
+    assert!(world.reached[RarePath::LaneTakenBack as usize] > 0);
+}
+
+fn upgrade_and_roll_back(mut world: World) -> World {
     roll_out(&mut world, CONTROLLERS.into_iter().chain(nodes()), ReleaseMix::Next);
     assert_eq!(world.map().settings.cluster_version, THIS);
     roll_out(&mut world, nodes().chain(CONTROLLERS), ReleaseMix::This);
@@ -95,11 +116,12 @@ fn a_cluster_is_upgraded_and_rolled_back_until_its_version_is_raised() {
     world.inject(Fault::Start(ActorId::Node(NodeAddress(NODES))));
     let rejection = world.run_until(world.network.now + millis(2000)).unwrap_err();
     assert!(rejection.to_string().contains("run a newer release"));
+    world
 }
 
 #[test]
 fn an_old_controller_stops_at_a_newer_map_whether_the_store_or_a_node_shows_it() {
-    let mut world = cluster();
+    let mut world = cluster(false);
     roll_out(&mut world, CONTROLLERS.into_iter().take(1).chain(nodes()), ReleaseMix::Next);
     assert_eq!(set_cluster_version(&mut world, NEXT), Ok(()));
     let has_stopped =
