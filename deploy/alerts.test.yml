@@ -174,7 +174,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: "n" }
             exp_annotations:
-              summary: "n has lanes that would not survive a restart. Make room in its tmpfs, then drain and restart it."
+              summary: "n has lanes that would not survive a restart. Make room in its tmpfs. If this stays, drain and restart it."
 
   - interval: 1m
     input_series:

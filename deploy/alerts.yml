@@ -46,7 +46,7 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} has lanes that would not survive a restart. Make room in its tmpfs, then drain and restart it."
+          summary: "{{ $labels.instance }} has lanes that would not survive a restart. Make room in its tmpfs. If this stays, drain and restart it."
 
       # A node that is restarted at once, with its lanes, is too quick for any other rule.
       - alert: StripewellNodeKeepsRestarting

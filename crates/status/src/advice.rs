@@ -66,7 +66,8 @@ impl ClusterStatus {
         (lanes > 0).then(|| {
             format!(
                 "{} would not survive a restart of {}, whose tmpfs has been full or whose state \
-                 directory was removed. Make room there, then drain and restart each such node.",
+                 directory was removed. Make room there. If this stays, drain and restart each \
+                 such node.",
                 pluralize(lanes, "lane"),
                 addresses(&nodes)
             )
