@@ -91,7 +91,7 @@ pub(crate) struct DataArgs {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Traffic of the run phase")]
 pub(crate) struct TrafficArgs {
-    /// How long the run phase lasts
+    /// How long the run phase lasts, unless SIGUSR1 ends it sooner
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub duration: Duration,
     /// Requests a second, in open loop [default: closed loop, as fast as answers come]

@@ -18,6 +18,7 @@ use crate::workload::{Workload, unix_ms, until};
 
 pub(crate) fn drive(args: &BenchArgs) -> anyhow::Result<BenchReport> {
     let workload = Workload::new(args)?;
+    signal_hook::flag::register(signal_hook::consts::SIGUSR1, workload.should_end_run.clone())?;
     let dialer = Arc::new(Dialer::new(&args.client)?);
     let watch = SlotMapWatcher::start(&args.at, dialer.clone())?;
     let phases = args.phases.iter().map(|&phase| {
@@ -60,7 +61,10 @@ impl PhaseDriver<'_> {
             join(threads)?;
             anyhow::Ok(timeline)
         })?;
-        let length = if phase == BenchPhase::Run { args.traffic.duration } else { start.elapsed() };
+        let length = match phase {
+            BenchPhase::Run => start.elapsed().min(args.traffic.duration),
+            _ => start.elapsed(),
+        };
         Ok(PhaseReport::new(phase, started_unix_ms, length, plan.interval, timeline))
     }
 

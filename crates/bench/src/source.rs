@@ -1,5 +1,6 @@
 //! Which request comes next, and when.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -16,7 +17,7 @@ use crate::workload::Workload;
 /// One thread's share of a phase.
 pub(crate) enum RequestSource<'a> {
     Sweep(Operation, Box<dyn Iterator<Item = KeyRank> + Send + 'a>),
-    Mix(RequestMix),
+    Mix(RequestMix<'a>),
 }
 
 pub(crate) enum NextRequest {
@@ -25,13 +26,14 @@ pub(crate) enum NextRequest {
     Done,
 }
 
-pub(crate) struct RequestMix {
+pub(crate) struct RequestMix<'a> {
     pace: LoadMode,
     popularity: Zipf<f64>,
     read_share: f64,
     hot: Option<(KeyRank, f64)>,
     next_due: Instant,
     end: Instant,
+    should_end: &'a AtomicBool,
     rng: SmallRng,
 }
 
@@ -64,6 +66,7 @@ impl<'a> RequestSource<'a> {
                 hot: workload.hot_key.map(|key| (key, args.traffic.hot_share)),
                 next_due: start,
                 end: start + args.traffic.duration,
+                should_end: &workload.should_end_run,
                 rng: SmallRng::from_os_rng(),
             }),
         })
@@ -79,10 +82,10 @@ impl<'a> RequestSource<'a> {
     }
 }
 
-impl RequestMix {
+impl RequestMix<'_> {
     fn next(&mut self, now: Instant) -> NextRequest {
         let due = if self.pace == LoadMode::ClosedLoop { now } else { self.next_due };
-        if due >= self.end {
+        if due >= self.end || self.should_end.load(Ordering::Relaxed) {
             return NextRequest::Done;
         }
         if due > now {

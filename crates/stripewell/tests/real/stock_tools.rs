@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 use testkit::program::{CapturedRun, redis_cli};
 use testkit::{ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -88,4 +89,21 @@ fn our_benchmark_finds_every_key_that_it_loaded() -> Result<()> {
         assert!(report.contains("answers were right"), "{report}");
         Ok(())
     })
+}
+
+#[test]
+fn a_signal_ends_our_benchmarks_run_and_the_next_phase_follows() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (at, port) =
+        (cluster.address(0), cluster.supervised(ProcessId::Node(0)).client.address().port());
+    let words =
+        format!("bench --at {at} --keys 5000 --duration 1h --threads 1 --phases run,verify");
+    let mut bench = CapturedRun::start(stripewell(&words))?;
+    wait_for("the first write", TEST_TIMEOUT, || {
+        ensure!(redis_cli(port, &[], &["DBSIZE".into()])? != ["0"], "there is no key");
+        Ok(())
+    })?;
+    bench.process.signal(Signal::USR1);
+    assert!(bench.finish()?.success());
+    bench.wait_for("verify").map(drop)
 }
