@@ -34,6 +34,10 @@ pub struct NodeStats {
     pub repair_pending_bytes: u64,
     /// Bytes that the node has decoded or folded.
     pub repair_done_bytes: u64,
+    /// Bytes that the node has sent in the background for rebuilds, planned moves and scrubs.
+    pub repair_sent_bytes: u64,
+    /// Bytes of deltas that the node has replayed to holders that came back.
+    pub replay_sent_bytes: u64,
     /// The latest scrub round that all the node's parity lanes have finished.
     pub scrub_round: u64,
     /// Bytes of parity that the round under way has yet to check.

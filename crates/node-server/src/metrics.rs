@@ -86,6 +86,8 @@ pub fn of_node(stats: &NodeStats, ready: bool) -> String {
             "Replay logs that were dropped for want of room",
             stats.replay_log_overflows,
         ),
+        ("repair_sent_bytes", "Bytes sent for rebuilds, moves and scrubs", stats.repair_sent_bytes),
+        ("replay_sent_bytes", "Bytes replayed to nodes that came back", stats.replay_sent_bytes),
         ("page_check_passes", "Completed checks of every data page", stats.page_check_passes),
         ("page_check_bytes", "Bytes of data pages checked", stats.page_check_bytes),
         ("damaged_data_pages", "Data pages that failed their checksums", stats.damaged_data_pages),

@@ -42,6 +42,11 @@ impl LaneMessage<'_> {
         )
     }
 
+    /// Whether this carries one change to a lane.
+    pub fn is_delta(&self) -> bool {
+        matches!(self, Self::ToFollower(ToFollower::Delta { .. }))
+    }
+
     /// Whether this carries data pages that a parity requested.
     pub fn is_page_reply(&self) -> bool {
         matches!(self, Self::ToFollower(ToFollower::PageReply { .. }))

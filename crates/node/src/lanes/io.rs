@@ -14,6 +14,14 @@ pub struct LaneResources {
     pub reservations: MemoryReservations,
     pub buffers: SharedBuffers,
     pub active_lane: ActiveLane,
+    pub bulk_sent: BulkTraffic,
+}
+
+/// The bytes that a node has sent in the background.
+#[derive(Default)]
+pub struct BulkTraffic {
+    pub repair_bytes: u64,
+    pub replay_bytes: u64,
 }
 
 /// The shared resources, lent to one lane.
@@ -43,6 +51,8 @@ impl LaneIo for NodeLaneIo<'_> {
     fn send_bulk(&mut self, to: HolderId, message: &LaneMessage<'_>) {
         let bytes = self.send_message(to, message);
         self.resources.rate_limiter.record_sent(bytes);
+        let BulkTraffic { repair_bytes, replay_bytes } = &mut self.resources.bulk_sent;
+        *(if message.is_delta() { replay_bytes } else { repair_bytes }) += bytes as u64;
     }
 
     fn is_reachable(&self, to: HolderId) -> bool {

@@ -92,6 +92,8 @@ impl Lanes {
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
             repair_done_bytes: counts.repaired_bytes,
+            repair_sent_bytes: self.table.resources.bulk_sent.repair_bytes,
+            replay_sent_bytes: self.table.resources.bulk_sent.replay_bytes,
             damaged_data_pages: counts.damaged_data_pages,
             damaged_parity_pages: counts.damaged_parity_pages,
             ..stats

@@ -13,7 +13,7 @@ use stripe::{DeferredFree, LaneMessage, Parity, Position, SharedBuffers, StateDi
 use super::data::{DataLane, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
 use super::dormant::DormantLanes;
 use super::held::{HeldLane, LaneRole, LaneState};
-use super::io::{LaneResources, NodeLaneIo};
+use super::io::{BulkTraffic, LaneResources, NodeLaneIo};
 use super::rate_limiter::RepairRateLimiter;
 use super::reservations::MemoryReservations;
 use crate::limits::NodeLimits;
@@ -71,6 +71,7 @@ impl LaneTable {
             reservations: MemoryReservations::new(),
             buffers: SharedBuffers::default(),
             active_lane: ActiveLane::default(),
+            bulk_sent: BulkTraffic::default(),
         };
         Self {
             held: FxHashMap::default(),
