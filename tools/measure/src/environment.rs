@@ -21,6 +21,7 @@ pub struct TestEnvironment {
     load_cores: CoreSet,
     only: Vec<Contender>,
     quick: bool,
+    node_gib: f64,
 }
 
 /// The settings for one run of one contender.
@@ -32,6 +33,7 @@ pub struct Trial<'a> {
     pub server_cores: &'a CoreSet,
     pub load_cores: &'a CoreSet,
     pub quick: bool,
+    pub node_gib: f64,
 }
 
 impl TestEnvironment {
@@ -48,6 +50,7 @@ impl TestEnvironment {
             baseline: args.baseline.as_deref().map(binaries::earlier).transpose()?,
             only: args.only.clone(),
             quick: args.quick,
+            node_gib: args.node_gib,
             bench,
             cores,
             server_cores,
@@ -71,6 +74,7 @@ impl TestEnvironment {
             server_cores: if pinned { &self.server_cores } else { &self.cores },
             load_cores: if pinned { &self.load_cores } else { &self.cores },
             quick: self.quick,
+            node_gib: self.node_gib,
         }
     }
 }

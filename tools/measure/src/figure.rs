@@ -26,6 +26,16 @@ pub enum Figure {
     RebuildP99OverCalm,
     ProtectionSeconds,
     NoSlackSeconds,
+    LanesBackSeconds,
+    ServingSeconds,
+    RestartSecondsPerNode,
+    OutageMs,
+    ReplayPercent,
+    AbandonedRebuildPercent,
+    RebuildGib,
+    NodeGib,
+    ExtraCpuPercent,
+    ExtraMemoryRatio,
     WrongAnswers,
 }
 
@@ -53,6 +63,16 @@ impl Figure {
             Self::RebuildP99OverCalm => ("Read p99 during the rebuild over calm", "x"),
             Self::ProtectionSeconds => ("Time to full protection", " s"),
             Self::NoSlackSeconds => ("Time with no slack", " s"),
+            Self::LanesBackSeconds => ("Time until it has its lanes back", " s"),
+            Self::ServingSeconds => ("Every key served, after the last start", " s"),
+            Self::RestartSecondsPerNode => ("Time for the slowest node", " s"),
+            Self::OutageMs => ("Longest outage of any key", " ms"),
+            Self::ReplayPercent => ("Traffic of catching up, of a rebuild's", "%"),
+            Self::AbandonedRebuildPercent => ("Rebuild traffic meanwhile, of a whole one", "%"),
+            Self::RebuildGib => ("Traffic of a rebuild", " GiB"),
+            Self::NodeGib => ("Memory a node", " GiB"),
+            Self::ExtraCpuPercent => ("Extra CPU", "%"),
+            Self::ExtraMemoryRatio => ("Extra memory over raw data", "x"),
             Self::WrongAnswers => ("Wrong answers and lost keys", ""),
         }
     }
@@ -71,6 +91,8 @@ impl Figure {
 pub fn rounded(value: f64) -> String {
     match value {
         0.0 => "0".to_owned(),
+        ..0.0 => format!("-{}", rounded(-value)),
+        ..0.0995 => format!("{value:.3}"),
         ..9.995 => format!("{value:.2}"),
         ..99.95 => format!("{value:.1}"),
         ..1e4 => format!("{value:.0}"),

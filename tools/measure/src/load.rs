@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bench::{BenchReport, PhaseReport};
+use rustix::process::Signal;
 use tempfile::NamedTempFile;
 use testkit::ChildProcess;
 
+use crate::environment::Trial;
 use crate::experiment::{Contender, CorePinning};
 use crate::servers::RunningCluster;
 
@@ -29,21 +31,29 @@ pub struct RunningBench {
 impl RunningBench {
     /// `flags` are split at spaces.
     pub fn start(servers: &RunningCluster, flags: &str) -> anyhow::Result<Self> {
-        let trial = servers.trial;
-        let cores = trial.load_cores.count();
-        let is_open_loop = flags.contains("--rate");
-        if is_open_loop {
+        if is_open_loop(flags) {
             servers.spread_out()?;
         }
+        let trust = servers.certificate.iter().map(|it| format!(" --tls-ca {}", it.display()));
+        Self::start_at(
+            servers.trial,
+            &servers.address(),
+            &(flags.to_owned() + &String::from_iter(trust)),
+        )
+    }
+
+    /// The same, for any cluster that has a node at `address`.
+    pub fn start_at(trial: &Trial, address: &str, flags: &str) -> anyhow::Result<Self> {
+        let cores = trial.load_cores.count();
         let threads = match trial.pinning {
             // In open loop the threads spin, so use only enough to keep the schedule.
-            _ if is_open_loop => cores.div_ceil(4).min(4),
+            _ if is_open_loop(flags) => cores.div_ceil(4).min(4),
             CorePinning::Pinned => cores,
             CorePinning::WholeMachine => cores.div_ceil(4),
             CorePinning::SideBySide { .. } => cores.div_ceil(8),
         };
         let mut command = trial.load_cores.command(trial.bench);
-        command.args(["bench", "--json", "--at", &servers.address()]);
+        command.args(["bench", "--json", "--at", address]);
         command.args(flags.split_whitespace());
         if !flags.contains("--threads") {
             command.args(["--threads", &threads.to_string()]);
@@ -51,11 +61,14 @@ impl RunningBench {
         if trial.contender == Contender::RedisWait {
             command.args(["--wait", "2"]);
         }
-        if let Some(certificate) = &servers.certificate {
-            command.arg("--tls-ca").arg(certificate);
-        }
-        let output = NamedTempFile::new_in(servers.dir.path())?;
+        let output = NamedTempFile::new()?;
         Ok(Self { process: ChildProcess::spawn(command, output.path())?, _output: output })
+    }
+
+    /// Ends the run phase now, and then does as [`Self::finish`].
+    pub fn stop(mut self) -> anyhow::Result<BenchReport> {
+        self.process.signal(Signal::USR1);
+        self.finish()
     }
 
     pub fn has_ended(&mut self) -> bool {
@@ -74,6 +87,10 @@ impl RunningBench {
         ensure!(total.unanswered == 0, "{} never answered: {:?}", total.unanswered, total.errors);
         Ok(report)
     }
+}
+
+fn is_open_loop(flags: &str) -> bool {
+    flags.contains("--rate")
 }
 
 impl RunningCluster<'_> {

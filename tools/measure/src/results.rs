@@ -25,6 +25,9 @@ pub struct ExperimentResults {
 #[serde(default)]
 pub struct RunResult {
     pub figures: BTreeMap<Figure, f64>,
+    /// The figures of each case, if one run goes through several.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub cases: BTreeMap<String, BTreeMap<Figure, f64>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeline: Option<LatencyTimeline>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -45,6 +48,16 @@ impl RunResult {
     pub fn with(mut self, figure: Figure, value: f64) -> Self {
         self.figures.insert(figure, (value * 1e4).round() / 1e4);
         self
+    }
+
+    /// Adds the figures of `part` to those of one case.
+    pub fn with_case(mut self, case: &str, part: Self) -> Self {
+        self.cases.entry(case.to_owned()).or_default().extend(part.figures);
+        self
+    }
+
+    pub fn value(&self, figure: Figure, case: &str) -> Option<f64> {
+        self.cases.get(case).unwrap_or(&self.figures).get(&figure).copied()
     }
 }
 

@@ -44,7 +44,7 @@ pub struct RunningCluster<'a> {
     processes: Vec<ChildProcess>,
     /// The first port always belongs to a living master, since that node is never a victim.
     ports: Vec<ReservedPort>,
-    pub dir: TempDir,
+    _dir: TempDir,
 }
 
 impl<'a> RunningCluster<'a> {
@@ -82,7 +82,7 @@ impl<'a> RunningCluster<'a> {
             shape,
             operator,
             ports,
-            dir,
+            _dir: dir,
         })
     }
 

@@ -49,7 +49,7 @@ impl RunValues {
 impl<'a> RowSummary<'a> {
     pub fn new(row: &'a ResultRow, record: &ExperimentResults) -> Self {
         let samples = record.runs.iter().filter_map(|(&contender, runs)| {
-            let values = runs.iter().filter_map(|run| run.figures.get(&row.figure).copied());
+            let values = runs.iter().filter_map(|run| run.value(row.figure, &row.case));
             let mut values: Vec<_> = values.collect();
             values.sort_by(f64::total_cmp);
             (!values.is_empty()).then_some((contender, RunValues(values)))

@@ -4,6 +4,8 @@ mod failover;
 mod failover_run;
 mod fleet;
 mod memory;
+mod returning;
+mod returning_run;
 mod speed;
 
 use anyhow::ensure;
@@ -17,6 +19,7 @@ pub fn all() -> Vec<Suite> {
         speed::tls_suite(),
         failover::suite(),
         failover::rebuild_suite(),
+        returning::suite(),
         fleet::suite(),
         fleet::lanes_suite(),
     ]
