@@ -8,7 +8,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -19,8 +19,6 @@ use rustix::mm::{MapFlags, ProtFlags};
 use crate::page_set::PageSet;
 use crate::region::STAGGER_BYTES;
 
-/// The smallest chunk, which is the unit of allocation. A system with larger pages uses those.
-const MIN_CHUNK_BYTES: usize = 16 << 10;
 /// One call of [`FileRegion::write_back`] copies at most this much, so that no turn is long.
 const WRITE_BACK_BYTES: usize = 256 << 10;
 
@@ -46,6 +44,8 @@ pub struct FileRegion {
     file: File,
     map: MmapMut,
     length: usize,
+    /// The least that is allocated at once: one of the system's pages. A lane that is being rebuilt is
+    /// touched at random, so any more would slow a takeover down (journal/059).
     chunk_bytes: usize,
     /// Every chunk below this offset has been allocated, and so is safe to touch.
     dense_bytes: usize,
@@ -70,28 +70,33 @@ impl FileRegion {
     /// the file.
     #[allow(unsafe_code)]
     pub fn open(file: File, capacity: usize, usage: FileUsage) -> io::Result<Self> {
-        let chunk_bytes = MIN_CHUNK_BYTES.max(rustix::param::page_size());
+        let chunk_bytes = rustix::param::page_size();
         let capacity = (capacity + STAGGER_BYTES).next_multiple_of(chunk_bytes);
-        let length = file.metadata()?.len() as usize;
+        let metadata = file.metadata()?;
+        let length = metadata.len() as usize;
         if length > capacity {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         // SAFETY: the file is private to this user, and the directory's lock keeps other nodes out,
         // so nothing else changes it while it is mapped.
         let map = unsafe { MmapOptions::new().len(capacity).map_mut(&file)? };
+        // Allocating a file again visits each of its pages, which would delay every restart.
+        let has_holes = metadata.blocks() * BLOCK_BYTES < metadata.len();
+        let dense_bytes = if has_holes { 0 } else { length / chunk_bytes * chunk_bytes };
         let (sparse_chunks, file_bytes) = (PageSet::default(), length);
         let mut region = Self {
             file,
             map,
             length,
             chunk_bytes,
-            dense_bytes: 0,
+            dense_bytes,
             sparse_chunks,
             file_bytes,
             spilled_from: None,
             usage,
             counted_bytes: 0,
         };
+        region.recount_usage();
         if region.try_allocate(0..length) {
             Ok(region)
         } else {

@@ -42,6 +42,8 @@ const MAX_RECORD_OVERHEAD_BYTES: usize = 128;
 /// A checkpoint is due once the log is this long, and twice as long as the last checkpoint. The
 /// limit is low so that the logs of all a node's lanes stay in the processor's cache.
 const CHECKPOINT_BYTES: usize = 24 << 10;
+/// The file is allocated in steps of this size, since each takes two system calls.
+const GROWTH_BYTES: usize = 16 << 10;
 /// Room for the largest change and all that is unsaved before it, several times over.
 pub const LOG_CAPACITY_BYTES: usize = 2 << 30;
 
@@ -233,7 +235,7 @@ impl LaneLog {
     fn write(&mut self, start: usize, record: &LogRecord<'_>) -> usize {
         let limit = start + record.max_bytes();
         if limit > self.size_bytes() {
-            self.region.allocate(0..limit);
+            self.region.allocate(0..limit.next_multiple_of(GROWTH_BYTES));
             self.region.resize(limit);
         }
         let (frame, space) = self.region.bytes_mut()[start..limit].split_at_mut(FRAME_BYTES);
