@@ -32,7 +32,7 @@ pub struct NodeLimits {
     pub tolerated_bytes: usize,
     /// How long it takes to check every data page once. Two passes fit in the promised ten minutes.
     pub page_check_pass: Duration,
-    /// The deltas that are kept for absent holders may take this much, or a hundredth of what the
+    /// The deltas that are kept for absent holders may take this much, or 3% of what the
     /// lanes take if that is more.
     pub replay_log_bytes: usize,
     /// What all lanes together may take, if memory is bounded.

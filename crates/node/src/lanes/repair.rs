@@ -2,12 +2,13 @@
 //!
 //! Pages that a client waits for bypass this scheduler. The rest go in this order:
 //!
-//! 1. Residuals and answers to other nodes' decodes, since a rebuild is waiting for each.
-//! 2. In a stripe with no slack, the one lane that will restore some. While a node has a part in
+//! 1. Replays to holders that have come back, since each is short and makes a rebuild needless.
+//! 2. Residuals and answers to other nodes' decodes, since a rebuild is waiting for each.
+//! 3. In a stripe with no slack, the one lane that will restore some. While a node has a part in
 //!    such a repair, it starts no other.
-//! 3. Other rebuilds. Every node takes the lowest stripe first, so that all work on the same few
+//! 4. Other rebuilds. Every node takes the lowest stripe first, so that all work on the same few
 //!    stripes, and each is whole again as early as it can be.
-//! 4. Answers to scrubs.
+//! 5. Answers to scrubs.
 
 use std::time::Duration;
 
@@ -78,13 +79,16 @@ impl RepairScheduler {
         let window = self.decode_window(rate_share, table.resources.outbox.round_trip(), now);
 
         let (mut in_flight, mut started, mut did_urgent_work) = (0, 0, false);
+        self.for_each_owner(table, |owner, slack, io| {
+            did_urgent_work |= owner.replay(io) && slack == 0;
+        });
         for &(slack, id) in &self.lanes {
             if let Some((parity, mut io)) = table.parity_mut(id) {
                 did_urgent_work |= parity.send_residuals(&mut io) && slack == 0;
             }
         }
         self.for_each_owner(table, |owner, slack, io| {
-            did_urgent_work |= (owner.replay(io) | owner.answer_rebuild_requests(io)) && slack == 0;
+            did_urgent_work |= owner.answer_rebuild_requests(io) && slack == 0;
             in_flight += owner.rebuild_decodes_in_flight();
         });
         let mut advance = |owner: &mut Owner, scope, io: &mut NodeLaneIo<'_>| {

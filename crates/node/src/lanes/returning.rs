@@ -16,6 +16,9 @@ use crate::settings::RestoredState;
 /// How long a replay log is kept once its stripe is whole again without the missing holder. By
 /// then, the holder's return would only save the cluster a planned move.
 const REPLAY_LOG_TIMEOUT: Duration = Duration::from_secs(60);
+/// The share of a node's lanes that its replay logs may take, if that is more than
+/// `NodeLimits::replay_log_bytes` (journal/059).
+const REPLAY_LOG_PERCENT: u64 = 3;
 
 pub fn label(cluster: ClusterId, lane: LaneId, origin: MapVersion) -> LaneLabel {
     LaneLabel { cluster: cluster.0, stripe: lane.stripe.0, place: lane.place, origin: origin.0 }
@@ -100,7 +103,7 @@ impl LaneTable {
         let limit = self
             .limits
             .replay_log_bytes
-            .max((self.resources.reservations.total_bytes() / 100) as usize);
+            .max((self.resources.reservations.total_bytes() * REPLAY_LOG_PERCENT / 100) as usize);
         let mut total: usize = logs.iter().map(|&(_, Reverse(bytes), _)| bytes).sum();
         for (_, Reverse(bytes), id) in logs {
             if let Some((data, mut io)) = self.data_mut(id)
