@@ -39,6 +39,11 @@ pub(crate) fn start_moves(builder: &mut MapBuilder, input: &PlanInput) {
         }
     }
 
+    // A node that is about to get lanes back looks lighter than it is.
+    let returning = input.reports.iter().filter(|(_, it)| it.heard && !it.kept.is_empty());
+    troubled
+        .extend(returning.filter_map(|(node, _)| Some(planner.builder.map.members.get(node)?.pod)));
+
     for (&node, lanes) in &movable {
         lanes.iter().for_each(|&lane| planner.move_misplaced(node, lane));
     }

@@ -183,3 +183,16 @@ fn nodes_that_die_within_the_mass_death_window_are_all_waited_for() {
     assert_eq!(replaced(true), 0);
     assert!(replaced(false) > 0);
 }
+
+#[test]
+fn nodes_that_restart_one_by_one_move_no_lane_for_balance() {
+    let mut cluster = keeping_lanes(8);
+    kill(&mut cluster, 0..8);
+    cluster.run(ms(1000));
+    for node in 0..8 {
+        restart(&mut cluster, node);
+        cluster.run(ms(100));
+        let map = cluster.map();
+        assert!(map.stripes.iter().all(|it| it.incoming.is_none_or(|it| it.has_pages)), "{node}");
+    }
+}
