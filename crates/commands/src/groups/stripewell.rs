@@ -11,18 +11,25 @@ use crate::request::{CommandSpec, RequestContext, container, node};
 pub const COMMANDS: &[CommandSpec] = &[
     container("stripewell", SUBCOMMANDS, "Serves the `stripewell` tool."),
     #[cfg(debug_assertions)]
-    container(
-        "debug",
-        &[node(
-            "debug|flip",
-            3,
-            &[crate::request::CommandFlag::NoMulti],
-            flip,
-            "Flips a bit of a data or parity lane.",
-        )],
-        "For tests.",
-    ),
+    container("debug", DEBUG_SUBCOMMANDS, "For tests."),
 ];
+
+#[cfg(debug_assertions)]
+const DEBUG_SUBCOMMANDS: &[CommandSpec] = {
+    use crate::request::CommandFlag::{NoMulti, NoScript, Read};
+    use crate::request::{KeySpec, data};
+    &[
+        node("debug|flip", 3, &[NoMulti], flip, "Flips a bit of a data or parity lane."),
+        data(
+            "debug|panic",
+            3,
+            &[Read, NoMulti, NoScript],
+            panic_in_lane,
+            "Crashes the node while it works on a key's lane.",
+        )
+        .keys(KeySpec::At(2)),
+    ]
+};
 
 const OWN_COMMAND_NOTE: &str = "Stripewell's own.";
 
@@ -57,6 +64,13 @@ fn status(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     let status = ClusterStatus::of_map(context.host.map().ok_or(NOT_FORMED)?);
     context.reply.bulk(serde_json::to_vec(&status).expect("a status is plain data"));
     Ok(())
+}
+
+/// Fuzzers send every command in the table, so this one works only in a process that asks for it.
+#[cfg(debug_assertions)]
+fn panic_in_lane(_: &mut crate::request::CommandTxn, _: RequestArgs) -> CommandResult {
+    assert!(std::env::var_os("STRIPEWELL_ENABLE_DEBUG_PANIC").is_none(), "DEBUG PANIC");
+    crate::failure::fail("ERR start the node with STRIPEWELL_ENABLE_DEBUG_PANIC set")
 }
 
 #[cfg(debug_assertions)]

@@ -126,7 +126,7 @@ fn begin_role(
     let label = label(view.map.cluster, id, holder.origin());
     let is_usable = |kept: &KeptLane| match holder.reopened_from {
         Some(origin) => kept.origin == origin,
-        None => view.is_returning(holder) && kept.lane.is_complete(),
+        None => view.is_returning(holder) && kept.lane.is_complete() && !kept.is_suspect,
     };
     let mut kept = table.dormant.take(id);
     if let Some(unwanted) = kept.take_if(|kept| !is_usable(kept)) {

@@ -10,13 +10,25 @@ pub fn under_load(
     plan: ClusterPlan,
     scene: impl FnOnce(&mut TestCluster, &RunningLoad) -> Result<()>,
 ) {
-    let mut cluster = TestCluster::start(plan).unwrap();
-    let workload = Workload {
+    under_workload(plan, usual_workload(), scene);
+}
+
+pub fn usual_workload() -> Workload {
+    Workload {
         rate: 3000,
         cold_data_bytes: 16 << 20,
         stall_limit: TEST_TIMEOUT,
         ..Workload::default()
-    };
+    }
+}
+
+/// Like [`under_load`], with a load of the caller's choosing.
+pub fn under_workload(
+    plan: ClusterPlan,
+    workload: Workload,
+    scene: impl FnOnce(&mut TestCluster, &RunningLoad) -> Result<()>,
+) {
+    let mut cluster = TestCluster::start(plan).unwrap();
     let mut load = RunningLoad::start(cluster.target(), workload, RunRecord::default()).unwrap();
     await_writes(&load).unwrap();
     scene(&mut cluster, &load).unwrap();

@@ -1,0 +1,252 @@
+//! Nodes that come back from a pause or a restart take their lanes up again, under load from a stock
+//! client whose every answer is checked.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cluster::NodeStats;
+use redis::cmd;
+use status::{ClusterStatus, Health, LaneStatus};
+use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+use torture::{KeyKind, RunningLoad, Workload};
+
+use crate::fixture::{await_status, member};
+use crate::loaded::{await_writes, under_load, under_workload, usual_workload};
+use crate::program::BINARY;
+
+/// At this rate a node's share of [`small_writes`] takes a minute to rebuild, as a real node's would.
+const SLOW_REPAIR_BYTES_PER_S: u64 = 128 << 10;
+
+/// Much data and small writes. Deltas are replayed at the rate of repair, so a node can catch up
+/// under [`with_slow_repair`] only if they come more slowly than that.
+pub fn small_writes() -> Workload {
+    Workload { kinds: vec![KeyKind::Counter], cold_data_bytes: 64 << 20, ..usual_workload() }
+}
+
+/// Eight nodes with state directories, and few enough lanes that each has some size.
+pub fn plan() -> ClusterPlan {
+    let controller_flags = vec!["--stripes".into(), "16".into()];
+    ClusterPlan { keeps_lanes: true, controller_flags, ..ClusterPlan::new(BINARY) }
+}
+
+/// Waits until the cluster is protected by the processes that run now, and no lane is moving.
+pub fn await_rest(cluster: &mut TestCluster) -> Result<ClusterStatus> {
+    cluster.wait_until("protected")?;
+    await_status(cluster, "the cluster to be at rest", |status| {
+        status.health == Health::Protected && status.stripes.iter().all(|stripe| !stripe.moving)
+    })
+}
+
+/// Kills nodes at one moment.
+pub fn kill_at_once(cluster: &mut TestCluster, nodes: impl Iterator<Item = usize>) {
+    cluster.kill_at_once(&Vec::from_iter(nodes.map(ProcessId::Node)));
+}
+
+pub fn start(cluster: &mut TestCluster, nodes: impl IntoIterator<Item = usize>) -> Result<()> {
+    nodes.into_iter().try_for_each(|node| cluster.restart(ProcessId::Node(node)))
+}
+
+/// Runs `scene` with rebuilds slowed so far that only a return can restore protection soon.
+pub fn with_slow_repair<T>(
+    cluster: &mut TestCluster,
+    scene: impl FnOnce(&mut TestCluster) -> Result<T>,
+) -> Result<T> {
+    let usual = cluster.statuses()?.repair_rate();
+    cluster.run(&["set", "repair-rate", &SLOW_REPAIR_BYTES_PER_S.to_string()])?;
+    let outcome = scene(cluster)?;
+    cluster.run(&["set", "repair-rate", &usual.to_string()])?;
+    Ok(outcome)
+}
+
+/// The bytes that the living nodes have decoded or folded, by reports that are newer than this call.
+pub fn rebuilt_bytes(cluster: &TestCluster) -> Result<u64> {
+    let sum = |status: &ClusterStatus| {
+        status.nodes.iter().filter_map(|it| it.stats.as_ref()).map(|it| it.repair_done_bytes).sum()
+    };
+    Ok(sum(&fresh_status(cluster)?))
+}
+
+/// A status in which every living node's statistics were sent after this call.
+pub fn fresh_status(cluster: &TestCluster) -> Result<ClusterStatus> {
+    let before = await_status(cluster, "a status", |_| true)?;
+    await_status(cluster, "every node to report again", |status| {
+        status.nodes.iter().filter(|node| node.living).all(|node| {
+            let earlier = before.nodes.iter().find(|it| it.id == node.id);
+            let earlier_s = earlier.and_then(|it| Some(it.stats.as_ref()?.uptime_s));
+            node.stats.as_ref().is_some_and(|it| it.uptime_s > earlier_s.unwrap_or(0) + 1)
+        })
+    })
+}
+
+/// The stripes and places that a node holds whole.
+pub fn places_of(status: &ClusterStatus, address: &str) -> Vec<(usize, usize)> {
+    let is_held = |lane: &LaneStatus| lane.address == address && lane.whole;
+    let mut places = Vec::new();
+    for (stripe, it) in status.stripes.iter().enumerate() {
+        let held = (0..it.places.len()).filter(|&at| it.places[at].as_ref().is_some_and(is_held));
+        places.extend(held.map(|place| (stripe, place)));
+    }
+    places
+}
+
+/// Waits until all of a node's lanes have been given to others, and writes have gone on without it.
+pub fn await_replacement(cluster: &TestCluster, node: usize, load: &RunningLoad) -> Result<()> {
+    await_status(cluster, &format!("node{node} to be replaced"), |status| {
+        places_of(status, &cluster.address(node)).is_empty()
+    })?;
+    await_writes(load)
+}
+
+fn lane_bytes(NodeStats { memory, .. }: &NodeStats) -> u64 {
+    memory.records + memory.index + memory.holes + memory.parity
+}
+
+/// What a node held before it went away.
+struct Holdings {
+    places: Vec<(usize, usize)>,
+    size_bytes: u64,
+}
+
+impl Holdings {
+    fn of(cluster: &TestCluster, node: usize) -> Result<Self> {
+        let (status, address) = (fresh_status(cluster)?, cluster.address(node));
+        let stats = member(&status, &address).and_then(|it| it.stats.as_ref());
+        let size_bytes = lane_bytes(stats.context("the node has not reported")?);
+        Ok(Self { places: places_of(&status, &address), size_bytes })
+    }
+}
+
+/// Has node 1 go away until it is replaced. It must then take every lane back before much is rebuilt.
+fn takes_its_lanes_back(
+    plan: ClusterPlan,
+    leave: fn(&mut TestCluster, ProcessId),
+    come_back: fn(&mut TestCluster, ProcessId) -> Result<()>,
+) {
+    under_workload(plan, small_writes(), |cluster, load| {
+        let held = Holdings::of(cluster, 1)?;
+        let status = with_slow_repair(cluster, |cluster| {
+            leave(cluster, ProcessId::Node(1));
+            await_status(cluster, "the node to be replaced", |status| {
+                places_of(status, &cluster.address(1)).is_empty()
+            })?;
+            if cluster.plan().nodes > cluster.plan().k + cluster.plan().m {
+                await_writes(load)?;
+            }
+            come_back(cluster, ProcessId::Node(1))?;
+            await_rest(cluster)
+        })?;
+        ensure!(places_of(&status, &cluster.address(1)) == held.places, "it has other lanes");
+        let (taken_back, rebuilt) = (cluster.lanes_taken_back(), rebuilt_bytes(cluster)?);
+        ensure!(taken_back >= held.places.len() as u64, "only {taken_back} were taken back");
+        ensure!(rebuilt < held.size_bytes / 4, "{rebuilt} of {} were rebuilt", held.size_bytes);
+        Ok(())
+    });
+}
+
+fn resume(cluster: &mut TestCluster, node: ProcessId) -> Result<()> {
+    cluster.resume(node);
+    Ok(())
+}
+
+#[test]
+fn a_paused_node_takes_its_lanes_back_with_little_rebuilt() {
+    takes_its_lanes_back(ClusterPlan { keeps_lanes: false, ..plan() }, TestCluster::pause, resume);
+}
+
+#[test]
+fn a_paused_node_takes_its_lanes_back_where_there_is_no_spare_host() {
+    let plan = ClusterPlan { nodes: 6, keeps_lanes: false, ..plan() };
+    takes_its_lanes_back(plan, TestCluster::pause, resume);
+}
+
+#[test]
+fn a_node_that_is_killed_and_restarted_takes_its_lanes_back_with_little_rebuilt() {
+    takes_its_lanes_back(plan(), TestCluster::kill, TestCluster::restart);
+}
+
+#[test]
+fn a_node_that_is_killed_and_restarted_takes_its_lanes_back_where_there_is_no_spare_host() {
+    takes_its_lanes_back(
+        ClusterPlan { nodes: 6, ..plan() },
+        TestCluster::kill,
+        TestCluster::restart,
+    );
+}
+
+#[test]
+fn when_the_replay_logs_run_out_the_rebuild_goes_on() {
+    const MEMORY_BYTES: usize = 64 << 20;
+    const REPLAY_LOG_BYTES: usize = MEMORY_BYTES / 32;
+    const VALUE_BYTES: usize = 32 << 10;
+
+    let node_flags = vec!["--memory".into(), "64MiB".into()];
+    let plan = ClusterPlan { keeps_lanes: false, node_flags, ..plan() };
+    under_workload(plan, small_writes(), |cluster, load| {
+        let held = Holdings::of(cluster, 1)?;
+        let lanes = cluster.statuses()?.stripes.into_iter().flat_map(|it| it.places).flatten();
+        let slots: Vec<Slot> = lanes.filter_map(|lane| Some(lane.slots.first()?.0)).collect();
+        let mut client = ClusterClient::new(load.target(), Duration::from_secs(2));
+        let mut overwrite_in_every_lane = |fill: u8| {
+            slots.iter().try_for_each(|&slot| {
+                let write = cmd("SET").arg(slot.key("big")).arg(vec![fill; VALUE_BYTES]).clone();
+                wait_for("a write", TEST_TIMEOUT, || Ok(client.ask(slot, &write).map(drop)?))
+            })
+        };
+        overwrite_in_every_lane(0)?;
+
+        with_slow_repair(cluster, |cluster| {
+            cluster.pause(ProcessId::Node(1));
+            await_replacement(cluster, 1, load)?;
+            (1..=(REPLAY_LOG_BYTES / VALUE_BYTES) as u8)
+                .try_for_each(&mut overwrite_in_every_lane)?;
+            for stats in fresh_status(cluster)?.nodes.iter().filter_map(|it| it.stats.as_ref()) {
+                let kept = stats.memory.buffers;
+                ensure!(kept < 4 * REPLAY_LOG_BYTES as u64, "a node has {kept} bytes of buffers");
+            }
+            cluster.resume(ProcessId::Node(1));
+            let status = await_status(cluster, "the node to give its lanes up", |status| {
+                let stats = member(status, &cluster.address(1)).filter(|it| it.living);
+                let stats = stats.and_then(|it| it.stats.as_ref());
+                stats.is_some_and(|it| lane_bytes(it) + it.memory.buffers < held.size_bytes / 2)
+            })?;
+            ensure!(status.health == Health::Repairing, "it is {}", status.health);
+            Ok(())
+        })?;
+        await_rest(cluster)?;
+        let rebuilt = rebuilt_bytes(cluster)?;
+        ensure!(rebuilt >= held.size_bytes, "only {rebuilt} of {} were rebuilt", held.size_bytes);
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_is_lost_when_every_node_is_killed_and_restarted() {
+    under_load(plan(), |cluster, load| {
+        for round in 1..=2 {
+            let mut processes: Vec<_> = cluster.nodes().map(ProcessId::Node).collect();
+            processes.extend((round == 2).then_some(ProcessId::Controller(0)));
+            cluster.kill_at_once(&processes);
+            processes.iter().try_for_each(|&process| cluster.restart(process))?;
+            await_rest(cluster)?;
+            await_writes(load)?;
+
+            let reopened = cluster.lanes_reopened();
+            ensure!(reopened >= round * 16 * 4, "only {reopened} lanes were reopened");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_is_lost_when_every_node_is_killed_and_m_machines_stay_dead() {
+    under_load(plan(), |cluster, load| {
+        kill_at_once(cluster, cluster.nodes());
+        (0..2).try_for_each(|node| cluster.kill_machine(node))?;
+        start(cluster, 2..8)?;
+        await_rest(cluster)?;
+        await_writes(load)?;
+        ensure!(cluster.lanes_reopened() >= 16 * 4, "too few lanes were reopened");
+        ensure!(rebuilt_bytes(cluster)? > 0, "the dead machines' lanes were not rebuilt");
+        Ok(())
+    });
+}

@@ -1,0 +1,356 @@
+//! A state directory that cannot be trusted is found out, said so, and gives no wrong answer.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use redis::cmd;
+use status::ClusterStatus;
+use testkit::program::{expect_failure, wait_to_print};
+use testkit::spoil::{self, DirSnapshot};
+use testkit::{
+    ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
+};
+
+use crate::fixture::{await_status, with_cluster};
+use crate::loaded::{await_writes, under_load, under_workload};
+use crate::program::small_plan;
+use crate::returns::{await_rest, kill_at_once, plan, small_writes, start};
+
+const DAMAGED: &str = "whose files were damaged or replaced";
+/// The nodes whose directories are spoilt while every node is down.
+const RESTARTED_WITH_ALL: [usize; 2] = [2, 3];
+
+fn dir_of(cluster: &TestCluster, node: usize) -> PathBuf {
+    cluster.state_dir(node).expect("the plan keeps lanes")
+}
+
+fn log_of(cluster: &TestCluster, node: usize) -> String {
+    cluster.supervised(ProcessId::Node(node)).process().log()
+}
+
+/// Spoils the directories of m nodes, given snapshots of them from before some writes. It does so
+/// twice: while the others run, and then with every node restarted, so that no living one knows better.
+fn spoil_under_load(
+    spoil: impl Fn(&Path, &DirSnapshot) -> Result<()>,
+    check: impl Fn(&TestCluster, &[usize]) -> Result<()>,
+) {
+    under_load(plan(), |cluster, load| {
+        for (victims, killed) in [([0, 1], 0..2), (RESTARTED_WITH_ALL, cluster.nodes())] {
+            let mut snapshots = Vec::new();
+            for node in victims {
+                cluster.pause(ProcessId::Node(node));
+                snapshots.push(DirSnapshot::take(&dir_of(cluster, node))?);
+                cluster.resume(ProcessId::Node(node));
+            }
+            await_writes(load)?;
+            await_rest(cluster)?;
+            kill_at_once(cluster, killed.clone());
+            for (node, snapshot) in victims.into_iter().zip(&snapshots) {
+                spoil(&dir_of(cluster, node), snapshot)?;
+            }
+            start(cluster, killed)?;
+            await_rest(cluster)?;
+            load.cold_data().read_back()?;
+            check(cluster, &victims)?;
+        }
+        Ok(())
+    });
+}
+
+fn is_found_out(spoil: impl Fn(&Path, &DirSnapshot) -> Result<()>, warning: &str) {
+    spoil_under_load(spoil, |cluster, victims| {
+        victims.iter().try_for_each(|&node| {
+            wait_to_print(cluster.supervised(ProcessId::Node(node)).process(), warning).map(drop)
+        })
+    });
+}
+
+fn for_each_file(
+    dir: &Path,
+    extension: &str,
+    mut change: impl FnMut(&Path) -> Result<()>,
+) -> Result<()> {
+    let files = spoil::lane_files(dir, extension)?;
+    ensure!(!files.is_empty(), "there is no such file to spoil");
+    files.iter().try_for_each(|file| change(file))
+}
+
+fn overwrite(file: &Path, offset: u64, bytes: &[u8]) -> Result<()> {
+    Ok(File::options().write(true).open(file)?.write_all_at(bytes, offset)?)
+}
+
+#[test]
+fn a_copy_is_found_out() {
+    is_found_out(|dir, _| spoil::replace_by_copy(dir), "because it is a copy");
+}
+
+#[test]
+fn an_old_copy_that_is_put_back_over_the_directory_is_found_out() {
+    is_found_out(|dir, old| old.copy_into(dir), "because an older copy has been put back over it");
+}
+
+#[test]
+fn a_directory_that_is_rolled_back_in_place_gives_no_wrong_answer() {
+    // The node cannot tell when it starts. It learns it from its peers, or is caught up by them.
+    spoil_under_load(
+        |dir, old| old.roll_back(dir),
+        |cluster, victims| {
+            let says_so =
+                |&node: &usize| log_of(cluster, node).contains("older than they should be");
+            ensure!(victims != RESTARTED_WITH_ALL || victims.iter().all(says_so), "it went unsaid");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_directory_of_another_boot_is_found_out() {
+    let reboot = |dir: &Path, _: &DirSnapshot| overwrite(&dir.join("identity"), 5, b"another");
+    is_found_out(reboot, "because it was written before the machine was last started");
+}
+
+#[test]
+fn damaged_checksums_are_found_out() {
+    is_found_out(|dir, _| for_each_file(dir, "sums", |it| overwrite(it, 0, b"junk")), DAMAGED);
+}
+
+#[test]
+fn half_written_files_are_found_out() {
+    is_found_out(|dir, _| for_each_file(dir, "pages", spoil::truncate_to_half), DAMAGED);
+}
+
+#[test]
+fn a_damaged_format_number_is_not_taken_for_a_newer_release() {
+    is_found_out(|dir, _| for_each_file(dir, "log", |it| overwrite(it, 8, &[243])), DAMAGED);
+}
+
+#[test]
+fn damaged_pages_are_found_out_and_repaired() {
+    with_cluster(plan(), |cluster, oracle| {
+        kill_at_once(cluster, cluster.nodes());
+        for node in 0..2 {
+            // Every page of every lane is hit, so a read that trusted any would be wrong.
+            for_each_file(&dir_of(cluster, node), "pages", |file| {
+                let offsets = (100..file.metadata()?.len()).step_by(1024);
+                offsets.into_iter().try_for_each(|offset| overwrite(file, offset, &[b'#'; 800]))
+            })?;
+        }
+        start(cluster, cluster.nodes())?;
+        oracle.disconnect();
+        oracle.churn()?;
+        await_rest(cluster)?;
+        cluster.run(&["scrub"])?;
+        let found = cluster.statuses()?.nodes.iter().map(|it| it.damaged_pages()).sum::<u64>();
+        ensure!(found > 0, "no damage was reported");
+
+        // The repaired lanes must be good enough to rebuild others from.
+        (2..4).try_for_each(|node| cluster.kill_machine(node))?;
+        oracle.check()
+    });
+}
+
+/// A command that starts one more node of `cluster` on `dir`.
+fn node_on(cluster: &TestCluster, dir: &Path) -> Command {
+    let controller = cluster.supervised(ProcessId::Controller(0)).advertised().to_string();
+    let mut command =
+        cluster.operator().command(&["node", "--listen", "0", "--controller", &controller]);
+    command.args(["--host", "newcomer", "--state-dir"]).arg(dir);
+    command
+}
+
+fn small_plan_with_state_dirs() -> ClusterPlan {
+    ClusterPlan { keeps_lanes: true, ..small_plan() }
+}
+
+/// Restarts every node but `dead`, whose machine dies. The cluster then needs every other directory.
+fn restart_all_and_lose(cluster: &mut TestCluster, dead: usize) -> Result<()> {
+    kill_at_once(cluster, cluster.nodes());
+    cluster.kill_machine(dead)?;
+    start(cluster, cluster.nodes())
+}
+
+#[test]
+fn a_directory_in_use_is_refused_and_left_alone() {
+    with_cluster(small_plan_with_state_dirs(), |cluster, oracle| {
+        let second = node_on(cluster, &dir_of(cluster, 0));
+        oracle.during(|| expect_failure(second, "another node is using it").map(drop))?;
+        restart_all_and_lose(cluster, 1)?;
+        oracle.disconnect();
+        oracle.churn()
+    });
+}
+
+#[test]
+fn a_directory_of_another_cluster_is_refused_and_left_alone() {
+    with_cluster(small_plan_with_state_dirs(), |other, other_oracle| {
+        with_cluster(small_plan_with_state_dirs(), |cluster, oracle| {
+            kill_at_once(cluster, cluster.nodes());
+            let stray = node_on(other, &dir_of(cluster, 0));
+            other_oracle.during(|| expect_failure(stray, "holds lanes of cluster").map(drop))?;
+            restart_all_and_lose(cluster, 1)?;
+            oracle.disconnect();
+            oracle.churn()
+        });
+        await_rest(other)?;
+        other_oracle.churn()
+    });
+}
+
+#[test]
+fn a_directory_in_a_newer_format_is_refused_and_left_alone() {
+    let set_format = |dir: &Path, format: u32| {
+        let words = [format, !format].map(u32::to_le_bytes);
+        for_each_file(dir, "log", |log| overwrite(log, 8, words.as_flattened()))
+    };
+    with_cluster(small_plan_with_state_dirs(), |cluster, oracle| {
+        kill_at_once(cluster, cluster.nodes());
+        let dir = dir_of(cluster, 0);
+        set_format(&dir, 2)?;
+        expect_failure(node_on(cluster, &dir), "start the release that wrote them")?;
+        set_format(&dir, 1)?;
+        restart_all_and_lose(cluster, 1)?;
+        oracle.disconnect();
+        oracle.churn()
+    });
+}
+
+#[test]
+fn the_files_are_private_and_lanes_that_were_opened_up_are_made_so_again() {
+    let check = |paths: &[PathBuf], wanted: u32| {
+        ensure!(!paths.is_empty(), "there is nothing to check");
+        paths.iter().try_for_each(|path| {
+            let mode = path.metadata()?.permissions().mode() & 0o777;
+            ensure!(mode == wanted, "{} has mode {mode:o}", path.display());
+            Ok(())
+        })
+    };
+    with_cluster(small_plan_with_state_dirs(), |cluster, _| {
+        let dir = dir_of(cluster, 0);
+        kill_at_once(cluster, cluster.nodes());
+        let files = fs::read_dir(&dir)?.map(|entry| Ok(entry?.path()));
+        check(&files.collect::<Result<Vec<_>>>()?, 0o600)?;
+        check(std::slice::from_ref(&dir), 0o700)?;
+
+        let opened_up = fs::Permissions::from_mode(0o666);
+        for_each_file(&dir, "pages", |file| Ok(fs::set_permissions(file, opened_up.clone())?))?;
+        start(cluster, cluster.nodes())?;
+        await_rest(cluster)?;
+        kill_at_once(cluster, cluster.nodes());
+        check(&spoil::lane_files(&dir, "pages")?, 0o600)
+    });
+}
+
+/// Whether this process has a small `/dev/shm` of its own. If not, it runs the calling test again in a
+/// process that has.
+fn has_own_small_tmpfs() -> bool {
+    const INSIDE_VAR: &str = "STRIPEWELL_TEST_HAS_OWN_TMPFS";
+    if std::env::var_os(INSIDE_VAR).is_some() {
+        return true;
+    }
+    let in_namespace = || {
+        let mut command = Command::new("unshare");
+        let script = r#"mount -t tmpfs -o size=192m tmpfs /dev/shm && exec "$@""#;
+        command.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]);
+        command
+    };
+    if !in_namespace().arg("true").status().is_ok_and(|it| it.success()) {
+        // This goes past the test harness, which hides what a passing test prints.
+        _ = writeln!(std::io::stderr(), "SKIPPED a full tmpfs: mount namespaces are not permitted");
+        return false;
+    }
+    let test = std::thread::current().name().expect("a test's thread has its name").to_owned();
+    let mut command = in_namespace();
+    command.arg(std::env::current_exe().unwrap()).args(["--exact", &test]).env(INSIDE_VAR, "1");
+    let output = command.output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
+    false
+}
+
+#[test]
+fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room() {
+    if !has_own_small_tmpfs() {
+        return;
+    }
+    under_workload(plan(), small_writes(), |cluster, load| {
+        let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
+        let mut grow = |slot: Slot| {
+            client.ask(slot, cmd("SET").arg(slot.key("big")).arg(vec![1_u8; 256 << 10])).map(drop)
+        };
+        let ballast = testkit::tmpfs_dir()?;
+        let mut file = File::create(ballast.path().join("ballast"))?;
+        while file.write_all(&[1; 4096]).is_ok() {}
+
+        for slot in Slot::spread(32) {
+            let outcome = grow(slot);
+            let is_oom =
+                matches!(&outcome, Err(RequestError::Refused(why)) if why.starts_with("OOM"));
+            ensure!(is_oom, "a write that needs room gave {outcome:?}");
+        }
+        await_writes(load)?;
+        load.cold_data().read_back()?;
+        cluster.check_alive()?;
+
+        drop((file, ballast));
+        for slot in Slot::spread(32) {
+            wait_for("room for a write", TEST_TIMEOUT, || Ok(grow(slot)?))?;
+        }
+        let unkept = |status: &ClusterStatus| {
+            status
+                .nodes
+                .iter()
+                .filter_map(|it| it.stats.as_ref())
+                .map(|it| it.unkept_lanes)
+                .sum::<u64>()
+        };
+        crate::returns::fresh_status(cluster)?;
+        await_status(cluster, "every lane to be kept again", |status| unkept(status) == 0)?;
+        kill_at_once(cluster, cluster.nodes());
+        start(cluster, cluster.nodes())
+    });
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_lane_that_keeps_crashing_its_node_is_rebuilt_and_the_others_are_taken_back() {
+    use crate::returns::{await_replacement, places_of, with_slow_repair};
+
+    let env = vec![("STRIPEWELL_ENABLE_DEBUG_PANIC".into(), "1".into())];
+    under_workload(ClusterPlan { env, ..plan() }, small_writes(), |cluster, load| {
+        let (status, address) = (await_rest(cluster)?, cluster.address(1));
+        let places = places_of(&status, &address);
+        let &(stripe, place) = places.iter().find(|(_, place)| *place < 4).context("no data")?;
+        let lane = status.stripes[stripe].places[place].as_ref().context("it is held")?;
+        let poison = cmd("DEBUG").arg("PANIC").arg(Slot(lane.slots[0].0.0).key("poison")).clone();
+        let crash = |cluster: &mut TestCluster| {
+            let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
+            wait_for("the node to crash", TEST_TIMEOUT, || {
+                _ = client.send_to(&address, std::slice::from_ref(&poison));
+                cluster.check_alive().err().context("it runs")
+            })?;
+            cluster.kill(ProcessId::Node(1));
+            await_replacement(cluster, 1, load)?;
+            cluster.restart(ProcessId::Node(1))
+        };
+        with_slow_repair(cluster, |cluster| {
+            crash(cluster)?;
+            ensure!(places_of(&await_rest(cluster)?, &address) == places, "one crash cost a lane");
+
+            crash(cluster)?;
+            let others: Vec<_> =
+                places.iter().copied().filter(|&it| it != (stripe, place)).collect();
+            let status = await_status(cluster, "the other lanes to be taken back", |status| {
+                places_of(status, &address) == others && status.stripes.iter().all(|it| !it.moving)
+            })?;
+            let heir = status.stripes[stripe].places[place].as_ref().context("it has no heir")?;
+            ensure!(!heir.whole, "the lane is not being rebuilt");
+            let log = log_of(cluster, 1);
+            ensure!(log.matches("keeps crashing this node").count() == 1, "{log}");
+            Ok(())
+        })
+    });
+}
