@@ -12,6 +12,10 @@ use crate::{ClusterId, ClusterMap, LaneId, MapUpdate, MapVersion, NodeId, NodePr
 pub enum FromNode {
     /// The first message of every connection. It also asks to join.
     Hello {
+        /// An addition that only the test of upgrades builds.
+        #[cfg(feature = "next-release")]
+        #[serde(with = "wire::AddedField::<2>")]
+        added: String,
         /// The sender.
         node: NodeId,
         /// The sender's addresses, failure domains and limits.

@@ -156,7 +156,12 @@ impl Controller {
     pub fn handle_message(&mut self, session: SessionId, message: FromNode, now: ClockReading) {
         self.advance(now);
         match (message, self.nodes.node_of(session)) {
-            (FromNode::Hello { node, profile }, _) => self.handle_hello(session, node, profile),
+            #[cfg(feature = "next-release")]
+            (FromNode::Hello { added, node, profile }, _) if !added.is_empty() => {
+                tracing::info!("received {added}");
+                self.handle_hello(session, node, profile)
+            }
+            (FromNode::Hello { node, profile, .. }, _) => self.handle_hello(session, node, profile),
             (_, None) => self.outputs.push_back(ControllerOutput::Close(session)),
             (FromNode::Heartbeat(heartbeat), Some(_)) => self.handle_heartbeat(session, heartbeat),
             (FromNode::Map(map), Some((node, _))) => self.handle_node_map(node, map),

@@ -148,7 +148,12 @@ impl Node {
     /// A connection to a controller has passed its handshake, which chose `version`.
     pub fn handle_controller_handshake(&mut self, conn: ConnId, version: ProtocolVersion) {
         self.controllers.handle_handshake(conn, version);
-        let hello = FromNode::Hello { node: self.id, profile: self.settings.profile.clone() };
+        let hello = FromNode::Hello {
+            #[cfg(feature = "next-release")]
+            added: "the added field".to_owned(),
+            node: self.id,
+            profile: self.settings.profile.clone(),
+        };
         self.controllers.reply(conn, &hello, &mut self.actions);
         self.report_stats();
         self.send_heartbeat();

@@ -138,6 +138,8 @@ impl Node {
                 }
             }
             PeerMessage::EpochNotice(_) => {}
+            #[cfg(feature = "next-release")]
+            PeerMessage::Added(text) => tracing::info!("received {text}"),
             PeerMessage::WantMap(version) => {
                 if let Some(update) = self.membership.update_from(version) {
                     self.lanes.outbox_mut().send(peer, &PeerMessage::Map(update));

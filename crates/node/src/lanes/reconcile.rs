@@ -51,6 +51,8 @@ fn reconcile(table: &mut LaneTable, view: StripeView<'_>, place: u8, now: MonoTi
     let former =
         held.iter().flat_map(|lane| &lane.stripe_peers).filter(|node| !stripe_peers.contains(node));
     for &peer in stripe_peers.iter().chain(former) {
+        #[cfg(feature = "next-release")]
+        table.resources.outbox.send(peer, &PeerMessage::Added("the added message".to_owned()));
         table.resources.outbox.send(peer, &PeerMessage::EpochNotice(view.stripe.epoch));
     }
 

@@ -22,6 +22,10 @@ pub enum PeerMessage<'a> {
     /// a stall, once the frame lies in the network's buffers.
     ReceivingLongFrame,
     Lease(LeaseMessage),
+    /// An addition that only the test of upgrades builds. One goes ahead of each `EpochNotice`.
+    #[cfg(feature = "next-release")]
+    #[serde(with = "wire::AddedVariant::<2>")]
+    Added(String),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -119,6 +123,8 @@ impl<'a> PeerMessage<'a> {
             Self::Lease(message) => message.min_map_version(),
             Self::EpochNotice(version) => Some(*version),
             Self::WantMap(_) | Self::Map(_) | Self::Ping | Self::ReceivingLongFrame => None,
+            #[cfg(feature = "next-release")]
+            Self::Added(_) => None,
         }
     }
 }

@@ -27,3 +27,4 @@ mod torture_runs;
 mod unauthenticated;
 mod up;
 mod upgrade;
+mod upgrade_in_place;

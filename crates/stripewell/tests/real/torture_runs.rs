@@ -6,27 +6,18 @@ use std::process::{Command, Output};
 use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
-use serde_json::Value;
 use tempfile::TempDir;
 use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, ProcessId, TestCluster};
 
-use crate::program::BINARY;
+use crate::program::{BINARY, build};
 
 /// Light enough for two cores that run other tests too.
 const LOAD: &str = "--rate 3000 --client-groups 24 --cold-data 16 --stall-limit 60s";
 const SMALL_CLUSTER: &str = "--nodes 8 --racks 0 --controllers 1";
 
 /// Cargo builds only a package's own programs for its tests, so this one has to be asked for.
-static TORTURE: LazyLock<PathBuf> = LazyLock::new(|| {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--package", "stripewell-torture", "--message-format", "json"]);
-    let output = cargo.output().expect("cargo can be run");
-    assert!(output.status.success(), "{}", printed(&output));
-    let mut messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
-    let program = messages.find_map(|message| Some(message.ok()?["executable"].as_str()?.into()));
-    program.expect("the package has a program")
-});
+static TORTURE: LazyLock<PathBuf> = LazyLock::new(|| build("--package stripewell-torture"));
 
 fn torture(flags: &str, out: &TempDir) -> Command {
     let mut command = Command::new(&*TORTURE);
