@@ -47,6 +47,15 @@ fn two_minutes_of_torture_break_no_promise() -> Result<()> {
 }
 
 #[test]
+fn restarts_and_spoilt_state_directories_break_no_promise() -> Result<()> {
+    let faults = "restart-few,restart-many,restart-all,restart-and-deaths,bad-state-dirs";
+    let picture =
+        passes(&format!("{SMALL_CLUSTER} --state-dirs --seed 2 --duration 30s --faults {faults}"))?;
+    ensure!(picture.contains("--state-dir"), "the nodes had no state directories");
+    Ok(())
+}
+
+#[test]
 fn nodes_that_confirm_every_read_still_serve_a_stripe_whose_parities_are_dead() -> Result<()> {
     let picture =
         passes(&format!("{SMALL_CLUSTER} --seed 4 --duration 1s --faults too-many-dead"))?;
