@@ -196,3 +196,17 @@ fn nodes_that_restart_one_by_one_move_no_lane_for_balance() {
         assert!(map.stripes.iter().all(|it| it.incoming.is_none_or(|it| it.has_pages)), "{node}");
     }
 }
+
+#[test]
+fn a_restarted_controller_reopens_stripes_although_it_hears_none_of_the_map_s_members() {
+    let mut cluster = keeping_lanes(8);
+    // A machine that has died answers nothing, and so cannot be told from a paused node.
+    cluster.set(0..2, Paused);
+    kill(&mut cluster, 2..8);
+    cluster.restart_controllers();
+    (2..8).for_each(|node| _ = restart(&mut cluster, node));
+    cluster.hold_rebuilds(false);
+    cluster.until("the dead machines are replaced", |it| it.lanes(0) + it.lanes(1) == 0);
+    cluster.settle();
+    assert!(reopened(&cluster) >= 4 * cluster.map().stripes.len());
+}
