@@ -119,7 +119,8 @@ impl Owner {
             saved.for_each(|(delta, length_before)| log.push(delta, length_before));
         }
         if stable > self.stable() {
-            self.pages.log(|_| LogRecord::Mark { lane: self.place, stable });
+            let (lane, author) = (self.place, self.incarnation());
+            self.pages.log(|_| LogRecord::Mark { lane, author, stable });
         }
         self.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
         self.unmarked_bytes += before - self.unstable.size_bytes();

@@ -172,8 +172,10 @@ impl DeltaStream {
                 (stream.author, stream.applied, stream.length) =
                     (author, stream.unstable.position(), length);
             }
-            LogRecord::Mark { lane, stable } => {
-                streams.get_mut(usize::from(lane))?.unstable.advance_stable(stable, pool)
+            LogRecord::Mark { lane, author, stable } => {
+                let stream = streams.get_mut(usize::from(lane))?;
+                stream.unstable.advance_stable(stable, pool);
+                stream.author = author;
             }
             _ => return None,
         }
@@ -321,7 +323,8 @@ impl Parity {
             }
             ToFollower::StableMark { stable } => {
                 stream.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
-                self.pages.log(|_| LogRecord::Mark { lane: from.place, stable });
+                let author = from.incarnation;
+                self.pages.log(|_| LogRecord::Mark { lane: from.place, author, stable });
             }
             ToFollower::Fence { epoch } => {
                 reply(ToOwner::Fenced { epoch, stands_at: stream.stands_at() })

@@ -77,8 +77,8 @@ pub enum LogRecord<'a> {
         #[serde(with = "serde_bytes")]
         extents: &'a [u8],
     },
-    /// The stream's stable mark has risen.
-    Mark { lane: u8, stable: Position },
+    /// The stream's stable mark has risen, or a new owner has confirmed it.
+    Mark { lane: u8, author: Incarnation, stable: Position },
     /// The bytes at `offset` before a change overwrote them. `plane` says whether they belong to
     /// the pages or to their checksums.
     Undo {

@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use super::log::LogRecord;
 use super::*;
 use crate::geometry::PageSpan;
+use crate::message::ToFollower;
 use crate::{
     DeltaBuffers, Epoch, HolderEntry, HolderId, Incarnation, LaneIo, LaneMessage, Owner, Parity,
     Position, SharedBuffers, StripeConfig, VerifyPages,
@@ -68,18 +69,15 @@ fn label(holder: HolderId) -> LaneLabel {
     LaneLabel { cluster: 0xC1, stripe: 3, place: holder.place, origin: holder.incarnation.0 }
 }
 
+fn config(owner: HolderId) -> StripeConfig {
+    let [owners, parities] = [owner, PARITY].map(|id| vec![HolderEntry { id, whole: true }]);
+    let epoch = Epoch(owner.incarnation.max(PARITY.incarnation).0);
+    StripeConfig { epoch, width: 2, owners, parities, incoming: None, incoming_has_pages: false }
+}
+
 impl MirroredLane {
     fn new(mut create: impl FnMut(LaneLabel) -> EmptyLane) -> Self {
-        let [owners, parities] = [OWNER, PARITY].map(|id| vec![HolderEntry { id, whole: true }]);
-        let (incoming, incoming_has_pages) = (None, false);
-        let config = StripeConfig {
-            epoch: Epoch(6),
-            width: 2,
-            owners,
-            parities,
-            incoming,
-            incoming_has_pages,
-        };
+        let config = config(OWNER);
         let mut owner_io = TestIo::default();
         let owner = Owner::empty(create(label(OWNER)), OWNER.place, config.clone(), &mut owner_io);
         let mut parity = Parity::new(create(label(PARITY)), PARITY.place, true, config);
@@ -275,6 +273,22 @@ proptest! {
             }
         }
     }
+}
+
+/// The next owner but one knows only its predecessor, and would refuse to catch an older name up.
+#[test]
+fn a_parity_remembers_a_new_owner_that_has_written_nothing() {
+    let (path, mut dir) = new_dir();
+    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    (0..3).for_each(|step| lane.step(step));
+    let heir = HolderId { node: 2, incarnation: Incarnation(7), ..OWNER };
+    let mark = LaneMessage::ToFollower(ToFollower::StableMark { stable: lane.owner.stable() });
+    lane.parity.handle_config(config(heir));
+    lane.parity.handle_message(heir, mark, &mut lane.parity_io);
+    drop((lane, dir));
+
+    let (_, restored) = Snapshot::of(path.path()).restore(path.path()).unwrap().lanes.remove(1);
+    assert_eq!(Parity::reopen(restored, config(heir)).stands_at(0).author, heir.incarnation);
 }
 
 #[test]
