@@ -1,10 +1,16 @@
 //! Predicts how long a request will run, so that a busy node can serve the cheap ones first.
 //!
-//! Commands with the `Fast` flag are predicted by their length alone, and are never timed. Any other
-//! command is expected to take as long as it lately did on the same connection or, failing that, as
-//! long as its recent worst on any connection.
+//! Commands with the `Fast` flag are predicted by their length alone, and are timed only if they run
+//! long. Any other command is expected to take as long as it lately did on the same connection or,
+//! failing that, as long as its recent worst on any connection.
+//!
+//! A client can make any prediction wrong. So a request that goes ahead of others runs *on trial*: the
+//! meter rolls it back as soon as it proves costly, and it then waits in the fair queue.
 
+use cluster::timeouts::MAX_REQUEST_CPU_TIME;
 use rustc_hash::FxHashMap;
+
+use crate::meter::TRIAL_US;
 
 /// The prediction for a command that this node has never run.
 const UNKNOWN_COST_US: u64 = 1_000;
@@ -45,6 +51,12 @@ impl CommandCosts {
             return own.took_us[0].min(own.took_us[1]);
         }
         self.peak_us.get(command).copied().unwrap_or(UNKNOWN_COST_US)
+    }
+
+    /// The prediction for a request that has failed its trial, and so is unlike its connection's others.
+    pub fn predict_costly_us(&self, command: &str) -> u64 {
+        let peak_us = self.peak_us.get(command).copied().unwrap_or(u64::MAX);
+        peak_us.clamp(2 * TRIAL_US, MAX_REQUEST_CPU_TIME.as_micros() as u64)
     }
 }
 

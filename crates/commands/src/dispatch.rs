@@ -88,8 +88,7 @@ impl CommandEngine {
                 groups::enqueue(&mut context, command, args)
             }
             Ok(command) if !may_run(&mut context, command, consumed) => Err(CommandFailure::Yield),
-            Ok(command) if command.has_flag(CommandFlag::Fast) => run(&mut context, command, args),
-            Ok(command) => run_timed(&mut context, command, args),
+            Ok(command) => run_or_defer(&mut context, command, args),
             Err(failure) => reject(&mut context, args, failure),
         };
         let result = finish_request(&mut context, outcome, start, consumed);
@@ -127,6 +126,33 @@ fn may_run(context: &mut RequestContext<'_>, command: &CommandSpec, length: usiz
     context.host.may_run(expected_us.max(cost_of_length_us(length)))
 }
 
+/// Runs a command that was predicted to fit its turn, and defers it if that proves wrong.
+#[inline]
+fn run_or_defer(
+    context: &mut RequestContext<'_>,
+    command: &CommandSpec,
+    args: RequestArgs<'_>,
+) -> CommandResult {
+    if context.host.is_ahead_of_queue() {
+        context.meter.begin_trial();
+    }
+    // Two readings of a clock cost as much as the rest of a `GET`, so `Fast` commands skip them.
+    let is_fast = command.has_flag(CommandFlag::Fast);
+    if !is_fast {
+        context.meter.start_clock();
+    }
+    let outcome = run(context, command, args);
+    if context.meter.has_failed_trial() && matches!(outcome, Err(CommandFailure::Yield)) {
+        // This is more than any allowance, so the node defers the request.
+        context.host.may_run(context.shared.costs.predict_costly_us(command.name));
+    } else if !is_fast {
+        record_time(context, command, args);
+    } else if context.meter.has_run_long() {
+        context.shared.costs.record(command.name, context.meter.elapsed_us());
+    }
+    outcome
+}
+
 #[inline]
 fn run(
     context: &mut RequestContext<'_>,
@@ -146,22 +172,14 @@ fn run(
     }
 }
 
-/// Runs a command and times it. Two readings of a clock cost as much as the rest of a `GET`, so
-/// `Fast` commands skip this.
-fn run_timed(
-    context: &mut RequestContext<'_>,
-    command: &CommandSpec,
-    args: RequestArgs<'_>,
-) -> CommandResult {
-    context.meter.start_clock();
-    let outcome = run(context, command, args);
+/// Notes how long a command has taken, for predictions and for the slow log.
+fn record_time(context: &mut RequestContext<'_>, command: &CommandSpec, args: RequestArgs<'_>) {
     let took_us = context.meter.elapsed_us();
     context.session().recent_runs.record(command.name, took_us);
     let shared = &mut *context.shared;
     shared.costs.record(command.name, took_us);
     let session = &shared.sessions[&context.client];
     shared.slowlog.record_if_slow(args, took_us, context.now_us, &session.address, &session.name);
-    outcome
 }
 
 /// Handles a request that names no command that the client may run.

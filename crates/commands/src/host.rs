@@ -39,6 +39,11 @@ pub trait CommandHost {
         true
     }
 
+    /// Whether others are waiting, and this request may run ahead of them only if it is cheap.
+    fn is_ahead_of_queue(&self) -> bool {
+        false
+    }
+
     /// A number that stays the same for as long as only this node's transactions alter the lane's
     /// keys, or `None` if the lane is not here.
     fn lane_generation(&self, lane: LaneId) -> Option<u64>;

@@ -28,6 +28,9 @@ const MAX_CPU_TIME_US: u64 = MAX_REQUEST_CPU_TIME.as_micros() as u64;
 /// A request that can yield does so after this long. One that cannot yield, and took longer, is not
 /// run a second time to look back.
 const SHORT_RUN_US: u64 = 2_000;
+/// How long a request that a contended node took to be cheap may run, before it is rolled back and
+/// sent to the fair queue.
+pub const TRIAL_US: u64 = 500;
 /// A commit cannot be stopped, so its time is set aside beforehand: to check and seal each page,
 /// to copy each changed byte for every follower, and to note each key as unsaved. Journal 040 has the
 /// measurements.
@@ -82,11 +85,20 @@ pub struct RequestMeter {
     /// How many attempts the request has lost for lack of time.
     retries: Cell<u8>,
     deserves_retry: Cell<bool>,
+    trial: Cell<Trial>,
     /// Both clocks, at most [`CPU_READING_LIFETIME_US`] before the request first read the
     /// stopwatch.
     baseline: Cell<Option<MeterReading>>,
     /// Both clocks, when the CPU clock was last read.
     latest: Cell<MeterReading>,
+}
+
+/// Whether the attempt is limited to [`TRIAL_US`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trial {
+    None,
+    Running,
+    Failed,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -110,6 +122,7 @@ impl RequestMeter {
             last_read_us: Cell::new(0),
             retries: Cell::new(0),
             deserves_retry: Cell::new(false),
+            trial: Cell::new(Trial::None),
             baseline: Cell::new(None),
             latest: Cell::default(),
         }
@@ -120,10 +133,22 @@ impl RequestMeter {
     pub fn start(&self, retries: u8) {
         self.retries.set(retries);
         self.deserves_retry.set(false);
+        self.trial.set(Trial::None);
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
         self.begin_transaction();
         self.commands.set(0);
         self.started_us.set(None);
+    }
+
+    /// Makes this attempt yield once it needs more than [`TRIAL_US`].
+    #[inline]
+    pub fn begin_trial(&self) {
+        self.trial.set(Trial::Running);
+    }
+
+    #[inline]
+    pub fn has_failed_trial(&self) -> bool {
+        self.trial.get() == Trial::Failed
     }
 
     /// How many attempts the request has lost for lack of time, this one included.
@@ -252,6 +277,14 @@ impl RequestMeter {
         let latest = self.latest.get();
         let at_most_us = used_us(latest) + now_us.saturating_sub(latest.stopwatch_us);
         let reserved_us = self.reserved_us.get() + self.cleanup_us.get();
+        let elapsed_us = now_us.saturating_sub(self.started_us.get().unwrap_or(now_us));
+        if self.trial.get() != Trial::None
+            && elapsed_us + reserved_us > TRIAL_US
+            && used_us(self.read_cpu_time(now_us)) + reserved_us > TRIAL_US
+        {
+            self.trial.set(Trial::Failed);
+            return Err(CommandFailure::Yield);
+        }
         let Some(limit_us) = MAX_CPU_TIME_US.checked_sub(reserved_us) else {
             return Err(self.out_of_time());
         };

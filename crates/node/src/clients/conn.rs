@@ -133,6 +133,8 @@ impl ClientConn {
     pub fn wants_input(&self, share_bytes: Option<usize>) -> bool {
         match self.pipeline.state {
             ClientState::Idle | ClientState::Closing => true,
+            // Only a client's own input may hide its hangup, since that ends its scan.
+            _ if self.pipeline.is_scanning => self.input.len() < MAX_INPUT_BYTES_WHILE_WAITING,
             _ if share_bytes.is_some_and(|share| self.input.len() + READ_BYTES > share) => false,
             ClientState::OutputFull if !self.pipeline.replies.output().is_empty() => {
                 self.input.len() < MAX_INPUT_BYTES_WHILE_OUTPUT_FULL
@@ -160,6 +162,9 @@ impl ClientConn {
             && !runner.has_overrun()
         {
             self.next_dry_run = dry_run(self.input.bytes(), runner, context);
+        }
+        if self.pipeline.is_scanning && self.input.len() >= MAX_INPUT_BYTES_WHILE_WAITING {
+            self.pipeline.unread_since.get_or_insert(context.txn_options.now);
         }
         self.pipeline.end_run(runner);
     }

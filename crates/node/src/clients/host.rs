@@ -177,6 +177,10 @@ impl CommandHost for RequestAttempt<'_, '_> {
         self.deferred_cost_us.is_none()
     }
 
+    fn is_ahead_of_queue(&self) -> bool {
+        self.allowance_us != u64::MAX
+    }
+
     fn lane_generation(&self, lane: LaneId) -> Option<u64> {
         self.node.lanes.generation(lane)
     }

@@ -12,7 +12,7 @@ mod screening;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use cluster::timeouts::{REQUEST_SLICE, REQUEST_SLICE_OVERRUN};
+use cluster::timeouts::{MAX_REQUEST_CPU_TIME, REQUEST_SLICE, REQUEST_SLICE_OVERRUN};
 use cluster::{LaneId, LatencyHistogram, MonoTime};
 use commands::CommandEngine;
 use probes::{RarePath, reach};
@@ -28,6 +28,7 @@ use crate::{CloseReason, ConnId, IoAction, NodeSettings};
 
 const REQUEST_SLICE_US: u64 = REQUEST_SLICE.as_micros() as u64;
 const SLICE_OVERRUN_US: u64 = REQUEST_SLICE_OVERRUN.as_micros() as u64;
+const MAX_CREDIT_US: u64 = MAX_REQUEST_CPU_TIME.as_micros() as u64;
 /// How soon a write tries again when the links were full.
 const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// How much of the clients' spare buffers is freed at once. The system takes milliseconds to unmap it.
@@ -47,6 +48,9 @@ pub struct ClientConns {
     slice_state: SliceState,
     /// Whether the fair queue had no part of the last slice, and so goes first in the next.
     fair_queue_goes_first: bool,
+    /// How much longer woken connections may fill whole slices: as long as the fair queue last ran.
+    /// If the two only took turns, every 2 ms of cheap requests would wait for a costly one.
+    woken_credit_us: u64,
 }
 
 /// Spaces slow requests out. Two in a row would delay acknowledgements to peers by the time of
@@ -184,6 +188,7 @@ impl ClientConns {
             wake_all_at: None,
             slice_state: SliceState::Normal,
             fair_queue_goes_first: false,
+            woken_credit_us: 0,
         }
     }
 
@@ -340,10 +345,12 @@ impl ClientConns {
             // A long request would hold back the replies of those that ran before it in the turn.
             let is_next_long = |queue: &FairQueue| queue.next_cost_us() > Some(REQUEST_SLICE_US);
             let had_woken = !self.woken.is_empty();
-            if !self.run_woken(context, actions)
-                || had_woken && is_next_long(&self.runner.fair_queue)
-            {
-                self.fair_queue_goes_first = !self.runner.fair_queue.is_empty();
+            if !self.run_woken(context, actions) {
+                self.woken_credit_us = self.woken_credit_us.saturating_sub(REQUEST_SLICE_US);
+                self.fair_queue_goes_first =
+                    self.woken_credit_us < REQUEST_SLICE_US && !self.runner.fair_queue.is_empty();
+            } else if had_woken && is_next_long(&self.runner.fair_queue) {
+                self.fair_queue_goes_first = true;
             } else {
                 self.run_deferred(context, actions);
             }
@@ -362,6 +369,7 @@ impl ClientConns {
             client_conn.run_deferred(&mut self.runner, context);
             self.after_progress(conn, context, actions);
             if self.runner.is_out_of_time() {
+                self.woken_credit_us = self.runner.run_timer.elapsed_us().min(MAX_CREDIT_US);
                 return false;
             }
         }

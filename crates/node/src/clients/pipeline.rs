@@ -15,7 +15,7 @@ use super::replies::ReplyQueue;
 use super::{RequestRunner, WakeCondition};
 use crate::ConnId;
 
-/// How long after a client's hangup its scans may go on. A client that has only shut down its
+/// How long after a client's hangup, seen or possible, its scans may go on. A client that has only shut down its
 /// sending side looks the same as one that has gone until something is written to it, and a scan
 /// writes nothing until its end. Every other request is bounded by the meter.
 const SWEEP_TIMEOUT_AFTER_HANGUP: Duration = Duration::from_secs(3);
@@ -29,6 +29,11 @@ pub struct RequestPipeline {
     pub state: ClientState,
     /// When the client was seen to close its side, or was last answered after that.
     pub hung_up_at: Option<MonoTime>,
+    /// Since when a scan has had so much input behind it that the socket is not being read. A hangup
+    /// travels behind all that the client has sent, so it may have happened unseen.
+    pub unread_since: Option<MonoTime>,
+    /// Whether the first request is a scan that has begun and not ended.
+    pub is_scanning: bool,
     /// The virtual time up to which the fair queue has charged the connection.
     charged: VirtualTime,
     /// The requests in this much of the input were queued behind one that timed out, so they wait
@@ -67,6 +72,8 @@ impl RequestPipeline {
             replies: ReplyQueue::default(),
             state: ClientState::Idle,
             hung_up_at: None,
+            unread_since: None,
+            is_scanning: false,
             charged: VirtualTime::default(),
             overdue_bytes: 0,
             waited: (0, MonoTime(0)),
@@ -108,8 +115,10 @@ impl RequestPipeline {
     /// going to the fair queue. Returns `None` if the connection is closed instead.
     #[inline]
     pub fn begin_run(&mut self, runner: &mut RequestRunner, now: MonoTime) -> Option<u64> {
-        if self.hung_up_at.is_some_and(|at| now - at > SWEEP_TIMEOUT_AFTER_HANGUP)
-            && runner.engine.is_scanning(self.client)
+        let is_long_ago = |at: MonoTime| now - at > SWEEP_TIMEOUT_AFTER_HANGUP;
+        if self.is_scanning
+            && (self.hung_up_at.is_some_and(is_long_ago)
+                || self.unread_since.is_some_and(is_long_ago))
         {
             // No error would be true of a `FLUSHALL` that is half done, so nothing is said.
             self.state = ClientState::Closing;
@@ -222,7 +231,10 @@ impl RequestPipeline {
         runner.backlogged.extend(wait.filter(|wait| wait.is_for_followers).map(|wait| wait.lane));
         runner.gates.drain(..).for_each(|gate| self.replies.add_gate(gate));
 
+        self.is_scanning = matches!(step, StepResult::Waiting | StepResult::Yielded)
+            && runner.engine.is_scanning(self.client);
         if let StepResult::Answered { .. } | StepResult::Close = step {
+            self.unread_since = None;
             let is_held = self.replies.finish(self.replies.len() - before, since);
             self.hung_up_at = self.hung_up_at.map(|_| now);
             if ran_txn && !is_held {

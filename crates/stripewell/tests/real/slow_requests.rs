@@ -1,6 +1,8 @@
 //! Requests that are legal, but as slow or as large as they may be.
 
+use std::io::Write;
 use std::net::Shutdown;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use testkit::raw_client::{RawClient, read_until_closed};
@@ -98,6 +100,59 @@ fn cheap_requests_go_ahead_of_a_crowd_of_costly_ones() -> Result<()> {
     let answered = hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
     assert!(answered < hogs.len() / 2, "three cheap requests waited for {answered} costly ones");
     Ok(())
+}
+
+#[test]
+fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (mut cheap, key) = connect(&cluster)?;
+    assert_eq!(cheap.call(&["SET", &key, &"v".repeat(100_000)])?, "OK");
+    let mget: Vec<_> = ["MGET"].into_iter().chain([&key[..]; 1000]).collect();
+    // `MGET` has the `Fast` flag, and each connection's earlier scripts were quick.
+    for costly in [&mget[..], &["EVAL", "while true do end", "0"]] {
+        let mut hogs = Vec::new();
+        for _ in 0..200 {
+            let mut hog = RawClient::connect(cluster.address(0))?;
+            (0..2).try_for_each(|_| hog.call(&["EVAL", "return 1", "0"]).map(drop))?;
+            hogs.push(hog);
+        }
+        for hog in &mut hogs {
+            hog.send(costly, 1)?;
+        }
+
+        assert_eq!(RawClient::connect(cluster.address(0))?.call(&["PING"])?, "PONG");
+        hogs.iter().try_for_each(|hog| hog.stream.set_nonblocking(true))?;
+        let answered = hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
+        assert!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
+        for hog in &mut hogs {
+            hog.stream.set_nonblocking(false)?;
+            assert!(hog.reply()?.starts_with("-ERR"));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn sweeps_end_though_their_clients_hangups_are_stuck_behind_unread_input() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (mut client, tag) = connect(&cluster)?;
+    for number in 0..20_000 {
+        client.send(&["SET", &format!("{{{tag}}}{}{number}", "a".repeat(1000)), ""], 1)?;
+    }
+    (0..20_000).try_for_each(|_| client.reply().map(drop))?;
+
+    let (slow_pattern, padding) = (format!("*{}b", "a".repeat(500)), b"PING\r\n".repeat(20_000));
+    for _ in 0..20 {
+        let mut gone = RawClient::connect(cluster.address(0))?;
+        gone.send(&["KEYS", &slow_pattern], 1)?;
+        gone.stream.set_write_timeout(Some(Duration::from_millis(50)))?;
+        while gone.stream.write(&padding).is_ok() {}
+    }
+    wait_for("the sweeps to end", TEST_TIMEOUT, || {
+        let info = client.call(&["INFO", "clients"])?;
+        ensure!(info.contains("connected_clients:1\r\n"), "{info}");
+        Ok(())
+    })
 }
 
 #[test]
