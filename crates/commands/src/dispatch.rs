@@ -143,8 +143,7 @@ fn run_or_defer(
     }
     let outcome = run(context, command, args);
     if context.meter.has_failed_trial() && matches!(outcome, Err(CommandFailure::Yield)) {
-        // This is more than any allowance, so the node defers the request.
-        context.host.may_run(context.shared.costs.predict_costly_us(command.name));
+        context.host.defer(context.shared.costs.predict_costly_us(command.name));
     } else if !is_fast {
         record_time(context, command, args);
     } else if context.meter.has_run_long() {

@@ -44,6 +44,9 @@ pub trait CommandHost {
         false
     }
 
+    /// Sends a request that went ahead of others, and proved costly, back to wait its turn.
+    fn defer(&mut self, _expected_us: u64) {}
+
     /// A number that stays the same for as long as only this node's transactions alter the lane's
     /// keys, or `None` if the lane is not here.
     fn lane_generation(&self, lane: LaneId) -> Option<u64>;

@@ -54,6 +54,8 @@ pub struct RequestAttempt<'a, 'p> {
     pub backlogged: &'a FxHashSet<LaneId>,
     /// The request runs only if it is expected to take no longer than this.
     pub allowance_us: u64,
+    /// Whether the request is deferred if it proves costly as it runs.
+    pub is_ahead_of_queue: bool,
     /// How long the request was expected to take, if that kept it from running.
     pub deferred_cost_us: Option<u64>,
     /// Whether the request is expected to write.
@@ -178,7 +180,11 @@ impl CommandHost for RequestAttempt<'_, '_> {
     }
 
     fn is_ahead_of_queue(&self) -> bool {
-        self.allowance_us != u64::MAX
+        self.is_ahead_of_queue
+    }
+
+    fn defer(&mut self, expected_us: u64) {
+        self.deferred_cost_us = Some(expected_us);
     }
 
     fn lane_generation(&self, lane: LaneId) -> Option<u64> {

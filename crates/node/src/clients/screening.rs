@@ -24,6 +24,7 @@ impl ClientConns {
             may_look_back: false,
             backlogged: &runner.backlogged,
             allowance_us: u64::MAX,
+            is_ahead_of_queue: false,
             deferred_cost_us: None,
             is_write: false,
             wait: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use testkit::raw_client::{RawClient, read_until_closed};
-use testkit::{ClusterPlan, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::with_cluster;
 use crate::program::{BINARY, small_plan};
@@ -129,6 +129,35 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
             assert!(hog.reply()?.starts_with("-ERR"));
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_crowd_that_has_waited_for_a_lease_goes_back_to_the_fair_queue() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let (mut cheap, key) = connect(&cluster)?;
+    let hogs = (0..200).map(|_| RawClient::connect(cluster.address(0)));
+    let mut hogs = hogs.collect::<Result<Vec<_>, _>>()?;
+    hogs.iter_mut().try_for_each(|hog| hog.call(&["PING"]).map(drop))?;
+
+    // The node wakes without a lease, so every script has to wait for one.
+    cluster.pause(ProcessId::Node(0));
+    for hog in &mut hogs {
+        hog.send(&["EVAL", "while true do end", "1", &key], 1)?;
+    }
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.resume(ProcessId::Node(0));
+    hogs.iter().try_for_each(|hog| hog.stream.set_nonblocking(true))?;
+    let answered = || hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
+    wait_for("some scripts to end", TEST_TIMEOUT, || {
+        ensure!(answered() >= 10);
+        Ok(())
+    })?;
+
+    let before = answered();
+    cheap.call(&["GET", &key])?;
+    let overtaken = answered() - before;
+    assert!(overtaken < hogs.len() / 4, "a GET waited for {overtaken} scripts");
     Ok(())
 }
 
