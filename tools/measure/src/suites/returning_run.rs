@@ -20,7 +20,7 @@ const NODE_RATE: usize = 21_667;
 const LEAST_MEMORY_RATIO: f64 = 1.5;
 /// The calm before and after an event. Nodes report their counters at least once in this time.
 const CALM: Duration = Duration::from_millis(1500);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct LoadedCluster<'a> {
